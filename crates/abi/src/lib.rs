@@ -1,0 +1,184 @@
+//! The interface between a contract and the kernel. All integers are little-endian.
+//!
+//! A contract exports `memory` and `kenvat_turn(input_length: i32)`, and may import one function,
+//! `kenvat_v1.syscall(operation: i32, arguments: i32) -> i64`. `arguments` points to the `u64` words that the
+//! [`Syscall`] lists. A negative result is a negated [`Status`].
+#![no_std]
+
+/// The import module. Its suffix is the ABI version.
+pub const IMPORT_MODULE: &str = "kenvat_v1";
+pub const SYSCALL_IMPORT: &str = "syscall";
+pub const TURN_EXPORT: &str = "kenvat_turn";
+pub const MEMORY_EXPORT: &str = "memory";
+
+/// Memory below this address holds the stack. It is not checkpointed, and is unspecified when a turn starts.
+pub const SCRATCH_BYTES: u32 = 65_536;
+/// The CBOR tag whose content is an index into the reference table beside a payload.
+pub const REFERENCE_TAG: u64 = 39;
+/// The object that the creator of a vat receives.
+pub const ROOT_OBJECT: u64 = 0;
+
+macro_rules! define_codes {
+    ($(#[$meta:meta])* $name:ident { $($(#[$variant_meta:meta])* $variant:ident = $code:literal,)* }) => {
+        $(#[$meta])*
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[repr(u32)]
+        pub enum $name { $($(#[$variant_meta])* $variant = $code,)* }
+
+        impl $name {
+            pub const fn from_code(code: u32) -> Option<Self> {
+                match code { $($code => Some(Self::$variant),)* _ => None }
+            }
+        }
+    };
+}
+
+define_codes! {
+    /// What a vat is. The kernel stores it in the low four bits of the vat's id, so attestation needs no message.
+    Role {
+        /// A shard's built-in objects.
+        Kernel = 1,
+        /// An account's built-in objects.
+        Account = 2,
+        Session = 3,
+        /// Third-party code.
+        Contract = 4,
+        Ledger = 5,
+        Escrow = 6,
+    }
+}
+
+impl Role {
+    pub const fn from_vat_id(vat_id: u64) -> Option<Self> {
+        Self::from_code((vat_id & 0xf) as u32)
+    }
+
+    pub const fn is_system_contract(self) -> bool {
+        matches!(self, Self::Ledger | Self::Escrow)
+    }
+}
+
+/// Returns the id of the escrow vat on the shard of `vat_id`.
+pub const fn get_escrow_vat_id(vat_id: u64) -> u64 {
+    vat_id & 0xff_fff0 | Role::Escrow as u64
+}
+
+define_codes! {
+    /// The outcome of a call or syscall. The payload of an error reply is a UTF-8 message.
+    Status {
+        Ok = 0,
+        /// The method returned an error. Its turn committed.
+        Application = 1,
+        /// The turn trapped or exceeded a limit, and was undone.
+        TurnFailed = 2,
+        Overloaded = 3,
+        QuotaExceeded = 4,
+        InvalidReference = 5,
+        /// The reference's restriction excludes the method, or has expired.
+        Forbidden = 6,
+        Retired = 7,
+        UnknownMethod = 8,
+        InvalidArgument = 9,
+        LimitExceeded = 10,
+        /// The right to reply was dropped unused.
+        Abandoned = 11,
+        VatDeleted = 12,
+        VatSuspended = 13,
+    }
+}
+
+/// A guest's name for a reference.
+///
+/// `kind` is [`Handle::SLOT`] or [`Handle::OWN`]. System contracts alone also send and receive direct handles, which
+/// use no c-list slot: `kind` is a vat id, with [`Handle::REPLY_FLAG`] for a right to reply, and `value` is the object
+/// or call id. A restricted reference always arrives as a slot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[repr(C)]
+pub struct Handle {
+    pub kind: u64,
+    pub value: u64,
+}
+
+impl Handle {
+    pub const NONE: Self = Self { kind: 0, value: 0 };
+    /// `value` is an index into the c-list. Every received reference gets a new slot.
+    pub const SLOT: u64 = 1;
+    /// `value` is an object id that the guest chose. The kernel keeps no state for it.
+    pub const OWN: u64 = 2;
+    pub const REPLY_FLAG: u64 = 1 << 63;
+}
+
+define_codes! {
+    /// Why a turn runs.
+    InputKind {
+        /// The first turn, with the creator's arguments. If it fails, the vat is not created.
+        Start = 1,
+        /// `id` is the target object.
+        Call = 2,
+        /// `id` is the call id given to [`Syscall::Send`], and `status` is a [`Status`].
+        Reply = 3,
+        /// `id` is the timer id.
+        Timer = 4,
+        /// The `Reply` or `Timer` turn for `id` failed, so its task must be freed. `status` is that turn's kind.
+        Cleanup = 5,
+    }
+}
+
+/// The start of a turn's input. The handles, the method name and the payload follow, in that order.
+#[derive(Clone, Copy, Debug, Default)]
+#[repr(C)]
+pub struct InputHeader {
+    pub kind: u32,
+    pub status: u32,
+    pub id: u64,
+    /// The right to reply, or [`Handle::NONE`].
+    pub reply: Handle,
+    /// Zero unless the receiver is a system contract.
+    pub sender_vat: u64,
+    /// The account that caused the message. Zero unless the receiver is a system contract.
+    pub sender_account: u64,
+    /// Microseconds since the Unix epoch. It never decreases within a shard.
+    pub time_us: u64,
+    pub own_vat: u64,
+    pub handle_count: u32,
+    pub method_length: u32,
+    pub payload_length: u32,
+    pub reserved: u32,
+}
+
+/// A flag of [`Syscall::Send`] for system contracts: the message was admitted with its request and is never refused.
+pub const SEND_PRE_ADMITTED: u64 = 1;
+
+define_codes! {
+    /// Operations, with their argument words. A handle takes two words, and so does a slice (pointer, element count).
+    Syscall {
+        /// `[pointer]`: copies the turn's input to `pointer`.
+        ReadInput = 1,
+        /// `[target handle, method slice, payload slice, handle slice, call_id, reply handle, flags]`. A non-zero
+        /// `call_id` requests a reply. Alternatively, `reply handle` passes a right to reply on to the target.
+        /// A refused send has no effect.
+        Send = 2,
+        /// `[reply handle, status, payload slice, handle slice]`: uses up the right to reply.
+        Reply = 3,
+        /// `[handle]`: frees a slot. An unused right to reply answers [`Status::Abandoned`].
+        Drop = 4,
+        /// `[timer_id, deadline_us]`.
+        SetTimer = 5,
+        /// `[timer_id, deadline_us]`, as given to `SetTimer`.
+        CancelTimer = 6,
+        /// `[level, text slice]`, with levels from 1 (error) to 4 (debug).
+        Log = 7,
+        /// `[text slice]`: fails the turn with a message.
+        Abort = 8,
+        /// `[handle]`: returns the id of the vat that the reference points into. An id confers no authority.
+        GetVatId = 9,
+        /// `[handle, method list slice, expiry_us]`: returns the slot of a narrowed reference. Method names are
+        /// separated by commas. An empty list or a zero expiry leaves that part unchanged.
+        Attenuate = 10,
+        /// `[handle, method slice, result pointer]`: if the reference points into this vat and permits the method
+        /// now, writes its object id.
+        ResolveOwn = 11,
+        /// `[output slice]`: fills the slice with random bytes.
+        GetRandom = 12,
+    }
+}

@@ -1,0 +1,85 @@
+//! The records on a client connection.
+//!
+//! After the TLS handshake (ALPN [`CLIENT_ALPN`], server name [`SERVER_NAME`]) both sides send frames: a little-endian
+//! `u32` length, then a concatenation of `postcard` records. The client's first frame holds one [`ClientHello`], and the
+//! node's first frame one [`ServerHello`]. Any worker forwards a request to the shard's leader.
+
+use serde::{Deserialize, Serialize};
+
+use crate::operator::{OperatorRequest, OperatorResult};
+use crate::session::{SessionRequest, SessionResponse};
+use crate::{ConnectionId, NodeId, ShardId, WorkerId};
+
+pub const CLIENT_ALPN: &[u8] = b"kenvat-client";
+/// A name in every node's certificate. The cluster's own certificate authority is what identifies the cluster.
+pub const SERVER_NAME: &str = "node.kenvat.internal";
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClientHello {
+    pub wire_version: u16,
+    /// The worker that should serve the connection. `None` lets the node choose.
+    pub worker_index: Option<u8>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ServerHello {
+    Refused { reason: String },
+    Accepted { worker: WorkerId },
+}
+
+/// Where a session's responses go.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClientAddress {
+    pub worker: WorkerId,
+    pub connection: ConnectionId,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ClientRequest {
+    Session {
+        shard: ShardId,
+        request: SessionRequest,
+    },
+    /// `secret` is that of the administrator token, or of the join token for a join. Requests are idempotent, and the
+    /// client repeats one that is not answered.
+    Operator {
+        request_id: u64,
+        secret: [u8; 32],
+        request: OperatorRequest,
+    },
+    /// Is answered only after a session on this connection has been authenticated.
+    ListNodes,
+    Ping,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeEndpoint {
+    pub node: NodeId,
+    pub address: String,
+    pub worker_count: u8,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ClientResponse {
+    /// `leader` produced the response. A connection to it saves the forwarding hop.
+    Session {
+        leader: WorkerId,
+        response: SessionResponse,
+    },
+    Operator {
+        request_id: u64,
+        result: OperatorResult,
+    },
+    Nodes(Vec<NodeEndpoint>),
+    /// Sessions that wait for `shard` should resume now.
+    LeaderChanged {
+        shard: ShardId,
+        leader: WorkerId,
+        term: u64,
+    },
+    Pong,
+    /// The client sent a malformed frame, and the node closes the connection.
+    ProtocolError {
+        reason: String,
+    },
+}

@@ -1,0 +1,98 @@
+//! Membership and placement, as the control group decides them.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{NodeId, ShardId, TokenHash, WorkerId};
+
+/// What is fixed when a cluster is created. Every node stores it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterSettings {
+    pub admin_token_hash: TokenHash,
+    pub join_token_hash: TokenHash,
+    /// Shards are placed once this many nodes, on at least three machines, have joined.
+    pub initial_node_count: u32,
+    pub shards_per_worker: u32,
+}
+
+/// How a node describes itself when it joins. A node that joins again with the same `address` keeps its id.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeDescriptor {
+    /// `host:port`, for peers and clients.
+    pub address: String,
+    /// The failure domain. Replicas of one shard never share a machine.
+    pub machine: String,
+    pub worker_count: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    Active,
+    /// Its replicas are moving to other nodes.
+    Draining,
+    /// Fenced for good.
+    Removed,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeRecord {
+    pub id: NodeId,
+    pub descriptor: NodeDescriptor,
+    pub state: NodeState,
+}
+
+impl NodeRecord {
+    pub fn workers(&self) -> impl Iterator<Item = WorkerId> + use<> {
+        let node = self.id;
+        (0..self.descriptor.worker_count).map(move |index| WorkerId::new(node, index))
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Placement {
+    /// The replicas that the shard should have. The first is the preferred leader.
+    pub replicas: Vec<WorkerId>,
+    /// Former replicas that may still be members of the Raft group.
+    pub outgoing: Vec<WorkerId>,
+    /// Whether the shard has had a leader. From then on, empty replicas never form a new group.
+    pub is_initialized: bool,
+}
+
+impl Placement {
+    pub fn members(&self) -> impl Iterator<Item = WorkerId> {
+        self.replicas.iter().chain(&self.outgoing).copied()
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterMap {
+    pub version: u64,
+    /// Node `n` is at index `n - 1`.
+    pub nodes: Vec<NodeRecord>,
+    /// Indexed by shard id, starting with the control group.
+    pub placements: Vec<Placement>,
+}
+
+impl ClusterMap {
+    pub fn get_node(&self, node: NodeId) -> Option<&NodeRecord> {
+        self.nodes.get((node.0 as usize).checked_sub(1)?)
+    }
+
+    pub fn get_placement(&self, shard: ShardId) -> Option<&Placement> {
+        self.placements.get(shard.0 as usize)
+    }
+
+    /// Returns the number of shards that hold vats. Their ids are `1..=shard_count`.
+    pub fn shard_count(&self) -> u32 {
+        self.placements.len().saturating_sub(1) as u32
+    }
+
+    pub fn shards(&self) -> impl Iterator<Item = (ShardId, &Placement)> {
+        (0..).map(ShardId).zip(&self.placements)
+    }
+
+    /// Returns the nodes that are not removed.
+    pub fn members(&self) -> impl Iterator<Item = &NodeRecord> {
+        self.nodes.iter().filter(|node| node.state != NodeState::Removed)
+    }
+}

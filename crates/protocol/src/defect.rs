@@ -1,0 +1,32 @@
+//! Deliberate defects, with which the simulator proves that its checkers work. Product builds contain none.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Defect {
+    SkippedSync,
+    OutputBeforeCommit,
+    DedupDisabled,
+    VoteFromRolledBackDisk,
+    DroppedPayout,
+}
+
+#[cfg(feature = "defect-injection")]
+thread_local! {
+    static INJECTED_DEFECT: std::cell::Cell<Option<Defect>> = const { std::cell::Cell::new(None) };
+}
+
+/// Selects the defect of the current thread.
+#[cfg(feature = "defect-injection")]
+pub fn inject_defect(defect: Option<Defect>) {
+    INJECTED_DEFECT.set(defect);
+}
+
+#[cfg(feature = "defect-injection")]
+pub fn is_injected(defect: Defect) -> bool {
+    INJECTED_DEFECT.get() == Some(defect)
+}
+
+#[cfg(not(feature = "defect-injection"))]
+#[inline(always)]
+pub fn is_injected(_defect: Defect) -> bool {
+    false
+}

@@ -1,0 +1,23 @@
+//! Identifiers, messages, encodings and traits that kenvat's crates share.
+
+pub mod client;
+pub mod cluster;
+pub mod codec;
+pub mod defect;
+pub mod ids;
+pub mod message;
+pub mod operator;
+pub mod patch;
+pub mod replica_storage;
+pub mod session;
+pub mod state;
+pub mod status;
+pub mod time;
+pub mod token;
+
+pub use ids::{AccountId, BatchId, CodeHash, ConnectionId, NodeId, ShardId, VatId, WorkerId};
+pub use kenvat_abi::{self as abi, Role, Status};
+/// Hash tables with a fixed seed, so that a simulation is reproducible. Use a `BTreeMap` for untrusted keys.
+pub use rustc_hash::{FxHashMap as HashMap, FxHashSet as HashSet};
+pub use time::{Clock, Timestamp};
+pub use token::{Token, TokenHash};

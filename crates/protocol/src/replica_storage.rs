@@ -1,0 +1,96 @@
+//! What replication requires of a worker's disk.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::ShardId;
+use crate::state::StateError;
+
+/// Ordered as Raft compares logs: by term, then by index.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LogPosition {
+    pub term: u64,
+    pub index: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogEntry {
+    pub position: LogPosition,
+    /// Defined by replication, and opaque to storage.
+    pub kind: u8,
+    pub data: Bytes,
+}
+
+/// A replica's stored state. `compacted.index <= applied.index <= last.index`. An unknown replica has the default.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct StoredReplica {
+    /// The last value given to [`ReplicaStorage::save_metadata`].
+    pub metadata: Bytes,
+    /// The position before the first readable entry.
+    pub compacted: LogPosition,
+    /// The last entry that the state includes. A restart may move it back.
+    pub applied: LogPosition,
+    pub last: LogPosition,
+}
+
+/// Counts a worker's log writes since it started. Writes become durable in this order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct WriteSequence(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SnapshotId(pub u64);
+
+/// The logs and states of all replicas of one worker. Writes never block, and reads see them at once.
+pub trait ReplicaStorage {
+    fn list_replicas(&self) -> Vec<ShardId>;
+
+    fn get_replica(&self, shard: ShardId) -> StoredReplica;
+
+    /// Appends consecutive entries, replacing all entries at or after the first one's index.
+    fn append_entries(&mut self, shard: ShardId, entries: &[LogEntry]) -> WriteSequence;
+
+    fn save_metadata(&mut self, shard: ShardId, metadata: Bytes) -> WriteSequence;
+
+    /// Returns the last write that survives a power loss.
+    fn get_durable_sequence(&self) -> WriteSequence;
+
+    /// Returns the term of an index in `compacted.index..=last.index`, without I/O.
+    fn get_term(&self, shard: ShardId, index: u64) -> Option<u64>;
+
+    /// Reads a non-empty prefix of `indexes` of about `max_bytes`. Recent entries come from memory.
+    fn read_entries(&self, shard: ShardId, indexes: Range<u64>, max_bytes: usize) -> Result<Vec<LogEntry>, StateError>;
+
+    /// Applies the next committed entry, whose effect is the encoded, possibly empty write batch `batch`.
+    ///
+    /// The entry need not be durable locally yet. Storage flushes state and compacts the log by itself.
+    fn apply_entry(&mut self, shard: ShardId, position: LogPosition, batch: Bytes);
+
+    /// Reads a key of the applied state.
+    fn read_state(&mut self, shard: ShardId, key: crate::state::StateKey) -> Result<Option<Bytes>, StateError>;
+
+    /// Pins the applied state, and within a size limit the log after it, until `close_snapshot`.
+    fn open_snapshot(&mut self, shard: ShardId) -> Result<(SnapshotId, LogPosition), StateError>;
+
+    /// Returns the next chunk of about `max_bytes`, or `None` after the last.
+    fn read_snapshot_chunk(&mut self, snapshot: SnapshotId, max_bytes: usize) -> Result<Option<Bytes>, StateError>;
+
+    fn close_snapshot(&mut self, snapshot: SnapshotId);
+
+    /// Starts to receive a snapshot beside the current state, discarding any unfinished one.
+    fn begin_install(&mut self, shard: ShardId);
+
+    fn write_install_chunk(&mut self, shard: ShardId, chunk: Bytes) -> Result<(), StateError>;
+
+    /// Atomically replaces the state with the received chunks and the log with an empty one after `position`.
+    ///
+    /// The metadata stays. Do not append or apply entries until `is_install_pending` returns false.
+    fn finish_install(&mut self, shard: ShardId, position: LogPosition);
+
+    /// Returns whether a chunk or a finished install still waits for the disk.
+    fn is_install_pending(&self, shard: ShardId) -> bool;
+
+    /// Forgets the replica's metadata, log and state. The shard may be written again at once, as an empty replica.
+    fn remove_replica(&mut self, shard: ShardId) -> WriteSequence;
+}
