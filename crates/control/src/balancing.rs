@@ -1,0 +1,173 @@
+//! Moves replicas off lost and draining nodes, evens out replica counts, and evens out leader load.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use kenvat_protocol::cluster::ClusterMap;
+use kenvat_protocol::{NodeId, ShardId, WorkerId};
+
+use crate::occupancy::Occupancy;
+
+/// The most replica moves in which one worker takes part at a time. This is the rate limit of repairs.
+const MAX_REPAIRS_PER_WORKER: usize = 3;
+/// Leadership moves only away from a worker above, or to a worker below, these fractions of the mean load. Each move
+/// stalls the shard briefly and empties its caches, so small imbalances stay.
+const HIGH_LOAD_RATIO: f64 = 1.3;
+const LOW_LOAD_RATIO: f64 = 0.6;
+
+/// What the controller has observed of one shard.
+#[derive(Clone, Copy)]
+pub(crate) struct ShardCondition {
+    /// Whether a leader reported recently. Only a leader can carry out a change.
+    pub has_leader: bool,
+    /// Whether the Raft group and its leader are as placed.
+    pub is_settled: bool,
+    pub weight: f64,
+}
+
+/// One round of changes to the placements of `map`.
+pub(crate) struct Balancer<'a> {
+    pub map: &'a mut ClusterMap,
+    pub occupancy: Occupancy,
+    /// Indexed by shard id.
+    pub conditions: Vec<ShardCondition>,
+}
+
+impl Balancer<'_> {
+    /// Starts to replace the replicas on `nodes`, as far as the rate limit permits.
+    pub fn evacuate_nodes(&mut self, nodes: &BTreeSet<NodeId>) {
+        for index in 0..self.map.placements.len() {
+            let (shard, placement) = (ShardId(index as u32), &self.map.placements[index]);
+            let Some(&source) = placement.replicas.iter().find(|worker| nodes.contains(&worker.node())) else {
+                continue;
+            };
+            // A shard that is already moving is exempt from the rate limit: its move cannot end without this one.
+            let is_moving = !placement.outgoing.is_empty();
+            let remaining = self.list_remaining_replicas(shard, source);
+            let is_saturated = |worker: &WorkerId| {
+                self.occupancy.workers.get(worker).is_some_and(|worker| worker.move_count >= MAX_REPAIRS_PER_WORKER)
+            };
+            let is_rate_limited = !is_moving && remaining.iter().any(is_saturated);
+            if !self.conditions[index].has_leader || is_rate_limited {
+                continue;
+            }
+            let candidates = self.occupancy.workers.iter();
+            let target = candidates
+                .filter(|(id, _)| !self.occupancy.shares_machine(**id, &remaining) && (is_moving || !is_saturated(id)))
+                .min_by_key(|(id, worker)| worker.shards.len() + self.count_new_partners(**id, &remaining));
+            if let Some((&target, _)) = target {
+                self.move_replica(shard, source, target);
+            }
+        }
+    }
+
+    /// Moves follower replicas to workers that hold clearly fewer than the mean, one per worker at a time.
+    pub fn balance_replicas(&mut self) {
+        let workers = &self.occupancy.workers;
+        let mean_count = workers.values().map(|worker| worker.shards.len()).sum::<usize>() / workers.len().max(1);
+        let mut targets: Vec<_> = workers.iter().map(|(&id, worker)| (worker.shards.len(), id)).collect();
+        targets.retain(|&(replica_count, _)| replica_count < mean_count);
+        targets.sort_unstable();
+        for (_, target) in targets {
+            if let Some((shard, source)) = self.find_replica_for(target) {
+                self.move_replica(shard, source, target);
+            }
+        }
+    }
+
+    fn find_replica_for(&self, target: WorkerId) -> Option<(ShardId, WorkerId)> {
+        let workers = &self.occupancy.workers;
+        let is_idle = |id: &WorkerId| workers.get(id).is_some_and(|worker| worker.move_count == 0);
+        if !is_idle(&target) {
+            return None;
+        }
+        let min_source_count = workers[&target].shards.len() + 2;
+        let sources = workers.iter().filter(|(_, worker)| worker.shards.len() >= min_source_count);
+        let replicas = sources.flat_map(|(&source, worker)| worker.shards.iter().map(move |&shard| (shard, source)));
+        let candidates = replicas.filter_map(|(shard, source)| {
+            let replicas = &self.map.placements[shard.0 as usize].replicas;
+            if !self.conditions[shard.0 as usize].is_settled || replicas[0] == source || !replicas.iter().all(is_idle) {
+                return None;
+            }
+            let remaining = self.list_remaining_replicas(shard, source);
+            let score = workers[&source].shards.len() - self.count_new_partners(target, &remaining);
+            (!self.occupancy.shares_machine(target, &remaining)).then_some((score, shard, source))
+        });
+        candidates.max().map(|(_, shard, source)| (shard, source))
+    }
+
+    /// Hands leaderships to less loaded followers. A move never makes its target busier than its source, so
+    /// balancing converges, and a hot shard stays where it is while the other shards of its worker leave.
+    pub fn balance_leaders(&mut self) {
+        let mut loads: BTreeMap<_, _> = self.occupancy.workers.keys().map(|&worker| (worker, 0.0)).collect();
+        for (placement, condition) in self.map.placements.iter().zip(&self.conditions).skip(1) {
+            loads.entry(placement.replicas[0]).and_modify(|load| *load += condition.weight);
+        }
+        let mean_load = loads.values().sum::<f64>() / loads.len().max(1) as f64;
+        let mut sources: Vec<WorkerId> = loads.keys().copied().collect();
+        sources.sort_by_key(|worker| Reverse(loads[worker] as u64));
+        for source in sources {
+            let Some((shard, replica_index)) = self.find_leader_move(source, &loads, mean_load) else { continue };
+            let (index, weight) = (shard.0 as usize, self.conditions[shard.0 as usize].weight);
+            self.map.placements[index].replicas.swap(0, replica_index);
+            self.conditions[index].is_settled = false;
+            let target = self.map.placements[index].replicas[0];
+            loads.entry(source).and_modify(|load| *load -= weight);
+            loads.entry(target).and_modify(|load| *load += weight);
+            tracing::info!(%shard, %source, %target, "moving leadership");
+        }
+    }
+
+    /// Returns a shard that `source` leads and the index of the least loaded follower that should lead it instead.
+    fn find_leader_move(
+        &self,
+        source: WorkerId,
+        loads: &BTreeMap<WorkerId, f64>,
+        mean_load: f64,
+    ) -> Option<(ShardId, usize)> {
+        let mut candidates = Vec::new();
+        for &shard in &self.occupancy.workers[&source].shards {
+            let (replicas, condition) =
+                (&self.map.placements[shard.0 as usize].replicas, self.conditions[shard.0 as usize]);
+            if shard == ShardId::CONTROL || replicas[0] != source || !condition.is_settled {
+                continue;
+            }
+            for (replica_index, follower) in replicas.iter().enumerate().skip(1) {
+                let Some(&load) = loads.get(follower) else { continue };
+                let is_imbalanced = loads[&source] > HIGH_LOAD_RATIO * mean_load || load < LOW_LOAD_RATIO * mean_load;
+                if is_imbalanced && load + 2.0 * condition.weight <= loads[&source] {
+                    candidates.push((load as u64, shard, replica_index));
+                }
+            }
+        }
+        candidates.into_iter().min().map(|(_, shard, replica_index)| (shard, replica_index))
+    }
+
+    fn list_remaining_replicas(&self, shard: ShardId, source: WorkerId) -> Vec<WorkerId> {
+        self.map.placements[shard.0 as usize].replicas.iter().copied().filter(|&worker| worker != source).collect()
+    }
+
+    fn count_new_partners(&self, target: WorkerId, replicas: &[WorkerId]) -> usize {
+        replicas.iter().filter(|replica| !self.occupancy.workers[&target].partners.contains(replica)).count()
+    }
+
+    fn move_replica(&mut self, shard: ShardId, source: WorkerId, target: WorkerId) {
+        tracing::info!(%shard, %source, %target, "moving replica");
+        let placement = &mut self.map.placements[shard.0 as usize];
+        placement.replicas.retain(|&worker| worker != source);
+        placement.outgoing.retain(|&worker| worker != target);
+        placement.outgoing.push(source);
+        self.conditions[shard.0 as usize].is_settled = false;
+
+        let workers = &mut self.occupancy.workers;
+        workers.entry(source).and_modify(|worker| worker.shards.retain(|&other| other != shard));
+        workers.entry(target).and_modify(|worker| {
+            worker.shards.push(shard);
+            worker.partners.extend(&placement.replicas);
+        });
+        placement.replicas.push(target);
+        for &replica in &placement.replicas {
+            workers.entry(replica).and_modify(|worker| worker.move_count += 1);
+        }
+    }
+}

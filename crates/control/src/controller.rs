@@ -1,0 +1,256 @@
+//! The control leader's state: the working copy of the map, and what workers have reported.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use kenvat_protocol::cluster::{ClusterMap, ClusterSettings, NodeState};
+use kenvat_protocol::operator::ControlRequest;
+use kenvat_protocol::{NodeId, ShardId, Timestamp, WorkerId};
+use serde::{Deserialize, Serialize};
+
+use crate::balancing::{Balancer, ShardCondition};
+use crate::occupancy::Occupancy;
+use crate::{REPLICA_COUNT, membership, placement};
+
+/// The weight of an idle shard, in turns per second, so that leader counts are even when there is no load.
+const BASE_SHARD_WEIGHT: f64 = 500.0;
+/// The share of each new report in a shard's average load.
+const LOAD_SMOOTHING: f64 = 0.15;
+/// A node or leader counts as responsive for this many report intervals after its last report.
+const RESPONSIVE_INTERVAL_COUNT: u32 = 5;
+
+#[derive(Clone, Debug)]
+pub struct ControlOptions {
+    /// How often workers report, and how often the controller balances.
+    pub report_interval: Duration,
+    /// How long a node may be silent before its replicas are replaced.
+    pub replacement_timeout: Duration,
+    /// Loads are sampled only while some worker runs this many turns per second, so an idle period does not undo the
+    /// balance that was found under load.
+    pub busy_turns_per_s: u64,
+}
+
+impl Default for ControlOptions {
+    fn default() -> Self {
+        Self {
+            report_interval: Duration::from_secs(1),
+            replacement_timeout: Duration::from_secs(40),
+            busy_turns_per_s: 15_000,
+        }
+    }
+}
+
+/// What every worker sends to the control leader once per report interval.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkerReport {
+    pub map_version: u64,
+    pub led_shards: Vec<LeaderReport>,
+    /// Nodes that an operator declared lost and that the map does not show as removed yet.
+    pub lost_nodes: Vec<NodeId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaderReport {
+    pub shard: ShardId,
+    pub turns_per_s: u64,
+    /// Whether the Raft group's members are the `replicas` of the reporter's map.
+    pub is_placement_reached: bool,
+}
+
+#[derive(Clone, Default)]
+struct ShardObservation {
+    /// The first map version with the shard's current replicas. Older reports do not describe them.
+    placement_version: u64,
+    last_report: Option<(WorkerId, Timestamp)>,
+    is_placement_reached: bool,
+    turns_per_s: u64,
+    average_turns_per_s: f64,
+}
+
+/// Edits the cluster map. The caller commits each map from [`Controller::take_changed_map`] before it reveals that
+/// map, or any result of an earlier request, to anyone.
+pub struct Controller {
+    options: ControlOptions,
+    settings: ClusterSettings,
+    map: ClusterMap,
+    /// The last map that was handed to the caller.
+    proposed_map: ClusterMap,
+    started_at: Timestamp,
+    next_balancing_at: Timestamp,
+    last_report_times: BTreeMap<NodeId, Timestamp>,
+    shards: Vec<ShardObservation>,
+}
+
+impl Controller {
+    pub fn new(map: ClusterMap, settings: ClusterSettings, options: ControlOptions, now: Timestamp) -> Self {
+        let observation = ShardObservation { placement_version: map.version, ..ShardObservation::default() };
+        Self {
+            next_balancing_at: now + options.report_interval * RESPONSIVE_INTERVAL_COUNT,
+            options,
+            settings,
+            shards: vec![observation; map.placements.len()],
+            proposed_map: map.clone(),
+            map,
+            started_at: now,
+            last_report_times: BTreeMap::new(),
+        }
+    }
+
+    /// Applies `request`. Returns the node's id for a join, or the reason for a refusal.
+    pub fn handle_request(&mut self, request: &ControlRequest, now: Timestamp) -> Result<Option<NodeId>, String> {
+        match *request {
+            ControlRequest::Join(ref descriptor) => {
+                let node = membership::join_node(&mut self.map, descriptor)?;
+                self.last_report_times.insert(node, now);
+                self.form_cluster_if_complete();
+                return Ok(Some(node));
+            }
+            ControlRequest::Drain(node) => membership::drain_node(&mut self.map, node)?,
+            ControlRequest::Activate(node) => membership::set_node_state(&mut self.map, node, NodeState::Active)?,
+            ControlRequest::Remove(node) => membership::remove_node(&mut self.map, node)?,
+            ControlRequest::GrowShards { .. } if self.map.placements.is_empty() => {
+                return Err(format!(
+                    "fewer than initial_node_count {} nodes have joined",
+                    self.settings.initial_node_count
+                ));
+            }
+            ControlRequest::GrowShards { shard_count } => self.grow_shards(&self.build_occupancy(now), shard_count)?,
+        }
+        Ok(None)
+    }
+
+    pub fn handle_report(&mut self, worker: WorkerId, report: &WorkerReport, now: Timestamp) {
+        self.last_report_times.insert(worker.node(), now);
+        for &node in &report.lost_nodes {
+            if let Err(reason) = membership::set_node_state(&mut self.map, node, NodeState::Removed) {
+                tracing::warn!(%worker, reason, "ignoring a lost node");
+            }
+        }
+        for led_shard in &report.led_shards {
+            let Some(shard) = self.shards.get_mut(led_shard.shard.0 as usize) else { continue };
+            shard.last_report = Some((worker, now));
+            shard.turns_per_s = led_shard.turns_per_s;
+            shard.is_placement_reached =
+                led_shard.is_placement_reached && report.map_version >= shard.placement_version;
+            let placement = &mut self.map.placements[led_shard.shard.0 as usize];
+            placement.is_initialized = true;
+            if shard.is_placement_reached {
+                placement.outgoing.clear();
+            }
+        }
+    }
+
+    /// Repairs and balances, at most once per report interval.
+    pub fn handle_tick(&mut self, now: Timestamp) {
+        if now < self.next_balancing_at {
+            return;
+        }
+        if now - self.next_balancing_at > self.options.report_interval * RESPONSIVE_INTERVAL_COUNT {
+            // This process was paused, so the silence of the others says nothing about them.
+            self.started_at = now;
+        }
+        self.next_balancing_at = now + self.options.report_interval;
+        self.sample_loads(now);
+
+        let evacuated_nodes = self.list_evacuated_nodes(now);
+        let occupancy = self.build_occupancy(now);
+        let conditions = self.list_shard_conditions(now);
+        let mut balancer = Balancer { map: &mut self.map, occupancy, conditions };
+        balancer.evacuate_nodes(&evacuated_nodes);
+        balancer.balance_leaders();
+        balancer.balance_replicas();
+
+        let placements = self.map.placements.iter().zip(&self.proposed_map.placements);
+        for (shard, (placement, proposed)) in self.shards.iter_mut().zip(placements) {
+            if placement.replicas != proposed.replicas {
+                shard.placement_version = self.map.version + 1;
+                shard.is_placement_reached = false;
+            }
+        }
+    }
+
+    /// Returns the next version of the map, if anything changed since the last call.
+    pub fn take_changed_map(&mut self) -> Option<ClusterMap> {
+        (self.map != self.proposed_map).then(|| {
+            self.map.version += 1;
+            self.proposed_map = self.map.clone();
+            self.map.clone()
+        })
+    }
+
+    fn form_cluster_if_complete(&mut self) {
+        let is_complete = self.map.placements.is_empty()
+            && self.map.members().count() >= self.settings.initial_node_count as usize
+            && membership::count_active_machines(&self.map, None) >= REPLICA_COUNT;
+        if is_complete {
+            let occupancy = Occupancy::new(&self.map, |_| true);
+            let shard_count = self.settings.shards_per_worker.saturating_mul(occupancy.workers.len() as u32);
+            self.grow_shards(&occupancy, shard_count.clamp(1, placement::MAX_SHARD_COUNT))
+                .expect("the machine count and shard_count are in range");
+        }
+    }
+
+    fn grow_shards(&mut self, occupancy: &Occupancy, shard_count: u32) -> Result<(), String> {
+        placement::grow_shards(&mut self.map, occupancy, shard_count)?;
+        let observation = ShardObservation { placement_version: self.map.version + 1, ..ShardObservation::default() };
+        self.shards.resize(self.map.placements.len(), observation);
+        Ok(())
+    }
+
+    fn is_recent(&self, time: Timestamp, now: Timestamp) -> bool {
+        now - time <= self.options.report_interval * RESPONSIVE_INTERVAL_COUNT
+    }
+
+    fn get_last_report_time(&self, node: NodeId) -> Timestamp {
+        self.last_report_times.get(&node).map_or(self.started_at, |&time| time.max(self.started_at))
+    }
+
+    fn get_leader(&self, shard: &ShardObservation, now: Timestamp) -> Option<WorkerId> {
+        shard.last_report.filter(|&(_, time)| self.is_recent(time, now)).map(|(leader, _)| leader)
+    }
+
+    fn build_occupancy(&self, now: Timestamp) -> Occupancy {
+        Occupancy::new(&self.map, |node| self.is_recent(self.get_last_report_time(node), now))
+    }
+
+    fn list_evacuated_nodes(&self, now: Timestamp) -> BTreeSet<NodeId> {
+        let is_silent = |node: &NodeId| now - self.get_last_report_time(*node) > self.options.replacement_timeout;
+        let occupied_nodes: BTreeSet<_> =
+            self.map.placements.iter().flat_map(|placement| &placement.replicas).map(|worker| worker.node()).collect();
+        let mut nodes: BTreeSet<_> = occupied_nodes.iter().copied().filter(is_silent).collect();
+        if nodes.len() * 3 > occupied_nodes.len() {
+            // This is a partition or a site outage. Copying so much would overload the nodes that remain.
+            nodes.clear();
+        }
+        nodes.extend(self.map.nodes.iter().filter(|node| node.state != NodeState::Active).map(|node| node.id));
+        nodes
+    }
+
+    fn list_shard_conditions(&self, now: Timestamp) -> Vec<ShardCondition> {
+        let shards = self.shards.iter().zip(&self.map.placements);
+        shards
+            .map(|(shard, placement)| {
+                let leader = self.get_leader(shard, now);
+                ShardCondition {
+                    has_leader: leader.is_some(),
+                    is_settled: shard.is_placement_reached && leader == Some(placement.replicas[0]),
+                    weight: BASE_SHARD_WEIGHT + shard.average_turns_per_s,
+                }
+            })
+            .collect()
+    }
+
+    fn sample_loads(&mut self, now: Timestamp) {
+        let mut worker_loads: BTreeMap<WorkerId, u64> = BTreeMap::new();
+        for shard in &self.shards {
+            if let Some(leader) = self.get_leader(shard, now) {
+                *worker_loads.entry(leader).or_default() += shard.turns_per_s;
+            }
+        }
+        if worker_loads.values().any(|&load| load >= self.options.busy_turns_per_s) {
+            for shard in &mut self.shards {
+                shard.average_turns_per_s += LOAD_SMOOTHING * (shard.turns_per_s as f64 - shard.average_turns_per_s);
+            }
+        }
+    }
+}

@@ -1,0 +1,16 @@
+//! Membership, placement and balancing.
+//!
+//! A [`Controller`] runs on the leader of the control group and edits the cluster map. It decides where replicas and
+//! leaders should be; each shard's own Raft group carries the change out. Swaps and failover never wait for it.
+
+mod balancing;
+mod controller;
+mod membership;
+mod occupancy;
+mod placement;
+
+pub use controller::{ControlOptions, Controller, LeaderReport, WorkerReport};
+pub use membership::create_founding_map;
+
+/// The number of replicas of every shard.
+pub const REPLICA_COUNT: usize = 3;

@@ -1,0 +1,82 @@
+//! Changes to the set of nodes. Each function is idempotent, and leaves the map unchanged when it returns an error.
+
+use std::collections::BTreeSet;
+
+use kenvat_protocol::NodeId;
+use kenvat_protocol::cluster::{ClusterMap, NodeDescriptor, NodeRecord, NodeState};
+
+use crate::REPLICA_COUNT;
+
+/// Includes removed nodes, whose ids are never reused.
+const MAX_NODE_COUNT: usize = 4096;
+const MAX_NAME_BYTES: usize = 255;
+
+/// Returns the map of a new cluster, which has one node and no shards.
+pub fn create_founding_map(descriptor: NodeDescriptor) -> ClusterMap {
+    let founder = NodeRecord { id: NodeId::FOUNDER, descriptor, state: NodeState::Active };
+    ClusterMap { version: 1, nodes: vec![founder], placements: Vec::new() }
+}
+
+pub(crate) fn count_active_machines(map: &ClusterMap, excluded_node: Option<NodeId>) -> usize {
+    let nodes = map.nodes.iter().filter(|node| node.state == NodeState::Active && Some(node.id) != excluded_node);
+    nodes.map(|node| &node.descriptor.machine).collect::<BTreeSet<_>>().len()
+}
+
+pub(crate) fn join_node(map: &mut ClusterMap, descriptor: &NodeDescriptor) -> Result<NodeId, String> {
+    for (field, value) in [("address", &descriptor.address), ("machine", &descriptor.machine)] {
+        if value.is_empty() || value.len() > MAX_NAME_BYTES || value.contains(char::is_control) {
+            return Err(format!("{field} must have 1 to {MAX_NAME_BYTES} bytes and no control characters"));
+        }
+    }
+    if descriptor.worker_count == 0 {
+        return Err("worker_count must be at least 1".to_owned());
+    }
+    if let Some(node) = map.members().find(|node| node.descriptor.address == descriptor.address) {
+        let NodeDescriptor { address, machine, worker_count } = &node.descriptor;
+        if node.descriptor != *descriptor {
+            return Err(format!(
+                "address {address} belongs to node {}, with machine {machine:?} and worker_count {worker_count}; \
+                 start with those values, or remove that node first",
+                node.id
+            ));
+        }
+        return Ok(node.id);
+    }
+    if map.nodes.len() >= MAX_NODE_COUNT {
+        return Err(format!("the cluster has used all {MAX_NODE_COUNT} node ids"));
+    }
+    let id = NodeId(map.nodes.len() as u32 + 1);
+    map.nodes.push(NodeRecord { id, descriptor: descriptor.clone(), state: NodeState::Active });
+    Ok(id)
+}
+
+pub(crate) fn drain_node(map: &mut ClusterMap, node: NodeId) -> Result<(), String> {
+    let machine_count = count_active_machines(map, Some(node));
+    if machine_count < REPLICA_COUNT {
+        return Err(format!(
+            "draining node {node} would leave {machine_count} machines for {REPLICA_COUNT} replicas; add a node first"
+        ));
+    }
+    set_node_state(map, node, NodeState::Draining)
+}
+
+pub(crate) fn remove_node(map: &mut ClusterMap, node: NodeId) -> Result<(), String> {
+    if map.placements.is_empty() && node == NodeId::FOUNDER {
+        return Err(format!("node {node} holds the cluster map until the initial nodes have joined"));
+    }
+    let members = map.placements.iter().flat_map(|placement| placement.members());
+    match members.filter(|worker| worker.node() == node).count() {
+        0 => set_node_state(map, node, NodeState::Removed),
+        replica_count => Err(format!("node {node} still holds {replica_count} replicas; drain it first")),
+    }
+}
+
+pub(crate) fn set_node_state(map: &mut ClusterMap, node: NodeId, state: NodeState) -> Result<(), String> {
+    let record = map.nodes.iter_mut().find(|record| record.id == node);
+    let record = record.ok_or_else(|| format!("the cluster has no node {node}"))?;
+    if record.state == NodeState::Removed && state != NodeState::Removed {
+        return Err(format!("node {node} is removed; erase its data directory and join it as a new node"));
+    }
+    record.state = state;
+    Ok(())
+}

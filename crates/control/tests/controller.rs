@@ -1,0 +1,184 @@
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use kenvat_control::{ControlOptions, Controller, LeaderReport, WorkerReport, create_founding_map};
+use kenvat_protocol::cluster::{ClusterMap, ClusterSettings, NodeDescriptor, NodeState};
+use kenvat_protocol::operator::ControlRequest;
+use kenvat_protocol::{NodeId, ShardId, Timestamp, WorkerId};
+
+/// A controller with workers that carry out every placement within one second.
+struct TestCluster {
+    controller: Controller,
+    map: ClusterMap,
+    now: Timestamp,
+    silent_nodes: BTreeSet<NodeId>,
+    loads: BTreeMap<ShardId, u64>,
+}
+
+fn describe_node(node_index: u32, machine_index: u32, worker_count: u8) -> NodeDescriptor {
+    NodeDescriptor { address: format!("host:{node_index}"), machine: format!("machine-{machine_index}"), worker_count }
+}
+
+impl TestCluster {
+    fn new(node_count: u32, nodes_per_machine: u32, worker_count: u8) -> Self {
+        let settings = ClusterSettings { initial_node_count: node_count, shards_per_worker: 4, ..Default::default() };
+        let map = create_founding_map(describe_node(0, 0, worker_count));
+        let now = Timestamp::ZERO;
+        let controller = Controller::new(map.clone(), settings, ControlOptions::default(), now);
+        let mut cluster = Self { controller, map, now, silent_nodes: BTreeSet::new(), loads: BTreeMap::new() };
+        for index in 1..node_count {
+            assert!(cluster.map.placements.is_empty(), "shards were placed before all initial nodes joined");
+            let descriptor = describe_node(index, index / nodes_per_machine, worker_count);
+            cluster.send_request(ControlRequest::Join(descriptor)).unwrap();
+        }
+        cluster
+    }
+
+    fn send_request(&mut self, request: ControlRequest) -> Result<Option<NodeId>, String> {
+        let result = self.controller.handle_request(&request, self.now);
+        self.commit_map();
+        result
+    }
+
+    fn commit_map(&mut self) {
+        let Some(map) = self.controller.take_changed_map() else { return };
+        for placement in &map.placements {
+            let get_machine = |worker: &WorkerId| &map.get_node(worker.node()).unwrap().descriptor.machine;
+            assert_eq!(placement.replicas.len(), 3);
+            assert_eq!(placement.replicas.iter().map(get_machine).collect::<BTreeSet<_>>().len(), 3);
+        }
+        self.map = map;
+    }
+
+    fn run_seconds(&mut self, second_count: u32) {
+        for _ in 0..second_count {
+            self.now = self.now + Duration::from_secs(1);
+            let nodes = self.map.members().filter(|node| !self.silent_nodes.contains(&node.id));
+            let mut reports: BTreeMap<_, _> =
+                nodes.flat_map(|node| node.workers()).map(|id| (id, Vec::new())).collect();
+            for (shard, placement) in self.map.shards() {
+                let running: Vec<_> = placement.replicas.iter().filter(|id| reports.contains_key(id)).collect();
+                if running.len() >= 2 {
+                    let turns_per_s = self.loads.get(&shard).copied().unwrap_or(0);
+                    let report = LeaderReport { shard, turns_per_s, is_placement_reached: running.len() == 3 };
+                    reports.get_mut(running[0]).unwrap().push(report);
+                }
+            }
+            for (worker, led_shards) in reports {
+                let report = WorkerReport { map_version: self.map.version, led_shards, lost_nodes: Vec::new() };
+                self.controller.handle_report(worker, &report, self.now);
+            }
+            self.controller.handle_tick(self.now);
+            self.commit_map();
+        }
+    }
+
+    fn count_replicas(&self, node: NodeId) -> usize {
+        self.map.placements.iter().flat_map(|shard| shard.members()).filter(|worker| worker.node() == node).count()
+    }
+
+    fn count_led_shards(&self, node: NodeId) -> usize {
+        self.map.placements[1..].iter().filter(|shard| shard.replicas[0].node() == node).count()
+    }
+
+    fn assert_stable(&mut self) {
+        let expected_version = self.map.version;
+        self.run_seconds(60);
+        assert_eq!(self.map.version, expected_version);
+    }
+}
+
+#[test]
+fn places_shards_in_small_copysets_across_machines() {
+    for (node_count, nodes_per_machine, worker_count) in [(3, 1, 1), (6, 1, 4), (200, 1, 1), (100, 5, 1)] {
+        let mut cluster = TestCluster::new(node_count, nodes_per_machine, worker_count);
+        assert_eq!(cluster.map.shard_count(), node_count * u32::from(worker_count) * 4);
+        for worker in cluster.map.members().flat_map(|node| node.workers()) {
+            let shards = cluster.map.placements.iter().filter(|shard| shard.replicas.contains(&worker));
+            assert!(shards.flat_map(|shard| shard.members()).collect::<BTreeSet<_>>().len() <= 5);
+        }
+        cluster.run_seconds(1);
+        assert!(cluster.map.placements.iter().all(|shard| shard.is_initialized));
+        cluster.assert_stable();
+    }
+}
+
+#[test]
+fn waits_for_three_machines() {
+    assert!(TestCluster::new(4, 2, 1).map.placements.is_empty());
+}
+
+#[test]
+fn keeps_id_of_node_that_joins_again() {
+    let mut cluster = TestCluster::new(3, 1, 1);
+    assert_eq!(cluster.send_request(ControlRequest::Join(describe_node(1, 1, 1))), Ok(Some(NodeId(2))));
+    let reason = cluster.send_request(ControlRequest::Join(describe_node(1, 1, 2))).unwrap_err();
+    assert!(reason.contains("worker_count 1"), "{reason}");
+}
+
+#[test]
+fn replaces_silent_node_after_timeout_at_limited_rate() {
+    let mut cluster = TestCluster::new(10, 1, 1);
+    cluster.silent_nodes.insert(NodeId(5));
+    cluster.run_seconds(40);
+    assert!(cluster.map.placements.iter().all(|shard| shard.outgoing.is_empty()));
+    cluster.run_seconds(1);
+    let move_count = cluster.map.placements.iter().filter(|shard| !shard.outgoing.is_empty()).count();
+    assert!((1..=6).contains(&move_count), "move_count {move_count}");
+    cluster.run_seconds(10);
+    assert_eq!(cluster.count_replicas(NodeId(5)), 0);
+}
+
+#[test]
+fn keeps_replicas_when_many_nodes_are_silent() {
+    let mut cluster = TestCluster::new(10, 1, 1);
+    cluster.run_seconds(1);
+    cluster.silent_nodes.extend([2, 4, 6, 8].map(NodeId));
+    cluster.assert_stable();
+}
+
+#[test]
+fn drains_and_removes_node() {
+    let mut cluster = TestCluster::new(4, 1, 2);
+    assert!(cluster.send_request(ControlRequest::Remove(NodeId(1))).unwrap_err().contains("drain it first"));
+    cluster.send_request(ControlRequest::Drain(NodeId(1))).unwrap();
+    assert!(cluster.send_request(ControlRequest::Drain(NodeId(2))).unwrap_err().contains("2 machines"));
+    cluster.run_seconds(30);
+    cluster.send_request(ControlRequest::Remove(NodeId(1))).unwrap();
+    assert_eq!(cluster.map.nodes[0].state, NodeState::Removed);
+    assert!(cluster.send_request(ControlRequest::Activate(NodeId(1))).is_err());
+    assert_eq!(cluster.send_request(ControlRequest::Join(describe_node(0, 0, 2))), Ok(Some(NodeId(5))));
+}
+
+#[test]
+fn gives_replicas_and_leaders_to_new_node() {
+    let mut cluster = TestCluster::new(6, 1, 1);
+    cluster.send_request(ControlRequest::Join(describe_node(6, 6, 1))).unwrap();
+    cluster.run_seconds(60);
+    assert_eq!(cluster.count_replicas(NodeId(7)), 10);
+    assert_eq!(cluster.count_led_shards(NodeId(7)), 3);
+    cluster.assert_stable();
+}
+
+#[test]
+fn places_added_shards_on_workers_that_lead_fewest() {
+    let mut cluster = TestCluster::new(3, 1, 1);
+    cluster.send_request(ControlRequest::Join(describe_node(3, 3, 1))).unwrap();
+    cluster.send_request(ControlRequest::GrowShards { shard_count: 16 }).unwrap();
+    assert_eq!(cluster.count_led_shards(NodeId(4)), 4);
+    assert!(cluster.send_request(ControlRequest::GrowShards { shard_count: 15 }).is_err());
+}
+
+#[test]
+fn isolates_hot_shard_without_moving_it() {
+    let mut cluster = TestCluster::new(20, 1, 1);
+    cluster.loads = (1..=80).map(|shard| (ShardId(shard), 2_000)).collect();
+    cluster.loads.insert(ShardId(7), 48_000);
+    let expected_leader = cluster.map.placements[7].replicas[0];
+    cluster.run_seconds(60);
+    assert_eq!(cluster.map.placements[7].replicas[0], expected_leader);
+    assert_eq!(cluster.count_led_shards(expected_leader.node()), 1);
+    cluster.assert_stable();
+    cluster.loads.clear();
+    cluster.assert_stable();
+}
