@@ -17,6 +17,21 @@ pub const SCRATCH_BYTES: u32 = 65_536;
 pub const REFERENCE_TAG: u64 = 39;
 /// The object that the creator of a vat receives.
 pub const ROOT_OBJECT: u64 = 0;
+/// The kernel answers this method for every object of a Wasm vat, whatever methods the reference permits. The result is
+/// the map `{"role": text, "code_hash": hexadecimal text, "is_upgradable": bool}`.
+pub const ATTEST_METHOD: &str = "$attest";
+
+/// The largest payload that a contract or client can send, and the largest state chunk of an upgrade.
+pub const MAX_PAYLOAD_BYTES: usize = 1 << 20;
+/// The most references that a contract or client can send in one message.
+pub const MAX_MESSAGE_REFERENCES: usize = 1024;
+/// System contracts may exceed the two limits above by this factor, so that they can wrap whatever they receive.
+pub const SYSTEM_LIMIT_FACTOR: usize = 2;
+pub const MAX_METHOD_BYTES: usize = 64;
+/// The most methods that a restriction can list.
+pub const MAX_RESTRICTION_METHODS: usize = 32;
+/// Longer texts of [`Syscall::Log`] and [`Syscall::Abort`] are truncated.
+pub const MAX_LOG_BYTES: usize = 1024;
 
 macro_rules! define_codes {
     ($(#[$meta:meta])* $name:ident { $($(#[$variant_meta:meta])* $variant:ident = $code:literal,)* }) => {
@@ -101,7 +116,8 @@ pub struct Handle {
 
 impl Handle {
     pub const NONE: Self = Self { kind: 0, value: 0 };
-    /// `value` is an index into the c-list. Every received reference gets a new slot.
+    /// `value` names a c-list slot, in 63 opaque bits that are never zero. Every received reference gets a new slot,
+    /// except an unrestricted reference to an own object.
     pub const SLOT: u64 = 1;
     /// `value` is an object id that the guest chose. The kernel keeps no state for it.
     pub const OWN: u64 = 2;
@@ -119,8 +135,15 @@ define_codes! {
         Reply = 3,
         /// `id` is the timer id.
         Timer = 4,
-        /// The `Reply` or `Timer` turn for `id` failed, so its task must be freed. `status` is that turn's kind.
+        /// The `Reply` or `Timer` turn for `id` failed, so its task must be freed. `status` is that turn's kind, and the
+        /// payload is the UTF-8 text of the failure.
         Cleanup = 5,
+        /// An upgrade asks the old code for state chunk `id`, counted from 0. The turn calls [`Syscall::WriteState`].
+        /// No other turn runs between `Export` turns, and their heap changes are discarded if the upgrade fails.
+        Export = 6,
+        /// An upgrade gives state chunk `id` to the new code, as the payload. `status` is 1 for the last chunk, after
+        /// which the new code takes over. The new heap gets no `Start` turn.
+        Import = 7,
     }
 }
 
@@ -180,5 +203,22 @@ define_codes! {
         ResolveOwn = 11,
         /// `[output slice]`: fills the slice with random bytes.
         GetRandom = 12,
+        /// `[chunk slice, is_last]`: supplies the state chunk of an [`InputKind::Export`] turn, exactly once.
+        ///
+        /// In `Export` and `Import` turns, `Drop` and `CancelTimer` take effect only when the upgrade succeeds, while
+        /// `Send`, `Reply`, `SetTimer` and `Attenuate` return [`Status::Forbidden`].
+        WriteState = 13,
+        /// `[account, quota]`: returns the account's value of a [`Quota`]. For system contracts only.
+        GetQuota = 14,
+    }
+}
+
+define_codes! {
+    /// A limit per account that a system contract enforces on its own heap.
+    Quota {
+        /// Purses in one ledger.
+        Purses = 1,
+        /// Open offers in one ledger or one escrow.
+        OpenOffers = 2,
     }
 }
