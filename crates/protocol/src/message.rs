@@ -3,12 +3,32 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::codec::{DecodeError, Reader, write_bytes, write_value, write_varint};
 use crate::{AccountId, Status, VatId};
 
+/// The largest payload that a contract receives or sends.
+pub const MAX_PAYLOAD_BYTES: usize = 1 << 20;
+pub const MAX_REFERENCE_COUNT: usize = 4096;
+pub const MAX_METHOD_BYTES: usize = 64;
+/// The most methods that a restriction can list.
+pub const MAX_RESTRICTION_METHOD_COUNT: usize = 32;
+
+const REFERENCE_IS_REPLY: u8 = 0;
+const REFERENCE_IS_UNRESTRICTED: u8 = 1;
+const REFERENCE_IS_RESTRICTED: u8 = 2;
+
+const FLAG_IS_REPLY: u8 = 1;
+const FLAG_IS_PRE_ADMITTED: u8 = 1 << 1;
+const FLAG_HAS_REPLY_TARGET: u8 = 1 << 2;
+/// The reply goes to a vat other than the sender.
+const FLAG_HAS_REPLY_VAT: u8 = 1 << 3;
+const FLAG_HAS_REFERENCES: u8 = 1 << 4;
+
 /// A limit on the use of a reference. It only ever narrows.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Restriction {
     /// The permitted methods, sorted. `None` permits all.
     pub methods: Option<Vec<String>>,
@@ -16,13 +36,13 @@ pub struct Restriction {
 }
 
 /// The single-use right to answer call `call_id` of `vat`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplyTarget {
     pub vat: VatId,
     pub call_id: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ObjectReference {
     pub vat: VatId,
     pub object_id: u64,
@@ -52,11 +72,186 @@ pub struct Message {
     pub payload: Bytes,
 }
 
+impl ObjectReference {
+    pub const fn new(vat: VatId, object_id: u64) -> Self {
+        Self { vat, object_id, restriction: None }
+    }
+
+    /// Returns whether the restriction allows a call of `method` at `time_us`.
+    #[inline]
+    pub fn permits(&self, method: &[u8], time_us: u64) -> bool {
+        self.restriction.as_deref().is_none_or(|Restriction { methods, expiry_us }| {
+            expiry_us.is_none_or(|expiry_us| time_us < expiry_us)
+                && methods.as_ref().is_none_or(|methods| methods.iter().any(|name| name.as_bytes() == method))
+        })
+    }
+
+    /// Returns a reference that permits only what both `self` and the arguments permit.
+    ///
+    /// Fails with [`Status::LimitExceeded`] past [`MAX_RESTRICTION_METHOD_COUNT`] or [`MAX_METHOD_BYTES`].
+    pub fn attenuate(&self, methods: Option<Vec<String>>, expiry_us: Option<u64>) -> Result<Self, Status> {
+        let mut restriction = self.restriction.as_deref().cloned().unwrap_or_default();
+        if let Some(mut methods) = methods {
+            if methods.len() > MAX_RESTRICTION_METHOD_COUNT || methods.iter().any(|name| name.len() > MAX_METHOD_BYTES)
+            {
+                return Err(Status::LimitExceeded);
+            }
+            methods.retain(|name| restriction.methods.as_ref().is_none_or(|permitted| permitted.contains(name)));
+            methods.sort_unstable();
+            methods.dedup();
+            restriction.methods = Some(methods);
+        }
+        restriction.expiry_us = restriction.expiry_us.into_iter().chain(expiry_us).min();
+        let restriction = (restriction != Restriction::default()).then(|| Arc::new(restriction));
+        Ok(Self { vat: self.vat, object_id: self.object_id, restriction })
+    }
+
+    #[inline]
+    pub fn encode(&self, output: &mut Vec<u8>) {
+        output.push(if self.restriction.is_some() { REFERENCE_IS_RESTRICTED } else { REFERENCE_IS_UNRESTRICTED });
+        write_varint(output, self.vat.0);
+        write_varint(output, self.object_id);
+        if let Some(restriction) = &self.restriction {
+            write_value(output, restriction);
+        }
+    }
+
+    #[inline]
+    pub fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        match Reference::decode(reader)? {
+            Reference::Object(object) => Ok(object),
+            Reference::Reply(_) => {
+                Err(DecodeError::InvalidValue { field: "object reference kind", value: REFERENCE_IS_REPLY.into() })
+            }
+        }
+    }
+}
+
+impl Reference {
+    /// Returns the vat that the reference points into.
+    pub fn vat(&self) -> VatId {
+        match self {
+            Self::Object(object) => object.vat,
+            Self::Reply(target) => target.vat,
+        }
+    }
+
+    #[inline]
+    pub fn encode(&self, output: &mut Vec<u8>) {
+        match self {
+            Self::Object(object) => object.encode(output),
+            Self::Reply(target) => {
+                output.push(REFERENCE_IS_REPLY);
+                write_varint(output, target.vat.0);
+                write_varint(output, target.call_id);
+            }
+        }
+    }
+
+    #[inline]
+    pub fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let (kind, vat, id) = (reader.read_u8()?, VatId(reader.read_varint()?), reader.read_varint()?);
+        let restriction = match kind {
+            REFERENCE_IS_REPLY => return Ok(Self::Reply(ReplyTarget { vat, call_id: id })),
+            REFERENCE_IS_UNRESTRICTED => None,
+            REFERENCE_IS_RESTRICTED => Some(reader.read_value()?),
+            _ => return Err(DecodeError::InvalidValue { field: "reference kind", value: kind.into() }),
+        };
+        Ok(Self::Object(ObjectReference { vat, object_id: id, restriction }))
+    }
+}
+
 impl Message {
+    /// Returns a reply without references.
+    pub fn new_reply(sender: VatId, account: AccountId, target: ReplyTarget, status: Status, payload: Bytes) -> Self {
+        Self { sender, account, kind: MessageKind::Reply { target, status }, references: SmallVec::new(), payload }
+    }
+
+    pub fn new_error_reply(
+        sender: VatId,
+        account: AccountId,
+        target: ReplyTarget,
+        status: Status,
+        text: impl Into<String>,
+    ) -> Self {
+        Self::new_reply(sender, account, target, status, text.into().into())
+    }
+
+    #[inline]
     pub fn receiver(&self) -> VatId {
         match &self.kind {
             MessageKind::Call { target, .. } => target.vat,
             MessageKind::Reply { target, .. } => target.vat,
         }
+    }
+
+    /// Appends the encoding. It ends with the payload, so the container must record its length.
+    pub fn encode(&self, output: &mut Vec<u8>) {
+        let flags_offset = output.len();
+        let mut flags = 0;
+        output.push(flags);
+        write_varint(output, self.sender.0);
+        write_varint(output, self.account.0);
+        match &self.kind {
+            MessageKind::Call { target, method, reply, is_pre_admitted } => {
+                target.encode(output);
+                write_bytes(output, method);
+                if *is_pre_admitted {
+                    flags |= FLAG_IS_PRE_ADMITTED;
+                }
+                if let Some(reply) = reply {
+                    flags |= FLAG_HAS_REPLY_TARGET;
+                    write_varint(output, reply.call_id);
+                    if reply.vat != self.sender {
+                        flags |= FLAG_HAS_REPLY_VAT;
+                        write_varint(output, reply.vat.0);
+                    }
+                }
+            }
+            MessageKind::Reply { target, status } => {
+                flags |= FLAG_IS_REPLY;
+                write_varint(output, target.vat.0);
+                write_varint(output, target.call_id);
+                output.push(*status as u8);
+            }
+        }
+        if !self.references.is_empty() {
+            flags |= FLAG_HAS_REFERENCES;
+            write_varint(output, self.references.len() as u64);
+            self.references.iter().for_each(|reference| reference.encode(output));
+        }
+        output[flags_offset] = flags;
+        output.extend_from_slice(&self.payload);
+    }
+
+    /// Decodes all of `encoded`. The method and the payload share its buffer.
+    pub fn decode(encoded: &Bytes) -> Result<Self, DecodeError> {
+        let mut reader = Reader::new(encoded);
+        let flags = reader.read_u8()?;
+        let (sender, account) = (VatId(reader.read_varint()?), AccountId(reader.read_varint()?));
+        let kind = if flags & FLAG_IS_REPLY == 0 {
+            let target = ObjectReference::decode(&mut reader)?;
+            let method = encoded.slice_ref(reader.read_bytes()?);
+            let mut reply = None;
+            if flags & FLAG_HAS_REPLY_TARGET != 0 {
+                let call_id = reader.read_varint()?;
+                let vat = if flags & FLAG_HAS_REPLY_VAT == 0 { sender } else { VatId(reader.read_varint()?) };
+                reply = Some(ReplyTarget { vat, call_id });
+            }
+            MessageKind::Call { target, method, reply, is_pre_admitted: flags & FLAG_IS_PRE_ADMITTED != 0 }
+        } else {
+            let target = ReplyTarget { vat: VatId(reader.read_varint()?), call_id: reader.read_varint()? };
+            let code = reader.read_u8()?;
+            let status = Status::from_code(code.into());
+            let status = status.ok_or(DecodeError::InvalidValue { field: "status", value: code.into() })?;
+            MessageKind::Reply { target, status }
+        };
+        let mut references = SmallVec::new();
+        if flags & FLAG_HAS_REFERENCES != 0 {
+            for _ in 0..reader.read_varint()? {
+                references.push(Reference::decode(&mut reader)?);
+            }
+        }
+        Ok(Self { sender, account, kind, references, payload: encoded.slice_ref(reader.remaining()) })
     }
 }

@@ -3,11 +3,27 @@
 //! Requests and responses may be lost, duplicated or reordered. Commands are numbered by the client and events by the
 //! session, both from 1. The client repeats `Resume` while it waits, and resends the commands that were not admitted.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::VatId;
+
+/// The largest payload of a call to a built-in object, which may carry a module. The limits in [`crate::message`]
+/// apply to everything else.
+pub const MAX_BUILT_IN_PAYLOAD_BYTES: usize = 9 << 20;
+/// A call is refused with `Overloaded` while this many of the session's calls are unanswered.
+pub const MAX_PENDING_CALL_COUNT: u64 = 1 << 20;
+/// While a session's unconfirmed events take this many bytes, it admits no command and refuses calls to its objects.
+pub const MAX_SAVED_EVENT_BYTES: u64 = 64 << 20;
+/// While a session holds this many slots, its calls are refused with `QuotaExceeded`.
+pub const MAX_SLOT_COUNT: u64 = 1 << 22;
+/// One `Resume` sends saved events until they take this many bytes. The client resumes again for the rest.
+pub const MAX_RESUME_BYTES: usize = 1 << 20;
+/// A session expires after this time without a request.
+pub const SESSION_IDLE_TIMEOUT: Duration = Duration::from_secs(100 * 24 * 3600);
 
 /// Names a session and proves the right to use it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,7 +75,8 @@ pub enum Command {
 pub enum SessionRequest {
     /// Opens a session. While it exists, a repeat with the same `key` returns the same session.
     Open { request_id: u64, token_secret: [u8; 32], key: SessionKey },
-    /// Submits command `sequence`, and confirms the events through `confirmed_event`.
+    /// Submits command `sequence`, confirms the events through `confirmed_event`, and directs events to this
+    /// connection. A duplicate is ignored.
     Submit { credential: SessionCredential, sequence: u64, confirmed_event: u64, command: Command },
     /// Directs events to this connection, and requests `Resumed` and the saved events after `received_event`.
     Resume { credential: SessionCredential, confirmed_event: u64, received_event: u64 },
