@@ -1,0 +1,68 @@
+//! The disk as storage sees it: one flat directory of files.
+
+mod os;
+mod simulated;
+
+use std::io;
+use std::sync::Arc;
+
+pub use os::OsFileSystem;
+pub use simulated::{DiskImage, SimulatedFileSystem};
+
+/// The alignment of the address, offset and length of a write to a file opened with [`Caching::Direct`].
+pub const DIRECT_ALIGNMENT_BYTES: usize = 4096;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Caching {
+    Buffered,
+    /// Bypasses the page cache where the file system permits it.
+    Direct,
+}
+
+/// One directory. A created, renamed or removed name survives a power loss only after `sync_directory`.
+pub trait FileSystem: Send + Sync {
+    fn list_files(&self) -> io::Result<Vec<String>>;
+
+    /// Creates an empty file, or truncates an existing one.
+    fn create_file(&self, name: &str, caching: Caching) -> io::Result<Arc<dyn File>>;
+
+    fn open_file(&self, name: &str, caching: Caching) -> io::Result<Arc<dyn File>>;
+
+    fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()>;
+
+    fn remove_file(&self, name: &str) -> io::Result<()>;
+
+    fn sync_directory(&self) -> io::Result<()>;
+}
+
+/// An open file. A write survives a power loss only after `sync_data`.
+pub trait File: Send + Sync {
+    fn get_size(&self) -> io::Result<u64>;
+
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+
+    fn write_all_at(&self, data: &[u8], offset: u64) -> io::Result<()>;
+
+    /// After a failure, the earlier writes may be lost even if a later call succeeds.
+    fn sync_data(&self) -> io::Result<()>;
+
+    /// Hints that a range will be read soon.
+    fn prefetch_range(&self, _offset: u64, _length: u64) {}
+}
+
+/// Zero-initialized memory whose address suits direct I/O.
+pub(crate) struct AlignedBuffer {
+    allocation: Vec<u8>,
+}
+
+impl AlignedBuffer {
+    pub fn new(length: usize) -> Self {
+        Self { allocation: vec![0; length + DIRECT_ALIGNMENT_BYTES] }
+    }
+
+    pub fn as_mut_slice(&mut self) -> &mut [u8] {
+        let length = self.allocation.len() - DIRECT_ALIGNMENT_BYTES;
+        let start = self.allocation.as_ptr().addr().wrapping_neg() % DIRECT_ALIGNMENT_BYTES;
+        &mut self.allocation[start..start + length]
+    }
+}

@@ -1,0 +1,122 @@
+//! A directory of the operating system.
+
+use std::fs::{self, OpenOptions};
+use std::io;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use super::{AlignedBuffer, Caching, DIRECT_ALIGNMENT_BYTES, File, FileSystem};
+
+/// A directory that this value holds an exclusive lock on.
+pub struct OsFileSystem {
+    path: PathBuf,
+    directory: fs::File,
+}
+
+impl OsFileSystem {
+    /// Creates the directory durably if it is absent. Fails if another `OsFileSystem` uses it.
+    pub fn new(path: impl AsRef<Path>) -> io::Result<Self> {
+        let path = std::path::absolute(path)?;
+        let describe = |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", path.display()));
+        create_directory(&path).map_err(describe)?;
+        let directory = fs::File::open(&path).map_err(describe)?;
+        directory.try_lock().map_err(|error| match error {
+            fs::TryLockError::WouldBlock => {
+                describe(io::Error::new(io::ErrorKind::ResourceBusy, "directory is in use by another process"))
+            }
+            fs::TryLockError::Error(error) => describe(error),
+        })?;
+        Ok(Self { path, directory })
+    }
+
+    fn open_with(&self, name: &str, caching: Caching, options: &mut OpenOptions) -> io::Result<Arc<dyn File>> {
+        let file = options.read(true).write(true).mode(0o600).open(self.path.join(name))?;
+        let is_direct = caching == Caching::Direct && enable_direct_io(&file);
+        Ok(Arc::new(OsFile { file, is_direct }))
+    }
+}
+
+/// Creates `path` and its missing ancestors, and syncs each new name into its parent.
+fn create_directory(path: &Path) -> io::Result<()> {
+    let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+    fs::create_dir_all(path)?;
+    path.ancestors().skip(1).take(missing_count).try_for_each(|parent| fs::File::open(parent)?.sync_all())
+}
+
+/// Returns false if the file system has no direct I/O.
+#[cfg(target_os = "linux")]
+fn enable_direct_io(file: &fs::File) -> bool {
+    rustix::fs::fcntl_setfl(file, rustix::fs::OFlags::DIRECT).is_ok()
+}
+
+#[cfg(not(target_os = "linux"))]
+fn enable_direct_io(_file: &fs::File) -> bool {
+    false
+}
+
+impl FileSystem for OsFileSystem {
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        fs::read_dir(&self.path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+    }
+
+    fn create_file(&self, name: &str, caching: Caching) -> io::Result<Arc<dyn File>> {
+        self.open_with(name, caching, OpenOptions::new().create(true).truncate(true))
+    }
+
+    fn open_file(&self, name: &str, caching: Caching) -> io::Result<Arc<dyn File>> {
+        self.open_with(name, caching, &mut OpenOptions::new())
+    }
+
+    fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
+        fs::rename(self.path.join(old_name), self.path.join(new_name))
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path.join(name))
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        self.directory.sync_all()
+    }
+}
+
+struct OsFile {
+    file: fs::File,
+    is_direct: bool,
+}
+
+impl File for OsFile {
+    fn get_size(&self) -> io::Result<u64> {
+        Ok(self.file.metadata()?.len())
+    }
+
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        if !self.is_direct {
+            return self.file.read_exact_at(buffer, offset);
+        }
+        let start = (offset % DIRECT_ALIGNMENT_BYTES as u64) as usize;
+        let end = start + buffer.len();
+        let mut aligned = AlignedBuffer::new(end.next_multiple_of(DIRECT_ALIGNMENT_BYTES));
+        let aligned = aligned.as_mut_slice();
+        if self.file.read_at(aligned, offset - start as u64)? < end {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        buffer.copy_from_slice(&aligned[start..end]);
+        Ok(())
+    }
+
+    fn write_all_at(&self, data: &[u8], offset: u64) -> io::Result<()> {
+        self.file.write_all_at(data, offset)
+    }
+
+    fn sync_data(&self) -> io::Result<()> {
+        self.file.sync_data()
+    }
+
+    #[cfg(target_os = "linux")]
+    fn prefetch_range(&self, offset: u64, length: u64) {
+        // A refused hint only makes the later read slower.
+        _ = rustix::fs::fadvise(&self.file, offset, std::num::NonZeroU64::new(length), rustix::fs::Advice::WillNeed);
+    }
+}

@@ -1,0 +1,70 @@
+//! The limits of one worker's storage.
+
+use std::time::Duration;
+
+/// Any of these may change between two starts on the same directory.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StorageOptions {
+    /// The size of the first log segment. Later ones grow with the log.
+    pub min_segment_bytes: u64,
+    pub max_segment_bytes: u64,
+    /// A log below this size is never truncated.
+    pub min_log_bytes: u64,
+    /// A log above this size is truncated regardless of `log_retention`. An open snapshot doubles it.
+    pub max_log_bytes: u64,
+    /// How long entries stay readable, so that a restarted peer needs no snapshot.
+    pub log_retention: Duration,
+    /// How much of the newest entries stays in memory.
+    pub entry_cache_bytes: usize,
+    /// A replica is flushed once its applied batches reach this size. It bounds the time of the first read.
+    pub replica_memtable_bytes: usize,
+    /// Above this total the largest memtable is flushed. At twice this total, log writes wait for flushes.
+    pub total_memtable_bytes: usize,
+    /// How many tables of similar size are merged into one.
+    pub merge_fan_in: usize,
+    /// How much one background job merges or scrubs before other jobs get their turn.
+    pub job_step_bytes: usize,
+    /// How many files stay open for reads.
+    pub max_open_files: usize,
+    /// The delay between two verifications of all stored data.
+    pub scrub_interval: Duration,
+}
+
+impl Default for StorageOptions {
+    fn default() -> Self {
+        Self {
+            min_segment_bytes: 512 << 10,
+            max_segment_bytes: 16 << 20,
+            min_log_bytes: 16 << 20,
+            max_log_bytes: 384 << 20,
+            log_retention: Duration::from_secs(10),
+            entry_cache_bytes: 32 << 20,
+            replica_memtable_bytes: 8 << 20,
+            total_memtable_bytes: 64 << 20,
+            merge_fan_in: 8,
+            job_step_bytes: 4 << 20,
+            max_open_files: 128,
+            scrub_interval: Duration::from_secs(3600),
+        }
+    }
+}
+
+impl StorageOptions {
+    /// Returns limits so low that a few hundred writes cause flushes, merges, truncation and scrubbing.
+    pub fn for_simulation() -> Self {
+        Self {
+            min_segment_bytes: 32 << 10,
+            max_segment_bytes: 128 << 10,
+            min_log_bytes: 128 << 10,
+            max_log_bytes: 512 << 10,
+            log_retention: Duration::from_secs(1),
+            entry_cache_bytes: 16 << 10,
+            replica_memtable_bytes: 16 << 10,
+            total_memtable_bytes: 64 << 10,
+            merge_fan_in: 3,
+            job_step_bytes: 64 << 10,
+            max_open_files: 4,
+            scrub_interval: Duration::from_secs(3),
+        }
+    }
+}
