@@ -1,0 +1,130 @@
+//! The arguments and results of a ledger's methods. `R` is the type of a reference.
+
+use alloc::string::String;
+use alloc::vec::Vec;
+
+use crate::{Amount, Decode, Encode, Handle};
+
+/// Names a purse within its ledger. It is never reused and confers no authority. The treasury is purse 0.
+pub type PurseId = u64;
+
+/// The item ids from `first` through `last`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[value(crate = crate)]
+pub struct ItemRange {
+    pub first: u64,
+    pub last: u64,
+}
+
+/// Everything that a ledger will ever hold. It starts in the treasury.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[value(crate = crate)]
+pub enum Supply {
+    Units(u64),
+    Items(ItemRange),
+}
+
+/// The argument with which a ledger is created.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[value(crate = crate)]
+pub struct LedgerOptions<R = Handle> {
+    /// A label for people. Only the vat id identifies a ledger.
+    pub name: String,
+    pub supply: Supply,
+    /// The object that approves each new purse, transfer and offer.
+    pub policy: Option<R>,
+    pub policy_timeout_us: Option<u64>,
+}
+
+impl<R> LedgerOptions<R> {
+    pub fn new(name: impl Into<String>, supply: Supply) -> Self {
+        Self { name: name.into(), supply, policy: None, policy_timeout_us: None }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[value(crate = crate, extensible)]
+pub struct LedgerInfo {
+    pub name: String,
+    pub supply: Supply,
+    /// The vat id of the policy.
+    pub policy: Option<u64>,
+}
+
+/// One part of a long list.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[value(crate = crate, extensible)]
+pub struct Page<T> {
+    pub entries: Vec<T>,
+    /// The cursor of the next page. It is absent on the last page.
+    pub next: Option<u64>,
+}
+
+/// The progress of an audit.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[value(crate = crate, extensible)]
+pub struct Audit {
+    /// The argument with which to continue this audit.
+    pub run: u64,
+    /// Present once the audit is complete.
+    pub report: Option<AuditReport>,
+}
+
+/// The totals of a ledger at the turn that completed an audit, in units or items. They saturate at `u64::MAX`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[value(crate = crate, extensible)]
+pub struct AuditReport {
+    /// Whether `purse_total + hold_total = supply_total`, computed without saturation.
+    pub is_balanced: bool,
+    pub supply_total: u64,
+    /// Includes the treasury.
+    pub purse_total: u64,
+    pub hold_total: u64,
+    pub purse_count: u64,
+    pub hold_count: u64,
+}
+
+/// What one account uses of a ledger or an escrow.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[value(crate = crate, extensible)]
+pub struct AccountUsage {
+    pub offer_weight: u32,
+    /// Zero for an escrow.
+    pub purse_count: u32,
+}
+
+/// The notification of a transfer, for the listener of the purse that received it.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[value(crate = crate, extensible)]
+pub struct Deposit {
+    pub source: PurseId,
+    pub destination: PurseId,
+    pub amount: Amount,
+    pub memo: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[value(crate = crate)]
+pub enum Operation {
+    CreatePurse,
+    /// A transfer into a new purse.
+    Withdraw,
+    Transfer,
+    Offer,
+}
+
+/// An operation that waits for the issuer's policy.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[value(crate = crate, compact, extensible)]
+pub struct PolicyRequest {
+    pub operation: Operation,
+    /// The account that requests the operation.
+    pub account: u64,
+    /// The purse that is debited.
+    pub source: Option<PurseId>,
+    pub amount: Option<Amount>,
+    /// The vat id of an offer's agent.
+    pub agent: Option<u64>,
+    /// The purse that a transfer credits.
+    pub destination: Option<PurseId>,
+}

@@ -1,0 +1,46 @@
+//! The values that contracts and clients exchange.
+//!
+//! A payload is CBOR with definite lengths. A reference is tag 39 around an index into the table of [`Handle`]s that
+//! travels beside the payload. The arguments of a call are an array, which a tuple encodes.
+//!
+//! ```
+//! use kenvat_interface::{Amount, decode_payload, encode_payload};
+//!
+//! let (bytes, mut handles) = encode_payload(&(Amount::Units(120), "memo"));
+//! let (amount, memo): (Amount, &str) = decode_payload(&bytes, &mut handles)?;
+//! assert_eq!((amount, memo), (Amount::Units(120), "memo"));
+//! # Ok::<(), kenvat_interface::Error>(())
+//! ```
+#![no_std]
+
+extern crate alloc;
+
+mod amount;
+mod buffer;
+mod cbor;
+mod decoder;
+mod encoded;
+mod encoder;
+mod error;
+mod fields;
+mod ledger;
+pub mod limits;
+mod offer;
+mod values;
+
+pub use amount::Amount;
+pub use decoder::{Decode, Decoder, decode_payload};
+pub use encoded::{Data, Encoded, List};
+pub use encoder::{Encode, EncodeAs, Encoder, encode_payload};
+pub use error::{Error, Result};
+pub use fields::{FieldReader, Schema};
+pub use kenvat_abi::{Handle, Role, Status};
+pub use kenvat_sdk_macros::{Decode, Encode};
+pub use ledger::{
+    AccountUsage, Audit, AuditReport, Deposit, ItemRange, LedgerInfo, LedgerOptions, Operation, Page, PolicyRequest,
+    PurseId, Supply,
+};
+pub use offer::{
+    Allocation, CloseReason, Fee, HoldInfo, OfferId, OfferInfo, OfferState, OfferView, Outcome, Receipt, Terms,
+};
+pub use values::{ByteString, NoArguments};

@@ -1,0 +1,26 @@
+//! The limits of the ledger and the escrow.
+
+/// Items in one amount, and in everything that the offers of one settlement give.
+pub const MAX_ITEM_COUNT: usize = 4096;
+/// The encoded size of the value that an offer carries to its agent.
+pub const MAX_DATA_BYTES: usize = 1024;
+pub const MAX_MEMO_BYTES: usize = 256;
+pub const MAX_METADATA_BYTES: usize = 1024;
+/// A longer reason from an agent or a policy is truncated.
+pub const MAX_REASON_BYTES: usize = 256;
+/// The longest time for which an offer stays open: 366 days.
+pub const MAX_TIMEOUT_US: u64 = 366 * 24 * 3600 * 1_000_000;
+/// Offers in one settlement, and fees in one settlement.
+pub const MAX_SETTLEMENT_ENTRY_COUNT: usize = 64;
+/// Entries in one [`crate::Page`].
+pub const MAX_PAGE_ENTRY_COUNT: usize = 256;
+
+pub const DEFAULT_POLICY_TIMEOUT_US: u64 = 30_000_000;
+/// The purses of one ledger.
+pub const PURSE_CAPACITY: u32 = 1 << 24;
+/// The weight of all open offers in one ledger or escrow.
+pub const OFFER_CAPACITY: u32 = 1 << 22;
+/// The items of one ledger outside its treasury.
+pub const ISSUED_ITEM_CAPACITY: u32 = 1 << 23;
+/// The memory that one ledger spends on the metadata of items.
+pub const METADATA_CAPACITY_BYTES: u32 = 256 << 20;

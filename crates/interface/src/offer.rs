@@ -1,0 +1,156 @@
+//! Offers, settlements and receipts. `R` is the type of a reference.
+
+use alloc::string::String;
+use core::time::Duration;
+
+use crate::{Amount, Data, Decode, Encode, Handle, PurseId};
+
+/// Names an open offer at its escrow and its agent. It confers no authority.
+pub type OfferId = u64;
+
+/// What an offer gives and wants. It needs `timeout_us`, `deadline_us` or both; the earlier one applies.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[value(crate = crate, compact)]
+pub struct Terms {
+    pub give: Amount,
+    /// The least that the offer accepts, from the ledger of its destination purse.
+    pub want: Amount,
+    /// A value for the agent, such as a swap id.
+    pub data: Data,
+    /// Microseconds since the Unix epoch.
+    pub deadline_us: Option<u64>,
+    /// Microseconds from the offer's arrival at the escrow.
+    pub timeout_us: Option<u64>,
+    /// Whether the offer may be cancelled before its deadline. The default is true.
+    pub is_cancellable: Option<bool>,
+}
+
+impl Terms {
+    pub fn new(give: impl Into<Amount>, want: impl Into<Amount>) -> Self {
+        let (give, want) = (give.into(), want.into());
+        Self { give, want, data: Data::default(), deadline_us: None, timeout_us: None, is_cancellable: None }
+    }
+
+    pub fn with_data(self, data: &(impl Encode + ?Sized)) -> Self {
+        Self { data: Data::new(data), ..self }
+    }
+
+    pub fn with_deadline_us(self, deadline_us: u64) -> Self {
+        Self { deadline_us: Some(deadline_us), ..self }
+    }
+
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout_us: Some(timeout.as_micros().try_into().unwrap_or(u64::MAX)), ..self }
+    }
+
+    /// Binds the offer until its deadline, as an auction requires of a bid.
+    pub fn forbid_cancel(self) -> Self {
+        Self { is_cancellable: Some(false), ..self }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[value(crate = crate)]
+pub enum Outcome {
+    Paid,
+    Refunded,
+}
+
+/// The end of an offer. It is sent after every purse that it mentions was credited.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[value(crate = crate, extensible)]
+pub struct Receipt<R = Handle> {
+    pub outcome: Outcome,
+    /// The payout to the destination purse, or the refund to the source purse.
+    pub amount: Amount,
+    /// The part of a paid offer's `give` that returned to the source purse.
+    pub change: Option<Amount>,
+    /// Why the offer was refunded: `cancelled`, `expired`, `rejected: ...` or `declined: ...`.
+    pub reason: Option<String>,
+    /// The new purse that holds the payout, if the destination was unusable.
+    pub purse: Option<R>,
+}
+
+/// An offer as its agent sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[value(crate = crate, compact, extensible)]
+pub struct OfferView {
+    pub id: OfferId,
+    /// The account that made the offer.
+    pub account: u64,
+    /// The vat id of the ledger that holds `give`.
+    pub give_ledger: u64,
+    pub give: Amount,
+    pub want_ledger: u64,
+    pub want: Amount,
+    pub deadline_us: u64,
+    pub is_cancellable: bool,
+}
+
+/// Why an offer ended without its agent's decision.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[value(crate = crate)]
+pub enum CloseReason {
+    Cancelled,
+    Expired,
+}
+
+/// One offer's share of a settlement.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[value(crate = crate, compact)]
+pub struct Allocation {
+    pub offer_id: OfferId,
+    /// What the offer receives from the ledger that it names. It must cover the offer's `want`.
+    pub payout: Amount,
+    /// The part of the offer's `give` that returns to its source purse.
+    pub change: Option<Amount>,
+}
+
+/// A share of a settlement that goes to a purse of the agent's choice.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[value(crate = crate, compact)]
+pub struct Fee<R = Handle> {
+    pub destination: R,
+    pub amount: Amount,
+}
+
+/// What an offer is waiting for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[value(crate = crate)]
+pub enum OfferState {
+    /// The issuer's policy has not answered for this offer or for an earlier operation of its purse. No hold exists.
+    AwaitingPolicy,
+    /// The escrow waits for the agent, a cancel or the deadline.
+    Open,
+    /// The escrow has decided, and its payout or refund is on the way to the ledger.
+    AwaitingPayout,
+}
+
+/// An offer as its ledger knows it.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[value(crate = crate, extensible)]
+pub struct HoldInfo {
+    /// The name that the caller gave the offer.
+    pub offer_key: u64,
+    pub amount: Amount,
+    /// The vat id of the escrow. It is absent while the offer awaits the policy.
+    pub escrow: Option<u64>,
+}
+
+/// The result of inspecting one offer.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[value(crate = crate, extensible)]
+pub struct OfferInfo {
+    pub state: OfferState,
+    /// The vat id of the policy, agent or ledger that acts next.
+    pub waiting_for: u64,
+    pub give_ledger: u64,
+    pub purse: PurseId,
+    pub offer_key: u64,
+    pub give: Amount,
+    /// This field and the following ones are known while the offer is open.
+    pub id: Option<OfferId>,
+    pub want_ledger: Option<u64>,
+    pub want: Option<Amount>,
+    pub deadline_us: Option<u64>,
+}

@@ -1,0 +1,19 @@
+//! The built system and example contracts, so that building kenvat needs no Wasm toolchain.
+//!
+//! `cargo xtask build-modules` writes the files, and `cargo xtask check-modules` fails if they are stale.
+
+/// The system contract that holds one issuer's purses and holds.
+pub const LEDGER: &[u8] = include_bytes!("../wasm/ledger.wasm");
+/// The system contract that decides the offers made to one shard's agents.
+pub const ESCROW: &[u8] = include_bytes!("../wasm/escrow.wasm");
+
+/// Holds purses and makes offers for its owner.
+pub const TRADER: &[u8] = include_bytes!("../wasm/trader.wasm");
+/// Settles pairs of offers that carry the same swap id.
+pub const SWAP_AGENT: &[u8] = include_bytes!("../wasm/swap-agent.wasm");
+/// Issues a right from its mint, and can act as the ledger's policy.
+pub const CURRENCY_ISSUER: &[u8] = include_bytes!("../wasm/currency-issuer.wasm");
+/// Sends numbered messages, and counts those that arrive out of sequence.
+pub const SEQUENCE_CHECKER: &[u8] = include_bytes!("../wasm/sequence-checker.wasm");
+/// Stores bytes and references under string keys.
+pub const REGISTRY: &[u8] = include_bytes!("../wasm/registry.wasm");
