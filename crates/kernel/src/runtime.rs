@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use kenvat_protocol::state::StateReader;
 use kenvat_protocol::{Clock, TokenHash};
+use kenvat_sandbox::Engine;
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 
@@ -27,6 +28,7 @@ pub struct Runtime {
 impl Runtime {
     /// `seed` must be secret and differ on every start, because contracts draw random bytes from it.
     pub fn new(
+        engine: Engine,
         options: KernelOptions,
         system_modules: SystemModules,
         admin_token_hash: TokenHash,

@@ -14,8 +14,6 @@ use crate::VatId;
 /// The largest payload of a call to a built-in object, which may carry a module. The limits in [`crate::message`]
 /// apply to everything else.
 pub const MAX_BUILT_IN_PAYLOAD_BYTES: usize = 9 << 20;
-/// A call is refused with `Overloaded` while this many of the session's calls are unanswered.
-pub const MAX_PENDING_CALL_COUNT: u64 = 1 << 20;
 /// While a session's unconfirmed events take this many bytes, it admits no command and refuses calls to its objects.
 pub const MAX_SAVED_EVENT_BYTES: u64 = 64 << 20;
 /// While a session holds this many slots, its calls are refused with `QuotaExceeded`.
@@ -79,7 +77,7 @@ pub enum SessionRequest {
     /// connection. A duplicate is ignored.
     Submit { credential: SessionCredential, sequence: u64, confirmed_event: u64, command: Command },
     /// Directs events to this connection, and requests `Resumed` and the saved events after `received_event`.
-    Resume { credential: SessionCredential, confirmed_event: u64, received_event: u64 },
+    Resume { credential: SessionCredential, probe_id: u64, confirmed_event: u64, received_event: u64 },
     /// Is answered by `Ended`.
     Close { credential: SessionCredential },
 }
@@ -125,12 +123,17 @@ pub enum SessionResponse {
     /// The committed position of the session. It also answers a command that arrived after a gap.
     Resumed {
         session: VatId,
+        /// That of the `Resume`, or zero after a gap.
+        probe_id: u64,
         admitted_sequence: u64,
+        confirmed_event: u64,
         last_event: u64,
     },
     /// The session is closed, expired or unknown, for good. Unanswered commands have an unknown outcome.
     Ended {
         session: VatId,
+        /// The key of the request, so that a wrong key on a shared connection does not end another user's session.
+        key: SessionKey,
         reason: String,
     },
 }
