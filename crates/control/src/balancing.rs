@@ -110,6 +110,7 @@ impl Balancer<'_> {
             let Some((shard, replica_index)) = self.find_leader_move(source, &loads, mean_load) else { continue };
             let (index, weight) = (shard.0 as usize, self.conditions[shard.0 as usize].weight);
             self.map.placements[index].replicas.swap(0, replica_index);
+            self.map.placements[index].version += 1;
             self.conditions[index].is_settled = false;
             let target = self.map.placements[index].replicas[0];
             loads.entry(source).and_modify(|load| *load -= weight);
@@ -157,6 +158,7 @@ impl Balancer<'_> {
         placement.replicas.retain(|&worker| worker != source);
         placement.outgoing.retain(|&worker| worker != target);
         placement.outgoing.push(source);
+        placement.version += 1;
         self.conditions[shard.0 as usize].is_settled = false;
 
         let workers = &mut self.occupancy.workers;

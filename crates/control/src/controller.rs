@@ -43,7 +43,6 @@ impl Default for ControlOptions {
 /// What every worker sends to the control leader once per report interval.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WorkerReport {
-    pub map_version: u64,
     pub led_shards: Vec<LeaderReport>,
     /// Nodes that an operator declared lost and that the map does not show as removed yet.
     pub lost_nodes: Vec<NodeId>,
@@ -53,14 +52,12 @@ pub struct WorkerReport {
 pub struct LeaderReport {
     pub shard: ShardId,
     pub turns_per_s: u64,
-    /// Whether the Raft group's members are the `replicas` of the reporter's map.
-    pub is_placement_reached: bool,
+    /// The version of the reporter's placement, if the Raft group's members match it.
+    pub reached_version: Option<u64>,
 }
 
 #[derive(Clone, Default)]
 struct ShardObservation {
-    /// The first map version with the shard's current replicas. Older reports do not describe them.
-    placement_version: u64,
     last_report: Option<(WorkerId, Timestamp)>,
     is_placement_reached: bool,
     turns_per_s: u64,
@@ -83,12 +80,11 @@ pub struct Controller {
 
 impl Controller {
     pub fn new(map: ClusterMap, settings: ClusterSettings, options: ControlOptions, now: Timestamp) -> Self {
-        let observation = ShardObservation { placement_version: map.version, ..ShardObservation::default() };
         Self {
             next_balancing_at: now + options.report_interval * RESPONSIVE_INTERVAL_COUNT,
             options,
             settings,
-            shards: vec![observation; map.placements.len()],
+            shards: vec![ShardObservation::default(); map.placements.len()],
             proposed_map: map.clone(),
             map,
             started_at: now,
@@ -130,11 +126,11 @@ impl Controller {
             let Some(shard) = self.shards.get_mut(led_shard.shard.0 as usize) else { continue };
             shard.last_report = Some((worker, now));
             shard.turns_per_s = led_shard.turns_per_s;
-            shard.is_placement_reached =
-                led_shard.is_placement_reached && report.map_version >= shard.placement_version;
             let placement = &mut self.map.placements[led_shard.shard.0 as usize];
+            shard.is_placement_reached = led_shard.reached_version == Some(placement.version);
             placement.is_initialized = true;
             if shard.is_placement_reached {
+                placement.reached_version = placement.version;
                 placement.outgoing.clear();
             }
         }
@@ -159,14 +155,6 @@ impl Controller {
         balancer.evacuate_nodes(&evacuated_nodes);
         balancer.balance_leaders();
         balancer.balance_replicas();
-
-        let placements = self.map.placements.iter().zip(&self.proposed_map.placements);
-        for (shard, (placement, proposed)) in self.shards.iter_mut().zip(placements) {
-            if placement.replicas != proposed.replicas {
-                shard.placement_version = self.map.version + 1;
-                shard.is_placement_reached = false;
-            }
-        }
     }
 
     /// Returns the next version of the map, if anything changed since the last call.
@@ -192,8 +180,7 @@ impl Controller {
 
     fn grow_shards(&mut self, occupancy: &Occupancy, shard_count: u32) -> Result<(), String> {
         placement::grow_shards(&mut self.map, occupancy, shard_count)?;
-        let observation = ShardObservation { placement_version: self.map.version + 1, ..ShardObservation::default() };
-        self.shards.resize(self.map.placements.len(), observation);
+        self.shards.resize(self.map.placements.len(), ShardObservation::default());
         Ok(())
     }
 

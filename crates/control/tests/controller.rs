@@ -60,12 +60,16 @@ impl TestCluster {
                 let running: Vec<_> = placement.replicas.iter().filter(|id| reports.contains_key(id)).collect();
                 if running.len() >= 2 {
                     let turns_per_s = self.loads.get(&shard).copied().unwrap_or(0);
-                    let report = LeaderReport { shard, turns_per_s, is_placement_reached: running.len() == 3 };
+                    let report = LeaderReport {
+                        shard,
+                        turns_per_s,
+                        reached_version: (running.len() == 3).then_some(placement.version),
+                    };
                     reports.get_mut(running[0]).unwrap().push(report);
                 }
             }
             for (worker, led_shards) in reports {
-                let report = WorkerReport { map_version: self.map.version, led_shards, lost_nodes: Vec::new() };
+                let report = WorkerReport { led_shards, lost_nodes: Vec::new() };
                 self.controller.handle_report(worker, &report, self.now);
             }
             self.controller.handle_tick(self.now);

@@ -6,6 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::cluster::NodeRecord;
 use crate::operator::{OperatorRequest, OperatorResult};
 use crate::session::{SessionRequest, SessionResponse};
 use crate::{ConnectionId, NodeId, ShardId, WorkerId};
@@ -57,6 +58,16 @@ pub struct NodeEndpoint {
     pub node: NodeId,
     pub address: String,
     pub worker_count: u8,
+}
+
+impl From<&NodeRecord> for NodeEndpoint {
+    fn from(record: &NodeRecord) -> Self {
+        Self {
+            node: record.id,
+            address: record.descriptor.address.clone(),
+            worker_count: record.descriptor.worker_count,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

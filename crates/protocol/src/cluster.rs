@@ -55,7 +55,12 @@ pub struct Placement {
     /// Former replicas that may still be members of the Raft group.
     pub outgoing: Vec<WorkerId>,
     /// Whether the shard has had a leader. From then on, empty replicas never form a new group.
+    /// Until then `replicas` never changes, so there is only one founding configuration.
     pub is_initialized: bool,
+    /// Increases with every change of `replicas`.
+    pub version: u64,
+    /// The last `version` that the Raft group is known to have reached.
+    pub reached_version: u64,
 }
 
 impl Placement {

@@ -1,0 +1,79 @@
+//! Builds one frame per client connection.
+
+use kenvat_protocol::client::ClientResponse;
+use kenvat_protocol::codec::write_value;
+use kenvat_protocol::{ConnectionId, HashMap};
+
+use crate::FrameSink;
+
+/// A frame takes no further responses above this size. The client asks again for what is dropped.
+const FULL_FRAME_BYTES: usize = 16 << 20;
+const RETAINED_BUFFER_BYTES: usize = 64 << 10;
+
+#[derive(Default)]
+struct Connection {
+    frame: Vec<u8>,
+    is_authenticated: bool,
+    is_closing: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Clients {
+    connections: HashMap<ConnectionId, Connection>,
+    /// The connections with a non-empty frame.
+    pending_connections: Vec<ConnectionId>,
+}
+
+impl Clients {
+    pub fn register_connection(&mut self, id: ConnectionId) {
+        self.connections.entry(id).or_default();
+    }
+
+    pub fn remove_connection(&mut self, id: ConnectionId) {
+        self.connections.remove(&id);
+    }
+
+    pub fn is_authenticated(&self, id: ConnectionId) -> bool {
+        self.connections.get(&id).is_some_and(|connection| connection.is_authenticated)
+    }
+
+    pub fn mark_authenticated(&mut self, id: ConnectionId) {
+        self.connections.entry(id).and_modify(|connection| connection.is_authenticated = true);
+    }
+
+    pub fn send_response(&mut self, id: ConnectionId, response: &ClientResponse) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        match response {
+            ClientResponse::Session { response, .. } => connection.is_authenticated |= response.is_authenticated(),
+            ClientResponse::ProtocolError { .. } => connection.is_closing = true,
+            _ => {}
+        }
+        if connection.frame.is_empty() {
+            self.pending_connections.push(id);
+        }
+        if connection.frame.len() <= FULL_FRAME_BYTES {
+            write_value(&mut connection.frame, response);
+        }
+    }
+
+    /// Sends `response` to every authenticated connection.
+    pub fn broadcast_response(&mut self, response: &ClientResponse) {
+        let ids: Vec<_> = self.connections.keys().copied().filter(|&id| self.is_authenticated(id)).collect();
+        for id in ids {
+            self.send_response(id, response);
+        }
+    }
+
+    pub fn drain_frames(&mut self, sink: &mut dyn FrameSink) {
+        for id in self.pending_connections.drain(..) {
+            let Some(connection) = self.connections.get_mut(&id) else { continue };
+            sink.send_client_frame(id, &connection.frame);
+            connection.frame.clear();
+            connection.frame.shrink_to(RETAINED_BUFFER_BYTES);
+            if connection.is_closing {
+                self.connections.remove(&id);
+                sink.close_client(id);
+            }
+        }
+    }
+}

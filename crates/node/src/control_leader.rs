@@ -1,0 +1,77 @@
+//! Turns a [`Controller`]'s decisions into batches, and holds its answers back until those commit.
+
+use std::time::Duration;
+
+use kenvat_control::Controller;
+use kenvat_protocol::client::ClientAddress;
+use kenvat_protocol::cluster::ClusterMap;
+use kenvat_protocol::{BatchId, NodeId, Timestamp, WorkerId};
+
+use crate::frame::ControlMessage;
+
+/// Every worker fetches every version of the map, so changes are combined.
+const MIN_PROPOSAL_INTERVAL: Duration = Duration::from_millis(100);
+/// Further requests are dropped, and their clients repeat them.
+const MAX_PENDING_ANSWER_COUNT: usize = 4096;
+
+pub(crate) struct ControlAnswer {
+    pub client: ClientAddress,
+    pub request_id: u64,
+    /// The id of a node that joined, or the reason for a refusal.
+    pub result: Result<Option<NodeId>, String>,
+}
+
+/// What one batch decides. A batch without a map proves that its answers came from the current leader.
+pub(crate) struct ControlProposal {
+    pub batch: BatchId,
+    pub map: Option<ClusterMap>,
+    pub answers: Vec<ControlAnswer>,
+}
+
+pub(crate) struct ControlLeader {
+    controller: Controller,
+    answers: Vec<ControlAnswer>,
+    uncommitted: Option<ControlProposal>,
+    last_batch: BatchId,
+    next_proposal_at: Timestamp,
+}
+
+impl ControlLeader {
+    pub fn new(controller: Controller) -> Self {
+        let next_proposal_at = Timestamp::ZERO;
+        Self { controller, answers: Vec::new(), uncommitted: None, last_batch: BatchId(0), next_proposal_at }
+    }
+
+    pub fn handle_message(&mut self, origin: WorkerId, message: ControlMessage, now: Timestamp) {
+        match message {
+            ControlMessage::Report(report) => self.controller.handle_report(origin, &report, now),
+            ControlMessage::Request { .. } if self.answers.len() >= MAX_PENDING_ANSWER_COUNT => {}
+            ControlMessage::Request { connection, request_id, request } => {
+                let (client, result) =
+                    (ClientAddress { worker: origin, connection }, self.controller.handle_request(&request, now));
+                self.answers.push(ControlAnswer { client, request_id, result });
+            }
+        }
+    }
+
+    /// Returns the next proposal, once the previous one has committed.
+    pub fn poll_proposal(&mut self, now: Timestamp) -> Option<&ControlProposal> {
+        if self.uncommitted.is_some() || now < self.next_proposal_at {
+            return None;
+        }
+        self.next_proposal_at = now + MIN_PROPOSAL_INTERVAL;
+        self.controller.handle_tick(now);
+        let map = self.controller.take_changed_map();
+        if map.is_none() && self.answers.is_empty() {
+            return None;
+        }
+        self.last_batch.0 += 1;
+        let answers = std::mem::take(&mut self.answers);
+        Some(self.uncommitted.insert(ControlProposal { batch: self.last_batch, map, answers }))
+    }
+
+    /// Returns the proposal that has committed.
+    pub fn handle_commit(&mut self) -> Option<ControlProposal> {
+        self.uncommitted.take()
+    }
+}

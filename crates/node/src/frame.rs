@@ -1,0 +1,205 @@
+//! The encoding of frames between workers.
+//!
+//! A frame is a [`FrameHeader`] and a sequence of records. Each record is a kind byte, its addressing, and a
+//! length-prefixed body, so a relay forwards a body without decoding it.
+
+use kenvat_control::WorkerReport;
+use kenvat_protocol::client::ClientResponse;
+use kenvat_protocol::cluster::ClusterMap;
+use kenvat_protocol::codec::{DecodeError, Reader, encode_value, write_bytes, write_varint};
+use kenvat_protocol::operator::{ControlRequest, OperatorRequest};
+use kenvat_protocol::{ConnectionId, ShardId, WorkerId};
+use serde::{Deserialize, Serialize};
+
+const REPLICATION: u8 = 0;
+const LINK: u8 = 1;
+const PACKET: u8 = 2;
+const SESSION: u8 = 3;
+const CONTROL: u8 = 4;
+const WORKER: u8 = 5;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct FrameHeader {
+    /// The sender's map version. A receiver with an older map asks for the new one.
+    pub map_version: u64,
+    /// Whether the sender takes silence as a failure of the link.
+    pub expects_answer: bool,
+}
+
+impl FrameHeader {
+    pub const BYTES: usize = 8;
+
+    pub fn to_bytes(self) -> [u8; Self::BYTES] {
+        (self.map_version << 1 | u64::from(self.expects_answer)).to_le_bytes()
+    }
+
+    pub fn read(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let word = u64::from_le_bytes(reader.read_value()?);
+        Ok(Self { map_version: word >> 1, expects_answer: word & 1 != 0 })
+    }
+}
+
+/// A claim that `leader` was elected for `shard` in `term`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LeaderHint {
+    pub shard: ShardId,
+    pub leader: WorkerId,
+    pub term: u64,
+}
+
+/// A message for the other end of a link.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum LinkMessage {
+    MapRequest,
+    Map(Box<ClusterMap>),
+    /// A new leader is serving. Its grid neighbours pass this on to theirs.
+    LeaderAnnouncement(LeaderHint),
+}
+
+/// The body of [`Content::Worker`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum WorkerMessage {
+    ClientResponse {
+        connection: ConnectionId,
+        response: ClientResponse,
+    },
+    OperatorRequest {
+        connection: ConnectionId,
+        request_id: u64,
+        request: OperatorRequest,
+    },
+    /// Asks a replica for a hint, if it knows a term after `known_term`.
+    LeaderQuery {
+        shard: ShardId,
+        known_term: u64,
+    },
+    LeaderHint(LeaderHint),
+}
+
+/// The body of [`Content::Control`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum ControlMessage {
+    Report(WorkerReport),
+    Request { connection: ConnectionId, request_id: u64, request: ControlRequest },
+}
+
+/// What the body of a routed record is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Content {
+    /// A channel packet between two kernels.
+    Packet {
+        from: ShardId,
+        to: ShardId,
+    },
+    /// A client's `SessionRequest`.
+    Session {
+        shard: ShardId,
+        connection: ConnectionId,
+    },
+    Control,
+    Worker,
+}
+
+impl Content {
+    /// Returns the shard whose leader should receive the record.
+    pub fn shard(self) -> Option<ShardId> {
+        match self {
+            Self::Packet { to: shard, .. } | Self::Session { shard, .. } => Some(shard),
+            Self::Control => Some(ShardId::CONTROL),
+            Self::Worker => None,
+        }
+    }
+}
+
+/// A record that may pass through other workers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct RoutedRecord<'a> {
+    pub content: Content,
+    pub origin: WorkerId,
+    /// The number of workers that have passed the record on. It ends loops between workers with different views.
+    pub hop_count: u8,
+    pub body: &'a [u8],
+}
+
+#[derive(Debug, PartialEq)]
+pub(crate) enum Record<'a> {
+    Replication(&'a [u8]),
+    Link(LinkMessage),
+    Routed { destination: WorkerId, record: RoutedRecord<'a> },
+}
+
+pub(crate) fn write_replication_record(frame: &mut Vec<u8>, parts: &[&[u8]]) {
+    frame.push(REPLICATION);
+    write_varint(frame, parts.iter().map(|part| part.len() as u64).sum());
+    for part in parts {
+        frame.extend_from_slice(part);
+    }
+}
+
+pub(crate) fn write_link_record(frame: &mut Vec<u8>, message: &LinkMessage) {
+    frame.push(LINK);
+    write_bytes(frame, &encode_value(message));
+}
+
+pub(crate) fn write_routed_record(frame: &mut Vec<u8>, destination: WorkerId, record: RoutedRecord<'_>) {
+    let (kind, fields): (u8, &[u64]) = match record.content {
+        Content::Packet { from, to } => (PACKET, &[from.0.into(), to.0.into()]),
+        Content::Session { shard, connection } => (SESSION, &[shard.0.into(), connection.0]),
+        Content::Control => (CONTROL, &[]),
+        Content::Worker => (WORKER, &[]),
+    };
+    frame.push(kind);
+    for &field in fields {
+        write_varint(frame, field);
+    }
+    write_varint(frame, destination.0.into());
+    write_varint(frame, record.origin.0.into());
+    frame.push(record.hop_count);
+    write_bytes(frame, record.body);
+}
+
+pub(crate) fn read_record<'a>(reader: &mut Reader<'a>) -> Result<Record<'a>, DecodeError> {
+    let read_shard = |reader: &mut Reader<'_>| reader.read_varint_u32().map(ShardId);
+    let content = match reader.read_u8()? {
+        REPLICATION => return Ok(Record::Replication(reader.read_bytes()?)),
+        LINK => return Ok(Record::Link(Reader::new(reader.read_bytes()?).read_value()?)),
+        PACKET => Content::Packet { from: read_shard(reader)?, to: read_shard(reader)? },
+        SESSION => Content::Session { shard: read_shard(reader)?, connection: ConnectionId(reader.read_varint()?) },
+        CONTROL => Content::Control,
+        WORKER => Content::Worker,
+        kind => return Err(DecodeError::InvalidValue { field: "record kind", value: kind.into() }),
+    };
+    let destination = WorkerId(reader.read_varint_u32()?);
+    let origin = WorkerId(reader.read_varint_u32()?);
+    let record = RoutedRecord { content, origin, hop_count: reader.read_u8()?, body: reader.read_bytes()? };
+    Ok(Record::Routed { destination, record })
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn reads_written_record_and_rejects_every_truncation(ids: [u32; 4], connection: u64, body: Vec<u8>) {
+            let contents = [
+                Content::Packet { from: ShardId(ids[0]), to: ShardId(ids[1]) },
+                Content::Session { shard: ShardId(ids[0]), connection: ConnectionId(connection) },
+                Content::Control,
+                Content::Worker,
+            ];
+            for content in contents {
+                let destination = WorkerId(ids[2]);
+                let record = RoutedRecord { content, origin: WorkerId(ids[3]), hop_count: 2, body: &body };
+                let mut frame = Vec::new();
+                write_routed_record(&mut frame, destination, record);
+                assert_eq!(read_record(&mut Reader::new(&frame)), Ok(Record::Routed { destination, record }));
+                for length in 0..frame.len() {
+                    assert_eq!(read_record(&mut Reader::new(&frame[..length])), Err(DecodeError::Truncated));
+                }
+            }
+        }
+    }
+}

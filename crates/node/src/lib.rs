@@ -1,0 +1,26 @@
+//! One worker of a node, as a sans-IO state machine.
+//!
+//! A [`Worker`] joins storage, replication, the kernels of the shards that it leads, and routing. The server and the
+//! simulator drive the same code: they pass in frames, disk completions and the time, call [`Worker::advance`], and
+//! carry out the frames and disk jobs that result.
+
+mod clients;
+mod control_leader;
+mod frame;
+mod options;
+mod routing;
+mod worker;
+
+pub use kenvat_control::{ControlOptions, create_founding_map};
+pub use options::{RoutingOptions, WorkerOptions};
+pub use worker::{Worker, WorkerConfig, WorkerError};
+
+use kenvat_protocol::{ConnectionId, WorkerId};
+
+/// Receives a worker's frames. It may drop any of them.
+pub trait FrameSink {
+    fn send_peer_frame(&mut self, to: WorkerId, frame: &[u8]);
+    fn send_client_frame(&mut self, to: ConnectionId, frame: &[u8]);
+    /// Closes the connection after its frames are sent.
+    fn close_client(&mut self, connection: ConnectionId);
+}

@@ -1,0 +1,52 @@
+//! A worker's tunable limits.
+
+use kenvat_control::ControlOptions;
+use kenvat_kernel::KernelOptions;
+use kenvat_replication::ReplicationOptions;
+use kenvat_storage::StorageOptions;
+use serde::Deserialize;
+
+/// The fields that are not skipped form the `[worker]` table of a node's configuration file.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct WorkerOptions {
+    /// The number of batches that a shard may have in flight. Further turns join the next batch.
+    pub max_uncommitted_batches: std::num::NonZeroUsize,
+    pub routing: RoutingOptions,
+    #[serde(skip)]
+    pub control: ControlOptions,
+    #[serde(skip)]
+    pub kernel: KernelOptions,
+    #[serde(skip)]
+    pub replication: ReplicationOptions,
+    #[serde(skip)]
+    pub storage: StorageOptions,
+}
+
+impl Default for WorkerOptions {
+    fn default() -> Self {
+        Self {
+            max_uncommitted_batches: const { std::num::NonZeroUsize::new(4).unwrap() },
+            routing: RoutingOptions::default(),
+            control: ControlOptions::default(),
+            kernel: KernelOptions::default(),
+            replication: ReplicationOptions::default(),
+            storage: StorageOptions::default(),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RoutingOptions {
+    /// A cluster with more workers than this routes over a grid with one relay hop.
+    pub max_direct_workers: usize,
+    /// The rate at which a worker sends frames for routed traffic alone. Above it, records wait and frames grow.
+    pub max_frames_per_s: std::num::NonZeroU32,
+}
+
+impl Default for RoutingOptions {
+    fn default() -> Self {
+        Self { max_direct_workers: 40, max_frames_per_s: const { std::num::NonZeroU32::new(6_000).unwrap() } }
+    }
+}

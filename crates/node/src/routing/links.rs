@@ -1,0 +1,285 @@
+//! Builds one frame per peer, paces routed traffic, and detects links that have stopped working.
+//!
+//! A frame with routed records expects some frame in return, so failure detection costs nothing on a busy link and an
+//! idle link needs no heartbeat.
+
+use std::time::Duration;
+
+use kenvat_protocol::status::{Metrics, add_metric};
+use kenvat_protocol::{HashMap, Timestamp, WorkerId};
+use kenvat_replication::Transport;
+
+use crate::frame::{self, FrameHeader, LinkMessage, RoutedRecord};
+use crate::{FrameSink, RoutingOptions};
+
+/// How long a worker waits for a frame that it would send anyway before it answers with an empty one.
+const ANSWER_DELAY: Duration = Duration::from_millis(40);
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(150);
+const PROBE_INTERVAL: Duration = Duration::from_millis(250);
+/// The resolution of the three durations above.
+const CHECK_INTERVAL: Duration = Duration::from_millis(20);
+/// The frame budget that may accumulate, so that a lightly loaded worker never delays a record.
+const BURST_DURATION: Duration = Duration::from_millis(4);
+/// A frame takes no further records above this size. Senders retransmit what is dropped.
+const FULL_FRAME_BYTES: usize = 24 << 20;
+const RETAINED_BUFFER_BYTES: usize = 1 << 20;
+
+#[derive(Default)]
+struct Link {
+    /// Empty, or space for the header and then records.
+    frame: Vec<u8>,
+    /// Whether the frame is exempt from pacing.
+    is_urgent: bool,
+    expects_answer: bool,
+    is_failed: bool,
+    /// When the oldest unanswered frame was sent.
+    unanswered_since: Option<Timestamp>,
+    /// When the oldest frame arrived that this worker has not answered.
+    answer_owed_since: Option<Timestamp>,
+}
+
+pub(crate) struct Links {
+    links: HashMap<WorkerId, Link>,
+    /// The peers with a non-empty frame.
+    pending_peers: Vec<WorkerId>,
+    /// The peers whose `is_failed` changed since the last `take_changed_peers`.
+    changed_peers: Vec<WorkerId>,
+    frame_interval: Duration,
+    /// When paced frames may be sent again.
+    next_flush_at: Timestamp,
+    next_check_at: Timestamp,
+    sent_frame_count: u64,
+    sent_bytes: u64,
+    dropped_record_count: u64,
+    failure_count: u64,
+}
+
+impl Links {
+    pub fn new(options: &RoutingOptions) -> Self {
+        Self {
+            links: HashMap::default(),
+            pending_peers: Vec::new(),
+            changed_peers: Vec::new(),
+            frame_interval: Duration::from_secs(1) / options.max_frames_per_s.get(),
+            next_flush_at: Timestamp::ZERO,
+            next_check_at: Timestamp::MAX,
+            sent_frame_count: 0,
+            sent_bytes: 0,
+            dropped_record_count: 0,
+            failure_count: 0,
+        }
+    }
+
+    pub fn is_failed(&self, peer: WorkerId) -> bool {
+        self.links.get(&peer).is_some_and(|link| link.is_failed)
+    }
+
+    pub fn take_changed_peers(&mut self) -> Vec<WorkerId> {
+        std::mem::take(&mut self.changed_peers)
+    }
+
+    pub fn send_routed_record(&mut self, peer: WorkerId, destination: WorkerId, record: RoutedRecord<'_>) {
+        if let Some(link) = self.reserve_record(peer) {
+            link.expects_answer = true;
+            frame::write_routed_record(&mut link.frame, destination, record);
+        }
+    }
+
+    pub fn send_link_message(&mut self, peer: WorkerId, message: &LinkMessage) {
+        if let Some(link) = self.reserve_record(peer) {
+            frame::write_link_record(&mut link.frame, message);
+        }
+    }
+
+    /// Exchanges frames with `peer`, which tests the link and compares map versions.
+    pub fn send_probe(&mut self, peer: WorkerId) {
+        self.open_frame(peer).expects_answer = true;
+    }
+
+    pub fn handle_frame(&mut self, peer: WorkerId, header: FrameHeader, now: Timestamp) {
+        let link = self.links.entry(peer).or_default();
+        link.unanswered_since = None;
+        if header.expects_answer {
+            link.answer_owed_since.get_or_insert(now);
+            self.next_check_at = self.next_check_at.min(now + ANSWER_DELAY);
+        }
+        if std::mem::take(&mut link.is_failed) {
+            self.changed_peers.push(peer);
+        }
+    }
+
+    pub fn handle_failure(&mut self, peer: WorkerId, now: Timestamp) {
+        let link = self.links.entry(peer).or_default();
+        link.unanswered_since = Some(now);
+        self.next_check_at = self.next_check_at.min(now + PROBE_INTERVAL);
+        if !std::mem::replace(&mut link.is_failed, true) {
+            self.changed_peers.push(peer);
+            self.failure_count += 1;
+        }
+    }
+
+    /// Forgets the links of removed nodes, which would otherwise be probed for ever.
+    pub fn retain_peers(&mut self, is_retained: impl Fn(WorkerId) -> bool) {
+        self.links.retain(|&peer, _| is_retained(peer));
+        self.pending_peers.retain(|&peer| is_retained(peer));
+    }
+
+    pub fn handle_timeouts(&mut self, now: Timestamp) {
+        if now < self.next_check_at {
+            return;
+        }
+        let mut next_deadline = Timestamp::MAX;
+        let mut is_due = |since: Option<Timestamp>, delay: Duration| {
+            let deadline = since.map_or(Timestamp::MAX, |since| since + delay);
+            if deadline > now {
+                next_deadline = next_deadline.min(deadline);
+            }
+            deadline <= now
+        };
+        let (mut owed_peers, mut silent_peers) = (Vec::new(), Vec::new());
+        for (&peer, link) in &self.links {
+            if is_due(link.answer_owed_since, ANSWER_DELAY) {
+                owed_peers.push(peer);
+            }
+            if is_due(link.unanswered_since, if link.is_failed { PROBE_INTERVAL } else { ANSWER_TIMEOUT }) {
+                silent_peers.push(peer);
+            }
+        }
+        self.next_check_at = next_deadline.max(now + CHECK_INTERVAL);
+        for peer in owed_peers {
+            self.open_frame(peer).is_urgent = true;
+        }
+        for peer in silent_peers {
+            self.handle_failure(peer, now);
+            self.send_probe(peer);
+        }
+    }
+
+    pub fn next_deadline(&self) -> Timestamp {
+        if self.pending_peers.is_empty() { self.next_check_at } else { self.next_check_at.min(self.next_flush_at) }
+    }
+
+    /// Sends the urgent frames, and all others too if the frame budget permits.
+    pub fn drain_frames(&mut self, map_version: u64, now: Timestamp, sink: &mut dyn FrameSink) {
+        let has_budget = now >= self.next_flush_at;
+        let mut paced_frame_count = 0;
+        self.pending_peers.retain(|peer| {
+            let link = self.links.get_mut(peer).expect("a pending peer has a link");
+            if !link.is_urgent && !has_budget {
+                return true;
+            }
+            paced_frame_count += u32::from(!std::mem::take(&mut link.is_urgent));
+            let header = FrameHeader { map_version, expects_answer: std::mem::take(&mut link.expects_answer) };
+            if header.expects_answer {
+                link.unanswered_since.get_or_insert(now);
+                self.next_check_at = self.next_check_at.min(now + ANSWER_TIMEOUT);
+            }
+            link.answer_owed_since = None;
+            link.frame[..FrameHeader::BYTES].copy_from_slice(&header.to_bytes());
+            sink.send_peer_frame(*peer, &link.frame);
+            self.sent_frame_count += 1;
+            self.sent_bytes += link.frame.len() as u64;
+            link.frame.clear();
+            link.frame.shrink_to(RETAINED_BUFFER_BYTES);
+            false
+        });
+        let earliest = Timestamp(now.0.saturating_sub(BURST_DURATION.as_micros() as u64));
+        self.next_flush_at = self.next_flush_at.max(earliest) + self.frame_interval * paced_frame_count;
+    }
+
+    pub fn collect_metrics(&self, metrics: &mut Metrics) {
+        add_metric(metrics, "peer_frames_sent_total", self.sent_frame_count);
+        add_metric(metrics, "peer_bytes_sent_total", self.sent_bytes);
+        add_metric(metrics, "peer_records_dropped_total", self.dropped_record_count);
+        add_metric(metrics, "link_failures_total", self.failure_count);
+        add_metric(metrics, "failed_links", self.links.values().filter(|link| link.is_failed).count() as u64);
+    }
+
+    fn open_frame(&mut self, peer: WorkerId) -> &mut Link {
+        let link = self.links.entry(peer).or_default();
+        if link.frame.is_empty() {
+            link.frame.resize(FrameHeader::BYTES, 0);
+            self.pending_peers.push(peer);
+        }
+        link
+    }
+
+    fn reserve_record(&mut self, peer: WorkerId) -> Option<&mut Link> {
+        if self.links.get(&peer).is_some_and(|link| link.frame.len() > FULL_FRAME_BYTES) {
+            self.dropped_record_count += 1;
+            return None;
+        }
+        Some(self.open_frame(peer))
+    }
+}
+
+impl Transport for Links {
+    fn send_message(&mut self, to: WorkerId, parts: &[&[u8]]) {
+        if let Some(link) = self.reserve_record(to) {
+            link.is_urgent = true;
+            frame::write_replication_record(&mut link.frame, parts);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kenvat_protocol::ConnectionId;
+
+    use super::*;
+
+    const PEER: WorkerId = WorkerId(7);
+
+    impl FrameSink for usize {
+        fn send_peer_frame(&mut self, _: WorkerId, _: &[u8]) {
+            *self += 1;
+        }
+        fn send_client_frame(&mut self, _: ConnectionId, _: &[u8]) {}
+        fn close_client(&mut self, _: ConnectionId) {}
+    }
+
+    fn count_sent_frames(links: &mut Links, now: Timestamp) -> usize {
+        let mut frame_count = 0;
+        links.handle_timeouts(now);
+        links.drain_frames(1, now, &mut frame_count);
+        frame_count
+    }
+
+    #[test]
+    fn marks_silent_link_failed_until_it_answers() {
+        let mut links = Links::new(&RoutingOptions::default());
+        links.send_probe(PEER);
+        assert_eq!(count_sent_frames(&mut links, Timestamp::ZERO), 1);
+        let now = links.next_deadline();
+        assert_eq!(count_sent_frames(&mut links, now), 1, "a failed link is probed");
+        assert!(links.is_failed(PEER));
+
+        links.handle_frame(PEER, FrameHeader { map_version: 1, expects_answer: false }, now);
+        assert!(!links.is_failed(PEER));
+        assert_eq!(links.take_changed_peers(), [PEER, PEER]);
+    }
+
+    #[test]
+    fn answers_once_and_then_stays_idle() {
+        let mut links = Links::new(&RoutingOptions::default());
+        links.handle_frame(PEER, FrameHeader { map_version: 1, expects_answer: true }, Timestamp::ZERO);
+        assert_eq!(count_sent_frames(&mut links, Timestamp::ZERO), 0);
+        assert_eq!(count_sent_frames(&mut links, Timestamp::ZERO + ANSWER_DELAY), 1);
+        assert_eq!(links.next_deadline(), Timestamp::MAX);
+    }
+
+    #[test]
+    fn paces_all_frames_except_replication() {
+        let mut links = Links::new(&RoutingOptions::default());
+        let mut frame_count = 0;
+        for time_us in (0..1_000_000).step_by(10) {
+            links.send_link_message(PEER, &LinkMessage::MapRequest);
+            frame_count += count_sent_frames(&mut links, Timestamp(time_us));
+        }
+        assert!((5_900..6_100).contains(&frame_count), "frame_count {frame_count}");
+        for _ in 0..100 {
+            links.send_message(PEER, &[b"append"]);
+            assert_eq!(count_sent_frames(&mut links, Timestamp(1_000_000)), 1);
+        }
+    }
+}

@@ -1,0 +1,218 @@
+//! Delivers records to workers and to the leaders of shards. Delivery is best effort: every sender retransmits.
+
+mod grid;
+mod links;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use grid::Grid;
+use kenvat_protocol::cluster::ClusterMap;
+use kenvat_protocol::codec::write_value;
+use kenvat_protocol::{NodeId, ShardId, Timestamp, WorkerId};
+use links::Links;
+use serde::Serialize;
+
+use crate::RoutingOptions;
+use crate::frame::{self, Content, FrameHeader, LeaderHint, LinkMessage, RoutedRecord, WorkerMessage};
+
+/// The worker that admits nodes until the control group exists.
+pub(crate) const FOUNDING_WORKER: WorkerId = WorkerId::new(NodeId::FOUNDER, 0);
+/// A relay, a follower that knows the leader, and one more relay.
+const MAX_HOP_COUNT: u8 = 3;
+const MAP_REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
+const LEADER_QUERY_INTERVAL: Duration = Duration::from_millis(500);
+
+/// What this worker knows of one shard's leader.
+#[derive(Clone, Copy, Default)]
+struct KnownLeader {
+    /// `None` if no hint has arrived, in which case the preferred leader is the best guess.
+    leader: Option<WorkerId>,
+    term: u64,
+    next_query_at: Timestamp,
+}
+
+pub(crate) struct Router {
+    own_id: WorkerId,
+    options: RoutingOptions,
+    map: ClusterMap,
+    grid: Grid,
+    pub links: Links,
+    /// Indexed by shard id.
+    leaders: Vec<KnownLeader>,
+    /// Routed records whose destination is this worker.
+    local_records: Vec<u8>,
+    body_buffer: Vec<u8>,
+    probe_count: usize,
+    next_map_request_at: Timestamp,
+}
+
+impl Router {
+    pub fn new(own_id: WorkerId, options: RoutingOptions) -> Self {
+        Self {
+            own_id,
+            links: Links::new(&options),
+            options,
+            map: ClusterMap::default(),
+            grid: Grid::default(),
+            leaders: Vec::new(),
+            local_records: Vec::new(),
+            body_buffer: Vec::new(),
+            probe_count: own_id.0 as usize,
+            next_map_request_at: Timestamp::ZERO,
+        }
+    }
+
+    pub fn map(&self) -> &ClusterMap {
+        &self.map
+    }
+
+    /// Routes by `map` from now on, and lets the neighbours know its version.
+    pub fn set_map(&mut self, map: ClusterMap) {
+        // Every join reshapes the grid, so none is built while the initial nodes are joining.
+        if !map.placements.is_empty() {
+            let workers: Vec<_> = map.members().flat_map(|node| node.workers()).collect();
+            self.grid = Grid::new(self.own_id, &workers, self.options.max_direct_workers);
+        }
+        self.leaders.resize(map.placements.len(), KnownLeader::default());
+        for (known, placement) in self.leaders.iter_mut().zip(&map.placements) {
+            known.leader.take_if(|leader| placement.members().all(|member| member != *leader));
+        }
+        self.map = map;
+        self.next_map_request_at = Timestamp::ZERO;
+        for neighbour in self.grid.neighbours() {
+            self.links.send_probe(neighbour);
+        }
+    }
+
+    /// Notes that the link to `peer` works, and asks it for its map if that is newer.
+    pub fn handle_frame(&mut self, peer: WorkerId, header: FrameHeader, now: Timestamp) {
+        self.links.handle_frame(peer, header, now);
+        if header.map_version > self.map.version && now >= self.next_map_request_at {
+            self.next_map_request_at = now + MAP_REQUEST_TIMEOUT;
+            self.links.send_link_message(peer, &LinkMessage::MapRequest);
+        }
+    }
+
+    /// Probes the next neighbour in turn. This keeps links open and spreads a map whose notification was lost.
+    pub fn probe_next_neighbour(&mut self) {
+        self.probe_count += 1;
+        let mut neighbours = self.grid.neighbours();
+        let index = self.probe_count % neighbours.clone().count().max(1);
+        if let Some(neighbour) = neighbours.nth(index) {
+            self.links.send_probe(neighbour);
+        }
+    }
+
+    pub fn get_leader_hint(&self, shard: ShardId) -> Option<LeaderHint> {
+        let known = self.leaders.get(shard.0 as usize)?;
+        Some(LeaderHint { shard, leader: known.leader?, term: known.term })
+    }
+
+    /// Returns the worker to which records for `shard` are addressed.
+    pub fn get_presumed_leader(&self, shard: ShardId) -> Option<WorkerId> {
+        match self.leaders.get(shard.0 as usize) {
+            Some(known) => known.leader.or_else(|| self.map.get_placement(shard)?.replicas.first().copied()),
+            None => (shard == ShardId::CONTROL).then_some(FOUNDING_WORKER),
+        }
+    }
+
+    /// Records `hint` unless a later term is known. Returns whether it was recorded.
+    pub fn record_leader(&mut self, hint: LeaderHint) -> bool {
+        let known = self.leaders.get_mut(hint.shard.0 as usize).filter(|known| hint.term >= known.term);
+        known.map(|known| (known.leader, known.term) = (Some(hint.leader), hint.term)).is_some()
+    }
+
+    /// Sends `hint` to all neighbours if this worker is the leader, and otherwise passes it on across the grid.
+    pub fn broadcast_leader(&mut self, hint: LeaderHint) {
+        let send = |peer| self.links.send_link_message(peer, &LinkMessage::LeaderAnnouncement(hint));
+        if hint.leader == self.own_id {
+            self.grid.neighbours().for_each(send);
+        } else {
+            self.grid.get_crossing_neighbours(hint.leader).iter().copied().for_each(send);
+        }
+    }
+
+    /// Asks the replicas of `shard` for its leader, in case an announcement was lost.
+    pub fn query_leader(&mut self, shard: ShardId, now: Timestamp) {
+        let Some(known) = self.leaders.get_mut(shard.0 as usize).filter(|known| now >= known.next_query_at) else {
+            return;
+        };
+        known.next_query_at = now + LEADER_QUERY_INTERVAL;
+        let query = WorkerMessage::LeaderQuery { shard, known_term: known.leader.map_or(0, |_| known.term) };
+        for replica in self.map.placements[shard.0 as usize].replicas.clone() {
+            self.send_to_worker(replica, &query);
+        }
+    }
+
+    /// Returns the shards whose records prefer to leave through one of `peers`.
+    pub fn list_shards_behind(&self, peers: &[WorkerId]) -> Vec<ShardId> {
+        let is_behind = |leader| peers.contains(&self.grid.get_next_hops(leader)[0]);
+        let shards = self.map.shards().map(|(shard, _)| shard);
+        shards.filter(|&shard| self.get_presumed_leader(shard).is_some_and(is_behind)).collect()
+    }
+
+    pub fn send_to_worker(&mut self, destination: WorkerId, message: &WorkerMessage) {
+        self.send_value(destination, Content::Worker, message);
+    }
+
+    /// Sends `value` to the leader of the shard that `content` names.
+    pub fn send_to_leader(&mut self, content: Content, value: &impl Serialize) {
+        if let Some(destination) = self.choose_replica(content) {
+            self.send_value(destination, content, value);
+        }
+    }
+
+    pub fn send_packet(&mut self, from: ShardId, to: ShardId, packet: &[u8]) {
+        let content = Content::Packet { from, to };
+        if let Some(destination) = self.choose_replica(content) {
+            self.send_record(destination, RoutedRecord { content, origin: self.own_id, hop_count: 0, body: packet });
+        }
+    }
+
+    pub fn forward_record(&mut self, destination: WorkerId, record: RoutedRecord<'_>) {
+        if record.hop_count < MAX_HOP_COUNT {
+            self.send_record(destination, RoutedRecord { hop_count: record.hop_count + 1, ..record });
+        }
+    }
+
+    pub fn take_local_records(&mut self) -> Option<Bytes> {
+        let capacity = self.local_records.len();
+        (capacity > 0).then(|| std::mem::replace(&mut self.local_records, Vec::with_capacity(capacity)).into())
+    }
+
+    pub fn has_local_records(&self) -> bool {
+        !self.local_records.is_empty()
+    }
+
+    /// Returns the presumed leader or, if no link towards it works, a replica that can pass the record on.
+    fn choose_replica(&self, content: Content) -> Option<WorkerId> {
+        let shard = content.shard()?;
+        let leader = self.get_presumed_leader(shard)?;
+        if self.find_working_hop(leader).is_some() {
+            return Some(leader);
+        }
+        let mut replicas = self.map.get_placement(shard).into_iter().flat_map(|placement| placement.members());
+        Some(replicas.find(|&other| other != self.own_id && self.find_working_hop(other).is_some()).unwrap_or(leader))
+    }
+
+    fn find_working_hop(&self, destination: WorkerId) -> Option<WorkerId> {
+        self.grid.get_next_hops(destination).into_iter().find(|&hop| !self.links.is_failed(hop))
+    }
+
+    fn send_value(&mut self, destination: WorkerId, content: Content, value: &impl Serialize) {
+        let mut body = std::mem::take(&mut self.body_buffer);
+        body.clear();
+        write_value(&mut body, value);
+        self.send_record(destination, RoutedRecord { content, origin: self.own_id, hop_count: 0, body: &body });
+        self.body_buffer = body;
+    }
+
+    fn send_record(&mut self, destination: WorkerId, record: RoutedRecord<'_>) {
+        if destination == self.own_id {
+            return frame::write_routed_record(&mut self.local_records, destination, record);
+        }
+        let hop = self.find_working_hop(destination).unwrap_or_else(|| self.grid.get_next_hops(destination)[0]);
+        self.links.send_routed_record(hop, destination, record);
+    }
+}

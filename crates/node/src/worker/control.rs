@@ -1,0 +1,88 @@
+//! The worker's dealings with the control group: it reports to the group's leader, and may be that leader.
+
+use kenvat_control::{Controller, LeaderReport, WorkerReport};
+use kenvat_protocol::ShardId;
+use kenvat_protocol::cluster::ClusterMap;
+use kenvat_protocol::codec::{decode_value, encode_value};
+use kenvat_protocol::operator::{OperatorError, OperatorResponse};
+use kenvat_protocol::replica_storage::ReplicaStorage;
+use kenvat_protocol::state::{StateError, StateKey, WriteBatch};
+
+use super::Worker;
+use crate::control_leader::ControlLeader;
+use crate::frame::{Content, ControlMessage};
+
+/// The control group's only key.
+const CLUSTER_MAP_KEY: StateKey = StateKey::new(1, [0; 3]);
+
+impl Worker {
+    /// Takes over the control group. Until that has committed a map, the map that formed the cluster is current.
+    pub(super) fn open_control_leader(&mut self) -> Result<(), StateError> {
+        let map = match self.storage.read_state(ShardId::CONTROL, CLUSTER_MAP_KEY)? {
+            Some(encoded) => decode_value(&encoded)?,
+            None => self.cluster_map().clone(),
+        };
+        self.start_control_leader(map.clone());
+        self.install_map(map);
+        Ok(())
+    }
+
+    pub(super) fn start_control_leader(&mut self, map: ClusterMap) {
+        let controller = Controller::new(map, self.settings.clone(), self.options.control.clone(), self.clock.now);
+        self.control_leader = Some(ControlLeader::new(controller));
+    }
+
+    pub(super) fn run_control_leader(&mut self) {
+        let Some(proposal) = self.control_leader.as_mut().and_then(|leader| leader.poll_proposal(self.clock.now))
+        else {
+            return;
+        };
+        if self.router.map().placements.is_empty() {
+            // There is no control group yet. The founder's own disk is the commit, behind the output barrier.
+            return self.handle_control_commit();
+        }
+        let mut batch = WriteBatch::default();
+        if let Some(map) = &proposal.map {
+            batch.put(CLUSTER_MAP_KEY, &encode_value(map));
+        }
+        self.replicator.propose(ShardId::CONTROL, proposal.batch, batch.into_bytes());
+    }
+
+    pub(super) fn handle_control_commit(&mut self) {
+        let Some(proposal) = self.control_leader.as_mut().and_then(ControlLeader::handle_commit) else { return };
+        let is_founding = self.cluster_map().placements.is_empty();
+        if let Some(write) = proposal.map.and_then(|map| self.install_map(map))
+            && is_founding
+        {
+            self.output_barrier = write;
+        }
+        for answer in proposal.answers {
+            let result = answer.result.map_err(OperatorError::Refused);
+            let result = result.map(|node| node.map_or(OperatorResponse::Done, |node| self.build_join_response(node)));
+            self.send_operator_result(answer.client, answer.request_id, result);
+        }
+    }
+
+    pub(super) fn send_report(&mut self) {
+        let elapsed_s = (self.clock.now - self.last_report_at).as_secs_f64();
+        self.last_report_at = self.clock.now;
+        let turn_counts = self.led_shards.iter_mut().map(|(&shard, led_shard)| (shard, led_shard.take_turn_count()));
+        let control_group = self.control_leader.as_ref().map(|_| (ShardId::CONTROL, 0));
+        let led_shards = turn_counts.chain(control_group).map(|(shard, turn_count)| LeaderReport {
+            shard,
+            turns_per_s: (turn_count as f64 / elapsed_s) as u64,
+            reached_version: self
+                .router
+                .map()
+                .get_placement(shard)
+                .filter(|_| self.replicator.is_placement_reached(shard))
+                .map(|placement| placement.version),
+        });
+        let members = self.router.map().members().map(|node| node.id);
+        let report = WorkerReport {
+            led_shards: led_shards.collect(),
+            lost_nodes: members.filter(|node| self.fenced_nodes.contains(node)).collect(),
+        };
+        self.router.send_to_leader(Content::Control, &ControlMessage::Report(report));
+    }
+}

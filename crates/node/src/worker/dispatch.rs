@@ -1,0 +1,179 @@
+//! Decodes frames from peers and clients, and hands each record to its receiver.
+
+use bytes::Bytes;
+use kenvat_protocol::client::{ClientAddress, ClientRequest, ClientResponse, NodeEndpoint};
+use kenvat_protocol::codec::{DecodeError, Reader, decode_value};
+use kenvat_protocol::session::{SessionRequest, SessionResponse};
+use kenvat_protocol::{Clock, ConnectionId, ShardId, Status, WorkerId};
+
+use super::Worker;
+use crate::frame::{self, Content, FrameHeader, LinkMessage, Record, RoutedRecord, WorkerMessage};
+
+/// Above the largest module upload, and small enough that a forwarded request always fits a peer frame.
+const MAX_CLIENT_REQUEST_BYTES: usize = 16 << 20;
+
+impl Worker {
+    pub fn handle_peer_frame(&mut self, from: WorkerId, frame: Bytes, clock: Clock) {
+        self.clock = clock;
+        if self.fenced_nodes.contains(&from.node()) {
+            return;
+        }
+        if let Err(error) = self.dispatch_frame(from, &frame) {
+            tracing::warn!(worker = %self.id, %from, %error, "dropping the rest of a malformed peer frame");
+        }
+    }
+
+    pub fn handle_client_frame(&mut self, connection: ConnectionId, frame: Bytes, clock: Clock) {
+        self.clock = clock;
+        self.clients.register_connection(connection);
+        let mut reader = Reader::new(&frame);
+        while !reader.is_empty() {
+            match read_client_request(&mut reader) {
+                Ok(request) => self.handle_client_request(connection, request),
+                Err(reason) => {
+                    return self.clients.send_response(connection, &ClientResponse::ProtocolError { reason });
+                }
+            }
+        }
+    }
+
+    pub(super) fn dispatch_local_records(&mut self) {
+        if let Some(records) = self.router.take_local_records() {
+            self.dispatch_records(self.id, &records).expect("this worker encoded the records");
+        }
+    }
+
+    fn dispatch_frame(&mut self, from: WorkerId, frame: &Bytes) -> Result<(), DecodeError> {
+        let header = FrameHeader::read(&mut Reader::new(frame))?;
+        self.router.handle_frame(from, header, self.clock.now);
+        self.dispatch_records(from, &frame.slice(FrameHeader::BYTES..))
+    }
+
+    fn dispatch_records(&mut self, from: WorkerId, records: &Bytes) -> Result<(), DecodeError> {
+        let mut reader = Reader::new(records);
+        while !reader.is_empty() {
+            match frame::read_record(&mut reader)? {
+                Record::Replication(message) => {
+                    self.replicator.handle_message(from, records.slice_ref(message), self.clock.now, &mut self.storage);
+                }
+                Record::Link(message) => self.handle_link_message(from, message),
+                Record::Routed { record, .. } if self.fenced_nodes.contains(&record.origin.node()) => {}
+                Record::Routed { destination, record } if destination == self.id => {
+                    self.deliver_record(record, records)?
+                }
+                Record::Routed { destination, record } => self.router.forward_record(destination, record),
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_link_message(&mut self, from: WorkerId, message: LinkMessage) {
+        match message {
+            LinkMessage::MapRequest => {
+                let map = Box::new(self.cluster_map().clone());
+                self.router.links.send_link_message(from, &LinkMessage::Map(map));
+            }
+            LinkMessage::Map(map) => _ = self.install_map(*map),
+            LinkMessage::LeaderAnnouncement(hint) => {
+                self.handle_leader_hint(hint);
+                if hint.leader == from {
+                    self.router.broadcast_leader(hint);
+                }
+            }
+        }
+    }
+
+    /// Delivers a record whose destination is this worker. Its body is a part of `records`.
+    fn deliver_record(&mut self, record: RoutedRecord<'_>, records: &Bytes) -> Result<(), DecodeError> {
+        let RoutedRecord { content, origin, body, .. } = record;
+        match (content, &mut self.control_leader) {
+            (Content::Packet { from, to }, _) if self.led_shards.contains_key(&to) => {
+                self.call_kernel(to, |kernel, context, _| kernel.handle_packet(from, records.slice_ref(body), context));
+            }
+            (Content::Session { shard, connection }, _) if self.led_shards.contains_key(&shard) => {
+                let (client, request) = (ClientAddress { worker: origin, connection }, decode_value(body)?);
+                self.call_kernel(shard, |kernel, context, _| kernel.handle_session_request(client, request, context));
+            }
+            (Content::Control, Some(leader)) => leader.handle_message(origin, decode_value(body)?, self.clock.now),
+            (Content::Worker, _) => self.handle_worker_message(origin, decode_value(body)?),
+            _ => self.redirect_record(record),
+        }
+        Ok(())
+    }
+
+    /// Passes a record on to the leader of its shard, and corrects its sender.
+    fn redirect_record(&mut self, record: RoutedRecord<'_>) {
+        let Some(shard) = record.content.shard() else { return };
+        let Some(hint) = self.router.get_leader_hint(shard).filter(|hint| hint.leader != self.id) else {
+            return self.router.query_leader(shard, self.clock.now);
+        };
+        self.router.forward_record(hint.leader, record);
+        if self.corrected_senders.insert((record.origin, shard)) {
+            self.router.send_to_worker(record.origin, &WorkerMessage::LeaderHint(hint));
+        }
+    }
+
+    fn handle_worker_message(&mut self, origin: WorkerId, message: WorkerMessage) {
+        match message {
+            WorkerMessage::ClientResponse { connection, response } => self.clients.send_response(connection, &response),
+            WorkerMessage::OperatorRequest { connection, request_id, request } => {
+                self.execute_operator_request(ClientAddress { worker: origin, connection }, request_id, request);
+            }
+            WorkerMessage::LeaderQuery { shard, known_term } => {
+                if let Some(hint) = self.router.get_leader_hint(shard).filter(|hint| hint.term > known_term) {
+                    self.router.send_to_worker(origin, &WorkerMessage::LeaderHint(hint));
+                }
+            }
+            WorkerMessage::LeaderHint(hint) => {
+                if self.router.get_leader_hint(hint.shard) != Some(hint) {
+                    self.handle_leader_hint(hint);
+                }
+            }
+        }
+    }
+
+    fn handle_client_request(&mut self, connection: ConnectionId, request: ClientRequest) {
+        let client = ClientAddress { worker: self.id, connection };
+        match request {
+            ClientRequest::Session { shard, request } if self.led_shards.contains_key(&shard) => {
+                self.call_kernel(shard, |kernel, context, _| kernel.handle_session_request(client, request, context));
+            }
+            ClientRequest::Session { shard, request } => self.forward_session_request(connection, shard, &request),
+            ClientRequest::Operator { request_id, secret, request } => {
+                self.handle_operator_request(client, request_id, &secret, request);
+            }
+            ClientRequest::ListNodes if self.clients.is_authenticated(connection) => {
+                let nodes = self.cluster_map().members().map(NodeEndpoint::from).collect();
+                self.clients.send_response(connection, &ClientResponse::Nodes(nodes));
+            }
+            ClientRequest::ListNodes => {}
+            ClientRequest::Ping => self.clients.send_response(connection, &ClientResponse::Pong),
+        }
+    }
+
+    fn forward_session_request(&mut self, connection: ConnectionId, shard: ShardId, request: &SessionRequest) {
+        let shard_count = self.cluster_map().shard_count();
+        if (1..=shard_count).contains(&shard.0) {
+            if !matches!(request, SessionRequest::Submit { .. }) {
+                self.router.query_leader(shard, self.clock.now);
+            }
+            self.router.send_to_leader(Content::Session { shard, connection }, request);
+        } else if let SessionRequest::Open { request_id, .. } = *request
+            && shard_count > 0
+        {
+            // Only an open is refused: it has had no effect, whereas a session may be on a shard newer than this map.
+            let reason = format!("the token names shard {shard}, but the cluster has shards 1 to {shard_count}");
+            let response = SessionResponse::OpenRefused { request_id, status: Status::InvalidReference as u32, reason };
+            self.clients.send_response(connection, &ClientResponse::Session { leader: self.id, response });
+        }
+    }
+}
+
+fn read_client_request(reader: &mut Reader<'_>) -> Result<ClientRequest, String> {
+    let initial_length = reader.remaining().len();
+    let request = reader.read_value().map_err(|error| error.to_string())?;
+    match initial_length - reader.remaining().len() {
+        ..=MAX_CLIENT_REQUEST_BYTES => Ok(request),
+        size_bytes => Err(format!("request size {size_bytes} exceeds the limit of {MAX_CLIENT_REQUEST_BYTES} bytes")),
+    }
+}

@@ -1,0 +1,179 @@
+//! Runs the kernels of the shards that this worker leads, and connects them to replication.
+
+use kenvat_kernel::{Context, Output, Shard};
+use kenvat_protocol::client::{ClientAddress, ClientResponse};
+use kenvat_protocol::session::SessionResponse;
+use kenvat_protocol::state::StateError;
+use kenvat_protocol::{ShardId, Timestamp, WorkerId};
+use kenvat_replication::Event;
+
+use super::Worker;
+use crate::clients::Clients;
+use crate::frame::{LeaderHint, WorkerMessage};
+use crate::routing::Router;
+
+pub(super) struct LedShard {
+    pub kernel: Box<Shard>,
+    reported_turn_count: u64,
+}
+
+impl LedShard {
+    /// Returns the number of turns since the last call.
+    pub fn take_turn_count(&mut self) -> u64 {
+        let turn_count = self.kernel.get_status().metrics.get("turns_total").copied().unwrap_or(0);
+        turn_count - std::mem::replace(&mut self.reported_turn_count, turn_count)
+    }
+}
+
+/// Sends output towards shards and clients.
+pub(super) struct KernelOutput<'a> {
+    own_id: WorkerId,
+    shard: ShardId,
+    now: Timestamp,
+    router: &'a mut Router,
+    clients: &'a mut Clients,
+}
+
+impl Output for KernelOutput<'_> {
+    fn send_packet(&mut self, to: ShardId, is_retry: bool, packet: &[u8]) {
+        if is_retry {
+            self.router.query_leader(to, self.now);
+        }
+        self.router.send_packet(self.shard, to, packet);
+    }
+
+    fn send_response(&mut self, to: ClientAddress, response: SessionResponse) {
+        let response = ClientResponse::Session { leader: self.own_id, response };
+        if to.worker == self.own_id {
+            self.clients.send_response(to.connection, &response);
+        } else {
+            self.router
+                .send_to_worker(to.worker, &WorkerMessage::ClientResponse { connection: to.connection, response });
+        }
+    }
+}
+
+impl Worker {
+    pub(super) fn advance_replication(&mut self) {
+        while let Some(shard) = self.storage.poll_damaged_replica() {
+            self.repair_replica(shard);
+        }
+        self.replicator.advance(self.clock.now, &mut self.storage, &mut self.router.links);
+        let events: Vec<_> = std::iter::from_fn(|| self.replicator.poll_event()).collect();
+        // A successor's entries may already be applied, so a deposed kernel must not run even for earlier events.
+        for event in &events {
+            if let Event::LostLeadership { shard } = *event {
+                self.stop_leading(shard);
+            }
+        }
+        for event in events {
+            match event {
+                Event::BecameLeader { shard, term } => self.start_leading(shard, term),
+                Event::LostLeadership { shard } => self.stop_leading(shard),
+                Event::Committed { shard: ShardId::CONTROL, .. } => self.handle_control_commit(),
+                Event::Committed { shard, batch } => self.call_kernel(shard, |kernel, context, output| {
+                    kernel.handle_commit(batch, context);
+                    kernel.drain_output(context, output)
+                }),
+                Event::LeaderChanged { shard, leader, term } => {
+                    self.router.record_leader(LeaderHint { shard, leader, term });
+                }
+            }
+        }
+    }
+
+    /// Gives each kernel one slice of turns, and proposes what it changed.
+    pub(super) fn run_shards(&mut self) {
+        let mut previous_shard = ShardId::CONTROL;
+        while let Some((&shard, _)) = self.led_shards.range(ShardId(previous_shard.0 + 1)..).next() {
+            previous_shard = shard;
+            let can_propose = self.replicator.get_uncommitted(shard).0 < self.options.max_uncommitted_batches.get();
+            let mut proposal = None;
+            self.call_kernel(shard, |kernel, context, output| {
+                kernel.run(context)?;
+                kernel.drain_output(context, output)?;
+                if can_propose {
+                    proposal = kernel.take_batch(context);
+                }
+                Ok(())
+            });
+            if let Some((batch, data)) = proposal {
+                self.replicator.propose(shard, batch, data);
+            }
+        }
+    }
+
+    /// Runs `operation` if this worker leads `shard`. A state error ends the leadership and repairs the replica.
+    pub(super) fn call_kernel(
+        &mut self,
+        shard: ShardId,
+        operation: impl FnOnce(&mut Shard, &mut Context<'_>, &mut KernelOutput<'_>) -> Result<(), StateError>,
+    ) {
+        let Some(led_shard) = self.led_shards.get_mut(&shard) else { return };
+        let (clock, shard_count) = (self.clock, self.router.map().shard_count());
+        let state = &mut self.storage.state_reader(shard);
+        let mut context = Context { clock, state, runtime: &mut self.runtime, shard_count };
+        let mut output = KernelOutput {
+            own_id: self.id,
+            shard,
+            now: clock.now,
+            router: &mut self.router,
+            clients: &mut self.clients,
+        };
+        if let Err(error) = operation(&mut led_shard.kernel, &mut context, &mut output) {
+            self.handle_state_error(shard, &error);
+        }
+    }
+
+    /// Records that a leader is serving, and makes the channels and clients that wait for it try again.
+    pub(super) fn handle_leader_hint(&mut self, hint: LeaderHint) {
+        let LeaderHint { shard, leader, term } = hint;
+        if self.router.record_leader(hint) && shard != ShardId::CONTROL {
+            self.probe_channels_to(shard);
+            self.clients.broadcast_response(&ClientResponse::LeaderChanged { shard, leader, term });
+        }
+    }
+
+    pub(super) fn probe_channels_to(&mut self, peer: ShardId) {
+        for led_shard in self.led_shards.values_mut() {
+            led_shard.kernel.handle_leader_change(peer, self.clock.now);
+        }
+    }
+
+    /// Drops the kernel, and with it every uncommitted turn and all output that waited for one.
+    pub(super) fn stop_leading(&mut self, shard: ShardId) {
+        if shard == ShardId::CONTROL {
+            self.control_leader = None;
+        }
+        self.led_shards.remove(&shard);
+    }
+
+    fn start_leading(&mut self, shard: ShardId, term: u64) {
+        let result = if shard == ShardId::CONTROL { self.open_control_leader() } else { self.open_kernel(shard, term) };
+        if let Err(error) = result {
+            return self.handle_state_error(shard, &error);
+        }
+        tracing::debug!(worker = %self.id, %shard, term, "serving as leader");
+        let hint = LeaderHint { shard, leader: self.id, term };
+        self.handle_leader_hint(hint);
+        self.router.broadcast_leader(hint);
+    }
+
+    fn open_kernel(&mut self, shard: ShardId, term: u64) -> Result<(), StateError> {
+        let (clock, shard_count) = (self.clock, self.router.map().shard_count());
+        let state = &mut self.storage.state_reader(shard);
+        let kernel = Shard::open(shard, term, &mut Context { clock, state, runtime: &mut self.runtime, shard_count })?;
+        self.led_shards.insert(shard, LedShard { kernel: Box::new(kernel), reported_turn_count: 0 });
+        Ok(())
+    }
+
+    fn handle_state_error(&mut self, shard: ShardId, error: &StateError) {
+        tracing::error!(worker = %self.id, %shard, %error, "discarding the replica to copy it from its peers");
+        self.repair_replica(shard);
+    }
+
+    fn repair_replica(&mut self, shard: ShardId) {
+        self.stop_leading(shard);
+        self.replicator.repair_replica(shard, self.clock.now, &mut self.storage);
+    }
+}

@@ -1,0 +1,86 @@
+//! Stores the cluster map and the fenced nodes, and starts and stops replicas to match them.
+
+use std::collections::BTreeSet;
+
+use kenvat_protocol::cluster::{ClusterMap, NodeState};
+use kenvat_protocol::codec::{DecodeError, decode_value, encode_value};
+use kenvat_protocol::replica_storage::{ReplicaStorage, WriteSequence};
+use kenvat_protocol::{NodeId, ShardId};
+
+use super::Worker;
+use crate::routing::FOUNDING_WORKER;
+
+impl Worker {
+    pub(super) fn load_membership(&mut self, initial_map: ClusterMap) -> Result<(), DecodeError> {
+        let (stored_map, fenced_nodes): (ClusterMap, BTreeSet<NodeId>) = match self.storage.worker_record() {
+            Some(record) => decode_value(&record)?,
+            None => Default::default(),
+        };
+        for node in fenced_nodes {
+            self.fence_node(node);
+        }
+        self.activate_map(if stored_map.version > initial_map.version { stored_map } else { initial_map });
+        if self.id == FOUNDING_WORKER && self.cluster_map().placements.is_empty() {
+            self.start_control_leader(self.cluster_map().clone());
+        }
+        Ok(())
+    }
+
+    /// Adopts `map` if it is newer than the current one. Returns the write that stores it.
+    pub(super) fn install_map(&mut self, map: ClusterMap) -> Option<WriteSequence> {
+        if map.version <= self.cluster_map().version {
+            return None;
+        }
+        if self.cluster_map().placements.is_empty() && !map.placements.is_empty() {
+            // The control group takes over from the founding worker.
+            self.control_leader = None;
+        }
+        // Replicas are removed here and not at start, when the only map at hand may be older than they are.
+        let is_member = |map: &ClusterMap, shard: ShardId| {
+            map.get_placement(shard).is_none_or(|placement| placement.members().any(|member| member == self.id))
+        };
+        let running = self.cluster_map().shards().map(|(shard, _)| shard);
+        let mut surplus: BTreeSet<_> = running.filter(|&shard| is_member(self.cluster_map(), shard)).collect();
+        surplus.extend(self.storage.list_replicas());
+        surplus.retain(|&shard| !is_member(&map, shard));
+
+        let write = self.activate_map(map);
+        for shard in surplus {
+            tracing::info!(worker = %self.id, %shard, "removing replica");
+            self.stop_leading(shard);
+            self.replicator.remove_replica(shard, &mut self.storage);
+        }
+        Some(write)
+    }
+
+    /// Fences `node` for good, and holds back all output until that is stored.
+    pub(super) fn declare_lost(&mut self, node: NodeId) {
+        self.fence_node(node);
+        self.output_barrier = self.save_membership();
+    }
+
+    fn activate_map(&mut self, map: ClusterMap) -> WriteSequence {
+        for node in map.nodes.iter().filter(|node| node.state == NodeState::Removed) {
+            self.fence_node(node.id);
+        }
+        self.router.set_map(map);
+        let write = self.save_membership();
+        for (shard, placement) in self.router.map().shards() {
+            if placement.members().any(|member| member == self.id) {
+                self.replicator.set_placement(shard, placement, self.clock.now, &mut self.storage);
+            }
+        }
+        write
+    }
+
+    fn fence_node(&mut self, node: NodeId) {
+        if self.fenced_nodes.insert(node) {
+            self.replicator.declare_lost(node, self.clock.now);
+            self.router.links.retain_peers(|peer| peer.node() != node);
+        }
+    }
+
+    fn save_membership(&mut self) -> WriteSequence {
+        self.storage.save_worker_record(encode_value(&(self.router.map(), &self.fenced_nodes)).into())
+    }
+}

@@ -1,0 +1,240 @@
+//! The worker's state and its loop iteration.
+
+mod control;
+mod dispatch;
+mod leadership;
+mod membership;
+mod operator;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kenvat_kernel::{Runtime, SystemModules};
+use kenvat_protocol::cluster::{ClusterMap, ClusterSettings};
+use kenvat_protocol::codec::DecodeError;
+use kenvat_protocol::replica_storage::{ReplicaStorage, WriteSequence};
+use kenvat_protocol::status::{Metrics, ReplicaRole};
+use kenvat_protocol::{Clock, ConnectionId, HashSet, NodeId, ShardId, Timestamp, WorkerId};
+use kenvat_replication::Replicator;
+use kenvat_sandbox::Engine;
+use kenvat_storage::{DiskCompletion, DiskJob, FileSystem, Storage, StorageError};
+use leadership::LedShard;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha12Rng;
+
+use crate::clients::Clients;
+use crate::control_leader::ControlLeader;
+use crate::routing::Router;
+use crate::{FrameSink, WorkerOptions};
+
+const TICK_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Debug)]
+pub struct WorkerConfig {
+    pub id: WorkerId,
+    pub settings: ClusterSettings,
+    /// The map from the node's join, or the founding map. A newer map on the worker's disk takes precedence.
+    pub initial_map: ClusterMap,
+    /// Secret, and different on every start.
+    pub seed: [u8; 32],
+    pub options: WorkerOptions,
+}
+
+/// The worker cannot continue. Its process stops, and recovers from disk and peers on the next start.
+#[derive(Debug, thiserror::Error)]
+pub enum WorkerError {
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    #[error("the stored cluster map is unreadable: {0}")]
+    StoredMap(#[from] DecodeError),
+}
+
+pub struct Worker {
+    id: WorkerId,
+    incarnation: u64,
+    settings: ClusterSettings,
+    options: WorkerOptions,
+    clock: Clock,
+    storage: Storage,
+    replicator: Replicator,
+    router: Router,
+    clients: Clients,
+    runtime: Runtime,
+    led_shards: BTreeMap<ShardId, LedShard>,
+    control_leader: Option<ControlLeader>,
+    /// The nodes that are removed or declared lost. Their frames are ignored.
+    fenced_nodes: BTreeSet<NodeId>,
+    /// No frame leaves until this write is durable. It covers the decisions that no Raft group commits.
+    output_barrier: WriteSequence,
+    /// The workers that were told a shard's leader during this tick.
+    corrected_senders: HashSet<(WorkerId, ShardId)>,
+    next_tick_at: Timestamp,
+    last_report_at: Timestamp,
+    process_metrics: Metrics,
+}
+
+impl Worker {
+    pub fn new(
+        config: WorkerConfig,
+        file_system: Arc<dyn FileSystem>,
+        engine: Engine,
+        clock: Clock,
+    ) -> Result<Self, WorkerError> {
+        let WorkerConfig { id, settings, initial_map, seed, options } = config;
+        let mut rng = ChaCha12Rng::from_seed(seed);
+        let incarnation = rng.random();
+        let system_modules = SystemModules {
+            ledger: Bytes::from_static(kenvat_modules::LEDGER),
+            escrow: Bytes::from_static(kenvat_modules::ESCROW),
+        };
+        let mut worker = Self {
+            id,
+            incarnation,
+            clock,
+            storage: Storage::open(file_system, options.storage.clone())?,
+            replicator: Replicator::new(id, incarnation, options.replication.clone(), clock.now),
+            router: Router::new(id, options.routing.clone()),
+            clients: Clients::default(),
+            runtime: Runtime::new(
+                engine,
+                options.kernel.clone(),
+                system_modules,
+                settings.admin_token_hash,
+                rng.random(),
+            ),
+            led_shards: BTreeMap::new(),
+            control_leader: None,
+            fenced_nodes: BTreeSet::new(),
+            output_barrier: WriteSequence::default(),
+            corrected_senders: HashSet::default(),
+            next_tick_at: clock.now,
+            last_report_at: clock.now,
+            process_metrics: Metrics::new(),
+            settings,
+            options,
+        };
+        worker.load_membership(initial_map)?;
+        Ok(worker)
+    }
+
+    pub fn cluster_map(&self) -> &ClusterMap {
+        self.router.map()
+    }
+
+    pub fn handle_link_opened(&mut self, peer: WorkerId, clock: Clock) {
+        if !self.fenced_nodes.contains(&peer.node()) {
+            self.router.links.send_probe(peer);
+            self.replicator.handle_link_opened(peer, clock.now);
+        }
+    }
+
+    /// Reports a closed connection or a failed attempt to connect.
+    pub fn handle_link_closed(&mut self, peer: WorkerId, clock: Clock) {
+        if !self.fenced_nodes.contains(&peer.node()) {
+            self.router.links.handle_failure(peer, clock.now);
+            self.replicator.handle_link_closed(peer, clock.now);
+        }
+    }
+
+    pub fn handle_client_closed(&mut self, connection: ConnectionId) {
+        self.clients.remove_connection(connection);
+    }
+
+    /// Returns whether the client has presented a valid token or session key.
+    pub fn is_client_authenticated(&self, connection: ConnectionId) -> bool {
+        self.clients.is_authenticated(connection)
+    }
+
+    pub fn handle_disk_completion(&mut self, completion: DiskCompletion) -> Result<(), WorkerError> {
+        Ok(self.storage.handle_completion(completion)?)
+    }
+
+    /// Does the work that the inputs since the last call have made possible. Then drain the disk jobs and frames.
+    pub fn advance(&mut self, clock: Clock) {
+        self.clock = clock;
+        if clock.now >= self.next_tick_at {
+            self.handle_tick();
+        }
+        self.check_links();
+        // Commits come first, so that the messages they release run in this iteration's turns.
+        self.advance_replication();
+        self.dispatch_local_records();
+        self.run_shards();
+        self.run_control_leader();
+        self.advance_replication();
+    }
+
+    pub fn poll_disk_job(&mut self) -> Option<DiskJob> {
+        self.storage.poll_job()
+    }
+
+    pub fn drain_frames(&mut self, sink: &mut dyn FrameSink) {
+        if !self.is_output_blocked() {
+            let map_version = self.router.map().version;
+            self.router.links.drain_frames(map_version, self.clock.now, sink);
+            self.clients.drain_frames(sink);
+        }
+    }
+
+    /// Returns when [`Self::advance`] must be called if no input arrives earlier.
+    pub fn next_deadline(&self) -> Timestamp {
+        if self.router.has_local_records() {
+            return Timestamp::ZERO;
+        }
+        let link_deadline = if self.is_output_blocked() { Timestamp::MAX } else { self.router.links.next_deadline() };
+        let deadline = self.next_tick_at.min(self.replicator.next_deadline()).min(link_deadline);
+        self.led_shards.values().map(|shard| shard.kernel.next_deadline()).fold(deadline, Timestamp::min)
+    }
+
+    /// Sets measurements of the whole process, which every status of this worker includes.
+    pub fn set_process_metrics(&mut self, metrics: Metrics) {
+        self.process_metrics = metrics;
+    }
+
+    /// Returns whether the cluster is formed, and each of this worker's replicas is a voter that knows its leader.
+    pub fn is_ready(&self) -> bool {
+        let replicas = self.replicator.get_status();
+        !self.cluster_map().placements.is_empty()
+            && !self.fenced_nodes.contains(&self.id.node())
+            && replicas.iter().all(|replica| {
+                replica.leader.is_some() && matches!(replica.role, ReplicaRole::Leader | ReplicaRole::Follower)
+            })
+    }
+
+    /// Starts to hand over all leaderships.
+    pub fn begin_shutdown(&mut self) {
+        self.replicator.begin_shutdown();
+    }
+
+    pub fn is_shutdown_complete(&self) -> bool {
+        self.replicator.is_shutdown_complete()
+    }
+
+    fn is_output_blocked(&self) -> bool {
+        self.storage.get_durable_sequence() < self.output_barrier
+    }
+
+    fn handle_tick(&mut self) {
+        let now = self.clock.now;
+        self.next_tick_at = now + TICK_INTERVAL;
+        self.corrected_senders.clear();
+        self.storage.handle_tick(now);
+        if now - self.last_report_at >= self.options.control.report_interval {
+            self.send_report();
+            self.router.probe_next_neighbour();
+        }
+    }
+
+    /// Makes channels retransmit at once when their route changes, instead of after a timeout.
+    fn check_links(&mut self) {
+        self.router.links.handle_timeouts(self.clock.now);
+        let changed_peers = self.router.links.take_changed_peers();
+        if !changed_peers.is_empty() {
+            for shard in self.router.list_shards_behind(&changed_peers) {
+                self.probe_channels_to(shard);
+            }
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! Authorizes and answers operator requests.
+
+use kenvat_protocol::client::{ClientAddress, ClientResponse};
+use kenvat_protocol::operator::{ControlRequest, OperatorError, OperatorRequest, OperatorResponse};
+use kenvat_protocol::status::{WorkerStatus, add_metric};
+use kenvat_protocol::{NodeId, TokenHash};
+
+use super::Worker;
+use crate::frame::{Content, ControlMessage, WorkerMessage};
+
+impl Worker {
+    pub fn get_status(&self) -> WorkerStatus {
+        let mut metrics = self.process_metrics.clone();
+        self.storage.collect_metrics(&mut metrics);
+        self.replicator.collect_metrics(&mut metrics);
+        self.router.links.collect_metrics(&mut metrics);
+        add_metric(&mut metrics, "led_shards", self.led_shards.len() as u64);
+        let mut alarms = self.storage.alarms();
+        if self.fenced_nodes.contains(&self.id.node()) {
+            alarms.push(format!("node {} is removed from the cluster; stop it", self.id.node()));
+        }
+        WorkerStatus {
+            worker: self.id,
+            incarnation: self.incarnation,
+            map_version: self.cluster_map().version,
+            metrics,
+            replicas: self.replicator.get_status(),
+            shards: self.led_shards.values().map(|shard| shard.kernel.get_status()).collect(),
+            alarms,
+        }
+    }
+
+    pub(super) fn handle_operator_request(
+        &mut self,
+        client: ClientAddress,
+        request_id: u64,
+        secret: &[u8],
+        request: OperatorRequest,
+    ) {
+        let token_hash = TokenHash::from_secret(secret);
+        let is_join = matches!(request, OperatorRequest::Control(ControlRequest::Join(_)));
+        let expected_hash = if is_join { self.settings.join_token_hash } else { self.settings.admin_token_hash };
+        if token_hash != expected_hash {
+            return self.send_operator_result(client, request_id, Err(OperatorError::Unauthorized));
+        }
+        self.clients.mark_authenticated(client.connection);
+        self.execute_operator_request(client, request_id, request);
+    }
+
+    /// Answers an authorized request, or forwards it to the worker that can.
+    pub(super) fn execute_operator_request(
+        &mut self,
+        client: ClientAddress,
+        request_id: u64,
+        request: OperatorRequest,
+    ) {
+        let (map, connection) = (self.router.map(), client.connection);
+        let refuse_node = |node: NodeId| Err(OperatorError::Refused(format!("the cluster has no node {node}")));
+        let result = match request {
+            OperatorRequest::GetClusterMap => {
+                let leaders = map.shards().map(|(shard, _)| self.router.get_leader_hint(shard).map(|hint| hint.leader));
+                Ok(OperatorResponse::ClusterMap {
+                    settings: self.settings.clone(),
+                    map: map.clone(),
+                    leaders: leaders.collect(),
+                })
+            }
+            OperatorRequest::GetWorkerStatus { worker } | OperatorRequest::DeclareLost { worker, .. }
+                if worker != self.id =>
+            {
+                if map.get_node(worker.node()).is_some() {
+                    let message = WorkerMessage::OperatorRequest { connection, request_id, request };
+                    return self.router.send_to_worker(worker, &message);
+                }
+                refuse_node(worker.node())
+            }
+            OperatorRequest::GetWorkerStatus { .. } => Ok(OperatorResponse::WorkerStatus(self.get_status())),
+            OperatorRequest::DeclareLost { node, .. } if map.get_node(node).is_none() => refuse_node(node),
+            OperatorRequest::DeclareLost { node, .. } => {
+                self.declare_lost(node);
+                Ok(OperatorResponse::Done)
+            }
+            OperatorRequest::Control(request) => match self.find_returning_node(&request) {
+                Some(node) => Ok(self.build_join_response(node)),
+                None => {
+                    let message = ControlMessage::Request { connection, request_id, request };
+                    return self.router.send_to_leader(Content::Control, &message);
+                }
+            },
+        };
+        self.send_operator_result(client, request_id, result);
+    }
+
+    pub(super) fn build_join_response(&self, node: NodeId) -> OperatorResponse {
+        OperatorResponse::Joined { node, settings: self.settings.clone(), map: self.cluster_map().clone() }
+    }
+
+    pub(super) fn send_operator_result(
+        &mut self,
+        client: ClientAddress,
+        request_id: u64,
+        result: Result<OperatorResponse, OperatorError>,
+    ) {
+        let response = ClientResponse::Operator { request_id, result: result.map(Box::new) };
+        self.router
+            .send_to_worker(client.worker, &WorkerMessage::ClientResponse { connection: client.connection, response });
+    }
+
+    /// Recognizes the join of a member whose disk was erased. Any worker answers it, because the control group may
+    /// itself be waiting for that node's replica.
+    fn find_returning_node(&self, request: &ControlRequest) -> Option<NodeId> {
+        let ControlRequest::Join(descriptor) = request else { return None };
+        let node = self.cluster_map().members().find(|node| node.descriptor == *descriptor)?.id;
+        (!self.fenced_nodes.contains(&node)).then_some(node)
+    }
+}
