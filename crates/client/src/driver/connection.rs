@@ -1,0 +1,124 @@
+//! One TLS connection: the hellos, then frames in both directions.
+
+use std::io;
+use std::sync::{Arc, Weak};
+
+use bytes::{BufMut, BytesMut};
+use kenvat_protocol::client::{CLIENT_ALPN, ClientHello, SERVER_NAME, ServerHello};
+use kenvat_protocol::codec::{MAX_FRAME_BYTES, WIRE_VERSION, decode_value, encode_value};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, ServerName};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::sync::Notify;
+use tokio_rustls::TlsConnector;
+use tokio_util::codec::{Decoder, LengthDelimitedCodec};
+
+use super::shared::Shared;
+use crate::ClientError;
+use crate::sans_io::LinkId;
+
+const READ_BUFFER_BYTES: usize = 32 << 10;
+
+/// Returns a connector that trusts only the certificate authorities in `ca_certificate` (PEM).
+pub(super) fn create_connector(ca_certificate: &str) -> Result<TlsConnector, ClientError> {
+    let build_config = || -> Result<_, Box<dyn std::error::Error>> {
+        let mut roots = rustls::RootCertStore::empty();
+        for certificate in CertificateDer::pem_slice_iter(ca_certificate.as_bytes()) {
+            roots.add(certificate?)?;
+        }
+        if roots.is_empty() {
+            return Err("it holds no PEM certificate".into());
+        }
+        let builder = rustls::ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
+        Ok(builder.with_safe_default_protocol_versions()?.with_root_certificates(roots).with_no_client_auth())
+    };
+    let mut config =
+        build_config().map_err(|error| ClientError::InvalidProfile { reason: format!("ca_certificate: {error}") })?;
+    config.alpn_protocols = vec![CLIENT_ALPN.to_vec()];
+    Ok(TlsConnector::from(Arc::new(config)))
+}
+
+/// Runs until the connection fails, and then reports that to the endpoint.
+pub(super) async fn run_connection(
+    shared: Weak<Shared>,
+    connector: TlsConnector,
+    link: LinkId,
+    address: String,
+    worker_index: Option<u8>,
+    output_ready: Arc<Notify>,
+) {
+    let result: io::Result<()> = async {
+        let socket = TcpStream::connect(address.trim()).await?;
+        socket.set_nodelay(true)?;
+        let server_name = ServerName::try_from(SERVER_NAME).map_err(io::Error::other)?;
+        let (read_half, mut write_half) = tokio::io::split(connector.connect(server_name, socket).await?);
+        let hello = encode_value(&ClientHello { wire_version: WIRE_VERSION, worker_index });
+        write_frame(&mut write_half, &mut Vec::new(), &hello).await?;
+        tokio::select! {
+            result = receive_frames(&shared, link, read_half) => result,
+            result = send_frames(&shared, link, write_half, &output_ready) => result,
+        }
+    }
+    .await;
+    if let (Err(error), Some(shared)) = (result, shared.upgrade()) {
+        tracing::debug!(address, %error, "connection failed");
+        shared.update_state(|state, now| {
+            state.last_connection_error = Some(format!("connection to {address} failed: {error}"));
+            state.endpoint.handle_link_closed(link, now);
+        });
+    }
+}
+
+/// Returns `Ok` only when the client has been dropped.
+async fn receive_frames(shared: &Weak<Shared>, link: LinkId, mut stream: impl AsyncRead + Unpin) -> io::Result<()> {
+    let mut codec = LengthDelimitedCodec::builder().little_endian().max_frame_length(MAX_FRAME_BYTES).new_codec();
+    let mut buffer = BytesMut::new();
+    let mut is_accepted = false;
+    loop {
+        buffer.reserve(READ_BUFFER_BYTES);
+        if stream.read_buf(&mut buffer).await? == 0 {
+            return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the node closed the connection"));
+        }
+        let Some(shared) = shared.upgrade() else { return Ok(()) };
+        while let Some(frame) = codec.decode(&mut buffer)? {
+            if is_accepted {
+                shared.update_state(|state, now| state.endpoint.handle_frame(link, &frame, now));
+                continue;
+            }
+            let worker = match decode_value(&frame).map_err(io::Error::other)? {
+                ServerHello::Accepted { worker } => worker,
+                ServerHello::Refused { reason } => return Err(io::Error::other(reason)),
+            };
+            is_accepted = true;
+            shared.update_state(|state, now| state.endpoint.handle_link_opened(link, worker, now));
+            shared.connected.notify_one();
+        }
+    }
+}
+
+/// Returns `Ok` only when the client has been dropped.
+async fn send_frames(
+    shared: &Weak<Shared>,
+    link: LinkId,
+    mut stream: impl AsyncWrite + Unpin,
+    output_ready: &Notify,
+) -> io::Result<()> {
+    let mut buffer = Vec::new();
+    while let Some(frame) = shared.upgrade().map(|shared| shared.state.lock().endpoint.poll_frame(link)) {
+        match frame {
+            Some(frame) => write_frame(&mut stream, &mut buffer, &frame).await?,
+            None => output_ready.notified().await,
+        }
+    }
+    Ok(())
+}
+
+/// Joins the length and `frame` in `buffer`, so that they leave in one TLS record and one system call.
+async fn write_frame(stream: &mut (impl AsyncWrite + Unpin), buffer: &mut Vec<u8>, frame: &[u8]) -> io::Result<()> {
+    buffer.clear();
+    buffer.put_u32_le(u32::try_from(frame.len()).map_err(io::Error::other)?);
+    buffer.put_slice(frame);
+    stream.write_all(buffer).await?;
+    stream.flush().await
+}

@@ -1,0 +1,241 @@
+//! A handle to one session.
+
+use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use kenvat_protocol::session::{
+    Command, Event, EventKind, ROOT_SLOT, ReceivedReference, SessionCredential, SessionKey,
+};
+use kenvat_protocol::{Timestamp, TokenHash, VatId};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Notify, oneshot};
+
+use super::shared::{ReplySender, Shared};
+use super::{PendingReply, Reference};
+use crate::ClientError;
+use crate::sans_io::{SessionPosition, SessionState, SessionTable};
+
+/// All that [`crate::Client::resume_session`] needs. It never changes, and is as secret as a token.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedSession {
+    pub credential: SessionCredential,
+    pub root_vat: VatId,
+}
+
+impl SavedSession {
+    /// Returns the text form, which [`FromStr`] reads.
+    pub fn expose_secret(&self) -> String {
+        format!("kvs1_{}_{}_{}", self.credential.session, self.root_vat, hex::encode(self.credential.key.0))
+    }
+}
+
+impl FromStr for SavedSession {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse_fields = || {
+            let mut fields = text.trim().strip_prefix("kvs1_")?.splitn(3, '_');
+            let session = VatId(fields.next()?.parse().ok()?);
+            let root_vat = VatId(fields.next()?.parse().ok()?);
+            let key = SessionKey(hex::FromHex::from_hex(fields.next()?).ok()?);
+            Some(Self { credential: SessionCredential { session, key }, root_vat })
+        };
+        parse_fields().ok_or("a saved session must have the form kvs1_<session>_<root vat>_<32 hexadecimal digits>")
+    }
+}
+
+struct Registration {
+    shared: Arc<Shared>,
+    saved: SavedSession,
+    changed: Arc<Notify>,
+}
+
+impl Drop for Registration {
+    fn drop(&mut self) {
+        let id = self.saved.credential.session;
+        self.shared.update_state(|state, _| {
+            let users = state.session_users.entry(id).or_default();
+            users.count -= 1;
+            if users.count == 0 {
+                state.session_users.remove(&id);
+                state.endpoint.sessions_mut().remove_session(id);
+            }
+        });
+    }
+}
+
+/// An ordered, exactly-once stream of calls, with the references that they returned.
+///
+/// Clones share the session. Dropping them all leaves it open in the cluster, so that it can be resumed; call
+/// [`Self::close`] to free it.
+#[derive(Clone)]
+pub struct Session(Arc<Registration>);
+
+impl fmt::Debug for Session {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Session({})", self.id())
+    }
+}
+
+impl Session {
+    pub(super) fn register(shared: &Arc<Shared>, saved: SavedSession) -> Result<Self, ClientError> {
+        let SessionCredential { session: id, key } = saved.credential;
+        let changed = shared.update_state(|state, now| {
+            match state.endpoint.sessions().get_session(id) {
+                None => state.endpoint.sessions_mut().restore_session(saved.credential, now),
+                // Comparing hashes keeps the time taken independent of the stored key.
+                Some(other) if TokenHash::from_secret(&other.credential().key.0) == TokenHash::from_secret(&key.0) => {}
+                Some(other) if other.position().is_some() => {
+                    return Err(ClientError::SessionEnded { reason: format!("no session {id} has this key") });
+                }
+                Some(_) => {
+                    let reason = format!("session {id} is being resumed with another key; retry");
+                    return Err(ClientError::Unavailable { reason });
+                }
+            }
+            let users = state.session_users.entry(id).or_default();
+            users.count += 1;
+            Ok(users.changed.clone())
+        })?;
+        Ok(Self(Arc::new(Registration { shared: shared.clone(), saved, changed })))
+    }
+
+    pub fn id(&self) -> VatId {
+        self.0.saved.credential.session
+    }
+
+    pub fn save(&self) -> SavedSession {
+        self.0.saved
+    }
+
+    /// Returns the target of the token that opened the session.
+    pub fn root(&self) -> Reference {
+        self.bind_reference(ReceivedReference { slot: ROOT_SLOT, vat: self.0.saved.root_vat })
+    }
+
+    /// Makes a reference that this session received, in an event or before it was saved, callable.
+    pub fn bind_reference(&self, received: ReceivedReference) -> Reference {
+        Reference::new(self.clone(), received)
+    }
+
+    /// Submits the session's next command at once. Commands run in the order of these calls.
+    pub fn submit_command(&self, command: Command) -> PendingReply {
+        let (sender, receiver) = oneshot::channel();
+        let result = self.update_table(|table, now| table.submit_command(self.id(), command, Some(sender), now));
+        PendingReply::new(self.clone(), result.map(|_| receiver))
+    }
+
+    /// Frees slots. Later calls through their references are rejected.
+    pub fn drop_slots(&self, slots: Vec<u64>) -> Result<(), ClientError> {
+        self.update_table(|table, now| table.submit_command(self.id(), Command::Drop { slots }, None, now)).map(drop)
+    }
+
+    /// Submits `command` with the caller's own number, from 1 and without gaps. A repeat has no effect, in any
+    /// process, so an application that records its commands before sending them can run each exactly once across its
+    /// own crashes. The reply stays available to [`Self::wait_for_reply`] until [`Self::confirm_events`].
+    pub fn submit_numbered_command(&self, sequence: u64, command: Command) -> Result<(), ClientError> {
+        self.update_table(|table, now| table.submit_numbered_command(self.id(), sequence, command, now))
+    }
+
+    /// Waits for the reply to a numbered command. It waits for ever if that reply has been confirmed.
+    pub async fn wait_for_reply(&self, sequence: u64) -> Result<Event, ClientError> {
+        let mut after_index = 0;
+        self.wait_until(|state| {
+            let is_reply = |event: &&Event| matches!(event.kind, EventKind::Reply { sequence: answered, .. } if answered == sequence);
+            let new_events = state.inbox().iter().rev().take_while(|event| event.index > after_index);
+            let reply = { new_events }.find(is_reply).cloned();
+            after_index = state.inbox().back().map_or(after_index, |event| event.index);
+            reply
+        })
+        .await
+    }
+
+    /// Waits until command `sequence` is committed, which is the only answer that [`Command::Drop`] has.
+    pub async fn wait_for_admission(&self, sequence: u64) -> Result<(), ClientError> {
+        self.request_position();
+        self.wait_until(|state| state.position().filter(|position| position.admitted_sequence >= sequence).map(drop))
+            .await
+    }
+
+    /// Returns up to `max_count` unconfirmed events after `after_index`: messages to the client's own objects, and
+    /// replies to numbered commands and to calls made before the session was resumed.
+    pub fn list_events(&self, after_index: u64, max_count: usize) -> Vec<Event> {
+        self.read_state(|state| list_events(state, after_index, max_count))
+    }
+
+    /// As [`Self::list_events`], but waits until there is an event.
+    pub async fn wait_for_events(&self, after_index: u64, max_count: usize) -> Result<Vec<Event>, ClientError> {
+        self.wait_until(|state| Some(list_events(state, after_index, max_count)).filter(|events| !events.is_empty()))
+            .await
+    }
+
+    /// Lets the cluster discard the events through `last_index`. The confirmation travels with the next request.
+    pub fn confirm_events(&self, last_index: u64) {
+        self.update_table(|table, now| table.confirm_events(self.id(), last_index, now));
+    }
+
+    /// Sends the confirmation now, directs the session's events to this client, and requests a new position.
+    pub fn request_position(&self) {
+        self.update_table(|table, now| table.resume_session(self.id(), now));
+    }
+
+    /// Returns the newest committed position that this client has heard of.
+    pub fn position(&self) -> SessionPosition {
+        self.read_state(|state| state.position().unwrap_or_default())
+    }
+
+    /// Ends the session for good and frees its references. Unanswered calls get an unknown outcome.
+    pub async fn close(&self) -> Result<(), ClientError> {
+        self.update_table(|table, now| table.close_session(self.id(), now));
+        self.wait_for_shard(|state| state.end_reason().is_some()).await
+    }
+
+    /// Waits until the shard has accepted the key and sent its saved events.
+    pub(super) async fn synchronize(&self) -> Result<(), ClientError> {
+        if self.read_state(|state| state.position().is_some()) {
+            self.request_position();
+        }
+        self.wait_for_shard(|state| state.is_synchronized() && state.end_reason().is_none()).await
+    }
+
+    async fn wait_for_shard(&self, is_reached: fn(&SessionState<ReplySender>) -> bool) -> Result<(), ClientError> {
+        let shared = &self.0.shared;
+        let future = self.wait_until(|state| is_reached(state).then_some(()));
+        shared
+            .wait_for_answer(shared.options.request_timeout, || format!("shard {}", self.id().shard()), future)
+            .await?
+    }
+
+    /// Waits until `find_result` has a result, or the session ends without one.
+    async fn wait_until<R>(
+        &self,
+        mut find_result: impl FnMut(&SessionState<ReplySender>) -> Option<R>,
+    ) -> Result<R, ClientError> {
+        loop {
+            let changed = self.0.changed.notified();
+            let result = self.read_state(|state| {
+                let create_error = |reason: &str| Err(ClientError::SessionEnded { reason: reason.to_owned() });
+                find_result(state).map(Ok).or_else(|| state.end_reason().map(create_error))
+            });
+            match result {
+                Some(result) => return result,
+                None => changed.await,
+            }
+        }
+    }
+
+    fn read_state<R>(&self, read: impl FnOnce(&SessionState<ReplySender>) -> R) -> R {
+        let state = self.0.shared.state.lock();
+        read(state.endpoint.sessions().get_session(self.id()).expect("a registered session is in the table"))
+    }
+
+    fn update_table<R>(&self, update: impl FnOnce(&mut SessionTable<ReplySender>, Timestamp) -> R) -> R {
+        self.0.shared.update_state(|state, now| update(state.endpoint.sessions_mut(), now))
+    }
+}
+
+fn list_events(state: &SessionState<ReplySender>, after_index: u64, max_count: usize) -> Vec<Event> {
+    let start = state.inbox().partition_point(|event| event.index <= after_index);
+    state.inbox().range(start..).take(max_count).cloned().collect()
+}

@@ -1,0 +1,15 @@
+//! The Rust client for kenvat clusters.
+//!
+//! A [`Client`] holds the connections, a [`Session`] numbers its calls so that each runs exactly once, and a
+//! [`Reference`] names an object that a session may call. [`sans_io`] has the same logic without sockets or clocks.
+
+mod driver;
+mod error;
+pub mod json;
+mod profile;
+pub mod sans_io;
+
+pub use driver::{Arguments, Client, ClientOptions, PendingReply, Reference, Reply, SavedSession, Session};
+pub use error::ClientError;
+pub use kenvat_protocol::{self as protocol, Status, Token};
+pub use profile::{Profile, ProfileError};

@@ -1,0 +1,184 @@
+//! A whole client without its sockets: sessions, routing, operator requests and frames.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use kenvat_protocol::client::{ClientRequest, ClientResponse};
+use kenvat_protocol::codec::Reader;
+use kenvat_protocol::operator::{OperatorRequest, OperatorResult};
+use kenvat_protocol::{Timestamp, WorkerId};
+
+use super::router::Router;
+use super::table::get_response_shard;
+use super::{LinkAction, LinkId, RoutingOptions, SessionEvent, SessionOptions, SessionTable};
+
+const OPERATOR_RETRY_INTERVAL: Duration = Duration::from_millis(400);
+
+#[derive(Debug)]
+pub enum EndpointEvent<T> {
+    Link(LinkAction),
+    Session(SessionEvent<T>),
+    Operator {
+        request_id: u64,
+        result: OperatorResult,
+    },
+    /// One side could not decode the other's frame. The link is closed and dialed again.
+    ProtocolError {
+        reason: String,
+    },
+}
+
+struct PendingOperatorRequest {
+    request: ClientRequest,
+    target: Option<WorkerId>,
+    retry_time: Timestamp,
+    /// Selects the gateway, so that each attempt takes another.
+    attempt: u64,
+}
+
+/// After any call, drain [`Self::poll_event`] and note [`Self::next_deadline`].
+pub struct Endpoint<T> {
+    sessions: SessionTable<T>,
+    router: Router,
+    operator_requests: BTreeMap<u64, PendingOperatorRequest>,
+    last_operator_request_id: u64,
+    events: VecDeque<EndpointEvent<T>>,
+}
+
+impl<T> Endpoint<T> {
+    /// `seed` decides which nodes become gateways.
+    pub fn new(
+        addresses: Vec<String>,
+        session_options: SessionOptions,
+        routing_options: RoutingOptions,
+        seed: u64,
+        now: Timestamp,
+    ) -> Self {
+        Self {
+            sessions: SessionTable::new(session_options),
+            router: Router::new(addresses, routing_options, seed, now),
+            operator_requests: BTreeMap::new(),
+            last_operator_request_id: 0,
+            events: VecDeque::new(),
+        }
+    }
+
+    pub fn sessions(&self) -> &SessionTable<T> {
+        &self.sessions
+    }
+
+    /// Gives access to open sessions and submit commands. The endpoint drains the table's output and runs its timers.
+    pub fn sessions_mut(&mut self) -> &mut SessionTable<T> {
+        &mut self.sessions
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.router.is_connected()
+    }
+
+    /// Sends `request` until it is answered or cancelled, and returns its id.
+    pub fn send_operator_request(&mut self, secret: [u8; 32], request: OperatorRequest, now: Timestamp) -> u64 {
+        self.last_operator_request_id += 1;
+        let request_id = self.last_operator_request_id;
+        let target = match request {
+            OperatorRequest::GetWorkerStatus { worker } | OperatorRequest::DeclareLost { worker, .. } => Some(worker),
+            _ => None,
+        };
+        let request = ClientRequest::Operator { request_id, secret, request };
+        let mut pending = PendingOperatorRequest { request, target, retry_time: now, attempt: request_id };
+        send_attempt(&mut pending, &mut self.router, now);
+        self.operator_requests.insert(request_id, pending);
+        request_id
+    }
+
+    pub fn cancel_operator_request(&mut self, request_id: u64) {
+        self.operator_requests.remove(&request_id);
+    }
+
+    /// `worker` is the one that the server's hello names.
+    pub fn handle_link_opened(&mut self, link: LinkId, worker: WorkerId, now: Timestamp) {
+        self.router.handle_link_opened(link, worker, now);
+    }
+
+    /// Reports a closed connection or a failed attempt.
+    pub fn handle_link_closed(&mut self, link: LinkId, now: Timestamp) {
+        self.router.close_link(link, now);
+    }
+
+    /// Handles a frame that follows the server's hello, without its length prefix.
+    pub fn handle_frame(&mut self, link: LinkId, frame: &[u8], now: Timestamp) {
+        if !self.router.handle_input(link, now) {
+            return;
+        }
+        let mut reader = Reader::new(frame);
+        while !reader.is_empty() {
+            match reader.read_value() {
+                Ok(response) => self.handle_response(link, response, now),
+                Err(error) => return self.handle_protocol_error(link, error.to_string(), now),
+            }
+        }
+    }
+
+    pub fn next_deadline(&self) -> Timestamp {
+        self.sessions.next_deadline().min(self.router.next_deadline())
+    }
+
+    pub fn handle_timeout(&mut self, now: Timestamp) {
+        self.router.handle_timeout(now);
+        self.sessions.handle_timeout(now);
+        for pending in self.operator_requests.values_mut().filter(|pending| pending.retry_time <= now) {
+            send_attempt(pending, &mut self.router, now);
+        }
+    }
+
+    /// Routes the requests that are due, and returns the next output.
+    pub fn poll_event(&mut self, now: Timestamp) -> Option<EndpointEvent<T>> {
+        while let Some(shard) = self.router.changed_shards.pop_front() {
+            self.sessions.resume_shard(shard, now);
+        }
+        while let Some((shard, request)) = self.sessions.poll_request() {
+            self.router.send_to_shard(shard, &ClientRequest::Session { shard, request }, now);
+        }
+        (self.router.actions.pop_front().map(EndpointEvent::Link))
+            .or_else(|| self.sessions.poll_event().map(EndpointEvent::Session))
+            .or_else(|| self.events.pop_front())
+    }
+
+    /// Returns the link's next frame, without its length prefix. See [`LinkAction::Flush`].
+    pub fn poll_frame(&mut self, link: LinkId) -> Option<Vec<u8>> {
+        self.router.get_link(link)?.poll_frame()
+    }
+
+    fn handle_response(&mut self, link: LinkId, response: ClientResponse, now: Timestamp) {
+        match response {
+            ClientResponse::Session { leader, response } => {
+                if let Some(shard) = get_response_shard(&response).filter(|_| response.is_authenticated()) {
+                    self.router.handle_shard_response(link, shard, leader, now);
+                }
+                self.sessions.handle_response(response, now);
+            }
+            ClientResponse::Operator { request_id, result } => {
+                if self.operator_requests.remove(&request_id).is_some() {
+                    self.events.push_back(EndpointEvent::Operator { request_id, result });
+                }
+            }
+            ClientResponse::Nodes(nodes) => self.router.handle_node_list(nodes, now),
+            ClientResponse::LeaderChanged { shard, leader, term } => {
+                self.router.handle_leader_change(shard, leader, term)
+            }
+            ClientResponse::Pong => {}
+            ClientResponse::ProtocolError { reason } => self.handle_protocol_error(link, reason, now),
+        }
+    }
+
+    fn handle_protocol_error(&mut self, link: LinkId, reason: String, now: Timestamp) {
+        self.router.close_link(link, now);
+        self.events.push_back(EndpointEvent::ProtocolError { reason });
+    }
+}
+
+fn send_attempt(pending: &mut PendingOperatorRequest, router: &mut Router, now: Timestamp) {
+    router.send_to_worker(pending.target, pending.attempt, &pending.request, now);
+    pending.attempt += 1;
+    pending.retry_time = now + OPERATOR_RETRY_INTERVAL;
+}

@@ -1,0 +1,16 @@
+//! The client as deterministic state machines. Time and random keys are arguments.
+//!
+//! [`SessionTable`] implements the session protocol over any lossy transport. [`Endpoint`] adds the choice of
+//! connections, failure detection, operator requests and framing.
+
+mod endpoint;
+mod link;
+mod router;
+mod session;
+mod table;
+mod timers;
+
+pub use endpoint::{Endpoint, EndpointEvent};
+pub use router::{LinkAction, LinkId, RoutingOptions};
+pub use session::{SessionOptions, SessionPosition, SessionState};
+pub use table::{SessionEvent, SessionTable};

@@ -1,0 +1,379 @@
+//! One session: numbers commands, resends those that were lost, and puts events in order.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use kenvat_protocol::session::{ClientHandle, Command, Event, EventKind, SessionCredential, SessionRequest};
+use kenvat_protocol::{ShardId, Timestamp};
+
+use super::SessionEvent;
+use super::timers::Timer;
+
+/// Events that arrive ahead of a gap are kept up to this count. Later ones are requested again.
+const MAX_REORDERED_EVENT_COUNT: usize = 65_536;
+/// Beyond this size, events are confirmed without waiting for a command to carry the confirmation.
+const MAX_UNCONFIRMED_BYTES: usize = 256 << 10;
+const EVENT_OVERHEAD_BYTES: usize = 64;
+
+#[derive(Clone, Debug)]
+pub struct SessionOptions {
+    /// How long a shard with waiting sessions may be silent before one of them probes it.
+    pub probe_delay: Duration,
+    /// The interval between unanswered probes of a shard, and the first between resends of the same commands.
+    pub retry_interval: Duration,
+    /// How long a waiting session may make no progress before it resumes. It doubles while the session waits.
+    pub resume_delay: Duration,
+    pub max_resume_delay: Duration,
+    /// How long a missing event may still arrive by itself.
+    pub reorder_delay: Duration,
+    /// How long a confirmation waits for a command to carry it.
+    pub confirmation_delay: Duration,
+    /// How often an idle session resumes so that it does not expire.
+    pub keepalive_interval: Duration,
+}
+
+impl Default for SessionOptions {
+    fn default() -> Self {
+        Self {
+            probe_delay: Duration::from_millis(300),
+            retry_interval: Duration::from_millis(100),
+            resume_delay: Duration::from_millis(600),
+            max_resume_delay: Duration::from_secs(10),
+            reorder_delay: Duration::from_millis(20),
+            confirmation_delay: Duration::from_secs(3),
+            keepalive_interval: Duration::from_secs(600),
+        }
+    }
+}
+
+/// The committed state of a session, as its shard last reported it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SessionPosition {
+    pub admitted_sequence: u64,
+    pub confirmed_event: u64,
+    pub last_event: u64,
+}
+
+/// What the sessions of one table share.
+pub(super) struct SessionContext<T> {
+    pub options: SessionOptions,
+    pub requests: VecDeque<(ShardId, SessionRequest)>,
+    pub events: VecDeque<SessionEvent<T>>,
+    pub last_request_id: u64,
+}
+
+impl<T> SessionContext<T> {
+    pub fn allocate_request_id(&mut self) -> u64 {
+        self.last_request_id += 1;
+        self.last_request_id
+    }
+}
+
+struct PendingCommand<T> {
+    command: Command,
+    /// `None` sends the reply to the inbox.
+    tag: Option<T>,
+}
+
+/// A `Resume` that has not been answered.
+#[derive(Clone, Copy)]
+struct Probe {
+    id: u64,
+    /// The last command that was sent before it. The answer shows whether any up to here was lost.
+    last_sequence: u64,
+}
+
+/// The client's side of a session. `T` tags a command so that its reply finds the caller.
+pub struct SessionState<T> {
+    credential: SessionCredential,
+    /// `None` until the shard has accepted `credential`.
+    position: Option<SessionPosition>,
+    /// Answers to lower probe ids belong to an earlier attachment, which may have had another key.
+    first_probe_id: u64,
+    probe: Option<Probe>,
+    end_reason: Option<String>,
+    last_sequence: u64,
+    pending_commands: BTreeMap<u64, PendingCommand<T>>,
+    received_event: u64,
+    reordered_events: BTreeMap<u64, Event>,
+    inbox: VecDeque<Event>,
+    /// The highest confirmation that has been sent.
+    sent_confirmation: u64,
+    unconfirmed_bytes: usize,
+    /// Whether events may arrive although no command is pending.
+    is_listening: bool,
+    resume_delay: Duration,
+    resend_delay: Duration,
+    /// One loss is reported once for each later command, so resends are suppressed until this time.
+    next_resend_time: Timestamp,
+    pub(super) timer: Timer,
+}
+
+impl<T> SessionState<T> {
+    pub(super) fn new(
+        credential: SessionCredential,
+        position: Option<SessionPosition>,
+        context: &SessionContext<T>,
+    ) -> Self {
+        Self {
+            credential,
+            position,
+            first_probe_id: context.last_request_id + 1,
+            probe: None,
+            end_reason: None,
+            last_sequence: 0,
+            pending_commands: BTreeMap::new(),
+            received_event: 0,
+            reordered_events: BTreeMap::new(),
+            inbox: VecDeque::new(),
+            sent_confirmation: 0,
+            unconfirmed_bytes: 0,
+            // A restored session may have calls in progress that this process did not make.
+            is_listening: position.is_none(),
+            resume_delay: context.options.resume_delay,
+            resend_delay: context.options.retry_interval,
+            next_resend_time: Timestamp::ZERO,
+            timer: Timer::default(),
+        }
+    }
+
+    pub fn credential(&self) -> SessionCredential {
+        self.credential
+    }
+
+    /// Returns `None` while a restored session waits for its shard's first answer.
+    pub fn position(&self) -> Option<SessionPosition> {
+        self.position
+    }
+
+    pub fn end_reason(&self) -> Option<&str> {
+        self.end_reason.as_deref()
+    }
+
+    pub fn next_sequence(&self) -> u64 {
+        self.last_sequence + 1
+    }
+
+    pub fn pending_command_count(&self) -> usize {
+        self.pending_commands.len()
+    }
+
+    /// Returns the messages and the replies to untagged commands, in order. The shard keeps them until
+    /// [`super::SessionTable::confirm_events`].
+    pub fn inbox(&self) -> &VecDeque<Event> {
+        &self.inbox
+    }
+
+    /// Returns whether every event that the shard has reported has arrived.
+    pub fn is_synchronized(&self) -> bool {
+        self.position.is_some_and(|position| self.received_event >= position.last_event)
+    }
+
+    pub(super) fn is_waiting(&self) -> bool {
+        self.end_reason.is_none() && (self.is_listening || !self.pending_commands.is_empty() || !self.is_synchronized())
+    }
+
+    pub(super) fn submit_command(
+        &mut self,
+        sequence: u64,
+        command: Command,
+        tag: Option<T>,
+        context: &mut SessionContext<T>,
+    ) {
+        if self.position.is_some_and(|position| sequence <= position.admitted_sequence) {
+            return;
+        }
+        if let Command::Call { handles, .. } = &command {
+            self.is_listening |= handles.iter().any(|handle| matches!(handle, ClientHandle::Own(_)));
+        }
+        self.last_sequence = self.last_sequence.max(sequence);
+        self.resume_delay = context.options.resume_delay;
+        let confirmed_event = self.take_confirmation();
+        let command = self.pending_commands.entry(sequence).or_insert(PendingCommand { command, tag }).command.clone();
+        let request = SessionRequest::Submit { credential: self.credential, sequence, confirmed_event, command };
+        context.requests.push_back((self.credential.session.shard(), request));
+    }
+
+    pub(super) fn confirm_events(&mut self, last_index: u64) {
+        while let Some(event) = self.inbox.pop_front_if(|event| event.index <= last_index) {
+            self.unconfirmed_bytes += EVENT_OVERHEAD_BYTES + event.payload.len();
+        }
+    }
+
+    /// Resumes after the shard's leader or the route to it has changed, when anything in flight may be lost.
+    pub(super) fn recover(&mut self, context: &mut SessionContext<T>) {
+        self.next_resend_time = Timestamp::ZERO;
+        self.resume_delay = context.options.resume_delay;
+        self.probe = None;
+        self.send_resume(context);
+    }
+
+    pub(super) fn send_resume(&mut self, context: &mut SessionContext<T>) {
+        let probe_id = context.allocate_request_id();
+        // Keeping the oldest probe lets an answer count however slow the round trip is.
+        self.probe.get_or_insert(Probe { id: probe_id, last_sequence: 0 }).last_sequence = self.last_sequence;
+        let request = SessionRequest::Resume {
+            credential: self.credential,
+            probe_id,
+            confirmed_event: self.take_confirmation(),
+            received_event: self.received_event,
+        };
+        context.requests.push_back((self.credential.session.shard(), request));
+    }
+
+    pub(super) fn handle_timeout(&mut self, context: &mut SessionContext<T>) {
+        self.resume_delay = (self.resume_delay * 2).min(context.options.max_resume_delay);
+        self.send_resume(context);
+    }
+
+    pub(super) fn handle_resumed(
+        &mut self,
+        probe_id: u64,
+        reported: SessionPosition,
+        now: Timestamp,
+        context: &mut SessionContext<T>,
+    ) {
+        if self.position.is_none() && probe_id < self.first_probe_id {
+            return;
+        }
+        let previous_position = self.position;
+        let position = self.position.get_or_insert_default();
+        position.last_event = position.last_event.max(reported.last_event);
+        position.confirmed_event = position.confirmed_event.max(reported.confirmed_event);
+        self.record_admission(reported.admitted_sequence, context);
+        self.skip_confirmed_events(reported.confirmed_event, context);
+        if self.position != previous_position {
+            context.events.push_back(SessionEvent::Changed { session: self.credential.session });
+        }
+
+        let answered_probe = self.probe.take_if(|probe| probe_id >= probe.id);
+        if answered_probe.is_some() {
+            self.sent_confirmation = reported.confirmed_event;
+        }
+        let is_gap_report = probe_id == 0;
+        if is_gap_report || answered_probe.is_some_and(|probe| reported.admitted_sequence < probe.last_sequence) {
+            self.resend_commands(reported.admitted_sequence, now, context);
+        }
+    }
+
+    pub(super) fn handle_event(&mut self, event: Event, context: &mut SessionContext<T>) {
+        if event.index <= self.received_event {
+            return;
+        }
+        if let Some(position) = &mut self.position {
+            position.last_event = position.last_event.max(event.index);
+        }
+        if self.position.is_some() && event.index == self.received_event + 1 {
+            self.deliver_event(event, context);
+            self.deliver_reordered_events(context);
+        } else if self.reordered_events.len() < MAX_REORDERED_EVENT_COUNT {
+            self.reordered_events.insert(event.index, event);
+        }
+    }
+
+    pub(super) fn handle_end(&mut self, reason: String, context: &mut SessionContext<T>) {
+        let tags = std::mem::take(&mut self.pending_commands).into_values().filter_map(|pending| pending.tag);
+        context.events.extend(tags.map(|tag| SessionEvent::Unanswered { tag, reason: reason.clone() }));
+        context.events.push_back(SessionEvent::Changed { session: self.credential.session });
+        self.reordered_events.clear();
+        self.end_reason = Some(reason);
+    }
+
+    /// Brings the timer forward to the next `Resume` that the state calls for.
+    pub(super) fn update_timer(&mut self, now: Timestamp, options: &SessionOptions) {
+        if self.end_reason.is_some() {
+            self.timer.deadline = Timestamp::MAX;
+            return;
+        }
+        let has_confirmation = self.get_confirmable_event() > self.sent_confirmation;
+        let mut delay = if self.is_waiting() { self.resume_delay } else { options.keepalive_interval };
+        if has_confirmation {
+            delay = delay.min(options.confirmation_delay);
+        }
+        if (!self.is_synchronized() && self.probe.is_none())
+            || (has_confirmation && self.unconfirmed_bytes > MAX_UNCONFIRMED_BYTES)
+        {
+            delay = options.reorder_delay;
+        }
+        self.timer.limit_deadline(now + delay);
+    }
+
+    fn get_confirmable_event(&self) -> u64 {
+        self.inbox.front().map_or(self.received_event, |event| event.index - 1)
+    }
+
+    fn take_confirmation(&mut self) -> u64 {
+        self.unconfirmed_bytes = 0;
+        self.sent_confirmation = self.get_confirmable_event();
+        self.sent_confirmation
+    }
+
+    /// Records that commands through `sequence` are committed, and forgets those that no caller awaits.
+    fn record_admission(&mut self, sequence: u64, context: &SessionContext<T>) {
+        let Some(position) = self.position.as_mut().filter(|position| sequence > position.admitted_sequence) else {
+            return;
+        };
+        let admitted_range = position.admitted_sequence + 1..=sequence;
+        position.admitted_sequence = sequence;
+        self.last_sequence = self.last_sequence.max(sequence);
+        self.resend_delay = context.options.retry_interval;
+        for (_, pending) in self.pending_commands.extract_if(admitted_range, |_, pending| pending.tag.is_none()) {
+            self.is_listening |= !matches!(pending.command, Command::Drop { .. });
+        }
+    }
+
+    fn resend_commands(&mut self, reported_sequence: u64, now: Timestamp, context: &mut SessionContext<T>) {
+        if self.position.is_some_and(|position| reported_sequence < position.admitted_sequence) {
+            return;
+        }
+        if now < self.next_resend_time {
+            self.timer.limit_deadline(self.next_resend_time);
+            return;
+        }
+        self.next_resend_time = now + self.resend_delay;
+        self.resend_delay = (self.resend_delay * 2).min(context.options.max_resume_delay);
+        let (credential, confirmed_event) = (self.credential, self.take_confirmation());
+        for (&sequence, pending) in self.pending_commands.range(reported_sequence.saturating_add(1)..) {
+            let request =
+                SessionRequest::Submit { credential, sequence, confirmed_event, command: pending.command.clone() };
+            context.requests.push_back((credential.session.shard(), request));
+        }
+    }
+
+    /// Moves past the events that another user of the session has confirmed, since the shard no longer has them.
+    fn skip_confirmed_events(&mut self, confirmed_event: u64, context: &mut SessionContext<T>) {
+        self.confirm_events(confirmed_event);
+        self.received_event = self.received_event.max(confirmed_event);
+        self.deliver_reordered_events(context);
+    }
+
+    fn deliver_reordered_events(&mut self, context: &mut SessionContext<T>) {
+        while let Some(entry) = self.reordered_events.first_entry()
+            && *entry.key() <= self.received_event + 1
+        {
+            let event = entry.remove();
+            if event.index > self.received_event {
+                self.deliver_event(event, context);
+            }
+        }
+    }
+
+    fn deliver_event(&mut self, event: Event, context: &mut SessionContext<T>) {
+        self.received_event = event.index;
+        self.resume_delay = context.options.resume_delay;
+        if self.unconfirmed_bytes <= MAX_UNCONFIRMED_BYTES {
+            self.timer.deadline = Timestamp::MAX;
+        }
+        if let EventKind::Reply { sequence, .. } = event.kind {
+            let tag = self.pending_commands.remove(&sequence).and_then(|pending| pending.tag);
+            self.record_admission(sequence, context);
+            if let Some(tag) = tag {
+                self.unconfirmed_bytes += EVENT_OVERHEAD_BYTES + event.payload.len();
+                context.events.push_back(SessionEvent::Reply { tag, event });
+                return;
+            }
+        }
+        self.inbox.push_back(event);
+        context.events.push_back(SessionEvent::Changed { session: self.credential.session });
+    }
+}

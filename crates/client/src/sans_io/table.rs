@@ -1,0 +1,373 @@
+//! Many sessions over one lossy transport.
+//!
+//! Failures are detected per shard: while a shard is silent, only one of its waiting sessions probes it, and the others
+//! resume when it answers again or gets a new leader. The cost of an outage therefore does not grow with the sessions.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use kenvat_protocol::session::{Command, Event, SessionCredential, SessionKey, SessionRequest, SessionResponse};
+use kenvat_protocol::{HashMap, ShardId, Status, Timestamp, Token, VatId};
+
+use super::session::{SessionContext, SessionOptions, SessionPosition, SessionState};
+use super::timers::{Timer, TimerQueue};
+use crate::ClientError;
+
+/// The most unanswered commands of one session.
+const MAX_PENDING_COMMAND_COUNT: usize = 65_536;
+/// Keeps a command within one frame. The cluster's own limits are lower.
+const MAX_PAYLOAD_BYTES: usize = 32 << 20;
+
+/// Output for the application.
+#[derive(Debug, PartialEq, Eq)]
+pub enum SessionEvent<T> {
+    Opened {
+        request_id: u64,
+        session: VatId,
+        root_vat: VatId,
+    },
+    OpenRefused {
+        request_id: u64,
+        error: ClientError,
+    },
+    /// The reply to a tagged command. It is confirmed to the shard with the session's next request.
+    Reply {
+        tag: T,
+        event: Event,
+    },
+    /// The session ended, so the outcome of the command is unknown.
+    Unanswered {
+        tag: T,
+        reason: String,
+    },
+    /// The session's inbox, position or end reason changed.
+    Changed {
+        session: VatId,
+    },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum TimerKey {
+    Session(VatId),
+    Shard(ShardId),
+}
+
+/// What waits for one shard.
+#[derive(Default)]
+struct ShardWaiters {
+    sessions: BTreeSet<VatId>,
+    opens: BTreeMap<u64, PendingOpen>,
+    closes: BTreeMap<VatId, SessionKey>,
+    unanswered_probe_count: u32,
+    /// Grows while the shard answers probes and nothing new is submitted.
+    probe_delay: Duration,
+    timer: Timer,
+}
+
+struct PendingOpen {
+    token_secret: [u8; 32],
+    key: SessionKey,
+}
+
+impl ShardWaiters {
+    fn has_handshakes(&self) -> bool {
+        !self.opens.is_empty() || !self.closes.is_empty()
+    }
+
+    fn list_handshakes(&self) -> impl Iterator<Item = SessionRequest> {
+        let opens = self.opens.iter().map(|(&request_id, &PendingOpen { token_secret, key })| SessionRequest::Open {
+            request_id,
+            token_secret,
+            key,
+        });
+        let credentials = self.closes.iter().map(|(&session, &key)| SessionCredential { session, key });
+        opens.chain(credentials.map(|credential| SessionRequest::Close { credential }))
+    }
+}
+
+/// After any call, drain [`Self::poll_request`] and [`Self::poll_event`], and note [`Self::next_deadline`].
+pub struct SessionTable<T> {
+    context: SessionContext<T>,
+    sessions: HashMap<VatId, Box<SessionState<T>>>,
+    shards: HashMap<ShardId, ShardWaiters>,
+    timers: TimerQueue<TimerKey>,
+}
+
+impl<T> SessionTable<T> {
+    pub fn new(options: SessionOptions) -> Self {
+        let context =
+            SessionContext { options, requests: VecDeque::new(), events: VecDeque::new(), last_request_id: 0 };
+        Self { context, sessions: HashMap::default(), shards: HashMap::default(), timers: TimerQueue::new() }
+    }
+
+    pub fn get_session(&self, session: VatId) -> Option<&SessionState<T>> {
+        self.sessions.get(&session).map(Box::as_ref)
+    }
+
+    /// Starts to open a session, and returns the `request_id` of its event. `key` must be random.
+    pub fn open_session(&mut self, token: &Token, key: SessionKey, now: Timestamp) -> u64 {
+        let (request_id, token_secret) = (self.context.allocate_request_id(), token.secret);
+        self.shards.entry(token.shard).or_default().opens.insert(request_id, PendingOpen { token_secret, key });
+        self.context.requests.push_back((token.shard, SessionRequest::Open { request_id, token_secret, key }));
+        self.expect_response(token.shard, now);
+        request_id
+    }
+
+    /// Stops repeating an open request. A session that it created expires unused.
+    pub fn cancel_open(&mut self, shard: ShardId, request_id: u64) {
+        if let Some(waiters) = self.shards.get_mut(&shard) {
+            waiters.opens.remove(&request_id);
+        }
+    }
+
+    /// Takes over an existing session, unless the table has it. It accepts commands once it has a
+    /// [`SessionState::position`], and its unconfirmed events arrive in its inbox.
+    pub fn restore_session(&mut self, credential: SessionCredential, now: Timestamp) {
+        let create_state = || Box::new(SessionState::new(credential, None, &self.context));
+        self.sessions.entry(credential.session).or_insert_with(create_state);
+        self.resume_session(credential.session, now);
+    }
+
+    /// Sends the session's confirmation, directs its events to this client, and requests its position.
+    pub fn resume_session(&mut self, session: VatId, now: Timestamp) {
+        self.update_session(session, now, SessionState::recover);
+        self.expect_response(session.shard(), now);
+    }
+
+    /// Submits the session's next command and returns its sequence number. Without a `tag`, a reply goes to the inbox.
+    pub fn submit_command(
+        &mut self,
+        session: VatId,
+        command: Command,
+        tag: Option<T>,
+        now: Timestamp,
+    ) -> Result<u64, ClientError> {
+        let sequence = self.check_submission(session, &command)?;
+        let tag = tag.filter(|_| !matches!(command, Command::Drop { .. }));
+        self.update_session(session, now, |state, context| state.submit_command(sequence, command, tag, context));
+        self.expect_response(session.shard(), now);
+        Ok(sequence)
+    }
+
+    /// Submits `command` unless command `sequence` has been admitted already. The reply goes to the inbox.
+    pub fn submit_numbered_command(
+        &mut self,
+        session: VatId,
+        sequence: u64,
+        command: Command,
+        now: Timestamp,
+    ) -> Result<(), ClientError> {
+        let max_sequence = self.check_submission(session, &command)? + MAX_PENDING_COMMAND_COUNT as u64;
+        if !(1..=max_sequence).contains(&sequence) {
+            let message = format!("sequence {sequence} is outside 1..={max_sequence}");
+            return Err(ClientError::Rejected { status: Status::InvalidArgument, message });
+        }
+        self.update_session(session, now, |state, context| state.submit_command(sequence, command, None, context));
+        self.expect_response(session.shard(), now);
+        Ok(())
+    }
+
+    /// Removes the events through `last_index` from the inbox, and lets the shard discard them.
+    pub fn confirm_events(&mut self, session: VatId, last_index: u64, now: Timestamp) {
+        self.update_session(session, now, |state, _| state.confirm_events(last_index));
+    }
+
+    /// Asks the shard to end the session, which then gets a [`SessionState::end_reason`].
+    pub fn close_session(&mut self, session: VatId, now: Timestamp) {
+        let Some(state) = self.get_session(session).filter(|state| state.end_reason().is_none()) else { return };
+        let credential = state.credential();
+        self.shards.entry(session.shard()).or_default().closes.insert(session, credential.key);
+        self.context.requests.push_back((session.shard(), SessionRequest::Close { credential }));
+        self.expect_response(session.shard(), now);
+    }
+
+    /// Forgets a session without ending it.
+    pub fn remove_session(&mut self, session: VatId) {
+        if let Some(mut state) = self.sessions.remove(&session) {
+            state.handle_end("the client removed the session".to_owned(), &mut self.context);
+        }
+        if let Some(waiters) = self.shards.get_mut(&session.shard()) {
+            waiters.sessions.remove(&session);
+            waiters.closes.remove(&session);
+        }
+    }
+
+    pub fn handle_response(&mut self, response: SessionResponse, now: Timestamp) {
+        let shard = get_response_shard(&response);
+        match response {
+            SessionResponse::Event { session, event } => {
+                self.update_session(session, now, |state, context| state.handle_event(event, context));
+            }
+            SessionResponse::Resumed { session, probe_id, admitted_sequence, confirmed_event, last_event } => {
+                let position = SessionPosition { admitted_sequence, confirmed_event, last_event };
+                self.update_session(session, now, |state, context| {
+                    state.handle_resumed(probe_id, position, now, context)
+                });
+            }
+            SessionResponse::Opened { request_id, session, root_vat } => {
+                self.handle_opened(request_id, session, root_vat, now);
+            }
+            SessionResponse::OpenRefused { request_id, status, reason } => {
+                if self.shards.values_mut().any(|waiters| waiters.opens.remove(&request_id).is_some()) {
+                    let error = ClientError::from_status(status, reason.as_bytes());
+                    self.context.events.push_back(SessionEvent::OpenRefused { request_id, error });
+                }
+            }
+            SessionResponse::Ended { session, key, reason } => {
+                if self.get_session(session).is_some_and(|state| state.credential().key == key) {
+                    self.update_session(session, now, |state, context| state.handle_end(reason, context));
+                    self.shards.entry(session.shard()).and_modify(|waiters| _ = waiters.closes.remove(&session));
+                }
+            }
+        }
+        if let Some(shard) = shard {
+            self.handle_shard_activity(shard, now);
+        }
+    }
+
+    /// Resumes everything that waits for `shard`. Call it when the shard's leader or the connection to it changes.
+    pub fn resume_shard(&mut self, shard: ShardId, now: Timestamp) {
+        self.recover_waiters(shard, now);
+        if let Some(waiters) = self.shards.get_mut(&shard) {
+            waiters.unanswered_probe_count = 1;
+            waiters.timer.deadline = now + self.context.options.retry_interval;
+            self.timers.schedule_timer(TimerKey::Shard(shard), &mut waiters.timer);
+        }
+    }
+
+    pub fn next_deadline(&self) -> Timestamp {
+        self.timers.next_deadline()
+    }
+
+    pub fn handle_timeout(&mut self, now: Timestamp) {
+        while let Some(key) = self.timers.pop_due_key(now) {
+            match key {
+                TimerKey::Shard(shard) => self.handle_shard_timer(shard, now),
+                TimerKey::Session(session) => self.update_session(session, now, |state, context| {
+                    if state.timer.take_expiry(now) {
+                        state.handle_timeout(context);
+                    }
+                }),
+            }
+        }
+    }
+
+    pub fn poll_request(&mut self) -> Option<(ShardId, SessionRequest)> {
+        self.context.requests.pop_front()
+    }
+
+    pub fn poll_event(&mut self) -> Option<SessionEvent<T>> {
+        self.context.events.pop_front()
+    }
+
+    /// Returns the session's next sequence number if it can take `command`.
+    fn check_submission(&self, session: VatId, command: &Command) -> Result<u64, ClientError> {
+        let reject = |status, message| Err(ClientError::Rejected { status, message });
+        let state = self.get_session(session);
+        if let Some(reason) = state.and_then(SessionState::end_reason) {
+            return Err(ClientError::SessionEnded { reason: reason.to_owned() });
+        }
+        let Some(state) = state.filter(|state| state.position().is_some()) else {
+            return reject(Status::InvalidArgument, format!("session {session} is not open in this client"));
+        };
+        if state.pending_command_count() >= MAX_PENDING_COMMAND_COUNT {
+            return reject(Status::Overloaded, format!("the session has {MAX_PENDING_COMMAND_COUNT} unanswered calls"));
+        }
+        if let Command::Call { payload, .. } = command
+            && payload.len() > MAX_PAYLOAD_BYTES
+        {
+            return reject(
+                Status::LimitExceeded,
+                format!("payload size {} exceeds {MAX_PAYLOAD_BYTES}", payload.len()),
+            );
+        }
+        Ok(state.next_sequence())
+    }
+
+    /// Applies `update` to a session that has not ended, then updates its timer and its shard's waiters.
+    fn update_session(
+        &mut self,
+        session: VatId,
+        now: Timestamp,
+        update: impl FnOnce(&mut SessionState<T>, &mut SessionContext<T>),
+    ) {
+        let Some(state) = self.sessions.get_mut(&session).filter(|state| state.end_reason().is_none()) else { return };
+        update(state, &mut self.context);
+        state.update_timer(now, &self.context.options);
+        self.timers.schedule_timer(TimerKey::Session(session), &mut state.timer);
+        if state.is_waiting() {
+            self.shards.entry(session.shard()).or_default().sessions.insert(session);
+        } else if let Some(waiters) = self.shards.get_mut(&session.shard()) {
+            waiters.sessions.remove(&session);
+        }
+    }
+
+    fn handle_opened(&mut self, request_id: u64, session: VatId, root_vat: VatId, now: Timestamp) {
+        let waiters = self.shards.get_mut(&session.shard());
+        let Some(open) = waiters.and_then(|waiters| waiters.opens.remove(&request_id)) else { return };
+        let credential = SessionCredential { session, key: open.key };
+        let create_state = || Box::new(SessionState::new(credential, Some(SessionPosition::default()), &self.context));
+        self.sessions.entry(session).or_insert_with(create_state);
+        self.update_session(session, now, |_, context| {
+            context.events.push_back(SessionEvent::Opened { request_id, session, root_vat });
+        });
+    }
+
+    fn expect_response(&mut self, shard: ShardId, now: Timestamp) {
+        let waiters = self.shards.entry(shard).or_default();
+        waiters.probe_delay = self.context.options.probe_delay;
+        waiters.timer.limit_deadline(now + waiters.probe_delay);
+        self.timers.schedule_timer(TimerKey::Shard(shard), &mut waiters.timer);
+    }
+
+    fn handle_shard_activity(&mut self, shard: ShardId, now: Timestamp) {
+        let Some(waiters) = self.shards.get_mut(&shard) else { return };
+        // Opens and closes have no timer of their own, so other sessions' traffic must not postpone their retry.
+        if !waiters.has_handshakes() {
+            waiters.timer.deadline = now + waiters.probe_delay.max(self.context.options.probe_delay);
+            self.timers.schedule_timer(TimerKey::Shard(shard), &mut waiters.timer);
+        }
+        if std::mem::take(&mut waiters.unanswered_probe_count) > 1 {
+            self.recover_waiters(shard, now);
+        }
+    }
+
+    fn recover_waiters(&mut self, shard: ShardId, now: Timestamp) {
+        let Some(waiters) = self.shards.get(&shard) else { return };
+        self.context.requests.extend(waiters.list_handshakes().map(|request| (shard, request)));
+        for session in Vec::from_iter(waiters.sessions.iter().copied()) {
+            self.update_session(session, now, SessionState::recover);
+        }
+    }
+
+    fn handle_shard_timer(&mut self, shard: ShardId, now: Timestamp) {
+        let Some(waiters) = self.shards.get_mut(&shard) else { return };
+        if !waiters.timer.take_expiry(now) {
+            return self.timers.schedule_timer(TimerKey::Shard(shard), &mut waiters.timer);
+        }
+        if waiters.sessions.is_empty() && !waiters.has_handshakes() {
+            self.shards.remove(&shard);
+            return;
+        }
+        let options = &self.context.options;
+        let handshake_count = if waiters.unanswered_probe_count == 0 { usize::MAX } else { 1 };
+        self.context.requests.extend(waiters.list_handshakes().take(handshake_count).map(|request| (shard, request)));
+        waiters.unanswered_probe_count = waiters.unanswered_probe_count.saturating_add(1);
+        waiters.probe_delay = (waiters.probe_delay * 2).min(options.max_resume_delay);
+        waiters.timer.deadline = now + options.retry_interval;
+        self.timers.schedule_timer(TimerKey::Shard(shard), &mut waiters.timer);
+        if let Some(&session) = waiters.sessions.first() {
+            self.update_session(session, now, SessionState::send_resume);
+        }
+    }
+}
+
+pub(super) fn get_response_shard(response: &SessionResponse) -> Option<ShardId> {
+    match response {
+        SessionResponse::Opened { session, .. }
+        | SessionResponse::Event { session, .. }
+        | SessionResponse::Resumed { session, .. }
+        | SessionResponse::Ended { session, .. } => Some(session.shard()),
+        SessionResponse::OpenRefused { .. } => None,
+    }
+}
