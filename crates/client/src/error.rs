@@ -36,7 +36,7 @@ impl ClientError {
         let message = String::from_utf8_lossy(message).into_owned();
         match Status::from_code(status_code) {
             // A method can reach these after earlier turns of the same call have committed.
-            Some(status @ (Status::Application | Status::TurnFailed | Status::Abandoned)) => {
+            Some(status @ (Status::Application | Status::TurnFailed | Status::Abandoned | Status::VatDeleted)) => {
                 Self::Failed { status, message }
             }
             Some(status) => Self::Rejected { status, message },

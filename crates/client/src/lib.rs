@@ -6,10 +6,15 @@
 mod driver;
 mod error;
 pub mod json;
+pub mod objects;
+mod operator;
 mod profile;
 pub mod sans_io;
+mod typed;
 
 pub use driver::{Arguments, Client, ClientOptions, PendingReply, Reference, Reply, SavedSession, Session};
 pub use error::ClientError;
+pub use kenvat_interface as interface;
 pub use kenvat_protocol::{self as protocol, Status, Token};
 pub use profile::{Profile, ProfileError};
+pub use typed::OwnObject;

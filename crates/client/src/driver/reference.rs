@@ -68,13 +68,11 @@ impl Reference {
     pub fn call_json(&self, method: &str, arguments: &Value) -> PendingReply {
         match json::encode_json(arguments) {
             Ok(arguments) => self.call(method, arguments),
-            Err(error) => self.reject_call(error),
+            Err(error) => {
+                let error = ClientError::Rejected { status: Status::InvalidArgument, message: error.to_string() };
+                PendingReply::new(self.session.clone(), Err(error))
+            }
         }
-    }
-
-    pub(crate) fn reject_call(&self, reason: impl ToString) -> PendingReply {
-        let error = ClientError::Rejected { status: Status::InvalidArgument, message: reason.to_string() };
-        PendingReply::new(self.session.clone(), Err(error))
     }
 
     /// Returns a reference that permits only `methods`, until `expiry_us` (Unix time). `None` adds no limit.
@@ -136,7 +134,7 @@ pub struct PendingReply {
 }
 
 impl PendingReply {
-    pub(super) fn new(
+    pub(crate) fn new(
         session: Session,
         receiver: Result<oneshot::Receiver<Result<Event, ClientError>>, ClientError>,
     ) -> Self {

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use kenvat_protocol::session::{ClientHandle, Command, Event, EventKind, SessionCredential, SessionRequest};
+use kenvat_protocol::session::{
+    ClientHandle, Command, Event, EventKind, SESSION_IDLE_TIMEOUT, SessionCredential, SessionRequest,
+};
 use kenvat_protocol::{ShardId, Timestamp};
 
 use super::SessionEvent;
@@ -41,7 +43,7 @@ impl Default for SessionOptions {
             max_resume_delay: Duration::from_secs(10),
             reorder_delay: Duration::from_millis(20),
             confirmation_delay: Duration::from_secs(3),
-            keepalive_interval: Duration::from_secs(600),
+            keepalive_interval: SESSION_IDLE_TIMEOUT / 100,
         }
     }
 }

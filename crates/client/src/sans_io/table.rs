@@ -6,7 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use kenvat_protocol::session::{Command, Event, SessionCredential, SessionKey, SessionRequest, SessionResponse};
+use kenvat_protocol::session::{
+    Command, Event, MAX_BUILT_IN_PAYLOAD_BYTES, SessionCredential, SessionKey, SessionRequest, SessionResponse,
+};
 use kenvat_protocol::{HashMap, ShardId, Status, Timestamp, Token, VatId};
 
 use super::session::{SessionContext, SessionOptions, SessionPosition, SessionState};
@@ -14,9 +16,7 @@ use super::timers::{Timer, TimerQueue};
 use crate::ClientError;
 
 /// The most unanswered commands of one session.
-const MAX_PENDING_COMMAND_COUNT: usize = 65_536;
-/// Keeps a command within one frame. The cluster's own limits are lower.
-const MAX_PAYLOAD_BYTES: usize = 32 << 20;
+const MAX_PENDING_COMMAND_COUNT: usize = 1 << 20;
 
 /// Output for the application.
 #[derive(Debug, PartialEq, Eq)]
@@ -274,11 +274,11 @@ impl<T> SessionTable<T> {
             return reject(Status::Overloaded, format!("the session has {MAX_PENDING_COMMAND_COUNT} unanswered calls"));
         }
         if let Command::Call { payload, .. } = command
-            && payload.len() > MAX_PAYLOAD_BYTES
+            && payload.len() > MAX_BUILT_IN_PAYLOAD_BYTES
         {
             return reject(
                 Status::LimitExceeded,
-                format!("payload size {} exceeds {MAX_PAYLOAD_BYTES}", payload.len()),
+                format!("payload size {} exceeds {MAX_BUILT_IN_PAYLOAD_BYTES}", payload.len()),
             );
         }
         Ok(state.next_sequence())

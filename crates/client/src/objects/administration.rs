@@ -1,0 +1,77 @@
+//! The target of the administrator token.
+
+use std::collections::BTreeMap;
+
+use kenvat_interface::{ByteString, Decode};
+use kenvat_protocol::{ShardId, Token};
+
+use super::home::draw_secret;
+use super::{AccountUsage, Auditor, Cursor, EscrowInspector, ListPage, LogEntry, UpgradeOptions, VatDescription};
+use crate::{ClientError, define_object};
+
+#[derive(Clone, Debug, PartialEq, Eq, Decode)]
+#[value(crate = kenvat_interface, extensible)]
+pub struct AccountInfo {
+    pub account: u64,
+    pub name: String,
+    /// The shard of the account's home, and so of its token.
+    pub shard: u32,
+    /// Only a home reports it.
+    pub shard_count: Option<u32>,
+}
+
+#[derive(Clone, Debug, Decode)]
+#[value(crate = kenvat_interface, extensible)]
+pub struct LedgerEntry {
+    pub vat: u64,
+    pub account: u64,
+    pub audit: Auditor,
+}
+
+#[derive(Clone, Debug, Decode)]
+#[value(crate = kenvat_interface, extensible)]
+pub struct EscrowEntry {
+    pub vat: u64,
+    pub inspection: EscrowInspector,
+}
+
+define_object! {
+    /// Manages accounts and their vats.
+    pub struct Administration {
+        /// See also [`Self::create_account_with_token`].
+        fn create_account(name: &str, token_hash: &str) -> AccountInfo;
+        fn find_account(name: &str) -> Option<AccountInfo>;
+        fn list_accounts(cursor: Option<Cursor>) -> ListPage<AccountInfo>;
+        /// See also [`Self::replace_token`].
+        fn rotate_token(account: u64, token_hash: &str) -> AccountInfo;
+        fn get_usage(account: u64) -> AccountUsage;
+        /// Changes the named quotas, and returns all of them.
+        fn set_quotas(account: u64, quotas: &BTreeMap<String, u64>) -> BTreeMap<String, u64>;
+        fn describe_vat(vat: u64) -> VatDescription;
+        fn get_vat_logs(vat: u64, after_index: Option<u64>) -> Vec<LogEntry>;
+        fn suspend_vat(vat: u64) -> ();
+        fn resume_vat(vat: u64) -> ();
+        fn delete_vat(vat: u64) -> ();
+        fn list_ledgers(cursor: Option<Cursor>) -> ListPage<LedgerEntry>;
+        fn get_escrow(shard: u32) -> EscrowEntry;
+        /// Returns the module's hash.
+        fn upload(module: &ByteString) -> String;
+        fn upgrade_system_contract(vat: u64, options: UpgradeOptions<'_>) -> ();
+    }
+}
+
+impl Administration {
+    /// Creates an account with a new random token, whose secret never leaves this process.
+    pub async fn create_account_with_token(&self, name: &str) -> Result<(AccountInfo, Token), ClientError> {
+        let (secret, token_hash) = draw_secret();
+        let account = self.create_account(name, &token_hash).await?;
+        let token = Token { shard: ShardId(account.shard), secret };
+        Ok((account, token))
+    }
+
+    /// Revokes the tokens of the account's home, and returns a new random one.
+    pub async fn replace_token(&self, account: u64) -> Result<Token, ClientError> {
+        let (secret, token_hash) = draw_secret();
+        Ok(Token { shard: ShardId(self.rotate_token(account, &token_hash).await?.shard), secret })
+    }
+}

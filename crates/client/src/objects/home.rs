@@ -1,0 +1,201 @@
+//! An account's home, and the control facet of its vats.
+
+use std::collections::BTreeMap;
+
+use kenvat_interface::{ByteString, Decode, Decoder, Encode, Encoder, LedgerOptions, Page};
+use kenvat_protocol::{ShardId, Token};
+
+use super::{AccountInfo, Mint, Purse};
+use crate::{ClientError, Reference, define_object};
+
+/// Where a list continues. Only the object that returned it can interpret it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Cursor(Vec<u8>);
+
+impl Encode for Cursor {
+    fn encode(&self, encoder: &mut Encoder<'_>) {
+        encoder.write_encoded(&self.0);
+    }
+}
+
+impl Decode<'_> for Cursor {
+    fn decode(decoder: &mut Decoder<'_>) -> kenvat_interface::Result<Self> {
+        Ok(Self(decoder.read_encoded()?.to_vec()))
+    }
+}
+
+/// One part of a built-in object's list.
+#[derive(Clone, Debug, Decode)]
+#[value(crate = kenvat_interface, extensible)]
+pub struct ListPage<T> {
+    pub items: Vec<T>,
+    pub next: Option<Cursor>,
+}
+
+/// The module of a new or upgraded vat.
+#[derive(Clone, Copy, Debug)]
+pub enum Code<'a> {
+    /// Stored only on the vat's shard, which suits a module that is used once.
+    Inline(&'a [u8]),
+    /// What `upload` returned.
+    Hash(&'a str),
+}
+
+impl Encode for Code<'_> {
+    fn encode(&self, encoder: &mut Encoder<'_>) {
+        match self {
+            Self::Inline(module) => encoder.write_bytes(module),
+            Self::Hash(hash) => encoder.write_str(hash),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Encode)]
+#[value(crate = kenvat_interface)]
+pub struct SpawnOptions<'a> {
+    pub code: Code<'a>,
+    /// A tuple of start arguments.
+    pub arguments: Option<&'a (dyn Encode + Sync)>,
+    pub upgradable: bool,
+    /// `None` places vats on the shards in rotation.
+    pub shard: Option<u32>,
+}
+
+impl<'a> SpawnOptions<'a> {
+    pub fn new(code: Code<'a>) -> Self {
+        Self { code, arguments: None, upgradable: false, shard: None }
+    }
+}
+
+#[derive(Clone, Copy, Encode)]
+#[value(crate = kenvat_interface)]
+pub struct UpgradeOptions<'a> {
+    pub code: Code<'a>,
+    pub arguments: Option<&'a (dyn Encode + Sync)>,
+}
+
+#[derive(Clone, Debug, Decode)]
+#[value(crate = kenvat_interface, extensible)]
+pub struct SpawnedVat {
+    pub root: Reference,
+    pub control: VatControl,
+}
+
+#[derive(Clone, Debug, Decode)]
+#[value(crate = kenvat_interface, extensible)]
+pub struct CreatedLedger {
+    pub root: Mint,
+}
+
+/// What the kernel attests about a vat and, for [`Home::describe`], about the reference's restriction.
+#[derive(Clone, Debug, PartialEq, Eq, Decode)]
+#[value(crate = kenvat_interface, extensible)]
+pub struct VatDescription {
+    pub vat: u64,
+    pub role: String,
+    pub code_hash: Option<String>,
+    pub upgradable: bool,
+    pub interface: Option<String>,
+    pub methods: Option<Vec<String>>,
+    pub expiry_us: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Decode)]
+#[value(crate = kenvat_interface, extensible)]
+pub struct AccountUsage {
+    pub usage: BTreeMap<String, u64>,
+    pub quotas: BTreeMap<String, u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Decode)]
+#[value(crate = kenvat_interface, extensible)]
+pub struct NamedReference {
+    pub name: String,
+    pub vat: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Decode)]
+#[value(crate = kenvat_interface, extensible)]
+pub struct DirectoryEntry {
+    pub path: String,
+    pub vat: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Decode)]
+#[value(crate = kenvat_interface, extensible)]
+pub struct ExportedToken {
+    pub shard: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Decode)]
+#[value(crate = kenvat_interface, extensible)]
+pub struct TokenEntry {
+    pub token_hash: String,
+    pub label: Option<String>,
+    pub vat: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Decode)]
+#[value(crate = kenvat_interface, extensible)]
+pub struct LogEntry {
+    pub index: u64,
+    pub time_us: u64,
+    /// From 1 (error) to 4 (debug).
+    pub level: u8,
+    pub text: String,
+}
+
+define_object! {
+    /// The target of an account's token.
+    pub struct Home {
+        fn get_account() -> AccountInfo;
+        fn get_usage() -> AccountUsage;
+        fn set_reference(name: &str, reference: &Reference) -> ();
+        fn get_reference(name: &str) -> Reference;
+        fn remove_reference(name: &str) -> ();
+        fn list_references(cursor: Option<Cursor>) -> ListPage<NamedReference>;
+        /// Returns the module's hash.
+        fn upload(module: &ByteString) -> String;
+        fn spawn(options: SpawnOptions<'_>) -> SpawnedVat;
+        fn create_ledger(options: &LedgerOptions<Reference>) -> CreatedLedger;
+        /// Lists the account's purses in the ledger that `ledger` points into.
+        fn recover_purses(ledger: &Reference, cursor: Option<u64>) -> Page<Purse>;
+        fn describe(reference: &Reference) -> VatDescription;
+        /// See also [`Self::create_token`].
+        fn export_token(reference: &Reference, token_hash: &str, label: Option<&str>) -> ExportedToken;
+        fn revoke_token(token_hash: &str) -> ();
+        fn list_tokens(cursor: Option<Cursor>) -> ListPage<TokenEntry>;
+        /// Returns the path for [`Self::lookup`].
+        fn publish(name: &str, reference: &Reference) -> String;
+        fn unpublish(name: &str) -> ();
+        fn lookup(path: &str) -> Reference;
+        fn list_directory(cursor: Option<Cursor>) -> ListPage<DirectoryEntry>;
+    }
+
+    /// The rights of a vat's owner.
+    pub struct VatControl {
+        fn describe() -> VatDescription;
+        fn get_logs(after_index: Option<u64>) -> Vec<LogEntry>;
+        fn upgrade(options: UpgradeOptions<'_>) -> ();
+        fn delete() -> ();
+    }
+}
+
+impl Home {
+    /// Exports `reference` under a new random secret, which never leaves this process.
+    pub async fn create_token(&self, reference: &Reference, label: Option<&str>) -> Result<Token, ClientError> {
+        let (secret, token_hash) = draw_secret();
+        Ok(Token { shard: ShardId(self.export_token(reference, &token_hash, label).await?.shard), secret })
+    }
+}
+
+/// Returns a random token secret and its hash in hexadecimal.
+pub(super) fn draw_secret() -> ([u8; 32], String) {
+    let secret: [u8; 32] = rand::random();
+    (secret, hash_secret(&secret))
+}
+
+/// Returns the `token_hash` argument for a token with `secret`.
+pub fn hash_secret(secret: &[u8; 32]) -> String {
+    hex::encode(kenvat_protocol::TokenHash::from_secret(secret).0)
+}
