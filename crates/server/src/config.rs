@@ -1,0 +1,148 @@
+//! A node's settings, as read from a TOML file. `docs/operations.md` lists them.
+
+use std::net::SocketAddr;
+use std::num::{NonZeroU8, NonZeroU32, NonZeroUsize};
+use std::path::{Path, PathBuf};
+use std::{fs, thread};
+
+use anyhow::{Context, Result, anyhow};
+use kenvat_node::WorkerOptions;
+use serde::Deserialize;
+
+use crate::Address;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LogLevel {
+    Error,
+    Warn,
+    Info,
+    Debug,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LogFormat {
+    Text,
+    Json,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NodeConfig {
+    pub data_directory: Option<PathBuf>,
+    pub join_token_file: Option<PathBuf>,
+    /// Nodes through which to join. They are used only while the data directory has no identity.
+    pub seeds: Vec<Address>,
+    /// Where peers and clients reach this node. `None` infers it from `seeds`.
+    pub address: Option<Address>,
+    pub listen_address: Option<SocketAddr>,
+    /// The failure domain. `None` uses the host of `address`.
+    pub machine: Option<String>,
+    /// `None` derives the worker count from `cores`. It is fixed when the node first joins.
+    pub workers: Option<NonZeroU8>,
+    /// This node's share of a machine that runs several. `None` means all available cores.
+    pub cores: Option<NonZeroUsize>,
+    /// The shortest average iteration of a loaded worker. Zero turns pacing off.
+    pub loop_period_us: u16,
+    /// How long bytes to a peer may stay unacknowledged before the link is replaced.
+    pub link_timeout_ms: NonZeroU32,
+    /// Per worker.
+    pub max_client_connections: NonZeroUsize,
+    /// How long a shutdown may wait for other nodes to take over leadership.
+    pub shutdown_timeout_ms: u32,
+    pub log_level: LogLevel,
+    pub log_format: LogFormat,
+    pub worker: WorkerOptions,
+}
+
+impl Default for NodeConfig {
+    fn default() -> Self {
+        Self {
+            data_directory: None,
+            join_token_file: None,
+            seeds: Vec::new(),
+            address: None,
+            listen_address: None,
+            machine: None,
+            workers: None,
+            cores: None,
+            loop_period_us: 1000,
+            link_timeout_ms: const { NonZeroU32::new(3000).unwrap() },
+            max_client_connections: const { NonZeroUsize::new(10_000).unwrap() },
+            shutdown_timeout_ms: 10_000,
+            log_level: LogLevel::Info,
+            log_format: LogFormat::Text,
+            worker: WorkerOptions::default(),
+        }
+    }
+}
+
+impl NodeConfig {
+    /// Relative paths in the file are relative to its directory.
+    pub fn load(path: &Path) -> Result<Self> {
+        let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let mut config = Self::parse(&text).with_context(|| format!("invalid configuration {}", path.display()))?;
+        for configured_path in [&mut config.data_directory, &mut config.join_token_file].into_iter().flatten() {
+            *configured_path = path.with_file_name(&configured_path);
+        }
+        Ok(config)
+    }
+
+    fn parse(text: &str) -> Result<Self> {
+        serde_path_to_error::deserialize(toml::Deserializer::parse(text)?).map_err(|error| {
+            let offset = error.inner().span().map_or(0, |span| span.start);
+            let line_number = text.bytes().take(offset).filter(|&byte| byte == b'\n').count() + 1;
+            anyhow!("line {line_number}, key {}: {}", error.path(), error.inner().message())
+        })
+    }
+
+    pub(crate) fn get_data_directory(&self) -> Result<&Path> {
+        self.data_directory.as_deref().context("a data directory is required; set --data-directory")
+    }
+
+    /// Leaves a quarter of the cores, rounded up, to disk threads, compilation and the kernel's network processing.
+    pub(crate) fn get_worker_count(&self) -> u8 {
+        let core_count = self.cores.or_else(|| thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get);
+        let default_count = u8::try_from(core_count - core_count.div_ceil(4)).unwrap_or(u8::MAX).max(1);
+        self.workers.map_or(default_count, NonZeroU8::get)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn errors_name_the_key_and_line() {
+        for (text, expected_prefix) in [
+            ("machine = 'a'\n\nworkers = 0", "line 3, key workers: invalid value"),
+            ("# comment\nwokers = 2", "line 2, key wokers: unknown field"),
+            ("loop_period_us = '1ms'", "line 1, key loop_period_us: invalid type"),
+            ("\nseeds = ['a', 'b:x']", "line 2, key seeds[1]: address \"b:x\" needs a port"),
+            ("workers = 1\nworkers = 2", "TOML parse error at line 2"),
+        ] {
+            let message = NodeConfig::parse(text).unwrap_err().to_string();
+            assert!(message.starts_with(expected_prefix), "{message}");
+        }
+    }
+
+    #[test]
+    fn reads_a_file_saved_on_windows() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("node.toml");
+        fs::write(&path, "\u{feff}workers = 2\r\n\r\ndata_directory = 'data'\r\njoin_token_file = '/t'\r\n").unwrap();
+        let config = NodeConfig::load(&path).unwrap();
+        assert_eq!(config.get_worker_count(), 2);
+        assert_eq!(config.data_directory, Some(directory.path().join("data")));
+        assert_eq!(config.join_token_file, Some("/t".into()));
+    }
+
+    #[test]
+    fn worker_count_leaves_cores_for_other_threads() {
+        for (core_count, expected_count) in [(1, 1), (2, 1), (3, 2), (4, 3), (8, 6), (32, 24), (1000, 255)] {
+            let config = NodeConfig { cores: NonZeroUsize::new(core_count), ..NodeConfig::default() };
+            assert_eq!(config.get_worker_count(), expected_count);
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! The loop of one worker thread: wait, feed all inputs to the worker, advance it once, and send all its outputs.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::Result;
+use kenvat_node::Worker;
+use kenvat_protocol::status::{Metrics, add_metric};
+use kenvat_protocol::{Clock, Timestamp};
+use tracing::info;
+
+use crate::mailbox::Input;
+use crate::network::{Network, NetworkEvent};
+use crate::pacer::Pacer;
+use crate::process::{collect_process_metrics, read_clock, read_monotonic_time};
+use crate::threads::{DiskThreads, LifecycleEvent, Supervisor};
+
+/// How often readiness and the server's own metrics are refreshed.
+const REPORT_INTERVAL: Duration = Duration::from_millis(100);
+
+pub(crate) struct EventLoop {
+    pub worker: Worker,
+    pub network: Network,
+    pub disk_threads: DiskThreads,
+    pub pacer: Pacer,
+    pub supervisor: Supervisor,
+    pub is_ready: Arc<AtomicBool>,
+}
+
+#[derive(Default)]
+struct LoopStatistics {
+    iteration_count: u64,
+    busy_time: Duration,
+}
+
+impl EventLoop {
+    /// Returns only on a fatal error. After its shutdown is complete, the worker keeps relaying until the process exits.
+    pub fn run(mut self) -> Result<()> {
+        let mut inputs = Vec::new();
+        let mut statistics = LoopStatistics::default();
+        let mut next_report = Timestamp::ZERO;
+        let mut has_stopped = false;
+        loop {
+            let clock = read_clock();
+            self.run_iteration(&mut inputs, clock)?;
+            if next_report <= clock.now {
+                next_report = clock.now + REPORT_INTERVAL;
+                self.publish_report(&statistics);
+            }
+            if !has_stopped && self.worker.is_shutdown_complete() {
+                has_stopped = true;
+                self.supervisor.report_event(LifecycleEvent::WorkerStopped);
+            }
+            let now = read_monotonic_time();
+            statistics.iteration_count += 1;
+            statistics.busy_time += now - clock.now;
+            self.pacer.record_iteration(clock.now);
+            self.wait_for_work(now, self.worker.next_deadline().min(self.network.next_deadline()).min(next_report))?;
+        }
+    }
+
+    fn run_iteration(&mut self, inputs: &mut Vec<Input>, clock: Clock) -> Result<()> {
+        self.network.mailbox().take_inputs(inputs);
+        inputs.drain(..).try_for_each(|input| self.handle_input(input, clock))?;
+        for event in self.network.read_sockets(clock.now) {
+            match event {
+                NetworkEvent::LinkOpened(peer) => self.worker.handle_link_opened(peer, clock),
+                NetworkEvent::LinkClosed(peer) => self.worker.handle_link_closed(peer, clock),
+                NetworkEvent::PeerFrame(peer, frame) => self.worker.handle_peer_frame(peer, frame, clock),
+                NetworkEvent::ClientFrame(connection, frame) => {
+                    self.worker.handle_client_frame(connection, frame, clock)
+                }
+                NetworkEvent::ClientClosed(connection) => self.worker.handle_client_closed(connection),
+            }
+        }
+        self.worker.advance(clock);
+        // The local sync starts first, so that it overlaps the sends.
+        while let Some(job) = self.worker.poll_disk_job() {
+            self.disk_threads.submit_job(job)?;
+        }
+        self.worker.drain_frames(&mut self.network);
+        self.network.flush(self.worker.cluster_map(), |connection| self.worker.is_client_authenticated(connection));
+        Ok(())
+    }
+
+    fn handle_input(&mut self, input: Input, clock: Clock) -> Result<()> {
+        match input {
+            Input::Network(input) => self.network.handle_input(input, clock.now),
+            Input::LocalFrame { from, frame } => self.worker.handle_peer_frame(from, frame, clock),
+            Input::DiskCompletion(completion) => self.worker.handle_disk_completion(completion)?,
+            Input::GetStatus(reply) => _ = reply.send(self.worker.get_status()),
+            Input::BeginShutdown => self.worker.begin_shutdown(),
+        }
+        Ok(())
+    }
+
+    fn wait_for_work(&mut self, now: Timestamp, deadline: Timestamp) -> Result<()> {
+        // A plain sleep, unlike `epoll`, is not interrupted by packets or completions, so their senders wake nobody.
+        let has_leftover_work = deadline == Timestamp::ZERO;
+        let delay = if has_leftover_work { Duration::ZERO } else { self.pacer.get_delay(now) };
+        thread::sleep(delay);
+        Ok(self.network.wait_for_events(deadline - (now + delay))?)
+    }
+
+    fn publish_report(&mut self, statistics: &LoopStatistics) {
+        let mut metrics = Metrics::new();
+        collect_process_metrics(&mut metrics);
+        self.network.collect_metrics(&mut metrics);
+        add_metric(&mut metrics, "loop_iterations_total", statistics.iteration_count);
+        add_metric(&mut metrics, "loop_busy_microseconds_total", statistics.busy_time.as_micros() as u64);
+        self.worker.set_process_metrics(metrics);
+
+        let is_ready = self.worker.is_ready();
+        if self.is_ready.swap(is_ready, Ordering::Relaxed) != is_ready {
+            info!(is_ready, "readiness changed");
+        }
+    }
+}

@@ -1,0 +1,26 @@
+//! A node process: the threads, sockets, TLS and data directory around the sans-IO [`kenvat_node::Worker`].
+//!
+//! Each worker has three threads: its event loop, a log thread and a background disk thread. The process adds one
+//! thread that accepts connections and one that compiles busy modules.
+
+mod address;
+mod config;
+mod credentials;
+mod data_directory;
+mod event_loop;
+mod faults;
+mod mailbox;
+mod membership;
+mod network;
+mod node;
+mod pacer;
+mod process;
+mod threads;
+
+pub use address::{Address, DEFAULT_PORT};
+pub use config::{LogFormat, LogLevel, NodeConfig};
+pub use credentials::{JoinToken, PEER_ALPN, TlsMaterial};
+pub use faults::Faults;
+pub use membership::{ClusterCredentials, create_cluster};
+pub use node::{Node, NodeHandle};
+pub use process::raise_file_limit;

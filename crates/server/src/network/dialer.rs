@@ -1,0 +1,94 @@
+//! Opens connections to other nodes without blocking the worker thread.
+
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{io, thread};
+
+use anyhow::{Context, Result};
+use kenvat_protocol::client::SERVER_NAME;
+use kenvat_protocol::codec::{WIRE_VERSION, encode_value};
+use kenvat_protocol::{HashMap, Timestamp, WorkerId};
+use mio::net::TcpStream;
+use rustls::{ClientConfig, ClientConnection};
+
+use super::NetworkInput;
+use super::hello::{DialId, PeerHello};
+use super::stream::FrameStream;
+use crate::mailbox::Mailbox;
+
+/// A dial repeats a lookup that is older than this, and uses the old result meanwhile.
+const LOOKUP_LIFETIME: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+struct Lookup {
+    result: Option<io::Result<Vec<SocketAddr>>>,
+    /// `Timestamp::MAX` while a lookup runs.
+    expiry: Timestamp,
+}
+
+pub(super) struct Dialer {
+    worker: WorkerId,
+    tls_config: Arc<ClientConfig>,
+    mailboxes: Arc<[Mailbox]>,
+    last_dial: DialId,
+    lookups: HashMap<String, Lookup>,
+}
+
+impl Dialer {
+    pub fn new(worker: WorkerId, tls_config: Arc<ClientConfig>, mailboxes: Arc<[Mailbox]>) -> Self {
+        let last_dial = DialId { incarnation: rand::random(), sequence: 0 };
+        Self { worker, tls_config, mailboxes, last_dial, lookups: HashMap::default() }
+    }
+
+    pub fn last_dial(&self) -> DialId {
+        self.last_dial
+    }
+
+    /// Starts a connection with its hello queued. Returns `None` while the first lookup of `address` runs.
+    /// `attempt_index` rotates through the IP addresses of a host name.
+    pub fn dial_peer(
+        &mut self,
+        peer: WorkerId,
+        address: &str,
+        attempt_index: u32,
+        now: Timestamp,
+    ) -> Result<Option<FrameStream>> {
+        let Some(socket_address) = self.resolve_address(address, attempt_index, now)? else { return Ok(None) };
+        let socket = TcpStream::connect(socket_address)?;
+        let mut stream =
+            FrameStream::new(socket, ClientConnection::new(self.tls_config.clone(), SERVER_NAME.try_into()?)?)?;
+        self.last_dial.sequence += 1;
+        let hello = PeerHello { wire_version: WIRE_VERSION, from: self.worker, to: peer, dial: self.last_dial };
+        stream.queue_frame(&encode_value(&hello));
+        Ok(Some(stream))
+    }
+
+    pub fn handle_lookup(&mut self, address: String, result: io::Result<Vec<SocketAddr>>, now: Timestamp) {
+        let lookup = self.lookups.entry(address).or_default();
+        lookup.expiry = now + LOOKUP_LIFETIME;
+        // Known addresses outlive an outage of the name service.
+        if result.is_ok() || !matches!(lookup.result, Some(Ok(_))) {
+            lookup.result = Some(result);
+        }
+    }
+
+    fn resolve_address(&mut self, address: &str, attempt_index: u32, now: Timestamp) -> Result<Option<SocketAddr>> {
+        if let Ok(socket_address) = address.parse() {
+            return Ok(Some(socket_address));
+        }
+        let lookup = self.lookups.entry(address.to_owned()).or_default();
+        if lookup.expiry <= now {
+            let (address, mailboxes, worker_index) = (address.to_owned(), self.mailboxes.clone(), self.worker.index());
+            thread::Builder::new().name("lookup".to_owned()).spawn(move || {
+                let result = address.to_socket_addrs().map(Iterator::collect);
+                mailboxes[usize::from(worker_index)].send(NetworkInput::Lookup { address, result });
+            })?;
+            lookup.expiry = Timestamp::MAX;
+        }
+        let Some(result) = &lookup.result else { return Ok(None) };
+        let candidates = result.as_ref().map_err(|error| anyhow::anyhow!("cannot resolve {address}: {error}"))?;
+        let index = (attempt_index as usize).checked_rem(candidates.len()).context("the host has no IP address")?;
+        Ok(Some(candidates[index]))
+    }
+}

@@ -1,0 +1,284 @@
+//! One worker's links to the workers of other nodes: one bidirectional connection per pair, opened on first use.
+//!
+//! Frames flow only after the acceptor has answered the dialer's hello. When both workers dial at once, they therefore
+//! agree on one connection, that of the lower id, without losing a frame or reporting a failure.
+
+use std::time::Duration;
+use std::{io, mem};
+
+use anyhow::{Context, Error, Result, anyhow, bail, ensure};
+use kenvat_protocol::cluster::{ClusterMap, NodeState};
+use kenvat_protocol::codec::{decode_value, encode_value};
+use kenvat_protocol::{HashMap, HashSet, Timestamp, WorkerId};
+use mio::Registry;
+use mio::event::Event;
+use tracing::{debug, info, warn};
+
+use super::dialer::Dialer;
+use super::hello::{DialId, PeerHello, PeerReply};
+use super::stream::{FrameStream, ReadOutcome};
+use super::{Endpoint, NetworkEvent};
+
+/// A new attempt replaces TCP's own SYN retransmission, whose backoff grows without a useful bound.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(5);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// Keeps an idle node's connection count independent of the cluster's size.
+pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// Beyond this backlog, whole frames are dropped. It is twice what replication keeps in flight.
+pub(super) const MAX_UNSENT_BYTES: usize = 32 << 20;
+/// The same limit while the link is not open.
+const MAX_QUEUED_BYTES: usize = 4 << 20;
+const MAX_READS_PER_ITERATION: usize = 8;
+
+#[derive(Default)]
+struct Link {
+    /// `None` between attempts.
+    stream: Option<FrameStream>,
+    /// `Some` while the link is open. A hello of this attempt or an earlier one is stale.
+    peer_last_dial: Option<DialId>,
+    /// When the current attempt started or, on an open link, when the last frame passed.
+    last_activity: Timestamp,
+    next_check: Timestamp,
+    /// Failures since the link was last open.
+    failure_count: u32,
+    queued_frames: Vec<Vec<u8>>,
+    queued_bytes: usize,
+}
+
+impl Link {
+    fn is_open(&self) -> bool {
+        self.peer_last_dial.is_some()
+    }
+
+    fn is_awaiting_reply(&self) -> bool {
+        !self.is_open() && self.stream.as_ref().is_some_and(|stream| !stream.tls().is_handshaking())
+    }
+}
+
+pub(super) struct Links {
+    worker: WorkerId,
+    registry: Registry,
+    failure_timeout: Duration,
+    links: HashMap<WorkerId, Link>,
+    readable: Vec<WorkerId>,
+    unflushed: HashSet<WorkerId>,
+    /// No link's `next_check` is earlier.
+    next_check: Timestamp,
+    pub dialer: Dialer,
+    pub events: Vec<NetworkEvent>,
+}
+
+impl Links {
+    pub fn new(worker: WorkerId, registry: Registry, dialer: Dialer, failure_timeout: Duration) -> Self {
+        Self {
+            worker,
+            registry,
+            failure_timeout,
+            links: HashMap::default(),
+            readable: Vec::new(),
+            unflushed: HashSet::default(),
+            next_check: Timestamp::MAX,
+            dialer,
+            events: Vec::new(),
+        }
+    }
+
+    pub fn count_open_links(&self) -> usize {
+        self.links.values().filter(|link| link.is_open()).count()
+    }
+
+    pub fn next_deadline(&self) -> Timestamp {
+        if self.readable.is_empty() && self.events.is_empty() { self.next_check } else { Timestamp::ZERO }
+    }
+
+    /// Returns whether the frame was accepted.
+    pub fn send_frame(&mut self, peer: WorkerId, frame: &[u8], now: Timestamp) -> bool {
+        let link = self.links.entry(peer).or_insert_with(|| {
+            self.next_check = Timestamp::ZERO;
+            Link::default()
+        });
+        match (&mut link.stream, link.peer_last_dial) {
+            (Some(stream), Some(_)) if stream.unsent_bytes() < MAX_UNSENT_BYTES => {
+                stream.queue_frame(frame);
+                link.last_activity = now;
+                self.unflushed.insert(peer);
+            }
+            (_, None) if link.queued_bytes < MAX_QUEUED_BYTES => {
+                link.queued_bytes += frame.len();
+                link.queued_frames.push(frame.to_vec());
+            }
+            _ => return false,
+        }
+        true
+    }
+
+    pub fn handle_event(&mut self, peer: WorkerId, event: &Event) {
+        if let Some(stream) = self.get_stream(peer) {
+            stream.handle_event(event);
+            self.readable.push(peer);
+        }
+    }
+
+    /// Takes a connection that a peer dialed. It replaces an open one, which the peer must have found dead.
+    pub fn add_connection(&mut self, hello: PeerHello, mut stream: FrameStream, now: Timestamp) -> io::Result<()> {
+        let peer = hello.from;
+        let link = self.links.get(&peer);
+        let known_dial = link.and_then(|link| link.peer_last_dial);
+        let has_restarted = known_dial.is_some_and(|dial| dial.incarnation != hello.dial.incarnation);
+        let is_stale = !has_restarted && known_dial.is_some_and(|dial| hello.dial.sequence <= dial.sequence);
+        if is_stale || (self.worker < peer && link.is_some_and(Link::is_awaiting_reply)) {
+            stream.queue_frame(&encode_value(&PeerReply::Superseded));
+            stream.finish();
+            return Ok(());
+        }
+        stream.queue_frame(&encode_value(&PeerReply::Accepted { last_dial: self.dialer.last_dial() }));
+        self.attach_stream(peer, stream, now)?;
+        if has_restarted {
+            self.events.push(NetworkEvent::LinkClosed(peer));
+        }
+        self.open_link(peer, hello.dial);
+        Ok(())
+    }
+
+    pub fn read_sockets(&mut self, buffer: &mut [u8], now: Timestamp) {
+        let mut readable = mem::take(&mut self.readable);
+        readable.sort_unstable();
+        readable.dedup();
+        self.unflushed.extend(&readable);
+        for _ in 0..MAX_READS_PER_ITERATION {
+            readable.retain(|&peer| {
+                let result = self.read_link(peer, buffer, now);
+                result.map_err(|error| self.fail_link(peer, &error, now)) == Ok(ReadOutcome::Incomplete)
+            });
+        }
+        self.readable = readable;
+    }
+
+    /// Starts due attempts, ends overdue ones, and writes to each link that has new bytes.
+    pub fn flush(&mut self, map: &ClusterMap, now: Timestamp) {
+        if self.next_check <= now {
+            self.check_links(map, now);
+        }
+        let mut unflushed = mem::take(&mut self.unflushed);
+        for peer in unflushed.drain() {
+            if let Some(Err(error)) = self.get_stream(peer).map(FrameStream::flush) {
+                self.fail_link(peer, &error.into(), now);
+            }
+        }
+        self.unflushed = unflushed;
+    }
+
+    fn get_stream(&mut self, peer: WorkerId) -> Option<&mut FrameStream> {
+        self.links.get_mut(&peer)?.stream.as_mut()
+    }
+
+    fn read_link(&mut self, peer: WorkerId, buffer: &mut [u8], now: Timestamp) -> Result<ReadOutcome> {
+        let Some(stream) = self.get_stream(peer) else { return Ok(ReadOutcome::Finished) };
+        let outcome = stream.read_socket(buffer);
+        while let Some(link) = self.links.get_mut(&peer) {
+            let Some(stream) = &mut link.stream else { return Ok(ReadOutcome::Finished) };
+            let Some(frame) = stream.pop_frame() else { break };
+            link.last_activity = now;
+            if link.is_open() {
+                self.events.push(NetworkEvent::PeerFrame(peer, frame));
+                continue;
+            }
+            match decode_value(&frame)? {
+                PeerReply::Refused { reason } => bail!("the peer refused the connection: {reason}"),
+                PeerReply::Accepted { last_dial } => self.open_link(peer, last_dial),
+                // The peer's connection is about to arrive. If it does not, the next check dials again.
+                PeerReply::Superseded => link.stream = None,
+            }
+        }
+        if let Ok(ReadOutcome::Finished) = outcome {
+            ensure!(self.links[&peer].is_open(), "the peer closed the connection without a reply");
+            self.links.remove(&peer);
+        }
+        Ok(outcome?)
+    }
+
+    fn check_links(&mut self, map: &ClusterMap, now: Timestamp) {
+        let due_links = self.links.iter().filter(|(_, link)| link.next_check <= now);
+        for peer in due_links.map(|(&peer, _)| peer).collect::<Vec<_>>() {
+            if let Err(error) = self.check_link(peer, map, now) {
+                self.fail_link(peer, &error, now);
+            }
+        }
+        self.next_check = self.links.values().map(|link| link.next_check).min().unwrap_or(Timestamp::MAX);
+    }
+
+    fn check_link(&mut self, peer: WorkerId, map: &ClusterMap, now: Timestamp) -> Result<()> {
+        let link = self.links.entry(peer).or_default();
+        let timeout = match &link.stream {
+            None => return self.dial_link(peer, map, now),
+            Some(_) if link.is_open() => IDLE_TIMEOUT,
+            Some(stream) if stream.is_connected() => HANDSHAKE_TIMEOUT,
+            Some(_) => CONNECT_TIMEOUT,
+        };
+        link.next_check = link.last_activity + timeout;
+        if now < link.next_check {
+            return Ok(());
+        }
+        let stream = link.stream.take().filter(|_| link.is_open());
+        stream.ok_or_else(|| anyhow!("no answer within {timeout:?}"))?.finish();
+        self.links.remove(&peer);
+        Ok(())
+    }
+
+    fn dial_link(&mut self, peer: WorkerId, map: &ClusterMap, now: Timestamp) -> Result<()> {
+        let link = self.links.entry(peer).or_default();
+        let record = map.get_node(peer.node());
+        if link.queued_frames.is_empty() && record.is_some_and(|record| record.state == NodeState::Removed) {
+            self.links.remove(&peer);
+            return Ok(());
+        }
+        let address = &record.context("the node is not in the cluster map")?.descriptor.address;
+        match self.dialer.dial_peer(peer, address, link.failure_count, now)? {
+            Some(stream) => self.attach_stream(peer, stream, now)?,
+            None => link.next_check = now + MIN_RETRY_DELAY,
+        }
+        Ok(())
+    }
+
+    fn attach_stream(&mut self, peer: WorkerId, mut stream: FrameStream, now: Timestamp) -> io::Result<()> {
+        stream.set_failure_timeout(self.failure_timeout)?;
+        stream.register(&self.registry, Endpoint::Peer(peer).into())?;
+        let link = self.links.entry(peer).or_default();
+        link.stream = Some(stream);
+        link.last_activity = now;
+        link.next_check = now + CONNECT_TIMEOUT;
+        self.next_check = self.next_check.min(link.next_check);
+        self.unflushed.insert(peer);
+        Ok(())
+    }
+
+    fn open_link(&mut self, peer: WorkerId, peer_last_dial: DialId) {
+        let link = self.links.entry(peer).or_default();
+        let stream = link.stream.as_mut().expect("a link opens on its attached stream");
+        mem::take(&mut link.queued_frames).iter().for_each(|frame| stream.queue_frame(frame));
+        link.queued_bytes = 0;
+        link.peer_last_dial = Some(peer_last_dial);
+        if mem::take(&mut link.failure_count) > 0 {
+            info!(%peer, "link restored");
+        }
+        self.events.push(NetworkEvent::LinkOpened(peer));
+    }
+
+    /// Drops the connection and its frames. Attempts continue even if nothing is sent, so that the worker learns when
+    /// the peer is back.
+    fn fail_link(&mut self, peer: WorkerId, error: &Error, now: Timestamp) {
+        let link = self.links.entry(peer).or_default();
+        if link.failure_count == 0 {
+            warn!(%peer, %error, "link failed");
+        } else {
+            debug!(%peer, %error, "cannot connect");
+        }
+        let delay = MIN_RETRY_DELAY.saturating_mul(2u32.saturating_pow(link.failure_count)).min(MAX_RETRY_DELAY);
+        let next_check = now + delay.mul_f32(rand::random_range(0.5..=1.0));
+        *link = Link { failure_count: link.failure_count.saturating_add(1), next_check, ..Link::default() };
+        self.next_check = self.next_check.min(next_check);
+        self.events.push(NetworkEvent::LinkClosed(peer));
+    }
+}

@@ -1,0 +1,221 @@
+//! One worker's sockets: links to other workers, and client connections.
+
+mod acceptor;
+mod clients;
+mod dialer;
+mod frame_decoder;
+mod hello;
+mod links;
+mod stream;
+#[cfg(test)]
+mod tests;
+
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kenvat_node::FrameSink;
+use kenvat_protocol::cluster::ClusterMap;
+use kenvat_protocol::status::{Metrics, add_metric};
+use kenvat_protocol::{ConnectionId, Timestamp, WorkerId};
+use mio::{Events, Poll, Token};
+use rustls::ClientConfig;
+use tracing::warn;
+
+pub(crate) use self::acceptor::Acceptor;
+use self::clients::Clients;
+use self::dialer::Dialer;
+use self::hello::PeerHello;
+use self::links::Links;
+use self::stream::FrameStream;
+use crate::mailbox::{Mailbox, WAKER_TOKEN};
+use crate::{Faults, NodeConfig};
+
+const MAX_EVENTS_PER_POLL: usize = 1024;
+/// Small enough that ciphertext is still in the CPU's cache when it is decrypted.
+const READ_BUFFER_BYTES: usize = 256 << 10;
+
+/// What other threads hand to a worker's network.
+pub(crate) enum NetworkInput {
+    PeerConnection { hello: PeerHello, stream: FrameStream },
+    ClientConnection(FrameStream),
+    Lookup { address: String, result: io::Result<Vec<SocketAddr>> },
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum NetworkEvent {
+    LinkOpened(WorkerId),
+    /// The link or an attempt to open it failed. Closing an idle link is not reported.
+    LinkClosed(WorkerId),
+    PeerFrame(WorkerId, Bytes),
+    ClientFrame(ConnectionId, Bytes),
+    ClientClosed(ConnectionId),
+}
+
+/// What a poll token stands for.
+enum Endpoint {
+    Mailbox,
+    Peer(WorkerId),
+    Client(ConnectionId),
+}
+
+impl From<Endpoint> for Token {
+    fn from(endpoint: Endpoint) -> Self {
+        match endpoint {
+            Endpoint::Mailbox => WAKER_TOKEN,
+            Endpoint::Peer(worker) => Self((worker.0 as usize) << 1),
+            Endpoint::Client(connection) => Self((connection.0 as usize) << 1 | 1),
+        }
+    }
+}
+
+impl From<Token> for Endpoint {
+    fn from(token: Token) -> Self {
+        match token {
+            WAKER_TOKEN => Self::Mailbox,
+            Token(bits) if bits & 1 == 0 => Self::Peer(WorkerId((bits >> 1) as u32)),
+            Token(bits) => Self::Client(ConnectionId(bits as u64 >> 1)),
+        }
+    }
+}
+
+/// An iteration calls `wait_for_events`, `handle_input`, `read_sockets`, the [`FrameSink`] methods and `flush`.
+pub(crate) struct Network {
+    worker: WorkerId,
+    poll: Poll,
+    poll_events: Events,
+    mailboxes: Arc<[Mailbox]>,
+    faults: Option<Arc<Faults>>,
+    links: Links,
+    clients: Clients,
+    read_buffer: Vec<u8>,
+    iteration_start: Timestamp,
+    sent_frame_count: u64,
+    sent_bytes: u64,
+    dropped_frame_count: u64,
+}
+
+impl Network {
+    /// `mailboxes` belong to the workers of this process, and that of `worker` wakes `poll`.
+    pub fn new(
+        worker: WorkerId,
+        poll: Poll,
+        mailboxes: Arc<[Mailbox]>,
+        tls_config: Arc<ClientConfig>,
+        faults: Option<Arc<Faults>>,
+        config: &NodeConfig,
+    ) -> io::Result<Self> {
+        let dialer = Dialer::new(worker, tls_config, mailboxes.clone());
+        let link_timeout = Duration::from_millis(config.link_timeout_ms.get().into());
+        Ok(Self {
+            worker,
+            links: Links::new(worker, poll.registry().try_clone()?, dialer, link_timeout),
+            clients: Clients::new(config.max_client_connections.get()),
+            poll,
+            poll_events: Events::with_capacity(MAX_EVENTS_PER_POLL),
+            mailboxes,
+            faults,
+            read_buffer: vec![0; READ_BUFFER_BYTES],
+            iteration_start: Timestamp::ZERO,
+            sent_frame_count: 0,
+            sent_bytes: 0,
+            dropped_frame_count: 0,
+        })
+    }
+
+    pub fn mailbox(&self) -> &Mailbox {
+        &self.mailboxes[usize::from(self.worker.index())]
+    }
+
+    pub fn next_deadline(&self) -> Timestamp {
+        if self.clients.has_pending_work() { Timestamp::ZERO } else { self.links.next_deadline() }
+    }
+
+    /// Returns when a socket is ready, the mailbox has an input, or `timeout` has passed.
+    pub fn wait_for_events(&mut self, timeout: Duration) -> io::Result<()> {
+        let may_block = !timeout.is_zero() && self.mailbox().prepare_to_block();
+        poll_events(&mut self.poll, &mut self.poll_events, if may_block { timeout } else { Duration::ZERO })?;
+        for event in &self.poll_events {
+            match event.token().into() {
+                Endpoint::Mailbox => {}
+                Endpoint::Peer(peer) => self.links.handle_event(peer, event),
+                Endpoint::Client(connection) => self.clients.handle_event(connection, event),
+            }
+        }
+        Ok(())
+    }
+
+    pub fn handle_input(&mut self, input: NetworkInput, now: Timestamp) {
+        let result = match input {
+            NetworkInput::PeerConnection { hello, stream } => self.links.add_connection(hello, stream, now),
+            NetworkInput::ClientConnection(stream) => self.clients.add_connection(stream, self.poll.registry(), now),
+            NetworkInput::Lookup { address, result } => return self.links.dialer.handle_lookup(address, result, now),
+        };
+        if let Err(error) = result {
+            warn!(%error, "cannot register a connection");
+        }
+    }
+
+    pub fn read_sockets(&mut self, now: Timestamp) -> impl Iterator<Item = NetworkEvent> {
+        self.iteration_start = now;
+        self.links.read_sockets(&mut self.read_buffer, now);
+        self.clients.read_sockets(&mut self.read_buffer);
+        self.links.events.drain(..).chain(self.clients.events.drain(..))
+    }
+
+    /// Writes each connection's frames of this iteration together.
+    pub fn flush(&mut self, map: &ClusterMap, is_client_authenticated: impl Fn(ConnectionId) -> bool) {
+        self.links.flush(map, self.iteration_start);
+        self.clients.flush();
+        self.clients.enforce_limits(self.iteration_start, is_client_authenticated);
+    }
+
+    pub fn collect_metrics(&self, metrics: &mut Metrics) {
+        add_metric(metrics, "open_links", self.links.count_open_links() as u64);
+        add_metric(metrics, "client_connections", self.clients.connection_count() as u64);
+        add_metric(metrics, "sent_frames_total", self.sent_frame_count);
+        add_metric(metrics, "sent_bytes_total", self.sent_bytes);
+        add_metric(metrics, "dropped_frames_total", self.dropped_frame_count);
+    }
+
+    fn count_frame(&mut self, frame: &[u8], is_accepted: bool) {
+        if is_accepted {
+            self.sent_frame_count += 1;
+            self.sent_bytes += frame.len() as u64;
+        } else {
+            self.dropped_frame_count += 1;
+        }
+    }
+}
+
+impl FrameSink for Network {
+    fn send_peer_frame(&mut self, peer: WorkerId, frame: &[u8]) {
+        let is_accepted = if peer.node() == self.worker.node() {
+            let mailbox = self.mailboxes.get(usize::from(peer.index()));
+            mailbox.is_some_and(|mailbox| mailbox.send_local_frame(self.worker, Bytes::copy_from_slice(frame)))
+        } else {
+            let is_blocked = self.faults.as_ref().is_some_and(|faults| faults.is_node_blocked(peer.node()));
+            !is_blocked && self.links.send_frame(peer, frame, self.iteration_start)
+        };
+        self.count_frame(frame, is_accepted);
+    }
+
+    fn send_client_frame(&mut self, connection: ConnectionId, frame: &[u8]) {
+        let is_accepted = self.clients.send_frame(connection, frame);
+        self.count_frame(frame, is_accepted);
+    }
+
+    fn close_client(&mut self, connection: ConnectionId) {
+        self.clients.close_connection(connection, "the worker closed it");
+    }
+}
+
+/// Treats an interruption, as after SIGCONT, as a timeout.
+fn poll_events(poll: &mut Poll, events: &mut Events, timeout: Duration) -> io::Result<()> {
+    match poll.poll(events, Some(timeout)) {
+        Err(error) if error.kind() == ErrorKind::Interrupted => Ok(()),
+        result => result,
+    }
+}

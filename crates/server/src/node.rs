@@ -1,0 +1,210 @@
+//! Starts the threads of a node, and waits for its end.
+
+use std::net::{SocketAddr, TcpListener};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+use std::{io, iter};
+
+use anyhow::{Context, Result};
+use kenvat_node::{Worker, WorkerConfig};
+use kenvat_protocol::status::WorkerStatus;
+use kenvat_protocol::{NodeId, WorkerId};
+use kenvat_sandbox::{Engine, EngineOptions};
+use kenvat_storage::FileSystem;
+use mio::Poll;
+use socket2::{Domain, Socket, Type};
+use tracing::{error_span, info, warn};
+
+use crate::data_directory::{DataDirectory, Identity};
+use crate::event_loop::EventLoop;
+use crate::faults::SlowDisk;
+use crate::mailbox::{Input, Mailbox};
+use crate::membership::{check_descriptor, describe_node, join_cluster};
+use crate::network::{Acceptor, Network};
+use crate::pacer::Pacer;
+use crate::process::read_clock;
+use crate::threads::{DiskThreads, LifecycleEvent, Supervisor, run_compile_jobs};
+use crate::{Address, Faults, JoinToken, NodeConfig, TlsMaterial};
+
+/// Lets 1,000 nodes join at once. The kernel caps it at `net.core.somaxconn`.
+const LISTEN_BACKLOG: i32 = 4096;
+
+/// A running node. Its threads end only with the process, which must exit after [`Node::wait_for_exit`].
+pub struct Node {
+    handle: NodeHandle,
+    lifecycle_events: mpsc::Receiver<LifecycleEvent>,
+    config: NodeConfig,
+    identity: Identity,
+    data_directory: DataDirectory,
+    engine: Engine,
+    faults: Option<Arc<Faults>>,
+}
+
+/// What other services in the process may know about the node.
+#[derive(Clone)]
+pub struct NodeHandle {
+    id: NodeId,
+    address: Address,
+    listen_address: SocketAddr,
+    tls_material: Arc<TlsMaterial>,
+    mailboxes: Arc<[Mailbox]>,
+    worker_readiness: Arc<[Arc<AtomicBool>]>,
+    supervisor: Supervisor,
+}
+
+impl Node {
+    /// Joins the cluster if the data directory has no identity, which blocks until a seed answers, and starts serving.
+    pub fn start(config: NodeConfig, join_token: &JoinToken, faults: Option<Arc<Faults>>) -> Result<Self> {
+        let data_directory = DataDirectory::open(config.get_data_directory()?, join_token.derive_cluster_id())?;
+        let stored_identity = data_directory.load_identity()?;
+        let descriptor = match &stored_identity {
+            Some(identity) => check_descriptor(&identity.descriptor, &config).map(|()| identity.descriptor.clone())?,
+            None => describe_node(&config)?,
+        };
+        let address: Address = descriptor.address.parse()?;
+        let tls_material = Arc::new(join_token.issue_certificate(address.host())?);
+        // Binding before the join reports a taken port before the cluster counts on this node. Listening only after it
+        // makes other joining nodes move on to their next seed at once.
+        let listen_address = config.listen_address.unwrap_or_else(|| address.to_listen_address());
+        let describe_listen_error = || format!("cannot listen on {listen_address}");
+        let socket = bind_socket(listen_address).with_context(describe_listen_error)?;
+        let identity = match stored_identity {
+            Some(identity) => identity,
+            None => join_cluster(&config.seeds, descriptor, join_token, &tls_material, &data_directory)?,
+        };
+        socket.listen(LISTEN_BACKLOG).with_context(describe_listen_error)?;
+
+        let polls: Vec<Poll> = (0..identity.descriptor.worker_count).map(|_| Poll::new()).collect::<io::Result<_>>()?;
+        let (supervisor, lifecycle_events) = Supervisor::new();
+        let handle = NodeHandle {
+            id: identity.node,
+            address,
+            listen_address,
+            tls_material,
+            mailboxes: polls.iter().map(Mailbox::new).collect::<io::Result<_>>()?,
+            worker_readiness: polls.iter().map(|_| Arc::default()).collect(),
+            supervisor,
+        };
+        let engine = Engine::new(EngineOptions::default());
+        let node = Self { handle, lifecycle_events, config, identity, data_directory, engine, faults };
+        node.spawn_threads(socket.into(), polls)?;
+        Ok(node)
+    }
+
+    pub fn handle(&self) -> &NodeHandle {
+        &self.handle
+    }
+
+    /// Blocks until a requested shutdown is complete or has timed out, or until a thread fails.
+    pub fn wait_for_exit(&self) -> Result<()> {
+        let mut running_worker_count = self.handle.mailboxes.len();
+        let mut shutdown_start: Option<Instant> = None;
+        let shutdown_timeout = Duration::from_millis(self.config.shutdown_timeout_ms.into());
+        while running_worker_count > 0 {
+            let timeout =
+                shutdown_start.map_or(Duration::MAX, |start| shutdown_timeout.saturating_sub(start.elapsed()));
+            match self.lifecycle_events.recv_timeout(timeout) {
+                Ok(LifecycleEvent::ShutdownRequested) if shutdown_start.is_none() => {
+                    info!("shutting down");
+                    shutdown_start = Some(Instant::now());
+                    self.handle.mailboxes.iter().for_each(|mailbox| mailbox.send(Input::BeginShutdown));
+                }
+                Ok(LifecycleEvent::WorkerStopped) => running_worker_count -= 1,
+                Ok(LifecycleEvent::ThreadFailed(error)) => return Err(error),
+                Ok(LifecycleEvent::ShutdownRequested) | Err(_) => {
+                    warn!(running_worker_count, "stopping before all leadership is handed over");
+                    break;
+                }
+            }
+        }
+        info!("node stopped");
+        Ok(())
+    }
+
+    fn spawn_threads(&self, listener: TcpListener, polls: Vec<Poll>) -> Result<()> {
+        let NodeHandle { id, address, listen_address, tls_material, mailboxes, supervisor, .. } = &self.handle;
+        info!(node = %id, cluster = %self.identity.cluster_id, %address, %listen_address, worker_count = polls.len(), "starting");
+        for (poll, worker_index) in polls.into_iter().zip(0..=u8::MAX) {
+            self.spawn_worker(WorkerId::new(*id, worker_index), poll)?;
+        }
+        let acceptor = Acceptor::new(*id, listener, tls_material.build_acceptor_config()?, mailboxes.clone())?;
+        supervisor.spawn_thread("acceptor", || acceptor.run())?;
+        let engine = self.engine.clone();
+        supervisor.spawn_thread("compiler", move || run_compile_jobs(&engine))
+    }
+
+    fn spawn_worker(&self, id: WorkerId, poll: Poll) -> Result<()> {
+        let NodeHandle { tls_material, mailboxes, supervisor, worker_readiness, .. } = self.handle.clone();
+        let directory = self.data_directory.open_worker_directory(id)?;
+        let file_system: Arc<dyn FileSystem> = match self.faults.clone() {
+            Some(faults) => Arc::new(SlowDisk { inner: directory, faults }),
+            None => Arc::new(directory),
+        };
+        let worker_config = WorkerConfig {
+            id,
+            settings: self.identity.settings.clone(),
+            initial_map: self.identity.initial_map.clone(),
+            seed: rand::random(),
+            options: self.config.worker.clone(),
+        };
+        let disk_threads = DiskThreads::spawn(&supervisor, &mailboxes, id.index())?;
+        let tls_config = tls_material.build_dialer_config()?;
+        let network = Network::new(id, poll, mailboxes, tls_config, self.faults.clone(), &self.config)?;
+        let pacer = Pacer::new(Duration::from_micros(self.config.loop_period_us.into()));
+        let is_ready = worker_readiness[usize::from(id.index())].clone();
+        let engine = self.engine.clone();
+        self.handle.supervisor.spawn_thread(&format!("worker-{}", id.index()), move || {
+            let _span = error_span!("worker", %id).entered();
+            // Each worker recovers its log on its own thread, in parallel with the others.
+            let worker = Worker::new(worker_config, file_system, engine, read_clock())?;
+            EventLoop { worker, network, disk_threads, pacer, supervisor, is_ready }.run()
+        })
+    }
+}
+
+impl NodeHandle {
+    pub fn id(&self) -> NodeId {
+        self.id
+    }
+
+    pub fn address(&self) -> &Address {
+        &self.address
+    }
+
+    pub fn listen_address(&self) -> SocketAddr {
+        self.listen_address
+    }
+
+    pub fn tls_material(&self) -> &TlsMaterial {
+        &self.tls_material
+    }
+
+    /// Returns whether every worker is ready. It never blocks.
+    pub fn is_ready(&self) -> bool {
+        self.worker_readiness.iter().all(|is_ready| is_ready.load(Ordering::Relaxed))
+    }
+
+    /// Blocks for at most `timeout`, and omits the workers that have not answered by then.
+    pub fn get_worker_statuses(&self, timeout: Duration) -> Vec<WorkerStatus> {
+        let (sender, replies) = mpsc::channel();
+        self.mailboxes.iter().for_each(move |mailbox| mailbox.send(Input::GetStatus(sender.clone())));
+        let start = Instant::now();
+        let mut statuses: Vec<WorkerStatus> =
+            iter::from_fn(|| replies.recv_timeout(timeout.saturating_sub(start.elapsed())).ok()).collect();
+        statuses.sort_by_key(|status| status.worker);
+        statuses
+    }
+
+    /// Hands over leadership, and then makes [`Node::wait_for_exit`] return. A second request ends the wait at once.
+    pub fn request_shutdown(&self) {
+        self.supervisor.report_event(LifecycleEvent::ShutdownRequested);
+    }
+}
+
+fn bind_socket(address: SocketAddr) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    socket.set_reuse_address(true)?;
+    socket.bind(&address.into())?;
+    Ok(socket)
+}

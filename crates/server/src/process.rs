@@ -1,0 +1,36 @@
+//! Clocks, limits and resource usage of this process.
+
+use std::io;
+use std::sync::LazyLock;
+use std::time::{Duration, Instant, SystemTime};
+
+use kenvat_protocol::status::{Metrics, add_metric};
+use kenvat_protocol::{Clock, Timestamp};
+use procfs::FromRead;
+use procfs::process::StatM;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::time::{ClockId, clock_gettime};
+
+pub(crate) fn read_monotonic_time() -> Timestamp {
+    static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+    Timestamp::ZERO + ORIGIN.elapsed()
+}
+
+pub(crate) fn read_clock() -> Clock {
+    let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    Clock { now: read_monotonic_time(), unix_time_us: unix_time.as_micros() as u64 }
+}
+
+/// Raises the soft limit on open files, often 1,024, to the hard limit.
+pub fn raise_file_limit() -> io::Result<()> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
+}
+
+pub(crate) fn collect_process_metrics(metrics: &mut Metrics) {
+    let cpu_time = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+    add_metric(metrics, "process_cpu_microseconds_total", cpu_time.as_micros() as u64);
+    if let Ok(memory) = StatM::from_file("/proc/self/statm") {
+        add_metric(metrics, "process_resident_bytes", memory.resident * procfs::page_size());
+    }
+}

@@ -1,0 +1,102 @@
+//! Supervised threads, and those that run disk and compile jobs.
+
+use std::panic::{self, AssertUnwindSafe};
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Error, Result, anyhow};
+use kenvat_sandbox::Engine;
+use kenvat_storage::{DiskJob, DiskQueue};
+use tracing::warn;
+
+use crate::mailbox::{Input, Mailbox};
+
+/// About a tenth of a contended core. The lowest priority would starve the compilation that relieves a busy node.
+const COMPILE_THREAD_NICE_INCREMENT: i32 = 10;
+const COMPILE_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Compiled contracts run on the stack of the worker thread. Only the pages that are touched take memory.
+const STACK_BYTES: usize = 16 << 20;
+
+pub(crate) enum LifecycleEvent {
+    ShutdownRequested,
+    WorkerStopped,
+    ThreadFailed(Error),
+}
+
+/// Starts threads whose error or panic ends the node.
+#[derive(Clone)]
+pub(crate) struct Supervisor {
+    events: mpsc::Sender<LifecycleEvent>,
+}
+
+impl Supervisor {
+    pub fn new() -> (Self, mpsc::Receiver<LifecycleEvent>) {
+        let (events, receiver) = mpsc::channel();
+        (Self { events }, receiver)
+    }
+
+    pub fn report_event(&self, event: LifecycleEvent) {
+        // The receiver is gone only while the process exits.
+        let _ = self.events.send(event);
+    }
+
+    pub fn spawn_thread(&self, name: &str, body: impl FnOnce() -> Result<()> + Send + 'static) -> Result<()> {
+        let (supervisor, context) = (self.clone(), format!("thread {name} failed"));
+        let run = move || {
+            let result = panic::catch_unwind(AssertUnwindSafe(body)).unwrap_or_else(|_| Err(anyhow!("it panicked")));
+            if let Err(error) = result {
+                supervisor.report_event(LifecycleEvent::ThreadFailed(error.context(context)));
+            }
+        };
+        thread::Builder::new()
+            .name(name.to_owned())
+            .stack_size(STACK_BYTES)
+            .spawn(run)
+            .with_context(|| format!("cannot start thread {name}"))?;
+        Ok(())
+    }
+}
+
+/// One worker's two disk threads. Storage bounds the number of jobs in flight.
+pub(crate) struct DiskThreads {
+    log_jobs: mpsc::Sender<DiskJob>,
+    background_jobs: mpsc::Sender<DiskJob>,
+}
+
+impl DiskThreads {
+    pub fn spawn(supervisor: &Supervisor, mailboxes: &Arc<[Mailbox]>, worker_index: u8) -> Result<Self> {
+        let spawn_queue = |name: &str| {
+            let (sender, jobs) = mpsc::channel::<DiskJob>();
+            let mailboxes = mailboxes.clone();
+            let run_jobs = move || {
+                let mailbox = &mailboxes[usize::from(worker_index)];
+                jobs.iter().for_each(|job| mailbox.send(Input::DiskCompletion(job.run())));
+                Ok(())
+            };
+            supervisor.spawn_thread(&format!("{name}-{worker_index}"), run_jobs).map(|()| sender)
+        };
+        Ok(Self { log_jobs: spawn_queue("log")?, background_jobs: spawn_queue("disk")? })
+    }
+
+    pub fn submit_job(&self, job: DiskJob) -> Result<()> {
+        let queue = match job.queue() {
+            DiskQueue::Log => &self.log_jobs,
+            DiskQueue::Background => &self.background_jobs,
+        };
+        queue.send(job).ok().context("a disk thread has ended")
+    }
+}
+
+pub(crate) fn run_compile_jobs(engine: &Engine) -> ! {
+    // On Linux the nice value belongs to the calling thread.
+    if let Err(error) = rustix::process::nice(COMPILE_THREAD_NICE_INCREMENT) {
+        warn!(%error, "cannot lower the priority of the compile thread");
+    }
+    loop {
+        match engine.poll_compile_job() {
+            Some(job) => job.run(),
+            None => thread::sleep(COMPILE_POLL_INTERVAL),
+        }
+    }
+}
