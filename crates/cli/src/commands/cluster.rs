@@ -1,0 +1,155 @@
+//! `kenvat cluster`: creation and membership.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use kenvat_protocol::cluster::{ClusterMap, NodeRecord, Placement};
+use kenvat_protocol::operator::{ControlRequest, OperatorRequest};
+use kenvat_protocol::{NodeId, WorkerId};
+use serde_json::json;
+
+use super::node::NodeArguments;
+use crate::connection::ConnectionArguments;
+use crate::operator::Operator;
+use crate::output::Output;
+
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Create a cluster's credentials and its founding node's data directory
+    Create(CreateArguments),
+    /// Move a node's replicas to other nodes, and wait until it holds none
+    Drain(MemberArguments),
+    /// Cancel a drain
+    Activate(MemberArguments),
+    /// Fence a drained node for good
+    Remove(MemberArguments),
+    /// Fence an unreachable node for good, so that shards stop waiting for it
+    DeclareLost {
+        /// Confirm that the node's disk will never return
+        #[arg(long, required = true)]
+        yes: bool,
+        #[command(flatten)]
+        member: MemberArguments,
+    },
+    /// Add shards, for example after adding machines
+    AddShards {
+        /// The number of shards that the cluster should have in all
+        #[arg(long, value_name = "COUNT")]
+        total: u32,
+        #[command(flatten)]
+        connection: ConnectionArguments,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct CreateArguments {
+    /// Shards are placed once this many nodes, on at least 3 machines, have joined
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(3..=4096))]
+    nodes: u32,
+    /// Shards that each worker of those nodes leads
+    #[arg(long, value_name = "COUNT", default_value_t = 4, value_parser = clap::value_parser!(u32).range(1..=64))]
+    shards_per_worker: u32,
+    /// Directory for admin.toml, join-token and ca.pem
+    #[arg(long, value_name = "DIRECTORY", default_value = ".")]
+    output_directory: PathBuf,
+    #[command(flatten, next_help_heading = "Founding node")]
+    founder: NodeArguments,
+}
+
+#[derive(clap::Args)]
+pub struct MemberArguments {
+    /// The node's id, as `kenvat status` lists it
+    node: u32,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+pub async fn run(command: Command, output: Output) -> Result<()> {
+    let (member, state) = match &command {
+        Command::Create(arguments) => return create_cluster(arguments, output),
+        Command::AddShards { total, connection } => {
+            send_control_request(connection, ControlRequest::GrowShards { shard_count: *total }).await?;
+            return output.print_result(&json!({ "shard_count": total }), format!("The cluster has {total} shards."));
+        }
+        Command::Drain(member) => drain_node(member, output).await.map(|()| (member, "drained"))?,
+        Command::DeclareLost { member, .. } => declare_lost(member).await.map(|()| (member, "fenced"))?,
+        Command::Activate(member) => {
+            send_control_request(&member.connection, ControlRequest::Activate(NodeId(member.node))).await?;
+            (member, "active")
+        }
+        Command::Remove(member) => {
+            send_control_request(&member.connection, ControlRequest::Remove(NodeId(member.node))).await?;
+            (member, "removed")
+        }
+    };
+    output.print_result(&json!({ "node": member.node, "state": state }), format!("Node {} is {state}.", member.node))
+}
+
+fn create_cluster(arguments: &CreateArguments, output: Output) -> Result<()> {
+    let CreateArguments { nodes, shards_per_worker, output_directory, founder } = arguments;
+    let config = founder.clone().load_config()?;
+    let credentials = kenvat_server::create_cluster(&config, *nodes, *shards_per_worker, output_directory)?;
+    let (profile, token_file) = (credentials.admin_profile.display(), credentials.join_token_file.display());
+    let text = format!(
+        "Created the cluster. Keep {profile} and {token_file} secret.\n\
+         Copy the join token to all {nodes} machines, and run on each, this one included:\n  \
+         kenvat node --seed {} --join-token-file {token_file} --data-directory {}\n\
+         Then:\n  kenvat status --wait --profile {profile}",
+        credentials.seeds.join(","),
+        config.data_directory.unwrap_or_default().display(),
+    );
+    output.print_result(&credentials, text)
+}
+
+async fn send_control_request(connection: &ConnectionArguments, request: ControlRequest) -> Result<Operator> {
+    let operator = Operator::connect(connection).await?;
+    operator.send_request(OperatorRequest::Control(request)).await?;
+    Ok(operator)
+}
+
+async fn drain_node(member: &MemberArguments, output: Output) -> Result<()> {
+    let node = NodeId(member.node);
+    let operator = send_control_request(&member.connection, ControlRequest::Drain(node)).await?;
+    let initial_count = count_replicas(&operator.get_cluster_map().await?.1, node);
+    let progress = output.start_progress("Moving replicas", Some(initial_count));
+    let wait_until_drained = async {
+        let mut replica_count = initial_count;
+        while replica_count > 0 {
+            tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
+            replica_count = count_replicas(&operator.get_cluster_map().await?.1, node);
+            progress.set_position(initial_count.saturating_sub(replica_count));
+        }
+        Ok(())
+    };
+    member.connection.limit_duration(wait_until_drained, "the drain continues").await
+}
+
+fn count_replicas(map: &ClusterMap, node: NodeId) -> u64 {
+    map.placements.iter().flat_map(Placement::members).filter(|worker| worker.node() == node).count() as u64
+}
+
+/// Tells every other worker directly, because the control group may itself be waiting for the node.
+async fn declare_lost(member: &MemberArguments) -> Result<()> {
+    let node = NodeId(member.node);
+    let operator = Operator::connect(&member.connection).await?;
+    let (_, map) = operator.get_cluster_map().await?;
+    let record = map.get_node(node).with_context(|| format!("the cluster has no node {node}"))?;
+    ensure!(
+        operator.get_worker_statuses(record.workers()).await.is_empty(),
+        "node {node} is running; retire it with `kenvat cluster drain {node}` instead"
+    );
+    let workers: Vec<WorkerId> = map.members().filter(|other| other.id != node).flat_map(NodeRecord::workers).collect();
+    let responses =
+        operator.query_workers(workers.iter().map(|&worker| OperatorRequest::DeclareLost { worker, node })).await;
+    let unanswered = workers.iter().zip(responses).filter(|(_, response)| response.is_none());
+    let unreachable_workers: Vec<String> = unanswered.map(|(worker, _)| worker.to_string()).collect();
+    ensure!(
+        unreachable_workers.is_empty(),
+        "node {node} is fenced everywhere except on the unreachable workers {}; repeat this command when they are back",
+        unreachable_workers.join(", ")
+    );
+    Ok(())
+}

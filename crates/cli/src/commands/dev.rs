@@ -1,0 +1,114 @@
+//! `kenvat dev`: a persistent local cluster with one account.
+
+use std::fs::{self, File};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use kenvat_client::Client;
+use kenvat_local_cluster::{LocalCluster, LocalClusterOptions};
+use kenvat_server::DEFAULT_PORT;
+use serde_json::json;
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::account::issue_token;
+use crate::connection::{DEVELOPER_PROFILE_PATH, get_development_directory};
+use crate::objects::call_method;
+use crate::output::{Output, format_scalar, format_table};
+
+const ACCOUNT_NAME: &str = "developer";
+const RESTART_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Node processes to run
+    #[arg(long, value_name = "COUNT", default_value_t = 3)]
+    nodes: u8,
+    /// The first of the nodes' consecutive ports, in a new cluster; 0 picks free ports
+    #[arg(long, default_value_t = DEFAULT_PORT)]
+    port: u16,
+    /// Erase the existing development cluster first
+    #[arg(long)]
+    reset: bool,
+}
+
+pub async fn run(arguments: Arguments, output: Output) -> Result<()> {
+    let directory = get_development_directory()?;
+    fs::create_dir_all(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
+    let lock_file = File::create(directory.with_extension("lock"))?;
+    ensure!(lock_file.try_lock().is_ok(), "another `kenvat dev` is using {}", directory.display());
+    if arguments.reset {
+        fs::remove_dir_all(&directory)?;
+    }
+
+    let progress = output.start_progress("Starting the nodes", None);
+    let cluster = LocalCluster::start(LocalClusterOptions {
+        directory: Some(directory),
+        first_port: Some(arguments.port).filter(|&port| port != 0),
+        workers_per_node: Some(1),
+        ..LocalClusterOptions::new(std::env::current_exe()?, arguments.nodes.into())
+    })?;
+    create_developer_profile(&cluster).await?;
+    drop(progress);
+
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    print_summary(&cluster, output)?;
+    loop {
+        tokio::select! {
+            _ = interrupt.recv() => break,
+            _ = terminate.recv() => break,
+            () = tokio::time::sleep(RESTART_CHECK_INTERVAL) => restart_exited_nodes(&cluster)?,
+        }
+    }
+    // No node remains to take over leadership, so a graceful shutdown would gain nothing over dropping the cluster.
+    Ok(())
+}
+
+async fn create_developer_profile(cluster: &LocalCluster) -> Result<()> {
+    let path = cluster.directory().join(DEVELOPER_PROFILE_PATH);
+    if path.exists() {
+        return Ok(());
+    }
+    let profile = cluster.admin_profile();
+    let admin_token = profile.token.context("the administrator's profile has no token")?;
+    let session = Client::connect(&profile).await?.open_session(&admin_token).await?;
+    let is_new = call_method(&session.root(), "find_account", json!([ACCOUNT_NAME])).await?.is_null();
+    let method = if is_new { "create_account" } else { "rotate_token" };
+    let (_, token) = issue_token(&session.root(), method, ACCOUNT_NAME).await?;
+    profile.with_token(token).save(&path)?;
+    Ok(session.close().await?)
+}
+
+fn print_summary(cluster: &LocalCluster, output: Output) -> Result<()> {
+    let describe_node = |index| {
+        json!({
+            "node": cluster.get_node_id(index),
+            "address": cluster.addresses()[index],
+            "process_id": cluster.get_process_id(index),
+            "log": cluster.get_log_path(index),
+        })
+    };
+    let nodes: Vec<_> = (0..cluster.node_count()).map(describe_node).collect();
+    let rows = nodes.iter().map(|node| ["node", "address", "process_id", "log"].map(|key| format_scalar(&node[key])));
+    let (profile, admin_profile) = (cluster.directory().join(DEVELOPER_PROFILE_PATH), cluster.admin_profile_path());
+    let text = format!(
+        "{}\n\nAccount {ACCOUNT_NAME}: {}\nAdministrator: {}\n\n\
+         The cluster is ready, and other kenvat commands use it by default.\n\
+         A killed node restarts. Ctrl-C stops the cluster and keeps its data.",
+        format_table(["NODE", "ADDRESS", "PID", "LOG"], rows),
+        profile.display(),
+        admin_profile.display(),
+    );
+    output.print_result(&json!({ "nodes": nodes, "profile": profile, "admin_profile": admin_profile }), text)
+}
+
+fn restart_exited_nodes(cluster: &LocalCluster) -> Result<()> {
+    for (node_index, address) in cluster.addresses().iter().enumerate() {
+        if let Some(status) = cluster.get_exit_status(node_index) {
+            cluster.kill_node(node_index)?;
+            cluster.restart_node(node_index)?;
+            let process_id = cluster.get_process_id(node_index).unwrap_or_default();
+            eprintln!("The node at {address} ended with {status}; restarted it as process {process_id}.");
+        }
+    }
+    Ok(())
+}

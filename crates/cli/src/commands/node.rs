@@ -1,0 +1,151 @@
+//! `kenvat node`: runs one node.
+
+use std::io::{self, IsTerminal};
+use std::net::SocketAddr;
+use std::num::{NonZeroU8, NonZeroUsize};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, process, thread};
+
+use anyhow::{Context, Result};
+use kenvat_local_cluster::control_pipe::{self, FaultSettings, NodeEvent};
+use kenvat_server::{Address, Faults, JoinToken, LogFormat, LogLevel, Node, NodeConfig, NodeHandle};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+use tracing_subscriber::filter::{LevelFilter, Targets};
+use tracing_subscriber::prelude::*;
+
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    node: NodeArguments,
+    /// File that holds the cluster's join token
+    #[arg(long, value_name = "FILE")]
+    join_token_file: Option<PathBuf>,
+    /// The join token itself. Other users can read a command line, so prefer the variable or the file
+    #[arg(long, env = "KENVAT_JOIN_TOKEN", hide_env_values = true, value_name = "TOKEN")]
+    join_token: Option<String>,
+    /// Socket to listen on [default: the port of --address, on all interfaces unless that address is loopback]
+    #[arg(long, value_name = "IP:PORT")]
+    listen_address: Option<SocketAddr>,
+    /// Take injected faults from standard input, report on standard output, and end with the parent process
+    #[arg(long, hide = true)]
+    supervised: bool,
+}
+
+/// The flags that describe a node. They override the configuration file.
+#[derive(Clone, clap::Args)]
+pub struct NodeArguments {
+    /// TOML configuration file
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// Directory for this node's identity and replicas
+    #[arg(long, value_name = "DIRECTORY")]
+    data_directory: Option<PathBuf>,
+    /// Nodes through which to reach the cluster; name the founder and at least one more
+    #[arg(long = "seed", value_delimiter = ',', value_name = "HOST[:PORT]")]
+    seeds: Vec<Address>,
+    /// Where peers and clients reach this node [default: inferred from the seeds, with port 7400]
+    #[arg(long, value_name = "HOST[:PORT]")]
+    address: Option<Address>,
+    /// Failure domain; replicas of a shard never share one [default: the host of --address]
+    #[arg(long, value_name = "NAME")]
+    machine: Option<String>,
+    /// Worker threads, fixed when the node first joins [default: three quarters of --cores]
+    #[arg(long, value_name = "COUNT")]
+    workers: Option<NonZeroU8>,
+    /// Cores that this node may count on [default: all]
+    #[arg(long, value_name = "COUNT")]
+    cores: Option<NonZeroUsize>,
+}
+
+impl NodeArguments {
+    pub fn load_config(self) -> Result<NodeConfig> {
+        let file = self.config.as_deref().map(NodeConfig::load).transpose()?.unwrap_or_default();
+        Ok(NodeConfig {
+            data_directory: self.data_directory.or(file.data_directory),
+            seeds: if self.seeds.is_empty() { file.seeds } else { self.seeds },
+            address: self.address.or(file.address),
+            machine: self.machine.or(file.machine),
+            workers: self.workers.or(file.workers),
+            cores: self.cores.or(file.cores),
+            ..file
+        })
+    }
+}
+
+pub fn run(arguments: Arguments, output: Output) -> Result<()> {
+    let faults = arguments.supervised.then(receive_faults).transpose()?;
+    let mut config = arguments.node.load_config()?;
+    config.listen_address = arguments.listen_address.or(config.listen_address);
+    config.join_token_file = arguments.join_token_file.or(config.join_token_file);
+    let join_token = load_join_token(arguments.join_token, &config)?;
+    initialize_logging(config.log_level, output.is_json() || config.log_format == LogFormat::Json);
+
+    let node = Node::start(config, &join_token, faults)?;
+    let mut signals = Signals::new([SIGTERM, SIGINT])?;
+    let handle = node.handle().clone();
+    thread::spawn(move || signals.forever().for_each(|_| handle.request_shutdown()));
+    if arguments.supervised {
+        let handle = node.handle().clone();
+        thread::spawn(move || report_readiness(&handle));
+    }
+    node.wait_for_exit()
+}
+
+fn load_join_token(token_text: Option<String>, config: &NodeConfig) -> Result<JoinToken> {
+    if let Some(text) = token_text {
+        return text.parse();
+    }
+    let path = config.join_token_file.as_ref().context("a join token is required; set --join-token-file")?;
+    let parse_file = || fs::read_to_string(path)?.parse::<JoinToken>();
+    parse_file().with_context(|| format!("cannot read a join token from {}", path.display()))
+}
+
+fn initialize_logging(level: LogLevel, is_json: bool) {
+    let level = match level {
+        LogLevel::Error => LevelFilter::ERROR,
+        LogLevel::Warn => LevelFilter::WARN,
+        LogLevel::Info => LevelFilter::INFO,
+        LogLevel::Debug => LevelFilter::DEBUG,
+    };
+    let filter = Targets::new().with_target("kenvat", level).with_default(LevelFilter::ERROR);
+    let layer = tracing_subscriber::fmt::layer().with_writer(io::stderr).with_target(false);
+    let layer = if is_json {
+        layer.json().flatten_event(true).with_span_list(false).boxed()
+    } else {
+        layer.with_ansi(io::stderr().is_terminal()).boxed()
+    };
+    tracing_subscriber::registry().with(layer).with(filter).init();
+}
+
+/// Applies the parent's first fault settings before it returns, and later ones in the background.
+fn receive_faults() -> Result<Arc<Faults>> {
+    control_pipe::bind_lifetime_to_parent()?;
+    let faults = Arc::<Faults>::default();
+    apply_next_faults(&faults)?;
+    let background_faults = faults.clone();
+    thread::spawn(move || {
+        while apply_next_faults(&background_faults).is_ok() {}
+        process::exit(1);
+    });
+    Ok(faults)
+}
+
+fn apply_next_faults(faults: &Faults) -> Result<()> {
+    let settings: FaultSettings =
+        control_pipe::read_records(io::stdin().lock()).next().context("the parent process closed the control pipe")?;
+    faults.set_blocked_nodes(settings.blocked_nodes);
+    faults.set_sync_delay(settings.sync_delay);
+    Ok(control_pipe::write_record(io::stdout(), &NodeEvent::FaultsApplied)?)
+}
+
+fn report_readiness(handle: &NodeHandle) -> io::Result<()> {
+    while !handle.is_ready() {
+        thread::sleep(Duration::from_millis(10));
+    }
+    control_pipe::write_record(io::stdout(), &NodeEvent::Ready(handle.id()))
+}

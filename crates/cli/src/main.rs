@@ -1,0 +1,41 @@
+//! The `kenvat` command line.
+
+mod commands;
+mod connection;
+mod objects;
+mod operator;
+mod output;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+use crate::commands::Command;
+use crate::output::Output;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Runs untrusted WebAssembly contracts in persistent vats on a cluster.
+#[derive(Parser)]
+#[command(name = "kenvat", version)]
+struct CommandLine {
+    /// Print the result, or the error, as one line of JSON
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(subcommand)]
+    command: Command,
+}
+
+fn main() -> ExitCode {
+    let command_line = CommandLine::parse();
+    let output = Output::new(command_line.json);
+    let result = kenvat_server::raise_file_limit().map_err(Into::into).and_then(|()| command_line.command.run(output));
+    match result {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            output.print_error(&error);
+            ExitCode::FAILURE
+        }
+    }
+}

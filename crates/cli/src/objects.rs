@@ -1,0 +1,100 @@
+//! Finds objects by the names that users type, and calls them with JSON.
+
+use std::convert::Infallible;
+use std::fmt;
+use std::str::FromStr;
+
+use anyhow::{Context, Result};
+use kenvat_client::Reference;
+use serde_json::{Value, json};
+
+use crate::connection::{Authority, ConnectionArguments};
+
+/// Names the target of the token itself, usually the account's home.
+const TOKEN_TARGET_NAME: &str = ".";
+
+/// Returns the name under which `kenvat deploy` saves the control reference of the vat `name`.
+pub fn get_control_name(name: &str) -> String {
+    format!("{name}.control")
+}
+
+pub async fn call_method(target: &Reference, method: &str, arguments: Value) -> Result<Value> {
+    Ok(target.call_json(method, &arguments).await?.to_json()?)
+}
+
+/// Resolves `.`, a directory path (`account/name`) or a name in the account's home.
+pub async fn resolve_name(root: &Reference, name: &str) -> Result<Reference> {
+    if name == TOKEN_TARGET_NAME {
+        return Ok(root.clone());
+    }
+    let method = if name.contains('/') { "lookup" } else { "get_reference" };
+    let reply = root.call_json(method, &json!([name])).await.with_context(|| format!("cannot resolve {name:?}"))?;
+    Ok(reply.get_reference(0)?)
+}
+
+/// Reads every page of a built-in list.
+pub async fn list_items(target: &Reference, method: &str) -> Result<Vec<Value>> {
+    let (mut items, mut cursor) = (Vec::new(), Value::Null);
+    loop {
+        let page = call_method(target, method, json!([cursor])).await?;
+        items.extend_from_slice(page["items"].as_array().with_context(|| format!("{method} returned no items"))?);
+        cursor = page["next"].clone();
+        if cursor.is_null() {
+            return Ok(items);
+        }
+    }
+}
+
+/// A vat as its owner names it, or as an administrator does.
+#[derive(Clone)]
+pub enum VatSelector {
+    Name(String),
+    Id(u64),
+}
+
+/// One operation's name on a vat's control reference, and on the administration object.
+pub struct VatMethod {
+    pub by_owner: &'static str,
+    pub by_administrator: &'static str,
+}
+
+impl VatSelector {
+    pub async fn run_in_session<T>(
+        &self,
+        connection: &ConnectionArguments,
+        body: impl AsyncFnOnce(&Reference) -> Result<T>,
+    ) -> Result<T> {
+        let authority = if matches!(self, Self::Id(_)) { Authority::Administrator } else { Authority::Account };
+        connection.run_in_session(authority, body).await
+    }
+
+    pub async fn call_method(&self, root: &Reference, method: &VatMethod, mut arguments: Vec<Value>) -> Result<Value> {
+        match self {
+            Self::Name(name) => {
+                let control = resolve_name(root, &get_control_name(name)).await?;
+                call_method(&control, method.by_owner, arguments.into()).await
+            }
+            Self::Id(vat) => {
+                arguments.insert(0, json!(vat));
+                call_method(root, method.by_administrator, arguments.into()).await
+            }
+        }
+    }
+}
+
+impl FromStr for VatSelector {
+    type Err = Infallible;
+
+    fn from_str(text: &str) -> Result<Self, Infallible> {
+        Ok(text.parse().map_or_else(|_| Self::Name(text.to_owned()), Self::Id))
+    }
+}
+
+impl fmt::Display for VatSelector {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Name(name) => name.fmt(formatter),
+            Self::Id(vat) => vat.fmt(formatter),
+        }
+    }
+}

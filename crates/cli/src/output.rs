@@ -1,0 +1,93 @@
+//! Results go to standard output, as text or JSON. Errors and progress go to standard error.
+
+use std::borrow::Cow;
+use std::fmt::Display;
+use std::io::{self, Write};
+use std::time::Duration;
+
+use anyhow::Result;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use serde::Serialize;
+use serde_json::{Value, json};
+
+const PROGRESS_REFRESH_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy)]
+pub struct Output {
+    is_json: bool,
+}
+
+impl Output {
+    pub fn new(is_json: bool) -> Self {
+        Self { is_json }
+    }
+
+    pub fn is_json(self) -> bool {
+        self.is_json
+    }
+
+    /// Prints `value` on one line with `--json`, and otherwise `text`.
+    pub fn print_result(self, value: &impl Serialize, text: impl Display) -> Result<()> {
+        let line = if self.is_json { serde_json::to_string(value)? } else { text.to_string() };
+        Ok(writeln!(io::stdout(), "{}", line.trim_end())?)
+    }
+
+    pub fn print_error(self, error: &anyhow::Error) {
+        let message = format!("{error:#}");
+        if self.is_json {
+            eprintln!("{}", json!({ "error": message }));
+        } else {
+            eprintln!("error: {}", escape_control_characters(message.trim_end()));
+        }
+    }
+
+    /// Returns a bar with `step_count` steps, or a spinner without. It is drawn only on a terminal.
+    pub fn start_progress(self, message: impl Into<Cow<'static, str>>, step_count: Option<u64>) -> ProgressBar {
+        let (progress, template) = match step_count {
+            Some(step_count) => (ProgressBar::new(step_count), "{msg} [{bar:30}] {human_pos}/{human_len} ({elapsed})"),
+            None => (ProgressBar::new_spinner(), "{spinner} {msg} ({elapsed})"),
+        };
+        let style = ProgressStyle::with_template(template).expect("the template is valid").progress_chars("=> ");
+        let progress = progress.with_style(style).with_message(message).with_finish(ProgressFinish::AndClear);
+        progress.enable_steady_tick(PROGRESS_REFRESH_INTERVAL);
+        progress
+    }
+}
+
+/// Aligns `rows` in columns under `header`.
+pub fn format_table<const N: usize>(header: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
+    let mut table = comfy_table::Table::new();
+    table.load_preset(comfy_table::presets::NOTHING).set_header(header).add_rows(rows);
+    table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));
+    table.trim_fmt()
+}
+
+/// Returns text without quotes, an integer of any size as digits, and anything else as JSON.
+pub fn format_scalar(value: &Value) -> String {
+    let text = value.as_str().or(value["$int"].as_str());
+    escape_control_characters(&text.map_or_else(|| value.to_string(), str::to_owned))
+}
+
+/// Keeps text from a contract from controlling the terminal, or from passing for a line of kenvat's own.
+pub fn escape_control_characters(text: &str) -> String {
+    let mut escaped = String::with_capacity(text.len());
+    for character in text.chars() {
+        match character {
+            '\n' => escaped.push_str("\n  "),
+            _ if character.is_control() => escaped.extend(character.escape_default()),
+            _ => escaped.push(character),
+        }
+    }
+    escaped
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn contract_text_stays_text() {
+        assert_eq!(format_scalar(&json!("a\x1b[2J\r\nerror: é")), "a\\u{1b}[2J\\r\n  error: é");
+        assert_eq!(format_scalar(&json!({"$int": "18446744073709551615"})), "18446744073709551615");
+    }
+}
