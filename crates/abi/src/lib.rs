@@ -156,7 +156,7 @@ pub struct InputHeader {
     pub id: u64,
     /// The right to reply, or [`Handle::NONE`].
     pub reply: Handle,
-    /// Zero unless the receiver is a system contract.
+    /// Zero unless the sender or the receiver is a system contract.
     pub sender_vat: u64,
     /// The account that caused the message. Zero unless the receiver is a system contract.
     pub sender_account: u64,
@@ -171,6 +171,9 @@ pub struct InputHeader {
 
 /// A flag of [`Syscall::Send`] for system contracts: the message was admitted with its request and is never refused.
 pub const SEND_PRE_ADMITTED: u64 = 1;
+/// A flag of [`Syscall::Send`] for system contracts: the syscall can be refused like an ordinary one, but a message that
+/// it accepts counts as pre-admitted.
+pub const SEND_ADMIT_NOW: u64 = 2;
 
 define_codes! {
     /// Operations, with their argument words. A handle takes two words, and so does a slice (pointer, element count).

@@ -6,6 +6,7 @@
 mod overlay;
 mod runtime;
 mod shard;
+pub mod vats;
 
 pub use runtime::{Context, KernelOptions, Runtime, SystemModules};
 pub use shard::{Output, Shard};

@@ -1,0 +1,170 @@
+//! Each account's quotas and usage on one shard.
+
+use std::collections::hash_map::Entry;
+use std::ops::AddAssign;
+use std::time::Duration;
+
+use kenvat_protocol::codec::{decode_value, encode_value};
+use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
+use kenvat_protocol::{AccountId, HashMap, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use super::keys::TABLE_ACCOUNT;
+
+/// The counters of turns are written at most this often, so a failover can lose their latest increments.
+const COUNTER_WRITE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The limits of one account.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quotas {
+    pub max_turn_fuel: u64,
+    /// The account's share of one worker while another account also uses it. Long turns count more than their fuel.
+    pub fuel_per_second: u64,
+    /// The heap bytes that one turn can write.
+    pub max_turn_written_bytes: u64,
+    /// The heap size of one vat.
+    pub max_heap_bytes: u64,
+    /// The heap size of all of the account's contracts on one shard.
+    pub max_shard_heap_bytes: u64,
+    /// The c-list size of one vat.
+    pub max_references: u64,
+    /// The pending timers of one vat.
+    pub max_timers: u64,
+    /// The vats of the account in the whole cluster.
+    pub max_vats: u64,
+    /// The messages that can wait for the account's contracts on one shard before new calls to them are refused.
+    pub max_queued_messages: u64,
+    /// The account's purses in one ledger.
+    pub max_purses: u64,
+    /// The account's open offers in one ledger or one escrow.
+    pub max_open_offers: u64,
+}
+
+impl Default for Quotas {
+    fn default() -> Self {
+        Self {
+            max_turn_fuel: 10_000_000,
+            fuel_per_second: 1_000_000_000,
+            max_turn_written_bytes: 8 << 20,
+            max_heap_bytes: 256 << 20,
+            max_shard_heap_bytes: 32 << 30,
+            max_references: 1_000_000,
+            max_timers: 100_000,
+            max_vats: 1_000_000,
+            max_queued_messages: 50_000,
+            max_purses: 5_000_000,
+            max_open_offers: 2_500_000,
+        }
+    }
+}
+
+/// What one account uses. Turns of system contracts count for the account that caused them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    pub vat_count: u64,
+    pub heap_bytes: u64,
+    pub queued_message_count: u64,
+    pub turn_count: u64,
+    pub fuel_used: u64,
+    pub written_bytes: u64,
+}
+
+impl AddAssign for Usage {
+    fn add_assign(&mut self, other: Self) {
+        self.vat_count += other.vat_count;
+        self.heap_bytes += other.heap_bytes;
+        self.queued_message_count += other.queued_message_count;
+        self.turn_count += other.turn_count;
+        self.fuel_used = self.fuel_used.saturating_add(other.fuel_used);
+        self.written_bytes += other.written_bytes;
+    }
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Account {
+    /// `None` follows the default quotas.
+    quotas: Option<Quotas>,
+    usage: Usage,
+    #[serde(skip)]
+    is_dirty: bool,
+}
+
+/// A write-back cache that keeps every account it has read. Only the operator creates accounts, which bounds it.
+pub struct Accounts {
+    default_quotas: Quotas,
+    accounts: HashMap<AccountId, Account>,
+    dirty_accounts: Vec<AccountId>,
+    next_counter_write: Timestamp,
+    has_changes: bool,
+}
+
+fn get_account_key(account: AccountId) -> StateKey {
+    StateKey::new(TABLE_ACCOUNT, [account.0, 0, 0])
+}
+
+impl Accounts {
+    pub fn new(default_quotas: Quotas) -> Self {
+        let (accounts, dirty_accounts) = Default::default();
+        Self { default_quotas, accounts, dirty_accounts, next_counter_write: Timestamp::ZERO, has_changes: false }
+    }
+
+    /// Must precede every other use of `account`.
+    pub fn load_account(&mut self, account: AccountId, state: &mut dyn StateReader) -> Result<(), StateError> {
+        if let Entry::Vacant(entry) = self.accounts.entry(account) {
+            let stored = state.read_value(get_account_key(account))?.map(|value| decode_value(&value)).transpose()?;
+            // Opening the shard counts the queued messages again.
+            entry.insert(stored.unwrap_or_default()).usage.queued_message_count = 0;
+        }
+        Ok(())
+    }
+
+    pub fn get_quotas(&self, account: AccountId) -> &Quotas {
+        self.accounts[&account].quotas.as_ref().unwrap_or(&self.default_quotas)
+    }
+
+    pub fn get_usage(&self, account: AccountId) -> &Usage {
+        &self.accounts[&account].usage
+    }
+
+    pub fn set_quotas(&mut self, account: AccountId, quotas: Quotas) {
+        if *self.get_quotas(account) != quotas {
+            self.has_changes = true;
+            self.modify_account(account).quotas = Some(quotas);
+        }
+    }
+
+    /// Returns the usage for a change of `vat_count` or `heap_bytes`, which goes into the next batch.
+    pub fn modify_allocation(&mut self, account: AccountId) -> &mut Usage {
+        self.has_changes = true;
+        self.modify_counters(account)
+    }
+
+    /// Returns the usage for a change that need not be written at once.
+    pub fn modify_counters(&mut self, account: AccountId) -> &mut Usage {
+        &mut self.modify_account(account).usage
+    }
+
+    fn modify_account(&mut self, id: AccountId) -> &mut Account {
+        let account = self.accounts.get_mut(&id).expect("the account is loaded");
+        if !std::mem::replace(&mut account.is_dirty, true) {
+            self.dirty_accounts.push(id);
+        }
+        account
+    }
+
+    pub fn has_changes(&self) -> bool {
+        self.has_changes
+    }
+
+    pub fn write_changes(&mut self, batch: &mut WriteBatch, now: Timestamp) {
+        if !std::mem::take(&mut self.has_changes) && now < self.next_counter_write {
+            return;
+        }
+        self.next_counter_write = now + COUNTER_WRITE_INTERVAL;
+        for id in self.dirty_accounts.drain(..) {
+            let account = self.accounts.get_mut(&id).expect("a dirty account is loaded");
+            account.is_dirty = false;
+            batch.put(get_account_key(id), &encode_value(account));
+        }
+    }
+}

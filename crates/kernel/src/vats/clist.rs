@@ -1,0 +1,238 @@
+//! The references that one vat holds.
+//!
+//! The stored form is an array of 32-byte entries in pages that change through patches, like a heap. A vat with fifty
+//! references therefore has one key, not fifty.
+
+use std::sync::Arc;
+
+use kenvat_protocol::VatId;
+use kenvat_protocol::abi::Handle;
+use kenvat_protocol::codec::{decode_value, encode_value};
+use kenvat_protocol::message::{ObjectReference, Reference, ReplyTarget, Restriction};
+use kenvat_protocol::patch::{BLOCK_BYTES, PAGE_BYTES, WORD_BYTES, apply_patch, write_record};
+use kenvat_protocol::state::{StateError, StateReader, WriteBatch};
+use smallvec::SmallVec;
+
+use super::keys::{SECTION_CLIST, SECTION_RESTRICTION, get_data_key, scan_keys};
+
+/// An entry holds `target`, `id` and `generation`, each at a multiple of 8 bytes.
+const ENTRY_BYTES: usize = 32;
+const ENTRIES_PER_PAGE: usize = PAGE_BYTES / ENTRY_BYTES;
+const ENTRY_WORD_MASK: u16 = 0b1_1111;
+const GENERATION_WORD_MASK: u16 = 0b1_0000;
+/// Keeps a slot name positive as a syscall result.
+const MAX_GENERATION: u32 = i32::MAX as u32;
+/// An upper bound of the memory and of the encoded size per unit of [`get_weight`].
+pub const BYTES_PER_WEIGHT: u64 = 96;
+
+/// Returns what a reference counts toward `max_references`: more if it has a restriction, which needs memory.
+pub fn get_weight(restriction: Option<&Restriction>) -> u64 {
+    restriction.map_or(1, |restriction| 2 + restriction.methods.as_ref().map_or(0, Vec::len) as u64)
+}
+
+#[derive(Clone, Default)]
+struct Slot {
+    /// A vat id, with [`Handle::REPLY_FLAG`] for a right to reply.
+    target: u64,
+    /// The object id or call id.
+    id: u64,
+    restriction: Option<Arc<Restriction>>,
+    /// The upper half of the slot's name, which tells it from earlier uses of the index. Zero marks a free slot.
+    generation: u32,
+    stored: StoredState,
+}
+
+/// What the written batches say about a slot.
+#[derive(Clone, Copy, Default)]
+struct StoredState {
+    is_occupied: bool,
+    is_restricted: bool,
+    is_stale: bool,
+}
+
+impl Slot {
+    fn to_reference(&self) -> Reference {
+        let vat = VatId(self.target & !Handle::REPLY_FLAG);
+        if self.target & Handle::REPLY_FLAG == 0 {
+            Reference::Object(ObjectReference { vat, object_id: self.id, restriction: self.restriction.clone() })
+        } else {
+            Reference::Reply(ReplyTarget { vat, call_id: self.id })
+        }
+    }
+
+    fn get_weight(&self) -> u64 {
+        if self.generation == 0 { 0 } else { get_weight(self.restriction.as_deref()) }
+    }
+}
+
+/// The previous contents of the slots that a turn changed, oldest first.
+#[derive(Default)]
+pub struct UndoLog(Vec<(u32, Slot)>);
+
+impl UndoLog {
+    pub fn get_position(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn clear(&mut self) {
+        self.0.clear();
+    }
+}
+
+#[derive(Default)]
+pub struct CList {
+    slots: Vec<Slot>,
+    free_indexes: SmallVec<[u32; 4]>,
+    stale_indexes: SmallVec<[u32; 4]>,
+    weight: u64,
+    last_generation: u32,
+}
+
+impl CList {
+    /// The generation counter is not stored, because a temporary slot must cost no log. It starts at `random_number`.
+    pub fn new(random_number: u32) -> Self {
+        Self { last_generation: random_number, ..Self::default() }
+    }
+
+    /// Fills a new c-list from the committed state.
+    pub fn load_slots(&mut self, vat: VatId, state: &mut dyn StateReader) -> Result<(), StateError> {
+        let range = get_data_key(vat, SECTION_CLIST, 0)..=get_data_key(vat, SECTION_RESTRICTION, u64::MAX);
+        scan_keys(state, range, usize::MAX, |key, value| {
+            let index = key.parts[2] as usize;
+            if key.parts[1] == SECTION_CLIST {
+                self.slots.resize(index * ENTRIES_PER_PAGE, Slot::default());
+                return decode_page(value, &mut self.slots);
+            }
+            let slot = self.slots.get_mut(index);
+            let slot = slot.ok_or_else(|| StateError(format!("vat {vat} has a restriction but no slot at {index}")))?;
+            slot.restriction = Some(decode_value(value)?);
+            slot.stored.is_restricted = true;
+            Ok(())
+        })?;
+        self.weight = self.slots.iter().map(Slot::get_weight).sum();
+        let indexes = (0..self.slots.len() as u32).rev();
+        self.free_indexes = indexes.filter(|&index| self.slots[index as usize].generation == 0).collect();
+        Ok(())
+    }
+
+    /// Returns the sum of [`get_weight`] over all references.
+    pub fn weight(&self) -> u64 {
+        self.weight
+    }
+
+    pub fn get_resident_bytes(&self) -> usize {
+        let restriction_weight = self.weight as usize + self.free_indexes.len() - self.slots.len();
+        self.slots.capacity() * size_of::<Slot>() + restriction_weight * BYTES_PER_WEIGHT as usize
+    }
+
+    pub fn get_reference(&self, name: u64) -> Option<Reference> {
+        let slot = self.slots.get(name as u32 as usize)?;
+        (slot.generation != 0 && u64::from(slot.generation) == name >> 32).then(|| slot.to_reference())
+    }
+
+    /// Returns the name of a new slot that holds `reference`.
+    pub fn insert_reference(&mut self, reference: Reference, undo_log: &mut UndoLog) -> u64 {
+        let (target, id, restriction) = match reference {
+            Reference::Object(object) => (object.vat.0, object.object_id, object.restriction),
+            Reference::Reply(reply) => (reply.vat.0 | Handle::REPLY_FLAG, reply.call_id, None),
+        };
+        let index = self.free_indexes.pop().unwrap_or_else(|| {
+            self.slots.push(Slot::default());
+            self.slots.len() as u32 - 1
+        });
+        self.last_generation = self.last_generation % MAX_GENERATION + 1;
+        let slot = Slot { target, id, restriction, generation: self.last_generation, stored: StoredState::default() };
+        undo_log.0.push((index, self.replace_slot(index, slot)));
+        u64::from(self.last_generation) << 32 | u64::from(index)
+    }
+
+    /// Frees slot `name`, for which [`Self::get_reference`] must have returned a reference.
+    pub fn remove_reference(&mut self, name: u64, undo_log: &mut UndoLog) {
+        let index = name as u32;
+        undo_log.0.push((index, self.replace_slot(index, Slot::default())));
+        self.free_indexes.push(index);
+    }
+
+    /// Undoes the changes after `position` in `undo_log`.
+    pub fn undo_changes(&mut self, undo_log: &mut UndoLog, position: usize) {
+        for (index, previous) in undo_log.0.drain(position..).rev() {
+            if previous.generation == 0 {
+                self.free_indexes.push(index);
+            } else {
+                assert_eq!(self.free_indexes.pop(), Some(index), "changes are undone in reverse order");
+            }
+            self.replace_slot(index, previous);
+        }
+    }
+
+    fn replace_slot(&mut self, index: u32, mut replacement: Slot) -> Slot {
+        let slot = &mut self.slots[index as usize];
+        if !slot.stored.is_stale {
+            self.stale_indexes.push(index);
+        }
+        replacement.stored = StoredState { is_stale: true, ..slot.stored };
+        self.weight = self.weight + replacement.get_weight() - slot.get_weight();
+        std::mem::replace(slot, replacement)
+    }
+
+    /// Adds the net changes since the last call to `batch`. `patch` is an empty buffer, and is left empty.
+    pub fn write_changes(&mut self, vat: VatId, batch: &mut WriteBatch, patch: &mut Vec<u8>) {
+        let get_page_index = |index: u32| u64::from(index) / ENTRIES_PER_PAGE as u64;
+        self.stale_indexes.sort_unstable();
+        for indexes in self.stale_indexes.chunk_by(|left, right| get_page_index(*left) == get_page_index(*right)) {
+            for &index in indexes {
+                let slot = &mut self.slots[index as usize];
+                let is_occupied = slot.generation != 0;
+                if is_occupied || slot.stored.is_occupied {
+                    encode_entry(index, slot, patch);
+                }
+                let restriction_key = get_data_key(vat, SECTION_RESTRICTION, index.into());
+                match &slot.restriction {
+                    Some(restriction) => batch.put(restriction_key, &encode_value(restriction)),
+                    None if slot.stored.is_restricted => batch.delete(restriction_key),
+                    None => {}
+                }
+                slot.stored = StoredState { is_occupied, is_restricted: slot.restriction.is_some(), is_stale: false };
+            }
+            if !patch.is_empty() {
+                batch.patch(get_data_key(vat, SECTION_CLIST, get_page_index(indexes[0])), patch);
+                patch.clear();
+            }
+        }
+        self.stale_indexes.clear();
+    }
+}
+
+/// Returns the rights to reply in a stored page.
+pub fn find_reply_targets(page_patch: &[u8]) -> Result<Vec<ReplyTarget>, StateError> {
+    let mut slots = Vec::new();
+    decode_page(page_patch, &mut slots)?;
+    let to_reply_target = |slot: &Slot| match slot.to_reference() {
+        Reference::Reply(target) if slot.generation != 0 => Some(target),
+        _ => None,
+    };
+    Ok(slots.iter().filter_map(to_reply_target).collect())
+}
+
+fn encode_entry(index: u32, slot: &Slot, patch: &mut Vec<u8>) {
+    let page_offset = index as usize % ENTRIES_PER_PAGE * ENTRY_BYTES;
+    let block_offset = page_offset % BLOCK_BYTES;
+    let fields = [slot.target, slot.id, slot.generation.into(), 0].map(u64::to_le_bytes);
+    let mut block = [0; BLOCK_BYTES];
+    block[block_offset..][..ENTRY_BYTES].copy_from_slice(fields.as_flattened());
+    let word_mask = if slot.generation == 0 { GENERATION_WORD_MASK } else { ENTRY_WORD_MASK };
+    write_record(patch, (page_offset / BLOCK_BYTES) as u16, word_mask << (block_offset / WORD_BYTES), &block);
+}
+
+/// Appends the entries of a stored page, through the last one that was ever written.
+fn decode_page(page_patch: &[u8], slots: &mut Vec<Slot>) -> Result<(), StateError> {
+    let mut page = [0; PAGE_BYTES];
+    let mut block_count = 0;
+    apply_patch(page_patch, &mut page, |block_index, _| block_count = block_count.max(block_index + 1))?;
+    slots.extend(page[..block_count * BLOCK_BYTES].as_chunks::<ENTRY_BYTES>().0.iter().map(|entry| {
+        let [target, id, generation] = std::array::from_fn(|index| u64::from_le_bytes(entry.as_chunks().0[index]));
+        let stored = StoredState { is_occupied: generation != 0, ..StoredState::default() };
+        Slot { target, id, restriction: None, generation: generation as u32, stored }
+    }));
+    Ok(())
+}

@@ -1,0 +1,283 @@
+//! Takes a vat's inputs one at a time, and decides what becomes of each: a turn, a refusal or a retry.
+
+use std::fmt::Display;
+use std::time::Duration;
+
+use kenvat_protocol::abi::{ATTEST_METHOD, InputKind};
+use kenvat_protocol::message::{Message, MessageKind, ObjectReference, ReplyTarget};
+use kenvat_protocol::state::StateError;
+use kenvat_protocol::{Role, Status, Timestamp};
+use kenvat_sandbox::TurnFailure;
+use serde::Serialize;
+
+use super::input::Input;
+use super::lifecycle::{create_deleted_refusal, create_suspended_refusal};
+use super::logs::LEVEL_ERROR;
+use super::refusal::refuse_message;
+use super::turn::TURN_OVERHEAD_FUEL;
+use super::vat::{InboxKind, Vat, VatState, is_system_contract};
+use super::{MessageSink, Refusal, Shared, VatContext, Vats};
+
+/// A vat keeps running until it has used this much fuel, while its memory is in the cache.
+const QUANTUM_FUEL: u64 = 250_000;
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// The most vats that one slice wakes for their timers.
+const SLICE_WAKEUP_COUNT: usize = 1024;
+
+impl Vats {
+    /// Runs due timers and queued messages for one slice of fuel. What `sink` receives belongs to the next batch, and
+    /// must not be revealed before that commits.
+    pub fn run_turns(&mut self, context: &mut VatContext, sink: &mut dyn MessageSink) -> Result<(), StateError> {
+        let now = context.clock.now;
+        self.wake_vats(context)?;
+        if now >= self.shared.next_retry {
+            self.retry_blocked_inputs(context)?;
+        }
+        let mut slice_fuel = 0;
+        while slice_fuel < context.runtime.options.slice_fuel
+            && let Some((group, id)) = self.shared.scheduler.pop_vat(&context.runtime.pacer, now)
+        {
+            let vat = self.table.get_mut(&id).expect("a scheduled vat is in the table");
+            vat.is_scheduled = false;
+            let mut dispatcher = Dispatcher { vat, shared: &mut self.shared, context, sink, fuel_used: 0 };
+            dispatcher.run_quantum()?;
+            let fuel_used = dispatcher.fuel_used;
+            slice_fuel += fuel_used;
+            self.shared.scheduler.charge_group(group, fuel_used);
+            if vat.is_removable() {
+                self.table.remove(&id);
+            }
+        }
+        let Shared { reclamation, epochs, overlay, shard, .. } = &mut self.shared;
+        if reclamation.is_runnable(epochs) {
+            reclamation.run_step(*shard, context.state, overlay, sink)?;
+        }
+        self.evict_vats(now);
+        Ok(())
+    }
+
+    fn wake_vats(&mut self, context: &mut VatContext) -> Result<(), StateError> {
+        let time_us = self.get_time_us(context.clock);
+        for _ in 0..SLICE_WAKEUP_COUNT {
+            let Some(id) = self.shared.wakeups.pop_due_vat(time_us) else { break };
+            let (vat, shared) = self.load_vat(id, context)?;
+            vat.has_due_timers = true;
+            shared.schedule_vat(vat);
+        }
+        Ok(())
+    }
+
+    fn retry_blocked_inputs(&mut self, context: &mut VatContext) -> Result<(), StateError> {
+        self.shared.next_retry = Timestamp::MAX;
+        for id in std::mem::take(&mut self.shared.retry_causes).into_keys() {
+            let (vat, shared) = self.load_vat(id, context)?;
+            vat.inboxes.iter_mut().flatten().for_each(|inbox| inbox.unblock_senders());
+            if let Some(timers) = vat.instance.as_mut().and_then(|instance| instance.timers.as_mut()) {
+                timers.unblock_timers();
+            }
+            vat.has_due_timers = shared.wakeups.contains_vat(id);
+            shared.schedule_vat(vat);
+        }
+        Ok(())
+    }
+}
+
+/// One vat while it runs.
+pub struct Dispatcher<'a, 'context> {
+    pub vat: &'a mut Vat,
+    pub shared: &'a mut Shared,
+    pub context: &'a mut VatContext<'context>,
+    pub sink: &'a mut dyn MessageSink,
+    /// The fuel of the turns so far, and an equivalent for the kernel's work.
+    pub fuel_used: u64,
+}
+
+/// The result of [`ATTEST_METHOD`].
+#[derive(Serialize)]
+struct Attestation {
+    role: &'static str,
+    code_hash: String,
+    is_upgradable: bool,
+}
+
+/// Returns whether the input of a failed turn must be kept: nobody may lose it, or the contract is not at fault.
+fn is_retried(input: &Input, failure: &TurnFailure) -> bool {
+    input.is_guaranteed || matches!(failure, TurnFailure::Internal(_))
+}
+
+impl Dispatcher<'_, '_> {
+    fn run_quantum(&mut self) -> Result<(), StateError> {
+        loop {
+            let initial_fuel = self.fuel_used;
+            if !self.run_step()? {
+                return Ok(());
+            }
+            self.fuel_used = self.fuel_used.max(initial_fuel + TURN_OVERHEAD_FUEL);
+            if self.fuel_used >= QUANTUM_FUEL {
+                self.shared.schedule_vat(self.vat);
+                return Ok(());
+            }
+        }
+    }
+
+    /// Handles one input. Returns false if there is none, in which case whatever provides one schedules the vat.
+    fn run_step(&mut self) -> Result<bool, StateError> {
+        if self.vat.record.state == VatState::Starting && self.vat.id.role() == Some(Role::Escrow) {
+            return self.start_escrow();
+        }
+        if self.vat.upgrade.is_some() {
+            return self.run_upgrade_step();
+        }
+        if !self.vat.has_due_timers || self.vat.record.is_suspended {
+            return self.run_next_message();
+        }
+        self.vat.is_timer_next ^= true;
+        if self.vat.is_timer_next {
+            Ok(self.run_next_timer()? || self.run_next_message()?)
+        } else {
+            Ok(self.run_next_message()? || self.run_next_timer()?)
+        }
+    }
+
+    fn run_next_timer(&mut self) -> Result<bool, StateError> {
+        if !self.ensure_resident()? {
+            return Ok(false);
+        }
+        let id = self.vat.id;
+        let timers = self.vat.get_instance().get_timers(id);
+        let Some((timer, account)) = timers.find_due_timer(self.shared.clock.time_us(), self.context.state)? else {
+            self.shared.wakeups.reset_deadline(id, timers, &mut self.shared.overlay);
+            self.vat.has_due_timers = false;
+            return Ok(false);
+        };
+        // The timer is consumed first, because its turn may set it again.
+        timers.update_timer(timer, None);
+        let input = Input { is_guaranteed: is_system_contract(id), ..Input::new(InputKind::Timer, timer.id, account) };
+        match self.run_turn(&input)? {
+            Ok(()) => {}
+            Err(failure) if is_retried(&input, &failure) => {
+                let timers = self.vat.get_instance().get_timers(id);
+                timers.update_timer(timer, Some(account));
+                timers.block_timer(timer);
+                self.schedule_retry(&failure);
+            }
+            Err(failure) => self.handle_failure(&input, &failure.to_string())?,
+        }
+        Ok(true)
+    }
+
+    fn run_next_message(&mut self) -> Result<bool, StateError> {
+        let Some((message, source)) = self.shared.find_next_message(self.vat, self.context.state)? else {
+            return Ok(false);
+        };
+        let account = message.account;
+        self.fuel_used += message.payload.len() as u64;
+        if let Some(refusal) = self.find_refusal(&message) {
+            self.refuse_message(message, &refusal);
+        } else if matches!(&message.kind, MessageKind::Call { method, .. } if method == ATTEST_METHOD) {
+            self.send_attestation(message);
+        } else if self.vat.record.is_suspended {
+            self.shared.enqueue_message(self.vat, InboxKind::Deferred, &message);
+        } else if !self.ensure_resident()? {
+            self.shared.block_message(self.vat, source, &message);
+            return Ok(false);
+        } else if self.vat.record.state == VatState::Starting {
+            self.start_vat(message)?;
+        } else {
+            let input = Input::from_message(&message);
+            if let Err(failure) = self.run_turn(&input)? {
+                if is_retried(&input, &failure) {
+                    self.shared.block_message(self.vat, source, &message);
+                    self.schedule_retry(&failure);
+                    return Ok(true);
+                }
+                let refusal = Refusal::new(Status::TurnFailed, failure.to_string());
+                self.handle_failure(&input, &refusal.reason)?;
+                self.refuse_message(message, &refusal);
+            }
+        }
+        self.shared.consume_message(self.vat, source, account);
+        Ok(true)
+    }
+
+    fn find_refusal(&self, message: &Message) -> Option<Refusal> {
+        if self.vat.record.state == VatState::Deleted {
+            return Some(create_deleted_refusal(self.vat.id));
+        }
+        let MessageKind::Call { target, method, reply, is_pre_admitted } = &message.kind else { return None };
+        let time_us = self.shared.clock.time_us();
+        if !target.permits(method, time_us) && method != ATTEST_METHOD {
+            return Some(Refusal::new(Status::Forbidden, describe_restriction(target, method, time_us)));
+        }
+        // Only a caller that hears of the refusal can repeat its message. The others wait until the vat resumes.
+        (self.vat.record.is_suspended && reply.is_some() && !is_pre_admitted)
+            .then(|| create_suspended_refusal(self.vat.id))
+    }
+
+    pub fn refuse_message(&mut self, message: Message, refusal: &Refusal) {
+        refuse_message(message, refusal, |reply| self.sink.send(reply));
+    }
+
+    fn send_attestation(&mut self, mut message: Message) {
+        if let Some(target) = take_reply_target(&mut message) {
+            let role = match self.vat.id.role() {
+                Some(Role::Ledger) => "ledger",
+                Some(Role::Escrow) => "escrow",
+                _ => "contract",
+            };
+            let (code_hash, is_upgradable) = (self.vat.record.code_hash.to_string(), self.vat.record.is_upgradable);
+            let mut payload = Vec::new();
+            ciborium::into_writer(&Attestation { role, code_hash, is_upgradable }, &mut payload)
+                .expect("an attestation serializes into a Vec without errors");
+            self.sink.send(Message::new_reply(self.vat.id, message.account, target, Status::Ok, payload.into()));
+        }
+        self.refuse_message(message, &Refusal::new(Status::Abandoned, format!("{ATTEST_METHOD} takes no references")));
+    }
+
+    /// Logs a failure that consumed its input, and lets the contract free the task that waited for that input.
+    fn handle_failure(&mut self, input: &Input, reason: &str) -> Result<(), StateError> {
+        let text = match input.kind {
+            InputKind::Call => format!("call of {} failed: {reason}", String::from_utf8_lossy(input.method)),
+            kind => format!("{kind:?} turn for id {} failed: {reason}", input.id),
+        };
+        self.shared.append_log(self.vat, LEVEL_ERROR, text);
+        if matches!(input.kind, InputKind::Reply | InputKind::Timer) {
+            let cleanup = Input {
+                status: input.kind as u32,
+                payload: reason.as_bytes(),
+                is_guaranteed: is_system_contract(self.vat.id),
+                ..Input::new(InputKind::Cleanup, input.id, input.account)
+            };
+            if let Err(failure) = self.run_turn(&cleanup)? {
+                self.handle_failure(&cleanup, &failure.to_string())?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Raises an alarm for the vat, and runs its blocked inputs again within [`RETRY_INTERVAL`].
+    pub fn schedule_retry(&mut self, cause: &dyn Display) {
+        self.shared.retry_causes.insert(self.vat.id, cause.to_string());
+        self.shared.next_retry = self.shared.next_retry.min(self.context.clock.now + RETRY_INTERVAL);
+    }
+}
+
+fn take_reply_target(message: &mut Message) -> Option<ReplyTarget> {
+    match &mut message.kind {
+        MessageKind::Call { reply, .. } => reply.take(),
+        MessageKind::Reply { .. } => None,
+    }
+}
+
+/// Explains why `target` does not permit `method`.
+fn describe_restriction(target: &ObjectReference, method: &[u8], time_us: u64) -> String {
+    let restriction = target.restriction.clone().unwrap_or_default();
+    match restriction.expiry_us.filter(|&expiry_us| expiry_us <= time_us) {
+        Some(expiry_us) => format!("the reference expired at expiry_us {expiry_us}; the time is {time_us}"),
+        None => format!(
+            "the reference does not permit method {:?}; it permits {:?}",
+            String::from_utf8_lossy(method),
+            restriction.methods.as_deref().unwrap_or_default()
+        ),
+    }
+}

@@ -1,0 +1,119 @@
+//! Keeps the resident vats of all shards of a worker within one memory budget.
+//!
+//! Each shard runs the second-chance algorithm over its own vats, and publishes how long its last victim was unused.
+//! The other shards then evict what has been unused for longer, so an idle shard cannot keep the whole budget.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::time::Duration;
+
+use kenvat_protocol::{Timestamp, VatId};
+
+use super::Vats;
+
+/// The most vats that one pass examines. It exceeds twice the number that one slice can load.
+const PASS_VAT_COUNT: usize = 256;
+/// How often a shard without other work makes a pass while memory is short.
+const PASS_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Only one thread uses it. It is shared so that a dropped shard returns its part.
+pub struct MemoryBudget {
+    limit_bytes: usize,
+    used_bytes: AtomicUsize,
+    /// A vat was evicted that had been unused only since this [`Timestamp`].
+    eviction_horizon: AtomicU64,
+}
+
+impl MemoryBudget {
+    pub fn new(limit_bytes: usize) -> Self {
+        Self { limit_bytes, used_bytes: AtomicUsize::new(0), eviction_horizon: AtomicU64::new(0) }
+    }
+}
+
+/// One shard's resident vats.
+pub struct ResidentSet {
+    budget: Arc<MemoryBudget>,
+    resident_bytes: usize,
+    /// Each vat, with the time at which it was loaded or last examined.
+    queue: VecDeque<(Timestamp, VatId)>,
+    last_pass: Timestamp,
+}
+
+impl ResidentSet {
+    pub fn new(budget: Arc<MemoryBudget>) -> Self {
+        Self { budget, resident_bytes: 0, queue: VecDeque::new(), last_pass: Timestamp::ZERO }
+    }
+
+    pub fn resident_bytes(&self) -> usize {
+        self.resident_bytes
+    }
+
+    pub fn get_vat_count(&self) -> usize {
+        self.queue.len()
+    }
+
+    pub fn insert_vat(&mut self, vat: VatId, now: Timestamp) {
+        self.queue.push_back((now, vat));
+    }
+
+    /// Removes a vat that is unloaded without being evicted. It searches from the most recently loaded one.
+    pub fn remove_vat(&mut self, vat: VatId) {
+        if let Some(index) = self.queue.iter().rposition(|entry| entry.1 == vat) {
+            self.queue.remove(index);
+        }
+    }
+
+    /// Changes one vat's `charged_bytes` to `resident_bytes`.
+    pub fn update_charge(&mut self, charged_bytes: &mut usize, resident_bytes: usize) {
+        let difference = resident_bytes.wrapping_sub(std::mem::replace(charged_bytes, resident_bytes));
+        if difference != 0 {
+            self.resident_bytes = self.resident_bytes.wrapping_add(difference);
+            self.budget.used_bytes.fetch_add(difference, Relaxed);
+        }
+    }
+
+    fn is_eviction_needed(&self) -> bool {
+        let is_over_budget = self.budget.used_bytes.load(Relaxed) > self.budget.limit_bytes;
+        self.queue.front().is_some_and(|entry| is_over_budget || entry.0.0 < self.budget.eviction_horizon.load(Relaxed))
+    }
+
+    pub fn next_deadline(&self) -> Timestamp {
+        if self.is_eviction_needed() { self.last_pass + PASS_INTERVAL } else { Timestamp::MAX }
+    }
+}
+
+impl Drop for ResidentSet {
+    fn drop(&mut self) {
+        self.budget.used_bytes.fetch_sub(self.resident_bytes, Relaxed);
+    }
+}
+
+impl Vats {
+    /// Evicts vats whose turns have all committed, since only those can be loaded again.
+    pub(super) fn evict_vats(&mut self, now: Timestamp) {
+        self.shared.resident_set.last_pass = now;
+        for _ in 0..self.shared.resident_set.queue.len().min(PASS_VAT_COUNT) {
+            let resident_set = &mut self.shared.resident_set;
+            if !resident_set.is_eviction_needed() {
+                break;
+            }
+            let (examined_at, id) = resident_set.queue.pop_front().expect("eviction is needed");
+            let vat = self.table.get_mut(&id).expect("a resident vat is in the table");
+            let instance = vat.instance.as_mut().expect("a resident vat has an instance");
+            let is_pinned = instance.transfer.is_some() || !self.shared.epochs.is_committed(instance.last_change);
+            if std::mem::take(&mut instance.is_recently_used) || is_pinned {
+                resident_set.insert_vat(id, now);
+                continue;
+            }
+            resident_set.budget.eviction_horizon.fetch_max(examined_at.0, Relaxed);
+            resident_set.update_charge(&mut instance.charged_bytes, 0);
+            vat.instance = None;
+            self.shared.counters.eviction_count += 1;
+            if vat.is_removable() {
+                self.table.remove(&id);
+            }
+        }
+    }
+}

@@ -1,0 +1,287 @@
+//! A durable message queue with bounded memory, served round-robin across senders and in order per sender.
+//!
+//! Each sender's messages are in up to three places, oldest first: its queue in memory, the disk alone ("spilled"),
+//! and the tail. The tail holds messages that will be spilled once they commit. When the reader catches up with it,
+//! the tail moves into the queues, which ends the spilling even under constant input.
+
+use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+use kenvat_protocol::codec::encode_value;
+use kenvat_protocol::message::Message;
+use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
+use kenvat_protocol::{AccountId, HashMap, VatId};
+use serde::{Deserialize, Serialize};
+
+use super::epochs::{Epoch, Epochs};
+use super::keys::{TABLE_INBOX, TABLE_INBOX_COUNTERS};
+
+/// The memory that a queued message needs beyond its encoding.
+const MESSAGE_OVERHEAD_BYTES: u64 = 96;
+/// The most messages of one sender that a read takes before it moves on to the next sender.
+const READ_MESSAGES_PER_SENDER: usize = 64;
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct InboxCounters {
+    pub message_count: u64,
+    pub encoded_bytes: u64,
+    next_sequence: u64,
+}
+
+#[derive(Clone)]
+struct QueuedMessage {
+    sender: VatId,
+    sequence: u64,
+    encoded: Bytes,
+}
+
+fn get_memory_bytes(encoded: &[u8]) -> u64 {
+    encoded.len() as u64 + MESSAGE_OVERHEAD_BYTES
+}
+
+#[derive(Default)]
+struct SenderQueue {
+    messages: VecDeque<QueuedMessage>,
+    /// Stored messages before this sequence number are in `messages`, or consumed with an uncommitted deletion.
+    first_unread_sequence: u64,
+    last_deletion: Epoch,
+}
+
+/// The messages in memory that are ready to run.
+#[derive(Default)]
+struct SenderQueues {
+    queues: HashMap<VatId, SenderQueue>,
+    /// The senders that have messages and are not blocked. The first one is served next.
+    rotation: VecDeque<VatId>,
+    memory_bytes: u64,
+    /// Empty queues are freed when there are more queues than this, which amortizes the scan.
+    prune_threshold: usize,
+}
+
+impl SenderQueues {
+    fn prune_queues(&mut self, epochs: &Epochs) {
+        if self.queues.len() > self.prune_threshold {
+            self.queues.retain(|_, queue| !queue.messages.is_empty() || !epochs.is_committed(queue.last_deletion));
+            self.prune_threshold = 2 * self.queues.len() + 16;
+        }
+    }
+
+    fn push_message(&mut self, message: QueuedMessage) {
+        let queue = self.queues.entry(message.sender).or_default();
+        if queue.messages.is_empty() {
+            self.rotation.push_back(message.sender);
+        }
+        self.memory_bytes += get_memory_bytes(&message.encoded);
+        queue.first_unread_sequence = message.sequence + 1;
+        queue.messages.push_back(message);
+    }
+
+    /// Returns the position at which a read must continue, unless it can take the message at the given one.
+    fn find_skip_position(&self, sender: u64, sequence: u64) -> Option<(u64, u64)> {
+        let queue = self.queues.get(&VatId(sender))?;
+        if queue.messages.len() >= READ_MESSAGES_PER_SENDER {
+            return Some((sender + 1, 0));
+        }
+        (sequence < queue.first_unread_sequence).then_some((sender, queue.first_unread_sequence))
+    }
+}
+
+#[derive(Default)]
+pub struct Inbox {
+    id: u64,
+    counters: InboxCounters,
+    ready: SenderQueues,
+    blocked_senders: Vec<VatId>,
+    spilled_count: u64,
+    /// The sender at which the next read of spilled messages starts.
+    read_cursor: u64,
+    tail: VecDeque<(Epoch, QueuedMessage)>,
+    /// The newest messages by sequence number, or `None` for those that are already consumed.
+    unwritten: Vec<Option<QueuedMessage>>,
+    deleted_keys: Vec<StateKey>,
+    /// Queued messages by the account that caused them. A new leader counts only those that it receives.
+    account_counts: HashMap<AccountId, u64>,
+    account_count_sum: u64,
+}
+
+impl Inbox {
+    /// Returns inbox `id`, whose stored messages `counters` describes.
+    pub fn new(id: u64, counters: InboxCounters) -> Self {
+        let spilled_count = counters.message_count;
+        Self { id, counters, spilled_count, ..Self::default() }
+    }
+
+    pub fn counters(&self) -> InboxCounters {
+        self.counters
+    }
+
+    pub fn get_memory_bytes(&self) -> u64 {
+        self.ready.memory_bytes
+    }
+
+    /// Returns whether [`Self::handle_commit`] must be called when the current epoch commits.
+    pub fn has_tail(&self) -> bool {
+        !self.tail.is_empty()
+    }
+
+    /// Returns how many messages `account` has queued, and the mean over the accounts that have any.
+    pub fn get_account_share(&self, account: AccountId) -> (u64, u64) {
+        let mean_count = self.account_count_sum / self.account_counts.len().max(1) as u64;
+        (self.account_counts.get(&account).copied().unwrap_or(0), mean_count)
+    }
+
+    fn get_key(&self, sender: u64, sequence: u64) -> StateKey {
+        StateKey::new(TABLE_INBOX, [self.id, sender, sequence])
+    }
+
+    pub fn push_message(&mut self, message: &Message, is_memory_full: bool, epochs: &Epochs) {
+        let mut encoded = Vec::with_capacity(message.payload.len() + 96);
+        message.encode(&mut encoded);
+        let sequence = self.counters.next_sequence;
+        self.counters.next_sequence += 1;
+        self.counters.message_count += 1;
+        self.counters.encoded_bytes += encoded.len() as u64;
+        *self.account_counts.entry(message.account).or_default() += 1;
+        self.account_count_sum += 1;
+
+        let queued = QueuedMessage { sender: message.sender, sequence, encoded: encoded.into() };
+        self.unwritten.push(Some(queued.clone()));
+        if is_memory_full || self.spilled_count > 0 || self.has_tail() {
+            self.tail.push_back((epochs.get_current(), queued));
+        } else {
+            self.ready.push_message(queued);
+        }
+    }
+
+    /// Returns the next message, after reading about `read_bytes` of spilled ones if none is in memory. It stays
+    /// queued until [`Self::consume_message`].
+    pub fn peek_message(
+        &mut self,
+        state: &mut dyn StateReader,
+        read_bytes: u64,
+    ) -> Result<Option<Message>, StateError> {
+        if self.ready.rotation.is_empty() {
+            self.refill_queues(state, read_bytes)?;
+        }
+        let queued = self.ready.rotation.front().and_then(|sender| self.ready.queues[sender].messages.front());
+        Ok(queued.map(|queued| Message::decode(&queued.encoded)).transpose()?)
+    }
+
+    /// Removes the message that [`Self::peek_message`] returned, which `account` caused.
+    pub fn consume_message(&mut self, account: AccountId, epochs: &Epochs) {
+        let sender = self.ready.rotation.pop_front().expect("a message was peeked");
+        let queue = self.ready.queues.get_mut(&sender).expect("a sender in the rotation has a queue");
+        let message = queue.messages.pop_front().expect("a sender in the rotation has a message");
+        queue.last_deletion = epochs.get_current();
+        if queue.messages.is_empty() {
+            queue.messages = VecDeque::new();
+        } else {
+            self.ready.rotation.push_back(sender);
+        }
+        self.ready.memory_bytes -= get_memory_bytes(&message.encoded);
+        self.counters.message_count -= 1;
+        self.counters.encoded_bytes -= message.encoded.len() as u64;
+        match message.sequence.checked_sub(self.counters.next_sequence - self.unwritten.len() as u64) {
+            Some(index) => self.unwritten[index as usize] = None,
+            None => self.deleted_keys.push(self.get_key(sender.0, message.sequence)),
+        }
+        if let Entry::Occupied(mut entry) = self.account_counts.entry(account) {
+            self.account_count_sum -= 1;
+            *entry.get_mut() -= 1;
+            if *entry.get() == 0 {
+                entry.remove();
+            }
+        }
+    }
+
+    /// Skips the sender of the next message until [`Self::unblock_senders`].
+    pub fn block_next_sender(&mut self) {
+        self.blocked_senders.extend(self.ready.rotation.pop_front());
+    }
+
+    pub fn unblock_senders(&mut self) {
+        self.ready.rotation.extend(self.blocked_senders.drain(..));
+    }
+
+    fn refill_queues(&mut self, state: &mut dyn StateReader, read_bytes: u64) -> Result<(), StateError> {
+        if self.spilled_count == 0 {
+            let limit_bytes = self.ready.memory_bytes + read_bytes;
+            while (self.ready.rotation.is_empty() || self.ready.memory_bytes < limit_bytes)
+                && let Some((_, message)) = self.tail.pop_front()
+            {
+                self.ready.push_message(message);
+            }
+            return Ok(());
+        }
+        // The second pass starts again at the first sender.
+        for _ in 0..2 {
+            self.read_spilled_messages(state, self.ready.memory_bytes + read_bytes)?;
+            if !self.ready.rotation.is_empty() {
+                return Ok(());
+            }
+        }
+        if self.blocked_senders.is_empty() {
+            return Err(StateError(format!("inbox {} lacks {} stored messages", self.id, self.spilled_count)));
+        }
+        Ok(())
+    }
+
+    /// Reads from `read_cursor` until the queues hold `limit_bytes` or the last sender is passed.
+    fn read_spilled_messages(&mut self, state: &mut dyn StateReader, limit_bytes: u64) -> Result<(), StateError> {
+        let first_tail_sequence = self.tail.front().map_or(u64::MAX, |(_, message)| message.sequence);
+        let mut next_position = Some((std::mem::take(&mut self.read_cursor), 0));
+        while let Some((sender, sequence)) = next_position.take().filter(|_| self.spilled_count > 0) {
+            let range = self.get_key(sender, sequence)..=self.get_key(u64::MAX, u64::MAX);
+            state.scan_range(range, &mut |key, encoded| {
+                let [_, sender, sequence] = key.parts;
+                let tail_skip_position = (sequence >= first_tail_sequence).then_some((sender + 1, 0));
+                next_position = tail_skip_position.or_else(|| self.ready.find_skip_position(sender, sequence));
+                if next_position.is_some() {
+                    return ControlFlow::Break(());
+                }
+                if let Some(last_sender) = self.ready.rotation.back()
+                    && self.ready.memory_bytes + get_memory_bytes(encoded) > limit_bytes
+                {
+                    self.read_cursor = last_sender.0 + 1;
+                    return ControlFlow::Break(());
+                }
+                let encoded = Bytes::copy_from_slice(encoded);
+                self.ready.push_message(QueuedMessage { sender: VatId(sender), sequence, encoded });
+                self.spilled_count -= 1;
+                if self.spilled_count == 0 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Adds the net changes since the last call to `batch`.
+    pub fn write_changes(&mut self, batch: &mut WriteBatch, epochs: &Epochs) {
+        self.ready.prune_queues(epochs);
+        let initial_length = batch.len();
+        for message in std::mem::take(&mut self.unwritten).into_iter().flatten() {
+            batch.put(self.get_key(message.sender.0, message.sequence), &message.encoded);
+        }
+        std::mem::take(&mut self.deleted_keys).into_iter().for_each(|key| batch.delete(key));
+        if batch.len() == initial_length {
+            return;
+        }
+        let counters_key = StateKey::new(TABLE_INBOX_COUNTERS, [self.id, 0, 0]);
+        if self.counters.message_count > 0 {
+            batch.put(counters_key, &encode_value(&self.counters));
+        } else {
+            batch.delete(counters_key);
+        }
+    }
+
+    /// Frees the messages of the tail that can now be read from the state.
+    pub fn handle_commit(&mut self, epochs: &Epochs) {
+        while self.tail.pop_front_if(|(epoch, _)| epochs.is_committed(*epoch)).is_some() {
+            self.spilled_count += 1;
+        }
+        if self.tail.is_empty() {
+            self.tail = VecDeque::new();
+        }
+    }
+}

@@ -1,0 +1,279 @@
+//! Creates, describes, suspends and deletes vats.
+
+use bytes::Bytes;
+use kenvat_protocol::abi::{InputKind, ROOT_OBJECT};
+use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference, ReplyTarget};
+use kenvat_protocol::state::StateError;
+use kenvat_protocol::{AccountId, CodeHash, Role, Status, VatId};
+use serde::Serialize;
+use smallvec::SmallVec;
+
+use super::dispatch::Dispatcher;
+use super::input::Input;
+use super::keys::{
+    LAST_VAT_INDEX_KEY, SECTION_FIRST_HEAP, TABLE_DATA, TABLE_RECORD, TABLE_TIMER, VAT_COUNT_KEY, get_vat_key,
+};
+use super::reclamation::ALL_SECTIONS;
+use super::scheduler::SYSTEM_ACCOUNT;
+use super::vat::{Vat, VatRecord, VatState, is_system_contract};
+use super::{Refusal, Shared, VatContext, Vats};
+
+const CBOR_EMPTY_ARRAY: &[u8] = &[0x80];
+/// Tag 39 around index 0.
+const CBOR_FIRST_REFERENCE: &[u8] = &[0xd8, 39, 0];
+
+/// What a new vat runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum VatCode {
+    /// A module that is stored on the shard.
+    Contract(CodeHash),
+    Ledger,
+}
+
+#[derive(Clone, Debug)]
+pub struct SpawnRequest {
+    pub code: VatCode,
+    /// The owner.
+    pub account: AccountId,
+    pub is_upgradable: bool,
+    /// The arguments of the `Start` turn.
+    pub payload: Bytes,
+    pub references: SmallVec<[Reference; 2]>,
+    /// Receives the root object, or the failure of the `Start` turn.
+    pub reply: Option<ReplyTarget>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct VatDescription {
+    pub account: AccountId,
+    pub code_hash: CodeHash,
+    /// Whether the owner can upgrade the vat. The operator can always upgrade a system contract.
+    pub is_upgradable: bool,
+    /// `starting`, `running`, `suspended` or `upgrading`.
+    pub state: &'static str,
+    pub heap_bytes: u64,
+    pub inbox_message_count: u64,
+}
+
+pub fn create_deleted_refusal(vat: VatId) -> Refusal {
+    Refusal::new(Status::VatDeleted, format!("vat {vat} is deleted or was never created"))
+}
+
+pub fn create_suspended_refusal(vat: VatId) -> Refusal {
+    Refusal::new(Status::VatSuspended, format!("vat {vat} is suspended"))
+}
+
+impl Vats {
+    /// Creates a vat and queues its `Start` turn. If that fails, the vat is deleted again.
+    pub fn spawn(
+        &mut self,
+        request: SpawnRequest,
+        context: &mut VatContext,
+    ) -> Result<Result<VatId, Refusal>, StateError> {
+        let SpawnRequest { code, account, is_upgradable, payload, references, reply } = request;
+        let shared = &mut self.shared;
+        let (role, code_hash) = match code {
+            VatCode::Ledger => (Role::Ledger, shared.insert_module(context.runtime.ledger_code.clone(), context)?),
+            VatCode::Contract(hash) => match shared.retain_module(hash, context)? {
+                Ok(()) => (Role::Contract, hash),
+                Err(refusal) => return Ok(Err(refusal)),
+            },
+        };
+        shared.last_vat_index += 1;
+        shared.overlay.put_record(LAST_VAT_INDEX_KEY, &shared.last_vat_index);
+        let id = VatId::new(shared.shard, role, shared.last_vat_index);
+        shared.create_record(id, account, code_hash, is_upgradable && role == Role::Contract, context)?;
+
+        let target = ObjectReference::new(id, ROOT_OBJECT);
+        let kind = MessageKind::Call { target, method: Bytes::new(), reply, is_pre_admitted: false };
+        let sender = VatId::new(shared.shard, Role::Kernel, 0);
+        self.deliver(Message { sender, account, kind, references, payload }, context)?;
+        Ok(Ok(id))
+    }
+
+    /// Returns `None` unless `id` is an existing vat of this shard.
+    pub fn describe(&mut self, id: VatId, context: &mut VatContext) -> Result<Option<VatDescription>, StateError> {
+        let Ok((vat, _)) = self.find_vat(id, context)? else { return Ok(None) };
+        let VatRecord { account, code_hash, is_upgradable, heap_bytes, .. } = vat.record;
+        let state = match vat.record.state {
+            VatState::Starting => "starting",
+            _ if vat.record.is_suspended => "suspended",
+            _ if vat.upgrade.is_some() => "upgrading",
+            _ => "running",
+        };
+        let inbox_message_count = vat.get_message_count();
+        Ok(Some(VatDescription { account, code_hash, is_upgradable, state, heap_bytes, inbox_message_count }))
+    }
+
+    /// Stops or resumes a contract. While it is suspended, calls that expect a reply fail with
+    /// [`Status::VatSuspended`], and its other messages and its timers wait.
+    pub fn set_suspended(
+        &mut self,
+        id: VatId,
+        is_suspended: bool,
+        context: &mut VatContext,
+    ) -> Result<Result<(), Refusal>, StateError> {
+        Ok(self.find_vat(id, context)?.and_then(|(vat, shared)| {
+            check_is_contract(id)?;
+            check_is_started(vat)?;
+            vat.record.is_suspended = is_suspended;
+            shared.save_record(vat);
+            Ok(())
+        }))
+    }
+
+    /// Deletes a contract. Later slices answer its queued and unanswered calls with [`Status::VatDeleted`] and
+    /// remove its state.
+    pub fn delete(&mut self, id: VatId, context: &mut VatContext) -> Result<Result<(), Refusal>, StateError> {
+        match check_is_contract(id).and(self.find_vat(id, context)?) {
+            Ok((vat, shared)) => {
+                for table in [TABLE_DATA, TABLE_TIMER] {
+                    shared.reclamation.add_range(table, id, ALL_SECTIONS, &shared.epochs, &mut shared.overlay);
+                }
+                shared.delete_record(vat, context).map(Ok)
+            }
+            Err(refusal) => Ok(Err(refusal)),
+        }
+    }
+
+    /// Returns the entry of an existing vat, for an id that may come from an operator. The vat is scheduled, so that
+    /// it acts on a change and its entry is removed again.
+    pub(super) fn find_vat(
+        &mut self,
+        id: VatId,
+        context: &mut VatContext,
+    ) -> Result<Result<(&mut Vat, &mut Shared), Refusal>, StateError> {
+        if self.shared.is_local_vat(id) {
+            let (vat, shared) = self.load_vat(id, context)?;
+            shared.schedule_vat(vat);
+            if vat.record.state != VatState::Deleted {
+                return Ok(Ok((vat, shared)));
+            }
+        }
+        Ok(Err(create_deleted_refusal(id)))
+    }
+}
+
+fn check_is_contract(vat: VatId) -> Result<(), Refusal> {
+    if is_system_contract(vat) {
+        let reason = format!("vat {vat} is a system contract, which cannot be suspended or deleted");
+        return Err(Refusal::new(Status::Forbidden, reason));
+    }
+    Ok(())
+}
+
+pub fn check_is_started(vat: &Vat) -> Result<(), Refusal> {
+    if vat.record.state == VatState::Starting {
+        return Err(Refusal::new(
+            Status::Overloaded,
+            format!("vat {} has not run its Start turn; retry later", vat.id),
+        ));
+    }
+    Ok(())
+}
+
+impl Shared {
+    /// Stores the record of a new vat, for which the caller has retained module `code_hash`.
+    fn create_record(
+        &mut self,
+        id: VatId,
+        account: AccountId,
+        code_hash: CodeHash,
+        is_upgradable: bool,
+        context: &mut VatContext,
+    ) -> Result<VatRecord, StateError> {
+        let record = VatRecord {
+            state: VatState::Starting,
+            is_upgradable,
+            account,
+            code_hash,
+            heap_section: SECTION_FIRST_HEAP,
+            last_heap_section: SECTION_FIRST_HEAP,
+            ..VatRecord::default()
+        };
+        self.overlay.put_record(get_vat_key(TABLE_RECORD, id), &record);
+        self.accounts.load_account(account, context.state)?;
+        self.update_vat_count(account, 1);
+        Ok(record)
+    }
+
+    /// Returns the record of `id`. The shard's escrow is created when it is first needed.
+    pub fn read_record(&mut self, id: VatId, context: &mut VatContext) -> Result<VatRecord, StateError> {
+        match self.overlay.read_record(context.state, get_vat_key(TABLE_RECORD, id))? {
+            None if id == VatId::new(self.shard, Role::Escrow, 0) => {
+                let code_hash = self.insert_module(context.runtime.escrow_code.clone(), context)?;
+                self.create_record(id, SYSTEM_ACCOUNT, code_hash, false, context)
+            }
+            record => Ok(record.unwrap_or_default()),
+        }
+    }
+
+    pub fn save_record(&mut self, vat: &Vat) {
+        self.overlay.put_record(get_vat_key(TABLE_RECORD, vat.id), &vat.record);
+    }
+
+    fn delete_record(&mut self, vat: &mut Vat, context: &mut VatContext) -> Result<(), StateError> {
+        self.update_heap_size(vat, 0);
+        self.update_vat_count(vat.record.account, -1);
+        self.overlay.delete(get_vat_key(TABLE_RECORD, vat.id));
+        self.wakeups.remove_vat(vat.id, &mut self.overlay);
+        vat.record.state = VatState::Deleted;
+        vat.record.is_suspended = false;
+        vat.has_due_timers = false;
+        self.mark_dirty(vat);
+        self.release_module(vat.record.code_hash, context)
+    }
+
+    fn update_vat_count(&mut self, account: AccountId, difference: i64) {
+        for count in [&mut self.vat_count, &mut self.accounts.modify_allocation(account).vat_count] {
+            *count = count.strict_add_signed(difference);
+        }
+        self.overlay.put_record(VAT_COUNT_KEY, &self.vat_count);
+    }
+
+    /// Saves the record of `vat` with a new heap size.
+    pub fn update_heap_size(&mut self, vat: &mut Vat, heap_bytes: u64) {
+        let usage = self.accounts.modify_allocation(vat.get_charged_account());
+        usage.heap_bytes = usage.heap_bytes + heap_bytes - vat.record.heap_bytes;
+        vat.record.heap_bytes = heap_bytes;
+        self.save_record(vat);
+    }
+}
+
+impl Dispatcher<'_, '_> {
+    /// Runs the `Start` turn of the resident vat, with the message that [`Vats::spawn`] queued.
+    pub fn start_vat(&mut self, message: Message) -> Result<(), StateError> {
+        let call = Input::from_message(&message);
+        if let Err(reason) = self.run_start_turn(&Input { kind: InputKind::Start, reply: None, ..call })? {
+            self.refuse_message(message, &Refusal::new(Status::TurnFailed, reason));
+            return self.shared.delete_record(self.vat, self.context);
+        }
+        if let Some(target) = call.reply {
+            let payload = Bytes::from_static(CBOR_FIRST_REFERENCE);
+            let mut reply = Message::new_reply(self.vat.id, message.account, target, Status::Ok, payload);
+            reply.references.push(Reference::Object(ObjectReference::new(self.vat.id, ROOT_OBJECT)));
+            self.sink.send(reply);
+        }
+        Ok(())
+    }
+
+    /// Returns whether the escrow has started. Until then, its messages wait.
+    pub fn start_escrow(&mut self) -> Result<bool, StateError> {
+        let input = Input { payload: CBOR_EMPTY_ARRAY, ..Input::new(InputKind::Start, ROOT_OBJECT, SYSTEM_ACCOUNT) };
+        if self.ensure_resident()?
+            && let Err(reason) = self.run_start_turn(&input)?
+        {
+            self.schedule_retry(&reason);
+        }
+        Ok(self.vat.record.state == VatState::Started)
+    }
+
+    fn run_start_turn(&mut self, input: &Input) -> Result<Result<(), String>, StateError> {
+        if let Err(failure) = self.run_turn(input)? {
+            return Ok(Err(failure.to_string()));
+        }
+        self.vat.record.state = VatState::Started;
+        self.shared.save_record(self.vat);
+        Ok(Ok(()))
+    }
+}

@@ -1,0 +1,263 @@
+//! The Wasm vats of one shard: their heaps, references, inboxes, timers and turns.
+//!
+//! [`Vats`] runs ahead of the disk. Its owner delivers messages, calls [`Vats::run_turns`], and puts
+//! [`Vats::write_changes`] into the same batch as the messages that the turns sent and the acknowledgments of the
+//! messages that it delivered. It reveals none of them before that batch commits.
+
+mod accounts;
+mod arrivals;
+mod clist;
+mod clock;
+mod dispatch;
+mod epochs;
+mod eviction;
+mod inbox;
+mod input;
+mod instance;
+mod keys;
+mod lifecycle;
+mod logs;
+mod modules;
+mod pacer;
+mod queues;
+mod reclamation;
+mod refusal;
+mod runtime;
+mod scheduler;
+mod status;
+mod syscalls;
+mod timers;
+mod turn;
+mod upgrade;
+mod vat;
+mod wakeups;
+
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
+
+use kenvat_protocol::message::Message;
+use kenvat_protocol::state::{StateError, WriteBatch};
+use kenvat_protocol::{AccountId, BatchId, Clock, HashMap, Role, ShardId, Status, Timestamp, VatId};
+
+use self::accounts::Accounts;
+pub use self::accounts::{Quotas, Usage};
+use self::arrivals::Arrivals;
+use self::clock::ShardClock;
+use self::epochs::{Epoch, Epochs};
+use self::eviction::ResidentSet;
+use self::keys::{LAST_VAT_INDEX_KEY, VAT_COUNT_KEY};
+pub use self::lifecycle::{SpawnRequest, VatCode, VatDescription};
+pub use self::logs::LogEntry;
+use self::reclamation::Reclamation;
+pub use self::refusal::{Refusal, refuse_message};
+pub use self::runtime::{SystemModules, VatContext, VatOptions, VatRuntime};
+use self::scheduler::{SYSTEM_ACCOUNT, Scheduler};
+use self::status::Counters;
+use self::vat::{InboxKind, Vat};
+use self::wakeups::Wakeups;
+use crate::overlay::StateOverlay;
+
+/// Takes the output of turns, including messages to vats of the same shard.
+pub trait MessageSink {
+    /// Decides whether a new call may be sent. The turn that asks can still fail, and then sends nothing.
+    fn admit(&mut self, sender: VatId, account: AccountId, target: VatId, method: &[u8]) -> Result<(), Status>;
+
+    fn send(&mut self, message: Message);
+}
+
+/// The vats of one shard, on its leader.
+pub struct Vats {
+    /// The vats that are resident or have pending work.
+    table: HashMap<VatId, Box<Vat>>,
+    shared: Shared,
+}
+
+/// Everything but the table, so that it can be borrowed beside one vat.
+struct Shared {
+    shard: ShardId,
+    clock: ShardClock,
+    epochs: Epochs,
+    /// The tables that ordinary turns do not change.
+    overlay: StateOverlay,
+    accounts: Accounts,
+    scheduler: Scheduler,
+    wakeups: Wakeups,
+    arrivals: Arrivals,
+    resident_set: ResidentSet,
+    reclamation: Reclamation,
+    counters: Counters,
+    last_vat_index: u64,
+    vat_count: u64,
+    /// The messages in all inboxes, by [`InboxKind`].
+    inbox_message_counts: [u64; 2],
+    inbox_memory_bytes: u64,
+    inbox_budget_bytes: u64,
+    dirty_vats: Vec<VatId>,
+    /// Vats that can free memory or continue once an epoch commits, in the order of the epochs.
+    commit_waiters: VecDeque<(Epoch, VatId)>,
+    /// The vats with blocked inputs, and the latest failure of each.
+    retry_causes: BTreeMap<VatId, String>,
+    next_retry: Timestamp,
+    /// Empty between uses, and kept for its capacity.
+    buffer: Vec<u8>,
+}
+
+impl Shared {
+    fn is_local_vat(&self, vat: VatId) -> bool {
+        vat.shard() == self.shard && matches!(vat.role(), Some(Role::Contract | Role::Ledger | Role::Escrow))
+    }
+
+    fn schedule_vat(&mut self, vat: &mut Vat) {
+        if !std::mem::replace(&mut vat.is_scheduled, true) {
+            self.scheduler.push_vat(vat.get_charged_account(), vat.id);
+        }
+    }
+
+    fn mark_dirty(&mut self, vat: &mut Vat) {
+        if !std::mem::replace(&mut vat.is_dirty, true) {
+            self.dirty_vats.push(vat.id);
+        }
+    }
+}
+
+impl Vats {
+    /// Opens the committed state. It reads one record per vat with pending work, and no heap, timer or message.
+    pub fn open(shard: ShardId, context: &mut VatContext) -> Result<Self, StateError> {
+        let (state, options, overlay) = (&mut *context.state, &context.runtime.options, StateOverlay::default());
+        let mut accounts = Accounts::new(options.default_quotas);
+        accounts.load_account(SYSTEM_ACCOUNT, state)?;
+        let shared = Shared {
+            shard,
+            clock: ShardClock::open(state, context.clock)?,
+            epochs: Epochs::default(),
+            accounts,
+            scheduler: Scheduler::default(),
+            wakeups: Wakeups::open(shard, state)?,
+            arrivals: Arrivals::default(),
+            resident_set: ResidentSet::new(context.runtime.memory_budget.clone()),
+            reclamation: Reclamation::open(state)?,
+            counters: Counters::default(),
+            last_vat_index: overlay.read_record(state, LAST_VAT_INDEX_KEY)?.unwrap_or(0),
+            vat_count: overlay.read_record(state, VAT_COUNT_KEY)?.unwrap_or(0),
+            overlay,
+            inbox_message_counts: [0; 2],
+            inbox_memory_bytes: 0,
+            inbox_budget_bytes: options.inbox_memory_bytes,
+            dirty_vats: Vec::new(),
+            commit_waiters: VecDeque::new(),
+            retry_causes: BTreeMap::new(),
+            next_retry: Timestamp::MAX,
+            buffer: Vec::new(),
+        };
+        let mut vats = Self { table: HashMap::default(), shared };
+        vats.open_inboxes(context)?;
+        vats.open_upgrades(context)?;
+        Ok(vats)
+    }
+
+    /// Returns the entry of `id`, which is created if necessary. The caller must schedule the vat.
+    #[inline]
+    fn load_vat(&mut self, id: VatId, context: &mut VatContext) -> Result<(&mut Vat, &mut Shared), StateError> {
+        let vat = match self.table.entry(id) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                assert!(self.shared.is_local_vat(id), "vat {id} is not a Wasm vat of shard {}", self.shared.shard);
+                let record = self.shared.read_record(id, context)?;
+                self.shared.accounts.load_account(record.account, context.state)?;
+                entry.insert(Box::new(Vat { id, record, ..Vat::default() }))
+            }
+        };
+        Ok((vat, &mut self.shared))
+    }
+
+    /// Queues a message for a contract, ledger or escrow of this shard. The next batch holds either its turn or the
+    /// message itself.
+    pub fn deliver(&mut self, message: Message, context: &mut VatContext) -> Result<(), StateError> {
+        let (vat, shared) = self.load_vat(message.receiver(), context)?;
+        if vat.inboxes[InboxKind::Backlog as usize].is_some() {
+            shared.enqueue_message(vat, InboxKind::Backlog, &message);
+        } else {
+            shared.arrivals.push_message(&mut vat.arrivals, message);
+            shared.mark_dirty(vat);
+        }
+        shared.schedule_vat(vat);
+        Ok(())
+    }
+
+    /// Returns whether a batch is needed.
+    pub fn has_changes(&self) -> bool {
+        let shared = &self.shared;
+        !shared.dirty_vats.is_empty() || shared.overlay.dirty_bytes() > 0 || shared.accounts.has_changes()
+    }
+
+    /// Adds everything that changed since the last call to `batch`.
+    pub fn write_changes(&mut self, batch: &mut WriteBatch, batch_id: BatchId, context: &mut VatContext) {
+        let shared = &mut self.shared;
+        while let Some(id) = shared.dirty_vats.pop() {
+            let vat = self.table.get_mut(&id).expect("a dirty vat is in the table");
+            shared.write_inboxes(vat, batch);
+            shared.write_instance(vat, batch, &mut context.runtime.executor);
+            vat.is_dirty = false;
+            if vat.is_removable() {
+                self.table.remove(&id);
+            }
+        }
+        shared.arrivals.reset_entries();
+        shared.clock.write_changes(batch);
+        shared.accounts.write_changes(batch, context.clock.now);
+        shared.overlay.write_changes(batch, batch_id);
+        shared.epochs.handle_batch(batch_id);
+    }
+
+    /// Records that all batches through `batch_id` have committed and can be read from the state.
+    pub fn handle_commit(&mut self, batch_id: BatchId) {
+        let shared = &mut self.shared;
+        shared.epochs.handle_commit(batch_id);
+        shared.overlay.handle_commit(batch_id);
+        while let Some((_, id)) = shared.commit_waiters.pop_front_if(|waiter| shared.epochs.is_committed(waiter.0)) {
+            if let Some(vat) = self.table.get_mut(&id) {
+                vat.inboxes.iter_mut().flatten().for_each(|inbox| inbox.handle_commit(&shared.epochs));
+                shared.schedule_vat(vat);
+            }
+        }
+    }
+
+    /// Returns when [`Self::run_turns`] next has work: [`Timestamp::ZERO`] if it has some now.
+    pub fn next_deadline(&self) -> Timestamp {
+        let shared = &self.shared;
+        if shared.reclamation.is_runnable(&shared.epochs) {
+            return Timestamp::ZERO;
+        }
+        let wakeup_us = shared.wakeups.get_next_deadline_us();
+        let wakeup = wakeup_us.map_or(Timestamp::MAX, |deadline_us| shared.clock.estimate_timestamp(deadline_us));
+        wakeup.min(shared.scheduler.next_deadline()).min(shared.next_retry).min(shared.resident_set.next_deadline())
+    }
+
+    /// Returns the shard's time in microseconds since the Unix epoch. It never decreases, across leaders too.
+    pub fn get_time_us(&mut self, clock: Clock) -> u64 {
+        self.shared.clock.update_time(clock)
+    }
+
+    /// Replaces the quotas of `account` on this shard, from its next turn on.
+    pub fn set_quotas(
+        &mut self,
+        account: AccountId,
+        quotas: Quotas,
+        context: &mut VatContext,
+    ) -> Result<(), StateError> {
+        self.shared.accounts.load_account(account, context.state)?;
+        self.shared.accounts.set_quotas(account, quotas);
+        Ok(())
+    }
+
+    pub fn get_quotas(&mut self, account: AccountId, context: &mut VatContext) -> Result<Quotas, StateError> {
+        self.shared.accounts.load_account(account, context.state)?;
+        Ok(*self.shared.accounts.get_quotas(account))
+    }
+
+    /// Returns what `account` uses on this shard.
+    pub fn get_usage(&mut self, account: AccountId, context: &mut VatContext) -> Result<Usage, StateError> {
+        self.shared.accounts.load_account(account, context.state)?;
+        Ok(*self.shared.accounts.get_usage(account))
+    }
+}

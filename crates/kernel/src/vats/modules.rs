@@ -1,0 +1,89 @@
+//! The shard's modules, stored by hash with a reference count, so that a failover needs nothing from elsewhere.
+
+use bytes::Bytes;
+use kenvat_protocol::state::StateError;
+use kenvat_protocol::{CodeHash, Status};
+use kenvat_sandbox::ModuleError;
+
+use super::keys::{TABLE_MODULE_CODE, TABLE_MODULE_COUNT, get_module_key};
+use super::runtime::HashedCode;
+use super::{Refusal, Shared, VatContext, Vats};
+
+impl Vats {
+    /// Validates and stores `code`, and holds it until a matching [`Self::release_module`].
+    pub fn store_module(
+        &mut self,
+        code: Bytes,
+        context: &mut VatContext,
+    ) -> Result<Result<CodeHash, Refusal>, StateError> {
+        let hash = match context.runtime.executor.engine().load_module(&code) {
+            Ok(module) => module.hash(),
+            Err(error) => {
+                let is_limit = matches!(error, ModuleError::LimitExceeded { .. });
+                let status = if is_limit { Status::LimitExceeded } else { Status::InvalidArgument };
+                return Ok(Err(Refusal::new(status, error.to_string())));
+            }
+        };
+        self.shared.insert_module(HashedCode { hash, code }, context).map(Ok)
+    }
+
+    /// Deletes the module unless a vat, an upgrade or another [`Self::store_module`] holds it.
+    pub fn release_module(&mut self, hash: CodeHash, context: &mut VatContext) -> Result<(), StateError> {
+        self.shared.release_module(hash, context)
+    }
+
+    pub fn has_module(&self, hash: CodeHash, context: &mut VatContext) -> Result<bool, StateError> {
+        Ok(self.shared.read_reference_count(hash, context)? > 0)
+    }
+
+    pub fn read_module(&self, hash: CodeHash, context: &mut VatContext) -> Result<Option<Bytes>, StateError> {
+        self.shared.read_module(hash, context)
+    }
+}
+
+impl Shared {
+    fn read_reference_count(&self, hash: CodeHash, context: &mut VatContext) -> Result<u64, StateError> {
+        Ok(self.overlay.read_record(context.state, get_module_key(TABLE_MODULE_COUNT, hash))?.unwrap_or(0))
+    }
+
+    pub fn read_module(&self, hash: CodeHash, context: &mut VatContext) -> Result<Option<Bytes>, StateError> {
+        self.overlay.read_bytes(context.state, get_module_key(TABLE_MODULE_CODE, hash))
+    }
+
+    /// Adds a reference to `module`, and stores it if that is the first.
+    pub fn insert_module(&mut self, module: HashedCode, context: &mut VatContext) -> Result<CodeHash, StateError> {
+        if self.retain_module(module.hash, context)?.is_err() {
+            self.overlay.put_bytes(get_module_key(TABLE_MODULE_CODE, module.hash), module.code);
+            self.overlay.put_record(get_module_key(TABLE_MODULE_COUNT, module.hash), &1_u64);
+        }
+        Ok(module.hash)
+    }
+
+    /// Adds a reference to a stored module.
+    pub fn retain_module(
+        &mut self,
+        hash: CodeHash,
+        context: &mut VatContext,
+    ) -> Result<Result<(), Refusal>, StateError> {
+        let reference_count = self.read_reference_count(hash, context)?;
+        if reference_count == 0 {
+            let reason = format!("module {hash} is not stored on shard {}", self.shard);
+            return Ok(Err(Refusal::new(Status::InvalidArgument, reason)));
+        }
+        self.overlay.put_record(get_module_key(TABLE_MODULE_COUNT, hash), &(reference_count + 1));
+        Ok(Ok(()))
+    }
+
+    pub fn release_module(&mut self, hash: CodeHash, context: &mut VatContext) -> Result<(), StateError> {
+        let count_key = get_module_key(TABLE_MODULE_COUNT, hash);
+        match self.read_reference_count(hash, context)? {
+            0 => {}
+            1 => {
+                self.overlay.delete(count_key);
+                self.overlay.delete(get_module_key(TABLE_MODULE_CODE, hash));
+            }
+            reference_count => self.overlay.put_record(count_key, &(reference_count - 1)),
+        }
+        Ok(())
+    }
+}

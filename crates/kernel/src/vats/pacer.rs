@@ -1,0 +1,50 @@
+//! Limits each account's rate of fuel on one worker.
+//!
+//! Fair shares alone let a busy account fill every slice, which lengthens each iteration of the worker's loop and so
+//! each step of every other account's requests. See `journal/vat-scheduling.md`.
+
+use std::time::Duration;
+
+use kenvat_protocol::{AccountId, HashMap, Timestamp};
+
+/// A turn of this much fuel counts twice.
+const LONG_TURN_FUEL: u64 = 500_000;
+/// An idle account saves up its rate for at most this long.
+const BURST_NS: u64 = 50_000_000;
+/// The longest pause for one turn.
+const MAX_PAUSE_NS: u64 = 5_000_000_000;
+/// An account is paced only if another one ran a turn on the worker this recently.
+const CONTENTION_WINDOW: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Pacer {
+    /// The monotonic time at which each account has paid for its past turns.
+    paid_until_ns: HashMap<AccountId, u64>,
+    last_turn: Option<(AccountId, Timestamp)>,
+    /// When an account other than that of `last_turn` last ran a turn.
+    other_turn_at: Option<Timestamp>,
+}
+
+impl Pacer {
+    /// Returns the earliest time at which a contract of `account` may run.
+    pub fn get_resume_time(&self, account: AccountId) -> Timestamp {
+        Timestamp(self.paid_until_ns.get(&account).map_or(0, |paid_until_ns| paid_until_ns / 1000))
+    }
+
+    pub fn charge_turn(&mut self, account: AccountId, fuel: u64, fuel_per_second: u64, now: Timestamp) {
+        if let Some((last_account, last_turn_at)) = self.last_turn.replace((account, now))
+            && last_account != account
+        {
+            self.other_turn_at = Some(last_turn_at);
+        }
+        if self.other_turn_at.is_none_or(|other_turn_at| now - other_turn_at > CONTENTION_WINDOW) {
+            return;
+        }
+        // A turn cannot be preempted, so the delay that it causes others grows with the square of its length.
+        let cost = fuel.saturating_add(fuel.saturating_mul(fuel) / LONG_TURN_FUEL);
+        let pause_ns = (cost.saturating_mul(1_000_000_000) / fuel_per_second.max(1)).min(MAX_PAUSE_NS);
+        let paid_until_ns = self.paid_until_ns.entry(account).or_default();
+        let burst_start_ns = now.0.saturating_mul(1000).saturating_sub(BURST_NS);
+        *paid_until_ns = burst_start_ns.max(*paid_until_ns).saturating_add(pause_ns);
+    }
+}

@@ -1,0 +1,174 @@
+//! Moves messages into and out of a vat's inboxes within the shard's memory budget, and detects congestion.
+
+use kenvat_protocol::message::Message;
+use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
+use kenvat_protocol::{AccountId, VatId};
+
+use super::epochs::Epochs;
+use super::inbox::{Inbox, InboxCounters};
+use super::keys::{TABLE_INBOX_COUNTERS, decode_vat, encode_vat};
+use super::turn::TURN_OVERHEAD_FUEL;
+use super::vat::{InboxKind, Vat};
+use super::{Shared, VatContext, Vats};
+
+/// How much of an inbox one read brings into memory.
+const READ_BYTES: u64 = 128 << 10;
+/// The same, while the shard is over its budget.
+const MIN_READ_BYTES: u64 = 4 << 10;
+/// One inbox can use this fraction of the shard's budget.
+const INBOX_BUDGET_DIVISOR: u64 = 4;
+
+/// A vat is congested when its queued messages need this much fuel, which is about 50 ms of work.
+const CONGESTED_FUEL: u64 = 250_000_000;
+/// However slow its turns are, a vat can queue this many messages.
+const MIN_CONGESTED_MESSAGE_COUNT: u64 = 256;
+const CONGESTED_BYTES: u64 = 32 << 20;
+/// At this multiple of a threshold, accounts with less than the mean share are refused too.
+const SEVERE_CONGESTION_FACTOR: u64 = 4;
+/// Up to this many queued messages, an account is never the cause of a vat's congestion.
+const LIGHT_ACCOUNT_MESSAGE_COUNT: u64 = 4;
+
+impl Vats {
+    /// Returns whether new calls of `account` to `target` should be refused, because too much waits for `target` or
+    /// for its owner's contracts. The accounts that have queued the most are refused first.
+    pub fn is_congested(&self, target: VatId, account: AccountId) -> bool {
+        if self.shared.inbox_message_counts == [0, 0] {
+            return false;
+        }
+        let Some(vat) = self.table.get(&target) else { return false };
+        vat.inboxes.iter().flatten().any(|inbox| {
+            let (owner, accounts) = (vat.get_charged_account(), &self.shared.accounts);
+            let (account_count, mean_count) = inbox.get_account_share(account);
+            let is_heavy = account_count >= mean_count.max(1);
+            if is_heavy
+                && accounts.get_usage(owner).queued_message_count > accounts.get_quotas(owner).max_queued_messages
+            {
+                return true;
+            }
+            let max_count =
+                (CONGESTED_FUEL / (vat.mean_turn_fuel + TURN_OVERHEAD_FUEL)).max(MIN_CONGESTED_MESSAGE_COUNT);
+            let counters = inbox.counters();
+            let load_factor = (counters.message_count / max_count).max(counters.encoded_bytes / CONGESTED_BYTES);
+            account_count > LIGHT_ACCOUNT_MESSAGE_COUNT
+                && load_factor >= if is_heavy { 1 } else { SEVERE_CONGESTION_FACTOR }
+        })
+    }
+
+    /// Returns the number of messages that wait for `vat`.
+    pub fn get_inbox_length(&self, vat: VatId) -> u64 {
+        self.table.get(&vat).map_or(0, |vat| vat.get_message_count())
+    }
+
+    /// Returns the number of messages that wait for the shard's vats, except those that a suspension set aside.
+    pub fn get_backlog(&self) -> u64 {
+        self.shared.inbox_message_counts[InboxKind::Backlog as usize] + self.shared.arrivals.message_count()
+    }
+
+    /// Schedules the vats that have stored messages, without reading any of those.
+    pub(super) fn open_inboxes(&mut self, context: &mut VatContext) -> Result<(), StateError> {
+        let range = StateKey::get_prefix_range(TABLE_INBOX_COUNTERS, &[]);
+        for (key, counters) in self.shared.overlay.scan_records::<InboxCounters>(context.state, range, usize::MAX)? {
+            let inbox_id = key.parts[0];
+            let (vat, shared) = self.load_vat(decode_vat(self.shared.shard, inbox_id >> 1), context)?;
+            let kind = if inbox_id & 1 == 0 { InboxKind::Backlog } else { InboxKind::Deferred };
+            vat.inboxes[kind as usize] = Some(Box::new(Inbox::new(inbox_id, counters)));
+            shared.update_queued_count(vat, kind, 0, counters.message_count);
+            shared.schedule_vat(vat);
+        }
+        Ok(())
+    }
+}
+
+impl Shared {
+    fn update_queued_count(&mut self, vat: &Vat, kind: InboxKind, previous_count: u64, message_count: u64) {
+        let total_count = &mut self.inbox_message_counts[kind as usize];
+        *total_count = *total_count + message_count - previous_count;
+        if kind == InboxKind::Backlog {
+            let usage = self.accounts.modify_counters(vat.get_charged_account());
+            usage.queued_message_count = usage.queued_message_count + message_count - previous_count;
+        }
+    }
+
+    /// Applies `update` to an inbox, which is created if necessary, and keeps the shard's totals current.
+    fn update_inbox<T>(&mut self, vat: &mut Vat, kind: InboxKind, update: impl FnOnce(&mut Inbox, &Epochs) -> T) -> T {
+        let inbox_id = encode_vat(vat.id) << 1 | kind as u64;
+        let inbox = &mut vat.inboxes[kind as usize];
+        let inbox = inbox.get_or_insert_with(|| Box::new(Inbox::new(inbox_id, InboxCounters::default())));
+        let (previous_count, previous_bytes) = (inbox.counters().message_count, inbox.get_memory_bytes());
+        let result = update(inbox, &self.epochs);
+        self.inbox_memory_bytes = self.inbox_memory_bytes + inbox.get_memory_bytes() - previous_bytes;
+        let message_count = inbox.counters().message_count;
+        if message_count != previous_count {
+            self.update_queued_count(vat, kind, previous_count, message_count);
+            self.mark_dirty(vat);
+        }
+        result
+    }
+
+    pub fn enqueue_message(&mut self, vat: &mut Vat, kind: InboxKind, message: &Message) {
+        let (used_bytes, budget_bytes) = (self.inbox_memory_bytes, self.inbox_budget_bytes);
+        self.update_inbox(vat, kind, |inbox, epochs| {
+            let is_full = used_bytes >= budget_bytes || inbox.get_memory_bytes() >= budget_bytes / INBOX_BUDGET_DIVISOR;
+            inbox.push_message(message, is_full, epochs);
+        });
+    }
+
+    /// Returns the next message of `vat`, and the inbox in which it stays until [`Self::consume_message`] or
+    /// [`Self::block_message`].
+    #[inline]
+    pub fn find_next_message(
+        &mut self,
+        vat: &mut Vat,
+        state: &mut dyn StateReader,
+    ) -> Result<Option<(Message, Option<InboxKind>)>, StateError> {
+        let has_messages =
+            |kind| vat.inboxes[kind as usize].as_ref().is_some_and(|inbox| inbox.counters().message_count > 0);
+        let kind = if has_messages(InboxKind::Deferred) && !vat.record.is_suspended {
+            InboxKind::Deferred
+        } else if has_messages(InboxKind::Backlog) {
+            InboxKind::Backlog
+        } else {
+            return Ok(self.arrivals.pop_message(&mut vat.arrivals).map(|message| (message, None)));
+        };
+        let read_bytes = if self.inbox_memory_bytes < self.inbox_budget_bytes { READ_BYTES } else { MIN_READ_BYTES };
+        let message = self.update_inbox(vat, kind, |inbox, _| inbox.peek_message(state, read_bytes))?;
+        Ok(message.map(|message| (message, Some(kind))))
+    }
+
+    pub fn consume_message(&mut self, vat: &mut Vat, source: Option<InboxKind>, account: AccountId) {
+        if let Some(kind) = source {
+            self.update_inbox(vat, kind, |inbox, epochs| inbox.consume_message(account, epochs));
+        }
+    }
+
+    /// Keeps `message` queued, and skips its sender until the next retry.
+    pub fn block_message(&mut self, vat: &mut Vat, source: Option<InboxKind>, message: &Message) {
+        self.update_inbox(vat, source.unwrap_or(InboxKind::Backlog), |inbox, epochs| {
+            if source.is_none() {
+                inbox.push_message(message, false, epochs);
+            }
+            inbox.block_next_sender();
+        });
+        self.enqueue_arrivals(vat);
+    }
+
+    fn enqueue_arrivals(&mut self, vat: &mut Vat) {
+        while let Some(message) = self.arrivals.pop_message(&mut vat.arrivals) {
+            self.enqueue_message(vat, InboxKind::Backlog, &message);
+        }
+    }
+
+    /// Makes the messages that `vat` has not run durable.
+    pub fn write_inboxes(&mut self, vat: &mut Vat, batch: &mut WriteBatch) {
+        self.enqueue_arrivals(vat);
+        for entry in &mut vat.inboxes {
+            let Some(inbox) = entry else { continue };
+            inbox.write_changes(batch, &self.epochs);
+            if inbox.has_tail() {
+                self.commit_waiters.push_back((self.epochs.get_current(), vat.id));
+            } else if inbox.counters().message_count == 0 {
+                *entry = None;
+            }
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! What the vats of all shards of one worker share.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kenvat_protocol::state::StateReader;
+use kenvat_protocol::{Clock, CodeHash};
+use kenvat_sandbox::{Engine, Executor};
+use rand::SeedableRng;
+use rand_chacha::ChaCha12Rng;
+
+use super::accounts::Quotas;
+use super::eviction::MemoryBudget;
+use super::pacer::Pacer;
+use super::syscalls::TurnEffects;
+
+/// The budgets of one worker's vats.
+#[derive(Clone, Debug)]
+pub struct VatOptions {
+    /// Above this much resident memory per worker, the least recently used vats are evicted.
+    pub memory_budget_bytes: usize,
+    /// Above this much queued data per shard, new messages stay only on disk.
+    pub inbox_memory_bytes: u64,
+    /// [`Vats::run_turns`](super::Vats::run_turns) starts no further turn after this much fuel.
+    pub slice_fuel: u64,
+    /// The quotas of an account for which the operator has set none.
+    pub default_quotas: Quotas,
+}
+
+impl Default for VatOptions {
+    fn default() -> Self {
+        Self {
+            memory_budget_bytes: 2 << 30,
+            inbox_memory_bytes: 8 << 20,
+            slice_fuel: 10_000_000,
+            default_quotas: Quotas::default(),
+        }
+    }
+}
+
+/// The code with which new ledgers and escrows start.
+#[derive(Clone, Debug)]
+pub struct SystemModules {
+    pub ledger: Bytes,
+    pub escrow: Bytes,
+}
+
+/// A module with its hash.
+#[derive(Clone)]
+pub(super) struct HashedCode {
+    pub hash: CodeHash,
+    pub code: Bytes,
+}
+
+impl HashedCode {
+    pub fn new(code: Bytes) -> Self {
+        Self { hash: CodeHash::from_code(&code), code }
+    }
+}
+
+/// One worker's executor and budgets. None of it is durable.
+pub struct VatRuntime {
+    pub(super) executor: Executor,
+    pub(super) options: VatOptions,
+    pub(super) ledger_code: HashedCode,
+    pub(super) escrow_code: HashedCode,
+    pub(super) rng: ChaCha12Rng,
+    pub(super) memory_budget: Arc<MemoryBudget>,
+    pub(super) pacer: Pacer,
+    /// Empty between turns, and kept for its capacity.
+    pub(super) effects: TurnEffects,
+}
+
+impl VatRuntime {
+    /// `seed` must be secret and used for nothing else, because contracts draw random bytes from it.
+    pub fn new(engine: Engine, options: VatOptions, system_modules: SystemModules, seed: [u8; 32]) -> Self {
+        Self {
+            executor: Executor::new(engine),
+            ledger_code: HashedCode::new(system_modules.ledger),
+            escrow_code: HashedCode::new(system_modules.escrow),
+            rng: ChaCha12Rng::from_seed(seed),
+            memory_budget: Arc::new(MemoryBudget::new(options.memory_budget_bytes)),
+            pacer: Pacer::default(),
+            effects: TurnEffects::default(),
+            options,
+        }
+    }
+}
+
+/// The environment of one operation on a shard's vats.
+pub struct VatContext<'a> {
+    pub clock: Clock,
+    /// The committed state of that shard.
+    pub state: &'a mut dyn StateReader,
+    pub runtime: &'a mut VatRuntime,
+}

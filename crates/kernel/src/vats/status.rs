@@ -1,0 +1,84 @@
+//! What operators see of a shard's vats.
+
+use std::cmp::Reverse;
+
+use kenvat_protocol::status::{ShardStatus, VatActivity, add_metric};
+
+use super::Vats;
+use super::vat::{InboxKind, Vat};
+
+const HOTTEST_VAT_COUNT: usize = 8;
+const MAX_ALARM_COUNT: usize = 16;
+
+/// Totals since the shard was opened.
+#[derive(Default)]
+pub struct Counters {
+    turn_count: u64,
+    fuel_used: u64,
+    pub failed_turn_count: u64,
+    pub load_count: u64,
+    pub eviction_count: u64,
+    /// Maintained turn by turn, so that a status request scans no table.
+    hottest_vats: Vec<VatActivity>,
+    /// A vat with no more turns than this is not among `hottest_vats`.
+    hottest_threshold: u64,
+}
+
+impl Counters {
+    pub fn record_turn(&mut self, vat: &Vat, fuel_used: u64) {
+        self.turn_count += 1;
+        self.fuel_used += fuel_used;
+        if vat.turn_count <= self.hottest_threshold {
+            return;
+        }
+        if let Some(activity) = self.hottest_vats.iter_mut().find(|activity| activity.vat == vat.id) {
+            activity.turn_count += 1;
+            return;
+        }
+        let (account, turn_count) = (vat.record.account, vat.turn_count);
+        self.hottest_vats.push(VatActivity { vat: vat.id, account, turn_count, inbox_message_count: 0 });
+        if self.hottest_vats.len() > HOTTEST_VAT_COUNT {
+            sort_by_activity(&mut self.hottest_vats);
+            self.hottest_vats.truncate(HOTTEST_VAT_COUNT);
+            self.hottest_threshold = self.hottest_vats[HOTTEST_VAT_COUNT - 1].turn_count;
+        }
+    }
+}
+
+fn sort_by_activity(vats: &mut [VatActivity]) {
+    vats.sort_by_key(|activity| Reverse(activity.turn_count));
+}
+
+impl Vats {
+    /// Adds the vats' metrics, alarms and hottest vats to `status`.
+    pub fn collect_status(&self, status: &mut ShardStatus) {
+        let (shared, counters) = (&self.shared, &self.shared.counters);
+        for (name, value) in [
+            ("turns_total", counters.turn_count),
+            ("failed_turns_total", counters.failed_turn_count),
+            ("fuel_total", counters.fuel_used),
+            ("vat_loads_total", counters.load_count),
+            ("vat_evictions_total", counters.eviction_count),
+            ("vats", shared.vat_count),
+            ("resident_vats", shared.resident_set.get_vat_count() as u64),
+            ("resident_vat_bytes", shared.resident_set.resident_bytes() as u64),
+            ("blocked_vats", shared.retry_causes.len() as u64),
+            ("inbox_messages", self.get_backlog()),
+            ("deferred_messages", shared.inbox_message_counts[InboxKind::Deferred as usize]),
+            ("inbox_memory_bytes", shared.inbox_memory_bytes),
+            ("reclamation_jobs", shared.reclamation.get_job_count() as u64),
+        ] {
+            add_metric(&mut status.metrics, name, value);
+        }
+        status.hottest_vats.extend(
+            counters
+                .hottest_vats
+                .iter()
+                .map(|activity| VatActivity { inbox_message_count: self.get_inbox_length(activity.vat), ..*activity }),
+        );
+        sort_by_activity(&mut status.hottest_vats);
+        status.alarms.extend(shared.retry_causes.iter().take(MAX_ALARM_COUNT).map(|(vat, cause)| {
+            format!("vat {vat} cannot run an input, which is kept and retried every second: {cause}")
+        }));
+    }
+}

@@ -1,0 +1,204 @@
+//! Replaces the code of a live vat.
+//!
+//! The old code exports its state in chunks, and the new code imports each one into a heap in a new section. Nothing
+//! that those turns do to the old heap, the c-list or the timers is written until the last chunk is imported. One
+//! batch then switches the record. A failure just unloads the vat, and a new leader starts again from chunk 0.
+
+use bytes::Bytes;
+use kenvat_protocol::abi::InputKind;
+use kenvat_protocol::message::{Message, ReplyTarget};
+use kenvat_protocol::state::{StateError, StateKey};
+use kenvat_protocol::{CodeHash, Role, Status, VatId};
+use kenvat_sandbox::Heap;
+use serde::{Deserialize, Serialize};
+
+use super::dispatch::Dispatcher;
+use super::input::Input;
+use super::keys::{TABLE_DATA, TABLE_UPGRADE, decode_vat, get_vat_key};
+use super::lifecycle::{check_is_started, create_deleted_refusal, create_suspended_refusal};
+use super::vat::{Vat, VatState, is_system_contract};
+use super::{Refusal, VatContext, Vats};
+
+/// Ends an upgrade whose old code never exports a last chunk.
+const MAX_CHUNK_COUNT: u64 = 1 << 20;
+const CBOR_NULL: &[u8] = &[0xf6];
+
+/// An accepted request for an upgrade.
+#[derive(Serialize, Deserialize)]
+pub struct PendingUpgrade {
+    code_hash: CodeHash,
+    reply: Option<ReplyTarget>,
+    /// Where the latest attempt writes the new heap.
+    heap_section: Option<u64>,
+}
+
+/// This leader's attempt at an upgrade.
+pub struct Transfer {
+    pub heap: Heap,
+    /// The answers for dropped rights to reply, which are sent at the switch.
+    pub messages: Vec<Message>,
+    chunk_count: u64,
+}
+
+impl Vats {
+    /// Starts to upgrade vat `id` to a stored module. `reply` receives the outcome, and the vat's other inputs wait
+    /// until then. The caller must allow only the operator to upgrade a system contract.
+    pub fn upgrade(
+        &mut self,
+        id: VatId,
+        code_hash: CodeHash,
+        reply: Option<ReplyTarget>,
+        context: &mut VatContext,
+    ) -> Result<Result<(), Refusal>, StateError> {
+        let found = self.find_vat(id, context)?;
+        let (vat, shared) = match found.and_then(|found| check_is_upgradable(found.0).map(|()| found)) {
+            Ok(found) => found,
+            Err(refusal) => return Ok(Err(refusal)),
+        };
+        Ok(shared.retain_module(code_hash, context)?.map(|()| {
+            let upgrade = vat.upgrade.insert(Box::new(PendingUpgrade { code_hash, reply, heap_section: None }));
+            shared.overlay.put_record(get_vat_key(TABLE_UPGRADE, id), upgrade);
+        }))
+    }
+
+    /// Schedules the upgrades that an earlier leader did not finish.
+    pub(super) fn open_upgrades(&mut self, context: &mut VatContext) -> Result<(), StateError> {
+        let range = StateKey::get_prefix_range(TABLE_UPGRADE, &[]);
+        for (key, upgrade) in self.shared.overlay.scan_records(context.state, range, usize::MAX)? {
+            let (vat, shared) = self.load_vat(decode_vat(self.shared.shard, key.parts[0]), context)?;
+            vat.upgrade = Some(upgrade);
+            shared.schedule_vat(vat);
+        }
+        Ok(())
+    }
+}
+
+fn check_is_upgradable(vat: &Vat) -> Result<(), Refusal> {
+    if !vat.record.is_upgradable && !is_system_contract(vat.id) {
+        return Err(Refusal::new(Status::Forbidden, format!("vat {} was not created as upgradable", vat.id)));
+    }
+    if let Some(upgrade) = &vat.upgrade {
+        let reason = format!("vat {} is already being upgraded to module {}", vat.id, upgrade.code_hash);
+        return Err(Refusal::new(Status::Overloaded, reason));
+    }
+    // An escrow that has never been used starts just before its upgrade.
+    if vat.id.role() == Some(Role::Escrow) { Ok(()) } else { check_is_started(vat) }
+}
+
+impl Dispatcher<'_, '_> {
+    /// Transfers one chunk. Returns false if the upgrade must wait.
+    pub fn run_upgrade_step(&mut self) -> Result<bool, StateError> {
+        let result = if self.vat.record.state == VatState::Deleted {
+            Err(create_deleted_refusal(self.vat.id))
+        } else if self.vat.record.is_suspended {
+            Err(create_suspended_refusal(self.vat.id))
+        } else if !self.ensure_resident()? {
+            return Ok(false);
+        } else if self.vat.get_instance().transfer.is_some() {
+            self.transfer_chunk()?
+        } else if self.shared.epochs.is_committed(self.vat.get_instance().last_change) {
+            self.begin_transfer()?
+        } else {
+            // After a failure the vat is loaded from the committed state, which must hold all of its earlier turns.
+            self.shared.mark_dirty(self.vat);
+            self.shared.commit_waiters.push_back((self.shared.epochs.get_current(), self.vat.id));
+            return Ok(false);
+        };
+        if let Err(refusal) = result {
+            self.abort_upgrade(refusal)?;
+        }
+        Ok(true)
+    }
+
+    fn get_upgrade(&mut self) -> &mut PendingUpgrade {
+        self.vat.upgrade.as_mut().expect("the vat is being upgraded")
+    }
+
+    fn begin_transfer(&mut self) -> Result<Result<(), Refusal>, StateError> {
+        let code_hash = self.get_upgrade().code_hash;
+        let heap = match self.load_module(code_hash)? {
+            Ok(module) => Heap::new(&module),
+            Err(error) => return Ok(Err(Refusal::new(Status::InvalidArgument, error.to_string()))),
+        };
+        self.vat.get_instance().transfer = Some(Box::new(Transfer { heap, messages: Vec::new(), chunk_count: 0 }));
+        let heap_section = self.vat.record.last_heap_section + 1;
+        self.vat.record.last_heap_section = heap_section;
+        self.shared.save_record(self.vat);
+        let upgrade = self.vat.upgrade.as_mut().expect("the vat is being upgraded");
+        let abandoned_section = upgrade.heap_section.replace(heap_section);
+        self.shared.overlay.put_record(get_vat_key(TABLE_UPGRADE, self.vat.id), upgrade);
+        self.reclaim_heap(abandoned_section);
+        Ok(Ok(()))
+    }
+
+    fn transfer_chunk(&mut self) -> Result<Result<(), Refusal>, StateError> {
+        let transfer = self.vat.get_instance().transfer.as_mut().expect("the transfer has begun");
+        let chunk_index = transfer.chunk_count;
+        transfer.chunk_count += 1;
+        if chunk_index == MAX_CHUNK_COUNT {
+            let reason = format!("the state has more than the limit of {MAX_CHUNK_COUNT} chunks");
+            return Ok(Err(Refusal::new(Status::LimitExceeded, reason)));
+        }
+        let refuse_upgrade = |step: &str, cause: &dyn std::fmt::Display| {
+            Ok(Err(Refusal::new(Status::TurnFailed, format!("{step} of state chunk {chunk_index} failed: {cause}"))))
+        };
+        let export = Input {
+            is_guaranteed: is_system_contract(self.vat.id),
+            ..Input::new(InputKind::Export, chunk_index, self.vat.get_charged_account())
+        };
+        if let Err(failure) = self.run_turn(&export)? {
+            return refuse_upgrade("export", &failure);
+        }
+        let Some((chunk, is_last)) = self.context.runtime.effects.state_chunk.take() else {
+            return refuse_upgrade("export", &"the old code did not call WriteState");
+        };
+        let import = Input { kind: InputKind::Import, status: is_last.into(), payload: &chunk, ..export };
+        if let Err(failure) = self.run_turn(&import)? {
+            return refuse_upgrade("import", &failure);
+        }
+        if is_last {
+            self.switch_code()?;
+        }
+        Ok(Ok(()))
+    }
+
+    fn switch_code(&mut self) -> Result<(), StateError> {
+        let instance = self.vat.get_instance();
+        let transfer = instance.transfer.take().expect("the transfer has begun");
+        let heap_bytes = transfer.heap.size_bytes();
+        instance.heap = transfer.heap;
+        transfer.messages.into_iter().for_each(|message| self.sink.send(message));
+
+        let code_hash = self.get_upgrade().code_hash;
+        let record = &mut self.vat.record;
+        let old_code_hash = std::mem::replace(&mut record.code_hash, code_hash);
+        let old_section = std::mem::replace(&mut record.heap_section, record.last_heap_section);
+        self.shared.update_heap_size(self.vat, heap_bytes);
+        self.reclaim_heap(Some(old_section));
+        self.finish_upgrade(old_code_hash, Status::Ok, Bytes::from_static(CBOR_NULL))
+    }
+
+    fn abort_upgrade(&mut self, refusal: Refusal) -> Result<(), StateError> {
+        if self.vat.instance.as_ref().is_some_and(|instance| instance.transfer.is_some()) {
+            self.shared.unload_instance(self.vat);
+        }
+        let PendingUpgrade { code_hash, heap_section, .. } = *self.get_upgrade();
+        self.reclaim_heap(heap_section);
+        self.finish_upgrade(code_hash, refusal.status, refusal.reason.into())
+    }
+
+    fn reclaim_heap(&mut self, section: Option<u64>) {
+        if let Some(section) = section {
+            let shared = &mut *self.shared;
+            shared.reclamation.add_range(TABLE_DATA, self.vat.id, section, &shared.epochs, &mut shared.overlay);
+        }
+    }
+
+    fn finish_upgrade(&mut self, unused_module: CodeHash, status: Status, payload: Bytes) -> Result<(), StateError> {
+        if let Some(target) = self.vat.upgrade.take().and_then(|upgrade| upgrade.reply) {
+            self.sink.send(Message::new_reply(self.vat.id, self.vat.record.account, target, status, payload));
+        }
+        self.shared.overlay.delete(get_vat_key(TABLE_UPGRADE, self.vat.id));
+        self.shared.release_module(unused_module, self.context)
+    }
+}

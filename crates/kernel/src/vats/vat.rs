@@ -1,0 +1,96 @@
+//! One vat's record and its entry in the table. An evicted vat without pending work has no entry.
+
+use kenvat_protocol::{AccountId, CodeHash, Role, VatId};
+use serde::{Deserialize, Serialize};
+
+use super::arrivals::ArrivalList;
+use super::inbox::Inbox;
+use super::instance::Instance;
+use super::scheduler::SYSTEM_ACCOUNT;
+use super::upgrade::PendingUpgrade;
+
+pub fn is_system_contract(vat: VatId) -> bool {
+    vat.role().is_some_and(Role::is_system_contract)
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum VatState {
+    /// The vat has no stored record. Its entry exists only to refuse messages.
+    #[default]
+    Deleted,
+    /// The next turn is the `Start` turn.
+    Starting,
+    Started,
+}
+
+/// The part of a vat's state that rarely changes.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct VatRecord {
+    pub state: VatState,
+    pub is_suspended: bool,
+    pub is_upgradable: bool,
+    pub account: AccountId,
+    pub code_hash: CodeHash,
+    pub heap_bytes: u64,
+    pub heap_section: u64,
+    /// The section of the latest upgrade attempt. None is reused, because it may still be being deleted.
+    pub last_heap_section: u64,
+    pub log_entry_count: u64,
+}
+
+/// Selects one of a vat's inboxes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum InboxKind {
+    /// Messages that did not run in the batch in which they arrived.
+    Backlog = 0,
+    /// Messages that were set aside while the vat was suspended. They run before all others.
+    Deferred = 1,
+}
+
+#[derive(Default)]
+pub struct Vat {
+    pub id: VatId,
+    pub record: VatRecord,
+    pub instance: Option<Instance>,
+    /// Empty while a backlog exists, which keeps each sender's order.
+    pub arrivals: ArrivalList,
+    /// Indexed by [`InboxKind`].
+    pub inboxes: [Option<Box<Inbox>>; 2],
+    pub upgrade: Option<Box<PendingUpgrade>>,
+    /// The vat's wakeup has passed, and has not been reset.
+    pub has_due_timers: bool,
+    /// Alternates, so that neither timers nor messages starve the other.
+    pub is_timer_next: bool,
+    pub is_scheduled: bool,
+    /// The vat is in the list that the next batch visits.
+    pub is_dirty: bool,
+    pub turn_count: u64,
+    /// A moving average, which turns the length of the backlog into a delay.
+    pub mean_turn_fuel: u64,
+}
+
+impl Vat {
+    /// Returns the account whose share and allocations the vat uses. Others decide what a ledger holds and does, so
+    /// it does not count for the account that created it.
+    pub fn get_charged_account(&self) -> AccountId {
+        if is_system_contract(self.id) { SYSTEM_ACCOUNT } else { self.record.account }
+    }
+
+    /// Returns the instance, which the caller has loaded.
+    pub fn get_instance(&mut self) -> &mut Instance {
+        self.instance.as_mut().expect("the vat is resident")
+    }
+
+    pub fn get_message_count(&self) -> u64 {
+        let queued_count: u64 = self.inboxes.iter().flatten().map(|inbox| inbox.counters().message_count).sum();
+        queued_count + self.arrivals.message_count()
+    }
+
+    /// Returns whether the entry holds nothing but the record.
+    pub fn is_removable(&self) -> bool {
+        self.instance.is_none()
+            && !(self.is_scheduled || self.is_dirty || self.has_due_timers)
+            && self.upgrade.is_none()
+            && self.inboxes.iter().all(Option::is_none)
+    }
+}
