@@ -1,0 +1,121 @@
+//! What the replicas of one worker share.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, BinaryHeap, VecDeque};
+
+use kenvat_protocol::replica_storage::ReplicaStorage;
+use kenvat_protocol::status::{Metrics, add_metric};
+use kenvat_protocol::{ShardId, Timestamp, WorkerId};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::budget::CatchUpBudget;
+use crate::disk::DiskMonitor;
+use crate::message::{Fitness, GroupMessage, Message};
+use crate::peers::Peers;
+use crate::{Event, ReplicationOptions};
+
+pub struct WorkerState {
+    pub id: WorkerId,
+    pub options: ReplicationOptions,
+    pub fitness: Fitness,
+    pub peers: Peers,
+    pub disk: DiskMonitor,
+    pub budget: CatchUpBudget,
+    pub random: ChaCha8Rng,
+    /// A timer only advances its replica, so one that is no longer needed may stay.
+    pub timers: BinaryHeap<Reverse<(Timestamp, ShardId)>>,
+    pub downloading_shards: BTreeSet<ShardId>,
+    /// At most one hand-over to a preferred replica starts per tick.
+    pub has_started_handover: bool,
+    pub outbox: Vec<(WorkerId, Message)>,
+    pub events: VecDeque<Event>,
+    pub counters: Counters,
+}
+
+impl WorkerState {
+    pub fn new(id: WorkerId, incarnation: u64, options: ReplicationOptions) -> Self {
+        let mut random = ChaCha8Rng::seed_from_u64(incarnation);
+        random.set_stream(id.0.into());
+        Self {
+            id,
+            fitness: Fitness::Healthy,
+            peers: Peers::new(options.election_timeout_ticks),
+            disk: DiskMonitor::default(),
+            budget: CatchUpBudget::new(options.catch_up_bytes_per_s),
+            random,
+            timers: BinaryHeap::new(),
+            downloading_shards: BTreeSet::new(),
+            has_started_handover: false,
+            outbox: Vec::new(),
+            events: VecDeque::new(),
+            counters: Counters::default(),
+            options,
+        }
+    }
+}
+
+/// The environment of one call into the replica of `shard`.
+pub struct Context<'a> {
+    pub shard: ShardId,
+    pub now: Timestamp,
+    pub storage: &'a mut dyn ReplicaStorage,
+    pub worker: &'a mut WorkerState,
+}
+
+impl Context<'_> {
+    pub fn send_message(&mut self, to: WorkerId, message: GroupMessage) {
+        self.worker.outbox.push((to, Message::Group(self.shard, message)));
+    }
+
+    pub fn emit_event(&mut self, event: Event) {
+        self.worker.events.push_back(event);
+    }
+
+    /// Advances the replica again at `deadline`.
+    pub fn set_timer(&mut self, deadline: Timestamp) {
+        self.worker.timers.push(Reverse((deadline, self.shard)));
+    }
+
+    /// Returns whether the replica may send a catch-up message. If not, it is advanced again once it may.
+    pub fn request_catch_up(&mut self) -> bool {
+        self.worker.budget.request_send(self.shard, self.now)
+    }
+
+    pub fn charge_catch_up(&mut self, size_bytes: usize) {
+        self.worker.budget.charge_bytes(size_bytes, self.now);
+        self.worker.counters.catch_up_bytes += size_bytes as u64;
+    }
+}
+
+macro_rules! define_counters {
+    ($($name:ident),*) => {
+        #[derive(Default)]
+        pub struct Counters {
+            $(pub $name: u64,)*
+        }
+
+        impl Counters {
+            pub fn collect_metrics(&self, metrics: &mut Metrics) {
+                $(add_metric(metrics, concat!("replication_", stringify!($name), "_total"), self.$name);)*
+            }
+        }
+    };
+}
+
+define_counters!(
+    proposed_batches,
+    proposed_bytes,
+    applied_entries,
+    sent_messages,
+    sent_bytes,
+    malformed_messages,
+    catch_up_bytes,
+    campaigns,
+    elections_won,
+    handovers,
+    membership_changes,
+    rejoins,
+    repairs,
+    installed_snapshots
+);

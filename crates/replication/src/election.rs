@@ -1,0 +1,85 @@
+//! When a replica without a leader campaigns, and to which rival it yields.
+
+use std::time::Duration;
+
+use kenvat_protocol::replica_storage::LogPosition;
+use kenvat_protocol::{Timestamp, WorkerId};
+use rand::Rng;
+
+use crate::consensus::{Consensus, StateRole};
+use crate::context::Context;
+use crate::log::ReplicaLog;
+use crate::message::Fitness;
+
+/// After this many campaigns a replica yields to any rival with an equal log, since it may be unable to win.
+const MAX_RANKED_CAMPAIGN_COUNT: u32 = 4;
+
+/// The state of one period without a leader.
+#[derive(Default)]
+pub struct Election {
+    deadline: Option<Timestamp>,
+    campaign_count: u32,
+    /// A candidate, possibly this replica, has until `deadline` to win.
+    is_awaiting_result: bool,
+}
+
+impl Election {
+    /// Starts a pre-vote if it is due.
+    pub fn advance(&mut self, consensus: &mut Consensus, log: &ReplicaLog, context: &mut Context) {
+        let id = context.worker.id;
+        // A demoted replica may hold the only copy of its demotion, and then no other replica can get its vote.
+        if !log.membership().electors().any(|elector| elector == id) {
+            return;
+        }
+        let tick_interval = context.worker.options.tick_interval;
+        let is_suitable = context.worker.fitness == Fitness::Healthy && log.membership().voters.contains(&id);
+        if self.deadline.is_none() && !is_suitable {
+            self.delay_campaign(tick_interval / 2, context);
+        }
+        if self.deadline.is_some_and(|deadline| deadline > context.now) || !log.is_durable(context) {
+            return;
+        }
+        consensus.start_campaign(true);
+        self.delay_campaign(tick_interval / 2 * (1 << self.campaign_count.min(2)), context);
+        self.campaign_count = self.campaign_count.saturating_add(1);
+        self.is_awaiting_result = false;
+        context.worker.counters.campaigns += 1;
+    }
+
+    /// Sets the next campaign to between one and one and a half times `delay` from now.
+    pub fn delay_campaign(&mut self, delay: Duration, context: &mut Context) {
+        let deadline = context.now + context.worker.random.random_range(delay..=delay * 3 / 2);
+        self.deadline = Some(deadline);
+        context.set_timer(deadline);
+    }
+
+    /// Gives a candidate time to win. The time grows with the terms that had no leader, to outlast slow syncs.
+    pub fn await_result(&mut self, log: &ReplicaLog, context: &mut Context) {
+        let failed_term_count = log.ballot().term.saturating_sub(log.last().term);
+        self.delay_campaign(context.worker.options.election_timeout() * (1 << (failed_term_count / 3).min(3)), context);
+        self.is_awaiting_result = true;
+    }
+
+    /// Returns whether this replica is a better candidate than `rival`. If so it campaigns instead of answering.
+    ///
+    /// Followers detect a closed link at the same instant. If each granted the other's pre-vote, they would split the vote.
+    pub fn contest_pre_vote(
+        &mut self,
+        rival: WorkerId,
+        rival_last: LogPosition,
+        consensus: &Consensus,
+        log: &ReplicaLog,
+        context: &Context,
+    ) -> bool {
+        let (membership, worker) = (log.membership(), &context.worker);
+        let get_rank = |id, fitness| (!membership.voters.contains(&id), fitness, membership.get_preference(id), id);
+        let has_better_rank = self.campaign_count < MAX_RANKED_CAMPAIGN_COUNT
+            && membership.voters.contains(&worker.id)
+            && get_rank(worker.id, worker.fitness) < get_rank(rival, worker.peers.get_fitness(rival));
+        let is_better = log.last() > rival_last || log.last() == rival_last && has_better_rank;
+        if is_better && !self.is_awaiting_result && consensus.role() != StateRole::Candidate {
+            self.deadline = Some(context.now);
+        }
+        is_better
+    }
+}

@@ -1,0 +1,172 @@
+//! The leader's stream of appends to one follower, with its flow control and retransmission.
+
+use std::collections::VecDeque;
+
+use kenvat_protocol::WorkerId;
+use kenvat_protocol::state::StateError;
+
+use crate::consensus::{Progress, ProgressState};
+use crate::context::Context;
+use crate::log::ReplicaLog;
+use crate::membership::MemberHealth;
+use crate::message::{LogSegment, RaftMessage};
+
+/// The ticks without a response after which an empty append probes for lost messages.
+const PROBE_TICKS: u32 = 2;
+/// The idle ticks after which a probe carries the commit index, so that the follower can apply and compact its log.
+const COMMIT_FLUSH_TICKS: u32 = 5;
+/// The ticks without a response after which a follower is no longer in sync.
+const LAGGING_TICKS: u32 = 10;
+
+pub struct Follower {
+    pub id: WorkerId,
+    /// The last index and the size of each unacknowledged append.
+    inflight_appends: VecDeque<(u64, usize)>,
+    inflight_bytes: usize,
+    is_reachable: bool,
+    pub is_probe_due: bool,
+    /// The ticks for which the leader has expected a response and received none.
+    unanswered_ticks: u32,
+    pub in_sync_ticks: u32,
+    /// The ticks for which it is not chosen as a successor, after a hand-over to it failed.
+    pub handover_backoff_ticks: u32,
+    placement_version: u64,
+}
+
+impl Follower {
+    pub fn new(id: WorkerId) -> Self {
+        Self {
+            id,
+            inflight_appends: VecDeque::new(),
+            inflight_bytes: 0,
+            is_reachable: true,
+            is_probe_due: true,
+            unanswered_ticks: 0,
+            in_sync_ticks: 0,
+            handover_backoff_ticks: 0,
+            placement_version: 0,
+        }
+    }
+
+    /// Returns the next append that flow control permits.
+    pub fn poll_append(
+        &mut self,
+        progress: &mut Progress,
+        log: &ReplicaLog,
+        context: &mut Context,
+    ) -> Result<Option<LogSegment>, StateError> {
+        self.update_reachability(progress, context);
+        let previous_index = progress.next_idx - 1;
+        let is_catch_up = previous_index < log.commit_index();
+        let has_entries = previous_index < log.last().index
+            && self.is_reachable
+            && !progress.paused
+            && self.has_window(context)
+            && (!is_catch_up || context.request_catch_up());
+        if !std::mem::take(&mut self.is_probe_due) && !has_entries {
+            return Ok(None);
+        }
+        let segment =
+            log.read_segment(previous_index, if has_entries { log.last().index } else { previous_index }, context)?;
+        let size_bytes = segment.size_bytes();
+        if is_catch_up {
+            context.charge_catch_up(size_bytes);
+        }
+        if segment.is_compacted {
+            self.stop_pipeline(progress, context);
+        }
+        if progress.state == ProgressState::Probe {
+            progress.pause();
+        } else if has_entries {
+            progress.optimistic_update(segment.last_index());
+            self.inflight_appends.push_back((segment.last_index(), size_bytes));
+            self.inflight_bytes += size_bytes;
+            context.worker.peers.add_inflight_bytes(self.id, size_bytes.cast_signed());
+        }
+        Ok(Some(segment))
+    }
+
+    /// Completes the handling of a response of the current term, after the raft crate has updated `progress`.
+    pub fn handle_response(&mut self, response: &RaftMessage, progress: &mut Progress, context: &mut Context) {
+        self.unanswered_ticks = 0;
+        // raft 0.7 lets a delayed rejection move `next_idx` to or below `matched`.
+        progress.next_idx = progress.next_idx.max(progress.matched + 1);
+        if let RaftMessage::AppendAccepted { index, placement_version, .. } = *response {
+            self.placement_version = self.placement_version.max(placement_version);
+            // raft 0.7 ignores the success of a probe at `matched`.
+            if progress.state == ProgressState::Probe && index == progress.matched {
+                progress.become_replicate();
+            }
+        }
+        let released_index = if progress.state == ProgressState::Replicate { progress.matched } else { u64::MAX };
+        self.release_window(released_index, context);
+    }
+
+    pub fn handle_tick(&mut self, progress: &Progress, log: &ReplicaLog, context: &Context) {
+        self.unanswered_ticks = if self.is_idle(progress, log) { 0 } else { self.unanswered_ticks.saturating_add(1) };
+        let is_acknowledged = progress.state == ProgressState::Replicate && progress.matched == log.last().index;
+        self.is_probe_due |= self.unanswered_ticks >= if is_acknowledged { COMMIT_FLUSH_TICKS } else { PROBE_TICKS };
+        self.handover_backoff_ticks = self.handover_backoff_ticks.saturating_sub(1);
+        let is_in_sync = self.get_health(progress, log, context) == MemberHealth::InSync;
+        self.in_sync_ticks = if is_in_sync { self.in_sync_ticks.saturating_add(1) } else { 0 };
+    }
+
+    /// Returns whether the follower has confirmed everything that the leader knows.
+    pub fn is_idle(&self, progress: &Progress, log: &ReplicaLog) -> bool {
+        progress.state == ProgressState::Replicate
+            && progress.committed_index == log.last().index
+            && self.placement_version >= log.membership().placement_version
+    }
+
+    pub fn get_health(&self, progress: &Progress, log: &ReplicaLog, context: &Context) -> MemberHealth {
+        let silent_ticks = self.unanswered_ticks.max(context.worker.peers.get_silent_ticks(self.id));
+        // A worker with an older placement may still be told to erase its replica, so it is not promoted.
+        let is_placed =
+            self.placement_version >= log.membership().placement_version || log.membership().voters.contains(&self.id);
+        let is_streaming = progress.state == ProgressState::Replicate && progress.next_idx > log.commit_index();
+        if silent_ticks >= context.worker.options.demotion_timeout_ticks {
+            MemberHealth::Silent
+        } else if is_streaming
+            && is_placed
+            && silent_ticks < LAGGING_TICKS
+            && context.worker.peers.is_reachable(self.id)
+        {
+            MemberHealth::InSync
+        } else {
+            MemberHealth::Lagging
+        }
+    }
+
+    /// Stops counting the appends through `index` as in flight.
+    pub fn release_window(&mut self, index: u64, context: &mut Context) {
+        while let Some((_, size_bytes)) = self.inflight_appends.pop_front_if(|(last_index, _)| *last_index <= index) {
+            self.inflight_bytes -= size_bytes;
+            context.worker.peers.add_inflight_bytes(self.id, -size_bytes.cast_signed());
+        }
+    }
+
+    /// One append is always permitted, so that a group never waits for the acknowledgments of another.
+    fn has_window(&self, context: &Context) -> bool {
+        let options = &context.worker.options;
+        self.inflight_appends.is_empty()
+            || self.inflight_bytes < options.max_group_inflight_bytes
+                && context.worker.peers.get_inflight_bytes(self.id) < options.max_peer_inflight_bytes
+    }
+
+    fn update_reachability(&mut self, progress: &mut Progress, context: &mut Context) {
+        let is_reachable = context.worker.peers.is_reachable(self.id);
+        if std::mem::replace(&mut self.is_reachable, is_reachable) != is_reachable {
+            self.stop_pipeline(progress, context);
+            self.is_probe_due = is_reachable;
+        }
+    }
+
+    fn stop_pipeline(&mut self, progress: &mut Progress, context: &mut Context) {
+        if progress.state == ProgressState::Replicate {
+            progress.become_probe();
+        }
+        progress.pause();
+        self.release_window(u64::MAX, context);
+        self.in_sync_ticks = 0;
+    }
+}

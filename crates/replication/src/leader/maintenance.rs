@@ -1,0 +1,146 @@
+//! What a leader does beside replication: check-quorum, membership changes and hand-over.
+
+use kenvat_protocol::WorkerId;
+use kenvat_protocol::cluster::Placement;
+use kenvat_protocol::replica_storage::LogEntry;
+use kenvat_protocol::state::StateError;
+
+use super::Leader;
+use crate::consensus::Consensus;
+use crate::context::Context;
+use crate::log::{MEMBERSHIP_KIND, ReplicaLog, encode_membership};
+use crate::membership::{MemberHealth, Membership, WorkerList};
+use crate::message::Fitness;
+
+/// The ticks after which a leader abandons a hand-over and appends its proposals again.
+const HANDOVER_TIMEOUT_TICKS: u32 = 3;
+
+pub struct Handover {
+    pub successor: WorkerId,
+    pub is_request_due: bool,
+    elapsed_ticks: u32,
+}
+
+impl Leader {
+    pub fn handle_tick(&mut self, consensus: &mut Consensus, log: &ReplicaLog, context: &Context) {
+        for follower in &mut self.followers {
+            follower.handle_tick(consensus.get_progress(follower.id), log, context);
+        }
+        if let Some(handover) = &mut self.handover {
+            handover.elapsed_ticks += 1;
+            handover.is_request_due = true;
+        }
+        if let Some(handover) = self.handover.take_if(|handover| handover.elapsed_ticks >= HANDOVER_TIMEOUT_TICKS)
+            && let Some(successor) = self.find_follower(handover.successor)
+        {
+            successor.handover_backoff_ticks = context.worker.options.handover_delay_ticks;
+        }
+        let worker = &context.worker;
+        let has_quorum = log.membership().has_quorum(|id| id == worker.id || worker.peers.is_reachable(id));
+        self.ticks_without_quorum =
+            if has_quorum || log.is_sole_survivor(context) { 0 } else { self.ticks_without_quorum + 1 };
+        if self.ticks_without_quorum >= worker.options.election_timeout_ticks {
+            consensus.become_follower();
+        }
+    }
+
+    /// Returns whether the group needs no ticks until a proposal, a message or a peer's failure.
+    pub fn is_idle(&self, consensus: &Consensus, log: &ReplicaLog, context: &Context) -> bool {
+        is_settled(log.membership(), context)
+            && self.handover.is_none()
+            && self.followers.iter().all(|follower| follower.is_idle(consensus.get_progress(follower.id), log))
+    }
+
+    /// Starts the next membership change or a hand-over, if one is needed and the previous one is complete.
+    pub fn converge(
+        &mut self,
+        placement: &Placement,
+        consensus: &mut Consensus,
+        log: &mut ReplicaLog,
+        context: &mut Context,
+    ) -> Result<(), StateError> {
+        if self.handover.is_some() {
+            return Ok(());
+        }
+        if let Some(membership) = self.plan_membership(placement, consensus, log, context) {
+            tracing::info!(shard = %context.shard, ?membership, "changing membership");
+            let position = consensus.append_entry(context);
+            log.append_entries(
+                &[LogEntry { position, kind: MEMBERSHIP_KIND, data: encode_membership(&membership) }],
+                context,
+            )?;
+            consensus.set_membership(&membership);
+            self.update_followers(log, context);
+            context.worker.counters.membership_changes += 1;
+        } else if let Some(successor) = self.select_successor(consensus, log, context) {
+            tracing::info!(shard = %context.shard, %successor, "handing over leadership");
+            self.handover = Some(Handover { successor, is_request_due: true, elapsed_ticks: 0 });
+            context.worker.has_started_handover = true;
+            context.worker.counters.handovers += 1;
+        }
+        Ok(())
+    }
+
+    fn plan_membership(
+        &self,
+        placement: &Placement,
+        consensus: &Consensus,
+        log: &ReplicaLog,
+        context: &Context,
+    ) -> Option<Membership> {
+        let (id, membership) = (context.worker.id, log.membership());
+        let get_health = |member| {
+            let follower = self.followers.iter().find(|follower| follower.id == member);
+            follower.map_or(MemberHealth::InSync, |follower| {
+                follower.get_health(consensus.get_progress(member), log, context)
+            })
+        };
+        if log.is_sole_survivor(context) {
+            // Nothing commits until the lost voter is replaced. Every quorum before and after includes this replica.
+            return membership.adopt_placement(placement).or_else(|| {
+                let replacement = membership.learners().find(|&learner| get_health(learner) == MemberHealth::InSync)?;
+                Some(Membership {
+                    voters: WorkerList::from_slice(&[id, replacement]),
+                    transitional: None,
+                    ..membership.clone()
+                })
+            });
+        }
+        if !self.is_serving || !log.is_membership_applied() {
+            return None;
+        }
+        membership.adopt_placement(placement).or_else(|| membership.plan_change(id, get_health))
+    }
+
+    fn select_successor(&self, consensus: &Consensus, log: &ReplicaLog, context: &Context) -> Option<WorkerId> {
+        let (worker, membership) = (&context.worker, log.membership());
+        if is_settled(membership, context) || !self.is_serving || !log.is_membership_applied() {
+            return None;
+        }
+        let mut candidates = self.followers.iter().filter(|follower| {
+            membership.voters.contains(&follower.id)
+                && follower.handover_backoff_ticks == 0
+                && worker.peers.get_fitness(follower.id) != Fitness::Resigning
+                && follower.get_health(consensus.get_progress(follower.id), log, context) == MemberHealth::InSync
+        });
+        let is_resigning = worker.fitness == Fitness::Resigning;
+        let is_surplus =
+            membership.voters.len() > membership.target.len() || membership.transitional == Some(worker.id);
+        if is_resigning || is_surplus && !membership.target.contains(&worker.id) {
+            let ids =
+                candidates.map(|follower| follower.id).filter(|id| is_resigning || membership.target.contains(id));
+            return ids.min_by_key(|&id| (worker.peers.get_fitness(id), membership.get_preference(id)));
+        }
+        let preferred = candidates.find(|follower| membership.get_preference(follower.id) == 0)?;
+        let is_stable = preferred.in_sync_ticks >= worker.options.handover_delay_ticks
+            && worker.peers.get_fitness(preferred.id) == Fitness::Healthy;
+        (is_stable && !worker.has_started_handover).then_some(preferred.id)
+    }
+}
+
+/// Returns whether the group has its target members and its preferred leader, which is willing to stay.
+fn is_settled(membership: &Membership, context: &Context) -> bool {
+    membership.get_preference(context.worker.id) == 0
+        && context.worker.fitness != Fitness::Resigning
+        && membership.is_target_reached()
+}

@@ -1,0 +1,163 @@
+//! One term of leadership: proposals, their replication and their commit.
+
+mod maintenance;
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use kenvat_protocol::replica_storage::LogEntry;
+use kenvat_protocol::state::StateError;
+use kenvat_protocol::{BatchId, WorkerId};
+use maintenance::Handover;
+
+use crate::Event;
+use crate::consensus::Consensus;
+use crate::context::Context;
+use crate::follower::Follower;
+use crate::incarnation::Incarnations;
+use crate::log::{BATCH_KIND, ReplicaLog};
+use crate::message::{GroupMessage, RaftEnvelope, RaftMessage};
+
+pub struct Leader {
+    /// The index of the term's first entry. Once it is applied, the state includes every committed entry.
+    first_index: u64,
+    is_serving: bool,
+    followers: Vec<Follower>,
+    /// Batches that are not in the log yet.
+    proposals: VecDeque<(BatchId, Bytes)>,
+    appended_batches: VecDeque<AppendedBatch>,
+    uncommitted_bytes: usize,
+    handover: Option<Handover>,
+    ticks_without_quorum: u32,
+}
+
+struct AppendedBatch {
+    id: BatchId,
+    index: u64,
+    size_bytes: usize,
+}
+
+impl Leader {
+    /// `log` must end with the term's first entry.
+    pub fn new(log: &ReplicaLog, context: &mut Context) -> Self {
+        let mut leader = Self {
+            first_index: log.last().index,
+            is_serving: false,
+            followers: Vec::new(),
+            proposals: VecDeque::new(),
+            appended_batches: VecDeque::new(),
+            uncommitted_bytes: 0,
+            handover: None,
+            ticks_without_quorum: 0,
+        };
+        leader.update_followers(log, context);
+        context.worker.counters.elections_won += 1;
+        tracing::info!(shard = %context.shard, term = log.last().term, "elected leader");
+        leader
+    }
+
+    pub fn close(mut self, context: &mut Context) {
+        for follower in &mut self.followers {
+            follower.release_window(u64::MAX, context);
+        }
+        if self.is_serving {
+            context.emit_event(Event::LostLeadership { shard: context.shard });
+        }
+    }
+
+    pub fn is_serving(&self) -> bool {
+        self.is_serving
+    }
+
+    pub fn propose(&mut self, batch: BatchId, data: Bytes) {
+        if self.is_serving {
+            self.uncommitted_bytes += data.len();
+            self.proposals.push_back((batch, data));
+        }
+    }
+
+    pub fn get_uncommitted(&self) -> (usize, usize) {
+        (self.proposals.len() + self.appended_batches.len(), self.uncommitted_bytes)
+    }
+
+    pub fn find_follower(&mut self, id: WorkerId) -> Option<&mut Follower> {
+        self.followers.iter_mut().find(|follower| follower.id == id)
+    }
+
+    /// Moves the proposals into the log. During a hand-over they wait, so none is dropped if it fails.
+    pub fn append_proposals(
+        &mut self,
+        consensus: &mut Consensus,
+        log: &mut ReplicaLog,
+        context: &mut Context,
+    ) -> Result<(), StateError> {
+        while let Some((id, data)) = self.proposals.pop_front_if(|_| self.handover.is_none()) {
+            let (position, size_bytes) = (consensus.append_entry(context), data.len());
+            log.append_entries(&[LogEntry { position, kind: BATCH_KIND, data }], context)?;
+            self.appended_batches.push_back(AppendedBatch { id, index: position.index, size_bytes });
+            context.worker.budget.credit_bytes(size_bytes);
+            context.worker.counters.proposed_batches += 1;
+            context.worker.counters.proposed_bytes += size_bytes as u64;
+        }
+        Ok(())
+    }
+
+    /// Sends appends without waiting for the local disk. The term is durable, since the vote requests waited for it.
+    pub fn send_appends(
+        &mut self,
+        consensus: &mut Consensus,
+        incarnations: &Incarnations,
+        log: &ReplicaLog,
+        context: &mut Context,
+    ) -> Result<(), StateError> {
+        let term = consensus.term();
+        let send_request = |to, message, context: &mut Context| {
+            context.send_message(
+                to,
+                GroupMessage::Raft(RaftEnvelope { token: incarnations.get_token(to), term, message }),
+            );
+        };
+        for follower in &mut self.followers {
+            let progress = consensus.get_progress_mut(follower.id);
+            while let Some(segment) = follower.poll_append(progress, log, context)? {
+                send_request(follower.id, RaftMessage::Append(segment), context);
+            }
+        }
+        // The request follows the last append on the same link, which saves waiting for its acknowledgment.
+        if let Some(handover) = &mut self.handover
+            && consensus.get_progress(handover.successor).next_idx > log.last().index
+            && std::mem::take(&mut handover.is_request_due)
+        {
+            send_request(handover.successor, RaftMessage::TimeoutNow { last: log.last() }, context);
+        }
+        Ok(())
+    }
+
+    pub fn report_applied(&mut self, log: &ReplicaLog, context: &mut Context) {
+        let shard = context.shard;
+        if !self.is_serving && log.applied_index() >= self.first_index {
+            self.is_serving = true;
+            context.emit_event(Event::BecameLeader { shard, term: log.ballot().term });
+        }
+        let mut last_batch = None;
+        while let Some(batch) = self.appended_batches.pop_front_if(|batch| batch.index <= log.applied_index()) {
+            self.uncommitted_bytes -= batch.size_bytes;
+            last_batch = Some(batch.id);
+        }
+        if let Some(batch) = last_batch {
+            context.emit_event(Event::Committed { shard, batch });
+        }
+    }
+
+    fn update_followers(&mut self, log: &ReplicaLog, context: &mut Context) {
+        let membership = log.membership();
+        for mut follower in self.followers.extract_if(.., |follower| membership.members().all(|id| id != follower.id)) {
+            follower.release_window(u64::MAX, context);
+        }
+        for id in membership.members() {
+            if id != context.worker.id && self.find_follower(id).is_none() {
+                self.followers.push(Follower::new(id));
+            }
+        }
+    }
+}

@@ -1,0 +1,228 @@
+//! One replica's stored term, vote, entries and memberships.
+
+use bytes::Bytes;
+use kenvat_protocol::WorkerId;
+use kenvat_protocol::codec::{Reader, decode_value, encode_value};
+use kenvat_protocol::replica_storage::{LogEntry, LogPosition, WriteSequence};
+use kenvat_protocol::state::{Operation, StateError, StateKey, WriteBatch, read_operation};
+use serde::{Deserialize, Serialize};
+
+use crate::context::Context;
+use crate::membership::Membership;
+use crate::message::LogSegment;
+
+/// An entry whose data is a write batch of the kernel.
+pub const BATCH_KIND: u8 = 0;
+/// An entry whose data is a write batch that puts [`MEMBERSHIP_KEY`], so that snapshots include the membership.
+pub const MEMBERSHIP_KIND: u8 = 1;
+const MEMBERSHIP_KEY: StateKey = StateKey::new(0, [0; 3]);
+/// Bounds the time for which one replica's backlog of committed entries delays the worker's other work.
+const MAX_APPLY_BYTES: usize = 1 << 20;
+
+/// The replica's metadata. The commit index is not stored: after a start it is the applied index.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ballot {
+    pub term: u64,
+    pub vote: Option<WorkerId>,
+}
+
+#[derive(Default)]
+pub struct ReplicaLog {
+    ballot: Ballot,
+    last: LogPosition,
+    commit_index: u64,
+    applied_index: u64,
+    applied_membership: Membership,
+    /// The membership entries after `applied_index`, with their indexes.
+    unapplied_memberships: Vec<(u64, Membership)>,
+    last_write: WriteSequence,
+}
+
+impl ReplicaLog {
+    pub fn load(context: &mut Context) -> Result<Self, StateError> {
+        let stored = context.storage.get_replica(context.shard);
+        let mut log = Self::default();
+        if !stored.metadata.is_empty() {
+            log.ballot = decode_value(&stored.metadata)?;
+        }
+        log.reset_to_applied_state(context)?;
+        while log.last.index < stored.last.index {
+            let indexes = log.last.index + 1..stored.last.index + 1;
+            log.record_entries(&context.storage.read_entries(context.shard, indexes, MAX_APPLY_BYTES)?, context)?;
+        }
+        Ok(log)
+    }
+
+    /// Makes the log end at the stored state, as it does after a snapshot is installed.
+    pub fn reset_to_applied_state(&mut self, context: &mut Context) -> Result<(), StateError> {
+        self.last = context.storage.get_replica(context.shard).applied;
+        self.commit_index = self.last.index;
+        self.applied_index = self.last.index;
+        self.unapplied_memberships.clear();
+        if self.applied_index > 0 {
+            let value = context.storage.read_state(context.shard, MEMBERSHIP_KEY)?;
+            let value = value.ok_or_else(|| StateError(format!("no membership at index {}", self.applied_index)))?;
+            self.applied_membership = decode_value(&value)?;
+        }
+        context.worker.peers.is_stale = true;
+        if self.last.term > self.ballot.term {
+            self.adopt_term(self.last.term, context);
+        }
+        Ok(())
+    }
+
+    pub fn ballot(&self) -> Ballot {
+        self.ballot
+    }
+
+    pub fn last(&self) -> LogPosition {
+        self.last
+    }
+
+    pub fn commit_index(&self) -> u64 {
+        self.commit_index
+    }
+
+    pub fn applied_index(&self) -> u64 {
+        self.applied_index
+    }
+
+    pub fn last_write(&self) -> WriteSequence {
+        self.last_write
+    }
+
+    pub fn membership(&self) -> &Membership {
+        self.unapplied_memberships.last().map_or(&self.applied_membership, |(_, membership)| membership)
+    }
+
+    pub fn is_membership_applied(&self) -> bool {
+        self.unapplied_memberships.is_empty()
+    }
+
+    /// Returns whether this replica is one of two voters, and the other is declared lost.
+    pub fn is_sole_survivor(&self, context: &Context) -> bool {
+        self.membership().find_sole_survivor(|id| context.worker.peers.is_lost(id)) == Some(context.worker.id)
+    }
+
+    pub fn is_durable(&self, context: &Context) -> bool {
+        self.last_write <= context.storage.get_durable_sequence()
+    }
+
+    /// Returns whether this log agrees through `position` with a log that holds it and every committed entry.
+    pub fn contains(&self, position: LogPosition, context: &Context) -> bool {
+        position.index <= self.commit_index
+            || context.storage.get_term(context.shard, position.index) == Some(position.term)
+    }
+
+    pub fn save_ballot(&mut self, ballot: Ballot, context: &mut Context) {
+        if ballot != self.ballot {
+            self.ballot = ballot;
+            let sequence = context.storage.save_metadata(context.shard, encode_value(&ballot).into());
+            self.record_write(sequence, context);
+        }
+    }
+
+    /// Enters `term` with its vote spent, because an earlier incarnation may have voted in it.
+    pub fn adopt_term(&mut self, term: u64, context: &mut Context) {
+        self.save_ballot(Ballot { term, vote: Some(context.worker.id) }, context);
+    }
+
+    /// Replaces the uncommitted entries from the first of `entries` onwards.
+    pub fn append_entries(&mut self, entries: &[LogEntry], context: &mut Context) -> Result<(), StateError> {
+        if !entries.is_empty() {
+            self.record_entries(entries, context)?;
+            let sequence = context.storage.append_entries(context.shard, entries);
+            self.record_write(sequence, context);
+        }
+        Ok(())
+    }
+
+    pub fn commit_through(&mut self, index: u64) {
+        assert!(index <= self.last.index, "commit index {index} is after the last entry {:?}", self.last);
+        self.commit_index = self.commit_index.max(index);
+    }
+
+    /// Applies a bounded part of the committed entries, and sets a timer for the rest.
+    pub fn apply_committed(&mut self, context: &mut Context) -> Result<(), StateError> {
+        if self.applied_index == self.commit_index {
+            return Ok(());
+        }
+        let indexes = self.applied_index + 1..self.commit_index + 1;
+        for entry in context.storage.read_entries(context.shard, indexes, MAX_APPLY_BYTES)? {
+            if entry.kind == MEMBERSHIP_KIND {
+                self.applied_membership = self.unapplied_memberships.remove(0).1;
+            }
+            self.applied_index = entry.position.index;
+            context.storage.apply_entry(context.shard, entry.position, entry.data);
+            context.worker.counters.applied_entries += 1;
+        }
+        if self.applied_index < self.commit_index {
+            context.set_timer(context.now);
+        }
+        Ok(())
+    }
+
+    /// Reads one message of the entries after `previous_index`, through `last_index` at most.
+    pub fn read_segment(
+        &self,
+        previous_index: u64,
+        last_index: u64,
+        context: &Context,
+    ) -> Result<LogSegment, StateError> {
+        let Context { shard, storage, worker, .. } = context;
+        let (commit_index, mut entries) = (self.commit_index, Vec::new());
+        let Some(term) = storage.get_term(*shard, previous_index) else {
+            let previous = storage.get_replica(*shard).compacted;
+            return Ok(LogSegment { previous, commit_index, is_compacted: true, entries });
+        };
+        if previous_index < last_index {
+            entries =
+                storage.read_entries(*shard, previous_index + 1..last_index + 1, worker.options.max_message_bytes)?;
+        }
+        Ok(LogSegment {
+            previous: LogPosition { term, index: previous_index },
+            commit_index,
+            is_compacted: false,
+            entries,
+        })
+    }
+
+    fn record_entries(&mut self, entries: &[LogEntry], context: &mut Context) -> Result<(), StateError> {
+        for entry in entries {
+            let index = entry.position.index;
+            assert!(
+                index > self.commit_index,
+                "entry {index} replaces the log before commit index {}",
+                self.commit_index
+            );
+            while self.unapplied_memberships.pop_if(|(replaced_index, _)| *replaced_index >= index).is_some() {
+                context.worker.peers.is_stale = true;
+            }
+            if entry.kind == MEMBERSHIP_KIND {
+                self.unapplied_memberships.push((index, decode_membership(&entry.data)?));
+                context.worker.peers.is_stale = true;
+            }
+            self.last = entry.position;
+        }
+        Ok(())
+    }
+
+    fn record_write(&mut self, sequence: WriteSequence, context: &mut Context) {
+        self.last_write = sequence;
+        context.worker.disk.record_write(context.shard, sequence);
+    }
+}
+
+/// Returns the data of an entry of [`MEMBERSHIP_KIND`].
+pub fn encode_membership(membership: &Membership) -> Bytes {
+    let mut batch = WriteBatch::default();
+    batch.put(MEMBERSHIP_KEY, &encode_value(membership));
+    batch.into_bytes()
+}
+
+fn decode_membership(data: &[u8]) -> Result<Membership, StateError> {
+    match read_operation(&mut Reader::new(data))? {
+        (MEMBERSHIP_KEY, Operation::Put(value)) => Ok(decode_value(value)?),
+        (key, _) => Err(StateError(format!("a membership entry changes {key:?}"))),
+    }
+}

@@ -1,0 +1,229 @@
+//! The messages between replicators: a `postcard` header, then entry or snapshot data that is never copied.
+
+use bytes::Bytes;
+use kenvat_protocol::ShardId;
+use kenvat_protocol::codec::{DecodeError, Reader, write_value, write_varint};
+use kenvat_protocol::replica_storage::{LogEntry, LogPosition};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::rejoin_rule::Report;
+
+/// The bound on received terms and indexes, below which arithmetic on them cannot overflow.
+const MAX_COUNTER: u64 = 1 << 62;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    Heartbeat(Heartbeat),
+    Group(ShardId, GroupMessage),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// Whether the sender receives the recipient's messages. It is false in a one-way partition.
+    pub is_receiving: bool,
+    pub fitness: Fitness,
+}
+
+/// How suitable a worker is as a leader, best first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Fitness {
+    Healthy,
+    /// It keeps its leaderships, because two followers commit without it, but takes no new ones by choice.
+    SlowDisk,
+    /// It hands over its leaderships, because it is shutting down or its disk has stalled.
+    Resigning,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum GroupMessage {
+    Raft(RaftEnvelope),
+    /// A rejoining replica asks for a [`Report`].
+    Query {
+        nonce: u64,
+    },
+    Report {
+        nonce: u64,
+        report: Box<Report>,
+    },
+    Fetch(Fetch),
+    Fetched {
+        request: Fetch,
+        segment: LogSegment,
+    },
+    ChunkRequest(ChunkId),
+    /// Part of the state at `position`. The last chunk has no data.
+    Chunk {
+        id: ChunkId,
+        position: LogPosition,
+        is_last: bool,
+        #[serde(skip)]
+        data: Bytes,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RaftEnvelope {
+    /// A response repeats the token of its request. See [`crate::incarnation`].
+    pub token: u64,
+    pub term: u64,
+    pub message: RaftMessage,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RaftMessage {
+    Append(LogSegment),
+    /// The log matches the leader's through `index`, and is durable.
+    AppendAccepted {
+        index: u64,
+        commit_index: u64,
+        placement_version: u64,
+    },
+    /// The log does not match the leader's at `index`, and may match at `hint`.
+    AppendRejected {
+        index: u64,
+        hint: LogPosition,
+    },
+    VoteRequest {
+        is_pre_vote: bool,
+        last: LogPosition,
+    },
+    VoteResponse {
+        is_pre_vote: bool,
+        is_granted: bool,
+    },
+    /// The leader asks its successor to campaign, provided that its log ends at `last`.
+    TimeoutNow {
+        last: LogPosition,
+    },
+}
+
+/// Asks for the entries from `next_index` of the log that contains `target`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fetch {
+    pub nonce: u64,
+    pub target: LogPosition,
+    pub next_index: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChunkId {
+    /// Chosen at random by the receiver of the snapshot.
+    pub transfer: u64,
+    pub index: u64,
+}
+
+/// Consecutive entries of the sender's log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogSegment {
+    pub previous: LogPosition,
+    pub commit_index: u64,
+    /// The sender has compacted its log through `previous`, so a receiver without that position needs a snapshot.
+    pub is_compacted: bool,
+    #[serde(skip)]
+    pub entries: Vec<LogEntry>,
+}
+
+impl LogSegment {
+    pub fn last_index(&self) -> u64 {
+        self.previous.index + self.entries.len() as u64
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.entries.iter().map(|entry| size_of::<LogEntry>() + entry.data.len()).sum()
+    }
+
+    fn decode_entries(&mut self, input: &Bytes, reader: &mut Reader<'_>) -> Result<(), DecodeError> {
+        check_position(self.previous)?;
+        let mut headers = SmallVec::<[_; 8]>::new();
+        for _ in 0..reader.read_varint()? {
+            headers.push((reader.read_varint_u32()?, reader.read_u8()?, reader.read_varint_u32()?));
+        }
+        let mut position = self.previous;
+        self.entries.reserve_exact(headers.len());
+        for (term_increase, kind, length) in headers {
+            position = LogPosition { term: position.term + u64::from(term_increase), index: position.index + 1 };
+            self.entries.push(LogEntry { position, kind, data: input.slice_ref(reader.read_exact(length as usize)?) });
+        }
+        Ok(())
+    }
+}
+
+impl RaftEnvelope {
+    /// Returns whether this acknowledgment makes `earlier`, which has the same recipient, redundant.
+    pub fn supersedes(&self, earlier: &Self) -> bool {
+        use RaftMessage::AppendAccepted;
+        let (AppendAccepted { index, .. }, AppendAccepted { index: earlier_index, .. }) =
+            (&self.message, &earlier.message)
+        else {
+            return false;
+        };
+        (self.token, self.term) == (earlier.token, earlier.term) && index >= earlier_index
+    }
+}
+
+impl RaftMessage {
+    pub fn is_response(&self) -> bool {
+        matches!(self, Self::AppendAccepted { .. } | Self::AppendRejected { .. } | Self::VoteResponse { .. })
+    }
+}
+
+impl Message {
+    /// Returns the parts of the encoding. The first is `header`, which is overwritten.
+    pub fn encode<'a>(&'a self, header: &'a mut Vec<u8>) -> SmallVec<[&'a [u8]; 8]> {
+        header.clear();
+        write_value(header, self);
+        let mut parts = SmallVec::<[&[u8]; 8]>::from_slice(&[&[]]);
+        match self {
+            Self::Group(
+                _,
+                GroupMessage::Raft(RaftEnvelope { message: RaftMessage::Append(segment), .. })
+                | GroupMessage::Fetched { segment, .. },
+            ) => {
+                write_varint(header, segment.entries.len() as u64);
+                let mut term = segment.previous.term;
+                for entry in &segment.entries {
+                    write_varint(header, entry.position.term - term);
+                    header.push(entry.kind);
+                    write_varint(header, entry.data.len() as u64);
+                    parts.push(&entry.data);
+                    term = entry.position.term;
+                }
+            }
+            Self::Group(_, GroupMessage::Chunk { data, .. }) => parts.push(data),
+            _ => {}
+        }
+        parts[0] = header;
+        parts
+    }
+
+    pub fn decode(input: &Bytes) -> Result<Self, DecodeError> {
+        let mut reader = Reader::new(input);
+        let mut message: Self = reader.read_value()?;
+        let Self::Group(_, group_message) = &mut message else { return Ok(message) };
+        match group_message {
+            // The raft crate takes a message of term 0 for a local one.
+            GroupMessage::Raft(RaftEnvelope { term, .. }) if !(1..MAX_COUNTER).contains(term) => {
+                return Err(DecodeError::InvalidValue { field: "term", value: *term });
+            }
+            GroupMessage::Raft(RaftEnvelope { message: RaftMessage::Append(segment), .. })
+            | GroupMessage::Fetched { segment, .. } => {
+                segment.decode_entries(input, &mut reader)?;
+            }
+            GroupMessage::Chunk { data, .. } => *data = input.slice_ref(reader.remaining()),
+            _ => {}
+        }
+        Ok(message)
+    }
+}
+
+/// Rejects term 0 at a real index, which the raft crate would match against any index that it lacks.
+fn check_position(position: LogPosition) -> Result<(), DecodeError> {
+    if position.index >= MAX_COUNTER {
+        return Err(DecodeError::InvalidValue { field: "log index", value: position.index });
+    }
+    if position.term >= MAX_COUNTER || (position.term == 0) != (position.index == 0) {
+        return Err(DecodeError::InvalidValue { field: "log term", value: position.term });
+    }
+    Ok(())
+}

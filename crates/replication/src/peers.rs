@@ -1,0 +1,153 @@
+//! The failure detector, which works per pair of workers and serves all their groups.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kenvat_protocol::{NodeId, WorkerId};
+
+use crate::message::{Fitness, Heartbeat, Message};
+
+/// The workers with which this one shares a group. Any other worker counts as reachable and healthy.
+pub struct Peers {
+    timeout_ticks: u32,
+    peers: BTreeMap<WorkerId, Peer>,
+    lost_nodes: BTreeSet<NodeId>,
+    /// The members of a group have changed, so [`Self::set_peers`] is due.
+    pub is_stale: bool,
+    /// A peer's reachability or fitness has changed, so every replica must advance.
+    pub has_changed: bool,
+    /// [`Self::send_heartbeats`] is due before the next tick.
+    pub is_heartbeat_due: bool,
+}
+
+struct Peer {
+    silent_ticks: u32,
+    is_link_closed: bool,
+    last_heartbeat: Heartbeat,
+    inflight_bytes: usize,
+}
+
+impl Peer {
+    const NEW: Self = Self {
+        silent_ticks: 0,
+        is_link_closed: false,
+        last_heartbeat: Heartbeat { is_receiving: true, fitness: Fitness::Healthy },
+        inflight_bytes: 0,
+    };
+
+    /// Returns `None` if the peer is unreachable in either direction.
+    fn get_fitness(&self, timeout_ticks: u32) -> Option<Fitness> {
+        let is_reachable =
+            !self.is_link_closed && self.silent_ticks < timeout_ticks && self.last_heartbeat.is_receiving;
+        is_reachable.then_some(self.last_heartbeat.fitness)
+    }
+}
+
+impl Peers {
+    pub fn new(timeout_ticks: u32) -> Self {
+        Self {
+            timeout_ticks,
+            peers: BTreeMap::new(),
+            lost_nodes: BTreeSet::new(),
+            is_stale: false,
+            has_changed: false,
+            is_heartbeat_due: false,
+        }
+    }
+
+    pub fn set_peers(&mut self, ids: BTreeSet<WorkerId>) {
+        self.peers.retain(|id, _| ids.contains(id));
+        for id in ids {
+            self.peers.entry(id).or_insert_with(|| {
+                self.is_heartbeat_due = true;
+                Peer::NEW
+            });
+        }
+        self.is_stale = false;
+    }
+
+    pub fn contains(&self, id: WorkerId) -> bool {
+        self.peers.contains_key(&id)
+    }
+
+    pub fn is_reachable(&self, id: WorkerId) -> bool {
+        !self.is_lost(id) && self.get_peer(id).get_fitness(self.timeout_ticks).is_some()
+    }
+
+    pub fn count_unreachable(&self) -> usize {
+        self.peers.keys().filter(|&&id| !self.is_reachable(id)).count()
+    }
+
+    pub fn get_fitness(&self, id: WorkerId) -> Fitness {
+        self.get_peer(id).last_heartbeat.fitness
+    }
+
+    pub fn get_silent_ticks(&self, id: WorkerId) -> u32 {
+        if self.is_lost(id) { u32::MAX } else { self.get_peer(id).silent_ticks }
+    }
+
+    pub fn is_lost(&self, id: WorkerId) -> bool {
+        self.lost_nodes.contains(&id.node())
+    }
+
+    /// Returns whether `node` was not lost before.
+    pub fn declare_lost(&mut self, node: NodeId) -> bool {
+        let is_new = self.lost_nodes.insert(node);
+        self.has_changed |= is_new;
+        is_new
+    }
+
+    pub fn get_inflight_bytes(&self, id: WorkerId) -> usize {
+        self.get_peer(id).inflight_bytes
+    }
+
+    pub fn add_inflight_bytes(&mut self, id: WorkerId, change_bytes: isize) {
+        if let Some(peer) = self.peers.get_mut(&id) {
+            peer.inflight_bytes = peer.inflight_bytes.saturating_add_signed(change_bytes);
+        }
+    }
+
+    pub fn record_message(&mut self, from: WorkerId, message: &Message) {
+        // The peer ignores this worker until it learns that its messages arrive again.
+        self.is_heartbeat_due |= self.get_peer(from).silent_ticks >= self.timeout_ticks;
+        self.update_peer(from, |peer| {
+            peer.silent_ticks = 0;
+            peer.is_link_closed = false;
+            if let Message::Heartbeat(heartbeat) = message {
+                peer.last_heartbeat = *heartbeat;
+            }
+        });
+    }
+
+    pub fn set_link_closed(&mut self, id: WorkerId, is_closed: bool) {
+        self.is_heartbeat_due |= !is_closed && self.contains(id);
+        self.update_peer(id, |peer| peer.is_link_closed = is_closed);
+    }
+
+    pub fn handle_tick(&mut self) {
+        for peer in self.peers.values_mut() {
+            peer.silent_ticks = peer.silent_ticks.saturating_add(1);
+            self.has_changed |= peer.silent_ticks == self.timeout_ticks;
+        }
+        self.is_heartbeat_due = true;
+    }
+
+    pub fn send_heartbeats(&mut self, fitness: Fitness, outbox: &mut Vec<(WorkerId, Message)>) {
+        self.is_heartbeat_due = false;
+        for (&id, peer) in self.peers.iter().filter(|(id, _)| !self.is_lost(**id)) {
+            let is_receiving = peer.silent_ticks < self.timeout_ticks;
+            outbox.push((id, Message::Heartbeat(Heartbeat { is_receiving, fitness })));
+        }
+    }
+
+    fn get_peer(&self, id: WorkerId) -> &Peer {
+        self.peers.get(&id).unwrap_or(&Peer::NEW)
+    }
+
+    fn update_peer(&mut self, id: WorkerId, update: impl FnOnce(&mut Peer)) {
+        if let Some(peer) = self.peers.get_mut(&id) {
+            let previous_fitness = peer.get_fitness(self.timeout_ticks);
+            update(peer);
+            self.has_changed |= peer.get_fitness(self.timeout_ticks) != previous_fitness;
+        }
+    }
+}

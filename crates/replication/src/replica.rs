@@ -1,0 +1,263 @@
+//! One worker's replica of one shard. It rejoins, then takes part in Raft, and in both phases serves its peers.
+
+use kenvat_protocol::cluster::Placement;
+use kenvat_protocol::state::StateError;
+use kenvat_protocol::status::{ReplicaRole, ReplicaStatus};
+use kenvat_protocol::{ShardId, WorkerId};
+
+use crate::consensus::StateRole;
+use crate::context::{Context, WorkerState};
+use crate::leader::Leader;
+use crate::log::ReplicaLog;
+use crate::message::{Fitness, GroupMessage, RaftMessage};
+use crate::participant::Participant;
+use crate::rejoin::{Rejoin, create_report};
+use crate::snapshot::{Download, DownloadState};
+use crate::source::Source;
+
+pub struct Replica {
+    pub placement: Placement,
+    log: ReplicaLog,
+    phase: Phase,
+    source: Source,
+    download: Option<Download>,
+}
+
+enum Phase {
+    Rejoining(Box<Rejoin>),
+    Participating(Box<Participant>),
+}
+
+impl Replica {
+    /// Returns an empty replica, on which [`Self::load_log`] is due.
+    pub fn new(placement: Placement, context: &mut Context) -> Self {
+        let phase = Phase::Rejoining(Box::new(Rejoin::new(context)));
+        Self { placement, log: ReplicaLog::default(), phase, source: Source::default(), download: None }
+    }
+
+    pub fn load_log(&mut self, context: &mut Context) -> Result<(), StateError> {
+        self.log = ReplicaLog::load(context)?;
+        Ok(())
+    }
+
+    /// Erases the stored replica, and rejoins as a new, empty incarnation.
+    pub fn erase(&mut self, context: &mut Context) {
+        self.restart_rejoin(context);
+        self.source.close(context);
+        if let Some(download) = self.download.take() {
+            download.close(context);
+        }
+        self.log = ReplicaLog::default();
+        context.storage.remove_replica(context.shard);
+        context.worker.peers.is_stale = true;
+    }
+
+    /// The lost voter may have promoted the transitional replica and committed with it, which a rejoin finds out.
+    pub fn handle_lost_node(&mut self, context: &mut Context) {
+        if self.log.is_sole_survivor(context) {
+            self.restart_rejoin(context);
+        }
+    }
+
+    pub fn handle_message(
+        &mut self,
+        from: WorkerId,
+        message: GroupMessage,
+        context: &mut Context,
+    ) -> Result<(), StateError> {
+        if self.is_installing() && !matches!(message, GroupMessage::Query { .. } | GroupMessage::Report { .. }) {
+            return Ok(());
+        }
+        let mut is_snapshot_needed = false;
+        match (message, &mut self.phase) {
+            (GroupMessage::Raft(envelope), Phase::Participating(participant)) => {
+                participant.handle_message(from, &envelope, &self.placement, &mut self.log, context)?;
+                if let RaftMessage::Append(segment) = &envelope.message {
+                    is_snapshot_needed = segment.is_compacted && !self.log.contains(segment.previous, context);
+                }
+            }
+            (GroupMessage::Raft(_), Phase::Rejoining(rejoin)) => rejoin.add_peer(from, context),
+            (GroupMessage::Query { nonce }, _) => self.handle_query(from, nonce, context),
+            (GroupMessage::Report { nonce, report }, Phase::Rejoining(rejoin)) => {
+                rejoin.handle_report(from, nonce, *report, context)
+            }
+            (GroupMessage::Fetched { request, segment }, Phase::Rejoining(rejoin)) => {
+                is_snapshot_needed = rejoin.handle_segment(request, &segment, &mut self.log, context)?;
+            }
+            (GroupMessage::Report { .. } | GroupMessage::Fetched { .. }, Phase::Participating(_)) => {}
+            (GroupMessage::Fetch(fetch), _) => self.source.handle_fetch(from, fetch),
+            (GroupMessage::ChunkRequest(id), _) => self.source.handle_chunk_request(from, id, context)?,
+            (GroupMessage::Chunk { id, position, is_last, data }, _) => {
+                if let Some(download) = &mut self.download {
+                    download.handle_chunk(id, position, (!is_last).then_some(data), &self.log, context);
+                }
+            }
+        }
+        if is_snapshot_needed && self.download.is_none() {
+            self.download = Download::open(from, context);
+        }
+        Ok(())
+    }
+
+    pub fn handle_tick(&mut self, context: &mut Context) {
+        if let Some(download) = &mut self.download {
+            download.handle_tick(context);
+        }
+        match &mut self.phase {
+            Phase::Rejoining(rejoin) => {
+                if self.download.is_none() {
+                    rejoin.handle_tick(&self.log, context);
+                }
+                self.source.handle_tick(|_| false, context);
+            }
+            Phase::Participating(participant) => {
+                participant.handle_tick(&self.log, context);
+                self.source.handle_tick(|peer| participant.is_catching_up(peer, &self.log), context);
+            }
+        }
+    }
+
+    pub fn advance(&mut self, context: &mut Context) -> Result<(), StateError> {
+        self.advance_download(context)?;
+        if self.is_installing() {
+            return Ok(());
+        }
+        self.source.advance(&self.placement, &self.log, context)?;
+        if let Phase::Rejoining(rejoin) = &mut self.phase
+            && rejoin.advance(&self.placement, &mut self.log, context)?
+        {
+            tracing::debug!(shard = %context.shard, last = ?self.log.last(), "rejoined");
+            context.worker.counters.rejoins += 1;
+            self.phase = Phase::Participating(Box::new(Participant::new(&self.log, context)));
+        }
+        match &mut self.phase {
+            Phase::Rejoining(_) => Ok(()),
+            Phase::Participating(participant) => participant.advance(&self.placement, &mut self.log, context),
+        }
+    }
+
+    /// Returns whether the replica needs no ticks.
+    pub fn is_idle(&self, context: &Context) -> bool {
+        self.download.is_none()
+            && self.source.is_idle()
+            && self.participant().is_some_and(|Participant { leader, consensus, .. }| {
+                leader.as_ref().is_none_or(|leader| leader.is_idle(consensus, &self.log, context))
+            })
+    }
+
+    pub fn is_rejoining(&self) -> bool {
+        self.participant().is_none()
+    }
+
+    pub fn leader(&self) -> Option<&Leader> {
+        self.participant()?.leader.as_ref()
+    }
+
+    pub fn leader_mut(&mut self) -> Option<&mut Leader> {
+        match &mut self.phase {
+            Phase::Rejoining(_) => None,
+            Phase::Participating(participant) => participant.leader.as_mut(),
+        }
+    }
+
+    /// Returns the workers whose failure matters to this replica, possibly with repetitions.
+    pub fn list_peers(&self) -> impl Iterator<Item = WorkerId> {
+        self.placement.members().chain(self.log.membership().members()).chain(self.get_leader_id())
+    }
+
+    pub fn is_placement_reached(&self) -> bool {
+        let membership = self.log.membership();
+        self.leader().is_some_and(Leader::is_serving)
+            && self.log.is_membership_applied()
+            && membership.placement_version == self.placement.version
+            && membership.is_target_reached()
+    }
+
+    /// Returns whether the group has another leader, or has no replica to which this worker could hand over.
+    pub fn can_shut_down(&self, worker: &WorkerState) -> bool {
+        let is_successor =
+            |id| id != worker.id && worker.peers.is_reachable(id) && worker.peers.get_fitness(id) != Fitness::Resigning;
+        let has_other_leader = self.get_leader_id().is_some_and(|leader| leader != worker.id);
+        self.is_rejoining() || has_other_leader || !self.log.membership().has_quorum(is_successor)
+    }
+
+    pub fn get_status(&self, shard: ShardId, id: WorkerId) -> ReplicaStatus {
+        let membership = self.log.membership();
+        let mut awaited_peers = Vec::new();
+        let role = match &self.phase {
+            Phase::Rejoining(rejoin) => {
+                awaited_peers = rejoin.awaited_peers.to_vec();
+                ReplicaRole::Rejoining
+            }
+            Phase::Participating(participant) => match participant.consensus.role() {
+                StateRole::Leader => ReplicaRole::Leader,
+                StateRole::Candidate | StateRole::PreCandidate => ReplicaRole::Candidate,
+                StateRole::Follower if membership.voters.contains(&id) => ReplicaRole::Follower,
+                StateRole::Follower => ReplicaRole::Learner,
+            },
+        };
+        ReplicaStatus {
+            shard,
+            role,
+            term: self.log.ballot().term,
+            leader: self.get_leader_id(),
+            last_index: self.log.last().index,
+            applied_index: self.log.applied_index(),
+            voters: membership.voters.to_vec(),
+            learners: membership.learners().collect(),
+            awaited_peers,
+        }
+    }
+
+    fn participant(&self) -> Option<&Participant> {
+        match &self.phase {
+            Phase::Rejoining(_) => None,
+            Phase::Participating(participant) => Some(participant),
+        }
+    }
+
+    fn get_leader_id(&self) -> Option<WorkerId> {
+        self.participant()?.consensus.leader()
+    }
+
+    fn is_installing(&self) -> bool {
+        self.download.as_ref().is_some_and(Download::is_installing)
+    }
+
+    fn restart_rejoin(&mut self, context: &mut Context) {
+        if let Phase::Participating(participant) = &mut self.phase {
+            participant.end_leadership(context);
+        }
+        self.phase = Phase::Rejoining(Box::new(Rejoin::new(context)));
+    }
+
+    fn handle_query(&mut self, from: WorkerId, nonce: u64, context: &mut Context) {
+        let report = Box::new(create_report(&self.log, &self.placement));
+        context.send_message(from, GroupMessage::Report { nonce, report });
+        match &mut self.phase {
+            Phase::Rejoining(rejoin) => rejoin.handle_query(from, context),
+            Phase::Participating(participant) => participant.handle_query(from, nonce, context),
+        }
+    }
+
+    fn advance_download(&mut self, context: &mut Context) -> Result<(), StateError> {
+        let Some(state) = self.download.as_mut().map(|download| download.advance(context)) else { return Ok(()) };
+        if let Some(download) =
+            self.download.take_if(|_| matches!(state, DownloadState::Installed | DownloadState::Abandoned))
+        {
+            download.close(context);
+        }
+        if state == DownloadState::Installed {
+            self.source.close(context);
+            self.log.reset_to_applied_state(context)?;
+            match &mut self.phase {
+                Phase::Rejoining(rejoin) => rejoin.handle_snapshot(),
+                Phase::Participating(participant) => {
+                    participant.end_leadership(context);
+                    **participant = Participant::new(&self.log, context);
+                }
+            }
+        }
+        Ok(())
+    }
+}

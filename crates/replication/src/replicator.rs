@@ -1,0 +1,302 @@
+//! Routes a worker's inputs to its replicas, and advances only those that have work.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, VecDeque};
+
+use bytes::Bytes;
+use kenvat_protocol::cluster::Placement;
+use kenvat_protocol::replica_storage::ReplicaStorage;
+use kenvat_protocol::state::StateError;
+use kenvat_protocol::status::{Metrics, ReplicaStatus, add_metric};
+use kenvat_protocol::{BatchId, HashMap, HashSet, NodeId, ShardId, Timestamp, WorkerId};
+
+use crate::context::{Context, WorkerState};
+use crate::leader::Leader;
+use crate::message::{Fitness, Message};
+use crate::replica::Replica;
+use crate::{Event, ReplicationOptions, Transport};
+
+/// All Raft groups of one worker.
+///
+/// After any input, including a disk completion, call [`Self::advance`]. Drain [`Self::poll_event`] before proposing.
+pub struct Replicator {
+    worker: WorkerState,
+    replicas: HashMap<ShardId, Replica>,
+    /// The replicas that the next `advance` runs.
+    ready_shards: ShardQueue,
+    /// The replicas that the next tick runs: those that have advanced since they were last found idle.
+    active_shards: ShardQueue,
+    next_tick: Timestamp,
+    is_shutting_down: bool,
+    has_new_lost_node: bool,
+    header_buffer: Vec<u8>,
+}
+
+/// A queue without duplicates.
+#[derive(Default)]
+struct ShardQueue {
+    order: VecDeque<ShardId>,
+    members: HashSet<ShardId>,
+}
+
+impl ShardQueue {
+    fn push(&mut self, shard: ShardId) {
+        if self.members.insert(shard) {
+            self.order.push_back(shard);
+        }
+    }
+
+    fn pop(&mut self) -> Option<ShardId> {
+        self.order.pop_front().inspect(|shard| _ = self.members.remove(shard))
+    }
+}
+
+impl Replicator {
+    /// `incarnation` must be random, and differ on every start.
+    pub fn new(id: WorkerId, incarnation: u64, options: ReplicationOptions, now: Timestamp) -> Self {
+        Self {
+            next_tick: now + options.tick_interval,
+            worker: WorkerState::new(id, incarnation, options),
+            replicas: HashMap::default(),
+            ready_shards: ShardQueue::default(),
+            active_shards: ShardQueue::default(),
+            is_shutting_down: false,
+            has_new_lost_node: false,
+            header_buffer: Vec::new(),
+        }
+    }
+
+    /// Starts the local replica of `shard` if it is not running, and sets the placement to which its group converges.
+    ///
+    /// `replicas` and `version` must not change before `is_initialized`, since every replica writes the first entry.
+    pub fn set_placement(
+        &mut self,
+        shard: ShardId,
+        placement: &Placement,
+        now: Timestamp,
+        storage: &mut dyn ReplicaStorage,
+    ) {
+        match self.replicas.get_mut(&shard) {
+            Some(replica) if replica.placement == *placement || replica.placement.version > placement.version => return,
+            Some(replica) => replica.placement = placement.clone(),
+            None => {
+                let context = &mut Context { shard, now, storage, worker: &mut self.worker };
+                self.replicas.insert(shard, Replica::new(placement.clone(), context));
+                self.run_replica(shard, now, storage, Replica::load_log);
+            }
+        }
+        self.worker.peers.is_stale = true;
+        self.ready_shards.push(shard);
+    }
+
+    /// Erases the local replica. Its group must have reached a placement that excludes this worker.
+    pub fn remove_replica(&mut self, shard: ShardId, storage: &mut dyn ReplicaStorage) {
+        match self.replicas.remove(&shard) {
+            Some(mut replica) => {
+                replica.erase(&mut Context { shard, now: Timestamp::ZERO, storage, worker: &mut self.worker })
+            }
+            None => _ = storage.remove_replica(shard),
+        }
+    }
+
+    /// Discards the damaged local replica and copies it again from its peers.
+    pub fn repair_replica(&mut self, shard: ShardId, now: Timestamp, storage: &mut dyn ReplicaStorage) {
+        if !self.replicas.contains_key(&shard) {
+            storage.remove_replica(shard);
+        }
+        self.run_replica(shard, now, storage, |_, _| Err(StateError("it was reported as damaged".into())));
+    }
+
+    /// Fences `node` and stops waiting for it. It must have stopped for good. Repeat the call after every start.
+    pub fn declare_lost(&mut self, node: NodeId, _now: Timestamp) {
+        self.has_new_lost_node |= self.worker.peers.declare_lost(node);
+    }
+
+    pub fn handle_message(&mut self, from: WorkerId, message: Bytes, now: Timestamp, storage: &mut dyn ReplicaStorage) {
+        if from == self.worker.id || self.worker.peers.is_lost(from) {
+            return;
+        }
+        match Message::decode(&message) {
+            Ok(message) => {
+                self.worker.peers.record_message(from, &message);
+                if let Message::Group(shard, message) = message {
+                    self.run_replica(shard, now, storage, |replica, context| {
+                        replica.handle_message(from, message, context)
+                    });
+                    self.ready_shards.push(shard);
+                }
+            }
+            Err(error) => {
+                tracing::warn!(%from, %error, "dropped a malformed replication message");
+                self.worker.counters.malformed_messages += 1;
+            }
+        }
+    }
+
+    pub fn handle_link_opened(&mut self, peer: WorkerId, _now: Timestamp) {
+        self.worker.peers.set_link_closed(peer, false);
+    }
+
+    /// Treats `peer` as failed until its link opens or a message from it arrives.
+    pub fn handle_link_closed(&mut self, peer: WorkerId, _now: Timestamp) {
+        self.worker.peers.set_link_closed(peer, true);
+    }
+
+    pub fn next_deadline(&self) -> Timestamp {
+        let peers = &self.worker.peers;
+        if !self.ready_shards.order.is_empty() || peers.is_stale || peers.has_changed || peers.is_heartbeat_due {
+            return Timestamp::ZERO;
+        }
+        let next_timer = self.worker.timers.peek().map_or(Timestamp::MAX, |Reverse((deadline, _))| *deadline);
+        self.next_tick.min(next_timer).min(self.worker.budget.next_deadline())
+    }
+
+    /// Queues the encoded write batch `data`. It commits after all earlier ones, unless [`Event::LostLeadership`] follows.
+    ///
+    /// The caller bounds the queue with [`Self::get_uncommitted`].
+    pub fn propose(&mut self, shard: ShardId, batch: BatchId, data: Bytes) {
+        if let Some(leader) = self.replicas.get_mut(&shard).and_then(Replica::leader_mut) {
+            leader.propose(batch, data);
+            self.ready_shards.push(shard);
+        }
+    }
+
+    /// Returns the count and the total bytes of the batches that are proposed and not yet reported as committed.
+    pub fn get_uncommitted(&self, shard: ShardId) -> (usize, usize) {
+        self.replicas.get(&shard).and_then(Replica::leader).map_or((0, 0), Leader::get_uncommitted)
+    }
+
+    /// Runs timers, appends proposals, applies committed entries and sends messages.
+    pub fn advance(&mut self, now: Timestamp, storage: &mut dyn ReplicaStorage, transport: &mut dyn Transport) {
+        let durable = storage.get_durable_sequence();
+        while let Some(shard) = self.worker.disk.poll_durable_shard(durable) {
+            self.ready_shards.push(shard);
+        }
+        while let Some(&Reverse((deadline, shard))) = self.worker.timers.peek()
+            && deadline <= now
+        {
+            self.worker.timers.pop();
+            self.ready_shards.push(shard);
+        }
+        // Storage has no event for the progress of an installation.
+        self.worker.downloading_shards.iter().for_each(|&shard| self.ready_shards.push(shard));
+        if now >= self.next_tick {
+            self.handle_tick(now, storage);
+        }
+        self.advance_peers(now, storage);
+        while let Some(shard) = self.worker.budget.poll_waiting_shard(now).or_else(|| self.ready_shards.pop()) {
+            self.run_replica(shard, now, storage, Replica::advance);
+            self.active_shards.push(shard);
+        }
+        for (to, message) in self.worker.outbox.drain(..).filter(|(to, _)| !self.worker.peers.is_lost(*to)) {
+            let parts = message.encode(&mut self.header_buffer);
+            self.worker.counters.sent_messages += 1;
+            self.worker.counters.sent_bytes += parts.iter().map(|part| part.len() as u64).sum::<u64>();
+            transport.send_message(to, &parts);
+        }
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.worker.events.pop_front()
+    }
+
+    /// Returns whether this worker leads `shard`, and the committed voters are exactly the replicas of its placement.
+    pub fn is_placement_reached(&self, shard: ShardId) -> bool {
+        self.replicas.get(&shard).is_some_and(Replica::is_placement_reached)
+    }
+
+    /// Hands over all leaderships.
+    pub fn begin_shutdown(&mut self) {
+        self.is_shutting_down = true;
+        self.set_fitness(Fitness::Resigning);
+    }
+
+    /// Returns whether every group that can continue without this worker has another leader.
+    pub fn is_shutdown_complete(&self) -> bool {
+        self.is_shutting_down && self.replicas.values().all(|replica| replica.can_shut_down(&self.worker))
+    }
+
+    pub fn get_status(&self) -> Vec<ReplicaStatus> {
+        self.list_shards().into_iter().map(|shard| self.replicas[&shard].get_status(shard, self.worker.id)).collect()
+    }
+
+    pub fn collect_metrics(&self, metrics: &mut Metrics) {
+        self.worker.counters.collect_metrics(metrics);
+        let leaders = self.replicas.values().filter_map(Replica::leader);
+        for (name, value) in [
+            ("replication_replicas", self.replicas.len()),
+            ("replication_active_replicas", self.active_shards.order.len()),
+            ("replication_rejoining_replicas", self.replicas.values().filter(|replica| replica.is_rejoining()).count()),
+            ("replication_leaders", leaders.clone().count()),
+            ("replication_uncommitted_bytes", leaders.map(|leader| leader.get_uncommitted().1).sum()),
+            ("replication_snapshot_downloads", self.worker.downloading_shards.len()),
+            ("replication_unreachable_peers", self.worker.peers.count_unreachable()),
+        ] {
+            add_metric(metrics, name, value as u64);
+        }
+    }
+
+    fn list_shards(&self) -> BTreeSet<ShardId> {
+        self.replicas.keys().copied().collect()
+    }
+
+    /// Runs `action` on the replica of `shard`, if there is one, and repairs the replica if the action fails.
+    fn run_replica(
+        &mut self,
+        shard: ShardId,
+        now: Timestamp,
+        storage: &mut dyn ReplicaStorage,
+        action: impl FnOnce(&mut Replica, &mut Context) -> Result<(), StateError>,
+    ) {
+        let Some(replica) = self.replicas.get_mut(&shard) else { return };
+        let context = &mut Context { shard, now, storage, worker: &mut self.worker };
+        if let Err(error) = action(replica, context) {
+            tracing::error!(%shard, %error, "discarding the replica to repair it from its peers");
+            replica.erase(context);
+            self.worker.counters.repairs += 1;
+            self.ready_shards.push(shard);
+        }
+    }
+
+    fn handle_tick(&mut self, now: Timestamp, storage: &mut dyn ReplicaStorage) {
+        self.next_tick = now + self.worker.options.tick_interval;
+        self.worker.has_started_handover = false;
+        self.worker.peers.handle_tick();
+        let disk_fitness = self.worker.disk.handle_tick();
+        if !self.is_shutting_down {
+            self.set_fitness(disk_fitness);
+        }
+        while let Some(shard) = self.active_shards.pop() {
+            let context = &mut Context { shard, now, storage, worker: &mut self.worker };
+            if let Some(replica) = self.replicas.get_mut(&shard).filter(|replica| !replica.is_idle(context)) {
+                replica.handle_tick(context);
+                self.ready_shards.push(shard);
+            }
+        }
+    }
+
+    fn set_fitness(&mut self, fitness: Fitness) {
+        if std::mem::replace(&mut self.worker.fitness, fitness) != fitness {
+            self.worker.peers.has_changed = true;
+            self.worker.peers.is_heartbeat_due = true;
+        }
+    }
+
+    fn advance_peers(&mut self, now: Timestamp, storage: &mut dyn ReplicaStorage) {
+        if std::mem::take(&mut self.has_new_lost_node) {
+            for (&shard, replica) in &mut self.replicas {
+                replica.handle_lost_node(&mut Context { shard, now, storage, worker: &mut self.worker });
+            }
+        }
+        let WorkerState { id, peers, fitness, outbox, .. } = &mut self.worker;
+        if peers.is_stale {
+            peers.set_peers(self.replicas.values().flat_map(Replica::list_peers).filter(|peer| peer != id).collect());
+        }
+        if std::mem::take(&mut peers.has_changed) {
+            self.replicas.keys().for_each(|&shard| self.ready_shards.push(shard));
+        }
+        if peers.is_heartbeat_due {
+            peers.send_heartbeats(*fitness, outbox);
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! Serves the entries and snapshots that peers request, within the catch-up budget. Any replica is a source.
+
+use std::collections::BTreeMap;
+
+use kenvat_protocol::WorkerId;
+use kenvat_protocol::cluster::Placement;
+use kenvat_protocol::state::StateError;
+
+use crate::context::Context;
+use crate::log::ReplicaLog;
+use crate::message::{ChunkId, Fetch, GroupMessage};
+use crate::rejoin::create_report;
+use crate::snapshot::Upload;
+
+/// Holds at most one fetch and one upload per peer.
+#[derive(Default)]
+pub struct Source {
+    fetches: BTreeMap<WorkerId, Fetch>,
+    uploads: BTreeMap<WorkerId, Upload>,
+}
+
+impl Source {
+    pub fn close(&mut self, context: &mut Context) {
+        std::mem::take(self).uploads.into_values().for_each(|upload| upload.close(context));
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.uploads.is_empty()
+    }
+
+    pub fn handle_fetch(&mut self, from: WorkerId, fetch: Fetch) {
+        self.fetches.insert(from, fetch);
+    }
+
+    pub fn handle_chunk_request(
+        &mut self,
+        from: WorkerId,
+        id: ChunkId,
+        context: &mut Context,
+    ) -> Result<(), StateError> {
+        if let Some(upload) = self.uploads.get_mut(&from).filter(|upload| upload.transfer() == id.transfer) {
+            upload.handle_request(id.index);
+        } else if id.index == 0
+            && let Some(replaced) = self.uploads.insert(from, Upload::open(id.transfer, context)?)
+        {
+            replaced.close(context);
+        }
+        Ok(())
+    }
+
+    /// Closes idle uploads, except those whose receiver still needs the log that they pin.
+    pub fn handle_tick(&mut self, is_catching_up: impl Fn(WorkerId) -> bool, context: &mut Context) {
+        let expired_uploads =
+            self.uploads.extract_if(.., |&receiver, upload| !is_catching_up(receiver) && upload.handle_tick());
+        expired_uploads.for_each(|(_, upload)| upload.close(context));
+    }
+
+    pub fn advance(
+        &mut self,
+        placement: &Placement,
+        log: &ReplicaLog,
+        context: &mut Context,
+    ) -> Result<(), StateError> {
+        while let Some(entry) = self.fetches.first_entry()
+            && context.request_catch_up()
+        {
+            let (peer, request) = entry.remove_entry();
+            let Fetch { nonce, target, next_index } = request;
+            let response = if context.storage.get_term(context.shard, target.index) == Some(target.term) {
+                let segment =
+                    log.read_segment(next_index.saturating_sub(1).min(target.index), target.index, context)?;
+                context.charge_catch_up(segment.size_bytes());
+                GroupMessage::Fetched { request, segment }
+            } else {
+                // The target was replaced, lost or compacted, so the peer needs a new one.
+                GroupMessage::Report { nonce, report: Box::new(create_report(log, placement)) }
+            };
+            context.send_message(peer, response);
+        }
+        self.uploads.iter_mut().try_for_each(|(&receiver, upload)| upload.advance(receiver, context))
+    }
+}
