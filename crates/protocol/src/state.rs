@@ -3,11 +3,12 @@
 use std::ops::{ControlFlow, RangeInclusive};
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use crate::codec::{DecodeError, Reader, write_bytes, write_varint};
 
 /// A key, ordered by table and then by parts. Table 0 belongs to replication.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct StateKey {
     pub table: u8,
     pub parts: [u64; 3],
@@ -32,6 +33,29 @@ pub enum Operation<'a> {
     /// Appends a [patch](crate::patch) to the value, which is absent or a patch. A read returns an equivalent patch.
     Patch(&'a [u8]),
     Delete,
+}
+
+impl<'a> Operation<'a> {
+    pub fn is_patch(&self) -> bool {
+        matches!(self, Self::Patch(_))
+    }
+
+    /// Returns the value or patch. That of a deletion is empty.
+    pub fn value(self) -> &'a [u8] {
+        match self {
+            Self::Put(value) | Self::Patch(value) => value,
+            Self::Delete => &[],
+        }
+    }
+
+    /// Returns the same kind of operation with another value.
+    pub fn with_value(self, value: &[u8]) -> Operation<'_> {
+        match self {
+            Self::Put(_) => Operation::Put(value),
+            Self::Patch(_) => Operation::Patch(value),
+            Self::Delete => Operation::Delete,
+        }
+    }
 }
 
 /// Operations that commit atomically and apply in order. The encoding is the content of a log entry.

@@ -22,7 +22,7 @@ pub struct StorageOptions {
     pub total_memtable_bytes: usize,
     /// How many tables of similar size are merged into one.
     pub merge_fan_in: usize,
-    /// How much one background job merges or scrubs before other jobs get their turn.
+    /// How much one background job merges before other jobs get their turn.
     pub job_step_bytes: usize,
     /// How many files stay open for reads.
     pub max_open_files: usize,
@@ -44,7 +44,7 @@ impl Default for StorageOptions {
             merge_fan_in: 8,
             job_step_bytes: 4 << 20,
             max_open_files: 128,
-            scrub_interval: Duration::from_secs(3600),
+            scrub_interval: Duration::from_secs(600),
         }
     }
 }

@@ -51,17 +51,16 @@ pub trait File: Send + Sync {
 }
 
 /// Zero-initialized memory whose address suits direct I/O.
+#[derive(Default)]
 pub(crate) struct AlignedBuffer {
     allocation: Vec<u8>,
 }
 
 impl AlignedBuffer {
-    pub fn new(length: usize) -> Self {
-        Self { allocation: vec![0; length + DIRECT_ALIGNMENT_BYTES] }
-    }
-
-    pub fn as_mut_slice(&mut self) -> &mut [u8] {
-        let length = self.allocation.len() - DIRECT_ALIGNMENT_BYTES;
+    pub fn get_slice(&mut self, length: usize) -> &mut [u8] {
+        if self.allocation.len() < length + DIRECT_ALIGNMENT_BYTES {
+            self.allocation.resize(length + DIRECT_ALIGNMENT_BYTES, 0);
+        }
         let start = self.allocation.as_ptr().addr().wrapping_neg() % DIRECT_ALIGNMENT_BYTES;
         &mut self.allocation[start..start + length]
     }

@@ -97,8 +97,8 @@ impl File for OsFile {
         }
         let start = (offset % DIRECT_ALIGNMENT_BYTES as u64) as usize;
         let end = start + buffer.len();
-        let mut aligned = AlignedBuffer::new(end.next_multiple_of(DIRECT_ALIGNMENT_BYTES));
-        let aligned = aligned.as_mut_slice();
+        let mut aligned = AlignedBuffer::default();
+        let aligned = aligned.get_slice(end.next_multiple_of(DIRECT_ALIGNMENT_BYTES));
         if self.file.read_at(aligned, offset - start as u64)? < end {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }

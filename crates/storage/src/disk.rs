@@ -1,0 +1,136 @@
+//! Typed file names, and file operations whose errors are classified.
+
+use std::fmt;
+use std::io;
+use std::sync::Arc;
+
+use crate::{Caching, File, FileSystem, StorageError};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum FileName {
+    Segment(u64),
+    Table(u64),
+}
+
+impl fmt::Display for FileName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Segment(number) => write!(formatter, "{number:010}.segment"),
+            Self::Table(number) => write!(formatter, "{number:010}.table"),
+        }
+    }
+}
+
+impl FileName {
+    fn parse(text: &str) -> Option<Self> {
+        let number = text.split_once('.')?.0.parse().ok()?;
+        [Self::Segment(number), Self::Table(number)].into_iter().find(|name| name.to_string() == text)
+    }
+}
+
+#[derive(Clone)]
+pub struct Disk(pub Arc<dyn FileSystem>);
+
+impl Disk {
+    /// Returns the segments and then the tables, each in ascending order. Other files are ignored.
+    pub fn list_files(&self) -> Result<Vec<FileName>, StorageError> {
+        let names = self.0.list_files().map_err(|error| StorageError::Io { file: "the directory".into(), error })?;
+        let mut names: Vec<_> = names.iter().filter_map(|name| FileName::parse(name)).collect();
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    pub fn create_file(&self, name: FileName, caching: Caching) -> Result<DiskFile, StorageError> {
+        let file = self.0.create_file(&name.to_string(), caching);
+        Ok(DiskFile { name, file: file.map_err(|error| StorageError::from_write(name, error))? })
+    }
+
+    pub fn open_file(&self, name: FileName, caching: Caching) -> Result<DiskFile, StorageError> {
+        let file = self.0.open_file(&name.to_string(), caching);
+        Ok(DiskFile { name, file: file.map_err(|error| StorageError::from_read(name, error))? })
+    }
+
+    pub fn rename_if_present(&self, old_name: FileName, new_name: FileName) -> Result<(), StorageError> {
+        ignore_missing_file(old_name, self.0.rename_file(&old_name.to_string(), &new_name.to_string()))
+    }
+
+    pub fn remove_if_present(&self, name: FileName) -> Result<(), StorageError> {
+        ignore_missing_file(name, self.0.remove_file(&name.to_string()))
+    }
+
+    pub fn sync_directory(&self) -> Result<(), StorageError> {
+        self.0.sync_directory().map_err(|error| StorageError::SyncFailed { file: "the directory".into(), error })
+    }
+}
+
+fn ignore_missing_file(name: FileName, result: io::Result<()>) -> Result<(), StorageError> {
+    match result {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(StorageError::from_write(name, error)),
+        _ => Ok(()),
+    }
+}
+
+#[derive(Clone)]
+pub struct DiskFile {
+    pub name: FileName,
+    file: Arc<dyn File>,
+}
+
+impl DiskFile {
+    pub fn get_size(&self) -> Result<u64, StorageError> {
+        self.file.get_size().map_err(|error| StorageError::from_read(self.name, error))
+    }
+
+    /// Replaces the contents of `buffer` with `length` bytes from `offset`.
+    pub fn read_range(&self, offset: u64, length: usize, buffer: &mut Vec<u8>) -> Result<(), StorageError> {
+        buffer.resize(length, 0);
+        self.file.read_exact_at(buffer, offset).map_err(|error| StorageError::from_read(self.name, error))
+    }
+
+    pub fn prefetch_range(&self, offset: u64, length: u64) {
+        self.file.prefetch_range(offset, length);
+    }
+
+    pub fn write_all_at(&self, data: &[u8], offset: u64) -> Result<(), StorageError> {
+        self.file.write_all_at(data, offset).map_err(|error| StorageError::from_write(self.name, error))
+    }
+
+    pub fn sync_data(&self) -> Result<(), StorageError> {
+        self.file.sync_data().map_err(|error| StorageError::SyncFailed { file: self.name.to_string(), error })
+    }
+}
+
+/// The files that the worker's thread has read most recently.
+pub struct FileCache {
+    disk: Disk,
+    capacity: usize,
+    /// The most recently used file is last.
+    files: Vec<DiskFile>,
+}
+
+impl FileCache {
+    pub fn new(disk: Disk, capacity: usize) -> Self {
+        Self { disk, capacity, files: Vec::new() }
+    }
+
+    pub fn open_file(&mut self, name: FileName) -> Result<DiskFile, StorageError> {
+        let file = match self.files.iter().rposition(|file| file.name == name) {
+            Some(index) => self.files.remove(index),
+            None => self.disk.open_file(name, Caching::Buffered)?,
+        };
+        self.files.push(file.clone());
+        if self.files.len() > self.capacity {
+            self.files.remove(0);
+        }
+        Ok(file)
+    }
+
+    /// Call this before the file is removed, because the last close of a removed file frees its blocks and is slow.
+    pub fn close_file(&mut self, name: FileName) {
+        self.files.retain(|file| file.name != name);
+    }
+
+    pub fn file_count(&self) -> usize {
+        self.files.len()
+    }
+}

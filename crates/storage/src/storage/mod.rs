@@ -1,0 +1,256 @@
+//! The state machine that joins the log and the page stores.
+
+mod completion;
+mod health;
+mod recovery;
+mod replica_storage;
+mod scheduler;
+mod scrub;
+mod truncation;
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::{ControlFlow, RangeInclusive};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use health::Health;
+use kenvat_protocol::replica_storage::{LogPosition, SnapshotId, WriteSequence};
+use kenvat_protocol::state::{ScanVisitor, StateError, StateKey, StateReader};
+use kenvat_protocol::status::{Metrics, add_metric};
+use kenvat_protocol::{HashMap, ShardId, Timestamp};
+use scrub::Scrubber;
+
+use crate::disk::{Disk, FileCache};
+use crate::job::Owner;
+use crate::log::{Log, LogAddress, Record};
+use crate::replica::{Replica, SavedRecord};
+use crate::store::{Install, Merge, Snapshot, Table};
+use crate::{FileSystem, StorageError, StorageOptions};
+
+/// The logs and states of all replicas of one worker.
+///
+/// After each batch of calls, drain [`Self::poll_job`]. Writes made between two such drains become durable atomically.
+pub struct Storage {
+    options: StorageOptions,
+    disk: Disk,
+    files: RefCell<FileCache>,
+    health: RefCell<Health>,
+    log: Log,
+    worker_record: Option<SavedRecord>,
+    replicas: HashMap<ShardId, Replica>,
+    /// The source of table numbers, generations and snapshot ids.
+    numbers: NumberSource,
+    /// From oldest to newest.
+    cached_entries: VecDeque<CachedEntry>,
+    cached_entry_bytes: usize,
+    memtable_bytes: usize,
+    snapshots: BTreeMap<SnapshotId, (Owner, LogPosition, Snapshot)>,
+    installs: BTreeMap<ShardId, (Owner, Install)>,
+    /// Merges between two steps. Each is much smaller than the one before it, and the last runs first.
+    merges: Vec<(Owner, Merge)>,
+    obsolete_tables: Vec<ObsoleteTable>,
+    scrubber: Scrubber,
+    is_background_job_running: bool,
+    /// Set by the events that can create background work, so that `poll_job` usually scans nothing.
+    is_planning_due: bool,
+    now: Timestamp,
+    counters: Counters,
+}
+
+struct NumberSource(u64);
+
+impl NumberSource {
+    fn allocate_number(&mut self) -> u64 {
+        self.0 += 1;
+        self.0
+    }
+}
+
+struct CachedEntry {
+    shard: ShardId,
+    index: u64,
+    address: LogAddress,
+    size_bytes: usize,
+    sequence: WriteSequence,
+}
+
+/// A file that is removed once `sequence` is durable and no snapshot or job refers to `table`.
+struct ObsoleteTable {
+    number: u64,
+    sequence: WriteSequence,
+    table: std::sync::Weak<Table>,
+}
+
+#[derive(Default)]
+struct Counters {
+    log_bytes: u64,
+    log_disk_bytes: u64,
+    log_sync_count: u64,
+    flush_count: u64,
+    flushed_bytes: u64,
+    merge_count: u64,
+    merged_bytes: u64,
+    install_count: u64,
+    read_count: u64,
+    backpressure_tick_count: u64,
+}
+
+impl Storage {
+    /// Recovers from `file_system`, blocking until done. A damaged replica comes back as empty, with an alarm.
+    pub fn open(file_system: Arc<dyn FileSystem>, options: StorageOptions) -> Result<Self, StorageError> {
+        let disk = Disk(file_system);
+        let mut health = Health::default();
+        let (log, recovered) = recovery::recover_directory(&disk, &options, &mut health)?;
+        Ok(Self {
+            files: RefCell::new(FileCache::new(disk.clone(), options.max_open_files)),
+            options,
+            disk,
+            health: RefCell::new(health),
+            log,
+            worker_record: recovered.worker_record,
+            replicas: recovered.replicas,
+            numbers: NumberSource(recovered.last_table_number),
+            cached_entries: VecDeque::new(),
+            cached_entry_bytes: 0,
+            memtable_bytes: 0,
+            snapshots: BTreeMap::new(),
+            installs: BTreeMap::new(),
+            merges: Vec::new(),
+            obsolete_tables: Vec::new(),
+            scrubber: Scrubber::default(),
+            is_background_job_running: false,
+            is_planning_due: true,
+            now: Timestamp::ZERO,
+            counters: Counters::default(),
+        })
+    }
+
+    pub fn state_reader(&mut self, shard: ShardId) -> ReplicaReader<'_> {
+        ReplicaReader { storage: self, shard }
+    }
+
+    /// Call this about every 100 ms.
+    pub fn handle_tick(&mut self, now: Timestamp) {
+        self.now = now;
+        self.log.handle_tick(now);
+        self.health.get_mut().handle_tick(now);
+        self.scrubber.is_step_due = true;
+        self.is_planning_due = true;
+        self.counters.backpressure_tick_count += u64::from(self.is_backlogged());
+    }
+
+    /// Returns a replica that must be removed and copied from its peers. Each is returned once.
+    pub fn poll_damaged_replica(&mut self) -> Option<ShardId> {
+        self.health.get_mut().poll_damaged_replica()
+    }
+
+    pub fn alarms(&self) -> Vec<String> {
+        self.health.borrow().list_alarms()
+    }
+
+    /// Replaces the one record that belongs to no replica.
+    pub fn save_worker_record(&mut self, record: Bytes) -> WriteSequence {
+        self.worker_record = Some(SavedRecord::append(&mut self.log, Record::Worker, record));
+        self.log.last_sequence()
+    }
+
+    pub fn worker_record(&self) -> Option<Bytes> {
+        self.worker_record.as_ref().map(|saved| saved.data.clone())
+    }
+
+    pub fn collect_metrics(&self, metrics: &mut Metrics) {
+        let tables = self.replicas.values().flat_map(|replica| &replica.store.tables);
+        for (name, value) in [
+            ("log_bytes_total", self.counters.log_bytes),
+            ("log_disk_bytes_total", self.counters.log_disk_bytes),
+            ("log_syncs_total", self.counters.log_sync_count),
+            ("log_size_bytes", self.log.get_size_bytes()),
+            ("storage_entry_cache_bytes", self.cached_entry_bytes as u64),
+            ("storage_memtable_bytes", self.memtable_bytes as u64),
+            ("storage_tables", tables.clone().count() as u64),
+            ("storage_table_bytes", tables.map(|table| table.size_bytes()).sum()),
+            ("storage_open_files", self.files.borrow().file_count() as u64),
+            ("storage_flushes_total", self.counters.flush_count),
+            ("storage_flushed_bytes_total", self.counters.flushed_bytes),
+            ("storage_merges_total", self.counters.merge_count),
+            ("storage_merged_bytes_total", self.counters.merged_bytes),
+            ("storage_installs_total", self.counters.install_count),
+            ("storage_reads_total", self.counters.read_count),
+            ("storage_backpressure_ticks_total", self.counters.backpressure_tick_count),
+            ("storage_scrub_passes_total", self.scrubber.pass_count),
+            ("storage_damage_reports_total", self.health.borrow().damage_count),
+        ] {
+            add_metric(metrics, name, value);
+        }
+    }
+
+    /// Returns the replica, which is created if it is unknown, and the log.
+    fn open_replica(&mut self, shard: ShardId) -> (&mut Replica, &mut Log) {
+        let create_replica = || Replica { generation: self.numbers.allocate_number(), ..Replica::default() };
+        (self.replicas.entry(shard).or_insert_with(create_replica), &mut self.log)
+    }
+
+    /// Returns the replica of `owner` unless its state has been replaced since.
+    fn find_replica(&self, owner: Owner) -> Option<&Replica> {
+        self.replicas.get(&owner.shard).filter(|replica| replica.generation == owner.generation)
+    }
+
+    /// Drops a replica whose removal or replacement the open frame records, and returns its metadata.
+    fn discard_replica(&mut self, shard: ShardId) -> Option<SavedRecord> {
+        self.health.get_mut().forget_replica(shard);
+        let replica = self.replicas.remove(&shard)?;
+        self.memtable_bytes -= replica.store.memtable.size_bytes();
+        self.retire_tables(&replica.store.tables);
+        let merges: Vec<_> = self.merges.extract_if(.., |(owner, _)| owner.shard == shard).collect();
+        self.discard_tables(merges.iter().map(|(_, merge)| merge.table_number));
+        replica.metadata
+    }
+
+    fn discard_install(&mut self, shard: ShardId) {
+        if let Some((_, install)) = self.installs.remove(&shard) {
+            self.discard_tables(install.table_numbers);
+        }
+    }
+
+    /// Removes `tables` once the open frame, which drops them from their manifest, is durable.
+    fn retire_tables(&mut self, tables: &[Arc<Table>]) {
+        let sequence = self.log.last_sequence();
+        self.obsolete_tables.extend(tables.iter().map(|table| ObsoleteTable {
+            number: table.descriptor.number,
+            sequence,
+            table: Arc::downgrade(table),
+        }));
+    }
+
+    /// Removes tables that no manifest has named.
+    fn discard_tables(&mut self, numbers: impl IntoIterator<Item = u64>) {
+        let describe = |number| ObsoleteTable { number, sequence: WriteSequence(0), table: std::sync::Weak::new() };
+        self.obsolete_tables.extend(numbers.into_iter().map(describe));
+    }
+}
+
+/// Reads one replica's applied state.
+pub struct ReplicaReader<'a> {
+    storage: &'a mut Storage,
+    shard: ShardId,
+}
+
+impl StateReader for ReplicaReader<'_> {
+    fn read_value(&mut self, key: StateKey) -> Result<Option<Bytes>, StateError> {
+        let mut result = None;
+        self.scan_range(key..=key, &mut |_, value| {
+            result = Some(Bytes::copy_from_slice(value));
+            ControlFlow::Break(())
+        })?;
+        Ok(result)
+    }
+
+    fn scan_range(&mut self, range: RangeInclusive<StateKey>, visit: &mut ScanVisitor<'_>) -> Result<(), StateError> {
+        let Storage { replicas, files, health, counters, .. } = &mut *self.storage;
+        let Some(replica) = replicas.get_mut(&self.shard) else { return Ok(()) };
+        counters.read_count += 1;
+        let result = replica.store.scan_range(files.get_mut(), range, visit);
+        result.map_err(|error| health.get_mut().handle_read_error(Some(self.shard), error))
+    }
+}

@@ -1,0 +1,157 @@
+//! Chooses the next disk job.
+
+use std::sync::Arc;
+
+use kenvat_protocol::ShardId;
+
+use super::Storage;
+use crate::disk::FileName;
+use crate::job::{DiskJob, Owner, Task};
+use crate::replica::Replica;
+use crate::store::{Flush, Merge, Table, choose_merge_start};
+
+/// A merge interrupts another only if it is this many times smaller.
+const MERGE_PREEMPTION_RATIO: u64 = 4;
+/// Each started merge keeps its inputs open.
+const MAX_STARTED_MERGE_COUNT: usize = 3;
+
+pub(super) fn sum_table_bytes(tables: &[Arc<Table>]) -> u64 {
+    tables.iter().map(|table| table.size_bytes()).sum()
+}
+
+impl Storage {
+    /// Returns the next job. Call it until it returns `None`.
+    pub fn poll_job(&mut self) -> Option<DiskJob> {
+        let task = self.poll_background_task().or_else(|| self.poll_log_task())?;
+        Some(DiskJob { disk: self.disk.clone(), task })
+    }
+
+    fn poll_log_task(&mut self) -> Option<Box<Task>> {
+        let health = self.health.get_mut();
+        if !self.log.is_frame_ready() || health.has_failed || health.is_disk_full() && self.log.has_refused_frame() {
+            return None;
+        }
+        // Withholding durability stops this worker's acknowledgments, and with them its input. On a full disk, a frame
+        // that lets files be removed is still written.
+        let durable_sequence = self.log.durable_sequence();
+        let frees_space =
+            health.is_disk_full() && self.obsolete_tables.iter().any(|table| table.sequence > durable_sequence);
+        if self.is_backlogged() && !frees_space {
+            return None;
+        }
+        let (writer, frame) = self.log.take_frame()?;
+        Some(Box::new(Task::WriteFrame(writer, frame)))
+    }
+
+    /// Returns whether flushes have fallen so far behind that log writes must wait.
+    pub(super) fn is_backlogged(&self) -> bool {
+        let excess_log_bytes = self.log.get_sealed_bytes().saturating_sub(3 * self.options.max_log_bytes);
+        self.memtable_bytes > 2 * self.options.total_memtable_bytes
+            || excess_log_bytes > 0 && excess_log_bytes > 2 * self.get_irreducible_bytes()
+    }
+
+    fn poll_background_task(&mut self) -> Option<Box<Task>> {
+        if self.is_background_job_running || !std::mem::take(&mut self.is_planning_due) {
+            return None;
+        }
+        let task = self.plan_background_task()?;
+        self.is_background_job_running = true;
+        Some(Box::new(task))
+    }
+
+    fn plan_background_task(&mut self) -> Option<Task> {
+        let health = self.health.get_mut();
+        if health.has_failed {
+            return health.unreported_failure.take().map(|error| Task::ReportFailure(Some(error)));
+        }
+        let blocking_shard = self.truncate_log();
+        if self.health.get_mut().is_disk_full() {
+            return self.plan_removal();
+        }
+        // Reads slow down with the number of tables, so past a limit merges run even though flushes wait.
+        let max_table_count = 4 * self.options.merge_fan_in;
+        let is_merge_urgent =
+            self.iter_healthy_replicas().any(|(_, replica)| replica.store.tables.len() > max_table_count);
+        self.plan_removal()
+            .or_else(|| self.plan_preparation())
+            .or_else(|| if is_merge_urgent { self.plan_merge() } else { None })
+            .or_else(|| if self.is_backlogged() { None } else { self.plan_install() })
+            .or_else(|| self.plan_flush(blocking_shard))
+            .or_else(|| self.plan_scrub())
+            .or_else(|| self.plan_merge())
+    }
+
+    pub(super) fn iter_healthy_replicas(&self) -> impl Iterator<Item = (Owner, &Replica)> {
+        let replicas = self.replicas.iter().filter(|(shard, _)| !self.health.borrow().is_damaged(**shard));
+        replicas.map(|(&shard, replica)| (Owner { shard, generation: replica.generation }, replica))
+    }
+
+    fn plan_removal(&mut self) -> Option<Task> {
+        let durable_sequence = self.log.durable_sequence();
+        let tables = self
+            .obsolete_tables
+            .extract_if(.., |obsolete| obsolete.sequence <= durable_sequence && obsolete.table.strong_count() == 0);
+        let segments = std::iter::from_fn(|| self.log.take_surplus_segment()).map(FileName::Segment);
+        let names: Vec<_> = tables.map(|obsolete| FileName::Table(obsolete.number)).chain(segments).collect();
+        names.iter().for_each(|&name| self.files.get_mut().close_file(name));
+        (!names.is_empty()).then_some(Task::RemoveFiles(names))
+    }
+
+    fn plan_preparation(&mut self) -> Option<Task> {
+        let preparation = self.log.plan_preparation(&self.options)?;
+        if let Some(number) = preparation.recycled {
+            self.files.get_mut().close_file(FileName::Segment(number));
+        }
+        Some(Task::PrepareSegment(preparation))
+    }
+
+    fn plan_install(&mut self) -> Option<Task> {
+        self.installs.values_mut().find_map(|(owner, install)| Some(Task::Install(*owner, install.take_installer()?)))
+    }
+
+    fn plan_flush(&mut self, blocking_shard: Option<ShardId>) -> Option<Task> {
+        let is_total_full = self.memtable_bytes > self.options.total_memtable_bytes;
+        let min_bytes = if is_total_full { 1 } else { self.options.replica_memtable_bytes };
+        let (owner, replica) = self
+            .iter_healthy_replicas()
+            .filter(|(owner, replica)| {
+                replica.store.memtable.size_bytes() >= min_bytes || Some(owner.shard) == blocking_shard
+            })
+            .max_by_key(|(_, replica)| replica.store.memtable.size_bytes())?;
+        let (batches, older_tables) = (replica.store.memtable.batches().to_vec(), replica.store.tables.clone());
+        let position = replica.applied;
+        Some(Task::Flush(
+            owner,
+            position,
+            Flush { table_number: self.numbers.allocate_number(), batches, older_tables },
+        ))
+    }
+
+    /// Starts the smallest merge that is due if it is much smaller than the current one, or else continues that one.
+    fn plan_merge(&mut self) -> Option<Task> {
+        let max_bytes = match self.merges.last() {
+            Some(_) if self.merges.len() == MAX_STARTED_MERGE_COUNT => 0,
+            Some((_, merge)) => sum_table_bytes(&merge.inputs) / MERGE_PREEMPTION_RATIO,
+            None => u64::MAX,
+        };
+        let candidates = self.iter_healthy_replicas().filter_map(|(owner, replica)| {
+            let tables = &replica.store.tables;
+            let start = choose_merge_start(tables, self.count_reserved_tables(owner, tables), &self.options)?;
+            Some((sum_table_bytes(&tables[start..]), owner, start))
+        });
+        let Some((_, owner, start)) =
+            candidates.filter(|candidate| candidate.0 < max_bytes).min_by_key(|candidate| candidate.0)
+        else {
+            return self.merges.pop().map(|(owner, merge)| Task::Merge(owner, merge));
+        };
+        let (number, tables) = (self.numbers.allocate_number(), &self.replicas[&owner.shard].store.tables);
+        Some(Task::Merge(owner, Merge::new(number, tables, start, self.options.job_step_bytes)))
+    }
+
+    /// Returns the number of `tables` through the newest input of a started merge.
+    fn count_reserved_tables(&self, owner: Owner, tables: &[Arc<Table>]) -> usize {
+        let merge = self.merges.iter().rfind(|(merge_owner, _)| *merge_owner == owner);
+        let Some(newest_input) = merge.and_then(|(_, merge)| merge.inputs.last()) else { return 0 };
+        tables.iter().position(|table| Arc::ptr_eq(table, newest_input)).map_or(0, |index| index + 1)
+    }
+}

@@ -1,0 +1,67 @@
+//! Frees the log's oldest segment. No peer's progress is consulted, and no replica has to be active.
+
+use kenvat_protocol::ShardId;
+use kenvat_protocol::replica_storage::ReplicaStorage;
+use kenvat_protocol::state::StateError;
+
+use super::Storage;
+
+impl Storage {
+    /// Truncates the segments that are due, and returns a replica that must be flushed before the next can be.
+    pub(super) fn truncate_log(&mut self) -> Option<ShardId> {
+        self.log.rotate_if_damaged();
+        while self.is_truncation_due() {
+            let segment = self.log.first_segment();
+            let dependents =
+                self.replicas.iter().filter(|(_, replica)| replica.has_entry_in_segment(replica.flushed, segment));
+            if let Some((&shard, _)) = dependents.clone().find(|(_, replica)| replica.applied != replica.flushed) {
+                return Some(shard);
+            }
+            for shard in dependents.map(|(&shard, _)| shard).collect::<Vec<_>>() {
+                // The failed read has reported the replica, and truncation continues after its removal.
+                self.rewrite_unapplied_entries(shard).ok()?;
+            }
+            let records = self.replicas.values_mut().flat_map(|replica| [&mut replica.metadata, &mut replica.manifest]);
+            for record in records.chain([&mut self.worker_record]).flatten() {
+                record.move_out_of_first_segment(&mut self.log);
+            }
+            self.log.truncate_first_segment();
+            self.replicas.values_mut().for_each(|replica| replica.compact_entries(segment + 1));
+        }
+        None
+    }
+
+    fn is_truncation_due(&self) -> bool {
+        let is_pinned = self.snapshots.values().any(|&(owner, position, _)| {
+            let replica = self.find_replica(owner);
+            replica.is_some_and(|replica| replica.has_entry_in_segment(position, self.log.first_segment()))
+        });
+        // The first test avoids summing the entries in the usual case.
+        self.log.is_truncation_due(is_pinned, 0, &self.options)
+            && self.log.is_truncation_due(is_pinned, 2 * self.get_irreducible_bytes(), &self.options)
+    }
+
+    /// Returns the size of the records that truncation can only move. Without an allowance for them, a log that holds
+    /// little else would be rewritten endlessly.
+    pub(super) fn get_irreducible_bytes(&self) -> u64 {
+        let unapplied_slots = self
+            .replicas
+            .values()
+            .flat_map(|replica| replica.entries.range((replica.applied.index - replica.compacted.index) as usize..));
+        let records = self.replicas.values().flat_map(|replica| &replica.metadata).chain(&self.worker_record);
+        let lengths = unapplied_slots.map(|slot| slot.length as usize).chain(records.map(|saved| saved.data.len()));
+        lengths.map(|length| (length + size_of::<crate::log::Record>()) as u64).sum()
+    }
+
+    fn rewrite_unapplied_entries(&mut self, shard: ShardId) -> Result<(), StateError> {
+        let replica = self.get_replica(shard);
+        let mut indexes = replica.applied.index + 1..replica.last.index + 1;
+        let mut entries = Vec::new();
+        while !indexes.is_empty() {
+            entries.extend(self.read_entries(shard, indexes.clone(), usize::MAX)?);
+            indexes.start = replica.applied.index + 1 + entries.len() as u64;
+        }
+        self.append_entries(shard, &entries);
+        Ok(())
+    }
+}

@@ -1,0 +1,75 @@
+//! A replica's page store: a memtable of applied batches over immutable sorted tables.
+
+mod combiner;
+mod filter;
+mod flush;
+mod install;
+mod memtable;
+mod merge;
+mod run_merger;
+mod snapshot;
+mod table;
+mod table_writer;
+
+use std::ops::{ControlFlow, RangeInclusive};
+use std::sync::Arc;
+
+pub use flush::Flush;
+pub use install::{Install, Installer};
+use kenvat_protocol::state::{Operation, ScanVisitor, StateKey};
+use memtable::Memtable;
+pub use merge::{Merge, choose_merge_start};
+use run_merger::RunMerger;
+pub use snapshot::Snapshot;
+use table::TableRun;
+pub use table::{Table, TableDescriptor};
+
+use crate::StorageError;
+use crate::disk::FileCache;
+
+#[derive(Default)]
+pub struct PageStore {
+    pub memtable: Memtable,
+    /// From oldest to newest.
+    pub tables: Vec<Arc<Table>>,
+}
+
+impl PageStore {
+    pub fn scan_range(
+        &mut self,
+        files: &mut FileCache,
+        range: RangeInclusive<StateKey>,
+        visit: &mut ScanVisitor<'_>,
+    ) -> Result<(), StorageError> {
+        if range.is_empty() {
+            return Ok(());
+        }
+        let mut merger = RunMerger::default();
+        let probe = filter::Probe::for_range(&range);
+        for table in self.tables.iter().filter(|table| probe.is_none_or(|probe| table.may_contain(probe))) {
+            let block_indexes = table.find_blocks(&range);
+            if !block_indexes.is_empty() {
+                merger.push_newer_run(TableRun::new(table.clone(), files.open_file(table.name())?, block_indexes))?;
+            }
+        }
+        merger.push_newer_run(self.memtable.open_run(range.clone())?)?;
+        merger.skip_to(*range.start())?;
+
+        let mut buffer = Vec::new();
+        let mut visit_key = |key, versions: &[Operation<'_>]| {
+            if key > *range.end() {
+                return ControlFlow::Break(());
+            }
+            match combiner::concatenate_versions(versions, &mut buffer) {
+                Operation::Put(value) | Operation::Patch(value) => visit(key, value),
+                Operation::Delete => ControlFlow::Continue(()),
+            }
+        };
+        while merger.visit_next_key(&mut visit_key)?.is_some_and(|flow| flow.is_continue()) {}
+        Ok(())
+    }
+}
+
+fn describe_malformed_batch(error: kenvat_protocol::codec::DecodeError) -> StorageError {
+    StorageError::from_damage("a write batch", error)
+}

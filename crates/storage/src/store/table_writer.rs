@@ -1,0 +1,112 @@
+//! Builds a table. Adding keys does no I/O, and a write that found the disk full may be repeated.
+
+use std::sync::Arc;
+
+use kenvat_protocol::codec::write_value;
+use kenvat_protocol::state::{Operation, StateKey, write_operation};
+
+use super::filter::{Filter, Probe};
+use super::table::{BlockHandle, Table, TableDescriptor, TableIndex};
+use crate::disk::{Disk, FileName};
+use crate::{Caching, StorageError};
+
+/// A larger value gets a block of its own, so that reading its neighbours stays cheap.
+const TARGET_BLOCK_BYTES: usize = 4096;
+
+#[derive(Default)]
+pub struct TableWriter {
+    number: u64,
+    written_bytes: u64,
+    /// The bytes after `written_bytes`.
+    buffer: Vec<u8>,
+    /// Where the open block starts in `buffer`.
+    block_start: usize,
+    block_first_key: StateKey,
+    last_key: Option<StateKey>,
+    index: TableIndex,
+    probes: Vec<Probe>,
+}
+
+impl TableWriter {
+    pub fn new(number: u64, capacity_bytes: usize) -> Self {
+        Self { number, buffer: Vec::with_capacity(capacity_bytes), ..Self::default() }
+    }
+
+    pub fn last_key(&self) -> Option<StateKey> {
+        self.last_key
+    }
+
+    pub fn buffered_bytes(&self) -> usize {
+        self.buffer.len()
+    }
+
+    /// `key` must be greater than all keys added before.
+    #[inline]
+    pub fn add_operation(&mut self, key: StateKey, operation: Operation<'_>) {
+        if self.buffer.len() - self.block_start + operation.value().len() > TARGET_BLOCK_BYTES {
+            self.close_block();
+        }
+        if self.buffer.len() == self.block_start {
+            self.block_first_key = key;
+        }
+        if self.last_key.is_none_or(|last_key| (last_key.table, last_key.parts[0]) != (key.table, key.parts[0])) {
+            self.probes.push(Probe::for_prefix(&key));
+        }
+        self.probes.push(Probe::for_key(&key));
+        self.index.key_count += 1;
+        self.index.deletion_count += u64::from(matches!(operation, Operation::Delete));
+        self.last_key = Some(key);
+        write_operation(&mut self.buffer, key, operation);
+    }
+
+    fn close_block(&mut self) {
+        let contents = &self.buffer[self.block_start..];
+        let Some(last_key) = self.last_key.filter(|_| !contents.is_empty()) else { return };
+        self.index.blocks.push(BlockHandle {
+            first_key: self.block_first_key,
+            last_key,
+            offset: self.written_bytes + self.block_start as u64,
+            length: contents.len() as u32,
+            checksum: crc32fast::hash(contents),
+        });
+        self.block_start = self.buffer.len();
+    }
+
+    /// Writes the buffered blocks. It syncs them too, so that dirty pages never pile up in front of a commit.
+    pub fn write_blocks(&mut self, disk: &Disk) -> Result<(), StorageError> {
+        self.close_block();
+        self.write_buffer(disk)?;
+        self.written_bytes += self.buffer.len() as u64;
+        self.buffer.clear();
+        self.block_start = 0;
+        Ok(())
+    }
+
+    fn write_buffer(&self, disk: &Disk) -> Result<(), StorageError> {
+        let open = if self.written_bytes == 0 { Disk::create_file } else { Disk::open_file };
+        let file = open(disk, FileName::Table(self.number), Caching::Buffered)?;
+        file.write_all_at(&self.buffer, self.written_bytes)?;
+        file.sync_data()
+    }
+
+    /// Makes the table durable. A table without keys gets no file.
+    pub fn finish_table(&mut self, disk: &Disk) -> Result<Option<Arc<Table>>, StorageError> {
+        if self.last_key.is_none() {
+            return Ok(None);
+        }
+        self.close_block();
+        self.index.filter = Filter::new(&self.probes);
+        self.index.blocks.shrink_to_fit();
+        write_value(&mut self.buffer, &self.index);
+        let encoded_index = &self.buffer[self.block_start..];
+        let descriptor = TableDescriptor {
+            number: self.number,
+            data_bytes: self.written_bytes + self.block_start as u64,
+            index_bytes: encoded_index.len() as u64,
+            index_checksum: crc32fast::hash(encoded_index),
+        };
+        self.write_buffer(disk).inspect_err(|_| self.buffer.truncate(self.block_start))?;
+        disk.sync_directory()?;
+        Ok(Some(Arc::new(Table { descriptor, index: std::mem::take(&mut self.index) })))
+    }
+}

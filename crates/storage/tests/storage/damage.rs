@@ -1,0 +1,136 @@
+//! Bit flips, missing files, unknown versions and failed syncs.
+
+use kenvat_protocol::replica_storage::{ReplicaStorage, StoredReplica};
+use kenvat_storage::{DiskImage, StorageError};
+
+use crate::harness::{Harness, OTHER_SHARD, SHARD, apply_put, open_storage, run_jobs};
+
+const BLOCK_BYTES: usize = 4096;
+const FIRST_SEGMENT: &str = "0000000001.segment";
+
+fn edit_image(harness: &Harness, edit: impl FnOnce(&mut DiskImage)) {
+    let mut image = harness.file_system.copy_image();
+    edit(&mut image);
+    harness.file_system.restore_image(&image);
+}
+
+fn flip_log_bit(harness: &Harness, offset: usize) {
+    edit_image(harness, |image| image.get_mut(FIRST_SEGMENT).unwrap()[offset] ^= 2);
+}
+
+#[test]
+fn drops_a_torn_last_frame_without_an_alarm() {
+    let mut harness = Harness::new(0);
+    harness.commit_puts(SHARD, 0..3);
+    flip_log_bit(&harness, 2 * BLOCK_BYTES + 100);
+    harness.restart_after_power_loss();
+    assert_eq!(harness.storage.get_replica(SHARD).last.index, 2);
+    assert!(harness.storage.alarms().is_empty());
+}
+
+#[test]
+fn reports_an_invalid_frame_before_a_valid_one_as_corruption() {
+    let version_offset = BLOCK_BYTES + 4;
+    for offset in [BLOCK_BYTES + 100, version_offset] {
+        let mut harness = Harness::new(0);
+        harness.storage.save_worker_record("map".into());
+        harness.commit_puts(SHARD, 0..3);
+        flip_log_bit(&harness, offset);
+        harness.restart_after_power_loss();
+        assert!(harness.storage.alarms()[0].contains(FIRST_SEGMENT));
+        harness.restart_after_power_loss();
+        assert_eq!(harness.storage.get_replica(SHARD), StoredReplica::default());
+        assert_eq!(harness.storage.worker_record().unwrap(), "map");
+    }
+}
+
+#[test]
+fn refuses_an_unknown_version_and_changes_no_file() {
+    let mut harness = Harness::new(0);
+    harness.commit_puts(SHARD, 0..3);
+    edit_image(&harness, |image| {
+        let block = &mut image.get_mut(FIRST_SEGMENT).unwrap()[..BLOCK_BYTES];
+        block[4..6].copy_from_slice(&99_u16.to_le_bytes());
+        let checksum = crc32fast::hash(&block[4..]);
+        block[..4].copy_from_slice(&checksum.to_le_bytes());
+    });
+    let expected_image = harness.file_system.copy_image();
+    assert!(matches!(open_storage(&harness.file_system), Err(StorageError::UnsupportedVersion { version: 99, .. })));
+    assert!(harness.file_system.copy_image() == expected_image);
+}
+
+#[test]
+fn loses_only_the_replica_whose_table_is_missing() {
+    let mut harness = Harness::new(0);
+    harness.commit_puts(SHARD, 0..20);
+    harness.commit_puts(OTHER_SHARD, 0..3);
+    edit_image(&harness, |image| image.retain(|name, _| !name.ends_with(".table")));
+    harness.restart_after_power_loss();
+    assert!(harness.storage.alarms()[0].contains("shard 1"));
+    assert_eq!(harness.storage.list_replicas(), [OTHER_SHARD]);
+
+    harness.commit_puts(SHARD, 0..2);
+    harness.restart_after_power_loss();
+    assert_eq!(harness.read_state(SHARD).unwrap().len(), 2);
+    assert_eq!(harness.read_state(OTHER_SHARD).unwrap().len(), 3);
+}
+
+fn damage_random_file(harness: &Harness, seed: u64) -> String {
+    let file_system = &harness.file_system;
+    if seed.is_multiple_of(2) { file_system.flip_random_bit() } else { file_system.remove_random_file() }.unwrap()
+}
+
+#[test]
+fn recovers_a_prefix_or_reports_damage() {
+    for seed in 0..300 {
+        let mut harness = Harness::new(seed);
+        harness.commit_puts(SHARD, 0..150 + seed % 50);
+        let expected_state = harness.read_state(SHARD).unwrap();
+        damage_random_file(&harness, seed);
+        harness.restart_after_power_loss();
+        match harness.read_state(SHARD) {
+            Ok(state) => {
+                let entry_count = harness.storage.get_replica(SHARD).last.index as usize;
+                assert!(state.into_iter().eq(expected_state.into_iter().take(entry_count)), "seed {seed}");
+                assert!(entry_count >= 149 || !harness.storage.alarms().is_empty(), "seed {seed}");
+            }
+            Err(_) => assert_eq!(harness.storage.poll_damaged_replica(), Some(SHARD), "seed {seed}"),
+        }
+    }
+}
+
+#[test]
+fn scrubbing_reports_a_damaged_table_and_heals_a_damaged_log() {
+    for seed in 0..100 {
+        let mut harness = Harness::new(seed);
+        harness.commit_puts(SHARD, 0..20 + seed);
+        let expected_state = harness.read_state(SHARD).unwrap();
+        harness.run_ticks(20);
+        let name = damage_random_file(&harness, seed);
+        let result = (0..150).try_for_each(|_| {
+            harness.advance_time();
+            run_jobs(&mut harness.storage)
+        });
+        if name.ends_with(".table") {
+            assert_eq!(harness.storage.poll_damaged_replica(), Some(SHARD), "seed {seed}");
+            assert_eq!(harness.storage.poll_damaged_replica(), None);
+            continue;
+        }
+        assert!(result.is_ok(), "seed {seed}: {result:?}");
+        harness.restart_after_power_loss();
+        assert!(harness.read_state(SHARD).unwrap() == expected_state, "seed {seed}: {name}");
+    }
+}
+
+#[test]
+fn writes_nothing_after_a_failed_sync() {
+    let mut harness = Harness::new(0);
+    harness.commit_puts(SHARD, 0..3);
+    let expected_sequence = harness.storage.get_durable_sequence();
+    harness.file_system.fail_next_sync();
+    apply_put(&mut harness.storage, SHARD, 3, 10);
+    assert!(matches!(run_jobs(&mut harness.storage), Err(StorageError::SyncFailed { .. })));
+    apply_put(&mut harness.storage, SHARD, 4, 10);
+    harness.run_ticks(20);
+    assert_eq!(harness.storage.get_durable_sequence(), expected_sequence);
+}

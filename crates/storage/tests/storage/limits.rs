@@ -1,0 +1,161 @@
+//! Bounds on disk, memory and descriptors, and the real file system.
+
+use std::sync::Arc;
+
+use kenvat_protocol::Timestamp;
+use kenvat_protocol::replica_storage::{LogPosition, ReplicaStorage};
+use kenvat_protocol::state::WriteBatch;
+use kenvat_storage::{DiskQueue, OsFileSystem, Storage, StorageOptions};
+
+use crate::harness::{
+    ALL_KEYS, Harness, OTHER_SHARD, SHARD, append_batch, append_put, apply_log, apply_put, create_key, get_metric,
+    read_range, run_jobs,
+};
+
+/// Holds the log with its spare and recyclable segments, and a state of about 100 kB.
+const MAX_DISK_BYTES: u64 = 1600 << 10;
+
+#[test]
+fn truncates_the_log_past_idle_replicas_and_uncommitted_entries() {
+    let mut harness = Harness::new(0);
+    harness.storage.save_metadata(OTHER_SHARD, "vote".into());
+    harness.commit_puts(OTHER_SHARD, 0..2);
+    let uncommitted_entry = append_put(&mut harness.storage, OTHER_SHARD, 2, 100);
+    for _ in 0..40 {
+        harness.commit_puts(SHARD, 0..100);
+        assert!(harness.file_system.get_used_bytes() < MAX_DISK_BYTES);
+    }
+    harness.restart_after_power_loss();
+    assert_eq!(harness.storage.get_replica(OTHER_SHARD).metadata, "vote");
+    assert_eq!(harness.storage.read_entries(OTHER_SHARD, 3..4, 0).unwrap(), [uncommitted_entry]);
+    assert_eq!(harness.read_state(OTHER_SHARD).unwrap().len(), 3);
+}
+
+#[test]
+fn becomes_idle_with_more_uncommitted_entries_than_the_log_limit() {
+    let mut harness = Harness::new(0);
+    for key_index in 0..1000 {
+        append_put(&mut harness.storage, SHARD, key_index, 3000);
+        harness.run_jobs();
+    }
+    harness.run_ticks(30);
+    let expected_sync_count = get_metric(&harness.storage, "log_syncs_total");
+    harness.run_ticks(30);
+    assert_eq!(get_metric(&harness.storage, "log_syncs_total"), expected_sync_count);
+    harness.restart_after_power_loss();
+    assert_eq!(harness.read_state(SHARD).unwrap().len(), 1000);
+}
+
+#[test]
+fn pins_the_log_for_a_snapshot_only_within_a_limit() {
+    let mut harness = Harness::new(0);
+    harness.commit_puts(SHARD, 0..50);
+    let expected_state = harness.read_state(SHARD).unwrap();
+    let (snapshot, position) = harness.storage.open_snapshot(SHARD).unwrap();
+    harness.commit_puts(SHARD, 0..160);
+    harness.run_ticks(30);
+    assert!(harness.storage.get_replica(SHARD).compacted.index <= position.index);
+    harness.commit_puts(SHARD, 0..400);
+    assert!(harness.storage.get_replica(SHARD).compacted.index > position.index);
+
+    harness.storage.begin_install(OTHER_SHARD);
+    while let Some(chunk) = harness.storage.read_snapshot_chunk(snapshot, 5000).unwrap() {
+        assert!(chunk.len() <= 5001);
+        harness.storage.write_install_chunk(OTHER_SHARD, chunk).unwrap();
+    }
+    harness.storage.finish_install(OTHER_SHARD, position);
+    harness.run_jobs();
+    assert!(!harness.storage.is_install_pending(OTHER_SHARD));
+    assert!(harness.read_state(OTHER_SHARD).unwrap() == expected_state);
+}
+
+#[test]
+fn installs_nothing_from_a_malformed_snapshot() {
+    let mut harness = Harness::new(0);
+    harness.commit_puts(SHARD, 0..3);
+    harness.storage.begin_install(SHARD);
+    assert!(harness.storage.write_install_chunk(SHARD, vec![9].into()).is_err());
+    harness.storage.write_install_chunk(SHARD, vec![0xff, 0xff, 0].into()).unwrap();
+    harness.storage.finish_install(SHARD, LogPosition { term: 1, index: 10 });
+    harness.run_jobs();
+    assert_eq!(harness.storage.poll_damaged_replica(), Some(SHARD));
+    assert_eq!(harness.storage.get_replica(SHARD).applied.index, 3);
+}
+
+#[test]
+fn frees_the_space_of_deleted_keys_and_removed_replicas() {
+    let mut harness = Harness::new(0);
+    harness.commit_puts(SHARD, 0..3000);
+    harness.commit_puts(OTHER_SHARD, 0..3000);
+    assert_eq!(harness.read_state(SHARD).unwrap().len(), 3000);
+    assert!(get_metric(&harness.storage, "storage_open_files") <= 4);
+    assert!(get_metric(&harness.storage, "storage_tables") < 20);
+    harness.storage.remove_replica(OTHER_SHARD);
+    for key_index in 0..3000 {
+        let mut batch = WriteBatch::default();
+        batch.delete(create_key(key_index));
+        let entry = append_batch(&mut harness.storage, SHARD, batch.into_bytes());
+        harness.storage.apply_entry(SHARD, entry.position, entry.data);
+        harness.run_jobs();
+    }
+    assert!(harness.file_system.get_used_bytes() < MAX_DISK_BYTES);
+}
+
+#[test]
+fn withholds_durability_while_flushes_are_behind() {
+    let mut storage = Harness::new(0).storage;
+    let mut stalled_jobs = Vec::new();
+    while storage.append_entries(SHARD, &[]) == storage.get_durable_sequence() {
+        assert!(get_metric(&storage, "storage_memtable_bytes") <= 128 << 10);
+        apply_put(&mut storage, SHARD, 0, 1000);
+        while let Some(job) = storage.poll_job() {
+            match job.queue() {
+                DiskQueue::Log => storage.handle_completion(job.run()).unwrap(),
+                DiskQueue::Background => stalled_jobs.push(job),
+            }
+        }
+    }
+    storage.handle_completion(stalled_jobs.remove(0).run()).unwrap();
+    run_jobs(&mut storage).unwrap();
+    assert_eq!(storage.append_entries(SHARD, &[]), storage.get_durable_sequence());
+}
+
+#[test]
+fn waits_with_an_alarm_while_the_disk_is_full() {
+    let mut harness = Harness::new(0);
+    harness.commit_puts(SHARD, 0..10);
+    harness.file_system.set_full(true);
+    harness.restart_after_power_loss();
+    assert_eq!(harness.read_state(SHARD).unwrap().len(), 10);
+    harness.commit_puts(SHARD, 10..100);
+    harness.run_ticks(50);
+    assert!(harness.storage.alarms()[0].contains("disk is full"));
+    assert!(harness.storage.append_entries(SHARD, &[]) > harness.storage.get_durable_sequence());
+
+    harness.file_system.set_full(false);
+    harness.run_ticks(50);
+    assert!(harness.storage.alarms().is_empty());
+    harness.restart_after_power_loss();
+    assert_eq!(harness.read_state(SHARD).unwrap().len(), 100);
+}
+
+#[test]
+fn writes_scrubs_and_reopens_a_real_directory() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("node/worker");
+    let open = || Storage::open(Arc::new(OsFileSystem::new(&path).unwrap()), StorageOptions::for_simulation()).unwrap();
+    let mut storage = open();
+    assert!(OsFileSystem::new(&path).is_err_and(|error| error.to_string().contains("in use")));
+    for key_index in 0..100 {
+        apply_put(&mut storage, SHARD, key_index, 5000);
+        storage.handle_tick(Timestamp(key_index * 500_000));
+        run_jobs(&mut storage).unwrap();
+    }
+    assert!(get_metric(&storage, "storage_scrub_passes_total") > 1 && storage.alarms().is_empty());
+    let expected_state = read_range(&mut storage.state_reader(SHARD), ALL_KEYS).unwrap();
+    drop(storage);
+
+    let mut storage = open();
+    apply_log(&mut storage, SHARD).unwrap();
+    assert!(read_range(&mut storage.state_reader(SHARD), ALL_KEYS).unwrap() == expected_state);
+}
