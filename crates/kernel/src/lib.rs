@@ -3,10 +3,24 @@
 //! A [`Shard`] exists on the leader only. It runs ahead of the disk, hands its changes out as write batches, and holds
 //! back all output until the batch that the output reveals has committed.
 
+mod admission;
+mod built_in;
+mod channels;
+mod failure;
+mod gate;
+mod input_queue;
+mod object_ids;
 mod overlay;
+mod quotas;
+mod router;
 mod runtime;
+mod services;
+mod sessions;
 mod shard;
+mod tables;
+mod value;
 pub mod vats;
 
-pub use runtime::{Context, KernelOptions, Runtime, SystemModules};
+pub use runtime::{Context, KernelOptions, Runtime};
 pub use shard::{Output, Shard};
+pub use vats::SystemModules;

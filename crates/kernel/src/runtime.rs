@@ -1,28 +1,56 @@
 //! What the shards of one worker share, and the inputs of every kernel operation.
 
-use bytes::Bytes;
 use kenvat_protocol::state::StateReader;
 use kenvat_protocol::{Clock, TokenHash};
 use kenvat_sandbox::Engine;
-use rand::SeedableRng;
+use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 
-/// The kernel's limits and budgets.
-#[derive(Clone, Debug, Default)]
-pub struct KernelOptions {}
+use crate::channels::CreditBudget;
+use crate::vats::{SystemModules, VatContext, VatOptions, VatRuntime};
 
-/// The code with which new ledgers and escrows start.
+/// The kernel's limits and budgets.
 #[derive(Clone, Debug)]
-pub struct SystemModules {
-    pub ledger: Bytes,
-    pub escrow: Bytes,
+pub struct KernelOptions {
+    /// A shard queues its input once the open batch has this size.
+    pub max_batch_bytes: usize,
+    /// A shard queues its input and runs no turns while its uncommitted batches have this size.
+    pub max_uncommitted_bytes: usize,
+    /// Beyond this size, a shard drops the packets or the requests that it would queue. Their senders repeat them.
+    pub max_queued_input_bytes: usize,
+    /// The bytes in flight that one worker grants to all busy channels into its shards.
+    pub receive_credit_bytes: u32,
+    /// The disk space of one channel's backlog. A single account's new calls are refused at half of it.
+    pub max_outbox_bytes: u64,
+    /// Client calls are refused while more messages than this wait for their account's vats on the session's shard.
+    pub max_client_backlog: u64,
+    /// Above this count, a shard evicts the sessions that were least recently used.
+    pub max_resident_sessions: usize,
+    pub vats: VatOptions,
+}
+
+impl Default for KernelOptions {
+    fn default() -> Self {
+        Self {
+            max_batch_bytes: 2 << 20,
+            max_uncommitted_bytes: 16 << 20,
+            max_queued_input_bytes: 32 << 20,
+            receive_credit_bytes: 2 << 20,
+            max_outbox_bytes: 1 << 30,
+            max_client_backlog: 8192,
+            max_resident_sessions: 100_000,
+            vats: VatOptions::default(),
+        }
+    }
 }
 
 /// The state that all shards of one worker share. None of it is durable.
 pub struct Runtime {
     pub(crate) options: KernelOptions,
     pub(crate) admin_token_hash: TokenHash,
+    pub(crate) credit: CreditBudget,
     pub(crate) rng: ChaCha12Rng,
+    vats: VatRuntime,
 }
 
 impl Runtime {
@@ -34,7 +62,9 @@ impl Runtime {
         admin_token_hash: TokenHash,
         seed: [u8; 32],
     ) -> Self {
-        Self { options, admin_token_hash, rng: ChaCha12Rng::from_seed(seed) }
+        let mut rng = ChaCha12Rng::from_seed(seed);
+        let vats = VatRuntime::new(engine, options.vats.clone(), system_modules, rng.random());
+        Self { credit: CreditBudget::new(options.receive_credit_bytes), options, admin_token_hash, rng, vats }
     }
 }
 
@@ -46,4 +76,11 @@ pub struct Context<'a> {
     pub runtime: &'a mut Runtime,
     /// The shards that hold vats are `1..=shard_count`.
     pub shard_count: u32,
+}
+
+impl Context<'_> {
+    #[inline]
+    pub(crate) fn as_vat_context(&mut self) -> VatContext<'_> {
+        VatContext { clock: self.clock, state: self.state, runtime: &mut self.runtime.vats }
+    }
 }

@@ -1,13 +1,29 @@
 //! The leader's state machine for one shard.
 
+use std::collections::VecDeque;
+
 use bytes::Bytes;
 use kenvat_protocol::client::ClientAddress;
+use kenvat_protocol::codec::DecodeError;
+use kenvat_protocol::defect::{Defect, is_injected};
+use kenvat_protocol::message::{Message, MessageKind};
 use kenvat_protocol::session::{SessionRequest, SessionResponse};
-use kenvat_protocol::state::StateError;
-use kenvat_protocol::status::ShardStatus;
-use kenvat_protocol::{BatchId, ShardId, Timestamp};
+use kenvat_protocol::state::{StateError, WriteBatch};
+use kenvat_protocol::status::{ShardStatus, add_metric};
+use kenvat_protocol::{BatchId, Role, ShardId, Timestamp};
 
 use crate::Context;
+use crate::admission::{CongestionReporter, Flow, Notice};
+use crate::built_in::BuiltInObjects;
+use crate::gate::GatedOutput;
+use crate::input_queue::InputQueue;
+use crate::services::Services;
+use crate::sessions::{Sessions, get_request_bytes, send_saved_events};
+
+/// The most capacity that a new batch reserves on the evidence of the last one.
+const MAX_RESERVED_BATCH_BYTES: usize = 64 << 10;
+/// What a batch counts towards `max_uncommitted_bytes` besides its content. It bounds the number of small batches.
+const BATCH_OVERHEAD_BYTES: usize = 1 << 10;
 
 /// Receives a shard's output. Delivery may lose, duplicate and reorder it.
 pub trait Output {
@@ -16,43 +32,285 @@ pub trait Output {
     fn send_response(&mut self, to: ClientAddress, response: SessionResponse);
 }
 
-pub struct Shard {}
+/// One leadership of one shard. Drop it when the leadership ends, a batch is lost, or a method returns an error.
+///
+/// After any input, and when [`Self::next_deadline`] passes, call [`Self::run`], [`Self::take_batch`] and
+/// [`Self::drain_output`], in that order. Batches must commit in the order in which they were taken.
+pub struct Shard {
+    services: Services,
+    sessions: Sessions,
+    congestion: CongestionReporter,
+    /// Input that arrived while the shard was saturated, and the shard's packets to itself.
+    queued_packets: InputQueue<(ShardId, Bytes)>,
+    queued_requests: InputQueue<(ClientAddress, SessionRequest)>,
+    received_messages: Vec<Message>,
+    uncommitted_sizes: VecDeque<(BatchId, usize)>,
+    uncommitted_bytes: usize,
+    max_batch_bytes: usize,
+    max_uncommitted_bytes: usize,
+    malformed_packet_count: u64,
+    written_bytes: u64,
+}
 
-#[allow(unused_variables)]
 impl Shard {
-    pub fn open(id: ShardId, term: u64, context: &mut Context<'_>) -> Result<Self, StateError> {
-        todo!()
+    /// Opens the shard from its committed state, which must include every entry of earlier terms.
+    pub fn open(id: ShardId, _term: u64, context: &mut Context<'_>) -> Result<Self, StateError> {
+        let services = Services::open(id, context)?;
+        let sessions = Sessions::open(&services, context)?;
+        let options = &context.runtime.options;
+        Ok(Self {
+            services,
+            sessions,
+            congestion: CongestionReporter::default(),
+            queued_packets: InputQueue::new(options.max_queued_input_bytes),
+            queued_requests: InputQueue::new(options.max_queued_input_bytes),
+            received_messages: Vec::new(),
+            uncommitted_sizes: VecDeque::new(),
+            uncommitted_bytes: 0,
+            max_batch_bytes: options.max_batch_bytes,
+            max_uncommitted_bytes: options.max_uncommitted_bytes,
+            malformed_packet_count: 0,
+            written_bytes: 0,
+        })
     }
+
+    /// Returns whether new work must wait until the open batch is taken or an earlier one commits.
+    fn is_saturated(&self) -> bool {
+        self.services.get_open_bytes() >= self.max_batch_bytes || self.uncommitted_bytes >= self.max_uncommitted_bytes
+    }
+
+    /// Handles a packet that shard `from` passed to [`Output::send_packet`].
     pub fn handle_packet(&mut self, from: ShardId, packet: Bytes, context: &mut Context<'_>) -> Result<(), StateError> {
-        todo!()
+        if self.queued_packets.is_empty() && !self.is_saturated() {
+            return self.process_packet(from, &packet, context);
+        }
+        self.queued_packets.push_input(packet.len(), (from, packet));
+        Ok(())
     }
+
     pub fn handle_session_request(
         &mut self,
         from: ClientAddress,
         request: SessionRequest,
         context: &mut Context<'_>,
     ) -> Result<(), StateError> {
-        todo!()
+        if self.queued_requests.is_empty() && !self.is_saturated() {
+            return self.process_request(from, request, context);
+        }
+        self.queued_requests.push_input(get_request_bytes(&request), (from, request));
+        Ok(())
     }
+
+    /// Probes `peer` at once, because it has a new leader or route.
     pub fn handle_leader_change(&mut self, peer: ShardId, now: Timestamp) {
-        todo!()
+        self.services.router.channels.handle_leader_change(peer, now);
     }
+
+    /// Handles queued input, then runs due timers and turns for one fuel slice.
     pub fn run(&mut self, context: &mut Context<'_>) -> Result<(), StateError> {
-        todo!()
+        let now = context.clock.now;
+        let Services { shard, router, .. } = &mut self.services;
+        router.now = now;
+        router.channels.drain_packet(*shard, context.state, &context.runtime.credit, now, |to, _, packet| {
+            self.queued_packets.push_input(packet.len(), (to, Bytes::copy_from_slice(packet)));
+        })?;
+        self.process_queued_input(context)?;
+        if self.can_run_turns() {
+            self.services.vats.run_turns(&mut context.as_vat_context(), &mut self.services.router)?;
+            self.deliver_immediate_messages(context)?;
+            self.sessions.run_maintenance(&mut self.services, context)?;
+            let Services { vats, gate, .. } = &mut self.services;
+            self.congestion.recheck_flows(
+                now,
+                |flow| vats.is_congested(flow.target, flow.account),
+                |peer, notice| gate.push_output(GatedOutput::Notice(peer, notice)),
+            );
+        }
+        Ok(())
     }
+
+    /// Turns get a margin above the input's limit, so that constant input cannot starve them.
+    fn can_run_turns(&self) -> bool {
+        self.services.get_open_bytes() / 2 < self.max_batch_bytes && self.uncommitted_bytes < self.max_uncommitted_bytes
+    }
+
+    fn has_queued_input(&self) -> bool {
+        !self.queued_packets.is_empty() || !self.queued_requests.is_empty()
+    }
+
+    fn process_queued_input(&mut self, context: &mut Context<'_>) -> Result<(), StateError> {
+        while self.has_queued_input() && !self.is_saturated() {
+            if let Some((from, packet)) = self.queued_packets.poll_input() {
+                self.process_packet(from, &packet, context)?;
+            }
+            if let Some((from, request)) = self.queued_requests.poll_input() {
+                self.process_request(from, request, context)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn process_request(
+        &mut self,
+        from: ClientAddress,
+        request: SessionRequest,
+        context: &mut Context<'_>,
+    ) -> Result<(), StateError> {
+        self.services.router.now = context.clock.now;
+        self.sessions.handle_request(from, request, &mut self.services, context)?;
+        self.deliver_immediate_messages(context)
+    }
+
+    fn process_packet(&mut self, from: ShardId, packet: &Bytes, context: &mut Context<'_>) -> Result<(), StateError> {
+        if self.decode_packet(from, packet, context).is_err() {
+            self.received_messages.clear();
+            self.malformed_packet_count += 1;
+        }
+        let mut messages = std::mem::take(&mut self.received_messages);
+        for message in messages.drain(..) {
+            let flow = Flow { target: message.receiver(), account: message.account };
+            let is_call = matches!(message.kind, MessageKind::Call { .. });
+            self.services.retained_bytes += size_of::<Message>() + message.payload.len();
+            self.deliver_message(message, context)?;
+            self.deliver_immediate_messages(context)?;
+            if is_call
+                && self.services.vats.is_congested(flow.target, flow.account)
+                && self.congestion.record_call(flow, from, context.clock.now)
+            {
+                self.services.gate.push_output(GatedOutput::Notice(from, Notice { flow, is_congested: true }));
+            }
+        }
+        self.received_messages = messages;
+        Ok(())
+    }
+
+    fn decode_packet(&mut self, from: ShardId, packet: &Bytes, context: &mut Context<'_>) -> Result<(), DecodeError> {
+        let (router, now) = (&mut self.services.router, context.clock.now);
+        if let Some(notice) = Notice::decode(packet)? {
+            router.admission.handle_notice(notice, now);
+            return Ok(());
+        }
+        router.channels.handle_packet(from, packet, &mut context.runtime.credit, now, &mut self.received_messages)
+    }
+
+    fn deliver_immediate_messages(&mut self, context: &mut Context<'_>) -> Result<(), StateError> {
+        while let Some(message) = self.services.router.immediate_messages.pop_front() {
+            self.deliver_message(message, context)?;
+        }
+        Ok(())
+    }
+
+    fn deliver_message(&mut self, message: Message, context: &mut Context<'_>) -> Result<(), StateError> {
+        let Self { services, sessions, .. } = self;
+        match message.receiver().role() {
+            Some(Role::Session) => sessions.deliver_message(message, services, context),
+            Some(Role::Kernel | Role::Account) => {
+                BuiltInObjects { services, sessions, context }.deliver_message(message)
+            }
+            _ => services.vats.deliver(message, &mut context.as_vat_context()),
+        }
+    }
+
+    /// Returns the changes since the last batch. An empty batch fences reads and refusals, and must commit too.
     pub fn take_batch(&mut self, context: &mut Context<'_>) -> Option<(BatchId, Bytes)> {
-        todo!()
+        let has_open_bytes = self.services.get_open_bytes() > 0;
+        let Services { vats, router, gate, overlay, batch, retained_bytes, .. } = &mut self.services;
+        let has_changes = has_open_bytes
+            || gate.needs_batch()
+            || self.sessions.has_changes()
+            || vats.has_changes()
+            || router.channels.has_changes(context.clock.now);
+        if !has_changes {
+            return None;
+        }
+        assert!(router.immediate_messages.is_empty(), "immediate messages are delivered in the batch that sent them");
+        let batch_id = gate.seal_batch();
+        vats.write_changes(batch, batch_id, &mut context.as_vat_context());
+        router.channels.write_changes(batch, batch_id, context.clock.now);
+        self.sessions.write_changes(batch);
+        overlay.write_changes(batch, batch_id);
+
+        let size_bytes = BATCH_OVERHEAD_BYTES + batch.len().max(std::mem::take(retained_bytes));
+        self.uncommitted_sizes.push_back((batch_id, size_bytes));
+        self.uncommitted_bytes += size_bytes;
+        self.written_bytes += batch.len() as u64;
+        if is_injected(Defect::OutputBeforeCommit) {
+            gate.release_output(batch_id);
+            router.channels.release_output(batch_id);
+        }
+        let next_batch = WriteBatch::with_capacity(MAX_RESERVED_BATCH_BYTES.min(batch.len()));
+        Some((batch_id, std::mem::replace(batch, next_batch).into_bytes()))
     }
-    pub fn handle_commit(&mut self, batch: BatchId, context: &mut Context<'_>) {
-        todo!()
+
+    /// Records that the batches through `batch` have committed, and are visible through `context.state`.
+    pub fn handle_commit(&mut self, batch: BatchId, _context: &mut Context<'_>) {
+        while let Some((_, size_bytes)) = self.uncommitted_sizes.pop_front_if(|(batch_id, _)| *batch_id <= batch) {
+            self.uncommitted_bytes -= size_bytes;
+        }
+        self.services.vats.handle_commit(batch);
+        self.services.router.channels.handle_commit(batch);
+        self.services.overlay.handle_commit(batch);
+        self.services.gate.release_output(batch);
+        self.sessions.handle_commit(batch);
     }
+
+    /// Sends the output that commits and timers have released.
     pub fn drain_output(&mut self, context: &mut Context<'_>, output: &mut dyn Output) -> Result<(), StateError> {
-        todo!()
+        let Services { shard, router, gate, .. } = &mut self.services;
+        let (credit, now) = (&context.runtime.credit, context.clock.now);
+        router.channels.drain_packets(context.state, credit, now, |to, is_retry, packet| {
+            if to == *shard {
+                self.queued_packets.push_input(packet.len(), (to, Bytes::copy_from_slice(packet)));
+            } else {
+                output.send_packet(to, is_retry, packet);
+            }
+        })?;
+        while let Some(gated_output) = gate.poll_output() {
+            match gated_output {
+                GatedOutput::Response(to, response) => output.send_response(to, response),
+                GatedOutput::Notice(to, notice) if to == *shard => router.admission.handle_notice(notice, now),
+                GatedOutput::Notice(to, notice) => output.send_packet(to, false, &notice.encode()),
+                GatedOutput::SavedEvents { to, session, indexes } => {
+                    send_saved_events(session, indexes, context.state, |response| output.send_response(to, response))?;
+                }
+            }
+        }
+        Ok(())
     }
+
+    /// Returns when [`Self::run`] or [`Self::drain_output`] next has work, or [`Timestamp::ZERO`] if one has now. A batch
+    /// that waits to be taken does not count.
     pub fn next_deadline(&self) -> Timestamp {
-        todo!()
+        let Services { vats, router, gate, .. } = &self.services;
+        if gate.has_released_output() || (self.has_queued_input() && !self.is_saturated()) {
+            return Timestamp::ZERO;
+        }
+        let output_deadline = router.channels.next_output_deadline();
+        if !self.can_run_turns() {
+            return output_deadline;
+        }
+        let write_deadline = Some(router.channels.next_write_deadline()).filter(|_| self.uncommitted_sizes.is_empty());
+        let work_deadline =
+            vats.next_deadline().min(self.sessions.next_deadline()).min(self.congestion.next_deadline());
+        output_deadline.min(work_deadline).min(write_deadline.unwrap_or(Timestamp::MAX))
     }
+
     pub fn get_status(&self) -> ShardStatus {
-        todo!()
+        let mut status = ShardStatus { shard: self.services.shard, ..ShardStatus::default() };
+        self.services.vats.collect_status(&mut status);
+        self.services.router.channels.collect_status(&mut status);
+        for (name, value) in [
+            ("batches_total", self.services.gate.open_batch().0 - 1),
+            ("batch_bytes_total", self.written_bytes),
+            ("uncommitted_bytes", self.uncommitted_bytes as u64),
+            ("resident_sessions", self.sessions.resident_count() as u64),
+            ("overloaded_calls_total", self.services.router.admission.refused_call_count),
+            ("dropped_packets_total", self.queued_packets.dropped_count()),
+            ("dropped_requests_total", self.queued_requests.dropped_count()),
+            ("malformed_packets_total", self.malformed_packet_count),
+        ] {
+            add_metric(&mut status.metrics, name, value);
+        }
+        status
     }
 }

@@ -3,18 +3,15 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+pub use kenvat_abi::{
+    MAX_MESSAGE_REFERENCES as MAX_REFERENCE_COUNT, MAX_METHOD_BYTES, MAX_PAYLOAD_BYTES,
+    MAX_RESTRICTION_METHODS as MAX_RESTRICTION_METHOD_COUNT,
+};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::codec::{DecodeError, Reader, write_bytes, write_value, write_varint};
 use crate::{AccountId, Status, VatId};
-
-/// The largest payload that a contract receives or sends.
-pub const MAX_PAYLOAD_BYTES: usize = 1 << 20;
-pub const MAX_REFERENCE_COUNT: usize = 4096;
-pub const MAX_METHOD_BYTES: usize = 64;
-/// The most methods that a restriction can list.
-pub const MAX_RESTRICTION_METHOD_COUNT: usize = 32;
 
 const REFERENCE_IS_REPLY: u8 = 0;
 const REFERENCE_IS_UNRESTRICTED: u8 = 1;
@@ -226,12 +223,17 @@ impl Message {
 
     /// Decodes all of `encoded`. The method and the payload share its buffer.
     pub fn decode(encoded: &Bytes) -> Result<Self, DecodeError> {
+        Self::decode_slice(encoded, encoded)
+    }
+
+    /// Like [`Self::decode`], for `encoded` within `buffer`.
+    pub fn decode_slice(buffer: &Bytes, encoded: &[u8]) -> Result<Self, DecodeError> {
         let mut reader = Reader::new(encoded);
         let flags = reader.read_u8()?;
         let (sender, account) = (VatId(reader.read_varint()?), AccountId(reader.read_varint()?));
         let kind = if flags & FLAG_IS_REPLY == 0 {
             let target = ObjectReference::decode(&mut reader)?;
-            let method = encoded.slice_ref(reader.read_bytes()?);
+            let method = buffer.slice_ref(reader.read_bytes()?);
             let mut reply = None;
             if flags & FLAG_HAS_REPLY_TARGET != 0 {
                 let call_id = reader.read_varint()?;
@@ -252,6 +254,6 @@ impl Message {
                 references.push(Reference::decode(&mut reader)?);
             }
         }
-        Ok(Self { sender, account, kind, references, payload: encoded.slice_ref(reader.remaining()) })
+        Ok(Self { sender, account, kind, references, payload: buffer.slice_ref(reader.remaining()) })
     }
 }

@@ -18,6 +18,8 @@ pub const MAX_BUILT_IN_PAYLOAD_BYTES: usize = 9 << 20;
 pub const MAX_SAVED_EVENT_BYTES: u64 = 64 << 20;
 /// While a session holds this many slots, its calls are refused with `QuotaExceeded`.
 pub const MAX_SLOT_COUNT: u64 = 1 << 22;
+/// The most slots that one [`Command::Drop`] lists.
+pub const MAX_DROPPED_SLOT_COUNT: usize = 1 << 16;
 /// One `Resume` sends saved events until they take this many bytes. The client resumes again for the rest.
 pub const MAX_RESUME_BYTES: usize = 1 << 20;
 /// A session expires after this time without a request.
@@ -65,7 +67,7 @@ pub enum Command {
     Call { target_slot: u64, method: String, payload: Bytes, handles: SmallVec<[ClientHandle; 2]> },
     /// Is answered with the narrowed reference.
     Attenuate { slot: u64, methods: Option<Vec<String>>, expiry_us: Option<u64> },
-    /// Frees slots. It has no reply.
+    /// Frees slots. It has no reply, unless it is refused for its length.
     Drop { slots: Vec<u64> },
 }
 
@@ -76,7 +78,7 @@ pub enum SessionRequest {
     /// Submits command `sequence`, confirms the events through `confirmed_event`, and directs events to this
     /// connection. A duplicate is ignored.
     Submit { credential: SessionCredential, sequence: u64, confirmed_event: u64, command: Command },
-    /// Directs events to this connection, and requests `Resumed` and the saved events after `received_event`.
+    /// Directs events to this connection, and requests the saved events after `received_event`, then `Resumed`.
     Resume { credential: SessionCredential, probe_id: u64, confirmed_event: u64, received_event: u64 },
     /// Is answered by `Ended`.
     Close { credential: SessionCredential },

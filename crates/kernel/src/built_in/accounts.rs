@@ -1,0 +1,145 @@
+//! Accounts. The root shard maps names to ids; everything else about an account is on the shard of its home.
+
+use kenvat_protocol::abi::ROOT_OBJECT;
+use kenvat_protocol::message::ObjectReference;
+use kenvat_protocol::{AccountId, Role, ShardId, TokenHash, VatId};
+use minicbor::data::Type;
+use minicbor::decode::Error;
+use serde::{Deserialize, Serialize};
+
+use super::arguments::{Argument, ArgumentReader, Name};
+use super::{BuiltInObjects, Call, Caller, MethodResult, Outcome, PeerRequest, data_map};
+use crate::failure::Failure;
+use crate::object_ids::OPERATOR_ACCOUNT;
+use crate::tables::{ACCOUNT_COUNT, ACCOUNT_NAMES, ACCOUNTS, create_key, create_name_key};
+use crate::value::Value;
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct AccountRecord {
+    pub name: String,
+    /// Includes the vats that are being created.
+    pub vat_count: u64,
+    pub token_count: u64,
+    pub name_count: u64,
+    pub uploaded_bytes: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct NamedAccount {
+    account: AccountId,
+    name: String,
+}
+
+impl NamedAccount {
+    fn into_value(self) -> Value {
+        data_map!(account: self.account.0, name: self.name, shard: self.account.home_vat().shard().0)
+    }
+}
+
+/// How an operator names an account.
+pub enum AccountSelector {
+    Id(AccountId),
+    Name(Name),
+}
+
+impl Argument for AccountSelector {
+    fn decode(reader: &mut ArgumentReader<'_>) -> Result<Self, Error> {
+        match reader.decoder.datatype()? {
+            Type::String => reader.read_argument().map(Self::Name),
+            _ => reader.read_argument().map(|home: VatId| Self::Id(AccountId(home.0))),
+        }
+    }
+}
+
+impl BuiltInObjects<'_, '_> {
+    pub(super) fn read_account(&mut self, account: AccountId) -> Result<AccountRecord, Failure> {
+        let record = self.read_record(create_key(ACCOUNTS, account.0))?;
+        let record = record.or_else(|| (account == OPERATOR_ACCOUNT).then(AccountRecord::default));
+        record.ok_or_else(|| Failure::new_invalid_argument(format!("account {account} does not exist")))
+    }
+
+    pub(super) fn save_account(&mut self, account: AccountId, record: &AccountRecord) {
+        self.services.overlay.put_record(create_key(ACCOUNTS, account.0), record);
+    }
+
+    fn find_named_account(&mut self, name: &str) -> Result<Option<NamedAccount>, Failure> {
+        Ok(self.read_record(create_name_key(ACCOUNT_NAMES, 0, name))?)
+    }
+
+    /// Passes `call` on to the home shard of the selected account.
+    pub(super) fn forward_to_home(
+        &mut self,
+        call: &Call<'_>,
+        selector: AccountSelector,
+        create_request: impl FnOnce(AccountId) -> PeerRequest,
+    ) -> MethodResult {
+        let account = match selector {
+            AccountSelector::Id(account) if account.home_vat().role() == Some(Role::Account) => account,
+            AccountSelector::Id(id) => return Err(Failure::new_invalid_argument(format!("{id} is not an account id"))),
+            AccountSelector::Name(Name(name)) => match self.find_named_account(&name)? {
+                Some(entry) => entry.account,
+                None => return Err(Failure::new_invalid_argument(format!("no account is named {name:?}"))),
+            },
+        };
+        self.forward_call(call, account.home_vat().shard(), &create_request(account))
+    }
+
+    pub(super) fn create_home(
+        &mut self,
+        call: &Call<'_>,
+        account: AccountId,
+        name: String,
+        hash: TokenHash,
+    ) -> MethodResult {
+        // The root shard has committed the name, so the account exists even if its first token is refused.
+        self.save_account(account, &AccountRecord { name, ..AccountRecord::default() });
+        self.replace_home_tokens(call, account, hash)
+    }
+
+    pub(super) fn replace_home_tokens(&mut self, call: &Call<'_>, account: AccountId, hash: TokenHash) -> MethodResult {
+        let mut record = self.read_account(account)?;
+        self.check_token_hash_unused(account, hash)?;
+        self.revoke_home_tokens(account, &mut record)?;
+        let home = ObjectReference::new(account.home_vat(), ROOT_OBJECT);
+        let call_without_reply = Call { caller: Caller { reply: None, ..call.caller }, ..*call };
+        self.issue_token(&call_without_reply, account, &mut record, hash, home, "account".into())?;
+        Ok(Outcome::Reply(NamedAccount { account, name: record.name }.into_value()))
+    }
+}
+
+pub fn create_account(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
+    let (Name(name), token_hash) = call.decode_arguments()?;
+    if objects.find_named_account(&name)?.is_some() {
+        return Err(Failure::new_invalid_argument(format!("an account is already named {name:?}")));
+    }
+    let count_key = create_key(ACCOUNT_COUNT, 0);
+    let index = objects.read_record::<u64>(count_key)?.unwrap_or(0) + 1;
+    let shard = ShardId((index % u64::from(call.shard_count)) as u32 + 1);
+    let account = AccountId(VatId::new(shard, Role::Account, index).0);
+    let overlay = &mut objects.services.overlay;
+    overlay.put_record(count_key, &index);
+    overlay.put_record(create_name_key(ACCOUNT_NAMES, 0, &name), &NamedAccount { account, name: name.clone() });
+    objects.forward_call(call, shard, &PeerRequest::CreateHome { account, name, token_hash })
+}
+
+pub fn find_account(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
+    let (Name(name),) = call.decode_arguments()?;
+    Ok(Outcome::Reply(objects.find_named_account(&name)?.map_or(Value::Null, NamedAccount::into_value)))
+}
+
+pub fn list_accounts(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
+    let cursor = objects.decode_cursor(call)?;
+    objects.list_page(ACCOUNT_NAMES, 0, cursor, NamedAccount::into_value)
+}
+
+pub fn rotate_token(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
+    let (selector, token_hash) = call.decode_arguments()?;
+    objects.forward_to_home(call, selector, |account| PeerRequest::RotateToken { account, token_hash })
+}
+
+pub fn get_account(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
+    let () = call.decode_arguments()?;
+    let (account, shard) = (call.owner_account(), objects.services.shard);
+    let name = objects.read_account(account)?.name;
+    Ok(Outcome::Reply(data_map!(account: account.0, name: name, shard: shard.0, shard_count: call.shard_count)))
+}

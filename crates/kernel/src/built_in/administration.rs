@@ -1,0 +1,25 @@
+//! The methods of the administration object. It is also the home of the operator's uploads and tokens.
+
+use super::{Method, accounts, code, control, exported_tokens, system_contracts, usage};
+
+pub const METHODS: &[Method] = &[
+    ("create_account", "name, token_hash", accounts::create_account),
+    ("find_account", "name", accounts::find_account),
+    ("list_accounts", "cursor?", accounts::list_accounts),
+    ("rotate_token", "account, token_hash", accounts::rotate_token),
+    ("get_usage", "account", usage::get_account_usage),
+    ("set_quotas", "account, quotas", usage::set_quotas),
+    ("describe_vat", "vat", control::describe_vat),
+    ("get_vat_logs", "vat, after_index?", control::get_vat_logs),
+    ("suspend_vat", "vat", |objects, call| control::set_vat_suspended(objects, call, true)),
+    ("resume_vat", "vat", |objects, call| control::set_vat_suspended(objects, call, false)),
+    ("delete_vat", "vat", control::delete_vat),
+    ("list_ledgers", "cursor?", system_contracts::list_ledgers),
+    ("get_escrow", "shard", system_contracts::get_escrow),
+    ("upgrade_system_contract", "vat, {code}", system_contracts::upgrade_system_contract),
+    ("upload", "module", code::upload_module),
+    ("remove_upload", "code_hash", code::remove_upload),
+    ("export_token", "reference, token_hash, label?", exported_tokens::export_token),
+    ("revoke_token", "token_hash", exported_tokens::revoke_token),
+    ("list_tokens", "cursor?", exported_tokens::list_tokens),
+];

@@ -1,0 +1,204 @@
+//! Uploaded modules, and their way to the shards that run them.
+
+use bytes::Bytes;
+use kenvat_protocol::state::{StateError, StateKey};
+use kenvat_protocol::{AccountId, CodeHash, ShardId, VatId};
+use minicbor::data::Type;
+use minicbor::decode::Error;
+use serde::{Deserialize, Serialize};
+
+use super::arguments::{Argument, ArgumentReader};
+use super::spawn::VatParameters;
+use super::work_budget::VALIDATED_BYTE_COST;
+use super::{BuiltInObjects, Call, MethodResult, Outcome, PeerRequest, REPLY_NULL, data_map};
+use crate::failure::Failure;
+use crate::quotas::MAX_UPLOADED_BYTES;
+use crate::tables::{UPLOADS, create_hash_key};
+use crate::value::Value;
+use crate::vats::VatCode;
+
+/// What an upload counts towards its quota besides the module, so that the number of uploads is bounded too.
+const UPLOAD_OVERHEAD_BYTES: u64 = 4096;
+
+/// How a caller names a module.
+#[derive(Serialize, Deserialize)]
+pub enum CodeSource {
+    Uploaded(CodeHash),
+    Inline(Bytes),
+}
+
+impl Argument for CodeSource {
+    fn decode(reader: &mut ArgumentReader<'_>) -> Result<Self, Error> {
+        if reader.decoder.datatype()? != Type::Bytes {
+            return reader.read_argument().map(Self::Uploaded);
+        }
+        // A module with the required exports is longer than a hash.
+        let code: Bytes = reader.read_argument()?;
+        Ok(code[..].try_into().map_or(Self::Inline(code), |hash| Self::Uploaded(CodeHash(hash))))
+    }
+}
+
+pub struct UpgradeOptions {
+    pub code: CodeSource,
+}
+
+impl Argument for UpgradeOptions {
+    fn decode(reader: &mut ArgumentReader<'_>) -> Result<Self, Error> {
+        let mut code = None;
+        reader.read_fields(|name, reader| match name {
+            "code" => reader.read_argument().map(|value| code = value),
+            _ => Err(Error::message(format!("unknown field {name:?}"))),
+        })?;
+        Ok(Self { code: code.ok_or_else(|| Error::message("field \"code\" is missing"))? })
+    }
+}
+
+/// How a home passes a module to a shard.
+#[derive(Serialize, Deserialize)]
+pub enum CodeTransfer {
+    /// An earlier message on the same channel carried the upload.
+    Stored(CodeHash),
+    /// The shard keeps the module until the upload is removed.
+    Upload(Bytes),
+    /// The shard keeps the module only while a vat runs it.
+    Inline(Bytes),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum CodeUse {
+    Spawn(VatParameters),
+    Upgrade(VatId),
+}
+
+#[derive(Serialize, Deserialize)]
+struct UploadRecord {
+    hash: CodeHash,
+    size_bytes: u64,
+    /// A bitmap by shard id of the shards that keep the module for this upload.
+    shard_bitmap: Vec<u8>,
+}
+
+impl UploadRecord {
+    /// Returns whether `shard` is new.
+    fn insert_shard(&mut self, shard: ShardId) -> bool {
+        let byte_index = shard.0 as usize / 8;
+        self.shard_bitmap.resize(self.shard_bitmap.len().max(byte_index + 1), 0);
+        let is_new = !self.has_shard(shard);
+        self.shard_bitmap[byte_index] |= 1 << (shard.0 % 8);
+        is_new
+    }
+
+    fn has_shard(&self, shard: ShardId) -> bool {
+        self.shard_bitmap[shard.0 as usize / 8] & 1 << (shard.0 % 8) != 0
+    }
+
+    fn shards(&self) -> impl Iterator<Item = ShardId> {
+        (0..self.shard_bitmap.len() as u32 * 8).map(ShardId).filter(|&shard| self.has_shard(shard))
+    }
+}
+
+impl BuiltInObjects<'_, '_> {
+    fn read_upload(&mut self, account: AccountId, hash: CodeHash) -> Result<(StateKey, UploadRecord), Failure> {
+        let key = create_hash_key(UPLOADS, account.0, &hash.0);
+        match self.read_record::<UploadRecord>(key)? {
+            Some(upload) if upload.hash == hash => Ok((key, upload)),
+            _ => Err(Failure::new_invalid_argument(format!("the account has not uploaded module {hash}"))),
+        }
+    }
+
+    /// Passes `call` on to `shard`, with the module unless `shard` has it. An upload is sent from its account's home.
+    pub(super) fn send_code(
+        &mut self,
+        call: &Call<'_>,
+        account: AccountId,
+        source: CodeSource,
+        shard: ShardId,
+        code_use: CodeUse,
+    ) -> MethodResult {
+        self.check_channel_capacity(call, shard)?;
+        let transfer = match source {
+            CodeSource::Inline(code) => CodeTransfer::Inline(code),
+            CodeSource::Uploaded(hash) => self.prepare_transfer(account, hash, shard)?,
+        };
+        self.forward_call(call, shard, &PeerRequest::UseCode(transfer, code_use))
+    }
+
+    fn prepare_transfer(
+        &mut self,
+        account: AccountId,
+        hash: CodeHash,
+        shard: ShardId,
+    ) -> Result<CodeTransfer, Failure> {
+        let (key, mut upload) = self.read_upload(account, hash)?;
+        if !upload.insert_shard(shard) {
+            return Ok(CodeTransfer::Stored(hash));
+        }
+        self.services.overlay.put_record(key, &upload);
+        let code = self.services.vats.read_module(hash, &mut self.context.as_vat_context())?;
+        Ok(CodeTransfer::Upload(code.ok_or_else(|| StateError(format!("uploaded module {hash} is missing")))?))
+    }
+
+    pub(super) fn use_code(&mut self, call: &Call<'_>, transfer: CodeTransfer, code_use: CodeUse) -> MethodResult {
+        let is_inline = matches!(transfer, CodeTransfer::Inline(_));
+        let hash = match transfer {
+            CodeTransfer::Stored(hash) => Ok(hash),
+            CodeTransfer::Upload(code) | CodeTransfer::Inline(code) => {
+                self.services.vats.store_module(code, &mut self.context.as_vat_context())?
+            }
+        };
+        let inline_hash = hash.as_ref().ok().copied().filter(|_| is_inline);
+        let result = match (code_use, hash) {
+            (CodeUse::Spawn(parameters), hash) => self.start_vat(call, hash.map(VatCode::Contract), parameters)?,
+            (CodeUse::Upgrade(vat), Ok(hash)) => {
+                self.services.vats.upgrade(vat, hash, call.caller.reply, &mut self.context.as_vat_context())?
+            }
+            (CodeUse::Upgrade(_), Err(refusal)) => Err(refusal),
+        };
+        if let Some(hash) = inline_hash {
+            self.services.vats.release_module(hash, &mut self.context.as_vat_context())?;
+        }
+        Ok(result.map(|()| Outcome::Deferred)?)
+    }
+}
+
+pub fn upload_module(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
+    let (code,): (Bytes,) = call.decode_arguments()?;
+    let (account, hash, size_bytes) = (call.owner_account(), CodeHash::from_code(&code), code.len() as u64);
+    let key = create_hash_key(UPLOADS, account.0, &hash.0);
+    if !objects.has_record(key)? {
+        let mut record = objects.read_account(account)?;
+        record.uploaded_bytes += size_bytes + UPLOAD_OVERHEAD_BYTES;
+        objects.read_quotas(account)?.check_usage(MAX_UPLOADED_BYTES, record.uploaded_bytes)?;
+        objects.charge_work(call, VALIDATED_BYTE_COST * size_bytes as u32);
+        objects.services.vats.store_module(code, &mut objects.context.as_vat_context())??;
+        let mut upload = UploadRecord { hash, size_bytes, shard_bitmap: Vec::new() };
+        upload.insert_shard(objects.services.shard);
+        objects.services.overlay.put_record(key, &upload);
+        objects.save_account(account, &record);
+    }
+    Ok(Outcome::Reply(Value::from_data(hash.to_string())))
+}
+
+pub fn remove_upload(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
+    let (hash,) = call.decode_arguments()?;
+    let account = call.owner_account();
+    let (key, upload) = objects.read_upload(account, hash)?;
+    let mut record = objects.read_account(account)?;
+    record.uploaded_bytes -= upload.size_bytes + UPLOAD_OVERHEAD_BYTES;
+    objects.save_account(account, &record);
+    objects.services.overlay.delete(key);
+    for shard in upload.shards() {
+        objects.send_request(account, shard, &PeerRequest::ReleaseModule(hash), None);
+    }
+    REPLY_NULL
+}
+
+pub fn list_uploads(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
+    let cursor = objects.decode_cursor(call)?;
+    objects.list_page(
+        UPLOADS,
+        call.owner_account().0,
+        cursor,
+        |upload: UploadRecord| data_map!(code_hash: upload.hash.to_string(), size_bytes: upload.size_bytes),
+    )
+}

@@ -1,0 +1,174 @@
+//! Operations on one vat: those of its control facet, the operator's, and attestation for any holder of a reference.
+
+use kenvat_protocol::message::{MAX_PAYLOAD_BYTES, ObjectReference, Restriction};
+use kenvat_protocol::state::StateError;
+use kenvat_protocol::{CodeHash, Role, Status, VatId};
+use serde::{Deserialize, Serialize};
+use wasmparser::{Parser, Payload};
+
+use super::code::{CodeSource, CodeUse, UpgradeOptions};
+use super::work_budget::SCAN_COST;
+use super::{BuiltInObjects, Call, Method, MethodResult, Outcome, PeerRequest, REPLY_NULL};
+use crate::failure::Failure;
+use crate::value::Value;
+use crate::vats::VatDescription;
+
+const INTERFACE_SECTION: &str = "kenvat.interface";
+/// Leaves room for the other fields in a payload that a contract can receive.
+const MAX_INTERFACE_BYTES: usize = MAX_PAYLOAD_BYTES / 2;
+
+/// The methods of a control facet.
+pub const METHODS: &[Method] = &[
+    ("describe", "", |objects, call| {
+        let () = call.decode_arguments()?;
+        objects.request_operation(call, VatId(call.target.object_id), VatOperation::DescribeInDetail)
+    }),
+    ("get_logs", "after_index?", |objects, call| {
+        let (after_index,) = call.decode_arguments()?;
+        objects.request_operation(call, VatId(call.target.object_id), VatOperation::GetLogs { after_index })
+    }),
+    ("upgrade", "{code}", upgrade_vat),
+    ("delete", "", |objects, call| {
+        let () = call.decode_arguments()?;
+        objects.request_operation(call, VatId(call.target.object_id), VatOperation::Delete)
+    }),
+];
+
+#[derive(Serialize, Deserialize)]
+pub enum VatOperation {
+    /// Reports what any holder of a reference with this restriction may know.
+    Attest(Restriction),
+    DescribeInDetail,
+    GetLogs {
+        after_index: Option<u64>,
+    },
+    SetSuspended(bool),
+    Delete,
+}
+
+#[derive(Default, Serialize)]
+struct Description {
+    vat: u64,
+    role: String,
+    code_hash: Option<String>,
+    upgradable: bool,
+    interface: Option<String>,
+    methods: Option<Vec<String>>,
+    expiry_us: Option<u64>,
+    details: Option<Details>,
+}
+
+#[derive(Serialize)]
+struct Details {
+    account: u64,
+    state: &'static str,
+    heap_bytes: u64,
+    inbox_message_count: u64,
+}
+
+impl BuiltInObjects<'_, '_> {
+    fn request_operation(&mut self, call: &Call<'_>, vat: VatId, operation: VatOperation) -> MethodResult {
+        if !matches!(operation, VatOperation::Delete) {
+            self.charge_work(call, SCAN_COST);
+        }
+        self.forward_call(call, vat.shard(), &PeerRequest::OperateOnVat(vat, operation))
+    }
+
+    pub(super) fn run_operation(&mut self, vat: VatId, operation: VatOperation) -> MethodResult {
+        match operation {
+            VatOperation::Attest(restriction) => self.create_description(vat, restriction, false),
+            VatOperation::DescribeInDetail => self.create_description(vat, Restriction::default(), true),
+            VatOperation::GetLogs { after_index } => {
+                self.get_vat_description(vat)?;
+                let context = &mut self.context.as_vat_context();
+                Ok(Outcome::Reply(Value::from_data(self.services.vats.read_logs(
+                    vat,
+                    after_index.unwrap_or(0),
+                    context,
+                )?)))
+            }
+            VatOperation::SetSuspended(is_suspended) => {
+                self.services.vats.set_suspended(vat, is_suspended, &mut self.context.as_vat_context())??;
+                REPLY_NULL
+            }
+            VatOperation::Delete => {
+                let account = self.get_vat_description(vat)?.account;
+                self.services.vats.delete(vat, &mut self.context.as_vat_context())??;
+                self.report_released_vat(account);
+                REPLY_NULL
+            }
+        }
+    }
+
+    fn get_vat_description(&mut self, vat: VatId) -> Result<VatDescription, Failure> {
+        let description = self.services.vats.describe(vat, &mut self.context.as_vat_context())?;
+        description.ok_or_else(|| Failure::new_refusal(Status::VatDeleted, format!("vat {vat} is deleted or unknown")))
+    }
+
+    fn create_description(&mut self, vat: VatId, restriction: Restriction, has_details: bool) -> MethodResult {
+        let Restriction { methods, expiry_us } = restriction;
+        let role = vat.role().map(|role| format!("{role:?}").to_lowercase()).unwrap_or_default();
+        let mut description = Description { vat: vat.0, role, methods, expiry_us, ..Description::default() };
+        if !matches!(vat.role(), Some(Role::Kernel | Role::Account | Role::Session)) {
+            let VatDescription { account, code_hash, is_upgradable, state, heap_bytes, inbox_message_count, .. } =
+                self.get_vat_description(vat)?;
+            description.code_hash = Some(code_hash.to_string());
+            description.upgradable = is_upgradable;
+            description.interface = self.read_interface(code_hash)?;
+            description.details =
+                has_details.then_some(Details { account: account.0, state, heap_bytes, inbox_message_count });
+        }
+        Ok(Outcome::Reply(Value::from_data(description)))
+    }
+
+    /// Returns the module's interface sections, unless they are absent, too large or not UTF-8.
+    fn read_interface(&mut self, hash: CodeHash) -> Result<Option<String>, StateError> {
+        let code = self.services.vats.read_module(hash, &mut self.context.as_vat_context())?.unwrap_or_default();
+        let mut interface = Vec::new();
+        for payload in Parser::new(0).parse_all(&code).map_while(Result::ok) {
+            if let Payload::CustomSection(section) = payload
+                && section.name() == INTERFACE_SECTION
+            {
+                interface.extend_from_slice(section.data());
+            }
+        }
+        Ok(String::from_utf8(interface).ok().filter(|text| (1..=MAX_INTERFACE_BYTES).contains(&text.len())))
+    }
+}
+
+fn upgrade_vat(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
+    let (UpgradeOptions { code },) = call.decode_arguments()?;
+    let vat = VatId(call.target.object_id);
+    let account = objects.get_vat_description(vat)?.account;
+    match code {
+        CodeSource::Inline(_) => objects.send_code(call, account, code, vat.shard(), CodeUse::Upgrade(vat)),
+        CodeSource::Uploaded(hash) => {
+            objects.forward_call(call, account.home_vat().shard(), &PeerRequest::SendUpgrade { account, hash, vat })
+        }
+    }
+}
+
+pub fn describe_reference(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
+    let (ObjectReference { vat, restriction, .. },) = call.decode_arguments()?;
+    objects.request_operation(call, vat, VatOperation::Attest(restriction.as_deref().cloned().unwrap_or_default()))
+}
+
+pub fn describe_vat(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
+    let (vat,) = call.decode_arguments()?;
+    objects.request_operation(call, vat, VatOperation::DescribeInDetail)
+}
+
+pub fn get_vat_logs(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
+    let (vat, after_index) = call.decode_arguments()?;
+    objects.request_operation(call, vat, VatOperation::GetLogs { after_index })
+}
+
+pub fn set_vat_suspended(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>, is_suspended: bool) -> MethodResult {
+    let (vat,) = call.decode_arguments()?;
+    objects.request_operation(call, vat, VatOperation::SetSuspended(is_suspended))
+}
+
+pub fn delete_vat(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
+    let (vat,) = call.decode_arguments()?;
+    objects.request_operation(call, vat, VatOperation::Delete)
+}

@@ -1,0 +1,138 @@
+//! Names for references: an account's private names in its home, and the public directory on the root shard.
+
+use kenvat_protocol::message::ObjectReference;
+use kenvat_protocol::state::StateKey;
+use kenvat_protocol::{AccountId, ShardId};
+use serde::{Deserialize, Serialize};
+
+use super::arguments::Name;
+use super::paging::Cursor;
+use super::{BuiltInObjects, Call, MethodResult, Outcome, PeerRequest, REPLY_NULL, data_map};
+use crate::failure::Failure;
+use crate::quotas::MAX_NAMES;
+use crate::tables::{DIRECTORY, NAMED_REFERENCES, PUBLISHED_REFERENCES, create_name_key};
+use crate::value::Value;
+
+#[derive(Serialize, Deserialize)]
+pub struct NamedReference {
+    name: String,
+    reference: ObjectReference,
+}
+
+impl BuiltInObjects<'_, '_> {
+    fn read_named_reference(
+        &mut self,
+        table: u8,
+        scope: u64,
+        name: &str,
+    ) -> Result<(StateKey, ObjectReference), Failure> {
+        let key = create_name_key(table, scope, name);
+        match self.read_record(key)? {
+            Some(NamedReference { reference, .. }) => Ok((key, reference)),
+            None => Err(Failure::new_invalid_argument(format!("no reference is named {name:?}"))),
+        }
+    }
+
+    /// Saves the `name, reference` arguments of `call` in the home's `table`.
+    fn insert_name(&mut self, call: &Call<'_>, table: u8) -> Result<NamedReference, Failure> {
+        let (Name(name), reference) = call.decode_arguments()?;
+        let account = call.owner_account();
+        let key = create_name_key(table, account.0, &name);
+        if !self.has_record(key)? {
+            let mut record = self.read_account(account)?;
+            record.name_count += 1;
+            self.read_quotas(account)?.check_usage(MAX_NAMES, record.name_count)?;
+            self.save_account(account, &record);
+        }
+        let entry = NamedReference { name, reference };
+        self.services.overlay.put_record(key, &entry);
+        Ok(entry)
+    }
+
+    /// Deletes the `name` argument of `call` from the home's `table`.
+    fn remove_name(&mut self, call: &Call<'_>, table: u8) -> Result<String, Failure> {
+        let (Name(name),) = call.decode_arguments()?;
+        let account = call.owner_account();
+        let (key, _) = self.read_named_reference(table, account.0, &name)?;
+        let mut record = self.read_account(account)?;
+        record.name_count -= 1;
+        self.save_account(account, &record);
+        self.services.overlay.delete(key);
+        Ok(name)
+    }
+
+    fn get_directory_path(&mut self, account: AccountId, name: &str) -> Result<String, Failure> {
+        Ok(format!("{}/{name}", self.read_account(account)?.name))
+    }
+
+    pub(super) fn insert_directory_entry(&mut self, entry: NamedReference) -> MethodResult {
+        self.services.overlay.put_record(create_name_key(DIRECTORY, 0, &entry.name), &entry);
+        Ok(Outcome::Reply(Value::from_data(entry.name)))
+    }
+
+    pub(super) fn remove_directory_entry(&mut self, path: &str) -> MethodResult {
+        self.services.overlay.delete(create_name_key(DIRECTORY, 0, path));
+        REPLY_NULL
+    }
+
+    pub(super) fn read_directory_entry(&mut self, path: &str) -> MethodResult {
+        Ok(Outcome::Reply(Value::Reference(self.read_named_reference(DIRECTORY, 0, path)?.1)))
+    }
+
+    pub(super) fn list_directory_entries(&mut self, cursor: Cursor) -> MethodResult {
+        self.list_page(
+            DIRECTORY,
+            0,
+            cursor,
+            |entry: NamedReference| data_map!(path: entry.name, vat: entry.reference.vat.0),
+        )
+    }
+}
+
+pub fn set_reference(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
+    objects.insert_name(call, NAMED_REFERENCES)?;
+    REPLY_NULL
+}
+
+pub fn get_reference(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
+    let (Name(name),) = call.decode_arguments()?;
+    let (_, reference) = objects.read_named_reference(NAMED_REFERENCES, call.owner_account().0, &name)?;
+    Ok(Outcome::Reply(Value::Reference(reference)))
+}
+
+pub fn remove_reference(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
+    objects.remove_name(call, NAMED_REFERENCES)?;
+    REPLY_NULL
+}
+
+pub fn list_references(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
+    let cursor = objects.decode_cursor(call)?;
+    objects.list_page(
+        NAMED_REFERENCES,
+        call.owner_account().0,
+        cursor,
+        |entry: NamedReference| data_map!(name: entry.name, vat: entry.reference.vat.0),
+    )
+}
+
+pub fn publish_reference(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
+    let mut entry = objects.insert_name(call, PUBLISHED_REFERENCES)?;
+    entry.name = objects.get_directory_path(call.owner_account(), &entry.name)?;
+    objects.forward_call(call, ShardId::ROOT, &PeerRequest::Publish(entry))
+}
+
+pub fn unpublish_reference(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
+    let name = objects.remove_name(call, PUBLISHED_REFERENCES)?;
+    let path = objects.get_directory_path(call.owner_account(), &name)?;
+    objects.forward_call(call, ShardId::ROOT, &PeerRequest::Unpublish { path })
+}
+
+pub fn look_up_path(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
+    let (path,) = call.decode_arguments()?;
+    objects.forward_call(call, ShardId::ROOT, &PeerRequest::LookUp { path })
+}
+
+pub fn list_directory(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
+    let cursor = objects.decode_cursor(call)?;
+    objects.forward_call(call, ShardId::ROOT, &PeerRequest::ListDirectory(cursor))
+}

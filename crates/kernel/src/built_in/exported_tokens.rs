@@ -1,0 +1,129 @@
+//! A home's list of its account's tokens. Each token itself is on the shard of its target.
+
+use kenvat_protocol::message::ObjectReference;
+use kenvat_protocol::state::{StateError, StateKey};
+use kenvat_protocol::{AccountId, TokenHash, VatId};
+use serde::{Deserialize, Serialize};
+
+use super::accounts::AccountRecord;
+use super::work_budget::SCAN_COST;
+use super::{BuiltInObjects, Call, MethodResult, Outcome, PeerRequest, data_map};
+use crate::failure::{Failure, check_size};
+use crate::quotas::MAX_TOKENS;
+use crate::sessions::{find_token, insert_token};
+use crate::tables::{EXPORTED_TOKENS, HOME_TOKENS, create_hash_key};
+
+/// Bounds the work of a rotation, which revokes all of them in one batch.
+const MAX_HOME_TOKEN_COUNT: usize = 1024;
+
+#[derive(Serialize, Deserialize)]
+struct ExportedToken {
+    hash: TokenHash,
+    label: String,
+    vat: VatId,
+}
+
+fn create_duplicate_error(hash: TokenHash) -> Failure {
+    Failure::new_invalid_argument(format!("token hash {} is already in use", hex::encode(hash.0)))
+}
+
+impl BuiltInObjects<'_, '_> {
+    pub(super) fn check_token_hash_unused(&mut self, account: AccountId, hash: TokenHash) -> Result<(), Failure> {
+        let is_used = self.has_record(create_hash_key(EXPORTED_TOKENS, account.0, &hash.0))?
+            || find_token(hash, self.services, self.context)?.is_some();
+        if is_used { Err(create_duplicate_error(hash)) } else { Ok(()) }
+    }
+
+    fn list_home_tokens(&mut self, account: AccountId) -> Result<Vec<(StateKey, TokenHash)>, StateError> {
+        let range = StateKey::get_prefix_range(HOME_TOKENS, &[account.0]);
+        self.services.overlay.scan_records(self.context.state, range, usize::MAX)
+    }
+
+    /// Lists the token in its account's home, and passes `call` on to the shard that will store it.
+    pub(super) fn issue_token(
+        &mut self,
+        call: &Call<'_>,
+        account: AccountId,
+        record: &mut AccountRecord,
+        hash: TokenHash,
+        target: ObjectReference,
+        label: String,
+    ) -> MethodResult {
+        let (overlay, vat) = (&mut self.services.overlay, target.vat);
+        overlay.put_record(create_hash_key(EXPORTED_TOKENS, account.0, &hash.0), &ExportedToken { hash, label, vat });
+        if vat == account.home_vat() {
+            overlay.put_record(create_hash_key(HOME_TOKENS, account.0, &hash.0), &hash);
+        }
+        record.token_count += 1;
+        self.save_account(account, record);
+        self.share_quotas(account, vat.shard())?;
+        self.forward_call(call, vat.shard(), &PeerRequest::StoreToken { account, hash, target })
+    }
+
+    pub(super) fn store_token(&mut self, account: AccountId, hash: TokenHash, target: ObjectReference) -> MethodResult {
+        if find_token(hash, self.services, self.context)?.is_some() {
+            return Err(create_duplicate_error(hash));
+        }
+        insert_token(hash, account, target, self.services);
+        Ok(Outcome::Reply(data_map!(shard: self.services.shard.0)))
+    }
+
+    fn unlist_token(&mut self, account: AccountId, record: &mut AccountRecord, hash: TokenHash) {
+        for table in [EXPORTED_TOKENS, HOME_TOKENS] {
+            self.services.overlay.delete(create_hash_key(table, account.0, &hash.0));
+        }
+        record.token_count -= 1;
+        self.save_account(account, record);
+    }
+
+    pub(super) fn revoke_home_tokens(
+        &mut self,
+        account: AccountId,
+        record: &mut AccountRecord,
+    ) -> Result<(), StateError> {
+        for (_, hash) in self.list_home_tokens(account)? {
+            self.unlist_token(account, record, hash);
+            self.sessions.revoke_token(hash, account, self.services, self.context)?;
+        }
+        Ok(())
+    }
+}
+
+pub fn export_token(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
+    let (target, hash, label): (ObjectReference, TokenHash, Option<String>) = call.decode_arguments()?;
+    let account = call.owner_account();
+    let mut record = objects.read_account(account)?;
+    objects.read_quotas(account)?.check_usage(MAX_TOKENS, record.token_count + 1)?;
+    objects.check_token_hash_unused(account, hash)?;
+    if target.vat == account.home_vat() {
+        objects.charge_work(call, SCAN_COST);
+        check_size("home token count", objects.list_home_tokens(account)?.len() + 1, MAX_HOME_TOKEN_COUNT)?;
+    }
+    objects.issue_token(call, account, &mut record, hash, target, label.unwrap_or_default())
+}
+
+pub fn revoke_token(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
+    let (hash,): (TokenHash,) = call.decode_arguments()?;
+    let account = call.owner_account();
+    let mut record = objects.read_account(account)?;
+    let Some(ExportedToken { vat, hash, .. }) =
+        objects.read_record(create_hash_key(EXPORTED_TOKENS, account.0, &hash.0))?
+    else {
+        return Err(Failure::new_invalid_argument(format!(
+            "the account has no token with hash {}",
+            hex::encode(hash.0)
+        )));
+    };
+    objects.unlist_token(account, &mut record, hash);
+    objects.forward_call(call, vat.shard(), &PeerRequest::RevokeToken { account, hash })
+}
+
+pub fn list_tokens(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
+    let cursor = objects.decode_cursor(call)?;
+    objects.list_page(
+        EXPORTED_TOKENS,
+        call.owner_account().0,
+        cursor,
+        |token: ExportedToken| data_map!(token_hash: hex::encode(token.hash.0), label: token.label, vat: token.vat.0),
+    )
+}

@@ -1,0 +1,26 @@
+//! The methods of an account's home.
+
+use super::{Method, accounts, code, control, directory, exported_tokens, spawn, system_contracts, usage};
+
+pub const METHODS: &[Method] = &[
+    ("get_account", "", accounts::get_account),
+    ("get_usage", "", usage::get_own_usage),
+    ("set_reference", "name, reference", directory::set_reference),
+    ("get_reference", "name", directory::get_reference),
+    ("remove_reference", "name", directory::remove_reference),
+    ("list_references", "cursor?", directory::list_references),
+    ("upload", "module", code::upload_module),
+    ("remove_upload", "code_hash", code::remove_upload),
+    ("list_uploads", "cursor?", code::list_uploads),
+    ("spawn", "{code, arguments?, upgradable?, shard?}", spawn::spawn_contract),
+    ("create_ledger", "options", spawn::create_ledger),
+    ("recover_purses", "ledger, options?", system_contracts::recover_purses),
+    ("describe", "reference", control::describe_reference),
+    ("export_token", "reference, token_hash, label?", exported_tokens::export_token),
+    ("revoke_token", "token_hash", exported_tokens::revoke_token),
+    ("list_tokens", "cursor?", exported_tokens::list_tokens),
+    ("publish", "name, reference", directory::publish_reference),
+    ("unpublish", "name", directory::unpublish_reference),
+    ("lookup", "path", directory::look_up_path),
+    ("list_directory", "cursor?", directory::list_directory),
+];

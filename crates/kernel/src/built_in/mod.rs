@@ -1,0 +1,160 @@
+//! Objects that the kernel implements itself. `docs/built-in-objects.md` lists their methods.
+//!
+//! A method runs when its call is delivered. If it needs another shard, it passes the call on, with the right to reply,
+//! as a [`PeerRequest`]. A method that fails must do so before its first write, because nothing is undone.
+
+mod accounts;
+mod administration;
+mod arguments;
+mod code;
+mod control;
+mod directory;
+mod exported_tokens;
+mod home;
+mod paging;
+mod peer;
+mod spawn;
+mod system_contracts;
+mod usage;
+mod work_budget;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use kenvat_protocol::abi::ROOT_OBJECT;
+use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference};
+use kenvat_protocol::state::{StateError, StateKey};
+use kenvat_protocol::{AccountId, Role, Status};
+use serde::de::DeserializeOwned;
+
+use self::arguments::{Argument, ArgumentReader};
+use self::peer::{Caller, PeerRequest};
+pub use self::work_budget::WorkBudget;
+use self::work_budget::{CALL_COST, PAYLOAD_BYTE_COST};
+use crate::Context;
+use crate::failure::Failure;
+use crate::object_ids::{ADMINISTRATION, KERNEL_PEER_OBJECT};
+use crate::services::Services;
+use crate::sessions::Sessions;
+use crate::value::{References, Value};
+
+/// Builds a [`Value::Map`] whose fields are serializable data.
+macro_rules! data_map {
+    ($($name:ident: $value:expr),* $(; $($reference_name:ident: $reference:expr),*)?) => {
+        $crate::value::Value::Map(vec![
+            $((stringify!($name), $crate::value::Value::from_data($value)),)*
+            $($((stringify!($reference_name), $crate::value::Value::Reference($reference)),)*)?
+        ])
+    };
+}
+use data_map;
+
+enum Outcome {
+    Reply(Value),
+    /// The right to reply has been passed on or saved.
+    Deferred,
+}
+
+type MethodResult = Result<Outcome, Failure>;
+
+const REPLY_NULL: MethodResult = Ok(Outcome::Reply(Value::Null));
+
+/// A method's name, its parameter list as error messages show it, and its implementation.
+type Method = (&'static str, &'static str, fn(&mut BuiltInObjects<'_, '_>, &Call<'_>) -> MethodResult);
+
+#[derive(Clone, Copy)]
+struct Call<'a> {
+    target: &'a ObjectReference,
+    caller: Caller,
+    payload: &'a Bytes,
+    references: &'a References,
+    signature: (&'static str, &'static str),
+    shard_count: u32,
+}
+
+impl Call<'_> {
+    /// Returns the account for which the target acts, if that is a home or the administration object.
+    fn owner_account(&self) -> AccountId {
+        AccountId(self.target.vat.0)
+    }
+
+    /// Decodes the arguments as the tuple `T`.
+    fn decode_arguments<T: Argument>(&self) -> Result<T, Failure> {
+        ArgumentReader::new(self.payload, self.references, self.shard_count).read_argument().map_err(|error| {
+            let (name, parameters) = self.signature;
+            Failure::new_invalid_argument(format!("invalid arguments for {name}({parameters}): {error}"))
+        })
+    }
+}
+
+pub struct BuiltInObjects<'a, 'context> {
+    pub services: &'a mut Services,
+    pub sessions: &'a mut Sessions,
+    pub context: &'a mut Context<'context>,
+}
+
+impl BuiltInObjects<'_, '_> {
+    /// Handles a message for a vat whose role is [`Role::Kernel`] or [`Role::Account`].
+    pub fn deliver_message(&mut self, message: Message) -> Result<(), StateError> {
+        let (target, method, reply) = match &message.kind {
+            MessageKind::Reply { target, status } => {
+                return self.resume_pending_call(target.call_id, *status, &message);
+            }
+            MessageKind::Call { target, method, reply, .. } => (target, method, *reply),
+        };
+        let call = Call {
+            target,
+            caller: Caller { account: message.account, reply },
+            payload: &message.payload,
+            references: &message.references,
+            signature: ("", ""),
+            shard_count: self.context.shard_count,
+        };
+        let is_peer_request = target.object_id == KERNEL_PEER_OBJECT && message.sender.role() == Some(Role::Kernel);
+        let result = if is_peer_request { self.handle_peer_request(&call) } else { self.call_method(method, call) };
+        match result {
+            Ok(Outcome::Reply(value)) => self.answer_caller(call.caller, &value),
+            Ok(Outcome::Deferred) => {}
+            Err(failure) => self.services.router.refuse_message(message, &failure.into_refusal()?),
+        }
+        Ok(())
+    }
+
+    fn call_method(&mut self, method: &[u8], call: Call<'_>) -> MethodResult {
+        self.services.check_restriction(call.target, method, self.context.clock)?;
+        let methods = match (call.target.vat.role(), call.target.object_id) {
+            (Some(Role::Account), ROOT_OBJECT) => home::METHODS,
+            (Some(Role::Kernel), ROOT_OBJECT) if call.target.vat == ADMINISTRATION.vat => administration::METHODS,
+            (Some(Role::Kernel), vat_id) if Role::from_vat_id(vat_id) == Some(Role::Contract) => control::METHODS,
+            _ => return Err(Failure::new_refusal(Status::InvalidReference, "the target is not a built-in object")),
+        };
+        let Some(&(name, parameters, handler)) = methods.iter().find(|(name, ..)| name.as_bytes() == method) else {
+            let signatures: Vec<_> =
+                methods.iter().map(|(name, parameters, _)| format!("{name}({parameters})")).collect();
+            let (method, signatures) = (String::from_utf8_lossy(method), signatures.join(", "));
+            let reason = format!("unknown method {method:?}; expected one of {signatures}");
+            return Err(Failure::new_refusal(Status::UnknownMethod, reason));
+        };
+        if call.references.iter().any(|reference| matches!(reference, Reference::Reply(_))) {
+            return Err(Failure::new_invalid_argument(format!("{name} takes no right to reply as an argument")));
+        }
+        if !self.services.work_budget.has_budget(call.caller.account, self.context.clock.now) {
+            let reason = format!("account {} calls built-in objects too often; retry later", call.caller.account);
+            return Err(Failure::new_refusal(Status::Overloaded, reason));
+        }
+        self.charge_work(&call, CALL_COST + PAYLOAD_BYTE_COST * call.payload.len() as u32);
+        handler(self, &Call { signature: (name, parameters), ..call })
+    }
+
+    fn charge_work(&mut self, call: &Call<'_>, cost: Duration) {
+        self.services.work_budget.charge_work(call.caller.account, cost, self.context.clock.now);
+    }
+
+    fn read_record<T: DeserializeOwned>(&mut self, key: StateKey) -> Result<Option<T>, StateError> {
+        self.services.overlay.read_record(self.context.state, key)
+    }
+
+    fn has_record(&mut self, key: StateKey) -> Result<bool, StateError> {
+        Ok(self.services.overlay.read_bytes(self.context.state, key)?.is_some())
+    }
+}

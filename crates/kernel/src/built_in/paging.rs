@@ -1,0 +1,52 @@
+//! Lists a table in pages of bounded size.
+
+use kenvat_protocol::state::StateKey;
+use minicbor::decode::Error;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::arguments::{Argument, ArgumentReader};
+use super::work_budget::SCAN_COST;
+use super::{BuiltInObjects, Call, MethodResult, Outcome};
+use crate::failure::Failure;
+use crate::value::Value;
+
+const PAGE_ITEM_COUNT: usize = 256;
+
+/// The last two key parts of a page's first entry. Callers see it as hexadecimal text.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Cursor(u128);
+
+impl Argument for Cursor {
+    fn decode(reader: &mut ArgumentReader<'_>) -> Result<Self, Error> {
+        let text: String = reader.read_argument()?;
+        let position = u128::from_str_radix(&text, 16);
+        position.map(Self).map_err(|_| Error::message(format!("cursor {text:?} is not the `next` value of a page")))
+    }
+}
+
+impl BuiltInObjects<'_, '_> {
+    /// Decodes the arguments of a listing method.
+    pub(super) fn decode_cursor(&mut self, call: &Call<'_>) -> Result<Cursor, Failure> {
+        self.charge_work(call, SCAN_COST);
+        let (cursor,): (Option<Cursor>,) = call.decode_arguments()?;
+        Ok(cursor.unwrap_or_default())
+    }
+
+    /// Replies with one page of the entries of `table` whose first key part is `scope`.
+    pub(super) fn list_page<T: DeserializeOwned>(
+        &mut self,
+        table: u8,
+        scope: u64,
+        Cursor(position): Cursor,
+        create_item: impl Fn(T) -> Value,
+    ) -> MethodResult {
+        let start = StateKey::new(table, [scope, (position >> 64) as u64, position as u64]);
+        let range = start..=StateKey::new(table, [scope, u64::MAX, u64::MAX]);
+        let mut entries =
+            self.services.overlay.scan_records(self.context.state, range, PAGE_ITEM_COUNT + 1)?.into_iter();
+        let items = entries.by_ref().take(PAGE_ITEM_COUNT).map(|(_, record)| create_item(record)).collect();
+        let next = entries.next().map(|(key, _)| format!("{:016x}{:016x}", key.parts[1], key.parts[2]));
+        Ok(Outcome::Reply(Value::Map(vec![("items", Value::Array(items)), ("next", Value::from_data(next))])))
+    }
+}

@@ -1,0 +1,185 @@
+//! Requests between the kernels of two shards. They are ordinary messages, so each runs once and in order.
+
+use bytes::Bytes;
+use kenvat_protocol::codec::{decode_value, encode_value};
+use kenvat_protocol::message::{Message, MessageKind, ObjectReference, ReplyTarget};
+use kenvat_protocol::state::StateError;
+use kenvat_protocol::{AccountId, CodeHash, ShardId, Status, TokenHash, VatId};
+use serde::{Deserialize, Serialize};
+
+use super::code::{CodeSource, CodeTransfer, CodeUse};
+use super::control::VatOperation;
+use super::directory::NamedReference;
+use super::paging::Cursor;
+use super::spawn::VatParameters;
+use super::usage::Survey;
+use super::{BuiltInObjects, Call, MethodResult, Outcome, REPLY_NULL};
+use crate::admission::Flow;
+use crate::failure::Failure;
+use crate::object_ids::{KERNEL_PEER_OBJECT, get_kernel_vat};
+use crate::quotas::{NamedValues, QuotaOverrides};
+use crate::tables::{PENDING_CALLS, create_key};
+use crate::value::{References, Value};
+use crate::vats::{MessageSink, VatCode};
+
+/// Outboxes store the encoding, so new variants go at the end.
+#[derive(Serialize, Deserialize)]
+pub enum PeerRequest {
+    CreateHome { account: AccountId, name: String, token_hash: TokenHash },
+    RotateToken { account: AccountId, token_hash: TokenHash },
+    StoreToken { account: AccountId, hash: TokenHash, target: ObjectReference },
+    RevokeToken { account: AccountId, hash: TokenHash },
+    CollectUsage(AccountId),
+    ChangeQuotas { account: AccountId, changes: NamedValues },
+    ExchangeQuotas { account: AccountId, quotas: QuotaOverrides },
+    Publish(NamedReference),
+    Unpublish { path: String },
+    LookUp { path: String },
+    ListDirectory(Cursor),
+    UseCode(CodeTransfer, CodeUse),
+    SendUpgrade { account: AccountId, hash: CodeHash, vat: VatId },
+    ReleaseModule(CodeHash),
+    StartLedger(VatParameters),
+    RegisterLedger { vat: VatId, account: AccountId },
+    ReleaseVat(AccountId),
+    OperateOnVat(VatId, VatOperation),
+}
+
+/// Who waits for the result of a built-in method.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Caller {
+    /// The account that caused the call. Authority comes from the call's target alone.
+    pub account: AccountId,
+    pub reply: Option<ReplyTarget>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Continuation {
+    /// Waits for the first turn of a vat of this account.
+    Spawn(AccountId),
+    Survey(Survey),
+}
+
+/// A built-in method that waits for replies.
+#[derive(Serialize, Deserialize)]
+pub struct PendingCall {
+    caller: Caller,
+    continuation: Continuation,
+}
+
+impl PendingCall {
+    pub(super) fn new(call: &Call<'_>, continuation: Continuation) -> Self {
+        Self { caller: call.caller, continuation }
+    }
+}
+
+impl BuiltInObjects<'_, '_> {
+    fn create_request_message(&self, caller: Caller, shard: ShardId, request: &PeerRequest) -> Message {
+        let target = ObjectReference::new(get_kernel_vat(shard), KERNEL_PEER_OBJECT);
+        Message {
+            sender: get_kernel_vat(self.services.shard),
+            account: caller.account,
+            kind: MessageKind::Call { target, method: Bytes::new(), reply: caller.reply, is_pre_admitted: true },
+            references: References::new(),
+            payload: encode_value(request).into(),
+        }
+    }
+
+    pub(super) fn send_request(
+        &mut self,
+        account: AccountId,
+        shard: ShardId,
+        request: &PeerRequest,
+        reply: Option<ReplyTarget>,
+    ) {
+        self.services.router.send(self.create_request_message(Caller { account, reply }, shard, request));
+    }
+
+    /// Sends `request` with the references of `call` and its right to reply.
+    pub(super) fn forward_call(&mut self, call: &Call<'_>, shard: ShardId, request: &PeerRequest) -> MethodResult {
+        let message = self.create_request_message(call.caller, shard, request);
+        self.services.router.send(Message { references: call.references.clone(), ..message });
+        Ok(Outcome::Deferred)
+    }
+
+    pub(super) fn answer_caller(&mut self, caller: Caller, result: &Value) {
+        if let Some(reply) = caller.reply {
+            self.services.router.send(result.to_reply(get_kernel_vat(self.services.shard), caller.account, reply));
+        }
+    }
+
+    /// Guards the requests that can be large.
+    pub(super) fn check_channel_capacity(&mut self, call: &Call<'_>, shard: ShardId) -> Result<(), Failure> {
+        let flow = Flow { target: get_kernel_vat(shard), account: call.caller.account };
+        Ok(self.services.router.admit_call(flow, &[], false)?)
+    }
+
+    pub(super) fn handle_peer_request(&mut self, call: &Call<'_>) -> MethodResult {
+        let request = decode_value(call.payload).map_err(|error| {
+            Failure::new_invalid_argument(format!(
+                "shard {} cannot decode a kernel request: {error}",
+                self.services.shard
+            ))
+        })?;
+        match request {
+            PeerRequest::CreateHome { account, name, token_hash } => self.create_home(call, account, name, token_hash),
+            PeerRequest::RotateToken { account, token_hash } => self.replace_home_tokens(call, account, token_hash),
+            PeerRequest::StoreToken { account, hash, target } => self.store_token(account, hash, target),
+            PeerRequest::RevokeToken { account, hash } => {
+                self.sessions.revoke_token(hash, account, self.services, self.context)?;
+                REPLY_NULL
+            }
+            PeerRequest::CollectUsage(account) => self.collect_usage(call, account),
+            PeerRequest::ChangeQuotas { account, changes } => self.change_quotas(call, account, changes),
+            PeerRequest::ExchangeQuotas { account, quotas } => self.exchange_quotas(account, &quotas),
+            PeerRequest::Publish(entry) => self.insert_directory_entry(entry),
+            PeerRequest::Unpublish { path } => self.remove_directory_entry(&path),
+            PeerRequest::LookUp { path } => self.read_directory_entry(&path),
+            PeerRequest::ListDirectory(cursor) => self.list_directory_entries(cursor),
+            PeerRequest::UseCode(transfer, code_use) => self.use_code(call, transfer, code_use),
+            PeerRequest::SendUpgrade { account, hash, vat } => {
+                self.send_code(call, account, CodeSource::Uploaded(hash), vat.shard(), CodeUse::Upgrade(vat))
+            }
+            PeerRequest::ReleaseModule(hash) => {
+                self.services.vats.release_module(hash, &mut self.context.as_vat_context())?;
+                REPLY_NULL
+            }
+            PeerRequest::StartLedger(parameters) => {
+                self.start_vat(call, Ok(VatCode::Ledger), parameters)??;
+                Ok(Outcome::Deferred)
+            }
+            PeerRequest::RegisterLedger { vat, account } => self.register_ledger(vat, account),
+            PeerRequest::ReleaseVat(account) => self.release_vat(account),
+            PeerRequest::OperateOnVat(vat, operation) => self.run_operation(vat, operation),
+        }
+    }
+
+    /// Returns a reply target whose replies reach the pending call that is saved under its `call_id`.
+    pub(super) fn allocate_reply_target(&mut self) -> ReplyTarget {
+        ReplyTarget { vat: get_kernel_vat(self.services.shard), call_id: self.services.allocate_serial() }
+    }
+
+    pub(super) fn save_pending_call(&mut self, call_id: u64, pending_call: &PendingCall) {
+        self.services.overlay.put_record(create_key(PENDING_CALLS, call_id), pending_call);
+    }
+
+    pub(super) fn resume_pending_call(
+        &mut self,
+        call_id: u64,
+        status: Status,
+        reply: &Message,
+    ) -> Result<(), StateError> {
+        let key = create_key(PENDING_CALLS, call_id);
+        let Some(mut pending_call) = self.read_record::<PendingCall>(key)? else { return Ok(()) };
+        self.services.overlay.delete(key);
+        match &mut pending_call.continuation {
+            Continuation::Spawn(account) => self.finish_spawn(*account, pending_call.caller, status, reply),
+            Continuation::Survey(survey) => {
+                if !self.continue_survey(survey, pending_call.caller, &reply.payload) {
+                    self.save_pending_call(call_id, &pending_call);
+                }
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,164 @@
+//! Creates vats. The home checks the quota and picks a shard; that shard runs the first turn and answers.
+
+use bytes::Bytes;
+use kenvat_protocol::abi::ROOT_OBJECT;
+use kenvat_protocol::message::{MAX_PAYLOAD_BYTES, Message, ObjectReference};
+use kenvat_protocol::state::StateError;
+use kenvat_protocol::{AccountId, Role, ShardId, Status};
+use minicbor::data::Type;
+use minicbor::decode::Error;
+use serde::{Deserialize, Serialize};
+
+use super::accounts::AccountRecord;
+use super::arguments::{Argument, ArgumentReader, EncodedItem};
+use super::code::{CodeSource, CodeUse};
+use super::peer::{Caller, Continuation, PendingCall};
+use super::{BuiltInObjects, Call, MethodResult, PeerRequest, REPLY_NULL, data_map};
+use crate::failure::{Failure, check_size};
+use crate::object_ids::{get_control_facet, get_kernel_vat};
+use crate::quotas::check_limit;
+use crate::value::Value;
+use crate::vats::{MessageSink, Refusal, SpawnRequest, VatCode};
+
+#[derive(Serialize, Deserialize)]
+pub struct VatParameters {
+    account: AccountId,
+    is_upgradable: bool,
+    arguments: Bytes,
+}
+
+#[derive(Default)]
+struct SpawnOptions {
+    code: Option<CodeSource>,
+    arguments: Option<EncodedItem>,
+    is_upgradable: Option<bool>,
+    shard: Option<ShardId>,
+}
+
+impl Argument for SpawnOptions {
+    fn decode(reader: &mut ArgumentReader<'_>) -> Result<Self, Error> {
+        let mut options = Self::default();
+        reader.read_fields(|name, reader| {
+            match (name, reader.decoder.datatype()?) {
+                ("code", _) => options.code = reader.read_argument()?,
+                ("arguments", Type::Array | Type::ArrayIndef | Type::Null) => {
+                    options.arguments = reader.read_argument()?
+                }
+                ("arguments", _) => return Err(Error::message("field \"arguments\" must be an array")),
+                ("upgradable", _) => options.is_upgradable = reader.read_argument()?,
+                ("shard", _) => options.shard = reader.read_argument()?,
+                _ => return Err(Error::message(format!("unknown field {name:?}"))),
+            }
+            Ok(())
+        })?;
+        Ok(options)
+    }
+}
+
+impl BuiltInObjects<'_, '_> {
+    /// Returns the account's record with one more vat, which the caller saves once nothing can fail.
+    fn reserve_vat(&mut self, parameters: &VatParameters) -> Result<AccountRecord, Failure> {
+        check_size("size of the start arguments", parameters.arguments.len(), MAX_PAYLOAD_BYTES)?;
+        let mut record = self.read_account(parameters.account)?;
+        record.vat_count += 1;
+        check_limit(
+            "max_vats",
+            self.read_quotas(parameters.account)?.to_vat_quotas(&self.context.runtime.options).max_vats,
+            record.vat_count,
+        )?;
+        Ok(record)
+    }
+
+    /// Tells the home of `account` that one of its vats was deleted or did not start.
+    pub(super) fn report_released_vat(&mut self, account: AccountId) {
+        self.send_request(account, account.home_vat().shard(), &PeerRequest::ReleaseVat(account), None);
+    }
+
+    pub(super) fn release_vat(&mut self, account: AccountId) -> MethodResult {
+        let mut record = self.read_account(account)?;
+        record.vat_count = record.vat_count.saturating_sub(1);
+        self.save_account(account, &record);
+        REPLY_NULL
+    }
+
+    fn choose_shard(&mut self) -> ShardId {
+        self.services.placement_cursor = self.services.placement_cursor % self.context.shard_count + 1;
+        ShardId(self.services.placement_cursor)
+    }
+
+    /// Schedules the first turn of a vat that its home has reserved. `code` is the outcome of storing its module.
+    pub(super) fn start_vat(
+        &mut self,
+        call: &Call<'_>,
+        code: Result<VatCode, Refusal>,
+        VatParameters { account, is_upgradable, arguments }: VatParameters,
+    ) -> Result<Result<(), Refusal>, StateError> {
+        let target = self.allocate_reply_target();
+        let (payload, references, reply) = (arguments, call.references.clone(), Some(target));
+        let result = match code {
+            Ok(code) => {
+                let request = SpawnRequest { code, account, is_upgradable, payload, references, reply };
+                self.services.vats.spawn(request, &mut self.context.as_vat_context())?.map(drop)
+            }
+            Err(refusal) => Err(refusal),
+        };
+        match result {
+            Ok(()) => self.save_pending_call(target.call_id, &PendingCall::new(call, Continuation::Spawn(account))),
+            Err(_) => self.report_released_vat(account),
+        }
+        Ok(result)
+    }
+
+    /// Handles the outcome of a vat's first turn. The sender of `outcome` is that vat.
+    pub(super) fn finish_spawn(&mut self, account: AccountId, caller: Caller, status: Status, outcome: &Message) {
+        let vat = outcome.sender;
+        if status != Status::Ok {
+            self.report_released_vat(account);
+            if let Some(reply) = caller.reply {
+                let sender = get_kernel_vat(self.services.shard);
+                self.services.router.send(Message::new_reply(
+                    sender,
+                    caller.account,
+                    reply,
+                    status,
+                    outcome.payload.clone(),
+                ));
+            }
+        } else if vat.role() == Some(Role::Ledger) {
+            self.send_request(
+                caller.account,
+                ShardId::ROOT,
+                &PeerRequest::RegisterLedger { vat, account },
+                caller.reply,
+            );
+        } else {
+            let (root, control) = (ObjectReference::new(vat, ROOT_OBJECT), get_control_facet(vat));
+            self.answer_caller(caller, &data_map!(vat: vat.0; root: root, control: control));
+        }
+    }
+}
+
+pub fn spawn_contract(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
+    let (SpawnOptions { code, arguments, is_upgradable, shard },) = call.decode_arguments()?;
+    let code = code.ok_or_else(|| Failure::new_invalid_argument("spawn needs the field \"code\""))?;
+    let arguments = arguments.map_or_else(|| Value::Array(Vec::new()).encode().0, |item| item.0);
+    let account = call.owner_account();
+    let parameters = VatParameters { account, is_upgradable: is_upgradable.unwrap_or(false), arguments };
+    let record = objects.reserve_vat(&parameters)?;
+    let shard = shard.unwrap_or_else(|| objects.choose_shard());
+    objects.share_quotas(account, shard)?;
+    let outcome = objects.send_code(call, account, code, shard, CodeUse::Spawn(parameters))?;
+    objects.save_account(account, &record);
+    Ok(outcome)
+}
+
+pub fn create_ledger(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
+    let account = call.owner_account();
+    let parameters = VatParameters { account, is_upgradable: false, arguments: call.payload.clone() };
+    let record = objects.reserve_vat(&parameters)?;
+    let shard = objects.choose_shard();
+    objects.check_channel_capacity(call, shard)?;
+    objects.share_quotas(account, shard)?;
+    objects.save_account(account, &record);
+    objects.forward_call(call, shard, &PeerRequest::StartLedger(parameters))
+}

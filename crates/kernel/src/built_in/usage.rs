@@ -1,0 +1,129 @@
+//! Usage and quotas. Every shard counts and enforces its own; the home adds them up and distributes changes.
+
+use kenvat_protocol::state::StateError;
+use kenvat_protocol::{AccountId, ShardId};
+use serde::{Deserialize, Serialize};
+
+use super::peer::{Caller, Continuation, PendingCall};
+use super::work_budget::MESSAGE_COST;
+use super::{BuiltInObjects, Call, MethodResult, Outcome, PeerRequest, data_map};
+use crate::failure::Failure;
+use crate::quotas::{NamedValues, QuotaOverrides, convert_fields};
+use crate::tables::{QUOTA_OVERRIDES, SESSION_COUNTS, create_key};
+use crate::value::Value;
+
+/// A home's exchange with every shard, in which it sends its quotas and receives the usage.
+#[derive(Serialize, Deserialize)]
+pub struct Survey {
+    missing_reply_count: u32,
+    /// The sum so far, if the caller has asked for it.
+    usage: Option<NamedValues>,
+    quotas: QuotaOverrides,
+}
+
+impl BuiltInObjects<'_, '_> {
+    pub(super) fn read_quotas(&mut self, account: AccountId) -> Result<QuotaOverrides, StateError> {
+        QuotaOverrides::read(account, &self.services.overlay, self.context.state)
+    }
+
+    /// Precedes a home's request to `shard`, which may have been added after the quotas were last changed.
+    pub(super) fn share_quotas(&mut self, account: AccountId, shard: ShardId) -> Result<(), StateError> {
+        let quotas = self.read_quotas(account)?;
+        if !quotas.0.is_empty() {
+            self.send_request(account, shard, &PeerRequest::ExchangeQuotas { account, quotas }, None);
+        }
+        Ok(())
+    }
+
+    fn save_quotas(&mut self, account: AccountId, quotas: &QuotaOverrides) -> Result<(), StateError> {
+        if self.read_quotas(account)? != *quotas {
+            self.services.overlay.put_record(create_key(QUOTA_OVERRIDES, account.0), quotas);
+            self.services.vats.set_quotas(
+                account,
+                quotas.to_vat_quotas(&self.context.runtime.options),
+                &mut self.context.as_vat_context(),
+            )?;
+        }
+        Ok(())
+    }
+
+    /// Adopts the home's quotas, and answers with this shard's usage.
+    pub(super) fn exchange_quotas(&mut self, account: AccountId, quotas: &QuotaOverrides) -> MethodResult {
+        self.save_quotas(account, quotas)?;
+        let vat_usage = self.services.vats.get_usage(account, &mut self.context.as_vat_context())?;
+        let mut usage: NamedValues = convert_fields(&vat_usage);
+        usage.insert("session_count".into(), self.read_record(create_key(SESSION_COUNTS, account.0))?.unwrap_or(0));
+        Ok(Outcome::Reply(Value::from_data(usage)))
+    }
+
+    pub(super) fn collect_usage(&mut self, call: &Call<'_>, account: AccountId) -> MethodResult {
+        let record = self.read_account(account)?;
+        let usage = [
+            ("token_count".into(), record.token_count),
+            ("name_count".into(), record.name_count),
+            ("uploaded_bytes".into(), record.uploaded_bytes),
+        ];
+        self.start_survey(call, account, Some(usage.into()))
+    }
+
+    pub(super) fn change_quotas(&mut self, call: &Call<'_>, account: AccountId, changes: NamedValues) -> MethodResult {
+        self.read_account(account)?;
+        let mut quotas = self.read_quotas(account)?;
+        let limits = quotas.to_limits(&self.context.runtime.options);
+        if let Some(name) = changes.keys().find(|name| !limits.contains_key(*name)) {
+            let names = limits.into_keys().collect::<Vec<_>>().join(", ");
+            return Err(Failure::new_invalid_argument(format!("unknown quota {name:?}; expected one of {names}")));
+        }
+        quotas.0.extend(changes);
+        self.save_quotas(account, &quotas)?;
+        self.start_survey(call, account, None)
+    }
+
+    fn start_survey(&mut self, call: &Call<'_>, account: AccountId, usage: Option<NamedValues>) -> MethodResult {
+        self.charge_work(call, MESSAGE_COST * call.shard_count);
+        let (quotas, target) = (self.read_quotas(account)?, self.allocate_reply_target());
+        let request = PeerRequest::ExchangeQuotas { account, quotas: quotas.clone() };
+        for shard in (1..=call.shard_count).map(ShardId) {
+            self.send_request(call.caller.account, shard, &request, Some(target));
+        }
+        let survey = Survey { missing_reply_count: call.shard_count, usage, quotas };
+        self.save_pending_call(target.call_id, &PendingCall::new(call, Continuation::Survey(survey)));
+        Ok(Outcome::Deferred)
+    }
+
+    /// Adds one shard's answer, and returns whether it was the last.
+    pub(super) fn continue_survey(&mut self, survey: &mut Survey, caller: Caller, payload: &[u8]) -> bool {
+        if let Some(usage) = &mut survey.usage {
+            for (name, value) in minicbor_serde::from_slice::<NamedValues>(payload).unwrap_or_default() {
+                let sum = usage.entry(name).or_default();
+                *sum = sum.saturating_add(value);
+            }
+        }
+        survey.missing_reply_count -= 1;
+        if survey.missing_reply_count > 0 {
+            return false;
+        }
+        let quotas = survey.quotas.to_limits(&self.context.runtime.options);
+        let result = match &survey.usage {
+            Some(usage) => data_map!(usage: usage, quotas: quotas),
+            None => Value::from_data(quotas),
+        };
+        self.answer_caller(caller, &result);
+        true
+    }
+}
+
+pub fn get_own_usage(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
+    let () = call.decode_arguments()?;
+    objects.collect_usage(call, call.owner_account())
+}
+
+pub fn get_account_usage(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
+    let (selector,) = call.decode_arguments()?;
+    objects.forward_to_home(call, selector, PeerRequest::CollectUsage)
+}
+
+pub fn set_quotas(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
+    let (selector, changes) = call.decode_arguments()?;
+    objects.forward_to_home(call, selector, |account| PeerRequest::ChangeQuotas { account, changes })
+}

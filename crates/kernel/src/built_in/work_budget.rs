@@ -1,0 +1,36 @@
+//! Limits the kernel work that one account causes on a shard. Built-in methods run outside the fuel scheduler.
+
+use std::time::Duration;
+
+use kenvat_protocol::{AccountId, HashMap, Timestamp};
+
+use crate::object_ids::OPERATOR_ACCOUNT;
+
+/// An account may use one part in this many of the time.
+const TIME_SHARE_DIVISOR: u32 = 4;
+/// How far an account may run ahead of its share.
+const MAX_DEBT: Duration = Duration::from_secs(8);
+
+/// Estimates of CPU time.
+pub const CALL_COST: Duration = Duration::from_micros(3);
+pub const SCAN_COST: Duration = Duration::from_micros(100);
+pub const MESSAGE_COST: Duration = Duration::from_micros(10);
+pub const PAYLOAD_BYTE_COST: Duration = Duration::from_nanos(2);
+pub const VALIDATED_BYTE_COST: Duration = Duration::from_nanos(20);
+
+#[derive(Default)]
+pub struct WorkBudget {
+    /// When each account's share will have covered its past work.
+    repaid_at: HashMap<AccountId, Timestamp>,
+}
+
+impl WorkBudget {
+    pub fn has_budget(&self, account: AccountId, now: Timestamp) -> bool {
+        account == OPERATOR_ACCOUNT || self.repaid_at.get(&account).is_none_or(|&repaid_at| repaid_at - now < MAX_DEBT)
+    }
+
+    pub fn charge_work(&mut self, account: AccountId, cost: Duration, now: Timestamp) {
+        let repaid_at = self.repaid_at.entry(account).or_default();
+        *repaid_at = now.max(*repaid_at) + cost * TIME_SHARE_DIVISOR;
+    }
+}

@@ -1,0 +1,405 @@
+//! Exactly-once, ordered message streams between this shard and every other, itself included.
+//!
+//! The durable state of a channel is a few counters and its unacknowledged messages. Recent changes live in the
+//! [journal]; when a journal record is retired, the counters and any messages that still need it are saved per channel.
+
+mod credit;
+mod journal;
+mod outbox;
+mod packet;
+mod receiver;
+mod sender;
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use kenvat_protocol::codec::{DecodeError, Reader, write_value};
+use kenvat_protocol::message::Message;
+use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
+use kenvat_protocol::status::{ShardStatus, add_metric};
+use kenvat_protocol::{AccountId, BatchId, ShardId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+pub use self::credit::CreditBudget;
+use self::journal::{Journal, Record};
+use self::outbox::{Outbox, SavedOutbox};
+use self::packet::PacketHeader;
+use self::receiver::{Feedback, Receiver};
+use self::sender::{ProbeCause, Sender};
+use crate::overlay::StateOverlay;
+use crate::tables::{CHANNEL_COUNTERS, create_key};
+
+/// The period of lazy acknowledgments and probe timers. Ticks fall on its multiples, so that the acknowledgments of
+/// all shards of a worker share frames.
+const TICK_US: u64 = 50_000;
+
+#[derive(Serialize, Deserialize)]
+struct SavedChannel {
+    outbox: SavedOutbox,
+    accepted_sequence: u64,
+    is_stopped: bool,
+}
+
+/// Both directions between this shard and one peer.
+#[derive(Default)]
+struct Channel {
+    sender: Sender,
+    receiver: Receiver,
+    /// The saved counters include the journal records before this index.
+    saved_record_index: u64,
+    needs_save: bool,
+    /// A packet in the open batch was ahead of this shard's counters.
+    is_regression_suspected: bool,
+    is_stopped: bool,
+    is_dirty: bool,
+    is_ready: bool,
+    is_ticking: bool,
+}
+
+impl Channel {
+    fn save_counters(&mut self, peer: ShardId, record_index: u64, batch: &mut WriteBatch, buffer: &mut Vec<u8>) {
+        let (outbox, accepted_sequence) = (self.sender.outbox.to_saved(), self.receiver.accepted_sequence());
+        write_value(buffer, &SavedChannel { outbox, accepted_sequence, is_stopped: self.is_stopped });
+        batch.put(create_key(CHANNEL_COUNTERS, peer.0.into()), buffer);
+        buffer.clear();
+        (self.saved_record_index, self.needs_save) = (record_index, false);
+    }
+
+    fn has_output(&self) -> bool {
+        self.sender.has_unsent_messages() || self.sender.due_probe.is_some() || self.receiver.owes_credit()
+    }
+}
+
+/// What a channel may reveal once `batch` has committed.
+struct GatedUpdate {
+    batch: BatchId,
+    peer: ShardId,
+    last_sequence: u64,
+    feedback: Feedback,
+    is_regression_suspected: bool,
+}
+
+#[derive(Default)]
+struct Counters {
+    sent_messages: u64,
+    transmitted_messages: u64,
+    packets: u64,
+    packet_bytes: u64,
+    timeouts: u64,
+}
+
+#[derive(Default)]
+pub struct Channels {
+    /// Indexed by the peer's shard id.
+    channels: Vec<Channel>,
+    journal: Journal,
+    chunks: StateOverlay,
+    /// The channels that have changed in the open batch.
+    dirty_peers: Vec<ShardId>,
+    /// The channels that may have a packet to send.
+    ready_peers: Vec<ShardId>,
+    /// The channels that have messages in flight or owe an acknowledgment.
+    ticking_peers: Vec<ShardId>,
+    gated_updates: VecDeque<GatedUpdate>,
+    committed_batch: BatchId,
+    next_tick: Timestamp,
+    buffer: Vec<u8>,
+    counters: Counters,
+}
+
+fn get_channel(channels: &mut Vec<Channel>, peer: ShardId) -> &mut Channel {
+    let index = peer.0 as usize;
+    if index >= channels.len() {
+        channels.resize_with(index + 1, Channel::default);
+    }
+    &mut channels[index]
+}
+
+/// Adds `peer` to `peers` unless `is_member` says that it is there.
+fn insert_peer(peers: &mut Vec<ShardId>, is_member: &mut bool, peer: ShardId) {
+    if !std::mem::replace(is_member, true) {
+        peers.push(peer);
+    }
+}
+
+/// Empties a reused buffer, and frees the capacity that a large message has left.
+fn reset_buffer(buffer: &mut Vec<u8>) {
+    buffer.clear();
+    buffer.shrink_to(256 << 10);
+}
+
+impl Channels {
+    pub fn open(state: &mut dyn StateReader, now: Timestamp) -> Result<Self, StateError> {
+        let mut this = Self { journal: Journal::open(state, now)?, ..Self::default() };
+        let range = StateKey::get_prefix_range(CHANNEL_COUNTERS, &[]);
+        for (key, saved) in this.chunks.scan_records::<SavedChannel>(state, range, usize::MAX)? {
+            let channel = get_channel(&mut this.channels, ShardId(key.parts[0] as u32));
+            channel.sender.outbox = Outbox::restore(&saved.outbox);
+            channel.receiver.restore_sequence(saved.accepted_sequence);
+            channel.is_stopped = saved.is_stopped;
+        }
+        for record in this.journal.records() {
+            record.visit_entries(|entry| {
+                let Channel { sender, receiver, .. } = get_channel(&mut this.channels, entry.peer);
+                match entry.message {
+                    Some(message) => sender.outbox.restore_message(entry.sequence, record.encoded.slice_ref(message)),
+                    None => receiver.restore_sequence(entry.sequence),
+                }
+            })?;
+        }
+        for (peer, channel) in (0..).map(ShardId).zip(&mut this.channels) {
+            channel.sender.finish_restore();
+            if channel.has_output() {
+                insert_peer(&mut this.ready_peers, &mut channel.is_ready, peer);
+            }
+        }
+        Ok(this)
+    }
+
+    /// Returns whether the channel to `peer` takes a new call of `account`.
+    pub fn has_capacity(&self, peer: ShardId, account: AccountId, max_backlog_bytes: u64) -> bool {
+        let channel = self.channels.get(peer.0 as usize);
+        channel.is_none_or(|channel| channel.sender.outbox.has_capacity(account, max_backlog_bytes))
+    }
+
+    /// Saves `message` with the open batch, and transmits it once that has committed.
+    pub fn send_message(&mut self, message: &Message) {
+        let peer = message.receiver().shard();
+        let channel = get_channel(&mut self.channels, peer);
+        channel.sender.assigned_sequence += 1;
+        let size_bytes = self.journal.append_message(peer, channel.sender.assigned_sequence, message);
+        channel.sender.outbox.charge_account(message.account, size_bytes);
+        insert_peer(&mut self.dirty_peers, &mut channel.is_dirty, peer);
+        self.counters.sent_messages += 1;
+    }
+
+    /// Appends the packet's new messages to `messages`. The open batch acknowledges them, so the caller must consume or
+    /// save them in it. After an error the caller discards them instead.
+    pub fn handle_packet(
+        &mut self,
+        peer: ShardId,
+        packet: &Bytes,
+        credit: &mut CreditBudget,
+        now: Timestamp,
+        messages: &mut Vec<Message>,
+    ) -> Result<(), DecodeError> {
+        let mut reader = Reader::new(packet);
+        let header = PacketHeader::decode(&mut reader)?;
+        let channel = get_channel(&mut self.channels, peer);
+        if channel.is_stopped {
+            return Ok(());
+        }
+        if header.acknowledged_sequence > channel.sender.committed_sequence
+            || header.segment.is_some_and(|segment| segment.discarded_sequence > channel.receiver.accepted_sequence())
+        {
+            // Either this shard has lost committed state or it has a newer leader. A commit rules out the second.
+            channel.is_regression_suspected = true;
+            insert_peer(&mut self.dirty_peers, &mut channel.is_dirty, peer);
+            return Ok(());
+        }
+        if let Some(segment) = header.segment
+            && channel.receiver.handle_segment(segment, packet, reader, messages)?
+        {
+            credit.record_request(&mut channel.receiver.counted_period, now);
+        }
+        channel.needs_save |= channel.sender.handle_acknowledgment(&header, peer, &mut self.chunks, now);
+        if header.segment.is_some() || channel.needs_save {
+            insert_peer(&mut self.dirty_peers, &mut channel.is_dirty, peer);
+        }
+        if channel.has_output() {
+            insert_peer(&mut self.ready_peers, &mut channel.is_ready, peer);
+        }
+        Ok(())
+    }
+
+    pub fn handle_leader_change(&mut self, peer: ShardId, now: Timestamp) {
+        let Some(channel) = self.channels.get_mut(peer.0 as usize) else { return };
+        channel.sender.handle_leader_change(now);
+        if channel.has_output() {
+            insert_peer(&mut self.ready_peers, &mut channel.is_ready, peer);
+        }
+    }
+
+    /// Returns the size of what the open batch has sent.
+    pub fn open_bytes(&self) -> usize {
+        self.journal.open_bytes()
+    }
+
+    pub fn has_changes(&self, now: Timestamp) -> bool {
+        !self.dirty_peers.is_empty() || self.journal.next_deadline(self.committed_batch) <= now
+    }
+
+    pub fn write_changes(&mut self, batch: &mut WriteBatch, batch_id: BatchId, now: Timestamp) {
+        self.seal_journal_record(batch, batch_id, now);
+        while let Some(record) = self.journal.retire_record(batch, self.committed_batch, now) {
+            self.save_retired_entries(&record, batch);
+        }
+        for peer in self.dirty_peers.drain(..) {
+            let channel = &mut self.channels[peer.0 as usize];
+            channel.is_dirty = false;
+            if channel.needs_save {
+                channel.save_counters(peer, self.journal.next_index(), batch, &mut self.buffer);
+            }
+            self.gated_updates.push_back(GatedUpdate {
+                batch: batch_id,
+                peer,
+                last_sequence: channel.sender.assigned_sequence,
+                feedback: channel.receiver.take_feedback(),
+                is_regression_suspected: std::mem::take(&mut channel.is_regression_suspected),
+            });
+        }
+        self.chunks.write_changes(batch, batch_id);
+    }
+
+    fn seal_journal_record(&mut self, batch: &mut WriteBatch, batch_id: BatchId, now: Timestamp) {
+        for &peer in &self.dirty_peers {
+            let receiver = &mut self.channels[peer.0 as usize].receiver;
+            if std::mem::take(&mut receiver.has_accepted) {
+                self.journal.append_accepted_sequence(peer, receiver.accepted_sequence());
+            }
+        }
+        let Some(record) = self.journal.seal_record(batch, batch_id, now) else { return };
+        let result = record.visit_entries(|entry| {
+            if let Some(message) = entry.message {
+                self.channels[entry.peer.0 as usize].sender.outbox.push_message(record.encoded.slice_ref(message));
+            }
+        });
+        result.expect("the journal has just encoded this record");
+    }
+
+    fn save_retired_entries(&mut self, record: &Record, batch: &mut WriteBatch) {
+        let result = record.visit_entries(|entry| {
+            let channel = &mut self.channels[entry.peer.0 as usize];
+            let must_spill = entry.message.is_some() && channel.sender.outbox.depends_on_journal(entry.sequence);
+            if must_spill {
+                channel.sender.outbox.spill_messages(entry.peer, &mut self.chunks);
+            }
+            if must_spill || channel.saved_record_index <= record.index {
+                channel.save_counters(entry.peer, self.journal.next_index(), batch, &mut self.buffer);
+            }
+        });
+        result.expect("a retained record was decoded when it was sealed or restored");
+    }
+
+    pub fn handle_commit(&mut self, batch: BatchId) {
+        self.committed_batch = self.committed_batch.max(batch);
+        self.chunks.handle_commit(batch);
+        self.release_output(batch);
+    }
+
+    /// Opens the output gate for the batches through `batch`.
+    pub fn release_output(&mut self, batch: BatchId) {
+        while let Some(update) = self.gated_updates.pop_front_if(|update| update.batch <= batch) {
+            let channel = &mut self.channels[update.peer.0 as usize];
+            channel.sender.committed_sequence = update.last_sequence;
+            channel.receiver.handle_commit(update.feedback);
+            if update.is_regression_suspected {
+                (channel.is_stopped, channel.needs_save) = (true, true);
+                insert_peer(&mut self.dirty_peers, &mut channel.is_dirty, update.peer);
+            }
+            if channel.has_output() {
+                insert_peer(&mut self.ready_peers, &mut channel.is_ready, update.peer);
+            }
+            insert_peer(&mut self.ticking_peers, &mut channel.is_ticking, update.peer);
+        }
+    }
+
+    fn handle_tick(&mut self, now: Timestamp) {
+        self.next_tick = Timestamp((now.0 / TICK_US + 1) * TICK_US);
+        self.ticking_peers.retain(|&peer| {
+            let channel = &mut self.channels[peer.0 as usize];
+            channel.sender.handle_tick(now);
+            if channel.sender.due_probe.is_some() || channel.receiver.owes_acknowledgment() {
+                insert_peer(&mut self.ready_peers, &mut channel.is_ready, peer);
+            }
+            channel.is_ticking = channel.sender.has_messages_in_flight() && !channel.is_stopped;
+            channel.is_ticking
+        });
+    }
+
+    /// Passes each due packet to `send_packet`, after its peer and whether it follows a timeout.
+    pub fn drain_packets(
+        &mut self,
+        state: &mut dyn StateReader,
+        credit: &CreditBudget,
+        now: Timestamp,
+        mut send_packet: impl FnMut(ShardId, bool, &[u8]),
+    ) -> Result<(), StateError> {
+        if self.next_tick <= now {
+            self.handle_tick(now);
+        }
+        while let Some(peer) = self.ready_peers.pop() {
+            self.drain_packet(peer, state, credit, now, &mut send_packet)?;
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::drain_packets`], for one peer.
+    pub fn drain_packet(
+        &mut self,
+        peer: ShardId,
+        state: &mut dyn StateReader,
+        credit: &CreditBudget,
+        now: Timestamp,
+        send_packet: impl FnOnce(ShardId, bool, &[u8]),
+    ) -> Result<(), StateError> {
+        let Some(channel) = self.channels.get_mut(peer.0 as usize) else { return Ok(()) };
+        if !std::mem::take(&mut channel.is_ready) || channel.is_stopped {
+            return Ok(());
+        }
+        let is_retry = channel.sender.due_probe == Some(ProbeCause::Timeout);
+        let segment = channel.sender.poll_segment(peer, &self.chunks, state, now)?;
+        if segment.is_none() && !channel.receiver.owes_credit() && !channel.receiver.owes_acknowledgment() {
+            return Ok(());
+        }
+        channel.receiver.take_header(segment, credit.get_share_bytes()).encode(&mut self.buffer);
+        if let Some(segment) = segment {
+            self.counters.transmitted_messages += channel.sender.write_messages(segment, &mut self.buffer);
+            insert_peer(&mut self.ticking_peers, &mut channel.is_ticking, peer);
+        }
+        send_packet(peer, is_retry, &self.buffer);
+        self.counters.packets += 1;
+        self.counters.packet_bytes += self.buffer.len() as u64;
+        self.counters.timeouts += u64::from(is_retry);
+        reset_buffer(&mut self.buffer);
+        Ok(())
+    }
+
+    /// Returns when [`Self::drain_packets`] has work.
+    pub fn next_output_deadline(&self) -> Timestamp {
+        match (self.ready_peers.is_empty(), self.ticking_peers.is_empty()) {
+            (false, _) => Timestamp::ZERO,
+            (true, false) => self.next_tick,
+            (true, true) => Timestamp::MAX,
+        }
+    }
+
+    /// Returns when [`Self::has_changes`] becomes true without input.
+    pub fn next_write_deadline(&self) -> Timestamp {
+        self.journal.next_deadline(self.committed_batch)
+    }
+
+    pub fn collect_status(&self, status: &mut ShardStatus) {
+        let sum_outboxes = |measure: fn(&Outbox) -> u64| -> u64 {
+            self.channels.iter().map(|channel| measure(&channel.sender.outbox)).sum()
+        };
+        for (name, value) in [
+            ("outbox_messages", sum_outboxes(Outbox::message_count)),
+            ("outbox_spilled_bytes", sum_outboxes(Outbox::spilled_bytes)),
+            ("outbox_resident_bytes", self.journal.retained_bytes() as u64 + sum_outboxes(Outbox::get_loaded_bytes)),
+            ("channel_sent_messages_total", self.counters.sent_messages),
+            ("channel_transmitted_messages_total", self.counters.transmitted_messages),
+            ("channel_packets_total", self.counters.packets),
+            ("channel_packet_bytes_total", self.counters.packet_bytes),
+            ("channel_timeouts_total", self.counters.timeouts),
+        ] {
+            add_metric(&mut status.metrics, name, value);
+        }
+        for (peer, _) in self.channels.iter().enumerate().filter(|(_, channel)| channel.is_stopped) {
+            status.alarms.push(format!(
+                "the channel with shard {peer} is stopped: its sequence numbers show that shard {} lost committed state",
+                status.shard
+            ));
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! The sending half of a channel: flow control, probes and retransmission.
+
+use std::time::Duration;
+
+use kenvat_protocol::codec::write_bytes;
+use kenvat_protocol::state::{StateError, StateReader};
+use kenvat_protocol::{ShardId, Timestamp};
+
+use super::credit::IMPLICIT_CREDIT_BYTES;
+use super::outbox::Outbox;
+use super::packet::{PacketHeader, Segment};
+use crate::overlay::StateOverlay;
+
+/// The time without an answer before the first probe. It doubles up to [`MAX_BACKOFF_EXPONENT`] times.
+const PROBE_TIMEOUT: Duration = Duration::from_millis(200);
+const MAX_BACKOFF_EXPONENT: u8 = 2;
+const GRANT_LIFETIME: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ProbeCause {
+    LeaderChange,
+    Timeout,
+}
+
+#[derive(Default)]
+pub struct Sender {
+    pub outbox: Outbox,
+    /// Includes the messages of the open batch, which are not in the outbox yet.
+    pub assigned_sequence: u64,
+    /// The output gate: later messages are not sent.
+    pub committed_sequence: u64,
+    pub due_probe: Option<ProbeCause>,
+    sent_sequence: u64,
+    /// The size of the unacknowledged messages through `sent_sequence`.
+    in_flight_bytes: u32,
+    granted_bytes: u32,
+    grant_expiry: Timestamp,
+    probe_deadline: Timestamp,
+    backoff_exponent: u8,
+    round: u8,
+    is_credit_requested: bool,
+}
+
+impl Sender {
+    /// Resumes after a failover. A previous leader may have sent the whole outbox, so this one sends a single message
+    /// and waits for the receiver's position and credit.
+    pub fn finish_restore(&mut self) {
+        self.outbox.finish_restore();
+        self.assigned_sequence = self.outbox.last_sequence();
+        self.committed_sequence = self.outbox.last_sequence();
+        self.sent_sequence = self.outbox.acknowledged_sequence();
+        if self.has_unsent_messages() {
+            self.grant_expiry = Timestamp::MAX;
+        }
+    }
+
+    pub fn has_unsent_messages(&self) -> bool {
+        self.sent_sequence < self.committed_sequence
+    }
+
+    pub fn has_messages_in_flight(&self) -> bool {
+        self.outbox.acknowledged_sequence() < self.sent_sequence
+    }
+
+    fn restart_probe_timer(&mut self, now: Timestamp) {
+        self.backoff_exponent = 0;
+        self.probe_deadline = now + PROBE_TIMEOUT;
+    }
+
+    pub fn handle_leader_change(&mut self, now: Timestamp) {
+        if self.has_messages_in_flight() {
+            self.due_probe = Some(ProbeCause::LeaderChange);
+            self.restart_probe_timer(now);
+        }
+    }
+
+    pub fn handle_tick(&mut self, now: Timestamp) {
+        if self.has_messages_in_flight() && self.probe_deadline <= now {
+            self.due_probe = Some(ProbeCause::Timeout);
+            self.probe_deadline = now + PROBE_TIMEOUT * (1 << self.backoff_exponent);
+            self.backoff_exponent = MAX_BACKOFF_EXPONENT.min(self.backoff_exponent + 1);
+        }
+    }
+
+    /// Applies a header whose `acknowledged_sequence` is at most `committed_sequence`. Returns whether the outbox must
+    /// be saved in the next batch.
+    pub fn handle_acknowledgment(
+        &mut self,
+        header: &PacketHeader,
+        peer: ShardId,
+        overlay: &mut StateOverlay,
+        now: Timestamp,
+    ) -> bool {
+        let (previous_sequence, sequence) = (self.outbox.acknowledged_sequence(), header.acknowledged_sequence);
+        let mut needs_save = false;
+        if sequence > previous_sequence {
+            if sequence >= self.sent_sequence {
+                (self.sent_sequence, self.in_flight_bytes) = (sequence, 0);
+            } else {
+                let messages = (previous_sequence + 1..=sequence).filter_map(|number| self.outbox.get_message(number));
+                self.in_flight_bytes -= messages.map(|message| message.len() as u32).sum::<u32>();
+            }
+            needs_save = self.outbox.discard_messages(sequence, peer, overlay);
+            self.restart_probe_timer(now);
+        }
+        if let Some(credit_bytes) = header.credit_bytes {
+            (self.granted_bytes, self.grant_expiry) = (credit_bytes, now + GRANT_LIFETIME);
+            self.is_credit_requested = false;
+        }
+        if header.gap_round == Some(self.round) {
+            (self.sent_sequence, self.in_flight_bytes) = (self.outbox.acknowledged_sequence(), 0);
+            self.round = self.round.wrapping_add(1);
+        }
+        needs_save
+    }
+
+    /// Marks as sent the committed messages that fit the credit, and at least one if none is in flight.
+    pub fn poll_segment(
+        &mut self,
+        peer: ShardId,
+        overlay: &StateOverlay,
+        state: &mut dyn StateReader,
+        now: Timestamp,
+    ) -> Result<Option<Segment>, StateError> {
+        let credit_bytes = if now < self.grant_expiry { self.granted_bytes } else { IMPLICIT_CREDIT_BYTES };
+        let previous_sequence = self.sent_sequence;
+        if !self.has_messages_in_flight() {
+            self.restart_probe_timer(now);
+        }
+        while self.has_unsent_messages() {
+            let size_bytes = self.outbox.load_message(self.sent_sequence + 1, peer, overlay, state)?.len() as u32;
+            if self.has_messages_in_flight() && self.in_flight_bytes.saturating_add(size_bytes) > credit_bytes {
+                break;
+            }
+            self.sent_sequence += 1;
+            self.in_flight_bytes += size_bytes;
+        }
+        let is_probe = self.due_probe.take().is_some() || (self.has_unsent_messages() && !self.is_credit_requested);
+        if self.sent_sequence == previous_sequence && !is_probe {
+            return Ok(None);
+        }
+        let requests_credit = is_probe || self.in_flight_bytes > credit_bytes.min(IMPLICIT_CREDIT_BYTES) / 2;
+        self.is_credit_requested |= requests_credit;
+        let discarded_sequence = self.outbox.acknowledged_sequence();
+        Ok(Some(Segment { round: self.round, previous_sequence, discarded_sequence, requests_credit }))
+    }
+
+    /// Appends the messages of the segment that [`Self::poll_segment`] has just returned, and returns their count.
+    pub fn write_messages(&self, segment: Segment, packet: &mut Vec<u8>) -> u64 {
+        for sequence in segment.previous_sequence + 1..self.sent_sequence + 1 {
+            write_bytes(packet, self.outbox.get_message(sequence).expect("a message in flight is in memory"));
+        }
+        self.sent_sequence - segment.previous_sequence
+    }
+}

@@ -1,0 +1,24 @@
+//! The fixed addresses of built-in objects, and of the system contracts' facets that only the kernel hands out.
+
+use kenvat_protocol::abi::ROOT_OBJECT;
+use kenvat_protocol::message::ObjectReference;
+use kenvat_protocol::{AccountId, Role, ShardId, VatId};
+
+pub const ADMINISTRATION: ObjectReference = ObjectReference::new(get_kernel_vat(ShardId::ROOT), ROOT_OBJECT);
+/// The account of the administrator's sessions, tokens and uploads.
+pub const OPERATOR_ACCOUNT: AccountId = AccountId(get_kernel_vat(ShardId::ROOT).0);
+/// The object in every kernel vat that serves other kernels. No contract or client is given a reference to it.
+pub const KERNEL_PEER_OBJECT: u64 = 1;
+
+pub const LEDGER_AUDIT_OBJECT: u64 = 1;
+pub const LEDGER_RECOVERY_OBJECT: u64 = 2;
+pub const ESCROW_INSPECTION_OBJECT: u64 = 1;
+
+pub const fn get_kernel_vat(shard: ShardId) -> VatId {
+    VatId::new(shard, Role::Kernel, 0)
+}
+
+/// The object id of a control facet is the id of its vat, which is above every fixed object id.
+pub const fn get_control_facet(vat: VatId) -> ObjectReference {
+    ObjectReference::new(get_kernel_vat(vat.shard()), vat.0)
+}

@@ -1,0 +1,73 @@
+//! An account's quotas, stored as the values that differ from the defaults.
+
+use std::collections::BTreeMap;
+
+use kenvat_protocol::state::{StateError, StateReader};
+use kenvat_protocol::{AccountId, Status};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::KernelOptions;
+use crate::overlay::StateOverlay;
+use crate::tables::{QUOTA_OVERRIDES, create_key};
+use crate::vats::{Quotas, Refusal};
+
+/// Quotas or usage counters by name.
+pub type NamedValues = BTreeMap<String, u64>;
+
+/// A quota that homes and sessions enforce. [`Quotas`] lists those that vats enforce.
+#[derive(Clone, Copy)]
+pub struct AccountQuota {
+    name: &'static str,
+    default_limit: u64,
+}
+
+/// Applies on each shard.
+pub const MAX_SESSIONS: AccountQuota = AccountQuota { name: "max_sessions", default_limit: 200_000 };
+pub const MAX_TOKENS: AccountQuota = AccountQuota { name: "max_tokens", default_limit: 1_000_000 };
+/// Named references and directory entries together.
+pub const MAX_NAMES: AccountQuota = AccountQuota { name: "max_names", default_limit: 1_000_000 };
+pub const MAX_UPLOADED_BYTES: AccountQuota = AccountQuota { name: "max_uploaded_bytes", default_limit: 4 << 30 };
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QuotaOverrides(pub NamedValues);
+
+impl QuotaOverrides {
+    pub fn read(account: AccountId, overlay: &StateOverlay, state: &mut dyn StateReader) -> Result<Self, StateError> {
+        Ok(overlay.read_record(state, create_key(QUOTA_OVERRIDES, account.0))?.unwrap_or_default())
+    }
+
+    /// Fails if `usage` exceeds `quota`.
+    pub fn check_usage(&self, quota: AccountQuota, usage: u64) -> Result<(), Refusal> {
+        check_limit(quota.name, self.0.get(quota.name).copied().unwrap_or(quota.default_limit), usage)
+    }
+
+    /// Returns every quota with its effective limit.
+    pub fn to_limits(&self, options: &KernelOptions) -> NamedValues {
+        let mut limits: NamedValues = convert_fields(&options.vats.default_quotas);
+        let account_quotas = [MAX_SESSIONS, MAX_TOKENS, MAX_NAMES, MAX_UPLOADED_BYTES];
+        limits.extend(account_quotas.map(|quota| (quota.name.to_owned(), quota.default_limit)));
+        limits.extend(self.0.clone());
+        limits
+    }
+
+    pub fn to_vat_quotas(&self, options: &KernelOptions) -> Quotas {
+        if self.0.is_empty() { options.vats.default_quotas } else { convert_fields(&self.to_limits(options)) }
+    }
+}
+
+pub fn check_limit(quota_name: &str, limit: u64, usage: u64) -> Result<(), Refusal> {
+    if usage <= limit {
+        return Ok(());
+    }
+    Err(Refusal::new(
+        Status::QuotaExceeded,
+        format!("{usage} would exceed the account's quota {quota_name} of {limit}"),
+    ))
+}
+
+/// Converts between a struct of `u64` fields and [`NamedValues`] that cover them.
+pub fn convert_fields<T: DeserializeOwned>(value: &impl Serialize) -> T {
+    let encoded = minicbor_serde::to_vec(value).expect("named integers serialize into a Vec");
+    minicbor_serde::from_slice(&encoded).expect("both types are maps from the same names to integers")
+}

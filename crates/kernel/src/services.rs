@@ -1,0 +1,72 @@
+//! The parts of a shard on which both sessions and built-in objects operate.
+
+use kenvat_protocol::message::ObjectReference;
+use kenvat_protocol::state::{StateError, WriteBatch};
+use kenvat_protocol::{Clock, ShardId, Status};
+use rand::Rng;
+
+use crate::Context;
+use crate::built_in::WorkBudget;
+use crate::channels::Channels;
+use crate::gate::OutputGate;
+use crate::overlay::StateOverlay;
+use crate::router::Router;
+use crate::tables::{LAST_SERIAL, create_key};
+use crate::vats::{Refusal, Vats};
+
+pub struct Services {
+    pub shard: ShardId,
+    pub vats: Vats,
+    pub router: Router,
+    pub gate: OutputGate,
+    /// For writes that may be read again before they commit.
+    pub overlay: StateOverlay,
+    /// The open batch, for all other writes.
+    pub batch: WriteBatch,
+    /// Memory that the open batch holds besides its writes: the input that it consumes and the reads that it fences.
+    pub retained_bytes: usize,
+    pub work_budget: WorkBudget,
+    /// The shard of the last vat that a home on this shard has placed. It starts at random.
+    pub placement_cursor: u32,
+    last_serial: u64,
+}
+
+impl Services {
+    pub fn open(shard: ShardId, context: &mut Context<'_>) -> Result<Self, StateError> {
+        let overlay = StateOverlay::default();
+        let channels = Channels::open(context.state, context.clock.now)?;
+        Ok(Self {
+            shard,
+            vats: Vats::open(shard, &mut context.as_vat_context())?,
+            router: Router::new(shard, channels, context.runtime.options.max_outbox_bytes, context.clock.now),
+            gate: OutputGate::default(),
+            batch: WriteBatch::default(),
+            retained_bytes: 0,
+            work_budget: WorkBudget::default(),
+            placement_cursor: context.runtime.rng.random(),
+            last_serial: overlay.read_record(context.state, create_key(LAST_SERIAL, 0))?.unwrap_or(0),
+            overlay,
+        })
+    }
+
+    /// Returns a positive number that this shard has never committed before.
+    pub fn allocate_serial(&mut self) -> u64 {
+        self.last_serial += 1;
+        self.overlay.put_record(create_key(LAST_SERIAL, 0), &self.last_serial);
+        self.last_serial
+    }
+
+    /// Fails unless `target` permits a call of `method` now.
+    pub fn check_restriction(&mut self, target: &ObjectReference, method: &[u8], clock: Clock) -> Result<(), Refusal> {
+        if target.permits(method, self.vats.get_time_us(clock)) {
+            return Ok(());
+        }
+        let method = String::from_utf8_lossy(method);
+        Err(Refusal::new(Status::Forbidden, format!("the reference has expired or does not permit method {method:?}")))
+    }
+
+    /// Returns the size of the open batch, apart from the changes that the vats have yet to write.
+    pub fn get_open_bytes(&self) -> usize {
+        self.batch.len() + self.overlay.dirty_bytes() + self.router.channels.open_bytes() + self.retained_bytes
+    }
+}

@@ -1,0 +1,204 @@
+//! Executes a client's admitted commands, and turns the messages for a client into events.
+
+use bytes::Bytes;
+use kenvat_protocol::codec::write_value;
+use kenvat_protocol::message::{
+    MAX_METHOD_BYTES, MAX_PAYLOAD_BYTES, MAX_REFERENCE_COUNT, MAX_RESTRICTION_METHOD_COUNT, Message, MessageKind,
+    ObjectReference, Reference, ReplyTarget,
+};
+use kenvat_protocol::session::{
+    ClientHandle, Command, Event, EventKind, MAX_BUILT_IN_PAYLOAD_BYTES, MAX_DROPPED_SLOT_COUNT, MAX_SLOT_COUNT,
+    ReceivedReference, SessionResponse,
+};
+use kenvat_protocol::state::StateError;
+use kenvat_protocol::{Role, Status};
+use smallvec::SmallVec;
+
+use super::session::Session;
+use super::slots::{Slots, insert_reference};
+use crate::Context;
+use crate::admission::Flow;
+use crate::failure::{Failure, check_size};
+use crate::services::Services;
+use crate::value::Value;
+use crate::vats::{MessageSink, Refusal};
+
+/// Stands for a right to reply in an event. A client cannot hold one, so this slot is always empty.
+const EMPTY_SLOT: u64 = (1 << 53) - 1;
+
+/// A session with all that its commands and events touch.
+pub struct ActiveSession<'a, 'context> {
+    pub session: &'a mut Session,
+    pub slots: &'a mut Slots,
+    pub dirty_indexes: &'a mut Vec<u64>,
+    pub buffer: &'a mut Vec<u8>,
+    pub services: &'a mut Services,
+    pub context: &'a mut Context<'context>,
+}
+
+impl ActiveSession<'_, '_> {
+    /// Saves the session's progress with the open batch.
+    pub fn mark_dirty(&mut self) {
+        self.session.last_batch = self.services.gate.open_batch();
+        if !std::mem::replace(&mut self.session.is_dirty, true) {
+            self.dirty_indexes.push(self.session.id.index());
+        }
+    }
+
+    /// Admits `command` as the next in sequence. A refusal is saved like any reply, so a repeat cannot succeed later.
+    pub fn execute_command(&mut self, command: Command) -> Result<(), StateError> {
+        self.mark_dirty();
+        self.session.progress.admitted_sequence += 1;
+        let sequence = self.session.progress.admitted_sequence;
+        let result = match command {
+            Command::Call { target_slot, method, payload, handles } => {
+                self.send_call(sequence, target_slot, method, payload, &handles)
+            }
+            Command::Attenuate { slot, methods, expiry_us } => self.attenuate_slot(sequence, slot, methods, expiry_us),
+            Command::Drop { slots } => self.drop_slots(&slots),
+        };
+        if let Err(failure) = result {
+            let Refusal { status, reason } = failure.into_refusal()?;
+            self.emit_event(EventKind::Reply { sequence, status: status as u32 }, reason.into(), &[]);
+        }
+        Ok(())
+    }
+
+    fn get_reference(&mut self, slot: u64) -> Result<ObjectReference, Failure> {
+        let reference = self.slots.find_reference(self.session, slot, &self.services.overlay, self.context.state)?;
+        reference.ok_or_else(|| {
+            Failure::new_refusal(Status::InvalidReference, format!("the session has no reference in slot {slot}"))
+        })
+    }
+
+    fn check_slot_count(&self) -> Result<(), Refusal> {
+        if self.session.progress.slot_count < MAX_SLOT_COUNT {
+            return Ok(());
+        }
+        Err(Refusal::new(Status::QuotaExceeded, format!("the session holds its limit of {MAX_SLOT_COUNT} references")))
+    }
+
+    fn send_call(
+        &mut self,
+        sequence: u64,
+        target_slot: u64,
+        method: String,
+        payload: Bytes,
+        handles: &[ClientHandle],
+    ) -> Result<(), Failure> {
+        let target = self.get_reference(target_slot)?;
+        let is_built_in = matches!(target.vat.role(), Some(Role::Kernel | Role::Account));
+        check_size(
+            "payload size",
+            payload.len(),
+            if is_built_in { MAX_BUILT_IN_PAYLOAD_BYTES } else { MAX_PAYLOAD_BYTES },
+        )?;
+        check_size("method name length", method.len(), MAX_METHOD_BYTES)?;
+        check_size("reference count", handles.len(), MAX_REFERENCE_COUNT)?;
+        self.check_slot_count()?;
+        let (sender, account) = (self.session.id, self.session.record.token.account);
+        let mut references = SmallVec::with_capacity(handles.len());
+        for &handle in handles {
+            references.push(Reference::Object(match handle {
+                ClientHandle::Slot(slot) => self.get_reference(slot)?,
+                ClientHandle::Own(object_id) => ObjectReference::new(sender, object_id),
+            }));
+        }
+        let flow = Flow { target: target.vat, account };
+        let is_overloaded = !is_built_in && self.is_overloaded(flow)?;
+        self.services.router.admit_call(flow, method.as_bytes(), is_overloaded)?;
+        let reply = Some(ReplyTarget { vat: sender, call_id: sequence });
+        let kind = MessageKind::Call { target, method: method.into(), reply, is_pre_admitted: false };
+        self.services.router.send(Message { sender, account, kind, references, payload });
+        Ok(())
+    }
+
+    /// Clients are where work enters, so their calls are also refused when their account has filled the shard's inboxes
+    /// without congesting any single vat.
+    fn is_overloaded(&mut self, flow: Flow) -> Result<bool, StateError> {
+        let (vats, limit) = (&mut self.services.vats, self.context.runtime.options.max_client_backlog);
+        Ok((flow.target.shard() == self.services.shard && vats.is_congested(flow.target, flow.account))
+            || (vats.get_backlog() > limit
+                && vats.get_usage(flow.account, &mut self.context.as_vat_context())?.queued_message_count > limit))
+    }
+
+    fn attenuate_slot(
+        &mut self,
+        sequence: u64,
+        slot: u64,
+        methods: Option<Vec<String>>,
+        expiry_us: Option<u64>,
+    ) -> Result<(), Failure> {
+        self.check_slot_count()?;
+        let narrowed = self.get_reference(slot)?.attenuate(methods, expiry_us).map_err(|status| {
+            let limits = format!("{MAX_RESTRICTION_METHOD_COUNT} methods of at most {MAX_METHOD_BYTES} bytes");
+            Failure::new_refusal(status, format!("a restriction lists at most {limits}"))
+        })?;
+        let (payload, references) = Value::Reference(narrowed).encode();
+        self.emit_event(EventKind::Reply { sequence, status: Status::Ok as u32 }, payload, &references);
+        Ok(())
+    }
+
+    fn drop_slots(&mut self, slots: &[u64]) -> Result<(), Failure> {
+        check_size("dropped slot count", slots.len(), MAX_DROPPED_SLOT_COUNT)?;
+        for &slot in slots {
+            self.slots.remove_reference(self.session, slot, &mut self.services.overlay, self.context.state)?;
+        }
+        Ok(())
+    }
+
+    /// Saves `message` as an event. A reply is never refused. A call is answered with null once it is saved.
+    pub fn receive_message(&mut self, message: Message) {
+        let kind = match &message.kind {
+            MessageKind::Reply { target, status } => {
+                EventKind::Reply { sequence: target.call_id, status: *status as u32 }
+            }
+            MessageKind::Call { target, method, reply, .. } => {
+                if let Err(refusal) = self.check_received_call(target, method) {
+                    return self.services.router.refuse_message(message, &refusal);
+                }
+                if let Some(reply) = *reply {
+                    self.services.router.send(Value::Null.to_reply(self.session.id, message.account, reply));
+                }
+                EventKind::Message { object_id: target.object_id, method: String::from_utf8_lossy(method).into_owned() }
+            }
+        };
+        self.emit_event(kind, message.payload, &message.references);
+    }
+
+    fn check_received_call(&mut self, target: &ObjectReference, method: &[u8]) -> Result<(), Refusal> {
+        self.services.check_restriction(target, method, self.context.clock)?;
+        if self.session.is_full() {
+            return Err(Refusal::new(Status::Overloaded, "the client has too many unconfirmed events"));
+        }
+        self.check_slot_count()
+    }
+
+    fn emit_event(&mut self, kind: EventKind, payload: Bytes, references: &[Reference]) {
+        let references = references.iter().map(|reference| self.receive_reference(reference)).collect();
+        let event = Event { index: self.session.last_event() + 1, kind, payload, references };
+        self.buffer.clear();
+        write_value(self.buffer, &event);
+        self.session.save_event(self.buffer, &mut self.services.batch);
+        self.session.last_batch = self.services.gate.open_batch();
+        if let Some(address) = self.session.address {
+            self.services.gate.push_response(address, SessionResponse::Event { session: self.session.id, event });
+        }
+    }
+
+    fn receive_reference(&mut self, reference: &Reference) -> ReceivedReference {
+        let slot = match reference {
+            Reference::Object(object) => {
+                self.mark_dirty();
+                insert_reference(self.session, object, &mut self.services.overlay)
+            }
+            Reference::Reply(target) => {
+                let (sender, account) = (self.session.id, self.session.record.token.account);
+                let text = "the right to reply was passed to a client, which cannot hold one";
+                self.services.router.send(Message::new_error_reply(sender, account, *target, Status::Abandoned, text));
+                EMPTY_SLOT
+            }
+        };
+        ReceivedReference { slot, vat: reference.vat() }
+    }
+}

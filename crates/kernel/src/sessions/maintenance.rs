@@ -1,0 +1,184 @@
+//! Ends, deletes and evicts sessions, in steps of bounded size.
+
+use std::ops::ControlFlow;
+use std::time::Duration;
+
+use kenvat_protocol::session::{SESSION_IDLE_TIMEOUT, SessionResponse};
+use kenvat_protocol::state::{StateError, StateKey};
+use kenvat_protocol::{BatchId, Clock, Timestamp};
+
+use super::Sessions;
+use super::session::{Progress, SessionRecord};
+use crate::Context;
+use crate::services::Services;
+use crate::tables::{
+    ENDED_SESSIONS, REVOKED_TOKENS, SESSION_COUNTS, SESSION_EVENTS, SESSION_PROGRESS, SESSION_SLOTS, SESSIONS,
+    TOKEN_SESSIONS, create_key,
+};
+
+const SECONDS_PER_DAY: u64 = 24 * 3600;
+const STEP_KEY_COUNT: usize = 256;
+const FIRST_SWEEP_DELAY: Duration = Duration::from_secs(600);
+const SWEEP_INTERVAL: Duration = Duration::from_secs(6 * 3600);
+const SWEEP_STEP_INTERVAL: Duration = Duration::from_millis(20);
+const EVICTION_INTERVAL: Duration = Duration::from_secs(1);
+
+pub struct Maintenance {
+    /// The next cleanup step runs once this batch has committed.
+    cleanup_batch: Option<BatchId>,
+    /// The last batch that ended a session or revoked a token.
+    last_ending_batch: BatchId,
+    next_sweep_step: Timestamp,
+    /// The first session index that the current expiry sweep has not examined.
+    sweep_cursor: u64,
+    next_eviction: Timestamp,
+}
+
+impl Maintenance {
+    pub fn new(now: Timestamp) -> Self {
+        Self {
+            cleanup_batch: Some(BatchId(0)),
+            last_ending_batch: BatchId(0),
+            next_sweep_step: now + FIRST_SWEEP_DELAY,
+            sweep_cursor: 0,
+            next_eviction: now,
+        }
+    }
+}
+
+pub fn get_current_day(services: &mut Services, clock: Clock) -> u64 {
+    services.vats.get_time_us(clock) / 1_000_000 / SECONDS_PER_DAY
+}
+
+impl Sessions {
+    fn is_cleanup_due(&self) -> bool {
+        self.maintenance.cleanup_batch.is_some_and(|batch| batch <= self.committed_batch)
+    }
+
+    pub fn next_deadline(&self) -> Timestamp {
+        if self.is_cleanup_due() { Timestamp::ZERO } else { self.maintenance.next_sweep_step }
+    }
+
+    pub(super) fn schedule_cleanup(&mut self, services: &Services) {
+        self.maintenance.last_ending_batch = services.gate.open_batch();
+        self.maintenance.cleanup_batch.get_or_insert(services.gate.open_batch());
+    }
+
+    pub fn run_maintenance(&mut self, services: &mut Services, context: &mut Context<'_>) -> Result<(), StateError> {
+        let now = context.clock.now;
+        if self.is_cleanup_due() {
+            let uncommitted_batch =
+                Some(self.maintenance.last_ending_batch).filter(|&batch| batch > self.committed_batch);
+            let has_written = self.end_revoked_sessions(services, context)? | delete_ended_sessions(services, context)?;
+            self.maintenance.cleanup_batch = has_written.then_some(services.gate.open_batch()).or(uncommitted_batch);
+        }
+        if self.maintenance.next_sweep_step <= now {
+            self.end_expired_sessions(services, context)?;
+        }
+        if self.resident.len() > context.runtime.options.max_resident_sessions && self.maintenance.next_eviction <= now
+        {
+            self.maintenance.next_eviction = now + EVICTION_INTERVAL;
+            self.evict_sessions();
+        }
+        Ok(())
+    }
+
+    /// Ends the session for good, and tells its client if one is connected.
+    pub(super) fn end_session(
+        &mut self,
+        index: u64,
+        reason: &str,
+        services: &mut Services,
+        context: &mut Context<'_>,
+    ) -> Result<(), StateError> {
+        let (overlay, record_key) = (&mut services.overlay, create_key(SESSIONS, index));
+        let Some(record) = overlay.read_record::<SessionRecord>(context.state, record_key)? else { return Ok(()) };
+        for key in [record_key, record.index_key(), create_key(SESSION_PROGRESS, index)] {
+            overlay.delete(key);
+        }
+        let count_key = create_key(SESSION_COUNTS, record.token.account.0);
+        match overlay.read_record::<u64>(context.state, count_key)? {
+            Some(count @ 2..) => overlay.put_record(count_key, &(count - 1)),
+            _ => overlay.delete(count_key),
+        }
+        services.batch.put(create_key(ENDED_SESSIONS, index), &[]);
+        self.schedule_cleanup(services);
+        if let Some(session) = self.resident.remove(&index)
+            && let Some((to, key)) = session.address.zip(session.verified_key)
+        {
+            services.gate.push_response(to, SessionResponse::Ended { session: session.id, key, reason: reason.into() });
+        }
+        Ok(())
+    }
+
+    /// Returns whether it wrote anything.
+    fn end_revoked_sessions(&mut self, services: &mut Services, context: &mut Context<'_>) -> Result<bool, StateError> {
+        let mut key_budget = STEP_KEY_COUNT;
+        while let Some(&serial) = self.revoked_tokens.first().filter(|_| key_budget > 0) {
+            let range = StateKey::get_prefix_range(TOKEN_SESSIONS, &[serial]);
+            for (_, index) in services.overlay.scan_records(context.state, range, key_budget)? {
+                self.end_session(index, "the session's token was revoked", services, context)?;
+                key_budget -= 1;
+            }
+            if key_budget > 0 {
+                self.revoked_tokens.remove(&serial);
+                services.overlay.delete(create_key(REVOKED_TOKENS, serial));
+                key_budget -= 1;
+            }
+        }
+        Ok(key_budget < STEP_KEY_COUNT)
+    }
+
+    fn end_expired_sessions(&mut self, services: &mut Services, context: &mut Context<'_>) -> Result<(), StateError> {
+        let timeout_days = SESSION_IDLE_TIMEOUT.as_secs() / SECONDS_PER_DAY;
+        let first_valid_day = get_current_day(services, context.clock).saturating_sub(timeout_days);
+        let range =
+            create_key(SESSION_PROGRESS, self.maintenance.sweep_cursor)..=create_key(SESSION_PROGRESS, u64::MAX);
+        let entries = services.overlay.scan_records::<Progress>(context.state, range, STEP_KEY_COUNT)?;
+        for (key, saved_progress) in &entries {
+            let progress = self.resident.get(&key.parts[0]).map_or(saved_progress, |session| &session.progress);
+            if progress.last_request_day < first_valid_day {
+                self.end_session(key.parts[0], "the session expired", services, context)?;
+            }
+        }
+        let (cursor, delay) =
+            entries.last().map_or((0, SWEEP_INTERVAL), |(key, _)| (key.parts[0] + 1, SWEEP_STEP_INTERVAL));
+        (self.maintenance.sweep_cursor, self.maintenance.next_sweep_step) = (cursor, context.clock.now + delay);
+        Ok(())
+    }
+
+    /// Evicts the half of the resident sessions that was written least recently.
+    fn evict_sessions(&mut self) {
+        let mut batches: Vec<_> = self.resident.values().map(|session| session.last_batch).collect();
+        let median_batch = *batches.select_nth_unstable(self.resident.len() / 2).1;
+        self.resident.retain(|_, session| session.last_batch > median_batch.min(self.committed_batch));
+    }
+}
+
+/// Deletes events and slots of ended sessions, and returns whether there were any. It reads committed state only, so
+/// the previous step must have committed.
+fn delete_ended_sessions(services: &mut Services, context: &mut Context<'_>) -> Result<bool, StateError> {
+    let mut key_budget = STEP_KEY_COUNT;
+    for marker in list_keys(ENDED_SESSIONS, &[], STEP_KEY_COUNT, context)? {
+        for table in [SESSION_EVENTS, SESSION_SLOTS, ENDED_SESSIONS] {
+            for key in list_keys(table, &marker.parts[..1], key_budget, context)? {
+                services.batch.delete(key);
+                key_budget -= 1;
+            }
+            if key_budget == 0 {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(key_budget < STEP_KEY_COUNT)
+}
+
+/// Returns the first `limit` committed keys with `prefix`. `limit` is positive.
+fn list_keys(table: u8, prefix: &[u64], limit: usize, context: &mut Context<'_>) -> Result<Vec<StateKey>, StateError> {
+    let mut keys = Vec::new();
+    context.state.scan_range(StateKey::get_prefix_range(table, prefix), &mut |key, _| {
+        keys.push(key);
+        if keys.len() < limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    })?;
+    Ok(keys)
+}

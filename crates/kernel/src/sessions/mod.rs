@@ -1,0 +1,267 @@
+//! Client sessions. A session executes each numbered command once, and saves each event until the client confirms it.
+
+mod commands;
+mod maintenance;
+mod session;
+mod slots;
+mod tokens;
+
+use std::collections::BTreeSet;
+use std::collections::hash_map::Entry;
+use std::time::Duration;
+
+use kenvat_protocol::client::ClientAddress;
+use kenvat_protocol::codec::write_value;
+use kenvat_protocol::message::{Message, Reference};
+use kenvat_protocol::session::{
+    Command, MAX_RESUME_BYTES, SessionCredential, SessionKey, SessionRequest, SessionResponse,
+};
+use kenvat_protocol::state::{StateError, StateKey, WriteBatch};
+use kenvat_protocol::{BatchId, HashMap, Role, Status, Timestamp, TokenHash, VatId};
+
+use self::commands::ActiveSession;
+use self::maintenance::{Maintenance, get_current_day};
+pub use self::session::send_saved_events;
+use self::session::{Progress, Session, SessionRecord, create_index_key};
+use self::slots::Slots;
+pub use self::tokens::{find_token, insert_token};
+use crate::Context;
+use crate::failure::Failure;
+use crate::gate::GatedOutput;
+use crate::quotas::{MAX_SESSIONS, QuotaOverrides};
+use crate::services::Services;
+use crate::tables::{REVOKED_TOKENS, SESSION_COUNTS, SESSION_PROGRESS, SESSIONS, create_key};
+use crate::vats::Refusal;
+
+const GAP_REPORT_INTERVAL: Duration = Duration::from_millis(100);
+const UNKNOWN_SESSION_REASON: &str = "the session is closed, expired, revoked or unknown";
+
+pub struct Sessions {
+    /// By session index.
+    resident: HashMap<u64, Session>,
+    slots: Slots,
+    dirty_indexes: Vec<u64>,
+    /// The serials in [`REVOKED_TOKENS`].
+    revoked_tokens: BTreeSet<u64>,
+    committed_batch: BatchId,
+    maintenance: Maintenance,
+    buffer: Vec<u8>,
+}
+
+/// Returns the memory that `request` and the message made from it hold outside their own structs.
+pub fn get_request_bytes(request: &SessionRequest) -> usize {
+    let SessionRequest::Submit { command, .. } = request else { return 0 };
+    match command {
+        Command::Call { method, payload, handles, .. } => {
+            method.len() + payload.len() + handles.len() * size_of::<Reference>()
+        }
+        Command::Attenuate { methods, .. } => methods.iter().flatten().map(|name| size_of_val(name) + name.len()).sum(),
+        Command::Drop { slots } => slots.len() * size_of::<StateKey>(),
+    }
+}
+
+impl Sessions {
+    pub fn open(services: &Services, context: &mut Context<'_>) -> Result<Self, StateError> {
+        let range = StateKey::get_prefix_range(REVOKED_TOKENS, &[]);
+        let revoked_tokens = services.overlay.scan_bytes(context.state, range, usize::MAX)?;
+        Ok(Self {
+            resident: HashMap::default(),
+            slots: Slots::default(),
+            dirty_indexes: Vec::new(),
+            revoked_tokens: revoked_tokens.iter().map(|(key, _)| key.parts[0]).collect(),
+            committed_batch: BatchId(0),
+            maintenance: Maintenance::new(context.clock.now),
+            buffer: Vec::new(),
+        })
+    }
+
+    pub fn resident_count(&self) -> usize {
+        self.resident.len()
+    }
+
+    /// Loads session `id`, unless it does not exist on this shard or its token is revoked.
+    fn find_session<'a, 'context>(
+        &'a mut self,
+        id: VatId,
+        services: &'a mut Services,
+        context: &'a mut Context<'context>,
+    ) -> Result<Option<ActiveSession<'a, 'context>>, StateError> {
+        if id != VatId::new(services.shard, Role::Session, id.index()) {
+            return Ok(None);
+        }
+        let Self { resident, slots, dirty_indexes, buffer, revoked_tokens, .. } = self;
+        let session = match resident.entry(id.index()) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => match Session::load(id, &services.overlay, context.state)? {
+                Some(session) => entry.insert(session),
+                None => return Ok(None),
+            },
+        };
+        let is_valid = !revoked_tokens.contains(&session.record.token.serial);
+        Ok(is_valid.then_some(ActiveSession { session, slots, dirty_indexes, buffer, services, context }))
+    }
+
+    /// Runs `handle_request` on the session of `credential` after directing its events to `from`, or answers `Ended`.
+    /// Returns whether the credential was valid.
+    fn serve_request(
+        &mut self,
+        from: ClientAddress,
+        credential: SessionCredential,
+        services: &mut Services,
+        context: &mut Context<'_>,
+        handle_request: impl FnOnce(&mut ActiveSession<'_, '_>) -> Result<(), StateError>,
+    ) -> Result<bool, StateError> {
+        let SessionCredential { session, key } = credential;
+        let day = get_current_day(services, context.clock);
+        if let Some(mut active) = self.find_session(session, services, context)?
+            && active.session.verify_key(key)
+        {
+            active.session.address = Some(from);
+            if std::mem::replace(&mut active.session.progress.last_request_day, day) != day {
+                active.mark_dirty();
+            }
+            return handle_request(&mut active).map(|()| true);
+        }
+        let reason = UNKNOWN_SESSION_REASON.to_owned();
+        services.gate.push_response(from, SessionResponse::Ended { session, key, reason });
+        Ok(false)
+    }
+
+    pub fn handle_request(
+        &mut self,
+        from: ClientAddress,
+        request: SessionRequest,
+        services: &mut Services,
+        context: &mut Context<'_>,
+    ) -> Result<(), StateError> {
+        services.retained_bytes += size_of::<GatedOutput>() + get_request_bytes(&request);
+        match request {
+            SessionRequest::Open { request_id, token_secret, key } => {
+                let response = match self.open_session(from, &token_secret, key, services, context) {
+                    Ok((session, root_vat)) => SessionResponse::Opened { request_id, session, root_vat },
+                    Err(failure) => {
+                        let Refusal { status, reason } = failure.into_refusal()?;
+                        SessionResponse::OpenRefused { request_id, status: status as u32, reason }
+                    }
+                };
+                services.gate.push_response(from, response);
+            }
+            SessionRequest::Submit { credential, sequence, confirmed_event, command } => {
+                self.serve_request(from, credential, services, context, |active| {
+                    active.confirm_events(confirmed_event);
+                    active.submit_command(from, sequence, command)
+                })?;
+            }
+            SessionRequest::Resume { credential, probe_id, confirmed_event, received_event } => {
+                self.serve_request(from, credential, services, context, |active| {
+                    active.confirm_events(confirmed_event);
+                    active.resend_events(from, probe_id, received_event);
+                    Ok(())
+                })?;
+            }
+            SessionRequest::Close { credential } => {
+                if self.serve_request(from, credential, services, context, |_| Ok(()))? {
+                    self.end_session(credential.session.index(), "the session was closed", services, context)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the session and the vat of its root reference. A repeat that arrives after the session has ended opens
+    /// a session with a new id, which no command of the old one names.
+    fn open_session(
+        &mut self,
+        from: ClientAddress,
+        token_secret: &[u8],
+        key: SessionKey,
+        services: &mut Services,
+        context: &mut Context<'_>,
+    ) -> Result<(VatId, VatId), Failure> {
+        let token = find_token(TokenHash::from_secret(token_secret), services, context)?
+            .ok_or_else(|| Failure::new_refusal(Status::Forbidden, "the token is unknown or revoked"))?;
+        let (root_vat, index_key) = (token.target.vat, create_index_key(token.serial, key));
+        if let Some(index) = services.overlay.read_record(context.state, index_key)? {
+            return Ok((VatId::new(services.shard, Role::Session, index), root_vat));
+        }
+        let count_key = create_key(SESSION_COUNTS, token.account.0);
+        let session_count = services.overlay.read_record(context.state, count_key)?.unwrap_or(0) + 1;
+        QuotaOverrides::read(token.account, &services.overlay, context.state)?
+            .check_usage(MAX_SESSIONS, session_count)?;
+
+        let id = VatId::new(services.shard, Role::Session, services.allocate_serial());
+        let record = SessionRecord::new(token, key);
+        services.overlay.put_record(count_key, &session_count);
+        services.overlay.put_record(index_key, &id.index());
+        services.overlay.put_record(create_key(SESSIONS, id.index()), &record);
+        self.resident.insert(id.index(), Session::new(id, record, Progress::default()));
+        self.serve_request(from, SessionCredential { session: id, key }, services, context, |active| {
+            active.mark_dirty();
+            Ok(())
+        })?;
+        Ok((id, root_vat))
+    }
+
+    pub fn deliver_message(
+        &mut self,
+        message: Message,
+        services: &mut Services,
+        context: &mut Context<'_>,
+    ) -> Result<(), StateError> {
+        match self.find_session(message.receiver(), services, context)? {
+            Some(mut active) => active.receive_message(message),
+            None => services.router.refuse_message(message, &Refusal::new(Status::VatDeleted, UNKNOWN_SESSION_REASON)),
+        }
+        Ok(())
+    }
+
+    pub fn has_changes(&self) -> bool {
+        !self.dirty_indexes.is_empty()
+    }
+
+    pub fn write_changes(&mut self, batch: &mut WriteBatch) {
+        for index in self.dirty_indexes.drain(..) {
+            // A session that has ended is no longer resident.
+            if let Some(session) = self.resident.get_mut(&index) {
+                session.is_dirty = false;
+                self.buffer.clear();
+                write_value(&mut self.buffer, &session.progress);
+                batch.put(create_key(SESSION_PROGRESS, index), &self.buffer);
+            }
+        }
+    }
+
+    pub fn handle_commit(&mut self, batch: BatchId) {
+        self.committed_batch = batch;
+    }
+}
+
+impl ActiveSession<'_, '_> {
+    fn confirm_events(&mut self, confirmed_event: u64) {
+        if self.session.confirm_events(confirmed_event, &mut self.services.batch) {
+            self.mark_dirty();
+        }
+    }
+
+    fn submit_command(&mut self, from: ClientAddress, sequence: u64, command: Command) -> Result<(), StateError> {
+        let (next_sequence, now) = (self.session.progress.admitted_sequence + 1, self.context.clock.now);
+        if sequence == next_sequence && !self.session.is_full() {
+            self.session.next_gap_report = Timestamp::ZERO;
+            self.execute_command(command)?;
+        } else if sequence >= next_sequence && self.session.next_gap_report <= now {
+            self.session.next_gap_report = now + GAP_REPORT_INTERVAL;
+            self.services.gate.push_response(from, self.session.report_position(0));
+        }
+        Ok(())
+    }
+
+    fn resend_events(&mut self, to: ClientAddress, probe_id: u64, received_event: u64) {
+        let session = &*self.session;
+        let indexes = received_event.max(session.progress.confirmed_event).saturating_add(1)..=session.last_event();
+        if !indexes.is_empty() {
+            self.services.retained_bytes += MAX_RESUME_BYTES.min(session.saved_event_bytes() as usize);
+            self.services.gate.push_output(GatedOutput::SavedEvents { to, session: session.id, indexes });
+        }
+        self.services.gate.push_response(to, session.report_position(probe_id));
+    }
+}

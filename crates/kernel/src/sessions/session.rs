@@ -1,0 +1,170 @@
+//! One session: its counters and its saved events.
+
+use std::collections::VecDeque;
+use std::ops::{ControlFlow, RangeInclusive};
+
+use kenvat_protocol::client::ClientAddress;
+use kenvat_protocol::codec::decode_value;
+use kenvat_protocol::session::{MAX_RESUME_BYTES, MAX_SAVED_EVENT_BYTES, SessionKey, SessionResponse};
+use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
+use kenvat_protocol::{BatchId, Timestamp, VatId};
+use serde::{Deserialize, Serialize};
+
+use super::tokens::TokenRecord;
+use crate::overlay::StateOverlay;
+use crate::tables::{SESSION_EVENTS, SESSION_PROGRESS, SESSIONS, TOKEN_SESSIONS, create_key, create_name_key};
+
+#[derive(Serialize, Deserialize)]
+pub struct SessionRecord {
+    pub token: TokenRecord,
+    key_hash: [u64; 2],
+}
+
+impl SessionRecord {
+    pub fn new(token: TokenRecord, key: SessionKey) -> Self {
+        let [_, key_hash @ ..] = create_index_key(token.serial, key).parts;
+        Self { token, key_hash }
+    }
+
+    /// Returns the session's key in [`TOKEN_SESSIONS`].
+    pub fn index_key(&self) -> StateKey {
+        StateKey::new(TOKEN_SESSIONS, [self.token.serial, self.key_hash[0], self.key_hash[1]])
+    }
+}
+
+pub fn create_index_key(token_serial: u64, key: SessionKey) -> StateKey {
+    create_name_key(TOKEN_SESSIONS, token_serial, key.0)
+}
+
+fn create_event_key(session: VatId, event_index: u64) -> StateKey {
+    StateKey::new(SESSION_EVENTS, [session.index(), event_index, 0])
+}
+
+/// The index of the last event follows from the saved events, so that an event needs no second write.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Progress {
+    pub admitted_sequence: u64,
+    pub confirmed_event: u64,
+    pub last_slot: u64,
+    pub slot_count: u64,
+    /// Days since the Unix epoch.
+    pub last_request_day: u64,
+}
+
+pub struct Session {
+    pub id: VatId,
+    pub record: SessionRecord,
+    pub progress: Progress,
+    /// Where the last request came from. After a failover or an eviction, events wait for the next request.
+    pub address: Option<ClientAddress>,
+    /// The key, once a request has matched its saved hash.
+    pub verified_key: Option<SessionKey>,
+    pub is_dirty: bool,
+    /// The session stays in memory until this batch has committed.
+    pub last_batch: BatchId,
+    /// One lost command causes one report of the gap, however many commands follow it.
+    pub next_gap_report: Timestamp,
+    event_sizes: VecDeque<u32>,
+    saved_event_bytes: u64,
+}
+
+impl Session {
+    pub fn new(id: VatId, record: SessionRecord, progress: Progress) -> Self {
+        Self {
+            id,
+            record,
+            progress,
+            address: None,
+            verified_key: None,
+            is_dirty: false,
+            last_batch: BatchId(0),
+            next_gap_report: Timestamp::ZERO,
+            event_sizes: VecDeque::new(),
+            saved_event_bytes: 0,
+        }
+    }
+
+    pub fn load(id: VatId, overlay: &StateOverlay, state: &mut dyn StateReader) -> Result<Option<Self>, StateError> {
+        let Some(record) = overlay.read_record(state, create_key(SESSIONS, id.index()))? else { return Ok(None) };
+        let progress = overlay.read_record(state, create_key(SESSION_PROGRESS, id.index()))?;
+        let progress = progress.ok_or_else(|| StateError(format!("session {id} has no progress record")))?;
+        let mut session = Self::new(id, record, progress);
+        let range = create_event_key(id, session.progress.confirmed_event + 1)..=create_event_key(id, u64::MAX);
+        state.scan_range(range, &mut |_, encoded| {
+            session.count_event(encoded);
+            ControlFlow::Continue(())
+        })?;
+        Ok(Some(session))
+    }
+
+    pub fn verify_key(&mut self, key: SessionKey) -> bool {
+        // An integer comparison takes the same time wherever the keys differ.
+        let is_known = |known: SessionKey| u128::from_ne_bytes(known.0) == u128::from_ne_bytes(key.0);
+        if self.verified_key.is_none() && create_index_key(self.record.token.serial, key) == self.record.index_key() {
+            self.verified_key = Some(key);
+        }
+        self.verified_key.is_some_and(is_known)
+    }
+
+    pub fn last_event(&self) -> u64 {
+        self.progress.confirmed_event + self.event_sizes.len() as u64
+    }
+
+    pub fn saved_event_bytes(&self) -> u64 {
+        self.saved_event_bytes
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.saved_event_bytes >= MAX_SAVED_EVENT_BYTES
+    }
+
+    fn count_event(&mut self, encoded: &[u8]) {
+        let size_bytes = size_of::<StateKey>() + encoded.len();
+        self.event_sizes.push_back(size_bytes as u32);
+        self.saved_event_bytes += size_bytes as u64;
+    }
+
+    /// Saves the event after [`Self::last_event`].
+    pub fn save_event(&mut self, encoded: &[u8], batch: &mut WriteBatch) {
+        self.count_event(encoded);
+        batch.put(create_event_key(self.id, self.last_event()), encoded);
+    }
+
+    /// Deletes the events through `event_index`, and returns whether there were any.
+    pub fn confirm_events(&mut self, event_index: u64, batch: &mut WriteBatch) -> bool {
+        let count = event_index.min(self.last_event()).saturating_sub(self.progress.confirmed_event);
+        for size_bytes in self.event_sizes.drain(..count as usize) {
+            self.saved_event_bytes -= u64::from(size_bytes);
+            self.progress.confirmed_event += 1;
+            batch.delete(create_event_key(self.id, self.progress.confirmed_event));
+        }
+        count > 0
+    }
+
+    pub fn report_position(&self, probe_id: u64) -> SessionResponse {
+        SessionResponse::Resumed {
+            session: self.id,
+            probe_id,
+            admitted_sequence: self.progress.admitted_sequence,
+            confirmed_event: self.progress.confirmed_event,
+            last_event: self.last_event(),
+        }
+    }
+}
+
+/// Sends the committed events with `indexes`, up to [`MAX_RESUME_BYTES`].
+pub fn send_saved_events(
+    session: VatId,
+    indexes: RangeInclusive<u64>,
+    state: &mut dyn StateReader,
+    mut send_response: impl FnMut(SessionResponse),
+) -> Result<(), StateError> {
+    let (mut sent_bytes, mut result) = (0, Ok(()));
+    let range = create_event_key(session, *indexes.start())..=create_event_key(session, *indexes.end());
+    state.scan_range(range, &mut |_, encoded| {
+        result = decode_value(encoded).map(|event| send_response(SessionResponse::Event { session, event }));
+        sent_bytes += size_of::<StateKey>() + encoded.len();
+        if result.is_ok() && sent_bytes < MAX_RESUME_BYTES { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    })?;
+    Ok(result?)
+}

@@ -1,0 +1,63 @@
+//! The tokens that open sessions on this shard.
+
+use kenvat_protocol::message::ObjectReference;
+use kenvat_protocol::state::{StateError, StateKey};
+use kenvat_protocol::{AccountId, ShardId, TokenHash};
+use serde::{Deserialize, Serialize};
+
+use super::Sessions;
+use crate::Context;
+use crate::object_ids::{ADMINISTRATION, OPERATOR_ACCOUNT};
+use crate::services::Services;
+use crate::tables::{REVOKED_TOKENS, TOKENS, create_key, truncate_hash};
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct TokenRecord {
+    /// Tells a revoked token from a later one with the same hash.
+    pub serial: u64,
+    /// The account that exported the token. Its sessions act for that account.
+    pub account: AccountId,
+    pub target: ObjectReference,
+}
+
+fn create_token_key(hash: TokenHash) -> StateKey {
+    StateKey::new(TOKENS, truncate_hash(&hash.0))
+}
+
+pub fn find_token(
+    hash: TokenHash,
+    services: &Services,
+    context: &mut Context<'_>,
+) -> Result<Option<TokenRecord>, StateError> {
+    if services.shard == ShardId::ROOT && hash == context.runtime.admin_token_hash {
+        return Ok(Some(TokenRecord { serial: 0, account: OPERATOR_ACCOUNT, target: ADMINISTRATION }));
+    }
+    services.overlay.read_record(context.state, create_token_key(hash))
+}
+
+/// Saves a token. The caller has checked with [`find_token`] that `hash` is unused.
+pub fn insert_token(hash: TokenHash, account: AccountId, target: ObjectReference, services: &mut Services) {
+    let serial = services.allocate_serial();
+    services.overlay.put_record(create_token_key(hash), &TokenRecord { serial, account, target });
+}
+
+impl Sessions {
+    /// Deletes the token if `account` exported it. Its sessions are unusable at once, and are deleted in bounded steps.
+    pub fn revoke_token(
+        &mut self,
+        hash: TokenHash,
+        account: AccountId,
+        services: &mut Services,
+        context: &mut Context<'_>,
+    ) -> Result<(), StateError> {
+        let key = create_token_key(hash);
+        let token = services.overlay.read_record::<TokenRecord>(context.state, key)?;
+        if let Some(token) = token.filter(|token| token.account == account) {
+            services.overlay.delete(key);
+            services.overlay.put_record(create_key(REVOKED_TOKENS, token.serial), &());
+            self.revoked_tokens.insert(token.serial);
+            self.schedule_cleanup(services);
+        }
+        Ok(())
+    }
+}
