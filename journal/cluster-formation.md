@@ -1,0 +1,25 @@
+# Forming a cluster
+
+## Problem
+
+Nodes get their ids from the control group, and the control group needs three nodes with ids.
+
+## Options
+
+1. The founder starts the control group as its only voter and adds the others. This was the first plan. It fails on
+   paper: a founder whose disk is rolled back to its first state forms a second control group alone, with the same
+   terms and indexes as the real one.
+2. Operators list all initial nodes with ids. This is safe, but no longer one short command per machine.
+3. Until the initial nodes have joined, the founder keeps the map on its own disk, and no Raft group exists. Then all
+   groups, control included, start with three replicas under the ordinary rejoin rule.
+
+## Choice
+
+The third. A rolled-back founder has no group to form, and adopts the newer map from the first frame that it receives.
+
+Two faults of the first draft were found by reading it against the rejoin rule:
+
+- If all three nodes restart and one is wiped, the other two wait for it (rejoin needs every voter), while it waits for
+  the control group to tell it its id. Any worker therefore answers the join of a known address from its stored map.
+- A leader's report that a placement is reached was matched to the map's version. It is now matched to a version of
+  that placement, which replication also uses to ignore placements older than the one that it has carried out.
