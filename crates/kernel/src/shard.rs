@@ -303,6 +303,7 @@ impl Shard {
             ("batches_total", self.services.gate.open_batch().0 - 1),
             ("batch_bytes_total", self.written_bytes),
             ("uncommitted_bytes", self.uncommitted_bytes as u64),
+            ("runnable_messages", self.services.vats.get_backlog()),
             ("resident_sessions", self.sessions.resident_count() as u64),
             ("overloaded_calls_total", self.services.router.admission.refused_call_count),
             ("dropped_packets_total", self.queued_packets.dropped_count()),

@@ -1,0 +1,182 @@
+//! Several shards on one virtual clock, at the level of the session protocol.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use kenvat_kernel::{Runtime, Shard};
+use kenvat_protocol::client::ClientAddress;
+use kenvat_protocol::session::{SessionRequest, SessionResponse};
+use kenvat_protocol::state::MemoryState;
+use kenvat_protocol::status::ShardStatus;
+use kenvat_protocol::{Clock, ShardId, Timestamp, Token};
+use kenvat_sandbox::{Engine, EngineOptions};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::network::{Delivery, Network};
+use crate::shard_host::ShardHost;
+use crate::{Faults, HarnessOptions};
+
+/// 2030-01-01 at midnight UTC.
+const START_UNIX_TIME_US: u64 = 1_893_456_000_000_000;
+/// The virtual time that one iteration of the shards takes.
+const ITERATION_TIME: Duration = Duration::from_micros(500);
+
+/// The shards behind a [`crate::Harness`]. Each has its own runtime, as if it were on its own node.
+pub struct Cluster {
+    hosts: Vec<ShardHost>,
+    network: Network,
+    responses: VecDeque<SessionResponse>,
+    now: Timestamp,
+    admin_token: Token,
+    restart_count: u64,
+}
+
+impl Cluster {
+    pub fn new(options: HarnessOptions) -> Self {
+        let HarnessOptions { shard_count, seed, faults, kernel, system_modules } = options;
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let admin_token = Token { shard: ShardId::ROOT, secret: rng.random() };
+        let engine = Engine::new(EngineOptions::default());
+        let create_host = |id| {
+            let runtime = Runtime::new(
+                engine.clone(),
+                kernel.clone(),
+                system_modules.clone(),
+                admin_token.to_hash(),
+                rng.random(),
+            );
+            let mut host = ShardHost::new(ShardId(id), shard_count, runtime);
+            host.open_shard(Clock { now: Timestamp::ZERO, unix_time_us: START_UNIX_TIME_US });
+            host
+        };
+        let hosts = (1..=shard_count).map(create_host).collect();
+        let network = Network::new(faults, rng);
+        Self { hosts, network, responses: VecDeque::new(), now: Timestamp::ZERO, admin_token, restart_count: 0 }
+    }
+
+    pub fn clock(&self) -> Clock {
+        Clock { now: self.now, unix_time_us: START_UNIX_TIME_US + self.now.0 }
+    }
+
+    pub fn admin_token(&self) -> Token {
+        self.admin_token
+    }
+
+    pub fn shard_ids(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (1..=self.hosts.len() as u32).map(ShardId)
+    }
+
+    /// Returns how often a shard has been started again.
+    pub fn restart_count(&self) -> u64 {
+        self.restart_count
+    }
+
+    pub(crate) fn rng(&mut self) -> &mut ChaCha8Rng {
+        &mut self.network.rng
+    }
+
+    fn get_host(&mut self, shard: ShardId) -> &mut ShardHost {
+        &mut self.hosts[shard.0 as usize - 1]
+    }
+
+    pub fn set_faults(&mut self, faults: Faults) {
+        self.network.faults = faults;
+    }
+
+    /// While paused, `shard` runs on but commits nothing, like a leader without a quorum.
+    pub fn set_commits_paused(&mut self, shard: ShardId, is_paused: bool) {
+        self.get_host(shard).are_commits_paused = is_paused;
+    }
+
+    /// Discards the memory of `shard` and some of its uncommitted batches. Input to it is lost until it starts again.
+    pub fn stop_shard(&mut self, shard: ShardId) {
+        self.hosts[shard.0 as usize - 1].stop_shard(&mut self.network.rng);
+    }
+
+    /// Opens `shard` from its committed state, and announces its new leader.
+    pub fn start_shard(&mut self, shard: ShardId) {
+        let clock = self.clock();
+        self.get_host(shard).open_shard(clock);
+        self.restart_count += 1;
+        for to in self.shard_ids() {
+            self.network.send_delivery(Delivery::LeaderChange { peer: shard, to }, self.now);
+        }
+    }
+
+    pub fn crash_shard(&mut self, shard: ShardId) {
+        self.stop_shard(shard);
+        self.start_shard(shard);
+    }
+
+    /// Returns the committed state of `shard`. Change it only while the shard is stopped.
+    pub fn get_state(&mut self, shard: ShardId) -> &mut MemoryState {
+        &mut self.get_host(shard).state
+    }
+
+    /// Returns the status of every running shard.
+    pub fn get_statuses(&self) -> impl Iterator<Item = ShardStatus> {
+        self.hosts.iter().filter_map(|host| host.shard.as_ref()).map(Shard::get_status)
+    }
+
+    /// Sums a metric, such as `turns_total` or `batch_bytes_total`. A crash resets the counters of its shard.
+    pub fn sum_metric(&self, name: &str) -> u64 {
+        let get_metric = |status: ShardStatus| match status.metrics.get(name) {
+            Some(&value) => value,
+            None => panic!("unknown metric {name:?}; expected one of {:?}", status.metrics.keys()),
+        };
+        self.get_statuses().map(get_metric).sum()
+    }
+
+    pub fn send_request(&mut self, to: ShardId, request: SessionRequest) {
+        self.network.send_delivery(Delivery::Request { to, request }, self.now);
+    }
+
+    pub fn poll_response(&mut self) -> Option<SessionResponse> {
+        self.responses.pop_front()
+    }
+
+    /// Returns whether every message has been handled, so that only timers can cause further turns.
+    pub fn is_idle(&self) -> bool {
+        let is_host_idle =
+            |host: &ShardHost| host.next_commit_time() == Timestamp::MAX && host.next_deadline() > self.now;
+        self.network.next_deadline() == Timestamp::MAX
+            && self.hosts.iter().all(is_host_idle)
+            && self.sum_metric("outbox_messages") + self.sum_metric("runnable_messages") == 0
+    }
+
+    /// Advances the clock to the next event, but not beyond `time_limit`, and runs every shard once.
+    pub fn run_step(&mut self, time_limit: Timestamp) {
+        let deadline = self.hosts.iter().map(ShardHost::next_deadline).fold(self.network.next_deadline(), Ord::min);
+        self.now = deadline.max(self.now + ITERATION_TIME).min(time_limit).max(self.now);
+        while let Some(delivery) = self.network.poll_delivery(self.now) {
+            self.handle_delivery(delivery);
+        }
+        let clock = self.clock();
+        for (index, shard) in self.shard_ids().enumerate() {
+            let Network { rng, faults, .. } = &mut self.network;
+            if self.hosts[index].next_commit_time() <= self.now && rng.random_bool(faults.crash_probability) {
+                self.crash_shard(shard);
+            }
+            self.hosts[index].run_iteration(clock, &mut self.network);
+        }
+    }
+
+    fn handle_delivery(&mut self, delivery: Delivery) {
+        let clock = self.clock();
+        match delivery {
+            Delivery::Packet { from, to, packet } => {
+                self.get_host(to).call_shard(clock, |shard, context| shard.handle_packet(from, packet, context));
+            }
+            Delivery::LeaderChange { peer, to } => {
+                self.get_host(to).shard.iter_mut().for_each(|shard| shard.handle_leader_change(peer, clock.now));
+            }
+            Delivery::Request { to, request } => {
+                let from = ClientAddress::default();
+                self.get_host(to)
+                    .call_shard(clock, |shard, context| shard.handle_session_request(from, request, context));
+            }
+            Delivery::Response(response) => self.responses.push_back(response),
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! The client's side of one session.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use kenvat_interface::{Decode, Error, Handle, Result, Status, decode_payload};
+use kenvat_protocol::session::{Command, Event, EventKind, ROOT_SLOT, SessionCredential, SessionRequest};
+use kenvat_protocol::{HashMap, VatId};
+
+use crate::Cluster;
+
+/// A CBOR value with its references.
+#[derive(Clone, Debug)]
+pub struct Payload {
+    pub bytes: Bytes,
+    pub handles: Vec<Handle>,
+}
+
+impl Payload {
+    pub fn decode<T: for<'a> Decode<'a>>(mut self) -> Result<T> {
+        decode_payload(&self.bytes, &mut self.handles)
+    }
+}
+
+/// A contract's call to an object of the test. See [`crate::create_own_handle`].
+#[derive(Clone, Debug)]
+pub struct ReceivedMessage {
+    pub object_id: u64,
+    pub method: String,
+    pub arguments: Payload,
+}
+
+pub struct Session {
+    pub credential: SessionCredential,
+    pub vats_by_slot: HashMap<u64, VatId>,
+    pub replies: HashMap<u64, Result<Payload>>,
+    pub messages: VecDeque<ReceivedMessage>,
+    pub end_reason: Option<String>,
+    /// The commands through `last_sequence` that the shard is not known to have admitted.
+    unadmitted_commands: VecDeque<Command>,
+    last_sequence: u64,
+    received_event: u64,
+    /// The events that arrived after a gap.
+    early_events: BTreeMap<u64, Event>,
+}
+
+impl Session {
+    pub fn new(credential: SessionCredential, root_vat: VatId) -> Self {
+        Self {
+            credential,
+            vats_by_slot: HashMap::from_iter([(ROOT_SLOT, root_vat)]),
+            replies: HashMap::default(),
+            messages: VecDeque::new(),
+            end_reason: None,
+            unadmitted_commands: VecDeque::new(),
+            last_sequence: 0,
+            received_event: 0,
+            early_events: BTreeMap::new(),
+        }
+    }
+
+    pub fn create_handle(&self, slot: u64) -> Handle {
+        Handle { kind: self.credential.session.0, value: slot }
+    }
+
+    pub fn has_unadmitted_commands(&self) -> bool {
+        self.end_reason.is_none() && !self.unadmitted_commands.is_empty()
+    }
+
+    /// Returns the sequence number of `command`.
+    pub fn submit_command(&mut self, command: Command, cluster: &mut Cluster) -> u64 {
+        self.last_sequence += 1;
+        self.send_command(self.last_sequence, command.clone(), cluster);
+        self.unadmitted_commands.push_back(command);
+        self.last_sequence
+    }
+
+    fn send_command(&self, sequence: u64, command: Command, cluster: &mut Cluster) {
+        let (credential, confirmed_event) = (self.credential, self.received_event);
+        let request = SessionRequest::Submit { credential, sequence, confirmed_event, command };
+        cluster.send_request(credential.session.shard(), request);
+    }
+
+    pub fn send_resume(&self, cluster: &mut Cluster) {
+        let (credential, received_event) = (self.credential, self.received_event);
+        let request =
+            SessionRequest::Resume { credential, probe_id: 1, confirmed_event: received_event, received_event };
+        cluster.send_request(credential.session.shard(), request);
+    }
+
+    fn discard_admitted_commands(&mut self, admitted_sequence: u64) {
+        let remaining_count = (self.last_sequence - admitted_sequence) as usize;
+        self.unadmitted_commands.drain(..self.unadmitted_commands.len().saturating_sub(remaining_count));
+    }
+
+    pub fn resend_commands(&mut self, admitted_sequence: u64, cluster: &mut Cluster) {
+        self.discard_admitted_commands(admitted_sequence);
+        let first_sequence = self.last_sequence + 1 - self.unadmitted_commands.len() as u64;
+        for (sequence, command) in (first_sequence..).zip(&self.unadmitted_commands) {
+            self.send_command(sequence, command.clone(), cluster);
+        }
+    }
+
+    pub fn handle_event(&mut self, event: Event) {
+        if event.index > self.received_event {
+            self.early_events.insert(event.index, event);
+        }
+        while let Some(Event { kind, payload, references, .. }) = self.early_events.remove(&(self.received_event + 1)) {
+            self.received_event += 1;
+            self.vats_by_slot.extend(references.iter().map(|reference| (reference.slot, reference.vat)));
+            let handles = references.iter().map(|reference| self.create_handle(reference.slot)).collect();
+            let payload = Payload { bytes: payload, handles };
+            match kind {
+                EventKind::Reply { sequence, status } => {
+                    let result = match Status::from_code(status).expect("the kernel sends known status codes") {
+                        Status::Ok => Ok(payload),
+                        status => Err(Error::new(status, String::from_utf8_lossy(&payload.bytes))),
+                    };
+                    self.replies.insert(sequence, result);
+                    self.discard_admitted_commands(sequence);
+                }
+                EventKind::Message { object_id, method } => {
+                    self.messages.push_back(ReceivedMessage { object_id, method, arguments: payload });
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! Stands in for one shard's leader and its replicas.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kenvat_kernel::{Context, Output, Runtime, Shard};
+use kenvat_protocol::client::ClientAddress;
+use kenvat_protocol::session::SessionResponse;
+use kenvat_protocol::state::{MemoryState, StateError};
+use kenvat_protocol::{BatchId, Clock, ShardId, Timestamp};
+use rand::Rng;
+
+use crate::network::{Delivery, Network};
+
+const COMMIT_LATENCY: Duration = Duration::from_millis(1);
+
+struct UncommittedBatch {
+    id: BatchId,
+    encoded: Bytes,
+    commit_time: Timestamp,
+}
+
+pub struct ShardHost {
+    id: ShardId,
+    shard_count: u32,
+    runtime: Runtime,
+    pub state: MemoryState,
+    /// `None` while the shard is stopped.
+    pub shard: Option<Shard>,
+    pub are_commits_paused: bool,
+    uncommitted_batches: VecDeque<UncommittedBatch>,
+}
+
+struct NetworkOutput<'a> {
+    from: ShardId,
+    network: &'a mut Network,
+    now: Timestamp,
+}
+
+impl Output for NetworkOutput<'_> {
+    fn send_packet(&mut self, to: ShardId, _is_retry: bool, packet: &[u8]) {
+        let packet = Bytes::copy_from_slice(packet);
+        self.network.send_delivery(Delivery::Packet { from: self.from, to, packet }, self.now);
+    }
+
+    fn send_response(&mut self, _to: ClientAddress, response: SessionResponse) {
+        self.network.send_delivery(Delivery::Response(response), self.now);
+    }
+}
+
+impl ShardHost {
+    pub fn new(id: ShardId, shard_count: u32, runtime: Runtime) -> Self {
+        let (state, uncommitted_batches) = Default::default();
+        Self { id, shard_count, runtime, state, shard: None, are_commits_paused: false, uncommitted_batches }
+    }
+
+    pub fn open_shard(&mut self, clock: Clock) {
+        let Self { id, shard_count, runtime, state, shard, .. } = self;
+        shard.get_or_insert_with(|| {
+            let result = Shard::open(*id, 0, &mut Context { clock, state, runtime, shard_count: *shard_count });
+            result.unwrap_or_else(|error| panic!("shard {id} did not open: {error}"))
+        });
+    }
+
+    /// Runs `operation` unless the shard is stopped.
+    pub fn call_shard<T>(
+        &mut self,
+        clock: Clock,
+        operation: impl FnOnce(&mut Shard, &mut Context<'_>) -> Result<T, StateError>,
+    ) -> Option<T> {
+        let Self { id, shard_count, runtime, state, shard, .. } = self;
+        let result = operation(shard.as_mut()?, &mut Context { clock, state, runtime, shard_count: *shard_count });
+        Some(result.unwrap_or_else(|error| panic!("shard {id} failed: {error}")))
+    }
+
+    /// Drops the leader. As in a failover, a prefix of its uncommitted batches survives.
+    pub fn stop_shard(&mut self, rng: &mut impl Rng) {
+        let max_count = if self.are_commits_paused { 0 } else { self.uncommitted_batches.len() };
+        for batch in self.uncommitted_batches.drain(..).take(rng.random_range(0..=max_count)) {
+            apply_batch(&mut self.state, &batch);
+        }
+        self.shard = None;
+    }
+
+    pub fn next_commit_time(&self) -> Timestamp {
+        let batch = self.uncommitted_batches.front().filter(|_| !self.are_commits_paused);
+        batch.map_or(Timestamp::MAX, |batch| batch.commit_time)
+    }
+
+    pub fn next_deadline(&self) -> Timestamp {
+        self.shard.as_ref().map_or(Timestamp::MAX, Shard::next_deadline).min(self.next_commit_time())
+    }
+
+    /// Does what a worker does in one iteration of its loop.
+    pub fn run_iteration(&mut self, clock: Clock, network: &mut Network) {
+        while self.next_commit_time() <= clock.now
+            && let Some(batch) = self.uncommitted_batches.pop_front()
+        {
+            apply_batch(&mut self.state, &batch);
+            self.call_shard(clock, |shard, context| {
+                shard.handle_commit(batch.id, context);
+                Ok(())
+            });
+        }
+        let mut output = NetworkOutput { from: self.id, network, now: clock.now };
+        let batch = self.call_shard(clock, |shard, context| {
+            shard.run(context)?;
+            shard.drain_output(context, &mut output)?;
+            Ok(shard.take_batch(context))
+        });
+        if let Some((id, encoded)) = batch.flatten() {
+            self.uncommitted_batches.push_back(UncommittedBatch {
+                id,
+                encoded,
+                commit_time: clock.now + COMMIT_LATENCY,
+            });
+        }
+    }
+}
+
+fn apply_batch(state: &mut MemoryState, batch: &UncommittedBatch) {
+    state.apply_batch(&batch.encoded).unwrap_or_else(|error| panic!("batch {} is malformed: {error}", batch.id));
+}
