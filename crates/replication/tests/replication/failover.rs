@@ -1,0 +1,150 @@
+//! Elections and hand-over.
+
+use rand::Rng;
+
+use crate::harness::{Cluster, SHARD, milliseconds, seconds};
+
+#[test]
+fn closed_links_cause_one_election_at_once() {
+    for seed in 0..60 {
+        let round_trip = milliseconds([2, 10, 50][seed as usize % 3]);
+        let mut cluster = Cluster::new(seed, 3, 1);
+        cluster.environment.network.round_trip = round_trip;
+        cluster.start_all();
+        cluster.wait_until_converged();
+        // Either follower, or neither, has the shorter log.
+        cluster.block_link(0, seed as usize / 3 % 3);
+        cluster.run_for(milliseconds(seed));
+        cluster.heal_network();
+        cluster.kill_worker(0);
+        let stall = cluster.measure_stall(seconds(2));
+        assert!(stall < round_trip * 9 / 2 + milliseconds(15), "seed {seed} stalled for {stall:?}");
+        assert_eq!(cluster.get_status(1).term, 3, "seed {seed} split a vote");
+    }
+}
+
+#[test]
+fn paused_leader_is_replaced_and_commits_nothing_when_resumed() {
+    let mut cluster = Cluster::with_one_shard(3);
+    cluster.machines[0].is_paused = true;
+    assert!(cluster.measure_stall(seconds(2)) < milliseconds(550));
+    cluster.machines[0].is_paused = false;
+    assert!(cluster.measure_stall(seconds(10)) < milliseconds(30));
+    cluster.assert_recovery();
+}
+
+#[test]
+fn leader_in_a_one_way_partition_is_replaced() {
+    for blocked_links in [[(0, 1), (0, 2)], [(1, 0), (2, 0)], [(0, 1), (2, 0)]] {
+        let mut cluster = Cluster::with_one_shard(3);
+        blocked_links.iter().for_each(|&(from, to)| cluster.block_link(from, to));
+        let stall = cluster.measure_stall(seconds(10));
+        assert!(stall < milliseconds(650), "{blocked_links:?} stalled for {stall:?}");
+        assert_eq!(cluster.history().election_count(), 2);
+        assert!(cluster.get_process(0).leaderships.is_empty());
+        cluster.heal_network();
+        cluster.assert_recovery();
+    }
+}
+
+#[test]
+fn partitioned_follower_does_not_disturb_the_leader() {
+    for blocked_links in [&[(0, 1), (1, 0)][..], &[(0, 1)], &[(1, 0)], &[(0, 1), (1, 0), (1, 2), (2, 1)]] {
+        let mut cluster = Cluster::with_one_shard(3);
+        blocked_links.iter().for_each(|&(from, to)| cluster.block_link(from, to));
+        assert!(cluster.measure_stall(seconds(8)) < milliseconds(10));
+        cluster.heal_network();
+        assert!(cluster.measure_stall(seconds(5)) < milliseconds(10));
+        cluster.assert_recovery();
+        assert_eq!(cluster.history().election_count(), 1);
+    }
+}
+
+#[test]
+fn short_stalls_and_a_stall_of_the_whole_host_cause_no_election() {
+    let mut cluster = Cluster::with_one_shard(3);
+    cluster.environment.network.round_trip = milliseconds(50);
+    for round in 0..100 {
+        cluster.environment.proposal_interval = (round < 50).then_some(milliseconds(20));
+        cluster.machines[round % 3].is_paused = true;
+        let stall = milliseconds(cluster.random.random_range(100..300));
+        cluster.run_for(stall);
+        cluster.machines[round % 3].is_paused = false;
+        cluster.run_for(milliseconds(50));
+    }
+    for is_paused in [true, false] {
+        cluster.machines.iter_mut().for_each(|machine| machine.is_paused = is_paused);
+        cluster.run_for(seconds(10));
+    }
+    assert_eq!(cluster.history().election_count(), 1);
+}
+
+#[test]
+fn idle_followers_notice_a_restart_that_closed_no_link() {
+    let mut cluster = Cluster::with_one_shard(3);
+    cluster.environment.proposal_interval = None;
+    cluster.wait_until_idle();
+    cluster.cut_power(0);
+    cluster.start_worker(0);
+    cluster.run_for(milliseconds(50));
+    assert!(cluster.find_leader(SHARD).is_some());
+}
+
+#[test]
+fn election_completes_when_every_sync_exceeds_the_election_timeout() {
+    let mut cluster = Cluster::with_one_shard(3);
+    cluster.machines.iter_mut().for_each(|machine| machine.sync_duration = milliseconds(1500));
+    cluster.kill_worker(0);
+    cluster.wait_until(|cluster| cluster.find_leader(SHARD).is_some());
+}
+
+#[test]
+fn leaderships_return_one_by_one_to_a_stable_preferred_replica() {
+    let mut cluster = Cluster::new(1, 3, 24);
+    cluster.environment.proposal_interval = Some(milliseconds(50));
+    cluster.start_all();
+    cluster.wait_until_converged();
+    assert_eq!(cluster.sum_metric("replication_handovers_total"), 0, "the preferred replicas win the first elections");
+    cluster.kill_worker(0);
+    cluster.run_for(milliseconds(200));
+    cluster.start_worker(0);
+    cluster.run_for(milliseconds(2900));
+    assert!(cluster.get_process(0).leaderships.is_empty());
+    cluster.wait_until(|cluster| !cluster.get_process(0).leaderships.is_empty());
+    cluster.run_for(milliseconds(350));
+    assert!(cluster.get_process(0).leaderships.len() <= 4);
+    cluster.assert_recovery();
+}
+
+#[test]
+fn failed_handover_drops_no_proposal() {
+    let mut cluster = Cluster::with_one_shard(3);
+    cluster.machines[1].is_paused = true;
+    cluster.machines[0].process.as_mut().unwrap().replicator.begin_shutdown();
+    assert!(cluster.measure_stall(seconds(1)) < milliseconds(350));
+    assert_eq!(cluster.find_leader(SHARD), Some(2));
+}
+
+#[test]
+fn rolling_restart_stalls_only_for_handovers() {
+    let mut cluster = Cluster::with_one_shard(3);
+    cluster.measure_stall(milliseconds(100));
+    for index in 0..3 {
+        cluster.machines[index].process.as_mut().unwrap().replicator.begin_shutdown();
+        cluster.wait_until(|cluster| cluster.get_process(index).replicator.is_shutdown_complete());
+        cluster.cut_power(index);
+        cluster.run_for(seconds(1));
+        cluster.start_worker(index);
+        cluster.run_for(seconds(1));
+    }
+    assert!(cluster.history().max_commit_gap < milliseconds(30));
+    cluster.assert_recovery();
+}
+
+#[test]
+fn shutdown_of_all_workers_completes() {
+    let mut cluster = Cluster::with_one_shard(3);
+    cluster.machines.iter_mut().for_each(|machine| machine.process.as_mut().unwrap().replicator.begin_shutdown());
+    cluster.run_for(milliseconds(20));
+    assert!((0..3).all(|index| cluster.get_process(index).replicator.is_shutdown_complete()));
+}

@@ -1,0 +1,171 @@
+//! One running worker: a replicator, its storage and the workload.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use kenvat_protocol::cluster::Placement;
+use kenvat_protocol::replica_storage::ReplicaStorage;
+use kenvat_protocol::{BatchId, ShardId, Timestamp, WorkerId};
+use kenvat_replication::{Event, ReplicationOptions, Replicator, Transport};
+use kenvat_storage::{DiskJob, DiskQueue, SimulatedFileSystem, Storage, StorageOptions};
+
+use super::history::{History, encode_batch, read_values};
+use super::network::{Input, Network};
+
+const MAX_UNCOMMITTED_BATCH_COUNT: usize = 4;
+
+/// What all processes share.
+pub struct Environment {
+    pub now: Timestamp,
+    pub network: Network,
+    pub histories: BTreeMap<ShardId, History>,
+    /// How often each leader proposes, if at all.
+    pub proposal_interval: Option<Duration>,
+    pub batch_bytes: usize,
+}
+
+pub struct Process {
+    id: WorkerId,
+    pub replicator: Replicator,
+    pub storage: Storage,
+    pub leaderships: BTreeMap<ShardId, Leadership>,
+    /// The jobs of the log queue and of the background queue, with their completion times.
+    disk_queues: [VecDeque<(Timestamp, DiskJob)>; 2],
+    next_proposal_time: Timestamp,
+    next_storage_tick: Timestamp,
+}
+
+pub struct Leadership {
+    pub term: u64,
+    initial_value_count: u64,
+    proposed_count: u64,
+    committed_count: u64,
+}
+
+struct Link<'a> {
+    from: WorkerId,
+    environment: &'a mut Environment,
+}
+
+impl Transport for Link<'_> {
+    fn send_message(&mut self, to: WorkerId, parts: &[&[u8]]) {
+        self.environment.network.send_message(self.from, to, parts.concat().into(), self.environment.now);
+    }
+}
+
+impl Process {
+    pub fn start(
+        id: WorkerId,
+        incarnation: u64,
+        disk: &SimulatedFileSystem,
+        options: ReplicationOptions,
+        now: Timestamp,
+    ) -> Self {
+        Self {
+            id,
+            replicator: Replicator::new(id, incarnation, options, now),
+            storage: Storage::open(Arc::new(disk.clone()), StorageOptions::for_simulation()).unwrap(),
+            leaderships: BTreeMap::new(),
+            disk_queues: Default::default(),
+            next_proposal_time: now,
+            next_storage_tick: now,
+        }
+    }
+
+    pub fn set_placements(&mut self, placements: &BTreeMap<ShardId, Placement>, now: Timestamp) {
+        let mut local_shards = self.storage.list_replicas();
+        local_shards.extend(self.replicator.get_status().iter().map(|status| status.shard));
+        for (&shard, placement) in placements {
+            if placement.members().any(|member| member == self.id) {
+                self.replicator.set_placement(shard, placement, now, &mut self.storage);
+            } else if local_shards.contains(&shard) {
+                self.replicator.remove_replica(shard, &mut self.storage);
+            }
+        }
+    }
+
+    pub fn get_next_deadline(&self, environment: &Environment) -> Timestamp {
+        let completions = self.disk_queues.iter().filter_map(|queue| Some(queue.front()?.0));
+        let deadlines = completions.chain(environment.proposal_interval.map(|_| self.next_proposal_time));
+        deadlines
+            .fold(self.replicator.next_deadline(), Timestamp::min)
+            .min(environment.network.get_next_arrival(self.id))
+    }
+
+    pub fn run_iteration(&mut self, sync_duration: Duration, environment: &mut Environment) {
+        let now = environment.now;
+        while let Some((from, input)) = environment.network.poll_input(self.id, now) {
+            match input {
+                Input::Message(message) => self.replicator.handle_message(from, message, now, &mut self.storage),
+                Input::LinkOpened => self.replicator.handle_link_opened(from, now),
+                Input::LinkClosed => self.replicator.handle_link_closed(from, now),
+            }
+        }
+        for queue in &mut self.disk_queues {
+            while let Some((_, job)) = queue.pop_front_if(|(completion_time, _)| *completion_time <= now) {
+                self.storage.handle_completion(job.run()).unwrap();
+            }
+        }
+        if self.next_storage_tick <= now {
+            self.next_storage_tick = now + Duration::from_millis(100);
+            self.storage.handle_tick(now);
+        }
+        while let Some(shard) = self.storage.poll_damaged_replica() {
+            self.replicator.repair_replica(shard, now, &mut self.storage);
+        }
+        self.advance_replicator(environment);
+        if let Some(interval) = environment.proposal_interval.filter(|_| self.next_proposal_time <= now) {
+            self.next_proposal_time = now + interval;
+            self.propose_batches(environment);
+        }
+        while let Some(job) = self.storage.poll_job() {
+            let queue = &mut self.disk_queues[usize::from(job.queue() == DiskQueue::Background)];
+            queue.push_back((queue.back().map_or(now, |(completion_time, _)| *completion_time) + sync_duration, job));
+        }
+    }
+
+    fn propose_batches(&mut self, environment: &mut Environment) {
+        for (&shard, leadership) in &mut self.leaderships {
+            if self.replicator.get_uncommitted(shard).0 < MAX_UNCOMMITTED_BATCH_COUNT {
+                let index = leadership.initial_value_count + leadership.proposed_count;
+                leadership.proposed_count += 1;
+                let data = encode_batch(index, leadership.term, environment.batch_bytes);
+                self.replicator.propose(shard, BatchId(leadership.proposed_count), data);
+            }
+        }
+        self.advance_replicator(environment);
+    }
+
+    fn advance_replicator(&mut self, environment: &mut Environment) {
+        let now = environment.now;
+        self.replicator.advance(now, &mut self.storage, &mut Link { from: self.id, environment });
+        while let Some(event) = self.replicator.poll_event() {
+            match event {
+                Event::BecameLeader { shard, term } => self.start_leadership(shard, term, environment),
+                Event::LostLeadership { shard } => _ = self.leaderships.remove(&shard),
+                Event::Committed { shard, batch } => {
+                    let leadership = self.leaderships.get_mut(&shard).expect("only a leader commits");
+                    assert!((leadership.committed_count + 1..=leadership.proposed_count).contains(&batch.0));
+                    let history = environment.histories.entry(shard).or_default();
+                    for offset in std::mem::replace(&mut leadership.committed_count, batch.0)..batch.0 {
+                        history.record_commit(leadership.initial_value_count + offset, leadership.term, now);
+                    }
+                }
+                Event::LeaderChanged { shard, leader, term } => {
+                    environment.histories.entry(shard).or_default().record_leader(term, leader);
+                }
+            }
+        }
+    }
+
+    fn start_leadership(&mut self, shard: ShardId, term: u64, environment: &mut Environment) {
+        let Ok(values) = read_values(&mut self.storage.state_reader(shard)) else {
+            return self.replicator.repair_replica(shard, environment.now, &mut self.storage);
+        };
+        environment.histories[&shard].check_values(&values, term);
+        let leadership =
+            Leadership { term, initial_value_count: values.len() as u64, proposed_count: 0, committed_count: 0 };
+        assert!(self.leaderships.insert(shard, leadership).is_none(), "shard {shard} was already led");
+    }
+}

@@ -1,0 +1,8 @@
+//! Replicators on real storage, with a simulated clock, network and disks. All durations are simulated time.
+
+mod commit;
+mod failover;
+mod harness;
+mod membership;
+mod randomized;
+mod rejoin;

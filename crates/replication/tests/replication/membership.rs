@@ -1,0 +1,67 @@
+//! Convergence to a placement.
+
+use kenvat_protocol::replica_storage::ReplicaStorage;
+
+use crate::harness::{Cluster, SHARD, milliseconds, seconds};
+
+#[test]
+fn group_moves_to_other_workers_under_load() {
+    let mut cluster = Cluster::with_one_shard(6);
+    cluster.run_for(seconds(3));
+    cluster.move_shard(SHARD, &[5, 3, 4]);
+    assert!(cluster.measure_stall(seconds(10)) < milliseconds(30));
+    assert_eq!(cluster.get_voters(5), [3, 4, 5]);
+    assert!((0..3).all(|index| cluster.get_process(index).storage.list_replicas().is_empty()));
+    cluster.assert_recovery();
+}
+
+#[test]
+fn failed_outgoing_replica_is_replaced() {
+    let mut cluster = Cluster::with_one_shard(4);
+    cluster.kill_worker(0);
+    cluster.move_shard(SHARD, &[1, 2, 3]);
+    assert!(cluster.measure_stall(seconds(2)) < milliseconds(30));
+    assert_eq!(cluster.get_voters(1), [1, 2, 3]);
+    cluster.assert_recovery();
+}
+
+#[test]
+fn outgoing_replica_stays_until_its_replacement_has_caught_up() {
+    let mut cluster = Cluster::with_one_shard(4);
+    cluster.kill_worker(3);
+    cluster.move_shard(SHARD, &[0, 1, 3]);
+    cluster.run_for(seconds(10));
+    assert_eq!(cluster.get_voters(0), [0, 1, 2]);
+    assert!(!cluster.get_process(0).replicator.is_placement_reached(SHARD));
+    cluster.start_worker(3);
+    cluster.assert_recovery();
+}
+
+#[test]
+fn leader_with_a_stale_placement_does_not_undo_a_move() {
+    let mut cluster = Cluster::with_one_shard(4);
+    cluster.run_for(milliseconds(100));
+    cluster.machines[1].receives_placements = false;
+    cluster.machines[2].receives_placements = false;
+    cluster.move_shard(SHARD, &[0, 1, 3]);
+    cluster.wait_until_converged();
+    cluster.kill_worker(0);
+    cluster.run_for(seconds(3));
+    assert_eq!(cluster.find_leader(SHARD), Some(1));
+    assert_eq!(cluster.get_voters(1), [0, 1, 3]);
+}
+
+#[test]
+fn replica_rolled_back_to_a_former_membership_finds_the_current_one() {
+    let mut cluster = Cluster::with_one_shard(5);
+    let (image, placements) = (cluster.machines[0].disk.copy_image(), cluster.machines[0].placements.clone());
+    cluster.move_shard(SHARD, &[3, 4, 0]);
+    cluster.wait_until_converged();
+    cluster.kill_worker(0);
+    cluster.machines[0].disk.restore_image(&image);
+    (cluster.machines[0].placements, cluster.machines[0].receives_placements) = (placements, false);
+    cluster.start_worker(0);
+    cluster.wait_until(|cluster| cluster.get_voters(0) == [0, 3, 4]);
+    cluster.machines[0].receives_placements = true;
+    cluster.assert_recovery();
+}

@@ -1,0 +1,197 @@
+//! Random sequences of all faults. `REPLICATION_SEEDS=START..END` selects the seeds.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::panic::catch_unwind;
+
+use kenvat_protocol::ShardId;
+use kenvat_protocol::cluster::Placement;
+use kenvat_protocol::defect::{Defect, inject_defect};
+use kenvat_protocol::status::ReplicaRole;
+use kenvat_storage::DiskImage;
+use rand::Rng;
+use rand::seq::{IndexedRandom, SliceRandom};
+
+use crate::harness::{Cluster, Input, get_worker_id, get_worker_index, milliseconds};
+
+const WORKER_COUNT: usize = 5;
+const SHARD_COUNT: usize = 3;
+const FAULT_COUNT: usize = 60;
+
+struct Scenario {
+    cluster: Cluster,
+    backups: Vec<Backup>,
+    /// The one worker whose data may be incomplete. No other loses data until it is repaired or replaced.
+    damaged_worker: Option<usize>,
+}
+
+struct Backup {
+    worker: usize,
+    image: DiskImage,
+    placements: BTreeMap<ShardId, Placement>,
+}
+
+impl Scenario {
+    fn new(seed: u64) -> Self {
+        let mut scenario =
+            Self { cluster: Cluster::new(seed, WORKER_COUNT, SHARD_COUNT), backups: Vec::new(), damaged_worker: None };
+        scenario.cluster.options.demotion_timeout_ticks = scenario.choose_value(&[6, 12, 50]);
+        scenario.cluster.options.handover_delay_ticks = scenario.choose_value(&[2, 30]);
+        scenario.cluster.options.max_message_bytes = scenario.choose_value(&[2000, 16 << 10, 256 << 10]);
+        scenario.cluster.options.max_peer_inflight_bytes = scenario.choose_value(&[256 << 10, 8 << 20]);
+        scenario.cluster.options.catch_up_bytes_per_s = scenario.choose_value(&[1 << 20, 48 << 20]);
+        scenario.cluster.options.max_download_count = scenario.choose_value(&[1, 4]);
+        scenario.cluster.environment.network.round_trip = milliseconds(scenario.choose_value(&[1, 2, 10, 50]));
+        scenario.cluster.environment.batch_bytes = scenario.choose_value(&[10, 3000]);
+        scenario.cluster.environment.proposal_interval = Some(milliseconds(30));
+        scenario.cluster.start_all();
+        scenario
+    }
+
+    fn choose_value<T: Copy>(&mut self, values: &[T]) -> T {
+        *values.choose(&mut self.cluster.random).unwrap()
+    }
+
+    fn inject_fault(&mut self) {
+        let [worker, peer] = [(); 2].map(|()| self.cluster.random.random_range(0..WORKER_COUNT));
+        let shard = ShardId(self.cluster.random.random_range(1..=SHARD_COUNT as u32));
+        match self.cluster.random.random_range(0..28) {
+            0 | 1 => self.cluster.kill_worker(worker),
+            2 => self.cluster.cut_power(worker),
+            3 => {
+                (0..WORKER_COUNT).for_each(|index| self.cluster.cut_power(index));
+                self.damage_disk(worker, shard);
+                self.cluster.start_all();
+            }
+            4..=7 => self.cluster.start_all(),
+            8 => self.cluster.machines[worker].is_paused = true,
+            9 => (0..WORKER_COUNT).for_each(|other| self.cluster.block_link(worker, other)),
+            10 => (0..WORKER_COUNT).for_each(|other| self.cluster.block_link(other, worker)),
+            11 => self.cluster.block_link(worker, peer),
+            12..=14 => self.restore_communication(),
+            15 => self.cluster.environment.network.fault_probability = self.choose_value(&[0.0, 0.01, 0.1]),
+            16 => self.cluster.machines[worker].sync_duration = milliseconds(self.choose_value(&[1, 1, 20, 200, 2500])),
+            17 => self.cluster.machines[worker].receives_placements = false,
+            18 => {
+                let environment = &mut self.cluster.environment;
+                environment.network.send_input(
+                    get_worker_id(worker),
+                    get_worker_id(peer),
+                    Input::LinkClosed,
+                    environment.now,
+                );
+            }
+            19 => {
+                self.cluster.environment.proposal_interval =
+                    self.choose_value(&[None, Some(15), Some(60)]).map(milliseconds)
+            }
+            20 | 21 => self.move_shard(shard),
+            22 => self.shut_down_worker(worker),
+            23 => self.backups.extend(self.cluster.machines.iter().enumerate().map(|(worker, machine)| Backup {
+                worker,
+                image: machine.disk.copy_image(),
+                placements: machine.placements.clone(),
+            })),
+            _ => self.damage_disk(worker, shard),
+        }
+    }
+
+    fn restore_communication(&mut self) {
+        self.cluster.heal_network();
+        for machine in &mut self.cluster.machines {
+            (machine.is_paused, machine.receives_placements) = (false, true);
+            machine.sync_duration = machine.sync_duration.min(milliseconds(200));
+        }
+    }
+
+    fn shut_down_worker(&mut self, worker: usize) {
+        if let Some(process) = &mut self.cluster.machines[worker].process {
+            process.replicator.begin_shutdown();
+            let duration = milliseconds(self.choose_value(&[1, 5, 200]));
+            self.cluster.run_for(duration);
+            self.cluster.kill_worker(worker);
+            self.cluster.start_worker(worker);
+        }
+    }
+
+    fn move_shard(&mut self, shard: ShardId) {
+        let mut workers: Vec<_> =
+            (0..WORKER_COUNT).filter(|index| !self.cluster.lost_workers.contains(index)).collect();
+        workers.shuffle(&mut self.cluster.random);
+        if self.cluster.placements[&shard].is_initialized {
+            self.cluster.move_shard(shard, &workers[..3]);
+        }
+    }
+
+    fn damage_disk(&mut self, worker: usize, shard: ShardId) {
+        let worker = *self.damaged_worker.get_or_insert(worker);
+        let can_destroy = self.cluster.lost_workers.is_empty()
+            && self.cluster.placements.values().all(|placement| placement.is_initialized);
+        match self.cluster.random.random_range(0..12) {
+            0 if can_destroy => {
+                self.cluster.wipe_worker(worker);
+                self.cluster.declare_lost(worker);
+                (1..=SHARD_COUNT as u32).for_each(|shard| self.move_shard(ShardId(shard)));
+            }
+            0..=2 => self.cluster.wipe_worker(worker),
+            3..=5 => self.cluster.repair_replica(worker, shard),
+            _ => {
+                self.cluster.cut_power(worker);
+                let backups: Vec<_> = self.backups.iter().filter(|backup| backup.worker == worker).collect();
+                if let Some(backup) = backups.choose(&mut self.cluster.random) {
+                    self.cluster.machines[worker].disk.restore_image(&backup.image);
+                    self.cluster.machines[worker].placements = backup.placements.clone();
+                }
+            }
+        }
+        self.cluster.start_worker(worker);
+    }
+
+    fn is_repaired(&self, worker: usize) -> bool {
+        let (machine, placements) = (&self.cluster.machines[worker], &self.cluster.placements);
+        if self.cluster.lost_workers.contains(&worker) {
+            return placements.values().flat_map(Placement::members).all(|member| get_worker_index(member) != worker);
+        }
+        machine.placements == *placements
+            && machine.process.as_ref().is_some_and(|process| {
+                process.replicator.get_status().iter().all(|status| status.role != ReplicaRole::Rejoining)
+            })
+    }
+}
+
+fn run_seed(seed: u64) {
+    let mut scenario = Scenario::new(seed);
+    for _ in 0..FAULT_COUNT {
+        let max_delay_ms = scenario.choose_value(&[5, 30, 200, 1000, 2000]);
+        let delay = milliseconds(scenario.cluster.random.random_range(0..=max_delay_ms));
+        scenario.cluster.run_for(delay);
+        scenario.damaged_worker = scenario.damaged_worker.filter(|&worker| !scenario.is_repaired(worker));
+        scenario.inject_fault();
+    }
+    scenario.restore_communication();
+    scenario.cluster.environment.network.fault_probability = 0.0;
+    scenario.cluster.machines.iter_mut().for_each(|machine| machine.sync_duration = milliseconds(1));
+    scenario.cluster.start_all();
+    // Delayed messages and slow syncs end within this time.
+    scenario.cluster.run_for(milliseconds(3000));
+    scenario.cluster.assert_recovery();
+}
+
+fn get_seeds() -> Range<u64> {
+    let Ok(text) = std::env::var("REPLICATION_SEEDS") else { return 0..100 };
+    let parse_range = || text.split_once("..").and_then(|(start, end)| Some(start.parse().ok()?..end.parse().ok()?));
+    parse_range().unwrap_or_else(|| panic!("REPLICATION_SEEDS is {text:?}; expected START..END"))
+}
+
+#[test]
+fn keeps_committed_entries_and_recovers_from_random_faults() {
+    let failed_seeds: Vec<_> = get_seeds().filter(|&seed| catch_unwind(|| run_seed(seed)).is_err()).take(3).collect();
+    assert!(failed_seeds.is_empty(), "seeds {failed_seeds:?} failed");
+}
+
+#[test]
+fn random_faults_detect_a_vote_from_a_rolled_back_disk() {
+    inject_defect(Some(Defect::VoteFromRolledBackDisk));
+    let mut failures = (0..2000).filter_map(|seed| catch_unwind(|| run_seed(seed)).err()?.downcast::<String>().ok());
+    assert!(failures.any(|message| message.contains("is lost")));
+}

@@ -1,0 +1,163 @@
+//! Formation, restarts and damaged disks.
+
+use kenvat_protocol::defect::{Defect, inject_defect};
+use kenvat_protocol::status::ReplicaRole;
+
+use crate::harness::{Cluster, SHARD, get_worker_id, milliseconds, seconds};
+
+/// Commits on workers 0 and 1 only, then stops 0 and rolls 1 back, so that no running replica has those entries.
+fn roll_back_the_only_other_copy() -> Cluster {
+    let mut cluster = Cluster::with_one_shard(3);
+    let image = cluster.machines[1].disk.copy_image();
+    cluster.block_link(0, 2);
+    cluster.run_for(milliseconds(200));
+    cluster.heal_network();
+    cluster.kill_worker(0);
+    cluster.kill_worker(1);
+    cluster.machines[1].disk.restore_image(&image);
+    cluster.start_worker(1);
+    cluster
+}
+
+#[test]
+fn rolled_back_replica_waits_for_every_voter() {
+    let mut cluster = roll_back_the_only_other_copy();
+    cluster.assert_unavailable();
+    let status = cluster.get_status(1);
+    assert_eq!((status.role, status.awaited_peers), (ReplicaRole::Rejoining, vec![get_worker_id(0)]));
+    cluster.start_worker(0);
+    cluster.assert_recovery();
+}
+
+#[test]
+#[should_panic(expected = "is lost")]
+fn vote_from_a_rolled_back_disk_loses_committed_entries() {
+    inject_defect(Some(Defect::VoteFromRolledBackDisk));
+    roll_back_the_only_other_copy().run_for(seconds(2));
+}
+
+#[test]
+fn group_forms_only_with_all_its_replicas() {
+    let mut cluster = Cluster::new(1, 3, 1);
+    cluster.start_worker(0);
+    cluster.start_worker(1);
+    cluster.run_for(seconds(10));
+    assert_eq!(cluster.get_status(0).awaited_peers, [get_worker_id(2)]);
+    cluster.start_worker(2);
+    cluster.run_for(milliseconds(100));
+    assert_eq!(cluster.find_leader(SHARD), Some(0));
+}
+
+#[test]
+fn initialized_group_never_forms_again() {
+    let mut cluster = Cluster::with_one_shard(3);
+    cluster.run_for(milliseconds(100));
+    (0..3).for_each(|index| cluster.wipe_worker(index));
+    cluster.start_all();
+    cluster.assert_unavailable();
+}
+
+#[test]
+fn all_replicas_restart_together_and_one_is_wiped() {
+    for wiped_worker in 0..3 {
+        let mut cluster = Cluster::with_one_shard(3);
+        cluster.run_for(seconds(3));
+        (0..3).for_each(|index| cluster.cut_power(index));
+        cluster.wipe_worker(wiped_worker);
+        cluster.start_all();
+        assert!(cluster.measure_stall(seconds(2)) < milliseconds(400));
+        cluster.assert_recovery();
+    }
+}
+
+#[test]
+fn wiped_follower_copies_a_snapshot_without_delaying_commits() {
+    let mut cluster = Cluster::with_one_shard(3);
+    cluster.run_for(seconds(3));
+    cluster.wipe_worker(2);
+    cluster.start_worker(2);
+    assert_eq!(cluster.measure_stall(seconds(2)), milliseconds(5));
+    assert_eq!(cluster.sum_metric("replication_installed_snapshots_total"), 1);
+    cluster.assert_recovery();
+}
+
+#[test]
+fn repair_of_one_replica_leaves_the_worker_s_other_groups_alone() {
+    let mut cluster = Cluster::new(1, 3, 6);
+    cluster.start_all();
+    cluster.wait_until_converged();
+    cluster.run_for(seconds(1));
+    cluster.repair_replica(0, SHARD);
+    cluster.assert_recovery();
+    for (&shard, history) in &cluster.environment.histories {
+        assert_eq!(history.election_count() > 1, shard == SHARD);
+    }
+}
+
+/// Jepsen found that corruption on a minority of NATS replicas lost acknowledged writes.
+#[test]
+fn corruption_of_one_disk_loses_nothing() {
+    let mut cluster = Cluster::with_one_shard(3);
+    for round in 0..12 {
+        let worker = round % 3;
+        cluster.run_for(milliseconds(500));
+        (0..3).for_each(|index| cluster.cut_power(index));
+        if round % 2 == 0 {
+            (0..20).for_each(|_| _ = cluster.machines[worker].disk.flip_random_bit());
+        } else {
+            cluster.machines[worker].disk.remove_random_file();
+        }
+        cluster.start_all();
+        // The scrubber finds the damage that recovery does not read.
+        cluster.run_for(seconds(8));
+        cluster.assert_recovery();
+    }
+}
+
+#[test]
+fn silent_replica_is_demoted_so_that_it_blocks_no_restart() {
+    let mut cluster = Cluster::with_one_shard(3);
+    cluster.kill_worker(2);
+    cluster.run_for(milliseconds(4800));
+    assert_eq!(cluster.get_voters(0), [0, 1, 2]);
+    cluster.run_for(milliseconds(400));
+    assert_eq!(cluster.get_voters(0), [0, 1]);
+
+    cluster.cut_power(0);
+    cluster.wipe_worker(1);
+    cluster.start_worker(0);
+    cluster.start_worker(1);
+    assert!(cluster.measure_stall(seconds(2)) < milliseconds(400));
+    cluster.start_worker(2);
+    cluster.assert_recovery();
+}
+
+#[test]
+fn second_failure_waits_until_the_first_is_declared_lost() {
+    let mut cluster = Cluster::with_one_shard(4);
+    cluster.kill_worker(0);
+    cluster.kill_worker(1);
+    cluster.start_worker(1);
+    cluster.assert_unavailable();
+    cluster.declare_lost(0);
+    cluster.move_shard(SHARD, &[1, 2, 3]);
+    cluster.assert_recovery();
+}
+
+#[test]
+fn sole_survivor_replaces_a_lost_voter_but_never_commits_alone() {
+    for does_learner_return in [true, false] {
+        let mut cluster = Cluster::with_one_shard(5);
+        cluster.kill_worker(2);
+        cluster.run_for(seconds(6));
+        cluster.kill_worker(0);
+        cluster.declare_lost(0);
+        cluster.assert_unavailable();
+        if does_learner_return {
+            cluster.start_worker(2);
+            assert!(cluster.measure_stall(seconds(3)) < seconds(1));
+        }
+        cluster.move_shard(SHARD, &[1, 3, 4]);
+        cluster.assert_recovery();
+    }
+}
