@@ -124,7 +124,10 @@ impl Follower {
         let is_placed =
             self.placement_version >= log.membership().placement_version || log.membership().voters.contains(&self.id);
         let is_streaming = progress.state == ProgressState::Replicate && progress.next_idx > log.commit_index();
-        if silent_ticks >= context.worker.options.demotion_timeout_ticks {
+        // A failed outgoing voter blocks the rejoin of its replacement, and there is no reason to wait for it.
+        let is_outgoing = !log.membership().target.contains(&self.id);
+        if silent_ticks >= context.worker.options.demotion_timeout_ticks || is_outgoing && silent_ticks >= LAGGING_TICKS
+        {
             MemberHealth::Silent
         } else if is_streaming
             && is_placed

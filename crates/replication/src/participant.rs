@@ -232,7 +232,7 @@ impl Participant {
         if let Some(position) = self.consensus.take_appended(context) {
             if is_leader {
                 log.append_entries(&[LogEntry { position, kind: BATCH_KIND, data: Bytes::new() }], context)?;
-                self.leader = Some(Leader::new(log, context));
+                self.leader = Some(Leader::new(&mut self.consensus, log, context));
                 self.election = Election::default();
             } else {
                 log.append_entries(&entries[(position.index - entries[0].position.index) as usize..], context)?;

@@ -87,6 +87,8 @@ impl Replica {
             (GroupMessage::Report { .. } | GroupMessage::Fetched { .. }, Phase::Participating(_)) => {}
             (GroupMessage::Fetch(fetch), _) => self.source.handle_fetch(from, fetch),
             (GroupMessage::ChunkRequest(id), _) => self.source.handle_chunk_request(from, id, context)?,
+            // The state must not be replaced under a running kernel.
+            (GroupMessage::Chunk { .. }, Phase::Participating(participant)) if participant.leader.is_some() => {}
             (GroupMessage::Chunk { id, position, is_last, data }, _) => {
                 if let Some(download) = &mut self.download {
                     download.handle_chunk(id, position, (!is_last).then_some(data), &self.log, context);
@@ -252,10 +254,7 @@ impl Replica {
             self.log.reset_to_applied_state(context)?;
             match &mut self.phase {
                 Phase::Rejoining(rejoin) => rejoin.handle_snapshot(),
-                Phase::Participating(participant) => {
-                    participant.end_leadership(context);
-                    **participant = Participant::new(&self.log, context);
-                }
+                Phase::Participating(participant) => **participant = Participant::new(&self.log, context),
             }
         }
         Ok(())

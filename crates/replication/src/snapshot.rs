@@ -1,6 +1,8 @@
-//! Snapshot transfer. The receiver requests one chunk at a time, so its disk and the sender's budget set the rate.
+//! Snapshot transfer. The receiver requests a window of chunks, so its disk and the sender's budget set the rate.
 //!
 //! A snapshot is committed state, so it is valid in any term and from any replica.
+
+use std::collections::VecDeque;
 
 use bytes::Bytes;
 use kenvat_protocol::WorkerId;
@@ -12,6 +14,8 @@ use crate::context::Context;
 use crate::log::ReplicaLog;
 use crate::message::{ChunkId, GroupMessage};
 
+/// The chunks in flight. With one, a transfer over a long round trip is slower than the growth of the log.
+const WINDOW_CHUNK_COUNT: usize = 8;
 const RETRY_TICKS: u32 = 3;
 const DOWNLOAD_TIMEOUT_TICKS: u32 = 20;
 /// An upload pins the log after its snapshot, and outlasts the installation so that the receiver can continue there.
@@ -20,10 +24,12 @@ const UPLOAD_TIMEOUT_TICKS: u32 = 50;
 pub struct Upload {
     snapshot: SnapshotId,
     position: LogPosition,
+    /// The first chunk that the receiver lacks.
     requested: ChunkId,
-    /// The requested chunk once it is read, kept in case the request is repeated.
-    response: Option<GroupMessage>,
-    is_response_due: bool,
+    /// The chunks that have been read from `requested` onwards, where `None` is the end of the snapshot.
+    window: VecDeque<Option<Bytes>>,
+    sent_count: usize,
+    is_read_complete: bool,
     idle_ticks: u32,
 }
 
@@ -31,7 +37,15 @@ impl Upload {
     pub fn open(transfer: u64, context: &mut Context) -> Result<Self, StateError> {
         let (snapshot, position) = context.storage.open_snapshot(context.shard)?;
         let requested = ChunkId { transfer, index: 0 };
-        Ok(Self { snapshot, position, requested, response: None, is_response_due: true, idle_ticks: 0 })
+        Ok(Self {
+            snapshot,
+            position,
+            requested,
+            window: VecDeque::new(),
+            sent_count: 0,
+            is_read_complete: false,
+            idle_ticks: 0,
+        })
     }
 
     pub fn close(self, context: &mut Context) {
@@ -42,12 +56,16 @@ impl Upload {
         self.requested.transfer
     }
 
+    /// A request acknowledges the chunks before `index`. One that acknowledges nothing new asks for a retransmission.
     pub fn handle_request(&mut self, index: u64) {
-        if index == self.requested.index + 1 && self.response.take().is_some() {
-            self.requested.index = index;
-        }
-        self.is_response_due |= index == self.requested.index;
         self.idle_ticks = 0;
+        if index == self.requested.index {
+            self.sent_count = 0;
+        }
+        while self.requested.index < index && self.window.pop_front().is_some() {
+            self.requested.index += 1;
+            self.sent_count = self.sent_count.saturating_sub(1);
+        }
     }
 
     /// Returns whether the upload has timed out.
@@ -57,21 +75,22 @@ impl Upload {
     }
 
     pub fn advance(&mut self, receiver: WorkerId, context: &mut Context) -> Result<(), StateError> {
-        if !self.is_response_due || !context.request_catch_up() {
-            return Ok(());
-        }
-        self.is_response_due = false;
-        let response = match &self.response {
-            Some(response) => response,
-            None => {
+        while self.sent_count < if self.is_read_complete { self.window.len() } else { WINDOW_CHUNK_COUNT }
+            && context.request_catch_up()
+        {
+            if self.sent_count == self.window.len() {
                 let chunk =
                     context.storage.read_snapshot_chunk(self.snapshot, context.worker.options.max_message_bytes)?;
-                let (is_last, data) = (chunk.is_none(), chunk.unwrap_or_default());
-                context.charge_catch_up(data.len());
-                self.response.insert(GroupMessage::Chunk { id: self.requested, position: self.position, is_last, data })
+                self.is_read_complete = chunk.is_none();
+                self.window.push_back(chunk);
             }
-        };
-        context.send_message(receiver, response.clone());
+            let chunk = self.window[self.sent_count].clone();
+            let id = ChunkId { index: self.requested.index + self.sent_count as u64, ..self.requested };
+            let (is_last, data) = (chunk.is_none(), chunk.unwrap_or_default());
+            context.charge_catch_up(data.len());
+            context.send_message(receiver, GroupMessage::Chunk { id, position: self.position, is_last, data });
+            self.sent_count += 1;
+        }
         Ok(())
     }
 }
@@ -84,7 +103,7 @@ pub struct Download {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum DownloadState {
-    /// The next request waits until the previous chunk is written.
+    /// The next request waits until the received chunks are written.
     Writing,
     Requested {
         elapsed_ticks: u32,
@@ -129,7 +148,7 @@ impl Download {
         log: &ReplicaLog,
         context: &mut Context,
     ) {
-        if id != self.expected || !matches!(self.state, DownloadState::Requested { .. }) {
+        if id != self.expected || !matches!(self.state, DownloadState::Requested { .. } | DownloadState::Writing) {
             return;
         }
         self.expected.index += 1;

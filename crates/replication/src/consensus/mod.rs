@@ -203,7 +203,7 @@ impl Consensus {
                 MessageType::MsgRequestPreVoteResponse | MessageType::MsgRequestVoteResponse => {
                     RaftMessage::VoteResponse { is_pre_vote, is_granted: !output.reject }
                 }
-                // What remains are empty appends that announce the commit index.
+                // What remains are appends: of a term's first entry, or empty to announce the commit index.
                 _ => return None,
             };
             Some((decode_id(output.to)?, output.term, message))

@@ -70,7 +70,7 @@ impl Leader {
                 context,
             )?;
             consensus.set_membership(&membership);
-            self.update_followers(log, context);
+            self.update_followers(consensus, log, context);
             context.worker.counters.membership_changes += 1;
         } else if let Some(successor) = self.select_successor(consensus, log, context) {
             tracing::info!(shard = %context.shard, %successor, "handing over leadership");

@@ -39,7 +39,7 @@ struct AppendedBatch {
 
 impl Leader {
     /// `log` must end with the term's first entry.
-    pub fn new(log: &ReplicaLog, context: &mut Context) -> Self {
+    pub fn new(consensus: &mut Consensus, log: &ReplicaLog, context: &mut Context) -> Self {
         let mut leader = Self {
             first_index: log.last().index,
             is_serving: false,
@@ -50,7 +50,7 @@ impl Leader {
             handover: None,
             ticks_without_quorum: 0,
         };
-        leader.update_followers(log, context);
+        leader.update_followers(consensus, log, context);
         context.worker.counters.elections_won += 1;
         tracing::info!(shard = %context.shard, term = log.last().term, "elected leader");
         leader
@@ -149,13 +149,15 @@ impl Leader {
         }
     }
 
-    fn update_followers(&mut self, log: &ReplicaLog, context: &mut Context) {
+    fn update_followers(&mut self, consensus: &mut Consensus, log: &ReplicaLog, context: &mut Context) {
         let membership = log.membership();
         for mut follower in self.followers.extract_if(.., |follower| membership.members().all(|id| id != follower.id)) {
             follower.release_window(u64::MAX, context);
         }
         for id in membership.members() {
             if id != context.worker.id && self.find_follower(id).is_none() {
+                // The raft crate has paused the progress for its own append of the first entry, which is not sent.
+                consensus.reset_progress(id);
                 self.followers.push(Follower::new(id));
             }
         }

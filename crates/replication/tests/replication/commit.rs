@@ -72,14 +72,15 @@ fn idle_groups_send_nothing_and_still_fail_over() {
 #[test]
 fn bytes_in_flight_to_an_unresponsive_follower_are_bounded() {
     let mut cluster = Cluster::new(1, 3, 1);
-    cluster.options.max_peer_inflight_bytes = 100_000;
+    cluster.options.max_peer_inflight_bytes = 20_000;
     cluster.start_all();
     cluster.wait_until_converged();
     cluster.machines[2].sync_duration = seconds(20);
-    (cluster.environment.batch_bytes, cluster.environment.network.sent_bytes) = (10_000, 0);
+    // The leader retains this much log, so no snapshot adds to the traffic.
+    (cluster.environment.batch_bytes, cluster.environment.network.sent_bytes) = (1000, 0);
     assert_eq!(cluster.measure_stall(seconds(1)), milliseconds(5));
-    let responsive_follower_bytes = 200 * 10_100;
-    assert!(cluster.environment.network.sent_bytes < responsive_follower_bytes + 120_000);
+    let responsive_follower_bytes = 200 * 1080;
+    assert!(cluster.environment.network.sent_bytes < responsive_follower_bytes + 22_000);
 }
 
 #[test]
