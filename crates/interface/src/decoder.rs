@@ -15,6 +15,11 @@ pub trait Decode<'a>: Sized {
     }
 }
 
+/// A value that borrows nothing from its payload.
+pub trait DecodeOwned: for<'a> Decode<'a> + 'static {}
+
+impl<T: for<'a> Decode<'a> + 'static> DecodeOwned for T {}
+
 /// Decodes all of `bytes`. The entries of `handles` that the value takes become [`Handle::NONE`].
 pub fn decode_payload<'a, T: Decode<'a>>(bytes: &'a [u8], handles: &'a mut [Handle]) -> Result<T> {
     Decoder::new(bytes, handles).read_last()
@@ -36,6 +41,12 @@ impl<'a> Decoder<'a> {
     #[inline(always)]
     pub fn remaining_bytes(&self) -> &'a [u8] {
         self.bytes.get(self.position..).unwrap_or_default()
+    }
+
+    /// Returns the reference table, in which taken entries are [`Handle::NONE`].
+    #[inline]
+    pub fn handles(&self) -> &[Handle] {
+        self.handles
     }
 
     #[inline]

@@ -41,8 +41,12 @@ macro_rules! ensure {
 impl Error {
     /// An error cannot have [`Status::Ok`], which becomes [`Status::Application`].
     pub fn new(status: Status, message: impl Into<String>) -> Self {
-        let status = if status == Status::Ok { Status::Application } else { status };
-        Self(Box::new((status, message.into())))
+        Self(Box::new((status, message.into()))).with_status(status)
+    }
+
+    pub fn with_status(mut self, status: Status) -> Self {
+        self.0.0 = if status == Status::Ok { Status::Application } else { status };
+        self
     }
 
     #[cold]

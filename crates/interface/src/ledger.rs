@@ -3,6 +3,7 @@
 use alloc::string::String;
 use alloc::vec::Vec;
 
+use crate::limits::MAX_PAGE_ENTRY_COUNT;
 use crate::{Amount, Decode, Encode, Handle};
 
 /// Names a purse within its ledger. It is never reused and confers no authority. The treasury is purse 0.
@@ -58,6 +59,23 @@ pub struct Page<T> {
     pub entries: Vec<T>,
     /// The cursor of the next page. It is absent on the last page.
     pub next: Option<u64>,
+}
+
+impl<T> Page<T> {
+    /// Takes the first of `entries`, which are triples of a cursor, an entry and its weight. The weight is 1 for an entry
+    /// of ordinary size, and the page ends once the weights add up to [`MAX_PAGE_ENTRY_COUNT`].
+    pub fn from_entries(entries: impl IntoIterator<Item = (u64, T, usize)>) -> Self {
+        let (mut page, mut total_weight) = (Self { entries: Vec::new(), next: None }, 0);
+        for (cursor, entry, weight) in entries {
+            if total_weight >= MAX_PAGE_ENTRY_COUNT {
+                page.next = Some(cursor);
+                break;
+            }
+            page.entries.push(entry);
+            total_weight += weight;
+        }
+        page
+    }
 }
 
 /// The progress of an audit.

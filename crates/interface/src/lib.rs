@@ -29,7 +29,7 @@ mod offer;
 mod values;
 
 pub use amount::Amount;
-pub use decoder::{Decode, Decoder, decode_payload};
+pub use decoder::{Decode, DecodeOwned, Decoder, decode_payload};
 pub use encoded::{Data, Encoded, List};
 pub use encoder::{Encode, EncodeAs, Encoder, encode_payload};
 pub use error::{Error, Result};

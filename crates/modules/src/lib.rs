@@ -17,3 +17,5 @@ pub const CURRENCY_ISSUER: &[u8] = include_bytes!("../wasm/currency-issuer.wasm"
 pub const SEQUENCE_CHECKER: &[u8] = include_bytes!("../wasm/sequence-checker.wasm");
 /// Stores bytes and references under string keys.
 pub const REGISTRY: &[u8] = include_bytes!("../wasm/registry.wasm");
+/// The starter contract.
+pub const COUNTER: &[u8] = include_bytes!("../wasm/counter.wasm");

@@ -1,10 +1,47 @@
 //! The procedural macros of the contract SDK. Use them through `kenvat` or `kenvat_interface`.
 
+mod interface;
+mod method;
+mod object;
 mod syntax;
 mod value;
 
 use proc_macro::TokenStream;
+use syn::parse::Nothing;
 use syn::parse_macro_input;
+use syn::punctuated::Punctuated;
+
+/// Declares the methods of a trait `Name` as an interface, and generates the typed reference `NameRef`.
+///
+/// The methods have the forms that [`macro@object`] lists.
+#[proc_macro_attribute]
+pub fn interface(arguments: TokenStream, item: TokenStream) -> TokenStream {
+    parse_macro_input!(arguments as Nothing);
+    emit_tokens(interface::expand_interface(parse_macro_input!(item)))
+}
+
+/// Makes a type callable through references.
+///
+/// On `impl Interface for Type`, it serves that interface. On `impl Type`, it serves the `pub` methods, and
+/// `#[kenvat::object(Agent, Policy)]` adds interfaces that the type implements elsewhere.
+///
+/// - The first parameter is `&self`, `&mut self` or `this: Shared<Self>`. An `async fn` needs the last form, because
+///   other calls run while it is suspended.
+/// - The result is any value, or a `Result` of one.
+/// - A parameter `reply: &mut Reply<T>` takes the right to reply instead, to use later or to pass on. If the method
+///   returns an error and has not used that right, the error is the reply.
+#[proc_macro_attribute]
+pub fn object(arguments: TokenStream, item: TokenStream) -> TokenStream {
+    let interfaces = parse_macro_input!(arguments with Punctuated::<syn::Path, syn::Token![,]>::parse_terminated);
+    emit_tokens(object::expand_object(&parse_macro_input!(item), interfaces.into_iter().collect()))
+}
+
+/// Lists `impl Interface for Type` in the module's description, for an interface that `Contract::dispatch_facet` serves.
+#[proc_macro_attribute]
+pub fn facet(arguments: TokenStream, item: TokenStream) -> TokenStream {
+    parse_macro_input!(arguments as Nothing);
+    emit_tokens(object::expand_facet(&parse_macro_input!(item)))
+}
 
 /// Derives `Encode`.
 ///

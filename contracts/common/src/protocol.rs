@@ -1,0 +1,90 @@
+//! The messages between ledgers and escrows.
+//!
+//! A ledger sends `add` once for each hold, and the escrow answers it with exactly one `pay`, `refund` or entry of
+//! `distribute`. The right to reply to `make_offer` travels with those messages to the ledger that credits the purse.
+//! The frequent methods have short names because each name is logged with its message.
+
+use alloc::vec::Vec;
+
+use kenvat::rights::{Amount, OfferId, OfferInfo, PurseId, PurseRef, Receipt, Terms};
+use kenvat::system::create_direct_reference;
+use kenvat::{Decode, Encode, Reference, Reply, Request};
+
+/// The object of a ledger or an escrow that the kernel gives to the operator.
+pub const OPERATOR_OBJECT: u64 = 1;
+/// The object through which ledgers and escrows call each other. No reference to it is ever given out.
+pub const PEER_OBJECT: u64 = 4;
+
+/// Names a hold within its ledger.
+#[derive(Clone, Copy, Encode, Decode)]
+pub struct HoldKey(pub PurseId, pub u64);
+
+/// A purse that receives part of a settlement.
+#[derive(Encode, Decode)]
+#[value(compact)]
+pub struct Credit {
+    pub destination: PurseRef,
+    /// The account that receives the amount if `destination` is unusable.
+    pub account: u64,
+    pub amount: Amount,
+    /// Empty for a fee.
+    pub receipt: Reply<Receipt>,
+    /// The ledger that returns the payee's change, and that change.
+    pub change: Option<(u64, Amount)>,
+}
+
+/// An escrow as ledgers call it.
+#[kenvat::interface]
+pub trait EscrowPeer {
+    /// Opens a funded offer.
+    #[allow(clippy::too_many_arguments, reason = "a flat argument list is the cheapest to decode")]
+    fn add(
+        &mut self,
+        offer_id: OfferId,
+        hold: HoldKey,
+        account: u64,
+        agent: Reference,
+        destination: PurseRef,
+        terms: Terms,
+        receipt: &mut Reply<Receipt>,
+    );
+    fn cancel(&mut self, offer_id: OfferId);
+    /// Answers with the offer, or with `fallback` if it is already decided.
+    fn describe_offer(&self, offer_id: OfferId, fallback: OfferInfo) -> Option<OfferInfo>;
+    /// Passes a receipt to the ledger that returns its change, behind the message that credits that change.
+    fn relay_receipt(&self, ledger: u64, receipt: Receipt, reply: &mut Reply<Receipt>);
+}
+
+/// A ledger as escrows call it. None of these methods can fail.
+#[kenvat::interface]
+pub trait LedgerPeer {
+    /// Pays a whole hold to one payee.
+    fn pay(&mut self, hold: HoldKey, destination: PurseRef, account: u64, receipt: &mut Reply<Receipt>);
+    fn refund(&mut self, hold: HoldKey, reason: &str, receipt: &mut Reply<Receipt>);
+    /// Releases holds, each with the change for its source purse, and pays the rest as `credits`.
+    fn distribute(&mut self, holds: Vec<(HoldKey, Option<Amount>)>, credits: Vec<Credit>);
+    fn deliver_receipt(&self, receipt: Receipt) -> Receipt;
+}
+
+impl EscrowPeerRef {
+    #[inline]
+    pub fn from_vat(escrow: u64) -> Self {
+        Self(create_direct_reference(escrow, PEER_OBJECT))
+    }
+}
+
+impl LedgerPeerRef {
+    #[inline]
+    pub fn from_vat(ledger: u64) -> Self {
+        Self(create_direct_reference(ledger, PEER_OBJECT))
+    }
+}
+
+/// Sends a message on which a hold depends. The kernel does not refuse it; if it ever did, the panic undoes the turn
+/// instead of losing the message.
+#[inline(always)]
+pub fn send_required<T>(request: Request<'_, impl Encode, T>, reply: &mut Reply<T>) {
+    if let Err(error) = request.skip_admission().forward(reply) {
+        panic!("a pre-admitted message was refused: {error}");
+    }
+}

@@ -1,0 +1,124 @@
+//! The only code that changes a balance.
+
+use alloc::vec::Vec;
+
+use kenvat::rights::limits::{ISSUED_ITEM_CAPACITY, MAX_ITEM_COUNT};
+use kenvat::rights::{Amount, PurseId, Supply};
+use kenvat::{Error, Result, ensure, format_error};
+
+use crate::audit::Position;
+use crate::facets::{Access, create_closed_error};
+use crate::{LedgerState, TREASURY};
+
+#[cold]
+#[inline(never)]
+fn create_shortfall_error(count: u64, limit_name: &str, limit: u64) -> Error {
+    format_error!(InvalidArgument, "insufficient funds: amount {count} exceeds the {limit_name} {limit}")
+}
+
+impl LedgerState {
+    #[inline]
+    fn is_fungible(&self) -> bool {
+        matches!(self.options.supply, Supply::Units(_))
+    }
+
+    pub fn read_balance(&self, purse: PurseId) -> Result<Amount> {
+        if self.is_fungible() {
+            return Ok(Amount::Units(self.purses[purse].unit_count));
+        }
+        let items = self.items.iterate_purse(purse, 0).flat_map(|range| range.first..=range.last);
+        let items = Vec::from_iter(items.take(MAX_ITEM_COUNT + 1));
+        ensure!(
+            items.len() <= MAX_ITEM_COUNT,
+            LimitExceeded,
+            "the purse has over {MAX_ITEM_COUNT} items; use list_items"
+        );
+        Ok(Amount::Items(items))
+    }
+
+    pub fn has_balance(&self, purse: PurseId) -> bool {
+        self.purses[purse].unit_count > 0 || self.items.iterate_purse(purse, 0).next().is_some()
+    }
+
+    /// Succeeds if [`Self::apply_debit`] can take `amount` from `source`.
+    #[inline]
+    pub fn check_debit(&self, source: Access, amount: &Amount) -> Result {
+        if let Some(facet) = source.spending_facet {
+            let limit = self.spending_limits.get(facet).ok_or_else(create_closed_error)?.remaining_count;
+            if amount.count() > limit {
+                return Err(create_shortfall_error(amount.count(), "spending limit", limit));
+            }
+        }
+        match *amount {
+            Amount::Units(unit_count) if unit_count <= self.purses[source.purse].unit_count => Ok(()),
+            Amount::Units(unit_count) => Err(self.explain_unit_shortfall(source, unit_count)),
+            Amount::Items(ref items) => self.check_item_debit(source.purse, items),
+        }
+    }
+
+    #[cold]
+    fn explain_unit_shortfall(&self, source: Access, unit_count: u64) -> Error {
+        match source.spending_facet {
+            _ if !self.is_fungible() => format_error!(InvalidArgument, "an amount of this ledger is an array of items"),
+            // A spending facet may not read the balance.
+            Some(_) => format_error!(InvalidArgument, "insufficient funds: amount {unit_count} exceeds the balance"),
+            None => create_shortfall_error(unit_count, "balance", self.purses[source.purse].unit_count),
+        }
+    }
+
+    #[inline(never)]
+    fn check_item_debit(&self, purse: PurseId, items: &[u64]) -> Result {
+        ensure!(!self.is_fungible() || items.is_empty(), InvalidArgument, "an amount of this ledger is an integer");
+        for &item in items {
+            ensure!(
+                self.items.contains_item(purse, item),
+                InvalidArgument,
+                "insufficient funds: item {item} is absent"
+            );
+        }
+        let is_within_capacity =
+            purse != TREASURY || self.items.issued_count + items.len() as u32 <= ISSUED_ITEM_CAPACITY;
+        ensure!(is_within_capacity, LimitExceeded, "at most {ISSUED_ITEM_CAPACITY} items can be outside the treasury");
+        Ok(())
+    }
+
+    /// Takes an amount that [`Self::check_debit`] accepted. The caller must credit or hold it in this turn.
+    #[inline]
+    pub fn apply_debit(&mut self, source: Access, amount: &Amount) {
+        let purse = source.purse;
+        if let Some(limit) = source.spending_facet.and_then(|facet| self.spending_limits.get_mut(facet)) {
+            limit.remaining_count -= amount.count();
+        }
+        if let Amount::Units(unit_count) = *amount {
+            self.purses[purse].unit_count -= unit_count;
+            self.audit.record_purse_change(|| Position::from_units(purse), -i128::from(unit_count));
+        }
+        for &item in amount.items() {
+            self.items.remove_item(purse, item);
+            self.items.issued_count += u32::from(purse == TREASURY);
+            self.audit.record_purse_change(|| Position::Item { purse, item }, -1);
+        }
+    }
+
+    /// Adds an amount that was debited or held before. No balance can overflow, because none exceeds the supply.
+    #[inline]
+    pub fn apply_credit(&mut self, purse: PurseId, amount: &Amount) {
+        if let Amount::Units(unit_count) = *amount {
+            self.purses[purse].unit_count += unit_count;
+            self.audit.record_purse_change(|| Position::from_units(purse), unit_count.into());
+        }
+        for &item in amount.items() {
+            self.items.insert_item(purse, item);
+            self.items.issued_count -= u32::from(purse == TREASURY);
+            self.audit.record_purse_change(|| Position::Item { purse, item }, 1);
+        }
+    }
+
+    /// Returns all or part of a debit to its purse, and to the limit of the facet that spent it.
+    pub fn reverse_debit(&mut self, source: Access, amount: &Amount) {
+        if let Some(limit) = source.spending_facet.and_then(|facet| self.spending_limits.get_mut(facet)) {
+            limit.remaining_count += amount.count();
+        }
+        self.apply_credit(source.purse, amount);
+    }
+}

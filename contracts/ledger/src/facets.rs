@@ -1,0 +1,137 @@
+//! The object ids of a ledger. A purse's facets are derived from its id, so they take no memory.
+
+use kenvat::rights::{LedgerRef, PurseId, PurseRef};
+use kenvat::system::get_sender_account;
+use kenvat::{Decode, Encode, Error, Page, Reference, Result, format_error, get_target_object};
+
+use crate::LedgerState;
+
+/// The object through which an account's home recovers that account's purses. Only the kernel can name it.
+pub const RECOVERY_OBJECT: u64 = 2;
+pub const PUBLIC_OBJECT: u64 = 3;
+pub const FIRST_PURSE_OBJECT: u64 = 8;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Facet {
+    Full,
+    Deposit,
+    ReadOnly,
+    /// It has its own record in the purse table, through which it is counted, recovered and retired.
+    Spending,
+}
+
+const FACETS: [Facet; 4] = [Facet::Full, Facet::Deposit, Facet::ReadOnly, Facet::Spending];
+
+impl Facet {
+    pub fn create_reference(self, purse: PurseId) -> PurseRef {
+        PurseRef(Reference::from_own_object(FIRST_PURSE_OBJECT + purse * FACETS.len() as u64 + self as u64))
+    }
+
+    #[inline(always)]
+    pub fn from_object(object_id: u64) -> Self {
+        FACETS[(object_id % FACETS.len() as u64) as usize]
+    }
+}
+
+/// Returns the id of the record in the purse table that a purse object names.
+#[inline(always)]
+fn get_record_id(object_id: u64) -> PurseId {
+    (object_id - FIRST_PURSE_OBJECT) / FACETS.len() as u64
+}
+
+pub fn create_public_reference() -> LedgerRef {
+    LedgerRef(Reference::from_own_object(PUBLIC_OBJECT))
+}
+
+#[derive(Encode, Decode)]
+#[value(compact)]
+pub struct SpendingLimit {
+    pub purse: PurseId,
+    pub remaining_count: u64,
+}
+
+/// A purse, and the spending facet through which it was reached.
+#[derive(Clone, Copy, Encode, Decode)]
+#[value(compact)]
+pub struct Access {
+    pub purse: PurseId,
+    pub spending_facet: Option<PurseId>,
+}
+
+#[cold]
+#[inline(never)]
+pub fn create_closed_error() -> Error {
+    format_error!(Retired, "the purse or its spending facet is closed")
+}
+
+#[cold]
+#[inline(never)]
+fn create_facet_error(facet: Facet) -> Error {
+    let expected = ["", " or a deposit facet", " or a read-only facet", " or a spending facet"][facet as usize];
+    format_error!(Forbidden, "the operation needs a full purse{expected}")
+}
+
+impl LedgerState {
+    /// Returns the purse behind an object that is either the full purse or its facet `facet`.
+    #[inline]
+    fn resolve_object(&self, object_id: u64, facet: Facet) -> Result<Access> {
+        let actual_facet = Facet::from_object(object_id);
+        if object_id < FIRST_PURSE_OBJECT || actual_facet != Facet::Full && actual_facet != facet {
+            return Err(create_facet_error(facet));
+        }
+        let mut access = Access { purse: get_record_id(object_id), spending_facet: None };
+        if actual_facet == Facet::Spending {
+            let limit = self.spending_limits.get(access.purse).ok_or_else(create_closed_error)?;
+            access = Access { purse: limit.purse, spending_facet: Some(access.purse) };
+        }
+        if self.purses.contains_purse(access.purse) { Ok(access) } else { Err(create_closed_error()) }
+    }
+
+    /// Returns the purse that was called, if the call came through the full purse or `facet`.
+    #[inline]
+    pub fn resolve_target(&self, facet: Facet) -> Result<Access> {
+        self.resolve_object(get_target_object(), facet)
+    }
+
+    #[inline]
+    fn resolve_argument(&self, purse: &PurseRef, facet: Facet, method: &str) -> Result<Access> {
+        let object_id = purse.resolve_own_object(method).map_err(|error| {
+            Error::from_format(error.status(), format_args!("expected a purse of this ledger that permits `{method}`"))
+        })?;
+        self.resolve_object(object_id, facet)
+    }
+
+    #[inline]
+    pub fn resolve_destination(&self, destination: &PurseRef) -> Result<PurseId> {
+        let access = self.resolve_argument(destination, Facet::Deposit, "deposit");
+        access.map(|access| access.purse).map_err(|error| error.add_context("`destination`"))
+    }
+
+    /// Frees a spending facet, also one whose purse is closed.
+    pub fn revoke_spending_facet(&mut self, object_id: u64) -> Result {
+        self.spending_limits.remove(get_record_id(object_id)).ok_or_else(create_closed_error)?;
+        self.purses.remove_purse(get_record_id(object_id));
+        Ok(())
+    }
+
+    pub fn resolve_source(&self, source: &PurseRef) -> Result<Access> {
+        self.resolve_argument(source, Facet::Spending, "transfer").map_err(|error| error.add_context("`source`"))
+    }
+}
+
+#[kenvat::interface]
+pub trait Recovery {
+    fn recover_purses(&self, cursor: Option<u64>) -> Result<Page<PurseRef>>;
+}
+
+impl Recovery for LedgerState {
+    fn recover_purses(&self, cursor: Option<u64>) -> Result<Page<PurseRef>> {
+        let create_error =
+            || format_error!(InvalidArgument, "the purse at `cursor` was closed; start again without it");
+        let purses = self.purses.iterate_account(get_sender_account(), cursor).ok_or_else(create_error)?;
+        Ok(Page::from_entries(purses.map(|purse| {
+            let facet = if self.spending_limits.contains_key(purse) { Facet::Spending } else { Facet::Full };
+            (purse, facet.create_reference(purse), 1)
+        })))
+    }
+}

@@ -1,0 +1,189 @@
+//! Consults the issuer's policy.
+//!
+//! Each request goes to the policy at once, but an approved operation waits for the earlier ones of its purse. An
+//! operation that is vetoed, cancelled or timed out has no effect, so it leaves its queue immediately.
+
+use alloc::collections::BTreeSet;
+
+use kenvat::rights::{self, PolicyRequest, PurseId};
+use kenvat::system::get_sender_account;
+use kenvat::{Decode, Encode, Error, IdMap, Result, format_error, get_time_us};
+use system_common::truncate_reason;
+
+use crate::LedgerState;
+use crate::offers::OfferEntry;
+use crate::operations::Operation;
+
+/// The weight of the queued operations that one turn executes. A timer continues with the rest.
+const DRAIN_WEIGHT_PER_TURN: u32 = 32;
+
+#[derive(Encode, Decode)]
+#[value(compact)]
+pub struct PendingOperation {
+    pub account: u64,
+    pub operation: Operation,
+    /// When the wait for the policy ends, or `None` if the operation only waits for earlier ones.
+    pub deadline_us: Option<u64>,
+}
+
+/// An operation's id is also the id of its call to the policy and of its timer. Ids ascend and are never reused.
+#[derive(Default)]
+pub struct PendingOperations {
+    pub operations: IdMap<PendingOperation>,
+    queues: BTreeSet<(PurseId, u64)>,
+    pub last_id: u64,
+}
+
+impl PendingOperations {
+    pub fn insert_operation(&mut self, operation_id: u64, pending: PendingOperation) {
+        if let Some(purse) = pending.operation.get_purse() {
+            self.queues.insert((purse, operation_id));
+        }
+        self.operations.insert(operation_id, pending);
+    }
+
+    /// Returns the id of the oldest pending operation of `purse`.
+    pub fn find_oldest(&self, purse: PurseId) -> Option<u64> {
+        self.queues.range((purse, 0)..).next().filter(|(owner, _)| *owner == purse).map(|&(_, id)| id)
+    }
+
+    fn is_approved(&self, operation_id: u64) -> bool {
+        self.operations.get(operation_id).is_some_and(|pending| pending.deadline_us.is_none())
+    }
+}
+
+/// Returns `None` for an operation that needs no approval.
+fn create_policy_request(account: u64, operation: &Operation) -> Option<PolicyRequest> {
+    let (kind, agent, destination) = match operation {
+        Operation::ReadBalance(..) | Operation::Redeem(..) => return None,
+        Operation::CreatePurse(_) => (rights::Operation::CreatePurse, None, None),
+        Operation::Withdraw(..) => (rights::Operation::Withdraw, None, None),
+        Operation::Transfer(transfer, _) => (rights::Operation::Transfer, None, Some(transfer.destination)),
+        Operation::Offer(request, _) => (rights::Operation::Offer, Some(request.agent.get_vat()), None),
+    };
+    let (source, amount) = operation.get_debit().map(|(source, amount)| (source.purse, amount.clone())).unzip();
+    Some(PolicyRequest { operation: kind, account, source, amount, agent, destination })
+}
+
+impl LedgerState {
+    /// Executes the caller's operation now, or once the policy and the purse's earlier operations allow it.
+    #[inline(always)]
+    pub fn submit_operation(&mut self, operation: Operation) {
+        match self.options.policy {
+            None => self.execute_operation(get_sender_account(), operation),
+            Some(_) => self.enqueue_operation(get_sender_account(), operation),
+        }
+    }
+
+    #[inline(never)]
+    fn execute_approved(&mut self, account: u64, operation: Operation) {
+        self.execute_operation(account, operation);
+    }
+
+    #[inline(never)]
+    fn enqueue_operation(&mut self, account: u64, operation: Operation) {
+        let request = create_policy_request(account, &operation);
+        if request.is_none() && operation.get_purse().and_then(|purse| self.pending.find_oldest(purse)).is_none() {
+            return self.execute_approved(account, operation);
+        }
+        let (operation_id, weight) = (self.pending.last_id + 1, operation.get_weight());
+        if let Err(error) = self.offer_budget.reserve_usage(account, weight) {
+            return operation.send_error(error);
+        }
+        let deadline_us = match request.map(|request| self.call_policy(operation_id, &request)).transpose() {
+            Ok(deadline_us) => deadline_us,
+            Err(error) => {
+                self.offer_budget.release_usage(account, weight);
+                return operation.send_error(error);
+            }
+        };
+        if let Operation::Offer(request, _) = &operation {
+            self.purses[request.source.purse].offers.insert(request.offer_key, OfferEntry::Pending(operation_id));
+        }
+        self.pending.last_id = operation_id;
+        self.pending.insert_operation(operation_id, PendingOperation { account, operation, deadline_us });
+    }
+
+    /// Returns the deadline of the policy's answer.
+    fn call_policy(&self, operation_id: u64, request: &PolicyRequest) -> Result<u64> {
+        let policy = self.options.policy.as_ref().expect("only a ledger with a policy queues operations");
+        policy.approve(request).send_with_id(operation_id)?;
+        let deadline_us = get_time_us().saturating_add(self.get_policy_timeout_us());
+        system_common::set_required_timer(operation_id, deadline_us);
+        Ok(deadline_us)
+    }
+
+    fn remove_pending(&mut self, operation_id: u64) -> Option<PendingOperation> {
+        let pending = self.pending.operations.remove(operation_id)?;
+        self.offer_budget.release_usage(pending.account, pending.operation.get_weight());
+        if let Some(deadline_us) = pending.deadline_us {
+            kenvat::cancel_timer(operation_id, deadline_us);
+        }
+        if let Some(purse) = pending.operation.get_purse() {
+            self.pending.queues.remove(&(purse, operation_id));
+        }
+        if let Operation::Offer(request, _) = &pending.operation {
+            self.purses[request.source.purse].offers.remove(request.offer_key);
+        }
+        Some(pending)
+    }
+
+    fn execute_pending(&mut self, operation_id: u64) -> u32 {
+        let Some(PendingOperation { account, operation, .. }) = self.remove_pending(operation_id) else { return 0 };
+        let weight = operation.get_weight();
+        self.execute_approved(account, operation);
+        weight
+    }
+
+    /// Ends a pending operation with no effect. `answer_caller` uses its right to reply.
+    pub fn abort_pending(&mut self, operation_id: u64, answer_caller: impl FnOnce(Operation)) {
+        let Some(PendingOperation { operation, .. }) = self.remove_pending(operation_id) else { return };
+        let purse = operation.get_purse();
+        answer_caller(operation);
+        if let Some(purse) = purse {
+            self.drain_queue(purse);
+        }
+    }
+
+    fn fail_pending(&mut self, operation_id: u64, error: Error) {
+        self.abort_pending(operation_id, |operation| operation.send_error(error));
+    }
+
+    /// Executes the approved operations at the front of a purse's queue.
+    fn drain_queue(&mut self, purse: PurseId) {
+        let mut executed_weight = 0;
+        while let Some(operation_id) = self.pending.find_oldest(purse).filter(|&id| self.pending.is_approved(id)) {
+            if executed_weight >= DRAIN_WEIGHT_PER_TURN {
+                return system_common::set_required_timer(operation_id, get_time_us());
+            }
+            executed_weight += self.execute_pending(operation_id);
+        }
+    }
+
+    /// A reply for an operation that was cancelled or timed out is ignored.
+    pub fn handle_policy_reply(&mut self, operation_id: u64, verdict: Result) {
+        let Some(pending) = self.pending.operations.get_mut(operation_id) else { return };
+        if let Err(error) = verdict {
+            let reason = truncate_reason(error.message());
+            return self.fail_pending(operation_id, format_error!(Forbidden, "the issuer's policy refused: {reason}"));
+        }
+        if let Some(deadline_us) = pending.deadline_us.take() {
+            kenvat::cancel_timer(operation_id, deadline_us);
+        }
+        match pending.operation.get_purse() {
+            Some(purse) => self.drain_queue(purse),
+            None => _ = self.execute_pending(operation_id),
+        }
+    }
+
+    /// The timer of an approved operation continues [`Self::drain_queue`]; any other is the policy's deadline.
+    pub fn handle_policy_timer(&mut self, operation_id: u64) {
+        if self.pending.is_approved(operation_id) {
+            return self.handle_policy_reply(operation_id, Ok(()));
+        }
+        let timeout_us = self.get_policy_timeout_us();
+        let error =
+            format_error!(Forbidden, "the issuer's policy did not answer within policy_timeout_us {timeout_us}");
+        self.fail_pending(operation_id, error);
+    }
+}

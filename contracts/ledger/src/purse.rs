@@ -1,0 +1,144 @@
+//! The methods of a purse and its facets.
+
+use kenvat::rights::limits::MAX_MEMO_BYTES;
+use kenvat::rights::{
+    Amount, DepositListenerRef, HoldInfo, ItemRange, LedgerRef, OfferInfo, Purse, PurseId, PurseRef, Receipt, Terms,
+};
+use kenvat::system::get_sender_account;
+use kenvat::{Page, Reference, Reply, Result, ensure, get_target_object};
+
+use crate::facets::{Access, Facet, SpendingLimit, create_public_reference};
+use crate::offers::OfferRequest;
+use crate::operations::{Operation, Transfer};
+use crate::{LedgerState, TREASURY, check_text_size};
+
+impl LedgerState {
+    fn submit_transfer(
+        &mut self,
+        (source, destination): (Access, PurseId),
+        amount: Amount,
+        memo: Option<&str>,
+        reply: &mut Reply,
+    ) -> Result {
+        check_text_size("memo", memo, MAX_MEMO_BYTES)?;
+        let transfer = Transfer { source, destination, amount, memo: memo.map(Into::into) };
+        self.submit_operation(Operation::Transfer(transfer, reply.take()));
+        Ok(())
+    }
+
+    fn close_purse(&mut self, purse: PurseId) -> Result {
+        ensure!(purse != TREASURY, Forbidden, "the treasury cannot be closed");
+        ensure!(!self.has_balance(purse), Forbidden, "the purse is not empty");
+        // Refunds and queued operations rely on their purse.
+        let is_idle = self.purses[purse].offers.is_empty() && self.pending.find_oldest(purse).is_none();
+        ensure!(is_idle, Forbidden, "the purse has open offers or operations that wait for the policy");
+        self.listeners.remove(purse);
+        self.purses.remove_purse(purse);
+        Ok(())
+    }
+}
+
+#[kenvat::facet]
+impl Purse for LedgerState {
+    fn get_id(&self) -> Result<PurseId> {
+        Ok(self.resolve_target(Facet::from_object(get_target_object()))?.purse)
+    }
+
+    fn get_ledger(&self) -> Result<LedgerRef> {
+        self.get_id().map(|_| create_public_reference())
+    }
+
+    fn get_balance(&mut self, reply: &mut Reply<Amount>) -> Result {
+        let purse = self.resolve_target(Facet::ReadOnly)?.purse;
+        self.submit_operation(Operation::ReadBalance(purse, reply.take()));
+        Ok(())
+    }
+
+    fn list_items(&self, cursor: Option<u64>) -> Result<Page<ItemRange>> {
+        let ranges = self.items.iterate_purse(self.resolve_target(Facet::ReadOnly)?.purse, cursor.unwrap_or(0));
+        Ok(Page::from_entries(ranges.map(|range| (range.first, range, 1))))
+    }
+
+    fn list_holds(&self, cursor: Option<u64>) -> Result<Page<HoldInfo>> {
+        Ok(self.create_hold_page(self.resolve_target(Facet::ReadOnly)?.purse, cursor))
+    }
+
+    fn inspect_offer(&self, offer_key: u64, reply: &mut Reply<Option<OfferInfo>>) -> Result {
+        self.describe_offer(self.resolve_target(Facet::ReadOnly)?.purse, offer_key, reply)
+    }
+
+    fn transfer(&mut self, destination: PurseRef, amount: Amount, memo: Option<&str>, reply: &mut Reply) -> Result {
+        let purses = (self.resolve_target(Facet::Spending)?, self.resolve_destination(&destination)?);
+        self.submit_transfer(purses, amount, memo, reply)
+    }
+
+    fn deposit(&mut self, source: PurseRef, amount: Amount, memo: Option<&str>, reply: &mut Reply) -> Result {
+        let purses = (self.resolve_source(&source)?, self.resolve_target(Facet::Deposit)?.purse);
+        self.submit_transfer(purses, amount, memo, reply)
+    }
+
+    fn withdraw(&mut self, amount: Amount, reply: &mut Reply<PurseRef>) -> Result {
+        let source = self.resolve_target(Facet::Spending)?;
+        self.submit_operation(Operation::Withdraw(source, amount, reply.take()));
+        Ok(())
+    }
+
+    #[inline]
+    fn make_offer(
+        &mut self,
+        offer_key: u64,
+        agent: Reference,
+        destination: PurseRef,
+        terms: Terms,
+        reply: &mut Reply<Receipt>,
+    ) -> Result {
+        let source = self.resolve_target(Facet::Spending)?;
+        let is_unused = !self.purses[source.purse].offers.contains_key(offer_key);
+        ensure!(is_unused, InvalidArgument, "the purse already has an open offer with offer_key {}", { offer_key });
+        let request = OfferRequest { source, offer_key, agent, destination, terms };
+        request.check_arguments()?;
+        self.submit_operation(Operation::Offer(request, reply.take()));
+        Ok(())
+    }
+
+    fn cancel_offer(&mut self, offer_key: u64) -> Result {
+        self.request_cancel(self.resolve_target(Facet::Spending)?, offer_key)
+    }
+
+    fn get_deposit_facet(&self) -> Result<PurseRef> {
+        Ok(Facet::Deposit.create_reference(self.resolve_target(Facet::Deposit)?.purse))
+    }
+
+    fn get_read_only_facet(&self) -> Result<PurseRef> {
+        Ok(Facet::ReadOnly.create_reference(self.resolve_target(Facet::ReadOnly)?.purse))
+    }
+
+    fn create_spending_facet(&mut self, limit: u64) -> Result<PurseRef> {
+        let purse = self.resolve_target(Facet::Full)?.purse;
+        let facet = self.purses.insert_purse(get_sender_account())?;
+        self.spending_limits.insert(facet, SpendingLimit { purse, remaining_count: limit });
+        Ok(Facet::Spending.create_reference(facet))
+    }
+
+    fn get_spending_limit(&self) -> Result<u64> {
+        let limit =
+            self.resolve_target(Facet::Spending)?.spending_facet.and_then(|facet| self.spending_limits.get(facet));
+        Ok(limit.ok_or_else(|| kenvat::format_error!(Forbidden, "only a spending facet has a limit"))?.remaining_count)
+    }
+
+    fn set_listener(&mut self, listener: Option<DepositListenerRef>) -> Result {
+        let purse = self.resolve_target(Facet::Full)?.purse;
+        match listener {
+            Some(listener) => self.listeners.insert(purse, listener),
+            None => self.listeners.remove(purse),
+        };
+        Ok(())
+    }
+
+    fn close(&mut self) -> Result {
+        match Facet::from_object(get_target_object()) {
+            Facet::Spending => self.revoke_spending_facet(get_target_object()),
+            _ => self.close_purse(self.resolve_target(Facet::Full)?.purse),
+        }
+    }
+}

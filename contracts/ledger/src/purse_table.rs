@@ -1,0 +1,208 @@
+//! The purse records, and the list of each account's purses.
+
+use alloc::vec::Vec;
+use core::ops::{Index, IndexMut};
+
+use kenvat::rights::PurseId;
+use kenvat::system::Quota;
+use kenvat::{Decode, Encode, IdMap, Result, StateReader, StateWriter};
+use system_common::Budget;
+
+use crate::offers::OfferEntry;
+
+/// The low bits of a purse id are its record's index, and the rest counts the purses that used the record before.
+/// Half of the indexes are beyond the purse capacity, so there is always one for an overflow purse.
+const INDEX_BITS: u32 = 25;
+/// Records are allocated in blocks, so that growth never copies them.
+const RECORDS_PER_BLOCK: usize = 1024;
+const NO_INDEX: u32 = u32::MAX;
+const NO_ACCOUNT: u64 = 0;
+
+pub struct PurseRecord {
+    /// Zero in a non-fungible ledger.
+    pub unit_count: u64,
+    /// By offer key.
+    pub offers: IdMap<OfferEntry>,
+    generation: u32,
+    /// [`NO_ACCOUNT`] if the record is free.
+    account: u64,
+    /// The links of the account's list. `next_index` also links the free records.
+    previous_index: u32,
+    next_index: u32,
+}
+
+#[derive(Encode, Decode)]
+#[value(compact)]
+struct AccountPurses {
+    first_index: u32,
+    /// Receives the payouts to unusable destinations while the account is at its quota.
+    overflow_purse: Option<PurseId>,
+}
+
+pub struct PurseTable {
+    blocks: Vec<Vec<PurseRecord>>,
+    record_count: u32,
+    first_free_index: u32,
+    accounts: IdMap<AccountPurses>,
+    budget: Budget,
+}
+
+#[inline(always)]
+pub fn get_index(purse: PurseId) -> u32 {
+    purse as u32 % (1 << INDEX_BITS)
+}
+
+impl Index<PurseId> for PurseTable {
+    type Output = PurseRecord;
+
+    /// Ignores the generation, so the caller must know that the purse exists.
+    #[inline(always)]
+    fn index(&self, purse: PurseId) -> &PurseRecord {
+        let index = get_index(purse) as usize;
+        &self.blocks[index / RECORDS_PER_BLOCK][index % RECORDS_PER_BLOCK]
+    }
+}
+
+impl IndexMut<PurseId> for PurseTable {
+    #[inline(always)]
+    fn index_mut(&mut self, purse: PurseId) -> &mut PurseRecord {
+        let index = get_index(purse) as usize;
+        &mut self.blocks[index / RECORDS_PER_BLOCK][index % RECORDS_PER_BLOCK]
+    }
+}
+
+impl PurseTable {
+    pub fn new() -> Self {
+        let budget = Budget::new(Quota::Purses);
+        Self { blocks: Vec::new(), record_count: 0, first_free_index: NO_INDEX, accounts: IdMap::new(), budget }
+    }
+
+    pub fn budget(&self) -> &Budget {
+        &self.budget
+    }
+
+    #[inline]
+    pub fn contains_purse(&self, purse: PurseId) -> bool {
+        let record = self.get_record(get_index(purse));
+        record.is_some_and(|record| u64::from(record.generation) == purse >> INDEX_BITS && record.account != NO_ACCOUNT)
+    }
+
+    /// Returns the record at `index`, which may be free.
+    #[inline]
+    pub fn get_record(&self, index: u32) -> Option<&PurseRecord> {
+        self.blocks.get(index as usize / RECORDS_PER_BLOCK)?.get(index as usize % RECORDS_PER_BLOCK)
+    }
+
+    fn get_id(&self, index: u32) -> Option<PurseId> {
+        Some(u64::from(self.get_record(index)?.generation) << INDEX_BITS | u64::from(index))
+    }
+
+    pub fn insert_purse(&mut self, account: u64) -> Result<PurseId> {
+        self.budget.reserve_usage(account, 1)?;
+        Ok(self.link_new_record(account))
+    }
+
+    pub fn insert_purse_over_quota(&mut self, account: u64) -> PurseId {
+        self.budget.add_usage(account, 1);
+        self.link_new_record(account)
+    }
+
+    /// Returns the one purse by which an account can exceed its quota.
+    pub fn get_or_insert_overflow_purse(&mut self, account: u64) -> PurseId {
+        let existing_purse = self.get_account(account).overflow_purse.filter(|&purse| self.contains_purse(purse));
+        let purse = existing_purse.unwrap_or_else(|| self.insert_purse_over_quota(account));
+        self.get_account(account).overflow_purse = Some(purse);
+        purse
+    }
+
+    fn get_account(&mut self, account: u64) -> &mut AccountPurses {
+        self.accounts.get_or_insert_with(account, || AccountPurses { first_index: NO_INDEX, overflow_purse: None })
+    }
+
+    fn append_record(&mut self, record: PurseRecord) {
+        match self.blocks.last_mut() {
+            Some(block) if block.len() < RECORDS_PER_BLOCK => block.push(record),
+            _ => {
+                self.blocks.push(Vec::with_capacity(RECORDS_PER_BLOCK));
+                return self.append_record(record);
+            }
+        }
+        self.record_count += 1;
+    }
+
+    fn link_new_record(&mut self, account: u64) -> PurseId {
+        let free_purse = self.get_id(self.first_free_index);
+        let purse = free_purse.unwrap_or(self.record_count.into());
+        let next_index = core::mem::replace(&mut self.get_account(account).first_index, get_index(purse));
+        if next_index != NO_INDEX {
+            self[next_index.into()].previous_index = get_index(purse);
+        }
+        let (offers, generation) = (IdMap::new(), (purse >> INDEX_BITS) as u32);
+        let record = PurseRecord { unit_count: 0, offers, generation, account, previous_index: NO_INDEX, next_index };
+        match free_purse {
+            Some(purse) => self.first_free_index = core::mem::replace(&mut self[purse], record).next_index,
+            None => self.append_record(record),
+        }
+        purse
+    }
+
+    /// Frees the record of an empty purse.
+    pub fn remove_purse(&mut self, purse: PurseId) {
+        let PurseRecord { account, previous_index, next_index, generation, .. } = self[purse];
+        match previous_index {
+            NO_INDEX => self.get_account(account).first_index = next_index,
+            _ => self[previous_index.into()].next_index = next_index,
+        }
+        if next_index != NO_INDEX {
+            self[next_index.into()].previous_index = previous_index;
+        }
+        self.budget.release_usage(account, 1);
+        self[purse].account = NO_ACCOUNT;
+        // A record that has used its last generation stays unused, so that no purse id repeats.
+        if let Some(generation) = generation.checked_add(1) {
+            (self[purse].generation, self[purse].next_index) = (generation, self.first_free_index);
+            self.first_free_index = get_index(purse);
+        }
+    }
+
+    /// Iterates over an account's purses from `start`, newest first. Returns `None` if `start` is not one of them.
+    pub fn iterate_account(&self, account: u64, start: Option<PurseId>) -> Option<impl Iterator<Item = PurseId>> {
+        let is_valid_start = start.is_none_or(|purse| self.contains_purse(purse) && self[purse].account == account);
+        let first_purse = start.or_else(|| self.get_id(self.accounts.get(account)?.first_index));
+        is_valid_start.then(|| core::iter::successors(first_purse, |&purse| self.get_id(self[purse].next_index)))
+    }
+
+    /// Writes everything, each purse followed by its offers.
+    pub async fn export_state(&self, writer: &mut StateWriter) {
+        writer.write_record(&(self.record_count, self.first_free_index)).await;
+        for record in self.blocks.iter().flatten() {
+            let PurseRecord { unit_count, offers, generation, account, previous_index, next_index } = record;
+            let has_offers = !offers.is_empty();
+            writer.write_record(&(unit_count, generation, account, previous_index, next_index, has_offers)).await;
+            if has_offers {
+                writer.write_sequence(offers.iter()).await;
+            }
+        }
+        writer.write_sequence(self.accounts.iter()).await;
+    }
+
+    pub async fn import_state(reader: &mut StateReader, mut visit_offer: impl FnMut(&OfferEntry)) -> Result<Self> {
+        let (record_count, first_free_index): (u32, u32) = reader.read_record().await?;
+        let mut table = Self { first_free_index, ..Self::new() };
+        for _ in 0..record_count {
+            let (unit_count, generation, account, previous_index, next_index, has_offers) =
+                reader.read_record().await?;
+            let mut offers = IdMap::new();
+            while has_offers && let Some((offer_key, entry)) = reader.read_element().await? {
+                visit_offer(&entry);
+                offers.insert(offer_key, entry);
+            }
+            if account != NO_ACCOUNT {
+                table.budget.add_usage(account, 1);
+            }
+            table.append_record(PurseRecord { unit_count, offers, generation, account, previous_index, next_index });
+        }
+        table.accounts = reader.read_id_map().await?;
+        Ok(table)
+    }
+}

@@ -1,0 +1,152 @@
+//! The agent's side of the escrow protocol.
+
+use alloc::vec::Vec;
+use core::cell::OnceCell;
+use core::ops::Deref;
+
+use kenvat_interface::{Allocation, CloseReason, OfferId, OfferView};
+
+use crate::local::VatLocal;
+use crate::object::run_method;
+use crate::rights::{EscrowRef, Fee};
+use crate::{Call, Decode, DecodeOwned, Encode, Error, Result, Role, Shared, ensure, format_error, is_sent_by};
+
+/// The escrow of this vat's shard, from the first offer that it sent.
+pub(crate) static ESCROW: VatLocal<OnceCell<EscrowRef>> = VatLocal::new(OnceCell::new());
+
+/// An object that receives offers and proposes settlements. Only a genuine escrow can call these methods.
+pub trait Agent: Sized + 'static {
+    /// The type of an offer's `data`. An offer whose data has another type is rejected before the agent sees it.
+    type Data: DecodeOwned;
+
+    /// Receives a funded offer, which stays open until it is settled, rejected, cancelled or expires.
+    fn handle_offer(&mut self, offer: Offer, data: Self::Data);
+
+    /// Learns that an offer was refunded without this agent's decision.
+    fn handle_offer_closed(&mut self, offer_id: OfferId, reason: CloseReason, data: Self::Data);
+
+    /// Learns that a settlement was refused, and which of its offers are still open. The default rejects them.
+    fn handle_settlement_refused(&mut self, open_offer_ids: Vec<OfferId>, reason: &str) {
+        for offer_id in open_offer_ids {
+            reject_offer(offer_id, reason);
+        }
+    }
+
+    #[doc(hidden)]
+    const METHOD_NAMES: &'static str = "handle_offer, handle_offer_closed, handle_settlement_refused";
+    #[doc(hidden)]
+    const DESCRIPTION: &'static str = concat!(
+        r#"{"doc":"Called by the escrow. Pass this object to a purse's make_offer.","interface":"Agent","#,
+        r#""method":"handle_offer","parameters":[{"name":"escrow","type":"EscrowRef"},"#,
+        r#"{"name":"offer","type":"Offer"},{"name":"data","type":"Data"}],"result":"()"}"#,
+        "\n"
+    );
+
+    #[doc(hidden)]
+    #[inline]
+    fn dispatch_method(this: &Shared<Self>, call: &mut Call<'_>) -> Result<bool> {
+        if call.has_method("handle_offer") {
+            run_method(this, call, accept_offer)
+        } else if call.has_method("handle_offer_closed") {
+            run_method(this, call, accept_closure)
+        } else if call.has_method("handle_settlement_refused") {
+            run_method(this, call, accept_refusal)
+        } else {
+            Ok(false)
+        }
+    }
+}
+
+#[inline(always)]
+fn begin_escrow_call(call: &mut Call<'_>) -> Result {
+    ensure!(is_sent_by(Role::Escrow), Forbidden, "only an escrow can call an agent; use a purse's make_offer");
+    call.arguments.begin_array().map(drop)
+}
+
+#[inline(always)]
+fn accept_offer<T: Agent>(this: &Shared<T>, call: &mut Call<'_>) -> Result {
+    begin_escrow_call(call)?;
+    _ = ESCROW.set(call.arguments.read()?);
+    let offer: Offer = call.arguments.read()?;
+    match call.arguments.read() {
+        Ok(data) => this.borrow_mut().handle_offer(offer, data),
+        Err(error) => offer.reject(error.add_context("data").message()),
+    }
+    Ok(())
+}
+
+fn accept_closure<T: Agent>(this: &Shared<T>, call: &mut Call<'_>) -> Result {
+    begin_escrow_call(call)?;
+    let (offer_id, reason) = (call.arguments.read()?, call.arguments.read()?);
+    // The agent never saw an offer whose data has another type.
+    if let Ok(data) = call.arguments.read() {
+        this.borrow_mut().handle_offer_closed(offer_id, reason, data);
+    }
+    Ok(())
+}
+
+fn accept_refusal<T: Agent>(this: &Shared<T>, call: &mut Call<'_>) -> Result {
+    begin_escrow_call(call)?;
+    this.borrow_mut().handle_settlement_refused(call.arguments.read()?, call.arguments.read()?);
+    Ok(())
+}
+
+/// A funded offer that was made to this vat. It dereferences to its terms.
+#[derive(Debug, Encode, Decode)]
+pub struct Offer(OfferView);
+
+impl Deref for Offer {
+    type Target = OfferView;
+
+    fn deref(&self) -> &OfferView {
+        &self.0
+    }
+}
+
+impl Offer {
+    /// Returns whether this offer gives at least what `other` wants.
+    #[inline]
+    pub fn satisfies(&self, other: &Self) -> bool {
+        self.give_ledger == other.want_ledger && self.give.covers(&other.want)
+    }
+
+    /// Returns whether each offer gives at least what the other wants.
+    #[inline]
+    pub fn matches(&self, other: &Self) -> bool {
+        self.satisfies(other) && other.satisfies(self)
+    }
+
+    /// See [`reject_offer`].
+    #[inline]
+    pub fn reject(self, reason: &str) {
+        reject_offer(self.id, reason);
+    }
+}
+
+#[inline(always)]
+fn get_escrow() -> Result<&'static EscrowRef> {
+    ESCROW.get().ok_or_else(|| format_error!("this vat has received no offer"))
+}
+
+/// Asks the escrow to refund an offer. If that message is refused, the refusal is logged and the offer stays open until
+/// its cancel or deadline.
+#[inline(never)]
+pub fn reject_offer(offer_id: OfferId, reason: &str) {
+    let log_error = |error: Error| crate::log!(Warn, "offer {offer_id} was not rejected: {error}");
+    get_escrow().and_then(|escrow| escrow.reject(offer_id, reason).send()).unwrap_or_else(log_error);
+}
+
+/// Proposes that each offer receives all that the other gives. See [`Agent::handle_settlement_refused`].
+#[inline]
+pub fn settle_swap(left: &Offer, right: &Offer) -> Result {
+    get_escrow()?.swap(left.id, right.id).send()
+}
+
+/// Proposes a settlement, whose outcome the returned request can await. If it is sent with `.send()` instead, a refusal
+/// goes to [`Agent::handle_settlement_refused`].
+pub fn settle_offers<'a>(
+    allocations: &'a [Allocation],
+    fees: &'a [Fee],
+) -> Result<crate::Request<'a, impl Encode, ()>> {
+    Ok(get_escrow()?.settle(allocations, fees))
+}

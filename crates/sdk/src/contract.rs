@@ -1,0 +1,175 @@
+//! The entry point of a contract.
+
+use core::cell::{Cell, OnceCell};
+
+use kenvat_abi::{InputKind, ROOT_OBJECT};
+use kenvat_interface::decode_payload;
+
+use crate::input::{self, Input};
+use crate::local::VatLocal;
+use crate::log::{abort_turn, install_panic_hook};
+use crate::object::{call_exported_object, call_object};
+use crate::waiter::{self, decode_explicit_id};
+use crate::{Call, DecodeOwned, Error, Object, Response, Result, Shared, Status, task};
+
+/// The root object of a vat, which its creator receives. [`crate::export_contract!`] makes it the module's entry point.
+pub trait Contract: Object {
+    /// The tuple of arguments with which the vat is spawned.
+    type Arguments: DecodeOwned;
+
+    /// Promises that a method which returns an error has changed nothing, so that the error keeps its status.
+    ///
+    /// Callers read a status such as `Overloaded` as "no effect" and may retry. A method that returns an error still
+    /// commits its turn, so by default its status becomes `Application`.
+    const ERRORS_HAVE_NO_EFFECT: bool = false;
+
+    /// Runs in the vat's first turn. If it fails, no vat is created.
+    fn start(arguments: Self::Arguments) -> Result<Self>;
+
+    /// Handles a timer that [`crate::set_timer`] set.
+    fn handle_timer(&mut self, _timer_id: u64) {}
+
+    /// Handles the reply to a call that [`crate::Request::send_with_id`] sent.
+    fn handle_reply(&mut self, _call_id: u64, _response: Response<'_>) {}
+
+    /// Serves a call of any object other than the root. The default serves the [`crate::Exported`] objects.
+    ///
+    /// A contract with millions of objects can replace it, and derive each object from its id with no memory per
+    /// object. It then creates references with [`crate::Reference::from_own_object`].
+    #[inline]
+    fn dispatch_facet(_this: &Shared<Self>, object_id: u64, call: &mut Call<'_>) -> Result {
+        call_exported_object(object_id, call)
+    }
+}
+
+/// Exports the function through which the kernel runs the turns of a [`Contract`].
+///
+/// - `export_contract!(Type)` uses the type's own implementation of [`Contract`].
+/// - `export_contract!(Type: Default)` starts with no arguments, from `Type::default()`.
+/// - `export_contract!(Type: Upgrade)` and `export_contract!(Type: Default + Upgrade)` add [`crate::Upgrade`].
+#[macro_export]
+macro_rules! export_contract {
+    (@entry $type:ty, $upgrade_function:ident) => {
+        #[allow(unsafe_code)]
+        const _: () = {
+            #[cfg_attr(target_arch = "wasm32", unsafe(no_mangle))]
+            #[allow(dead_code)]
+            extern "C" fn kenvat_turn(input_length: usize) {
+                static ROOT: $crate::__private::Root<$type> = $crate::__private::Root::new(::core::cell::OnceCell::new());
+                // SAFETY: this is the exported turn function, which no other code can name.
+                unsafe { $crate::__private::run_turn(&ROOT, input_length, $crate::__private::$upgrade_function) }
+            }
+        };
+    };
+    ($type:ty: Default $(+ $option:ident)?) => {
+        impl $crate::Contract for $type {
+            type Arguments = ();
+
+            fn start((): ()) -> $crate::Result<Self> {
+                ::core::result::Result::Ok(<Self as ::core::default::Default>::default())
+            }
+        }
+        $crate::export_contract!($type $(: $option)?);
+    };
+    ($type:ty: Upgrade) => { $crate::export_contract!(@entry $type, run_upgrade_turn); };
+    ($type:ty) => { $crate::export_contract!(@entry $type, refuse_upgrade); };
+}
+
+/// Serves a call with one interface that `Self` implements, inside [`Contract::dispatch_facet`].
+#[macro_export]
+macro_rules! dispatch_interface {
+    ($interface:path, $this:expr, $call:expr) => {
+        <Self as $interface>::dispatch_method($this, $call)
+            .and_then(|is_known_method| $call.require_method(is_known_method, &[<Self as $interface>::METHOD_NAMES]))
+    };
+}
+
+/// Appends JSON Lines to the module's `kenvat.interface` custom section, which takes no space in the heap.
+#[doc(hidden)]
+#[macro_export]
+macro_rules! __emit_description {
+    ($text:expr) => {
+        #[cfg(target_arch = "wasm32")]
+        #[allow(unsafe_code, dead_code)]
+        const _: () = {
+            const TEXT: &str = $text;
+            #[unsafe(link_section = "kenvat.interface")]
+            static DESCRIPTION: [u8; TEXT.len()] = *TEXT.as_bytes().first_chunk().unwrap();
+        };
+    };
+}
+
+pub type Root<T> = VatLocal<OnceCell<Shared<T>>>;
+
+static ERRORS_HAVE_NO_EFFECT: VatLocal<Cell<bool>> = VatLocal::new(Cell::new(false));
+
+/// See [`Contract::ERRORS_HAVE_NO_EFFECT`].
+#[cold]
+#[inline(never)]
+pub fn convert_method_error(error: Error) -> Error {
+    if ERRORS_HAVE_NO_EFFECT.get() { error } else { error.with_status(Status::Application) }
+}
+
+/// # Safety
+///
+/// `input_length` must be the argument of the exported turn function, which must be the only caller.
+#[allow(unsafe_code)]
+#[inline(always)]
+pub unsafe fn run_turn<T: Contract>(
+    root: &'static Root<T>,
+    input_length: usize,
+    run_upgrade: impl FnOnce(&'static Root<T>, Input<'_>),
+) {
+    let handle_input = |input: Input<'_>| match root.get() {
+        Some(this) if input.header.kind == InputKind::Call as u32 => handle_call(this, input),
+        _ => handle_other_input(root, input, run_upgrade),
+    };
+    // SAFETY: the requirement is that of this function.
+    unsafe { input::read_input(input_length, handle_input) }
+}
+
+#[inline(always)]
+fn handle_call<T: Contract>(this: &Shared<T>, input: Input<'_>) {
+    let (object_id, mut call) = (input.header.id, Call::new(input));
+    let result = match object_id {
+        ROOT_OBJECT => call_object(this, &mut call),
+        _ => T::dispatch_facet(this, object_id, &mut call),
+    };
+    call.take_reply::<()>().send_if_error(result);
+    task::run_tasks();
+}
+
+#[inline(never)]
+fn handle_other_input<T: Contract>(
+    root: &'static Root<T>,
+    input: Input<'_>,
+    run_upgrade: impl FnOnce(&'static Root<T>, Input<'_>),
+) {
+    match (InputKind::from_code(input.header.kind), decode_explicit_id(input.header.id), root.get()) {
+        (Some(InputKind::Start), ..) => start_contract(root, input),
+        (Some(InputKind::Export | InputKind::Import), ..) => return run_upgrade(root, input),
+        (Some(InputKind::Reply | InputKind::Timer | InputKind::Cleanup), None, _) => waiter::deliver_input(input),
+        (Some(InputKind::Timer), Some(timer_id), Some(this)) => this.borrow_mut().handle_timer(timer_id),
+        (Some(InputKind::Reply), Some(call_id), Some(this)) => {
+            this.borrow_mut().handle_reply(call_id, Response::new(input.header.status, input));
+        }
+        _ => {}
+    }
+    task::run_tasks();
+}
+
+#[inline(never)]
+fn start_contract<T: Contract>(root: &Root<T>, input: Input<'_>) {
+    install_panic_hook();
+    let arguments = decode_payload(input.payload, input.handles).map_err(|error| error.add_context("start arguments"));
+    set_root(root, arguments.and_then(T::start));
+}
+
+/// Installs the root object, or fails the turn with the error.
+pub(crate) fn set_root<T: Contract>(root: &Root<T>, result: Result<T>) {
+    ERRORS_HAVE_NO_EFFECT.set(T::ERRORS_HAVE_NO_EFFECT);
+    match result {
+        Ok(contract) => _ = root.set(Shared::new(contract.into())),
+        Err(error) => abort_turn(format_args!("{error}")),
+    }
+}

@@ -1,0 +1,29 @@
+//! Revocable references.
+
+use kenvat_abi::Handle;
+
+use crate::request::Envelope;
+use crate::{Call, Decode, Encode, Exported, Object, Reference, Result, Shared};
+
+/// Passes every call on to a target, until it is retired. References inside arguments and results are not wrapped.
+#[derive(Encode, Decode)]
+pub struct Forwarder(Reference);
+
+impl Forwarder {
+    /// Returns an object that stands for `target`. [`Exported::retire`] revokes it.
+    pub fn export(target: Reference) -> Exported<Self> {
+        Exported::new(Self(target))
+    }
+}
+
+impl Object for Forwarder {
+    const METHOD_LISTS: &'static [&'static str] = &[];
+
+    fn dispatch_call(this: &Shared<Self>, call: &mut Call<'_>) -> Result<bool> {
+        let Ok(method) = str::from_utf8(call.method) else { return Ok(false) };
+        let envelope = Envelope { target: &this.borrow().0, method, call_id: 0, reply: call.reply, flags: 0 };
+        envelope.send_payload(call.arguments.remaining_bytes(), call.arguments.handles())?;
+        call.reply = Handle::NONE;
+        Ok(true)
+    }
+}

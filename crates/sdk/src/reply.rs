@@ -1,0 +1,148 @@
+//! The right to answer a call.
+
+use core::marker::PhantomData;
+use core::mem;
+
+use kenvat_abi::{Handle, InputKind, Syscall};
+
+use crate::syscall::{self, check_result, get_address, invoke_syscall};
+use crate::{Decode, Decoder, Encode, EncodeAs, Encoder, Error, Result, Status, input};
+
+/// The single-use right to answer a call with a `T`. It can be stored, or passed to another vat.
+///
+/// It is empty after its use, and for a call that requested no reply; an empty one discards what it is given. Dropping
+/// an unused one fails the call with [`Status::Abandoned`].
+#[derive(Debug)]
+pub struct Reply<T = ()> {
+    pub(crate) handle: Handle,
+    value_type: PhantomData<fn(T)>,
+}
+
+impl<T> Default for Reply<T> {
+    fn default() -> Self {
+        Self::new(Handle::NONE)
+    }
+}
+
+impl<T> Reply<T> {
+    #[inline(always)]
+    pub(crate) fn new(handle: Handle) -> Self {
+        Self { handle, value_type: PhantomData }
+    }
+
+    /// Returns whether a caller still waits for this reply.
+    #[inline(always)]
+    pub fn is_expected(&self) -> bool {
+        self.handle.kind != Handle::NONE.kind
+    }
+
+    /// Moves the right out, and leaves this value empty.
+    #[inline(always)]
+    pub fn take(&mut self) -> Self {
+        mem::take(self)
+    }
+
+    /// Answers with `value`. If the kernel refuses it, for example for its size, the caller gets that error.
+    #[inline]
+    pub fn send_value(&mut self, value: impl EncodeAs<T>) {
+        if self.is_expected() {
+            Encoder::run_on_stack(|encoder| {
+                value.encode(encoder);
+                send_encoded(&mut self.handle, encoder);
+            });
+        }
+    }
+
+    /// Answers with `error`, or logs it if no caller waits. Every status but `Application` tells the caller that the
+    /// call had no effect.
+    #[inline]
+    pub fn send_error(&mut self, error: Error) {
+        send_error(&mut self.handle, error);
+    }
+
+    /// Answers with the error of `result`, and keeps the right otherwise.
+    #[inline]
+    pub fn send_if_error(&mut self, result: Result) {
+        if let Err(error) = result {
+            self.send_error(error);
+        }
+    }
+}
+
+impl<T: Encode> Reply<T> {
+    #[inline]
+    pub fn send_result(&mut self, result: Result<T>) {
+        match result {
+            Ok(value) => self.send_value(value),
+            Err(error) => self.send_error(error),
+        }
+    }
+}
+
+#[inline(always)]
+fn invoke_reply(handle: Handle, status: Status, payload: &[u8], handles: &[Handle]) -> i64 {
+    let (payload_length, handle_count) = (payload.len() as u64, handles.len() as u64);
+    let (payload, handles) = (get_address(payload), get_address(handles));
+    let arguments = [handle.kind, handle.value, status as u64, payload, payload_length, handles, handle_count];
+    invoke_syscall(Syscall::Reply, &arguments)
+}
+
+#[inline(never)]
+fn send_encoded(handle: &mut Handle, encoder: &Encoder<'_>) {
+    match check_result(invoke_reply(*handle, Status::Ok, encoder.bytes(), encoder.handles()), "reply") {
+        Ok(_) => *handle = Handle::NONE,
+        Err(error) => send_error(handle, error),
+    }
+}
+
+#[cold]
+#[inline(never)]
+fn send_error(handle: &mut Handle, error: Error) {
+    match mem::take(handle) {
+        Handle::NONE => crate::log!(Warn, "a one-way call failed: {error}"),
+        handle => send_message(handle, error.status(), error.message().as_bytes()),
+    }
+}
+
+#[inline(never)]
+fn send_message(handle: Handle, status: Status, message: &[u8]) {
+    if invoke_reply(handle, status, message, &[]) < 0 {
+        syscall::drop_handle(handle);
+    }
+}
+
+/// A `Cleanup` turn drops the task whose turn failed, so the calls that the task served get that failure.
+#[cold]
+#[inline(never)]
+fn abandon_call(handle: Handle) {
+    if input::get_header().kind == InputKind::Cleanup as u32 {
+        input::inspect_payload(|failure| send_message(handle, Status::TurnFailed, failure));
+    } else {
+        syscall::drop_handle(handle);
+    }
+}
+
+impl<T> Drop for Reply<T> {
+    /// A system contract's direct handle has no slot, so dropping it answers nothing.
+    #[inline(always)]
+    fn drop(&mut self) {
+        if self.handle.kind == Handle::SLOT {
+            abandon_call(self.handle);
+        }
+    }
+}
+
+impl<T> Encode for Reply<T> {
+    /// Sending the payload moves the right to the receiver.
+    #[inline]
+    fn encode(&self, encoder: &mut Encoder<'_>) {
+        self.is_expected().then_some(self.handle).encode(encoder);
+    }
+}
+
+impl<T> Decode<'_> for Reply<T> {
+    #[inline]
+    fn decode(decoder: &mut Decoder<'_>) -> Result<Self> {
+        Ok(Self::new(decoder.read::<Option<Handle>>()?.unwrap_or_default()))
+    }
+}

@@ -1,0 +1,122 @@
+//! The interfaces of the ledger and the escrow. `docs/rights.md` specifies their behavior.
+
+use alloc::string::String;
+use alloc::vec::Vec;
+
+pub use kenvat_interface::{
+    AccountUsage, Allocation, Amount, Audit, AuditReport, CloseReason, Deposit, HoldInfo, ItemRange, LedgerInfo,
+    OfferId, OfferInfo, OfferState, OfferView, Operation, Outcome, PolicyRequest, PurseId, Supply, Terms, limits,
+};
+
+pub use crate::agent::{Agent, Offer, reject_offer, settle_offers, settle_swap};
+use crate::{Page, Reference, Reply, Result};
+
+pub type Receipt = kenvat_interface::Receipt<PurseRef>;
+pub type Fee = kenvat_interface::Fee<PurseRef>;
+pub type LedgerOptions = kenvat_interface::LedgerOptions<PolicyRef>;
+
+/// A purse, or one of its facets. Check `purse.get_vat()` against a known ledger before trusting its answers.
+#[kenvat::interface]
+pub trait Purse {
+    /// Returns the id that names this purse in notifications, policy requests and audits.
+    fn get_id(&self) -> Result<PurseId>;
+    /// Returns the public facet of the purse's ledger.
+    fn get_ledger(&self) -> Result<LedgerRef>;
+    /// Returns the balance, without the amounts of open offers.
+    fn get_balance(&mut self, reply: &mut Reply<Amount>) -> Result;
+    /// Lists the items of a non-fungible purse in ascending order.
+    fn list_items(&self, cursor: Option<u64>) -> Result<Page<ItemRange>>;
+    /// Lists the open offers.
+    fn list_holds(&self, cursor: Option<u64>) -> Result<Page<HoldInfo>>;
+    /// Tells what an offer is waiting for, or returns null if it has ended.
+    fn inspect_offer(&self, offer_key: u64, reply: &mut Reply<Option<OfferInfo>>) -> Result;
+    /// Moves an amount to another purse of the same ledger.
+    fn transfer(&mut self, destination: PurseRef, amount: Amount, memo: Option<&str>, reply: &mut Reply) -> Result;
+    /// Moves an amount from another purse of the same ledger into this one.
+    fn deposit(&mut self, source: PurseRef, amount: Amount, memo: Option<&str>, reply: &mut Reply) -> Result;
+    /// Moves an amount into a new purse of the caller's account.
+    fn withdraw(&mut self, amount: Amount, reply: &mut Reply<PurseRef>) -> Result;
+    /// Escrows `terms.give` for an agent, and returns the receipt when the offer ends. The payout goes to `destination`.
+    fn make_offer(
+        &mut self,
+        offer_key: u64,
+        agent: Reference,
+        destination: PurseRef,
+        terms: Terms,
+        reply: &mut Reply<Receipt>,
+    ) -> Result;
+    /// Requests the refund of an offer. Its receipt tells whether the cancel came in time.
+    fn cancel_offer(&mut self, offer_key: u64) -> Result;
+    /// Returns a facet that can only receive.
+    fn get_deposit_facet(&self) -> Result<PurseRef>;
+    /// Returns a facet that can only read.
+    fn get_read_only_facet(&self) -> Result<PurseRef>;
+    /// Creates a facet that can spend `limit` units or items in all. Closing that facet revokes it.
+    fn create_spending_facet(&mut self, limit: u64) -> Result<PurseRef>;
+    /// Returns what a spending facet can still spend.
+    fn get_spending_limit(&self) -> Result<u64>;
+    /// Sets or removes the object that is told of each transfer into this purse.
+    fn set_listener(&mut self, listener: Option<DepositListenerRef>) -> Result;
+    /// Retires an empty purse without open offers, or revokes a spending facet.
+    fn close(&mut self) -> Result;
+}
+
+/// The public facet of a ledger.
+#[kenvat::interface]
+pub trait Ledger {
+    fn get_info(&self) -> LedgerInfo;
+    /// Creates an empty purse of the caller's account.
+    fn create_purse(&mut self, reply: &mut Reply<PurseRef>);
+    /// Returns the text that the item was issued with.
+    fn get_item_metadata(&self, item: u64) -> Option<String>;
+    /// Advances an audit. Repeat the call with the returned `run` until the result has a report.
+    fn audit(&mut self, run: Option<u64>) -> Audit;
+}
+
+/// The issuer's facet of a ledger.
+#[kenvat::interface]
+pub trait Mint {
+    fn get_ledger(&self) -> LedgerRef;
+    /// Returns the purse that holds everything that is not issued.
+    fn get_treasury(&self) -> PurseRef;
+    fn get_auditor(&self) -> AuditorRef;
+    /// Moves an amount out of the treasury, and attaches `metadata` to each of its items for good.
+    fn issue(&mut self, destination: PurseRef, amount: Amount, metadata: Option<&str>) -> Result;
+    /// Moves an amount back into the treasury.
+    fn redeem(&mut self, source: PurseRef, amount: Amount, reply: &mut Reply) -> Result;
+}
+
+/// The read-only facet of a whole ledger.
+#[kenvat::interface]
+pub trait Auditor {
+    fn get_info(&self) -> LedgerInfo;
+    /// Advances an audit. Repeat the call with the returned `run` until the result has a report.
+    fn audit(&mut self, run: Option<u64>) -> Audit;
+    fn list_holds(&self, purse_id: PurseId, cursor: Option<u64>) -> Result<Page<HoldInfo>>;
+    fn inspect_offer(&self, purse_id: PurseId, offer_key: u64, reply: &mut Reply<Option<OfferInfo>>) -> Result;
+    fn get_usage(&self, account: u64) -> AccountUsage;
+}
+
+/// An issuer's veto over new purses, transfers and offers. `kenvat::get_sender_vat()` identifies the calling ledger.
+#[kenvat::interface]
+pub trait Policy {
+    /// Approves an operation, or vetoes it with an error. An approved operation can still fail.
+    fn approve(&mut self, request: PolicyRequest) -> Result;
+}
+
+/// Is told of the transfers into a purse. `kenvat::get_sender_vat()` identifies the calling ledger.
+#[kenvat::interface]
+pub trait DepositListener {
+    fn handle_deposit(&mut self, deposit: Deposit) -> Result;
+}
+
+/// An escrow as its agents call it. Each method accepts only offers that were made to the calling vat.
+#[kenvat::interface]
+pub trait Escrow {
+    /// Pays each of two offers all that the other gives.
+    fn swap(&mut self, left_id: OfferId, right_id: OfferId, reply: &mut Reply);
+    /// Distributes exactly what the allocated offers give.
+    fn settle(&mut self, allocations: Vec<Allocation>, fees: Vec<Fee>, reply: &mut Reply);
+    /// Refunds an offer, if it is still open.
+    fn reject(&mut self, offer_id: OfferId, reason: &str);
+}

@@ -1,0 +1,104 @@
+//! The executor. A suspended task is heap data, so it survives a crash.
+#![allow(unsafe_code)]
+
+use alloc::boxed::Box;
+use alloc::vec::Vec;
+use core::cell::{Cell, RefCell};
+use core::pin::Pin;
+use core::ptr;
+use core::task::{Context, RawWaker, RawWakerVTable, Waker};
+
+use crate::IdMap;
+use crate::local::VatLocal;
+
+pub type TaskId = usize;
+type Task = Pin<Box<dyn Future<Output = ()>>>;
+
+struct Executor {
+    /// The entry of the running task is `None`.
+    tasks: RefCell<IdMap<Option<Task>>>,
+    ready_tasks: RefCell<Vec<TaskId>>,
+    last_task: Cell<TaskId>,
+    current_task: Cell<Option<TaskId>>,
+    /// Set by [`spawn`], so that a contract without tasks does not link the executor.
+    run_hook: Cell<Option<fn()>>,
+}
+
+static EXECUTOR: VatLocal<Executor> = VatLocal::new(Executor {
+    tasks: RefCell::new(IdMap::new()),
+    ready_tasks: RefCell::new(Vec::new()),
+    last_task: Cell::new(0),
+    current_task: Cell::new(None),
+    run_hook: Cell::new(None),
+});
+
+static WAKER_FUNCTIONS: RawWakerVTable =
+    RawWakerVTable::new(|data| RawWaker::new(data, &WAKER_FUNCTIONS), wake_task, wake_task, drop);
+
+fn wake_task(data: *const ()) {
+    EXECUTOR.ready_tasks.borrow_mut().push(data.addr());
+}
+
+/// Starts a task. It first runs later in this turn, after the current method has returned.
+///
+/// If a turn that resumes the task fails, the task is dropped and the calls that it was to answer fail.
+pub fn spawn(future: impl Future<Output = ()> + 'static) {
+    spawn_boxed(Box::pin(future));
+}
+
+fn spawn_boxed(task: Task) {
+    let mut tasks = EXECUTOR.tasks.borrow_mut();
+    let mut task_id = EXECUTOR.last_task.get().wrapping_add(1);
+    while tasks.contains_key(task_id as u64) {
+        task_id = task_id.wrapping_add(1);
+    }
+    tasks.insert(task_id as u64, Some(task));
+    EXECUTOR.last_task.set(task_id);
+    EXECUTOR.ready_tasks.borrow_mut().push(task_id);
+    EXECUTOR.run_hook.set(Some(poll_ready_tasks));
+}
+
+/// Polls the tasks that were spawned or woken, in that order, until none is ready.
+#[inline(always)]
+pub fn run_tasks() {
+    if let Some(run_hook) = EXECUTOR.run_hook.get() {
+        run_hook();
+    }
+}
+
+fn poll_ready_tasks() {
+    if EXECUTOR.ready_tasks.borrow().is_empty() {
+        return;
+    }
+    (0..).map_while(|index| EXECUTOR.ready_tasks.borrow().get(index).copied()).for_each(poll_task);
+    EXECUTOR.ready_tasks.borrow_mut().clear();
+}
+
+fn poll_task(task_id: TaskId) {
+    let Some(mut task) = EXECUTOR.tasks.borrow_mut().get_mut(task_id as u64).and_then(Option::take) else { return };
+    // SAFETY: the functions never dereference the data pointer, and reach the executor only through `VatLocal`.
+    let waker = unsafe { Waker::new(ptr::without_provenance(task_id), &WAKER_FUNCTIONS) };
+    EXECUTOR.current_task.set(Some(task_id));
+    let is_finished = task.as_mut().poll(&mut Context::from_waker(&waker)).is_ready();
+    EXECUTOR.current_task.set(None);
+    if is_finished {
+        drop_task(task_id);
+    } else {
+        EXECUTOR.tasks.borrow_mut().insert(task_id as u64, Some(task));
+    }
+}
+
+pub fn get_current_task() -> Option<TaskId> {
+    EXECUTOR.current_task.get()
+}
+
+pub fn find_any_task() -> Option<TaskId> {
+    EXECUTOR.tasks.borrow().iter().next().map(|(task_id, _)| task_id as TaskId)
+}
+
+/// Returns whether the task existed.
+pub fn drop_task(task_id: TaskId) -> bool {
+    // The task's destructors may spawn, so they run after the table is released.
+    let task = EXECUTOR.tasks.borrow_mut().remove(task_id as u64);
+    task.is_some()
+}

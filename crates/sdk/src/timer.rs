@@ -1,0 +1,72 @@
+//! Durable timers. Times are microseconds since the Unix epoch.
+
+use core::future::{IntoFuture, poll_fn};
+use core::pin::pin;
+use core::task::Poll;
+use core::time::Duration;
+
+use kenvat_abi::Syscall;
+
+use crate::syscall::{check_result, invoke_syscall};
+use crate::waiter::{Waiter, encode_explicit_id};
+use crate::{Decode, Decoder, Result, get_time_us};
+
+/// Calls [`crate::Contract::handle_timer`] at `deadline_us`, with no heap use. `timer_id` must be below 2^63.
+#[inline]
+pub fn set_timer(timer_id: u64, deadline_us: u64) -> Result {
+    set_kernel_timer(encode_explicit_id(timer_id), deadline_us)
+}
+
+/// Cancels the timer that [`set_timer`] set with the same arguments, if it has not fired.
+#[inline]
+pub fn cancel_timer(timer_id: u64, deadline_us: u64) {
+    invoke_syscall(Syscall::CancelTimer, &[encode_explicit_id(timer_id), deadline_us]);
+}
+
+#[inline]
+fn set_kernel_timer(kernel_id: u64, deadline_us: u64) -> Result {
+    check_result(invoke_syscall(Syscall::SetTimer, &[kernel_id, deadline_us]), "set_timer").map(drop)
+}
+
+/// The empty payload of a timer.
+struct Expiry;
+
+impl Decode<'_> for Expiry {
+    fn decode(_decoder: &mut Decoder<'_>) -> Result<Self> {
+        Ok(Self)
+    }
+}
+
+struct Timer {
+    waiter: Waiter<Expiry>,
+    deadline_us: u64,
+}
+
+impl Drop for Timer {
+    fn drop(&mut self) {
+        invoke_syscall(Syscall::CancelTimer, &[self.waiter.get_kernel_id(0), self.deadline_us]);
+    }
+}
+
+/// Waits until `deadline_us`. It fails at once if the account has reached its quota of timers.
+pub async fn sleep_until(deadline_us: u64) -> Result {
+    let timer = Timer { waiter: Waiter::new(1), deadline_us };
+    set_kernel_timer(timer.waiter.get_kernel_id(0), deadline_us)?;
+    poll_fn(|context| timer.waiter.poll_result(context)).await.1.map(drop)
+}
+
+/// Waits for `duration`. See [`sleep_until`].
+pub async fn sleep(duration: Duration) -> Result {
+    let duration_us = duration.as_secs().saturating_mul(1_000_000).saturating_add(duration.subsec_micros().into());
+    sleep_until(get_time_us().saturating_add(duration_us)).await
+}
+
+/// Returns the output of `future`, or `None` after `timeout`. A call that times out may still take effect.
+pub async fn with_timeout<F: IntoFuture>(timeout: Duration, future: F) -> Result<Option<F::Output>> {
+    let (mut future, mut timer) = (pin!(future.into_future()), pin!(sleep(timeout)));
+    poll_fn(|context| match future.as_mut().poll(context) {
+        Poll::Ready(output) => Poll::Ready(Ok(Some(output))),
+        Poll::Pending => timer.as_mut().poll(context).map_ok(|()| None),
+    })
+    .await
+}

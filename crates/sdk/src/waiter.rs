@@ -1,0 +1,113 @@
+//! Routes replies and timers to the futures that wait for them.
+//!
+//! The SDK allocates even call and timer ids, and never reuses one, so a late reply cannot answer a different call.
+//! Odd ids carry the explicit ids of [`crate::Request::send_with_id`] and [`crate::set_timer`].
+
+use alloc::collections::VecDeque;
+use alloc::rc::Rc;
+use core::cell::{Cell, RefCell};
+use core::task::{Context, Poll, Waker};
+
+use kenvat_abi::{InputKind, Status};
+
+use crate::input::Input;
+use crate::local::VatLocal;
+use crate::task::{self, TaskId};
+use crate::{DecodeOwned, IdMap, Response, Result};
+
+/// The most ids that one waiter reserves.
+pub const MAX_ID_COUNT: u64 = 1 << 20;
+
+static WAITERS: VatLocal<RefCell<IdMap<Rc<dyn ResultSink>>>> = VatLocal::new(RefCell::new(IdMap::new()));
+/// The highest reserved id, before doubling.
+pub static LAST_ID: VatLocal<Cell<u64>> = VatLocal::new(Cell::new(0));
+
+#[inline(always)]
+pub fn encode_explicit_id(id: u64) -> u64 {
+    assert!(id < 1 << 63, "an explicit call or timer id must be below 2^63");
+    id << 1 | 1
+}
+
+#[inline(always)]
+pub fn decode_explicit_id(kernel_id: u64) -> Option<u64> {
+    (kernel_id & 1 == 1).then_some(kernel_id >> 1)
+}
+
+trait ResultSink {
+    fn accept_input(&self, index: u32, input: Input<'_>);
+}
+
+struct Queue<T> {
+    id_count: u32,
+    results: VecDeque<(u32, Result<T>)>,
+    waker: Option<Waker>,
+    /// The task that last polled, which is the one to drop if resuming it fails.
+    task: Option<TaskId>,
+}
+
+impl<T: DecodeOwned> ResultSink for RefCell<Queue<T>> {
+    fn accept_input(&self, index: u32, input: Input<'_>) {
+        let Queue { id_count, task, .. } = *self.borrow();
+        let is_cleanup = input.header.kind == InputKind::Cleanup as u32;
+        if index >= id_count || is_cleanup && task.is_some_and(task::drop_task) {
+            return;
+        }
+        let status = if is_cleanup { Status::TurnFailed as u32 } else { input.header.status };
+        let result = Response::new(status, input).decode();
+        let mut queue = self.borrow_mut();
+        queue.results.reserve_exact(usize::from(id_count == 1));
+        queue.results.push_back((index, result));
+        queue.waker.iter().for_each(Waker::wake_by_ref);
+    }
+}
+
+/// Delivers a `Reply`, `Timer` or `Cleanup` input with an even id. It is ignored if its future was dropped.
+#[inline(never)]
+pub fn deliver_input(input: Input<'_>) {
+    let id = input.header.id >> 1;
+    for first_id in [id, id - id % MAX_ID_COUNT] {
+        let Some(sink) = WAITERS.borrow().get(first_id).cloned() else { continue };
+        return sink.accept_input((id - first_id) as u32, input);
+    }
+}
+
+/// Receives the results for a range of ids while it exists.
+pub struct Waiter<T> {
+    first_id: u64,
+    queue: Rc<RefCell<Queue<T>>>,
+}
+
+impl<T: DecodeOwned> Waiter<T> {
+    /// `id_count` is 1 or [`MAX_ID_COUNT`].
+    pub fn new(id_count: u64) -> Self {
+        let first_id = (LAST_ID.get() + 1).next_multiple_of(id_count);
+        LAST_ID.set(first_id + id_count - 1);
+        let queue = Queue { id_count: id_count as u32, results: VecDeque::new(), waker: None, task: None };
+        let queue = Rc::new(RefCell::new(queue));
+        WAITERS.borrow_mut().insert(first_id, queue.clone());
+        Self { first_id, queue }
+    }
+}
+
+impl<T> Waiter<T> {
+    /// Returns the id under which the kernel delivers result `index`.
+    pub fn get_kernel_id(&self, index: u32) -> u64 {
+        (self.first_id + u64::from(index)) << 1
+    }
+
+    pub fn poll_result(&self, context: &Context<'_>) -> Poll<(u32, Result<T>)> {
+        let mut queue = self.queue.borrow_mut();
+        if let Some(result) = queue.results.pop_front() {
+            return Poll::Ready(result);
+        }
+        queue.waker = Some(context.waker().clone());
+        queue.task = task::get_current_task();
+        Poll::Pending
+    }
+}
+
+impl<T> Drop for Waiter<T> {
+    fn drop(&mut self) {
+        WAITERS.borrow_mut().remove(self.first_id);
+    }
+}

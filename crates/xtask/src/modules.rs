@@ -1,0 +1,100 @@
+//! Reproducible builds of the committed modules.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::PathBuf;
+use std::process::Stdio;
+
+use anyhow::{Context, Result, ensure};
+use kenvat_toolchain::{TARGET, run_command};
+use serde::Deserialize;
+
+use crate::{CONTRACT_WORKSPACES, Checkout, rustc_wrapper};
+
+const MODULE_DIRECTORY: &str = "crates/modules/wasm";
+
+#[derive(Deserialize)]
+struct Metadata {
+    packages: Vec<Package>,
+}
+
+#[derive(Deserialize)]
+struct Package {
+    name: String,
+    targets: Vec<Target>,
+}
+
+#[derive(Deserialize)]
+struct Target {
+    crate_types: Vec<String>,
+}
+
+/// Returns the workspace of each contract, by package name.
+fn list_contracts(checkout: &Checkout) -> Result<BTreeMap<String, &'static str>> {
+    let mut contracts = BTreeMap::new();
+    for workspace in CONTRACT_WORKSPACES {
+        let mut command = checkout.create_cargo_command(workspace, &[])?;
+        let output = command.args(["metadata", "--no-deps", "--format-version=1"]).stderr(Stdio::inherit()).output()?;
+        ensure!(output.status.success(), "`cargo metadata` failed in {workspace}");
+        for Package { name, targets } in serde_json::from_slice::<Metadata>(&output.stdout)?.packages {
+            if targets.iter().flat_map(|target| &target.crate_types).any(|crate_type| crate_type == "cdylib") {
+                ensure!(contracts.insert(name.clone(), workspace).is_none(), "two contracts are named {name}");
+            }
+        }
+    }
+    Ok(contracts)
+}
+
+/// Builds one package at a time, because Cargo would otherwise unify the SDK's features across contracts.
+fn build_module(checkout: &Checkout, workspace: &str, name: &str, cargo_options: &[&str]) -> Result<Vec<u8>> {
+    let library_sources = checkout.toolchain.directory().join("lib/rustlib/src/rust");
+    let commit_hash = checkout.toolchain.get_version_field("commit-hash")?;
+    let rustc_flags = [
+        format!("--remap-path-prefix={}/=", checkout.root_directory.display()),
+        format!("--remap-path-prefix={}=/rustc/{commit_hash}", library_sources.display()),
+    ];
+    let mut command = checkout.create_cargo_command(workspace, &rustc_flags)?;
+    rustc_wrapper::enable_wrapper(&mut command)?;
+    for (variable, _) in std::env::vars_os().filter(|(name, _)| name.as_encoded_bytes().starts_with(b"CARGO_PROFILE_"))
+    {
+        command.env_remove(variable);
+    }
+    command.env("CARGO_INCREMENTAL", "0").args(["build", "--quiet", "--release", "--package", name]);
+    run_command(command.args(cargo_options))?;
+    let path = checkout.get_target_directory().join(format!("{TARGET}/release/{}.wasm", name.replace('-', "_")));
+    fs::read(&path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+fn get_module_path(checkout: &Checkout, name: &str) -> PathBuf {
+    checkout.root_directory.join(MODULE_DIRECTORY).join(format!("{name}.wasm"))
+}
+
+/// Rebuilds the modules in `names`, or all if it is empty.
+pub fn update_modules(checkout: &Checkout, names: &[String]) -> Result<()> {
+    let contracts = list_contracts(checkout)?;
+    for name in names {
+        ensure!(contracts.contains_key(name), "unknown contract {name}; expected one of {:?}", contracts.keys());
+    }
+    for (name, workspace) in contracts.iter().filter(|(name, _)| names.is_empty() || names.contains(name)) {
+        let (module, path) = (build_module(checkout, workspace, name, &[])?, get_module_path(checkout, name));
+        // An untouched file does not make Cargo rebuild the crates that embed it.
+        let is_changed = fs::read(&path).ok().as_ref() != Some(&module);
+        if is_changed {
+            fs::write(&path, &module).with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        println!("{name}.wasm: {} bytes{}", module.len(), if is_changed { ", updated" } else { "" });
+    }
+    Ok(())
+}
+
+pub fn check_modules(checkout: &Checkout) -> Result<()> {
+    let mut stale_names = Vec::new();
+    for (name, workspace) in list_contracts(checkout)? {
+        let module = build_module(checkout, workspace, &name, &["--locked"])?;
+        if fs::read(get_module_path(checkout, &name)).ok() != Some(module) {
+            stale_names.push(name);
+        }
+    }
+    ensure!(stale_names.is_empty(), "stale modules: {}; run `cargo xtask build-modules`", stale_names.join(", "));
+    Ok(())
+}
