@@ -1,7 +1,9 @@
 //! One file per command.
 
 mod account;
+mod bench;
 mod cluster;
+mod demo;
 mod dev;
 mod node;
 
@@ -11,6 +13,10 @@ use crate::output::Output;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Settle swaps on a temporary cluster, kill a node midway, and account for every unit
+    Demo,
+    /// Measure a cluster under load and faults, and check every outcome
+    Bench(Box<bench::Arguments>),
     /// Run a persistent local cluster for development
     Dev(dev::Arguments),
     /// Manage accounts, their tokens and their quotas
@@ -25,6 +31,8 @@ pub enum Command {
 impl Command {
     pub fn run(self, output: Output) -> Result<()> {
         match self {
+            Self::Demo => block_on(demo::run(output)),
+            Self::Bench(arguments) => block_on(bench::run(*arguments, output)),
             Self::Dev(arguments) => block_on(dev::run(arguments, output)),
             Self::Account(arguments) => block_on(account::run(arguments, output)),
             Self::Cluster(command) => block_on(cluster::run(command, output)),

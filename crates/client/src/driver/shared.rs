@@ -21,6 +21,9 @@ use crate::{ClientError, ClientOptions};
 
 pub(super) type ReplySender = oneshot::Sender<Result<Event, ClientError>>;
 
+/// Sends a new session's id and its root vat.
+type OpenSender = oneshot::Sender<Result<(VatId, VatId), ClientError>>;
+
 /// Stops a task when dropped.
 struct TaskGuard(AbortHandle);
 
@@ -44,8 +47,7 @@ pub(super) struct SessionUsers {
 
 pub(super) struct State {
     pub endpoint: Endpoint<ReplySender>,
-    /// Each receives the session's id and its root vat.
-    pub open_waiters: HashMap<u64, oneshot::Sender<Result<(VatId, VatId), ClientError>>>,
+    pub open_waiters: HashMap<u64, OpenSender>,
     pub operator_waiters: HashMap<u64, oneshot::Sender<OperatorResult>>,
     pub session_users: HashMap<VatId, SessionUsers>,
     pub last_connection_error: Option<String>,

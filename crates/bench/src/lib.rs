@@ -1,0 +1,20 @@
+//! Load generation, fault injection and outcome checking for kenvat clusters. See `docs/benchmark.md`.
+//!
+//! A run has one or more processes, each with a supervising thread (`run`) and some generator threads (`generator`).
+//! Every generator has its own client and its own share of the vats, so generators exchange nothing under load.
+
+mod contracts;
+mod deployment;
+mod faults;
+mod generator;
+mod load;
+mod market;
+mod measure;
+mod options;
+mod progress;
+mod run;
+mod workloads;
+
+pub use measure::report::Report;
+pub use options::{RunOptions, Target};
+pub use workloads::{Benchmark, run_demo};

@@ -1,0 +1,198 @@
+//! The loop that submits calls on schedule and collects their replies.
+
+use std::iter::StepBy;
+use std::ops::RangeFrom;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::Result;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use kenvat_client::{ClientError, PendingReply, Reference, Reply};
+use kenvat_interface::Encode;
+
+use crate::generator::Generator;
+use crate::options::LoadOptions;
+
+pub const SECOND_US: u64 = 1_000_000;
+/// The least time between two rounds of submissions. It makes one frame carry many calls, and its delay counts as
+/// latency.
+const TICK_US: u64 = 1_000;
+const IN_FLIGHT_COUNT_PER_WORKER: usize = 256;
+/// Bounds the memory of an open-loop generator whose cluster does not keep up. Latency still runs from the schedule.
+const MAX_PENDING_CALL_COUNT: usize = 1_000_000;
+/// Lets a generator that is behind its schedule read replies between rounds.
+const MAX_CALLS_PER_TICK: usize = 4_096;
+
+pub fn get_unix_time_us() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_micros() as u64)
+}
+
+/// Counts microseconds from the start of the load, which includes the warm-up.
+#[derive(Clone, Copy)]
+pub struct RunClock {
+    start_time: Instant,
+    pub start_unix_us: u64,
+    pub warmup_us: u64,
+}
+
+impl RunClock {
+    pub fn new(start_unix_us: u64, warmup_us: u64) -> Self {
+        let (now, unix_time_us) = (Instant::now(), get_unix_time_us());
+        let start_unix_us = start_unix_us.max(unix_time_us);
+        Self { start_time: now + Duration::from_micros(start_unix_us - unix_time_us), start_unix_us, warmup_us }
+    }
+
+    pub fn get_time_us(&self) -> u64 {
+        self.start_time.elapsed().as_micros() as u64
+    }
+
+    pub fn get_delay(&self, time_us: u64) -> Duration {
+        (self.start_time + Duration::from_micros(time_us)).saturating_duration_since(Instant::now())
+    }
+
+    /// Sleeps the last moments on a thread, because tokio's timer is up to 2 ms late, which would count as latency.
+    pub async fn sleep_until(&self, time_us: u64) {
+        if let Some(coarse_delay) = self.get_delay(time_us).checked_sub(Duration::from_millis(3)) {
+            tokio::time::sleep(coarse_delay).await;
+        }
+        let clock = *self;
+        match self.get_delay(time_us) {
+            Duration::ZERO => tokio::task::yield_now().await,
+            _ => _ = tokio::task::spawn_blocking(move || std::thread::sleep(clock.get_delay(time_us))).await,
+        }
+    }
+}
+
+/// When a workload's next operation starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Arrival {
+    At(u64),
+    /// When an operation in flight has ended.
+    Blocked,
+    Never,
+}
+
+/// One generator's share of the arrivals of a generated workload.
+pub struct Pacer {
+    end_us: u64,
+    /// `None` in a closed loop.
+    interval_us: Option<f64>,
+    next_time_us: f64,
+    max_in_flight_count: usize,
+    operation_numbers: StepBy<RangeFrom<u64>>,
+}
+
+impl Pacer {
+    /// `share` is the generator's fraction of the load.
+    pub fn new(options: &LoadOptions, generator: &Generator, share: f64) -> Self {
+        let in_flight_count = options.in_flight.unwrap_or(IN_FLIGHT_COUNT_PER_WORKER * generator.run.worker_count);
+        let interval_us = options.rate.map(|rate| SECOND_US as f64 / (rate as f64 * share));
+        Self {
+            end_us: if share > 0.0 { (u64::from(options.warmup_s) + options.duration_s as u64) * SECOND_US } else { 0 },
+            interval_us,
+            next_time_us: interval_us.unwrap_or_default() * generator.index as f64 / generator.count as f64,
+            max_in_flight_count: (in_flight_count as f64 * share).ceil() as usize,
+            operation_numbers: (generator.index as u64 + 1..).step_by(generator.count),
+        }
+    }
+
+    pub fn peek_arrival(&self, now_us: u64, in_flight_count: usize) -> Arrival {
+        let time_us = if self.interval_us.is_some() { self.next_time_us as u64 } else { now_us };
+        if time_us >= self.end_us {
+            Arrival::Never
+        } else if self.interval_us.is_none() && in_flight_count >= self.max_in_flight_count {
+            Arrival::Blocked
+        } else {
+            Arrival::At(time_us)
+        }
+    }
+
+    /// Returns a number for the operation, from 1, that no other generator uses.
+    pub fn consume_arrival(&mut self) -> u64 {
+        self.next_time_us += self.interval_us.unwrap_or_default();
+        self.operation_numbers.next().unwrap_or_default()
+    }
+}
+
+struct TaggedCall<T> {
+    tag: T,
+    reply: PendingReply,
+}
+
+impl<T: Copy + Unpin> Future for TaggedCall<T> {
+    type Output = (T, Result<Reply, ClientError>);
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        self.reply.poll_unpin(context).map(|result| (self.tag, result))
+    }
+}
+
+/// The calls in flight.
+pub struct Calls<T>(FuturesUnordered<TaggedCall<T>>);
+
+impl<T> Calls<T> {
+    pub fn submit_call(&mut self, tag: T, target: &Reference, method: &str, arguments: &impl Encode) -> Result<()> {
+        self.0.push(TaggedCall { tag, reply: target.call(method, target.session().encode_arguments(arguments)?) });
+        Ok(())
+    }
+}
+
+/// A workload under way.
+pub trait Load {
+    /// Identifies a call when its reply arrives.
+    type Tag: Copy + Unpin;
+
+    fn peek_arrival(&mut self, now_us: u64) -> Arrival;
+
+    /// Submits what [`Self::peek_arrival`] has just announced for `scheduled_us`.
+    fn submit_next(&mut self, scheduled_us: u64, now_us: u64, calls: &mut Calls<Self::Tag>) -> Result<()>;
+
+    fn handle_reply(&mut self, tag: Self::Tag, result: Result<Reply, ClientError>, now_us: u64) -> Result<()>;
+}
+
+/// Runs `load` until it has no more arrivals and every call is answered. A call that is still unanswered
+/// `drain_timeout_s` after the last submission is reported with an unknown outcome.
+pub async fn drive_load<L: Load>(load: &mut L, clock: RunClock, drain_timeout_s: u32) -> Result<()> {
+    let mut calls = Calls(FuturesUnordered::new());
+    loop {
+        let now_us = clock.get_time_us();
+        let wake_time_us = match submit_due_calls(load, now_us, &mut calls)? {
+            Arrival::At(time_us) => time_us.max(now_us + TICK_US),
+            Arrival::Blocked => now_us + TICK_US,
+            Arrival::Never => break,
+        };
+        tokio::select! {
+            biased;
+            Err(error) = collect_replies(load, clock, &mut calls) => return Err(error),
+            () = clock.sleep_until(wake_time_us) => {}
+        }
+    }
+    let drain_timeout = Duration::from_secs(drain_timeout_s.into());
+    tokio::time::timeout(drain_timeout, collect_replies(load, clock, &mut calls)).await.unwrap_or(Ok(()))?;
+    calls.0.into_iter().try_for_each(|call| {
+        let error =
+            ClientError::OutcomeUnknown { reason: format!("no reply within {drain_timeout:?} of the last call") };
+        load.handle_reply(call.tag, Err(error), clock.get_time_us())
+    })
+}
+
+fn submit_due_calls<L: Load>(load: &mut L, now_us: u64, calls: &mut Calls<L::Tag>) -> Result<Arrival> {
+    for _ in 0..MAX_CALLS_PER_TICK.min(MAX_PENDING_CALL_COUNT.saturating_sub(calls.0.len())) {
+        match load.peek_arrival(now_us) {
+            Arrival::At(time_us) if time_us <= now_us => load.submit_next(time_us, now_us, calls)?,
+            arrival => return Ok(arrival),
+        }
+    }
+    Ok(load.peek_arrival(now_us))
+}
+
+/// Returns when no call is in flight.
+async fn collect_replies<L: Load>(load: &mut L, clock: RunClock, calls: &mut Calls<L::Tag>) -> Result<()> {
+    // With tokio's cooperative budget, every ready reply would be polled again after each 128.
+    while let Some((tag, result)) = tokio::task::unconstrained(calls.0.next()).await {
+        load.handle_reply(tag, result, clock.get_time_us())?;
+    }
+    Ok(())
+}

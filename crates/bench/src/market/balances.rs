@@ -1,0 +1,116 @@
+//! What every purse must hold, according to the outcomes that clients saw.
+//!
+//! Changes commute, so the order in which replies arrive does not matter.
+
+use std::collections::BTreeMap;
+
+use kenvat_interface::Amount;
+use kenvat_protocol::{HashMap, HashSet};
+
+use super::PurseName;
+
+/// How often each item is in a purse. While replies are in flight, a count can be other than one.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ItemCounts(BTreeMap<u64, i32>);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Balance {
+    /// Wraps while replies are in flight.
+    Units(u64),
+    Items(Box<ItemCounts>),
+}
+
+impl From<&Amount> for Balance {
+    fn from(amount: &Amount) -> Self {
+        match amount {
+            Amount::Units(unit_count) => Self::Units(*unit_count),
+            Amount::Items(items) => Self::Items(Box::new(ItemCounts(items.iter().map(|&item| (item, 1)).collect()))),
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Balances {
+    /// Each trader's purses, in order of their keys.
+    traders: HashMap<u32, Box<[(u32, Balance)]>>,
+    /// The purses that an operation with an unknown outcome may have changed.
+    uncertain_purses: HashSet<PurseName>,
+}
+
+impl Balances {
+    pub fn insert_trader<'a>(&mut self, trader: u32, purses: impl Iterator<Item = (u32, &'a Amount)>) {
+        let mut purses = Box::from_iter(purses.map(|(key, amount)| (key, Balance::from(amount))));
+        purses.sort_unstable_by_key(|(key, _)| *key);
+        self.traders.insert(trader, purses);
+    }
+
+    pub fn list_purses(&self, trader: u32) -> &[(u32, Balance)] {
+        self.traders.get(&trader).map_or(&[], Box::as_ref)
+    }
+
+    pub fn list_items(&self, purse: PurseName) -> impl Iterator<Item = u64> {
+        let purses = self.list_purses(purse.trader);
+        let counts = find_purse_index(purses, purse.key).and_then(|index| match &purses[index].1 {
+            Balance::Items(counts) => Some(&counts.0),
+            Balance::Units(_) => None,
+        });
+        counts.into_iter().flatten().filter(|&(_, &count)| count > 0).map(|(&item, _)| item)
+    }
+
+    /// Adds `amount` if `sign` is 1, and removes it if `sign` is -1. Returns false if the purse does not exist.
+    pub fn apply_change(&mut self, purse: PurseName, amount: &Amount, sign: i32) -> bool {
+        let Some(purses) = self.traders.get_mut(&purse.trader) else { return false };
+        let Some(index) = find_purse_index(purses, purse.key) else { return false };
+        match &mut purses[index].1 {
+            Balance::Units(unit_count) => {
+                *unit_count = unit_count.wrapping_add(amount.count().wrapping_mul(sign as u64))
+            }
+            Balance::Items(counts) => {
+                for &item in amount.items() {
+                    let count = counts.0.remove(&item).unwrap_or_default() + sign;
+                    counts.0.extend((count != 0).then_some((item, count)));
+                }
+            }
+        }
+        true
+    }
+
+    pub fn mark_uncertain(&mut self, purse: PurseName) {
+        self.uncertain_purses.insert(purse);
+    }
+
+    pub fn is_uncertain(&self, purse: PurseName) -> bool {
+        self.uncertain_purses.contains(&purse)
+    }
+}
+
+fn find_purse_index(purses: &[(u32, Balance)], key: u32) -> Option<usize> {
+    purses.binary_search_by_key(&key, |(key, _)| *key).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn debit_may_be_reported_before_the_credit_that_funded_it() {
+        let mut balances = Balances::default();
+        balances.insert_trader(4, [(1, &Amount::from([9])), (0, &Amount::Units(0))].into_iter());
+        let [money, tickets] = [0, 1].map(|key| PurseName { trader: 4, key });
+        for (units, sign) in [(30, -1), (50, 1)] {
+            assert!(balances.apply_change(money, &Amount::Units(units), sign));
+            assert!(balances.apply_change(tickets, &Amount::from([7]), sign));
+            assert_eq!(Vec::from_iter(balances.list_items(tickets)), [9]);
+        }
+        assert_eq!(balances.list_purses(4), [(0, Balance::Units(20)), (1, Balance::from(&Amount::from([9])))]);
+        assert!(!balances.apply_change(PurseName { trader: 4, key: 2 }, &Amount::Units(1), 1));
+    }
+
+    #[test]
+    fn item_that_is_paid_twice_matches_no_purse() {
+        let mut balances = Balances::default();
+        balances.insert_trader(0, [(0, &Amount::from([7]))].into_iter());
+        balances.apply_change(PurseName { trader: 0, key: 0 }, &Amount::from([7]), 1);
+        assert_ne!(balances.list_purses(0)[0].1, Balance::from(&Amount::from([7])));
+    }
+}

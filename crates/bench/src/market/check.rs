@@ -1,0 +1,112 @@
+//! The final check: every purse against the outcomes that clients saw, and every ledger against its supply.
+
+use std::cell::RefCell;
+
+use anyhow::{Context, Result};
+use kenvat_client::objects::{Purse, audit_ledger};
+use kenvat_client::{ClientError, Status};
+use kenvat_interface::Amount;
+use kenvat_protocol::HashMap;
+
+use super::balances::Balance;
+use super::history::HistoryLine;
+use super::setup::get_trader_concurrency;
+use super::{JsonAmount, Market, MarketShare, PurseName};
+use crate::contracts::Trader;
+use crate::deployment::retry_overloaded;
+use crate::generator::{Generator, map_concurrently};
+use crate::measure::Measurements;
+
+const BALANCES_PER_CALL: u32 = 64;
+const CONCURRENT_AUDIT_COUNT: usize = 512;
+const MAX_DESCRIPTION_CHARACTERS: usize = 400;
+
+/// Returns the amounts of the trader's purses `keys`, which are ascending, as their ledgers report them.
+pub(super) async fn read_purses(trader: &Trader, keys: &[u32]) -> Result<Vec<Amount>> {
+    let mut amounts = Vec::with_capacity(keys.len());
+    for keys in keys.chunks(BALANCES_PER_CALL as usize) {
+        // A page can fail or have gaps, under overload or with large purses. Those purses are read one at a time.
+        let page = retry_overloaded(|| trader.get_balances(keys[0].into(), keys.len() as u32)).await;
+        let mut page = HashMap::from_iter(page.map(|page| page.entries).unwrap_or_default());
+        for &key in keys {
+            amounts.push(match page.remove(&key.into()) {
+                Some(amount) => amount,
+                None => read_purse(&retry_overloaded(|| trader.get_purse(key)).await?).await?,
+            });
+        }
+    }
+    Ok(amounts)
+}
+
+async fn read_purse(purse: &Purse) -> Result<Amount> {
+    let result = retry_overloaded(|| purse.get_balance()).await;
+    if result.as_ref().err().and_then(|error| error.downcast_ref::<ClientError>()?.status())
+        != Some(Status::LimitExceeded)
+    {
+        return result;
+    }
+    let (mut items, mut cursor) = (Vec::new(), None);
+    loop {
+        let page = retry_overloaded(|| purse.list_items(cursor)).await?;
+        items.extend(page.entries.iter().flat_map(|range| range.first..=range.last));
+        cursor = page.next;
+        if cursor.is_none() {
+            return Ok(Amount::Items(items));
+        }
+    }
+}
+
+pub(super) async fn check_purses(
+    generator: &Generator,
+    market: &Market,
+    share: &MarketShare,
+    measurements: &mut Measurements,
+) -> Result<()> {
+    let measurements = RefCell::new(measurements);
+    let check_trader = async |trader: u32| {
+        let expected_purses = share.balances.list_purses(trader);
+        let keys = Vec::from_iter(expected_purses.iter().map(|(key, _)| *key));
+        let amounts = read_purses(&Trader(share.traders[&trader].reference.clone()), &keys).await;
+        let amounts = amounts.with_context(|| format!("cannot read the purses of trader {trader}"))?;
+        let mut measurements = measurements.borrow_mut();
+        for (&(key, ref expected_balance), amount) in expected_purses.iter().zip(amounts) {
+            let is_uncertain = share.balances.is_uncertain(PurseName { trader, key });
+            measurements.add_count(if is_uncertain { "unchecked_purse_count" } else { "checked_purse_count" }, 1);
+            if !is_uncertain && *expected_balance != Balance::from(&amount) {
+                let text = format!("purse {key} of trader {trader} holds {amount:?}, expected {expected_balance:?}");
+                measurements.record_violation(text.chars().take(MAX_DESCRIPTION_CHARACTERS).collect());
+            }
+            if let Some(history) = &generator.run.history {
+                let issuer = market.get_purse_issuer(key);
+                let key = Some(key).filter(|&key| key != issuer);
+                history.write_line(&HistoryLine::Purse { trader, issuer, key, amount: JsonAmount(amount) })?;
+            }
+        }
+        Ok(())
+    };
+    let (traders, limit) = (share.traders.keys().copied(), get_trader_concurrency(generator));
+    let count_purses = |&trader: &u32| share.balances.list_purses(trader).len();
+    generator.run_phase("purses checked", traders, limit, count_purses, check_trader).await.map(drop)
+}
+
+/// Audits this generator's share of the ledgers. If `has_every_offer_ended`, no hold may remain.
+pub(super) async fn audit_ledgers(
+    generator: &Generator,
+    market: &Market,
+    has_every_offer_ended: bool,
+    measurements: &mut Measurements,
+) -> Result<()> {
+    let audit_issuer = async |issuer: usize| {
+        let ledger = retry_overloaded(|| market.issuers[issuer].treasury.get_ledger()).await?;
+        let report = retry_overloaded(|| audit_ledger(&ledger.0)).await;
+        Ok((issuer, report.with_context(|| format!("cannot audit issuer {issuer}"))?))
+    };
+    let issuers = generator.select_share(0..market.issuers.len());
+    for (issuer, report) in map_concurrently(issuers, CONCURRENT_AUDIT_COUNT, audit_issuer).await? {
+        measurements.add_count("audited_ledger_count", 1);
+        if !report.is_balanced || (has_every_offer_ended && report.hold_count > 0) {
+            measurements.record_violation(format!("the audit of issuer {issuer} found {report:?}"));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,260 @@
+//! Creates a market's vats and purses through ordinary accounts, with all generators working in parallel.
+
+use std::cell::RefCell;
+use std::ops::Range;
+
+use anyhow::{Context, Result, bail};
+use kenvat_client::objects::{Code, Home, Purse, SpawnOptions};
+use kenvat_client::{Reference, Status};
+use kenvat_interface::limits::MAX_ITEM_COUNT;
+use kenvat_interface::{Amount, ItemRange, LedgerOptions, Supply};
+use kenvat_protocol::{HashMap, ShardId};
+use serde::Deserialize;
+
+use super::check::read_purses;
+use super::{Balances, PurseName};
+use crate::contracts::{Issuer, Trader, create_module_variant};
+use crate::deployment::{poll_until, retry_overloaded};
+use crate::generator::{Generator, LocalVat, VatGroup, map_concurrently, spawn_vats};
+
+const CONTRACTS_PER_ACCOUNT: u32 = 16;
+const PURSES_PER_CALL: usize = 64;
+/// Larger purses are opened empty and filled afterwards, so that a call stays within the payload limit.
+const MAX_INLINE_ITEM_COUNT: usize = 512;
+/// How many traders one worker of the cluster has in progress while purses are opened or read.
+const CONCURRENT_TRADERS_PER_WORKER: usize = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum IssuerKind {
+    Fungible,
+    NonFungible,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct IssuerPlan {
+    pub kind: IssuerKind,
+    pub has_policy: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct InitialPurse {
+    /// With a single issuer any key will do. Otherwise it is the issuer's index.
+    pub key: u32,
+    pub amount: Amount,
+}
+
+/// The initial state of a market.
+pub trait Population {
+    fn issuer_count(&self) -> u32;
+    fn agent_count(&self) -> u32;
+    fn trader_count(&self) -> u32;
+    fn get_issuer(&self, issuer: u32) -> IssuerPlan;
+    fn list_purses(&self, trader: u32) -> Vec<InitialPurse>;
+
+    /// Must keep an account within its default quota of purses in one ledger.
+    fn traders_per_account(&self) -> u32 {
+        256
+    }
+}
+
+/// Where the vats are that fault targets name.
+pub struct MarketLayout {
+    pub ledger_shards: Vec<ShardId>,
+    pub agent_shards: Vec<ShardId>,
+}
+
+pub(super) struct DeployedIssuer {
+    pub treasury: Purse,
+    pub policy_shard: Option<ShardId>,
+}
+
+/// All vats of a market, in a generator's main session.
+pub struct Market {
+    pub(super) issuers: Vec<DeployedIssuer>,
+    agents: Vec<Reference>,
+    pub traders: Vec<Reference>,
+}
+
+/// The traders that only one generator uses.
+pub struct MarketShare {
+    /// The shared references of each are the generator's agents.
+    pub(super) traders: HashMap<u32, LocalVat>,
+    pub(super) balances: Balances,
+}
+
+pub(super) fn get_trader_concurrency(generator: &Generator) -> usize {
+    (CONCURRENT_TRADERS_PER_WORKER * generator.run.worker_count).div_ceil(generator.count)
+}
+
+impl Market {
+    pub async fn deploy(generator: &Generator, population: &impl Population) -> Result<Self> {
+        let market = Self {
+            issuers: deploy_issuers(generator, population).await?,
+            agents: deploy_agents(generator, population.agent_count()).await?,
+            traders: deploy_traders(generator, population).await?,
+        };
+        _ = generator.run.market_layout.set(MarketLayout {
+            ledger_shards: (0..population.issuer_count()).map(|issuer| market.get_ledger_shard(issuer)).collect(),
+            agent_shards: market.agents.iter().map(|agent| agent.vat().shard()).collect(),
+        });
+        if !generator.run.is_reused {
+            // Neighbouring traders have purses of the same ledgers, so a scattered order spreads the load.
+            let mut traders = Vec::from_iter(generator.select_share(0..population.trader_count()));
+            traders.sort_unstable_by_key(|trader| trader.reverse_bits());
+            let count_purses = |&trader: &u32| population.list_purses(trader).len();
+            let fund_trader = async |trader| market.fund_trader(trader, population.list_purses(trader)).await;
+            let limit = get_trader_concurrency(generator);
+            generator.run_phase("purses funded", traders.into_iter(), limit, count_purses, fund_trader).await?;
+        }
+        Ok(market)
+    }
+
+    pub fn get_ledger_shard(&self, issuer: u32) -> ShardId {
+        self.issuers[issuer as usize].treasury.0.vat().shard()
+    }
+
+    pub(super) fn get_purse_issuer(&self, key: u32) -> u32 {
+        if self.issuers.len() == 1 { 0 } else { key }
+    }
+
+    /// Gives trader `payer` a deposit facet of another trader's `purse`, under [`PurseName::get_key_for`].
+    pub async fn introduce_purse(&self, payer: u32, purse: PurseName) -> Result<()> {
+        let facet = retry_overloaded(|| self.get_trader(purse.trader).get_deposit_facet(purse.key)).await?;
+        retry_overloaded(|| self.get_trader(payer).add_purse(purse.get_key_for(payer), &facet)).await?;
+        Ok(facet.0.release()?)
+    }
+
+    /// Opens the sessions through which this generator alone calls `traders`, and passes them `agents`.
+    pub async fn claim_share(
+        &self,
+        generator: &Generator,
+        population: &impl Population,
+        traders: &[u32],
+        agents: &[u32],
+    ) -> Result<MarketShare> {
+        let select = |vats: &[Reference], indexes: &[u32]| {
+            Vec::from_iter(indexes.iter().map(|&index| vats[index as usize].clone()))
+        };
+        let local_vats =
+            generator.localize_vats(&select(&self.traders, traders), &select(&self.agents, agents)).await?;
+        let traders: HashMap<u32, LocalVat> = traders.iter().copied().zip(local_vats).collect();
+        let balances = RefCell::new(Balances::default());
+        for &trader in traders.keys() {
+            let purses = population.list_purses(trader);
+            balances.borrow_mut().insert_trader(trader, purses.iter().map(|purse| (purse.key, &purse.amount)));
+        }
+        if generator.run.is_reused {
+            let list_keys = |trader| Vec::from_iter(balances.borrow().list_purses(trader).iter().map(|(key, _)| *key));
+            let read_trader = async |(&trader, vat): (&u32, &LocalVat)| {
+                let keys = list_keys(trader);
+                let amounts = read_purses(&Trader(vat.reference.clone()), &keys).await?;
+                balances.borrow_mut().insert_trader(trader, keys.into_iter().zip(&amounts));
+                Ok(())
+            };
+            let limit = get_trader_concurrency(generator);
+            generator
+                .run_phase("purses read", traders.iter(), limit, |&(&trader, _)| list_keys(trader).len(), read_trader)
+                .await?;
+        }
+        Ok(MarketShare { traders, balances: balances.into_inner() })
+    }
+
+    fn get_trader(&self, trader: u32) -> Trader {
+        Trader(self.traders[trader as usize].clone())
+    }
+
+    async fn fund_trader(&self, trader_index: u32, purses: Vec<InitialPurse>) -> Result<()> {
+        let trader = self.get_trader(trader_index);
+        let get_treasury = |purse: &InitialPurse| &self.issuers[self.get_purse_issuer(purse.key) as usize].treasury;
+        let is_large = |purse: &InitialPurse| purse.amount.items().len() > MAX_INLINE_ITEM_COUNT;
+        for chunk in purses.chunks(PURSES_PER_CALL) {
+            let get_amount =
+                |purse: &InitialPurse| if is_large(purse) { Amount::from([]) } else { purse.amount.clone() };
+            let entries = chunk.iter().map(|purse| (purse.key, get_treasury(purse), get_amount(purse))).collect();
+            open_purses(&trader, entries).await.with_context(|| format!("cannot fund trader {trader_index}"))?;
+        }
+        for purse in purses.iter().filter(|purse| is_large(purse)) {
+            let destination = retry_overloaded(|| trader.get_deposit_facet(purse.key)).await?;
+            for items in purse.amount.items().chunks(MAX_ITEM_COUNT) {
+                retry_overloaded(|| get_treasury(purse).transfer(&destination, &Amount::Items(items.to_vec()), None))
+                    .await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Submits the entries again that an overloaded ledger refused.
+async fn open_purses(trader: &Trader, mut entries: Vec<(u32, &Purse, Amount)>) -> Result<()> {
+    poll_until("an overloaded ledger", async || {
+        let failures = retry_overloaded(|| trader.open_purses(&entries)).await?;
+        if let Some((key, _, message)) = failures.iter().find(|(_, status, _)| *status != Status::Overloaded as u32) {
+            bail!("purse {key}: {message}");
+        }
+        entries.retain(|(key, ..)| failures.iter().any(|(failed_key, ..)| failed_key == key));
+        Ok(entries.is_empty().then_some(()))
+    })
+    .await
+}
+
+async fn spawn_variant(home: &Home, module: &[u8], variant: u32) -> Result<Reference> {
+    let module = create_module_variant(module, variant)?;
+    Ok(retry_overloaded(|| home.spawn(SpawnOptions::new(Code::Inline(&module)))).await?.root)
+}
+
+/// Returns the issuer's contract and its treasury.
+async fn create_issuer(home: &Home, issuer_index: u32, plan: IssuerPlan) -> Result<[Reference; 2]> {
+    let issuer = Issuer(spawn_variant(home, kenvat_modules::CURRENCY_ISSUER, issuer_index).await?);
+    let supply = match plan.kind {
+        IssuerKind::Fungible => Supply::Units(u64::MAX),
+        IssuerKind::NonFungible => Supply::Items(ItemRange { first: 0, last: u64::MAX }),
+    };
+    let policy = plan.has_policy.then(|| issuer.0.clone());
+    let options = LedgerOptions { policy, ..LedgerOptions::new(format!("issuer {issuer_index}"), supply) };
+    let mint = retry_overloaded(|| home.create_ledger(&options)).await?.root;
+    let treasury = retry_overloaded(|| issuer.set_mint(&mint)).await?;
+    Ok([issuer.0, treasury.0])
+}
+
+async fn deploy_issuers(generator: &Generator, population: &impl Population) -> Result<Vec<DeployedIssuer>> {
+    let vat_count = population.issuer_count();
+    let group = VatGroup {
+        name: "issuers",
+        progress_label: "issuers created",
+        vat_count,
+        vats_per_account: CONTRACTS_PER_ACCOUNT,
+    };
+    let create_issuers = async |home: &Home, indexes: Range<u32>| {
+        let create = async |index| create_issuer(home, index, population.get_issuer(index)).await;
+        Ok(map_concurrently(indexes, CONTRACTS_PER_ACCOUNT as usize, create).await?.into_flattened())
+    };
+    let references = generator.deploy_group(group, create_issuers).await?;
+    let describe_issuer = |([issuer, treasury], index): (&[Reference; 2], u32)| DeployedIssuer {
+        treasury: Purse(treasury.clone()),
+        policy_shard: population.get_issuer(index).has_policy.then(|| issuer.vat().shard()),
+    };
+    Ok(references.as_chunks().0.iter().zip(0..).map(describe_issuer).collect())
+}
+
+async fn deploy_agents(generator: &Generator, vat_count: u32) -> Result<Vec<Reference>> {
+    let group = VatGroup {
+        name: "agents",
+        progress_label: "agents spawned",
+        vat_count,
+        vats_per_account: CONTRACTS_PER_ACCOUNT,
+    };
+    let spawn_agents = async |home: &Home, indexes: Range<u32>| {
+        let spawn = async |index| spawn_variant(home, kenvat_modules::SWAP_AGENT, index).await;
+        map_concurrently(indexes, CONTRACTS_PER_ACCOUNT as usize, spawn).await
+    };
+    generator.deploy_group(group, spawn_agents).await
+}
+
+async fn deploy_traders(generator: &Generator, population: &impl Population) -> Result<Vec<Reference>> {
+    let (vat_count, vats_per_account) = (population.trader_count(), population.traders_per_account());
+    let group = VatGroup { name: "traders", progress_label: "traders spawned", vat_count, vats_per_account };
+    let spawn_traders =
+        async |home: &Home, indexes: Range<u32>| spawn_vats(home, kenvat_modules::TRADER, indexes.map(|_| None)).await;
+    generator.deploy_group(group, spawn_traders).await
+}

@@ -1,0 +1,298 @@
+//! The standard marketplace: who has which purses, and how often each issuer and trader is drawn.
+//!
+//! Any two of 10,000 issuers must have two traders in common, although a trader has only 54 purses. So the issuers
+//! other than 0 form *blocks* of about 26, and each trader belongs to one *cell*: a pair of blocks, with a purse of
+//! every issuer in both. A swap draws two issuers, and then two traders of a cell that has them. The issuers' skew
+//! already makes cells uneven; the skew within a cell is set so that traders overall are as skewed as the issuers.
+
+use std::ops::Range;
+
+use kenvat_interface::Amount;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rand_distr::weighted::WeightedAliasIndex;
+use rand_distr::{Distribution, Zipf};
+
+use crate::market::{InitialPurse, IssuerKind, IssuerPlan, Population};
+
+const FULL_TRADER_COUNT: u64 = 370_000;
+const FULL_ISSUER_COUNT: u64 = 10_000;
+const FULL_AGENT_COUNT: u64 = 20_000;
+const FULL_PURSE_COUNT: u64 = 20_000_000;
+const ISSUERS_PER_BLOCK: u32 = 26;
+pub const ZIPF_EXPONENT: f64 = 0.8;
+/// The fraction of swaps with issuer 0 on one side.
+const HOT_ISSUER_SHARE: f64 = 0.2;
+const MIN_INITIAL_UNITS: u64 = 1_000_000_000;
+/// Busy purses get enough items for about this many swaps in flight, since an item is in one offer at a time.
+const PROVISIONED_SWAP_COUNT: f64 = 200_000.0;
+const MAX_INITIAL_ITEM_COUNT: u64 = 512;
+
+/// Returns the probabilities of a Zipf distribution.
+pub fn compute_zipf_weights(count: u32, exponent: f64) -> Vec<f64> {
+    let mut weights = Vec::from_iter((1..=count).map(|rank| f64::from(rank).powf(-exponent)));
+    let total: f64 = weights.iter().sum();
+    weights.iter_mut().for_each(|weight| *weight /= total);
+    weights
+}
+
+/// Returns the fraction of the total that the largest twentieth of `weights` has.
+fn measure_skew(mut weights: Vec<f64>) -> f64 {
+    let top_count = weights.len().div_ceil(20);
+    weights.select_nth_unstable_by(top_count - 1, |left, right| right.total_cmp(left));
+    weights[..top_count].iter().sum::<f64>() / weights.iter().sum::<f64>()
+}
+
+pub struct Cell {
+    blocks: [u32; 2],
+    /// The fraction of swaps between the cell's traders.
+    pub weight: f64,
+}
+
+pub struct StandardPopulation {
+    seed: u64,
+    issuer_count: u32,
+    agent_count: u32,
+    trader_count: u32,
+    block_count: u32,
+    /// Indexed by issuer, with zero for issuer 0.
+    issuer_weights: Vec<f64>,
+    issuer_distribution: WeightedAliasIndex<f64>,
+    block_weights: Vec<f64>,
+    /// Trader `t` is in cell `t % cells.len()`, where it has rank `t / cells.len()`.
+    pub cells: Vec<Cell>,
+    cell_exponent: f64,
+    trader_weights: Vec<f64>,
+}
+
+impl StandardPopulation {
+    pub fn new(scale: f64, seed: u64) -> Self {
+        let scale_count = |full_count: u64, min_count: u32| ((full_count as f64 * scale).round() as u32).max(min_count);
+        let (issuer_count, trader_count) = (scale_count(FULL_ISSUER_COUNT, 3), scale_count(FULL_TRADER_COUNT, 4));
+        let issuer_weights = [vec![0.0], compute_zipf_weights(issuer_count - 1, ZIPF_EXPONENT)].concat();
+        let mut population = Self {
+            seed,
+            issuer_count,
+            agent_count: scale_count(FULL_AGENT_COUNT, 1),
+            trader_count,
+            block_count: (issuer_count - 1).div_ceil(ISSUERS_PER_BLOCK).clamp(2, trader_count.isqrt()),
+            issuer_distribution: WeightedAliasIndex::new(issuer_weights.clone()).expect("the weights are valid"),
+            issuer_weights,
+            block_weights: Vec::new(),
+            cells: Vec::new(),
+            cell_exponent: 0.0,
+            trader_weights: Vec::new(),
+        };
+        population.block_weights = population.sum_blocks(|weight| weight);
+        population.cells = population.create_cells();
+        population.cell_exponent = population.calibrate_cell_exponent();
+        population.trader_weights = population.compute_trader_weights(population.cell_exponent);
+        population
+    }
+
+    /// Draws the issuers of a swap's two sides, and the index of a cell whose traders have purses of both.
+    pub fn draw_issuers(&self, random: &mut SmallRng) -> ([u32; 2], usize) {
+        let is_hot = random.random_bool(HOT_ISSUER_SHARE);
+        let is_reversed: bool = random.random();
+        let mut draw_issuer = || self.issuer_distribution.sample(random) as u32;
+        let [first, second] = loop {
+            let issuers = [draw_issuer(), if is_hot { 0 } else { draw_issuer() }];
+            if issuers[0] != issuers[1] {
+                break issuers;
+            }
+        };
+        let first_block = self.get_block(first);
+        let mut second_block = if is_hot { first_block } else { self.get_block(second) };
+        while second_block == first_block {
+            second_block = self.get_block(draw_issuer());
+        }
+        let (low, high) = (first_block.min(second_block) as usize, first_block.max(second_block) as usize);
+        (if is_reversed { [second, first] } else { [first, second] }, high * (high - 1) / 2 + low)
+    }
+
+    /// Draws two different traders of a cell.
+    pub fn draw_traders(&self, cell_index: usize, random: &mut SmallRng) -> [u32; 2] {
+        let ranks =
+            Zipf::new(f64::from(self.count_cell_traders(cell_index)), self.cell_exponent).expect("a cell has traders");
+        let mut draw_trader = || ((ranks.sample(random) as usize - 1) * self.cells.len() + cell_index) as u32;
+        let first = draw_trader();
+        loop {
+            let second = draw_trader();
+            if second != first {
+                return [first, second];
+            }
+        }
+    }
+
+    fn count_cell_traders(&self, cell_index: usize) -> u32 {
+        (self.trader_count - cell_index as u32).div_ceil(self.cells.len() as u32)
+    }
+
+    fn get_block(&self, issuer: u32) -> u32 {
+        (u64::from(issuer - 1) * u64::from(self.block_count) / u64::from(self.issuer_count - 1)) as u32
+    }
+
+    fn list_block_issuers(&self, block: u32) -> Range<u32> {
+        let get_start =
+            |block| 1 + (u64::from(block) * u64::from(self.issuer_count - 1)).div_ceil(self.block_count.into()) as u32;
+        get_start(block)..get_start(block + 1)
+    }
+
+    fn sum_blocks(&self, transform_weight: fn(f64) -> f64) -> Vec<f64> {
+        let get_term = |issuer| transform_weight(self.issuer_weights[issuer as usize]);
+        (0..self.block_count).map(|block| self.list_block_issuers(block).map(get_term).sum()).collect()
+    }
+
+    /// Computes the probability with which [`Self::draw_issuers`] returns each cell.
+    fn create_cells(&self) -> Vec<Cell> {
+        let (weights, squares) = (&self.block_weights, self.sum_blocks(|weight| weight * weight));
+        let pair_share = (1.0 - HOT_ISSUER_SHARE) / (1.0 - squares.iter().sum::<f64>());
+        let get_ordered_weight = |first: usize, second: usize| {
+            let single_block_weight =
+                HOT_ISSUER_SHARE * weights[first] + pair_share * (weights[first].powi(2) - squares[first]);
+            (pair_share * weights[first] + single_block_weight / (1.0 - weights[first])) * weights[second]
+        };
+        let create_cell = |low: usize, high: usize| Cell {
+            blocks: [low as u32, high as u32],
+            weight: get_ordered_weight(low, high) + get_ordered_weight(high, low),
+        };
+        (0..weights.len()).flat_map(|high| (0..high).map(move |low| create_cell(low, high))).collect()
+    }
+
+    fn compute_trader_weights(&self, cell_exponent: f64) -> Vec<f64> {
+        let smallest_size = self.count_cell_traders(self.cells.len() - 1);
+        let rank_weights = [0, 1].map(|extra_count| compute_zipf_weights(smallest_size + extra_count, cell_exponent));
+        let get_weight = |trader: usize| {
+            let (rank, cell_index) = (trader / self.cells.len(), trader % self.cells.len());
+            self.cells[cell_index].weight
+                * rank_weights[(self.count_cell_traders(cell_index) - smallest_size) as usize][rank]
+        };
+        (0..self.trader_count as usize).map(get_weight).collect()
+    }
+
+    fn calibrate_cell_exponent(&self) -> f64 {
+        let target_skew = measure_skew(compute_zipf_weights(self.trader_count, ZIPF_EXPONENT));
+        let (mut low, mut high) = (0.0, ZIPF_EXPONENT);
+        for _ in 0..8 {
+            let middle = f64::midpoint(low, high);
+            *(if measure_skew(self.compute_trader_weights(middle)) < target_skew { &mut low } else { &mut high }) =
+                middle;
+        }
+        high
+    }
+
+    fn create_amount(&self, trader: u32, issuer: u32, random: &mut SmallRng) -> Amount {
+        if self.get_issuer(issuer).kind == IssuerKind::Fungible {
+            return Amount::Units(random.random_range(MIN_INITIAL_UNITS..2 * MIN_INITIAL_UNITS));
+        }
+        let issuer_share = self.issuer_weights[issuer as usize] / self.block_weights[self.get_block(issuer) as usize];
+        let busy_count = (PROVISIONED_SWAP_COUNT * self.trader_weights[trader as usize] * issuer_share) as u64;
+        let first_item = u64::from(trader) * MAX_INITIAL_ITEM_COUNT;
+        Amount::from_items(first_item..first_item + MAX_INITIAL_ITEM_COUNT.min(busy_count + random.random_range(1..=4)))
+    }
+}
+
+impl Population for StandardPopulation {
+    fn issuer_count(&self) -> u32 {
+        self.issuer_count
+    }
+
+    fn agent_count(&self) -> u32 {
+        self.agent_count
+    }
+
+    fn trader_count(&self) -> u32 {
+        self.trader_count
+    }
+
+    fn get_issuer(&self, issuer: u32) -> IssuerPlan {
+        let kind = if issuer % 10 == 3 { IssuerKind::NonFungible } else { IssuerKind::Fungible };
+        IssuerPlan { kind, has_policy: issuer % 10 == 5 }
+    }
+
+    fn list_purses(&self, trader: u32) -> Vec<InitialPurse> {
+        let count_purses = |trader_count: u32| u64::from(trader_count) * FULL_PURSE_COUNT / FULL_TRADER_COUNT;
+        let purse_count = (count_purses(trader + 1) - count_purses(trader)) as usize;
+        let [low, high] =
+            self.cells[trader as usize % self.cells.len()].blocks.map(|block| self.list_block_issuers(block));
+        // A few more purses, which never trade, bring the total to its specified size.
+        let other_issuers = (0..self.issuer_count - 1).map(|offset| 1 + (trader + offset) % (self.issuer_count - 1));
+        let other_issuers = other_issuers.filter(|issuer| !low.contains(issuer) && !high.contains(issuer));
+        let other_issuers = other_issuers.take(purse_count.saturating_sub(1 + low.len() + high.len()));
+        let issuers = [0].into_iter().chain(low.clone()).chain(high.clone()).chain(other_issuers);
+        let mut random = SmallRng::seed_from_u64(self.seed.rotate_left(32) ^ u64::from(trader));
+        issuers
+            .map(|issuer| InitialPurse { key: issuer, amount: self.create_amount(trader, issuer, &mut random) })
+            .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    fn assert_near(actual: f64, expected: f64, tolerance: f64, subject: &str) {
+        assert!((actual - expected).abs() <= tolerance, "{subject} is {actual}, expected {expected}");
+    }
+
+    #[test]
+    fn populations_scale_linearly() {
+        let population = StandardPopulation::new(0.01, 1);
+        assert_eq!((population.trader_count, population.issuer_count, population.agent_count), (3_700, 100, 200));
+        let count_keys =
+            |trader| BTreeSet::from_iter(population.list_purses(trader).iter().map(|purse| purse.key)).len();
+        assert_eq!((0..3_700).map(count_keys).sum::<usize>(), 200_000);
+    }
+
+    #[test]
+    fn drawn_traders_have_purses_of_both_issuers() {
+        for scale in [0.000_01, 0.001, 0.01, 1.0, 4.0] {
+            let (population, mut random) = (StandardPopulation::new(scale, 1), SmallRng::seed_from_u64(1));
+            for _ in 0..2_000 {
+                let (issuers, cell_index) = population.draw_issuers(&mut random);
+                for trader in population.draw_traders(cell_index, &mut random) {
+                    let purses = population.list_purses(trader);
+                    assert!(trader < population.trader_count);
+                    assert_eq!(purses.iter().filter(|purse| issuers.contains(&purse.key)).count(), 2, "scale {scale}");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn draws_have_the_specified_skew() {
+        const SWAP_COUNT: u32 = 2_000_000;
+        for scale in [0.01, 0.1, 1.0] {
+            let (population, mut random) = (StandardPopulation::new(scale, 1), SmallRng::seed_from_u64(1));
+            let mut issuer_shares = vec![0.0; population.issuer_count as usize];
+            let mut trader_counts = vec![0.0; population.trader_count as usize];
+            let mut first_cell_count = 0;
+            for _ in 0..SWAP_COUNT {
+                let (issuers, cell_index) = population.draw_issuers(&mut random);
+                first_cell_count += u32::from(cell_index == 0);
+                issuers.iter().for_each(|&issuer| issuer_shares[issuer as usize] += 1.0 / f64::from(SWAP_COUNT));
+                population
+                    .draw_traders(cell_index, &mut random)
+                    .iter()
+                    .for_each(|&trader| trader_counts[trader as usize] += 1.0);
+            }
+            let get_zipf_skew = |count| measure_skew(compute_zipf_weights(count, ZIPF_EXPONENT));
+            assert_near(issuer_shares[0], HOT_ISSUER_SHARE, 0.002, "the share of issuer 0");
+            assert_near(
+                measure_skew(issuer_shares.split_off(1)),
+                get_zipf_skew(population.issuer_count - 1),
+                0.02,
+                "issuer skew",
+            );
+            assert_near(measure_skew(trader_counts), get_zipf_skew(population.trader_count), 0.06, "trader skew");
+            assert_near(
+                f64::from(first_cell_count) / f64::from(SWAP_COUNT),
+                population.cells[0].weight,
+                0.002,
+                "cell weight",
+            );
+        }
+    }
+}
