@@ -122,13 +122,18 @@ pub fn write_operation(output: &mut Vec<u8>, key: StateKey, operation: Operation
 }
 
 /// Reads what [`write_operation`] wrote.
-#[inline]
+#[inline(always)]
 pub fn read_operation<'a>(reader: &mut Reader<'a>) -> Result<(StateKey, Operation<'a>), DecodeError> {
     let header = reader.read_u8()?;
-    let mut key = StateKey::new(reader.read_u8()?, [0; 3]);
-    for part in &mut key.parts[..usize::from(header & 3)] {
-        *part = reader.read_varint()?;
-    }
+    let table = reader.read_u8()?;
+    // Without a loop the parts stay in registers.
+    let parts = match header & 3 {
+        0 => [0; 3],
+        1 => [reader.read_varint()?, 0, 0],
+        2 => [reader.read_varint()?, reader.read_varint()?, 0],
+        _ => [reader.read_varint()?, reader.read_varint()?, reader.read_varint()?],
+    };
+    let key = StateKey::new(table, parts);
     let operation = match header >> 2 {
         0 => Operation::Put(reader.read_bytes()?),
         1 => Operation::Patch(reader.read_bytes()?),

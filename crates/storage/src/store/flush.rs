@@ -7,7 +7,7 @@ use kenvat_protocol::HashMap;
 use kenvat_protocol::codec::{DecodeError, Reader};
 use kenvat_protocol::state::{Operation, StateKey, read_operation};
 
-use super::combiner::Combiner;
+use super::combiner::{Combiner, wrap_value};
 use super::filter::Probe;
 use super::table::Table;
 use super::table_writer::TableWriter;
@@ -21,50 +21,104 @@ pub struct Flush {
     pub older_tables: Vec<Arc<Table>>,
 }
 
-/// An operation and, for a patch, the index of the version that it applies to.
-type Version<'a> = (Operation<'a>, Option<u32>);
+/// The operations on one key from its last put or deletion on.
+struct Group<'a> {
+    first_operation: Operation<'a>,
+    /// The total length of the patches after the first operation.
+    patch_bytes: usize,
+    /// Where the next patch goes in the concatenation buffer. It stays `None` for a superseded group.
+    next_offset: Option<usize>,
+}
+
+struct GroupedOperations<'a> {
+    /// In key order, each with the index of its group.
+    keys: Vec<(StateKey, usize)>,
+    groups: Vec<Group<'a>>,
+    /// The patches after each group's first operation, in log order, each with the index of its group.
+    patches: Vec<(usize, &'a [u8])>,
+}
 
 impl Flush {
     /// Returns `None` if the batches change nothing.
     pub fn run(&self, disk: &Disk) -> Result<Option<Arc<Table>>, StorageError> {
         let batch_bytes: usize = self.batches.iter().map(Bytes::len).sum();
-        let mut versions = Vec::with_capacity(batch_bytes / 64);
-        let newest_versions = self.group_by_key(&mut versions).map_err(super::describe_malformed_batch)?;
-        let mut keys: Vec<_> = newest_versions.into_iter().collect();
-        keys.sort_unstable_by_key(|&(key, _)| key);
-
-        let mut writer = TableWriter::new(self.table_number, batch_bytes / 2);
-        let (mut combiner, mut key_versions) = (Combiner::new(), Vec::new());
-        for (key, newest_index) in keys {
-            let indexes = std::iter::successors(Some(newest_index), |&index| versions[index as usize].1);
-            key_versions.clear();
-            key_versions.extend(indexes.map(|index| versions[index as usize].0));
-            writer.add_operation(key, combiner.combine_versions(&key_versions));
+        let mut grouped = self.group_by_key(batch_bytes).map_err(super::describe_malformed_batch)?;
+        let concatenated = grouped.concatenate_patches();
+        let mut remaining = concatenated.as_slice();
+        let (mut writer, mut combiner) = (TableWriter::new(self.table_number, batch_bytes / 2), Combiner::new());
+        for (key, group_index) in grouped.keys {
+            let Group { first_operation: mut operation, patch_bytes, .. } = grouped.groups[group_index];
+            if patch_bytes > 0 {
+                let patch;
+                (patch, remaining) = remaining.split_at(operation.value().len() + patch_bytes);
+                operation = wrap_value(operation, combiner.compact_patches([patch].into_iter()));
+            }
+            writer.add_operation(key, operation);
         }
         writer.finish_table(disk)
     }
 
-    /// Returns the index of each key's newest version. A key that is deleted and in no older table is dropped at once,
-    /// so short-lived keys are never sorted or written.
-    fn group_by_key<'a>(&'a self, versions: &mut Vec<Version<'a>>) -> Result<HashMap<StateKey, u32>, DecodeError> {
-        let mut newest_versions = HashMap::with_capacity_and_hasher(versions.capacity() / 16, Default::default());
+    /// A key that is deleted and in no older table is dropped at once, so short-lived keys are never sorted or written.
+    fn group_by_key(&self, batch_bytes: usize) -> Result<GroupedOperations<'_>, DecodeError> {
+        let mut group_indexes = HashMap::with_capacity_and_hasher(batch_bytes / 1024, Default::default());
+        let mut groups = Vec::<Group<'_>>::with_capacity(batch_bytes / 128);
+        let mut patches = Vec::with_capacity(batch_bytes / 128);
         for batch in &self.batches {
             let mut reader = Reader::new(batch);
             while !reader.is_empty() {
                 let (key, operation) = read_operation(&mut reader)?;
                 if matches!(operation, Operation::Delete) && !self.may_be_stored(&key) {
-                    newest_versions.remove(&key);
+                    group_indexes.remove(&key);
                     continue;
                 }
-                let previous_index = newest_versions.insert(key, versions.len() as u32);
-                versions.push((operation, previous_index.filter(|_| operation.is_patch())));
+                let group_index = group_indexes.entry(key).or_insert(groups.len());
+                match (groups.get_mut(*group_index), operation) {
+                    (Some(group), Operation::Patch(patch)) if !matches!(group.first_operation, Operation::Delete) => {
+                        group.patch_bytes += patch.len();
+                        patches.push((*group_index, patch));
+                    }
+                    (Some(deleted), Operation::Patch(patch)) => deleted.first_operation = Operation::Put(patch),
+                    (Some(group), _) if group.patch_bytes == 0 => group.first_operation = operation,
+                    _ => {
+                        *group_index = groups.len();
+                        groups.push(Group { first_operation: operation, patch_bytes: 0, next_offset: None });
+                    }
+                }
             }
         }
-        Ok(newest_versions)
+        let mut keys: Vec<_> = group_indexes.into_iter().collect();
+        keys.sort_unstable_by_key(|&(key, _)| key);
+        Ok(GroupedOperations { keys, groups, patches })
     }
 
     fn may_be_stored(&self, key: &StateKey) -> bool {
         let probe = Probe::for_key(key);
         self.older_tables.iter().any(|table| table.may_contain(probe))
+    }
+}
+
+impl GroupedOperations<'_> {
+    /// Returns, in key order, the concatenated values of each group that has patches.
+    ///
+    /// Copying in log order makes every read sequential. Following a list per key would miss the cache at each patch.
+    fn concatenate_patches(&mut self) -> Vec<u8> {
+        let get_length = |group: &Group<'_>| group.first_operation.value().len() + group.patch_bytes;
+        let patched_groups = self.groups.iter().filter(|group| group.patch_bytes > 0);
+        let mut buffer = Vec::with_capacity(patched_groups.map(get_length).sum());
+        for &(_, group_index) in &self.keys {
+            let group = &mut self.groups[group_index];
+            if group.patch_bytes > 0 {
+                buffer.extend_from_slice(group.first_operation.value());
+                group.next_offset = Some(buffer.len());
+                buffer.resize(buffer.len() + group.patch_bytes, 0);
+            }
+        }
+        for &(group_index, patch) in &self.patches {
+            if let Some(offset) = &mut self.groups[group_index].next_offset {
+                buffer[*offset..*offset + patch.len()].copy_from_slice(patch);
+                *offset += patch.len();
+            }
+        }
+        buffer
     }
 }
