@@ -26,6 +26,46 @@ pub fn write_record(patch: &mut Vec<u8>, block_index: u16, word_mask: u16, block
     }
 }
 
+/// One record of a patch.
+#[derive(Clone, Copy, Debug)]
+pub struct Record<'a> {
+    /// Less than [`BLOCKS_PER_PAGE`].
+    pub block_index: usize,
+    word_mask: u16,
+    words: &'a [u8],
+}
+
+impl Record<'_> {
+    /// Writes the record's words into `block`.
+    #[inline]
+    pub fn apply(&self, block: &mut [u8; BLOCK_BYTES]) {
+        if self.word_mask == u16::MAX {
+            return block.copy_from_slice(self.words);
+        }
+        let words = block.as_chunks_mut::<WORD_BYTES>().0;
+        let mut remaining_mask = self.word_mask;
+        for word in self.words.as_chunks::<WORD_BYTES>().0 {
+            words[remaining_mask.trailing_zeros() as usize] = *word;
+            remaining_mask &= remaining_mask - 1;
+        }
+    }
+}
+
+/// Removes the first record from `patch`.
+#[inline]
+pub fn read_record<'a>(patch: &mut &'a [u8]) -> Result<Record<'a>, DecodeError> {
+    let (header, rest) = patch.split_first_chunk::<4>().ok_or(DecodeError::Truncated)?;
+    let header = u32::from_le_bytes(*header);
+    let (block_index, word_mask) = ((header & 0xffff) as usize, (header >> 16) as u16);
+    let words_length = word_mask.count_ones() as usize * WORD_BYTES;
+    let (words, rest) = rest.split_at_checked(words_length).ok_or(DecodeError::Truncated)?;
+    if block_index >= BLOCKS_PER_PAGE {
+        return Err(DecodeError::InvalidValue { field: "block index", value: block_index as u64 });
+    }
+    *patch = rest;
+    Ok(Record { block_index, word_mask, words })
+}
+
 /// Writes `patch` into `page`, and calls `visit_record` with each record's block index and word mask.
 #[inline]
 pub fn apply_patch(
@@ -33,28 +73,10 @@ pub fn apply_patch(
     page: &mut [u8; PAGE_BYTES],
     mut visit_record: impl FnMut(usize, u16),
 ) -> Result<(), DecodeError> {
-    let blocks = page.as_chunks_mut::<BLOCK_BYTES>().0;
     while !patch.is_empty() {
-        let (header, rest) = patch.split_first_chunk::<4>().ok_or(DecodeError::Truncated)?;
-        let header = u32::from_le_bytes(*header);
-        let (block_index, word_mask) = ((header & 0xffff) as usize, (header >> 16) as u16);
-        let data_length = word_mask.count_ones() as usize * WORD_BYTES;
-        let (data, rest) = rest.split_at_checked(data_length).ok_or(DecodeError::Truncated)?;
-        let Some(block) = blocks.get_mut(block_index) else {
-            return Err(DecodeError::InvalidValue { field: "block index", value: block_index as u64 });
-        };
-        if word_mask == u16::MAX {
-            block.copy_from_slice(data);
-        } else {
-            let words = block.as_chunks_mut::<WORD_BYTES>().0;
-            let mut remaining_mask = word_mask;
-            for word in data.as_chunks::<WORD_BYTES>().0 {
-                words[remaining_mask.trailing_zeros() as usize] = *word;
-                remaining_mask &= remaining_mask - 1;
-            }
-        }
-        visit_record(block_index, word_mask);
-        patch = rest;
+        let record = read_record(&mut patch)?;
+        record.apply(&mut page.as_chunks_mut().0[record.block_index]);
+        visit_record(record.block_index, record.word_mask);
     }
     Ok(())
 }

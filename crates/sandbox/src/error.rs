@@ -45,3 +45,15 @@ pub enum Trap {
     #[error("call stack exhausted")]
     StackOverflow,
 }
+
+impl From<wasmparser::BinaryReaderError> for ModuleError {
+    fn from(error: wasmparser::BinaryReaderError) -> Self {
+        Self::Invalid(error.to_string())
+    }
+}
+
+impl TurnFailure {
+    pub(crate) fn from_internal_error(error: impl std::fmt::Display) -> Self {
+        Self::Internal(format!("{error:#}"))
+    }
+}

@@ -1,0 +1,74 @@
+//! A large heap, which has its own mapping and instance. It grows in place, and its turns copy only what they write.
+
+use kenvat_protocol::patch::PAGE_BYTES;
+
+use super::compact::CompactHeap;
+use crate::instance::Instance;
+use crate::layout::Block;
+use crate::memory::GuestMemory;
+use crate::{Module, TurnFailure};
+
+/// The instance, its page tables and the used part of the control memory.
+const OVERHEAD_BYTES: usize = 32 << 10;
+/// The capacity of a change list that is kept after a large batch.
+const RETAINED_CHANGE_COUNT: usize = 4_096;
+
+pub struct MappedHeap {
+    pub instance: Instance,
+    pub memory: GuestMemory,
+    pub changes: ChangeList,
+}
+
+/// Block indexes with masks of their changed words. An index may repeat.
+#[derive(Default)]
+pub struct ChangeList(Vec<(u32, u16)>);
+
+impl MappedHeap {
+    /// Copies `compact_heap`. Success takes over its undrained changes.
+    #[cold]
+    pub fn new(module: &Module, page_count: u32, compact_heap: &mut CompactHeap) -> Result<Box<Self>, TurnFailure> {
+        let mut memory = GuestMemory::new(page_count)?;
+        let instance = Instance::new(module, &mut memory)?;
+        memory.release_transient_pages()?;
+        module.image().copy_to(memory.view().blocks);
+        compact_heap.copy_to(memory.view().blocks);
+        let mut changes = ChangeList::default();
+        compact_heap.drain_changes(|index, word_mask, _| changes.record_change(index, word_mask));
+        Ok(Box::new(Self { instance, memory, changes }))
+    }
+
+    pub fn resident_bytes(&self) -> usize {
+        self.memory.page_count() as usize * PAGE_BYTES + OVERHEAD_BYTES
+    }
+
+    /// Calls `visit` with the index, the changed words and the content of each changed block, in index order.
+    #[inline]
+    pub fn drain_changes(&mut self, mut visit: impl FnMut(u32, u16, &Block)) {
+        self.changes.merge_duplicates();
+        let blocks = self.memory.bytes().as_chunks().0;
+        self.changes.0.drain(..).for_each(|(index, word_mask)| visit(index, word_mask, &blocks[index as usize]));
+        self.changes.0.shrink_to(RETAINED_CHANGE_COUNT);
+    }
+}
+
+impl ChangeList {
+    #[inline]
+    pub fn record_change(&mut self, index: u32, word_mask: u16) {
+        if self.0.len() == self.0.capacity() && self.0.len() >= RETAINED_CHANGE_COUNT {
+            self.merge_duplicates();
+            self.0.reserve(self.0.len());
+        }
+        self.0.push((index, word_mask));
+    }
+
+    fn merge_duplicates(&mut self) {
+        self.0.sort_unstable_by_key(|&(index, _)| index);
+        self.0.dedup_by(|(index, word_mask), (retained_index, retained_mask)| {
+            let is_duplicate = index == retained_index;
+            if is_duplicate {
+                *retained_mask |= *word_mask;
+            }
+            is_duplicate
+        });
+    }
+}

@@ -1,0 +1,176 @@
+//! A vat between turns: its memory, relative to the module's initial image, and its globals.
+
+mod compact;
+mod header;
+mod mapped;
+
+use kenvat_protocol::codec::DecodeError;
+use kenvat_protocol::patch::{BLOCKS_PER_PAGE, PAGE_BYTES, read_record, write_record};
+
+use self::compact::CompactHeap;
+pub(crate) use self::header::HeapHeader;
+use self::mapped::MappedHeap;
+use crate::instance::Instance;
+use crate::layout::Block;
+use crate::memory::get_mapping_count;
+use crate::turn::{Turn, TurnRequest};
+use crate::undo_log::UndoLog;
+use crate::workspace::WorkspaceCache;
+use crate::{Module, TurnFailure, TurnOutcome};
+
+/// Above this, copying the blocks for each turn costs more than a mapping's cache misses (journal/heap-storage.md).
+const MAX_COMPACT_BLOCK_COUNT: usize = 256;
+/// Above this size a heap always gets a mapping.
+const MAX_COMPACT_PAGE_COUNT: u32 = 32;
+/// With this many mappings in the process, smaller heaps stay compact. Each takes 3 of the 65,530 areas that Linux allows.
+const MAX_OPTIONAL_MAPPING_COUNT: usize = 10_000;
+
+/// A part of a checkpoint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HeapChange<'a> {
+    /// The memory size and the globals. It replaces the previous header.
+    Header(&'a [u8]),
+    /// A [patch](kenvat_protocol::patch) that follows the page's previous patches.
+    Page { page_index: u32, patch: &'a [u8] },
+}
+
+enum Storage {
+    Compact(CompactHeap),
+    Mapped(Box<MappedHeap>),
+}
+
+/// The state of one vat.
+pub struct Heap {
+    module: Module,
+    header: HeapHeader,
+    storage: Storage,
+}
+
+impl Heap {
+    /// Returns the module's initial state. It allocates no memory for the heap's content.
+    pub fn new(module: &Module) -> Self {
+        let header = module.initial_header().clone();
+        Self { module: module.clone(), header, storage: Storage::Compact(CompactHeap::default()) }
+    }
+
+    /// Starts to rebuild a heap from its latest `header`, which is empty if none was ever reported. The caller then
+    /// applies the patches of every page.
+    pub fn restore(module: &Module, header: &[u8]) -> Result<Self, DecodeError> {
+        let mut heap = Self::new(module);
+        if !header.is_empty() {
+            heap.header = HeapHeader::decode(header, module.initial_header())?;
+        }
+        Ok(heap)
+    }
+
+    pub fn apply_page_patch(&mut self, page_index: u32, mut patch: &[u8]) -> Result<(), DecodeError> {
+        // Page 0 is scratch memory.
+        if !(1..self.header.page_count).contains(&page_index) {
+            return Err(DecodeError::InvalidValue { field: "heap page index", value: page_index.into() });
+        }
+        while !patch.is_empty() {
+            let record = read_record(&mut patch)?;
+            let block_index = page_index as usize * BLOCKS_PER_PAGE + record.block_index;
+            record.apply(match &mut self.storage {
+                Storage::Compact(heap) => heap.get_block_mut(block_index, self.module.image()),
+                Storage::Mapped(heap) => &mut heap.memory.view().blocks[block_index],
+            });
+        }
+        self.map_if_large();
+        Ok(())
+    }
+
+    pub fn module(&self) -> &Module {
+        &self.module
+    }
+
+    /// The size of the linear memory, which `max_heap_bytes` bounds.
+    pub fn size_bytes(&self) -> u64 {
+        u64::from(self.header.page_count) * PAGE_BYTES as u64
+    }
+
+    /// An upper estimate of the memory that dropping the heap frees.
+    pub fn resident_bytes(&self) -> usize {
+        match &self.storage {
+            Storage::Compact(heap) => heap.resident_bytes(),
+            Storage::Mapped(heap) => heap.resident_bytes(),
+        }
+    }
+
+    /// Returns an error if the turn could not start.
+    #[inline]
+    pub(crate) fn run_turn(
+        &mut self,
+        request: TurnRequest<'_>,
+        workspaces: &mut WorkspaceCache,
+        undo_log: &mut UndoLog,
+    ) -> Result<TurnOutcome, TurnFailure> {
+        let (module, page_count) = (&self.module, self.header.page_count);
+        let outcome = match &mut self.storage {
+            Storage::Compact(heap) => {
+                let (instance, memory) = workspaces.acquire_instance(module, page_count)?;
+                heap.copy_to(memory.view().blocks);
+                let sorted_count = heap.block_count();
+                let record =
+                    |index, word_mask, block: &Block| heap.record_change(sorted_count, index, word_mask, block);
+                let outcome = Turn::run(request, &mut self.header, instance, memory, undo_log, record);
+                heap.sort_blocks(sorted_count);
+                heap.erase_from(memory.view().blocks, module.image());
+                // Releases grown pages early. If that fails, the next use of the workspace retries and reports it.
+                _ = memory.resize(page_count);
+                outcome
+            }
+            Storage::Mapped(heap) => {
+                let MappedHeap { instance, memory, changes } = &mut **heap;
+                if instance.is_superseded(module) {
+                    *instance = Instance::new(module, memory)?;
+                }
+                let record = |index, word_mask, _: &Block| changes.record_change(index, word_mask);
+                Turn::run(request, &mut self.header, instance, memory, undo_log, record)
+            }
+        };
+        self.map_if_large();
+        Ok(outcome)
+    }
+
+    /// Reports and forgets the changes since the last call. `buffer` is working space.
+    #[inline]
+    pub(crate) fn drain_changes(&mut self, buffer: &mut Vec<u8>, mut visit: impl FnMut(HeapChange<'_>)) {
+        buffer.clear();
+        if self.header.take_change(buffer) {
+            visit(HeapChange::Header(buffer));
+            buffer.clear();
+        }
+        let mut page_index = 0;
+        let mut flush_page = |page_index, patch: &mut Vec<u8>| {
+            if !patch.is_empty() {
+                visit(HeapChange::Page { page_index, patch });
+                patch.clear();
+            }
+        };
+        let write_block = |block_index: u32, word_mask, block: &Block| {
+            if block_index / BLOCKS_PER_PAGE as u32 != page_index {
+                flush_page(page_index, buffer);
+                page_index = block_index / BLOCKS_PER_PAGE as u32;
+            }
+            write_record(buffer, (block_index % BLOCKS_PER_PAGE as u32) as u16, word_mask, block);
+        };
+        match &mut self.storage {
+            Storage::Compact(heap) => heap.drain_changes(write_block),
+            Storage::Mapped(heap) => heap.drain_changes(write_block),
+        }
+        flush_page(page_index, buffer);
+    }
+
+    /// Gives a large heap its own mapping. If the operating system refuses, the heap stays compact, which is slower.
+    #[inline]
+    fn map_if_large(&mut self) {
+        if let Storage::Compact(heap) = &mut self.storage
+            && (self.header.page_count > MAX_COMPACT_PAGE_COUNT
+                || heap.block_count() > MAX_COMPACT_BLOCK_COUNT && get_mapping_count() < MAX_OPTIONAL_MAPPING_COUNT)
+            && let Ok(mapped_heap) = MappedHeap::new(&self.module, self.header.page_count, heap)
+        {
+            self.storage = Storage::Mapped(mapped_heap);
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! The functions that instrumentation adds to a module, and the resulting function index space.
+
+use kenvat_protocol::abi::SCRATCH_BYTES;
+use kenvat_protocol::patch::BLOCK_BYTES;
+use wasm_encoder::{BlockType, ValType};
+
+use super::code_writer::{CodeWriter, get_register_argument};
+use super::decode::NumberType;
+use super::parse::ParsedModule;
+use crate::fuel::MAX_UNMETERED_BULK_BYTES;
+use crate::layout::{
+    BLOCK_WRITABLE, CONTROL_MEMORY, FIRST_GLOBAL_REGISTER, GUEST_MEMORY, GUEST_PAGES_PER_CONTROL_PAGE, HostFunction,
+    PAGE_COUNT_REGISTER,
+};
+
+/// In the function index space, helpers follow the host functions and precede the guest's functions.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Helper {
+    /// Calls the turn function with the vat's globals.
+    Enter,
+    MemoryCopy,
+    MemoryFill,
+    MemoryGrow,
+}
+
+/// Translates a function index of the original module.
+pub fn map_function_index(module: &ParsedModule<'_>, function_index: u32) -> u32 {
+    match module.get_defined_index(function_index) {
+        Some(index) => (HostFunction::ALL.len() + Helper::ALL.len() + index) as u32,
+        None => HostFunction::Syscall as u32,
+    }
+}
+
+impl Helper {
+    pub const ALL: [Self; 4] = [Self::Enter, Self::MemoryCopy, Self::MemoryFill, Self::MemoryGrow];
+
+    pub fn function_index(self) -> u32 {
+        HostFunction::ALL.len() as u32 + self as u32
+    }
+
+    /// Returns the parameter and result types.
+    pub fn get_signature(self) -> (&'static [ValType], &'static [ValType]) {
+        match self {
+            Self::Enter => (&[ValType::I32], &[]),
+            Self::MemoryCopy | Self::MemoryFill => (&[ValType::I32; 3], &[]),
+            Self::MemoryGrow => (&[ValType::I32], &[ValType::I32]),
+        }
+    }
+
+    pub fn build_body(self, module: &ParsedModule<'_>) -> CodeWriter {
+        let local_group_count = 0;
+        let mut writer = CodeWriter { bytes: vec![local_group_count], ..CodeWriter::default() };
+        match self {
+            Self::Enter => write_entry(&mut writer, module),
+            Self::MemoryCopy => _ = write_bulk_barrier(&mut writer).sink().memory_copy(GUEST_MEMORY, GUEST_MEMORY),
+            Self::MemoryFill => _ = write_bulk_barrier(&mut writer).sink().memory_fill(GUEST_MEMORY),
+            Self::MemoryGrow => write_growth(&mut writer),
+        }
+        writer.sink().end();
+        writer
+    }
+}
+
+fn write_entry(writer: &mut CodeWriter, module: &ParsedModule<'_>) {
+    let mutable_globals = (0..).zip(&module.globals).filter(|(_, global)| global.is_mutable);
+    let registers = mutable_globals.zip((FIRST_GLOBAL_REGISTER..).map(get_register_argument));
+    let mut sink = writer.sink();
+    for ((global_index, global), register) in registers.clone() {
+        sink.i32_const(0);
+        match global.number_type {
+            NumberType::I32 => sink.i32_load(register),
+            NumberType::I64 => sink.i64_load(register),
+            NumberType::F32 => sink.f32_load(register),
+            NumberType::F64 => sink.f64_load(register),
+        };
+        sink.global_set(global_index);
+    }
+    sink.local_get(0).call(map_function_index(module, module.turn_function));
+    for ((global_index, global), register) in registers {
+        sink.i32_const(0).global_get(global_index);
+        match global.number_type {
+            NumberType::I32 => sink.i64_extend_i32_u(),
+            NumberType::I64 => &mut sink,
+            NumberType::F32 => sink.i32_reinterpret_f32().i64_extend_i32_u(),
+            NumberType::F64 => sink.i64_reinterpret_f64(),
+        };
+        sink.i64_store(register);
+    }
+}
+
+/// Makes the destination range writable and pushes the three parameters. The host is not called for a short range that
+/// starts in a writable block and either fits its window or ends in scratch memory, which is writable from there up.
+fn write_bulk_barrier(writer: &mut CodeWriter) -> &mut CodeWriter {
+    let (destination, source, length) = (0, 1, 2);
+    writer.sink().block(BlockType::Empty).local_get(destination);
+    writer.write_block_state_load();
+    let mut sink = writer.sink();
+    sink.i32_const(BLOCK_WRITABLE.into()).i32_eq().if_(BlockType::Empty);
+    sink.local_get(length).i32_const(BLOCK_BYTES as i32).i32_le_u().br_if(1);
+    sink.local_get(length).i32_const(MAX_UNMETERED_BULK_BYTES as i32).i32_le_u();
+    sink.local_get(destination).local_get(length).i32_add().i32_const(SCRATCH_BYTES as i32).i32_le_u();
+    sink.i32_and().br_if(1).end();
+    sink.local_get(destination).local_get(length).call(HostFunction::PrepareRange as u32).drop().end();
+    sink.local_get(destination).local_get(source).local_get(length);
+    writer
+}
+
+/// Asks the host to grow the heap, then grows the engine's memories to match. They may be large enough already,
+/// because an engine cannot shrink a memory when a turn is undone.
+fn write_growth(writer: &mut CodeWriter) {
+    let mut sink = writer.sink();
+    sink.local_get(0).i32_const(0).call(HostFunction::GrowMemory as u32).i32_wrap_i64();
+    sink.i32_const(0).i32_load(get_register_argument(PAGE_COUNT_REGISTER)).memory_size(GUEST_MEMORY).i32_sub();
+    sink.local_tee(0).i32_const(0).i32_gt_s().if_(BlockType::Empty);
+    sink.local_get(0).memory_grow(GUEST_MEMORY).drop();
+    // The same formula as `get_control_page_count`.
+    sink.memory_size(GUEST_MEMORY).i32_const(GUEST_PAGES_PER_CONTROL_PAGE as i32).i32_div_u().i32_const(1).i32_add();
+    sink.memory_size(CONTROL_MEMORY).i32_sub().memory_grow(CONTROL_MEMORY).drop();
+    sink.end();
+}

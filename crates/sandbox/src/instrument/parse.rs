@@ -1,0 +1,267 @@
+//! Validates a module against the feature allow-list, the limits and the contract ABI.
+
+use kenvat_protocol::abi::{IMPORT_MODULE, MEMORY_EXPORT, SYSCALL_IMPORT, TURN_EXPORT};
+use wasmparser::{
+    ConstExpr, DataKind, DataSectionReader, ElementItems, ElementKind, ElementSectionReader, ExportSectionReader,
+    ExternalKind, FuncType, FuncValidatorAllocations, GlobalSectionReader, ImportSectionReader, MemorySectionReader,
+    Operator, Parser, Payload, TableSectionReader, TypeRef, TypeSectionReader, ValType, ValidPayload, Validator,
+    WasmFeatures,
+};
+
+use super::decode::{Function, NumberType, decode_function};
+use super::image::Image;
+use crate::ModuleError;
+use crate::limits::{self, check_limit};
+
+/// With these features, only stores, `memory.copy`, `memory.fill`, `memory.grow` and `global.set` change an instance.
+/// A new feature needs its writes handled in `decode.rs`.
+const ALLOWED_FEATURES: WasmFeatures = WasmFeatures::FLOATS
+    .union(WasmFeatures::MUTABLE_GLOBAL)
+    .union(WasmFeatures::MULTI_VALUE)
+    .union(WasmFeatures::SIGN_EXTENSION)
+    .union(WasmFeatures::SATURATING_FLOAT_TO_INT)
+    .union(WasmFeatures::BULK_MEMORY_OPT)
+    .union(WasmFeatures::CALL_INDIRECT_OVERLONG);
+
+pub(super) struct Global {
+    pub number_type: NumberType,
+    pub is_mutable: bool,
+    pub initial_bits: u64,
+}
+
+/// A valid contract module. Function indexes are those of the original module.
+#[derive(Default)]
+pub struct ParsedModule<'a> {
+    pub initial_page_count: u32,
+    pub max_page_count: u32,
+    pub(super) code: &'a [u8],
+    pub(super) types: Vec<FuncType>,
+    /// Every import is the syscall function.
+    pub(super) import_count: u32,
+    pub(super) functions: Vec<Function>,
+    pub(super) globals: Vec<Global>,
+    pub(super) table: Vec<Option<u32>>,
+    pub(super) turn_function: u32,
+    data_segments: Vec<(usize, &'a [u8])>,
+    exports: Vec<wasmparser::Export<'a>>,
+    custom_section_count: usize,
+}
+
+impl<'a> ParsedModule<'a> {
+    pub fn parse(code: &'a [u8]) -> Result<Self, ModuleError> {
+        check_limit("size in bytes", code.len(), limits::MAX_MODULE_BYTES)?;
+        if !Parser::is_core_wasm(code) {
+            return Err(ModuleError::Invalid(
+                "the input does not start with the header of a binary core module".into(),
+            ));
+        }
+        let mut module = Self { code, ..Self::default() };
+        let mut validator = Validator::new_with_features(ALLOWED_FEATURES);
+        let mut allocations = FuncValidatorAllocations::default();
+        let mut parser = Parser::new(0);
+        parser.set_features(ALLOWED_FEATURES);
+        for payload in parser.parse_all(code) {
+            let payload = payload?;
+            module.check_section_size(&payload)?;
+            if let ValidPayload::Func(function, body) = validator.payload(&payload)? {
+                let type_index = function.ty;
+                let mut function_validator = function.into_validator(allocations);
+                module.functions.push(decode_function(type_index, &body, &mut function_validator)?);
+                allocations = function_validator.into_allocations();
+            }
+            module.read_section(payload)?;
+        }
+        module.resolve_exports()?;
+        Ok(module)
+    }
+
+    pub fn build_image(&self) -> Result<Image, ModuleError> {
+        Image::from_segments(&self.data_segments, self.initial_page_count)
+    }
+
+    /// Returns the initial bits of the mutable globals.
+    pub fn get_initial_globals(&self) -> impl Iterator<Item = u64> {
+        self.globals.iter().filter(|global| global.is_mutable).map(|global| global.initial_bits)
+    }
+
+    /// Returns the expected time of native compilation in nanoseconds.
+    pub fn estimate_compile_ns(&self) -> u64 {
+        self.functions.iter().map(Function::estimate_compile_ns).sum()
+    }
+
+    /// Returns the index into `functions` of `function_index`, or `None` for an import.
+    pub(super) fn get_defined_index(&self, function_index: u32) -> Option<usize> {
+        function_index.checked_sub(self.import_count).map(|index| index as usize)
+    }
+
+    /// Refuses an oversized section before the validator spends time on it.
+    fn check_section_size(&mut self, payload: &Payload<'_>) -> Result<(), ModuleError> {
+        let (quantity, value, limit) = match payload {
+            Payload::TypeSection(section) => ("type count", section.count(), limits::MAX_TYPE_COUNT),
+            Payload::ImportSection(section) => ("import count", section.count(), limits::MAX_FUNCTION_COUNT),
+            Payload::FunctionSection(section) => ("function count", section.count(), limits::MAX_FUNCTION_COUNT),
+            Payload::GlobalSection(section) => ("global count", section.count(), limits::MAX_GLOBAL_COUNT),
+            Payload::ExportSection(section) => ("export count", section.count(), limits::MAX_EXPORT_COUNT),
+            Payload::ElementSection(section) => ("element segment count", section.count(), limits::MAX_SEGMENT_COUNT),
+            Payload::DataSection(section) => ("data segment count", section.count(), limits::MAX_SEGMENT_COUNT),
+            Payload::CodeSectionStart { size, .. } => ("code size in bytes", *size, limits::MAX_CODE_SECTION_BYTES),
+            Payload::CustomSection(_) => {
+                self.custom_section_count += 1;
+                ("custom section count", self.custom_section_count as u32, limits::MAX_SEGMENT_COUNT)
+            }
+            _ => return Ok(()),
+        };
+        check_limit(quantity, value, limit)
+    }
+
+    fn read_section(&mut self, payload: Payload<'a>) -> Result<(), ModuleError> {
+        match payload {
+            Payload::TypeSection(section) => self.read_types(section),
+            Payload::ImportSection(section) => self.read_imports(section),
+            Payload::TableSection(section) => self.read_table(section),
+            Payload::MemorySection(section) => self.read_memory(section),
+            Payload::GlobalSection(section) => self.read_globals(section),
+            Payload::ExportSection(section) => self.read_exports(section),
+            Payload::ElementSection(section) => self.read_elements(section),
+            Payload::DataSection(section) => self.read_data(section),
+            Payload::StartSection { .. } => {
+                Err(ModuleError::Abi("a start function is not allowed; initialize in the first turn".into()))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn read_types(&mut self, section: TypeSectionReader<'_>) -> Result<(), ModuleError> {
+        for function_type in section.into_iter_err_on_gc_types() {
+            let function_type = function_type?;
+            check_limit("a type with parameter count", function_type.params().len(), limits::MAX_PARAMETER_COUNT)?;
+            check_limit("a type with result count", function_type.results().len(), limits::MAX_RESULT_COUNT)?;
+            self.types.push(function_type);
+        }
+        Ok(())
+    }
+
+    fn read_imports(&mut self, section: ImportSectionReader<'_>) -> Result<(), ModuleError> {
+        let syscall_type = FuncType::new([ValType::I32; 2], [ValType::I64]);
+        for import in section.into_imports() {
+            let import = import?;
+            let has_type = matches!(import.ty, TypeRef::Func(index) if self.types[index as usize] == syscall_type);
+            if !has_type || (import.module, import.name) != (IMPORT_MODULE, SYSCALL_IMPORT) {
+                let name = format!("{:.64}.{:.64}", import.module, import.name);
+                return Err(ModuleError::Abi(format!(
+                    "import {name:?} is not available; the only import is the function \
+                     {IMPORT_MODULE}.{SYSCALL_IMPORT}(i32, i32) -> i64"
+                )));
+            }
+            self.import_count += 1;
+        }
+        Ok(())
+    }
+
+    fn read_table(&mut self, section: TableSectionReader<'_>) -> Result<(), ModuleError> {
+        for table in section {
+            let length = table?.ty.initial;
+            check_limit("table length", length, limits::MAX_TABLE_LENGTH)?;
+            self.table = vec![None; length as usize];
+        }
+        Ok(())
+    }
+
+    fn read_memory(&mut self, section: MemorySectionReader<'_>) -> Result<(), ModuleError> {
+        for memory in section {
+            let memory = memory?;
+            check_limit("initial memory page count", memory.initial, limits::MAX_INITIAL_PAGE_COUNT)?;
+            if memory.initial == 0 {
+                return Err(ModuleError::Abi("the initial memory has 0 pages, but scratch memory needs 1".into()));
+            }
+            self.initial_page_count = memory.initial as u32;
+            self.max_page_count = memory.maximum.map_or(u32::MAX, |maximum| maximum as u32);
+        }
+        Ok(())
+    }
+
+    fn read_globals(&mut self, section: GlobalSectionReader<'_>) -> Result<(), ModuleError> {
+        for global in section {
+            let global = global?;
+            self.globals.push(Global {
+                number_type: NumberType::from_value_type(global.ty.content_type),
+                is_mutable: global.ty.mutable,
+                initial_bits: evaluate_constant(&global.init_expr)?,
+            });
+        }
+        Ok(())
+    }
+
+    fn read_exports(&mut self, section: ExportSectionReader<'a>) -> Result<(), ModuleError> {
+        self.exports = section.into_iter().collect::<Result<_, _>>()?;
+        Ok(())
+    }
+
+    fn read_elements(&mut self, section: ElementSectionReader<'_>) -> Result<(), ModuleError> {
+        for element in section {
+            let element = element?;
+            let (ElementKind::Active { offset_expr, .. }, ElementItems::Functions(items)) =
+                (element.kind, element.items)
+            else {
+                return Err(ModuleError::Invalid(
+                    "only active element segments of function indexes are allowed".into(),
+                ));
+            };
+            let start = evaluate_constant(&offset_expr)? as usize;
+            let (end, length) = (start + items.count() as usize, self.table.len());
+            let slots = self.table.get_mut(start..end).ok_or_else(|| {
+                ModuleError::Invalid(format!("an element segment ends at index {end}, beyond table length {length}"))
+            })?;
+            for (slot, function_index) in slots.iter_mut().zip(items) {
+                *slot = Some(function_index?);
+            }
+        }
+        Ok(())
+    }
+
+    fn read_data(&mut self, section: DataSectionReader<'a>) -> Result<(), ModuleError> {
+        for segment in section {
+            let segment = segment?;
+            let DataKind::Active { offset_expr, .. } = segment.kind else {
+                return Err(ModuleError::Invalid("passive data segments are not allowed".into()));
+            };
+            if !segment.data.is_empty() {
+                self.data_segments.push((evaluate_constant(&offset_expr)? as usize, segment.data));
+            }
+        }
+        Ok(())
+    }
+
+    fn resolve_exports(&mut self) -> Result<(), ModuleError> {
+        let find_export = |name, kind| self.exports.iter().find(|export| export.name == name && export.kind == kind);
+        if find_export(MEMORY_EXPORT, ExternalKind::Memory).is_none() {
+            return Err(ModuleError::Abi(format!("it exports no memory named {MEMORY_EXPORT:?}")));
+        }
+        let turn_type = FuncType::new([ValType::I32], []);
+        let has_turn_type = |index: usize| self.types[self.functions[index].type_index as usize] == turn_type;
+        self.turn_function = find_export(TURN_EXPORT, ExternalKind::Func)
+            .map(|export| export.index)
+            .filter(|&function_index| self.get_defined_index(function_index).is_some_and(has_turn_type))
+            .ok_or_else(|| ModuleError::Abi(format!("it exports no function {TURN_EXPORT}(input_length: i32)")))?;
+        Ok(())
+    }
+}
+
+/// Returns the zero-extended bits of a validated constant expression.
+fn evaluate_constant(expression: &ConstExpr<'_>) -> Result<u64, ModuleError> {
+    match expression.get_operators_reader().read()? {
+        Operator::I32Const { value } => Ok(value.cast_unsigned().into()),
+        Operator::I64Const { value } => Ok(value.cast_unsigned()),
+        Operator::F32Const { value } => Ok(value.bits().into()),
+        Operator::F64Const { value } => Ok(value.bits()),
+        operator => Err(ModuleError::Invalid(format!("constant expression {operator:?} is not a number"))),
+    }
+}
+
+/// Returns the content of the first custom section of `code` that is called `name`.
+pub fn find_custom_section<'a>(code: &'a [u8], name: &str) -> Option<&'a [u8]> {
+    Parser::new(0).parse_all(code).find_map(|payload| match payload {
+        Ok(Payload::CustomSection(section)) if section.name() == name => Some(section.data()),
+        _ => None,
+    })
+}

@@ -1,0 +1,190 @@
+//! The virtual memory in which turns run.
+//!
+//! One mapping holds 4 GiB of guest address space, then a guard region, then the control memory. Only the control
+//! memory and the guest's current pages are accessible, so native code needs no bounds checks.
+#![allow(unsafe_code)]
+
+use std::ops::Range;
+use std::ptr::{self, NonNull};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use kenvat_protocol::abi::SCRATCH_BYTES;
+use kenvat_protocol::patch::PAGE_BYTES;
+use rustix::mm::{self, MapFlags, MprotectFlags, ProtFlags};
+
+use crate::TurnFailure;
+use crate::layout::{BLOCK_MAP_OFFSET, Block, get_control_page_count};
+use crate::limits::MAX_PAGE_COUNT;
+
+/// Maps every block of the 32-bit address space.
+pub const CONTROL_BYTES: usize = get_control_page_count(MAX_PAGE_COUNT + 1) as usize * PAGE_BYTES;
+pub const ADDRESS_SPACE_BYTES: usize = 1 << 32;
+pub const GUARD_BYTES: usize = 32 << 20;
+/// Wasmtime assumes that the control memory has a 4 GiB reservation too, and panics if that overlaps the guest's.
+const CONTROL_OFFSET: usize = ADDRESS_SPACE_BYTES + GUARD_BYTES;
+const MAPPING_BYTES: usize = CONTROL_OFFSET + CONTROL_BYTES;
+const MAPPING_FLAGS: MapFlags = MapFlags::PRIVATE.union(MapFlags::NORESERVE);
+/// From this size on, guest memory asks for huge pages.
+const MIN_HUGE_PAGE_COUNT: u32 = 64;
+
+static MAPPING_COUNT: AtomicUsize = AtomicUsize::new(0);
+
+/// Returns the number of mappings in the process. The operating system limits them per process.
+pub fn get_mapping_count() -> usize {
+    MAPPING_COUNT.load(Ordering::Relaxed)
+}
+
+/// Owns the address range. Instances hold it so that their pointers never dangle.
+pub struct Mapping(NonNull<u8>);
+
+// SAFETY: a `Mapping` gives out only raw pointers, and `munmap` may be called from any thread.
+unsafe impl Send for Mapping {}
+// SAFETY: as above.
+unsafe impl Sync for Mapping {}
+
+impl Mapping {
+    pub fn control_pointer(&self) -> *mut u8 {
+        self.guest_pointer().wrapping_add(CONTROL_OFFSET)
+    }
+
+    pub fn guest_pointer(&self) -> *mut u8 {
+        self.0.as_ptr()
+    }
+}
+
+impl Drop for Mapping {
+    fn drop(&mut self) {
+        // SAFETY: the range is the one that `GuestMemory::new` mapped, and its last user is gone.
+        _ = unsafe { mm::munmap(self.0.as_ptr().cast(), MAPPING_BYTES) };
+        MAPPING_COUNT.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
+/// The exclusive right to access a mapping. Wasm code runs only while its `GuestMemory` is mutably borrowed.
+pub struct GuestMemory {
+    mapping: Arc<Mapping>,
+    /// The exposed address of `mapping`. The copy saves a cache miss per turn.
+    address: usize,
+    page_count: u32,
+}
+
+pub struct MemoryView<'a> {
+    registers: &'a mut [[u8; 8]],
+    pub block_states: &'a mut [u8],
+    pub blocks: &'a mut [Block],
+}
+
+impl GuestMemory {
+    /// Maps `page_count` pages of zeros.
+    pub fn new(page_count: u32) -> Result<Self, TurnFailure> {
+        // SAFETY: the kernel chooses an unused range.
+        let pointer = unsafe { mm::mmap_anonymous(ptr::null_mut(), MAPPING_BYTES, ProtFlags::empty(), MAPPING_FLAGS) };
+        let pointer = pointer.map_err(|error| describe_error("mmap", error))?.cast::<u8>();
+        MAPPING_COUNT.fetch_add(1, Ordering::Relaxed);
+        let mapping = Arc::new(Mapping(NonNull::new(pointer).expect("mmap does not choose address 0")));
+        let mut memory = Self { mapping, address: pointer.expose_provenance(), page_count: 0 };
+        memory.advise_page_size(0..MAPPING_BYTES, false);
+        memory.allow_access(CONTROL_OFFSET..MAPPING_BYTES)?;
+        memory.resize(page_count)?;
+        Ok(memory)
+    }
+
+    pub fn mapping(&self) -> &Arc<Mapping> {
+        &self.mapping
+    }
+
+    /// The number of accessible guest pages.
+    pub fn page_count(&self) -> u32 {
+        self.page_count
+    }
+
+    /// Adds pages of zeros, or releases the pages from `page_count` on.
+    #[inline]
+    pub fn resize(&mut self, page_count: u32) -> Result<(), TurnFailure> {
+        if page_count == self.page_count {
+            return Ok(());
+        }
+        assert!(page_count <= MAX_PAGE_COUNT, "page count {page_count} exceeds the address space");
+        let [old_end, new_end] = [self.page_count, page_count].map(|count| count as usize * PAGE_BYTES);
+        if new_end > old_end {
+            self.allow_access(old_end..new_end)?;
+        } else {
+            self.replace_with_zeros(new_end..old_end, ProtFlags::empty())?;
+        }
+        self.page_count = page_count;
+        if page_count >= MIN_HUGE_PAGE_COUNT {
+            self.advise_page_size(0..CONTROL_OFFSET, true);
+        }
+        Ok(())
+    }
+
+    /// Returns the physical pages of the control memory and the scratch memory, which hold nothing between turns.
+    pub fn release_transient_pages(&mut self) -> Result<(), TurnFailure> {
+        self.replace_with_zeros(CONTROL_OFFSET..MAPPING_BYTES, ProtFlags::READ | ProtFlags::WRITE)?;
+        self.replace_with_zeros(0..SCRATCH_BYTES as usize, ProtFlags::READ | ProtFlags::WRITE)
+    }
+
+    #[inline]
+    pub fn bytes(&self) -> &[u8] {
+        // SAFETY: the pages are accessible, and nothing writes to them while `self` is borrowed.
+        unsafe { std::slice::from_raw_parts(self.get_pointer(0), self.page_count as usize * PAGE_BYTES) }
+    }
+
+    #[inline]
+    pub fn view(&mut self) -> MemoryView<'_> {
+        let ranges = [(0, self.page_count as usize * PAGE_BYTES), (CONTROL_OFFSET, CONTROL_BYTES)];
+        let [guest, control] = ranges.map(|(offset, length)| {
+            // SAFETY: the ranges are accessible and disjoint. Nothing else uses them while `self` is mutably borrowed.
+            unsafe { std::slice::from_raw_parts_mut(self.get_pointer::<u8>(offset), length) }
+        });
+        let (registers, block_states) = control.split_at_mut(BLOCK_MAP_OFFSET);
+        MemoryView { registers: registers.as_chunks_mut().0, block_states, blocks: guest.as_chunks_mut().0 }
+    }
+
+    #[inline]
+    pub fn get_register(&mut self, register: usize) -> i64 {
+        i64::from_le_bytes(self.view().registers[register])
+    }
+
+    #[inline]
+    pub fn set_register(&mut self, register: usize, value: i64) {
+        self.view().registers[register] = value.to_le_bytes();
+    }
+
+    #[inline]
+    fn get_pointer<T>(&self, offset: usize) -> *mut T {
+        ptr::with_exposed_provenance_mut(self.address + offset)
+    }
+
+    fn allow_access(&mut self, range: Range<usize>) -> Result<(), TurnFailure> {
+        // SAFETY: the range lies within the mapping.
+        unsafe { mm::mprotect(self.get_pointer(range.start), range.len(), MprotectFlags::READ | MprotectFlags::WRITE) }
+            .map_err(|error| describe_error("mprotect", error))
+    }
+
+    fn replace_with_zeros(&mut self, range: Range<usize>, protection: ProtFlags) -> Result<(), TurnFailure> {
+        // SAFETY: the range lies within the mapping, and the mutable borrow excludes references into it.
+        unsafe {
+            mm::mmap_anonymous(self.get_pointer(range.start), range.len(), protection, MAPPING_FLAGS | MapFlags::FIXED)
+        }
+        .map_err(|error| describe_error("mmap", error))?;
+        self.advise_page_size(range, false);
+        Ok(())
+    }
+
+    /// Huge pages save TLB misses in a large heap, but would waste 2 MiB on the sparse control memory.
+    #[cfg(target_os = "linux")]
+    fn advise_page_size(&mut self, range: Range<usize>, is_huge: bool) {
+        let advice = if is_huge { mm::Advice::LinuxHugepage } else { mm::Advice::LinuxNoHugepage };
+        // SAFETY: the advice changes no content. It fails harmlessly on a kernel without huge pages.
+        _ = unsafe { mm::madvise(self.get_pointer(range.start), range.len(), advice) };
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    fn advise_page_size(&mut self, _range: Range<usize>, _is_huge: bool) {}
+}
+
+fn describe_error(system_call: &str, error: rustix::io::Errno) -> TurnFailure {
+    TurnFailure::Internal(format!("{system_call} of guest memory with {} mappings: {error}", get_mapping_count()))
+}

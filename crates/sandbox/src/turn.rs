@@ -1,0 +1,237 @@
+//! One running turn: its limits, and what the host can do to the guest.
+
+use std::ops::Range;
+
+use kenvat_protocol::patch::{BLOCK_BYTES, BLOCKS_PER_PAGE, PAGE_BYTES, WORD_BYTES};
+
+use crate::heap::HeapHeader;
+use crate::instance::Instance;
+use crate::layout::{Block, FIRST_GLOBAL_REGISTER, FUEL_REGISTER, HostFunction, PAGE_COUNT_REGISTER, STACK_REGISTER};
+use crate::limits::{MAX_CALL_STACK_BYTES, MAX_HEAP_BYTES};
+use crate::memory::GuestMemory;
+use crate::undo_log::UndoLog;
+use crate::{Trap, TurnFailure, fuel};
+
+/// A long range is saved in steps of this many blocks, so that the undo log never grows far beyond the turn's limits.
+const SAVE_STEP_BLOCKS: usize = 1_024;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TurnLimits {
+    /// One unit is about one Wasm instruction.
+    pub max_fuel: u64,
+    /// Bounds `memory.grow`. It includes the scratch memory.
+    pub max_heap_bytes: u64,
+    /// Bounds the undo log: the 64-byte blocks outside scratch memory that the turn writes, and their successors.
+    pub max_written_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TurnOutcome {
+    /// At most `max_fuel`.
+    pub fuel_used: u64,
+    /// The size of the words that the turn changed. Zero if it failed.
+    pub written_bytes: u64,
+    pub result: Result<(), TurnFailure>,
+}
+
+/// The kernel, as a turn sees it.
+pub trait Host {
+    /// Returns the result of the guest's call. An error fails the turn.
+    fn handle_syscall(&mut self, operation: u32, arguments: u32, guest: &mut Guest<'_>) -> Result<i64, TurnFailure>;
+}
+
+/// The memory and the fuel of the running turn. The host must fail the turn with any error that a method returns.
+pub struct Guest<'a> {
+    memory: &'a mut GuestMemory,
+    undo_log: &'a mut UndoLog,
+    limits: TurnLimits,
+    /// The result of `memory.size`. More pages are accessible if an earlier turn's growth was undone.
+    page_count: u32,
+    /// The maximum that the module declares.
+    max_page_count: u32,
+}
+
+impl Guest<'_> {
+    /// Returns guest memory. It charges no fuel.
+    #[inline]
+    pub fn read(&self, address: u64, length: u64) -> Result<&[u8], TurnFailure> {
+        Ok(&self.memory.bytes()[self.check_bounds(address, length)?])
+    }
+
+    /// Reads little-endian 64-bit words.
+    #[inline]
+    pub fn read_words<const COUNT: usize>(&self, address: u64) -> Result<[u64; COUNT], TurnFailure> {
+        let words = self.read(address, 8 * COUNT as u64)?.as_chunks().0;
+        Ok(std::array::from_fn(|index| u64::from_le_bytes(words[index])))
+    }
+
+    #[inline]
+    pub fn write(&mut self, address: u64, bytes: &[u8]) -> Result<(), TurnFailure> {
+        self.prepare_write(address, bytes.len() as u64)?.copy_from_slice(bytes);
+        Ok(())
+    }
+
+    /// Passes the range through the write barrier, charges for it and returns it.
+    pub fn prepare_write(&mut self, address: u64, length: u64) -> Result<&mut [u8], TurnFailure> {
+        let range = self.check_bounds(address, length)?;
+        self.charge_fuel(length / fuel::BYTES_PER_UNIT)?;
+        if !range.is_empty() {
+            let end_block = range.end.div_ceil(BLOCK_BYTES);
+            for first_block in (range.start / BLOCK_BYTES..end_block).step_by(SAVE_STEP_BLOCKS) {
+                self.prepare_blocks(first_block..end_block.min(first_block + SAVE_STEP_BLOCKS))?;
+            }
+        }
+        Ok(&mut self.memory.view().blocks.as_flattened_mut()[range])
+    }
+
+    #[inline]
+    pub fn charge_fuel(&mut self, fuel: u64) -> Result<(), TurnFailure> {
+        let remaining_fuel = self.memory.get_register(FUEL_REGISTER).saturating_sub_unsigned(fuel);
+        self.memory.set_register(FUEL_REGISTER, remaining_fuel.max(-1));
+        if remaining_fuel < 0 { Err(TurnFailure::OutOfFuel { limit: self.limits.max_fuel }) } else { Ok(()) }
+    }
+
+    #[inline]
+    fn check_bounds(&self, address: u64, length: u64) -> Result<Range<usize>, Trap> {
+        let end = address.checked_add(length).filter(|&end| end <= u64::from(self.page_count) * PAGE_BYTES as u64);
+        Ok(address as usize..end.ok_or(Trap::MemoryOutOfBounds)? as usize)
+    }
+
+    #[inline]
+    fn prepare_blocks(&mut self, blocks: Range<usize>) -> Result<(), TurnFailure> {
+        let get_cost = |undo_log: &UndoLog| {
+            undo_log.saved_block_count() as u64 * fuel::SAVED_BLOCK + (undo_log.scratch_bytes() / BLOCK_BYTES) as u64
+        };
+        let previous_cost = get_cost(self.undo_log);
+        self.undo_log.prepare_blocks(self.memory.view(), blocks);
+        if (self.undo_log.saved_block_count() * BLOCK_BYTES) as u64 > self.limits.max_written_bytes {
+            return Err(TurnFailure::WriteLimitExceeded { limit_bytes: self.limits.max_written_bytes });
+        }
+        self.charge_fuel(get_cost(self.undo_log) - previous_cost)
+    }
+
+    fn grow_memory(&mut self, added_page_count: u32) -> Result<i64, TurnFailure> {
+        let previous_page_count = self.page_count;
+        let page_count = previous_page_count.saturating_add(added_page_count);
+        if page_count > self.max_page_count {
+            return Ok(-1);
+        }
+        if added_page_count > 0 {
+            let requested_bytes = u64::from(page_count) * PAGE_BYTES as u64;
+            let limit_bytes = self.limits.max_heap_bytes.min(MAX_HEAP_BYTES);
+            if requested_bytes > limit_bytes {
+                return Err(TurnFailure::HeapLimitExceeded { requested_bytes, limit_bytes });
+            }
+            self.charge_fuel(fuel::GROWTH + u64::from(added_page_count) * fuel::GROWN_PAGE)?;
+            self.memory.resize(page_count.max(self.memory.page_count()))?;
+            self.page_count = page_count;
+            self.memory.set_register(PAGE_COUNT_REGISTER, page_count.into());
+        }
+        Ok(previous_page_count.into())
+    }
+}
+
+/// What the host functions of an instance operate on.
+pub(crate) struct Turn<'a> {
+    guest: Guest<'a>,
+    host: &'a mut dyn Host,
+    host_failure: Option<TurnFailure>,
+}
+
+/// The parameters of a turn that do not depend on where the heap is stored.
+pub(crate) struct TurnRequest<'a> {
+    pub input_length: u32,
+    pub limits: TurnLimits,
+    pub max_page_count: u32,
+    pub host: &'a mut dyn Host,
+}
+
+impl Turn<'_> {
+    /// Runs a turn in `memory`, which holds the heap that `header` describes. Success updates `header` and calls
+    /// `record_change` with the index, the changed words and the content of each changed block. Failure is undone.
+    #[inline]
+    pub fn run(
+        request: TurnRequest<'_>,
+        header: &mut HeapHeader,
+        instance: &mut Instance,
+        memory: &mut GuestMemory,
+        undo_log: &mut UndoLog,
+        mut record_change: impl FnMut(u32, u16, &Block),
+    ) -> TurnOutcome {
+        let TurnRequest { input_length, limits, max_page_count, host } = request;
+        let initial_fuel = i64::try_from(limits.max_fuel).unwrap_or(i64::MAX);
+        memory.set_register(FUEL_REGISTER, initial_fuel);
+        memory.set_register(STACK_REGISTER, MAX_CALL_STACK_BYTES.into());
+        memory.set_register(PAGE_COUNT_REGISTER, header.page_count.into());
+        for (register, bits) in (FIRST_GLOBAL_REGISTER..).zip(&header.globals) {
+            memory.set_register(register, bits.cast_signed());
+        }
+        undo_log.begin_turn(memory.view());
+
+        let guest = Guest { memory, undo_log, limits, page_count: header.page_count, max_page_count };
+        let mut turn = Turn { guest, host, host_failure: None };
+        let result = instance.call_entry(&mut turn, input_length);
+        let result = turn.resolve_result(result);
+
+        let Guest { memory, undo_log, page_count, .. } = turn.guest;
+        let mut written_bytes = 0;
+        if result.is_ok() {
+            header.update(page_count, |index| memory.get_register(FIRST_GLOBAL_REGISTER + index).cast_unsigned());
+            undo_log.commit_turn(memory.view(), |index, word_mask, block| {
+                written_bytes += u64::from(word_mask.count_ones()) * WORD_BYTES as u64;
+                record_change(index, word_mask, block);
+            });
+        } else {
+            undo_log.undo_turn(memory.view());
+        }
+        let fuel_used = (initial_fuel - memory.get_register(FUEL_REGISTER).max(0)).cast_unsigned();
+        TurnOutcome { fuel_used, written_bytes, result }
+    }
+
+    pub fn memory(&self) -> &GuestMemory {
+        self.guest.memory
+    }
+
+    /// Returns the function's result, or `None` if the engine must abort the turn.
+    #[inline]
+    pub fn call_host(&mut self, function: HostFunction, first: u32, second: u32) -> Option<i64> {
+        self.dispatch_host_call(function, first, second).map_err(|failure| self.host_failure = Some(failure)).ok()
+    }
+
+    /// Bounds are checked before any fuel is charged, because the interpreter traps on the block map load already.
+    #[inline]
+    fn dispatch_host_call(&mut self, function: HostFunction, first: u32, second: u32) -> Result<i64, TurnFailure> {
+        let guest = &mut self.guest;
+        let result = match function {
+            HostFunction::Syscall => self.host.handle_syscall(first, second, guest)?,
+            HostFunction::PrepareStore => {
+                let block = guest.check_bounds(first.wrapping_add(second).into(), 1)?.start / BLOCK_BYTES;
+                guest.prepare_blocks(block..block + 2).map(|()| 0)?
+            }
+            HostFunction::PrepareRange => guest.prepare_write(first.into(), second.into()).map(|_| 0)?,
+            // Nothing may fail between the host's growth and the engine's, or their sizes would differ.
+            HostFunction::GrowMemory => {
+                return guest.charge_fuel(fuel::HOST_CALL).and_then(|()| guest.grow_memory(first));
+            }
+        };
+        guest.charge_fuel(fuel::HOST_CALL)?;
+        Ok(result)
+    }
+
+    /// Replaces the engine's result with the real cause: inserted code reports exhaustion as `unreachable`.
+    #[inline]
+    fn resolve_result(&mut self, engine_result: Result<(), TurnFailure>) -> Result<(), TurnFailure> {
+        self.host_failure.take().map_or(Ok(()), Err)?;
+        self.guest.charge_fuel(0)?;
+        if self.guest.memory.get_register(STACK_REGISTER) < 0 {
+            return Err(Trap::StackOverflow.into());
+        }
+        engine_result?;
+        // After undone growth, the window of the heap's last block reaches into memory that the engine does not guard.
+        let next_block = self.guest.memory.bytes().as_chunks().0.get(self.guest.page_count as usize * BLOCKS_PER_PAGE);
+        match next_block {
+            Some(block) if *block != [0; BLOCK_BYTES] => Err(Trap::MemoryOutOfBounds.into()),
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! The size and content of heaps and checkpoints.
+
+use kenvat_sandbox::{ExecutionMode, Heap, TurnLimits, limits};
+
+use crate::fixture::{LIMITS, MODES, TestVat, assert_memory_eq, build_contract, create_executor};
+
+const INCREMENT_AT_INPUT: &str = "(i32.store (local.get $input) (i32.add (i32.load (local.get $input)) (i32.const 1)))";
+
+#[test]
+fn checkpoint_holds_each_changed_word_once() {
+    for memory in ["(memory 2)", "(memory 200)"] {
+        let body = format!("{INCREMENT_AT_INPUT} (memory.fill (i32.const 90000) (i32.const 0) (i32.const 5000))");
+        let mut executor = create_executor(ExecutionMode::Interpreted);
+        let mut vat = TestVat::new(&executor, &build_contract(memory, &body));
+        for _ in 0..10_000 {
+            assert_eq!(vat.run_turn(&mut executor, 70_000).0.written_bytes, 4);
+        }
+        assert_eq!(vat.save_checkpoint(&mut executor), 8, "one record header and one word");
+        assert_eq!(vat.run_turn(&mut executor, 1_000).0.written_bytes, 0, "scratch memory is not checkpointed");
+        assert_eq!(vat.save_checkpoint(&mut executor), 0);
+        vat.rebuild_heap(&mut executor);
+        assert_eq!(vat.dump_memory(&mut executor)[70_000..70_004], 10_000u32.to_le_bytes());
+    }
+}
+
+#[test]
+fn small_vats_need_no_mapping_and_little_memory() {
+    let mut executor = create_executor(ExecutionMode::Compiled);
+    let code = build_contract("(memory 2)", INCREMENT_AT_INPUT);
+    // More vats than Linux allows mappings.
+    let mut vats: Vec<_> = (0..70_000).map(|_| TestVat::new(&executor, &code)).collect();
+    for vat in &mut vats {
+        assert_eq!(vat.run_turn(&mut executor, 70_000).0.result, Ok(()));
+        assert!(vat.heap.resident_bytes() < 1_024);
+    }
+}
+
+#[test]
+fn write_across_the_old_end_of_memory_is_saved_after_growth() {
+    let body = "(i32.store (local.get $input) (i32.const 1))
+                (drop (memory.grow (i32.const 1)))
+                (i64.store offset=16 (local.get $input) (i64.const -1))";
+    for (mode, page_count) in MODES.into_iter().flat_map(|mode| [1, 2, 63].map(|page_count| (mode, page_count))) {
+        let mut executor = create_executor(mode);
+        let mut vat = TestVat::new(&executor, &build_contract(&format!("(memory {page_count})"), body));
+        assert_eq!(vat.run_turn(&mut executor, (page_count << 16) - 8).0.result, Ok(()));
+        let live_memory = vat.dump_memory(&mut executor);
+        assert_eq!(live_memory[(page_count as usize) << 16..][8..16], [0xff; 8]);
+        vat.rebuild_heap(&mut executor);
+        assert_memory_eq(&vat.dump_memory(&mut executor), &live_memory);
+    }
+}
+
+#[test]
+fn heap_grows_to_the_end_of_the_address_space() {
+    let body = format!(
+        "(drop (memory.grow (i32.sub (i32.const {}) (memory.size))))
+         {INCREMENT_AT_INPUT} (drop (call $syscall (i32.const 4) (local.get $input)))",
+        limits::MAX_PAGE_COUNT
+    );
+    let mut executor = create_executor(ExecutionMode::Compiled);
+    let mut vat = TestVat::new(&executor, &build_contract("(memory 2)", &body));
+    vat.limits = TurnLimits { max_fuel: u64::MAX, max_heap_bytes: u64::MAX, ..LIMITS };
+    let last_word = (limits::MAX_HEAP_BYTES - 4) as u32;
+    assert_eq!(vat.run_turn(&mut executor, last_word).1, [1u32.to_le_bytes()]);
+    vat.rebuild_heap(&mut executor);
+    assert_eq!(vat.run_turn(&mut executor, last_word).1, [2u32.to_le_bytes()]);
+    assert_eq!(vat.heap.size_bytes(), limits::MAX_HEAP_BYTES);
+}
+
+#[test]
+fn restore_refuses_corrupt_headers_and_patches() {
+    let executor = create_executor(ExecutionMode::Interpreted);
+    let module =
+        executor.engine().load_module(&build_contract("(memory 2) (global (mut i32) (i32.const 0))", "")).unwrap();
+    for header in [&[2][..], &[1, 0], &[2, 0, 0], &[0xff, 0xff, 0x7f, 0]] {
+        assert!(Heap::restore(&module, header).is_err(), "header {header:?}");
+    }
+    let mut heap = Heap::restore(&module, &[3, 0]).unwrap();
+    let valid_patch = [0, 0, 1, 0, 1, 2, 3, 4];
+    assert_eq!(heap.apply_page_patch(2, &valid_patch), Ok(()));
+    for (page_index, patch) in [(0, &valid_patch[..]), (3, &valid_patch), (1, &valid_patch[..7]), (1, &[0, 4, 0, 0])] {
+        assert!(heap.apply_page_patch(page_index, patch).is_err(), "page {page_index}, patch {patch:?}");
+    }
+}
