@@ -14,7 +14,7 @@ define_object! {
         fn add_purse(key: u64, purse: &Purse) -> ();
         fn get_purse(key: u32) -> Purse;
         fn get_deposit_facet(key: u32) -> Purse;
-        fn get_balances(start_key: u64, max_count: u32) -> Page<(u64, Amount)>;
+        fn get_balances(cursor: u64, max_count: u32) -> Page<(u64, Amount)>;
     }
 
     pub struct Issuer {

@@ -21,19 +21,22 @@ const BALANCES_PER_CALL: u32 = 64;
 const CONCURRENT_AUDIT_COUNT: usize = 512;
 const MAX_DESCRIPTION_CHARACTERS: usize = 400;
 
-/// Returns the amounts of the trader's purses `keys`, which are ascending, as their ledgers report them.
+/// Returns the amounts of the trader's purses `keys`, as their ledgers report them.
 pub(super) async fn read_purses(trader: &Trader, keys: &[u32]) -> Result<Vec<Amount>> {
+    let (mut listed_amounts, mut next_cursor) = (HashMap::default(), Some(0));
+    // A purse with very many items fails its page, and then the remaining purses are read one at a time.
+    while let Some(cursor) = next_cursor
+        && let Ok(page) = retry_overloaded(|| trader.get_balances(cursor, BALANCES_PER_CALL)).await
+    {
+        listed_amounts.extend(page.entries);
+        next_cursor = page.next;
+    }
     let mut amounts = Vec::with_capacity(keys.len());
-    for keys in keys.chunks(BALANCES_PER_CALL as usize) {
-        // A page can fail or have gaps, under overload or with large purses. Those purses are read one at a time.
-        let page = retry_overloaded(|| trader.get_balances(keys[0].into(), keys.len() as u32)).await;
-        let mut page = HashMap::from_iter(page.map(|page| page.entries).unwrap_or_default());
-        for &key in keys {
-            amounts.push(match page.remove(&key.into()) {
-                Some(amount) => amount,
-                None => read_purse(&retry_overloaded(|| trader.get_purse(key)).await?).await?,
-            });
-        }
+    for &key in keys {
+        amounts.push(match listed_amounts.remove(&u64::from(key)) {
+            Some(amount) => amount,
+            None => read_purse(&retry_overloaded(|| trader.get_purse(key)).await?).await?,
+        });
     }
     Ok(amounts)
 }

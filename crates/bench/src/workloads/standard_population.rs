@@ -3,15 +3,16 @@
 //! Any two of 10,000 issuers must have two traders in common, although a trader has only 54 purses. So the issuers
 //! other than 0 form *blocks* of about 26, and each trader belongs to one *cell*: a pair of blocks, with a purse of
 //! every issuer in both. A swap draws two issuers, and then two traders of a cell that has them. The issuers' skew
-//! already makes cells uneven; the skew within a cell is set so that traders overall are as skewed as the issuers.
+//! makes cells uneven, so each cell gets traders whose Zipf weights add up to about its own.
 
+use std::collections::BinaryHeap;
 use std::ops::Range;
 
 use kenvat_interface::Amount;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use rand_distr::weighted::WeightedAliasIndex;
-use rand_distr::{Distribution, Zipf};
+use rand_distr::Distribution;
+use rand_distr::weighted::{WeightedAliasIndex, WeightedIndex};
 
 use crate::market::{InitialPurse, IssuerKind, IssuerPlan, Population};
 
@@ -36,17 +37,11 @@ pub fn compute_zipf_weights(count: u32, exponent: f64) -> Vec<f64> {
     weights
 }
 
-/// Returns the fraction of the total that the largest twentieth of `weights` has.
-fn measure_skew(mut weights: Vec<f64>) -> f64 {
-    let top_count = weights.len().div_ceil(20);
-    weights.select_nth_unstable_by(top_count - 1, |left, right| right.total_cmp(left));
-    weights[..top_count].iter().sum::<f64>() / weights.iter().sum::<f64>()
-}
-
 pub struct Cell {
     blocks: [u32; 2],
     /// The fraction of swaps between the cell's traders.
     pub weight: f64,
+    pub traders: Vec<u32>,
 }
 
 pub struct StandardPopulation {
@@ -59,9 +54,10 @@ pub struct StandardPopulation {
     issuer_weights: Vec<f64>,
     issuer_distribution: WeightedAliasIndex<f64>,
     block_weights: Vec<f64>,
-    /// Trader `t` is in cell `t % cells.len()`, where it has rank `t / cells.len()`.
     pub cells: Vec<Cell>,
-    cell_exponent: f64,
+    /// For each cell, the distribution of its traders.
+    cell_distributions: Vec<WeightedIndex<f64>>,
+    trader_cells: Vec<usize>,
     trader_weights: Vec<f64>,
 }
 
@@ -80,13 +76,13 @@ impl StandardPopulation {
             issuer_weights,
             block_weights: Vec::new(),
             cells: Vec::new(),
-            cell_exponent: 0.0,
-            trader_weights: Vec::new(),
+            cell_distributions: Vec::new(),
+            trader_cells: Vec::new(),
+            trader_weights: compute_zipf_weights(trader_count, ZIPF_EXPONENT),
         };
         population.block_weights = population.sum_blocks(|weight| weight);
         population.cells = population.create_cells();
-        population.cell_exponent = population.calibrate_cell_exponent();
-        population.trader_weights = population.compute_trader_weights(population.cell_exponent);
+        population.assign_traders();
         population
     }
 
@@ -112,9 +108,7 @@ impl StandardPopulation {
 
     /// Draws two different traders of a cell.
     pub fn draw_traders(&self, cell_index: usize, random: &mut SmallRng) -> [u32; 2] {
-        let ranks =
-            Zipf::new(f64::from(self.count_cell_traders(cell_index)), self.cell_exponent).expect("a cell has traders");
-        let mut draw_trader = || ((ranks.sample(random) as usize - 1) * self.cells.len() + cell_index) as u32;
+        let mut draw_trader = || self.cells[cell_index].traders[self.cell_distributions[cell_index].sample(random)];
         let first = draw_trader();
         loop {
             let second = draw_trader();
@@ -122,10 +116,6 @@ impl StandardPopulation {
                 return [first, second];
             }
         }
-    }
-
-    fn count_cell_traders(&self, cell_index: usize) -> u32 {
-        (self.trader_count - cell_index as u32).div_ceil(self.cells.len() as u32)
     }
 
     fn get_block(&self, issuer: u32) -> u32 {
@@ -155,30 +145,32 @@ impl StandardPopulation {
         let create_cell = |low: usize, high: usize| Cell {
             blocks: [low as u32, high as u32],
             weight: get_ordered_weight(low, high) + get_ordered_weight(high, low),
+            traders: Vec::new(),
         };
         (0..weights.len()).flat_map(|high| (0..high).map(move |low| create_cell(low, high))).collect()
     }
 
-    fn compute_trader_weights(&self, cell_exponent: f64) -> Vec<f64> {
-        let smallest_size = self.count_cell_traders(self.cells.len() - 1);
-        let rank_weights = [0, 1].map(|extra_count| compute_zipf_weights(smallest_size + extra_count, cell_exponent));
-        let get_weight = |trader: usize| {
-            let (rank, cell_index) = (trader / self.cells.len(), trader % self.cells.len());
-            self.cells[cell_index].weight
-                * rank_weights[(self.count_cell_traders(cell_index) - smallest_size) as usize][rank]
-        };
-        (0..self.trader_count as usize).map(get_weight).collect()
-    }
-
-    fn calibrate_cell_exponent(&self) -> f64 {
-        let target_skew = measure_skew(compute_zipf_weights(self.trader_count, ZIPF_EXPONENT));
-        let (mut low, mut high) = (0.0, ZIPF_EXPONENT);
-        for _ in 0..8 {
-            let middle = f64::midpoint(low, high);
-            *(if measure_skew(self.compute_trader_weights(middle)) < target_skew { &mut low } else { &mut high }) =
-                middle;
+    /// Gives every cell two of the least active traders. Then each other trader, most active first, joins the cell that
+    /// is furthest below its weight.
+    fn assign_traders(&mut self) {
+        let to_fixed_point = |weight: f64| (weight * 1e15) as i64;
+        let mut deficits = Vec::from_iter(self.cells.iter().map(|cell| to_fixed_point(cell.weight)));
+        let (other_weights, least_weights) =
+            self.trader_weights.split_at(self.trader_weights.len() - 2 * deficits.len());
+        least_weights.iter().enumerate().for_each(|(index, &weight)| deficits[index / 2] -= to_fixed_point(weight));
+        let mut deficits = BinaryHeap::from_iter(deficits.into_iter().zip(0..));
+        for &weight in other_weights {
+            let mut largest_deficit = deficits.peek_mut().expect("there is a cell");
+            largest_deficit.0 -= to_fixed_point(weight);
+            self.trader_cells.push(largest_deficit.1);
         }
-        high
+        self.trader_cells.extend((0..least_weights.len()).map(|index| index / 2));
+        self.trader_cells.iter().zip(0..).for_each(|(&cell_index, trader)| self.cells[cell_index].traders.push(trader));
+        let create_distribution = |cell: &Cell| {
+            let weights = cell.traders.iter().map(|&trader| self.trader_weights[trader as usize]);
+            WeightedIndex::new(weights).expect("a cell has traders")
+        };
+        self.cell_distributions = self.cells.iter().map(create_distribution).collect();
     }
 
     fn create_amount(&self, trader: u32, issuer: u32, random: &mut SmallRng) -> Amount {
@@ -214,7 +206,7 @@ impl Population for StandardPopulation {
         let count_purses = |trader_count: u32| u64::from(trader_count) * FULL_PURSE_COUNT / FULL_TRADER_COUNT;
         let purse_count = (count_purses(trader + 1) - count_purses(trader)) as usize;
         let [low, high] =
-            self.cells[trader as usize % self.cells.len()].blocks.map(|block| self.list_block_issuers(block));
+            self.cells[self.trader_cells[trader as usize]].blocks.map(|block| self.list_block_issuers(block));
         // A few more purses, which never trade, bring the total to its specified size.
         let other_issuers = (0..self.issuer_count - 1).map(|offset| 1 + (trader + offset) % (self.issuer_count - 1));
         let other_issuers = other_issuers.filter(|issuer| !low.contains(issuer) && !high.contains(issuer));
@@ -232,6 +224,13 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
+
+    /// Returns the fraction of the total that the largest twentieth of `weights` has.
+    fn measure_skew(mut weights: Vec<f64>) -> f64 {
+        let top_count = weights.len().div_ceil(20);
+        weights.select_nth_unstable_by(top_count - 1, |left, right| right.total_cmp(left));
+        weights[..top_count].iter().sum::<f64>() / weights.iter().sum::<f64>()
+    }
 
     fn assert_near(actual: f64, expected: f64, tolerance: f64, subject: &str) {
         assert!((actual - expected).abs() <= tolerance, "{subject} is {actual}, expected {expected}");
@@ -286,7 +285,9 @@ mod tests {
                 0.02,
                 "issuer skew",
             );
-            assert_near(measure_skew(trader_counts), get_zipf_skew(population.trader_count), 0.06, "trader skew");
+            let top_share = trader_counts[0] / f64::from(2 * SWAP_COUNT);
+            assert_near(top_share / population.trader_weights[0], 1.0, 0.2, "the relative share of trader 0");
+            assert_near(measure_skew(trader_counts), get_zipf_skew(population.trader_count), 0.03, "trader skew");
             assert_near(
                 f64::from(first_cell_count) / f64::from(SWAP_COUNT),
                 population.cells[0].weight,

@@ -35,6 +35,9 @@ pub struct SwapOptions {
     /// Size of the market. At 1 it has 370,000 traders, 10,000 issuers, 20,000 agents and 20 million purses
     #[arg(long, value_name = "F", default_value_t = 0.01)]
     pub scale: f64,
+    /// Make each trader await its receipt in a turn of its own, instead of letting the ledger answer the client
+    #[arg(long)]
+    pub await_receipts: bool,
     #[command(flatten)]
     pub load: LoadOptions,
 }
@@ -99,11 +102,10 @@ impl Workload for SwapWorkload {
         let population = &self.population;
         let agent_weights = compute_zipf_weights(population.agent_count(), ZIPF_EXPONENT);
         let Division { cell_owners, agent_owners, shares } = divide_market(population, &agent_weights, generator.count);
-        let select_owned = |count: u32, owners: &[usize]| {
-            Vec::from_iter((0..count).filter(|&index| owners[index as usize % owners.len()] == generator.index))
-        };
-        let traders = select_owned(population.trader_count(), &cell_owners);
-        let agents = select_owned(population.agent_count(), &agent_owners);
+        let cells = population.cells.iter().zip(&cell_owners).filter(|&(_, &owner)| owner == generator.index);
+        let traders = Vec::from_iter(cells.flat_map(|(cell, _)| &cell.traders).copied());
+        let agents = (0..population.agent_count()).filter(|&agent| agent_owners[agent as usize] == generator.index);
+        let agents = Vec::from_iter(agents);
 
         let market = Market::deploy(generator, population).await?;
         let share = market.claim_share(generator, population, &traders, &agents).await?;
@@ -115,6 +117,7 @@ impl Workload for SwapWorkload {
             generator,
             cell_owners,
             agents: WeightedAliasIndex::new(agents.iter().map(|&agent| agent_weights[agent as usize]).collect()).ok(),
+            awaits_receipts: self.options.await_receipts,
             pacer: Pacer::new(&self.options.load, generator, shares[generator.index]),
             random: generator.create_random(),
             offered_items: HashSet::default(),
@@ -130,6 +133,7 @@ struct SwapSource<'a> {
     cell_owners: Vec<usize>,
     /// `None` if the generator has no share of the load.
     agents: Option<WeightedAliasIndex<f64>>,
+    awaits_receipts: bool,
     pacer: Pacer,
     random: SmallRng,
     /// The issuer and id of each item in an unfinished swap.
@@ -174,6 +178,10 @@ fn list_offered_items(sides: &[Side; 2]) -> impl Iterator<Item = (u32, u64)> {
 
 impl OperationSource for SwapSource<'_> {
     const CANCELS_UNMATCHED_OFFERS: bool = true;
+
+    fn get_offer_method(&self) -> &'static str {
+        if self.awaits_receipts { "trade" } else { "make_offer" }
+    }
 
     fn peek_arrival(&mut self, now_us: u64) -> Arrival {
         self.pacer.peek_arrival(now_us, self.in_flight_count)
