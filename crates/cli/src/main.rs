@@ -1,5 +1,6 @@
 //! The `kenvat` command line.
 
+mod call_arguments;
 mod commands;
 mod connection;
 mod objects;

@@ -4,11 +4,12 @@ use std::convert::Infallible;
 use std::fmt;
 use std::str::FromStr;
 
-use anyhow::{Context, Result};
-use kenvat_client::Reference;
+use anyhow::{Context, Result, bail, ensure};
+use kenvat_client::objects::Home;
+use kenvat_client::{Reference, Status};
 use serde_json::{Value, json};
 
-use crate::connection::{Authority, ConnectionArguments};
+use crate::connection::Authority;
 
 /// Names the target of the token itself, usually the account's home.
 const TOKEN_TARGET_NAME: &str = ".";
@@ -30,6 +31,20 @@ pub async fn resolve_name(root: &Reference, name: &str) -> Result<Reference> {
     let method = if name.contains('/') { "lookup" } else { "get_reference" };
     let reply = root.call_json(method, &json!([name])).await.with_context(|| format!("cannot resolve {name:?}"))?;
     Ok(reply.get_reference(0)?)
+}
+
+/// Checks `name` before a call whose result would be lost if the home then refused the name, or would replace another.
+pub async fn check_name_is_free(home: &Home, name: &str) -> Result<()> {
+    let has_valid_characters = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte));
+    ensure!(
+        has_valid_characters && (1..=128).contains(&name.len()) && name != TOKEN_TARGET_NAME,
+        "name {name:?} must have 1 to 128 characters from A-Z a-z 0-9 . _ -"
+    );
+    match home.get_reference(name).await {
+        Err(error) if error.status() == Some(Status::InvalidArgument) => Ok(()),
+        Err(error) => Err(error.into()),
+        Ok(reference) => bail!("name {name:?} already refers to vat {}; choose another, or see `kenvat vat`", reference.vat()),
+    }
 }
 
 /// Reads every page of a built-in list.
@@ -59,20 +74,17 @@ pub struct VatMethod {
 }
 
 impl VatSelector {
-    pub async fn run_in_session<T>(
-        &self,
-        connection: &ConnectionArguments,
-        body: impl AsyncFnOnce(&Reference) -> Result<T>,
-    ) -> Result<T> {
-        let authority = if matches!(self, Self::Id(_)) { Authority::Administrator } else { Authority::Account };
-        connection.run_in_session(authority, body).await
+    pub fn authority(&self) -> Authority {
+        if matches!(self, Self::Id(_)) { Authority::Administrator } else { Authority::Account }
     }
 
     pub async fn call_method(&self, root: &Reference, method: &VatMethod, mut arguments: Vec<Value>) -> Result<Value> {
         match self {
             Self::Name(name) => {
                 let control = resolve_name(root, &get_control_name(name)).await?;
-                call_method(&control, method.by_owner, arguments.into()).await
+                let result = call_method(&control, method.by_owner, arguments.into()).await?;
+control.release()?;
+Ok(result)
             }
             Self::Id(vat) => {
                 arguments.insert(0, json!(vat));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use futures_util::future::join_all;
 use kenvat_client::{Client, ClientError, Token};
 use kenvat_protocol::WorkerId;
@@ -12,6 +12,7 @@ use kenvat_protocol::status::WorkerStatus;
 
 use crate::connection::{Authority, ConnectionArguments};
 
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// A worker that is silent for this long counts as unreachable.
 const WORKER_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -21,9 +22,10 @@ pub struct Operator {
 }
 
 impl Operator {
-    pub async fn connect(connection: &ConnectionArguments) -> Result<Self> {
+    pub fn connect(connection: &ConnectionArguments) -> Result<Self> {
         let (profile, token) = connection.load_profile(Authority::Administrator)?;
-        Ok(Self { client: Client::connect(&profile).await?, token })
+        let options = ClientOptions { request_timeout: REQUEST_TIMEOUT, ..ClientOptions::default() };
+Ok(Self { client: Client::connect_lazily(&profile, options)?, token })
     }
 
     pub async fn send_request(&self, request: OperatorRequest) -> Result<OperatorResponse, ClientError> {
@@ -40,10 +42,10 @@ impl Operator {
         join_all(requests.map(query_worker)).await
     }
 
-    pub async fn get_cluster_map(&self) -> Result<(ClusterSettings, ClusterMap)> {
+    pub async fn get_cluster_map(&self) -> Result<(ClusterSettings, ClusterMap), ClientError> {
         match self.send_request(OperatorRequest::GetClusterMap).await? {
             OperatorResponse::ClusterMap { settings, map, .. } => Ok((settings, map)),
-            _ => bail!("the node answered a request for the cluster map with another kind of response"),
+            _ => Err(ClientError::UnexpectedReply { reason: "the response is not a cluster map".to_owned() }),
         }
     }
 

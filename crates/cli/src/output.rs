@@ -62,9 +62,16 @@ pub fn format_table<const N: usize>(header: [&str; N], rows: impl IntoIterator<I
     table.trim_fmt()
 }
 
-/// Returns text without quotes, an integer of any size as digits, and anything else as JSON.
+/// Returns a table of the fields `keys` of JSON objects.
+pub fn format_records<const N: usize>(keys: [&str; N], records: &[Value]) -> String {
+    let header = keys.map(str::to_uppercase);
+    let rows = records.iter().map(|record| keys.map(|key| format_scalar(&record[key])));
+    format_table(header.each_ref().map(String::as_str), rows)
+}
+
+/// Returns text without quotes, an integer of any size as digits, null as a dash, and anything else as JSON.
 pub fn format_scalar(value: &Value) -> String {
-    let text = value.as_str().or(value["$int"].as_str());
+    let text = value.as_str().or(value["$int"].as_str()).or(value.as_null().map(|()| "-"));
     escape_control_characters(&text.map_or_else(|| value.to_string(), str::to_owned))
 }
 

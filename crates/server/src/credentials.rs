@@ -17,7 +17,7 @@ use rcgen::{
 use ring::hmac;
 use rustls::client::Resumption;
 use rustls::crypto::CryptoProvider;
-use rustls::crypto::ring::{cipher_suite, default_provider};
+use rustls::crypto::ring::cipher_suite;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
@@ -145,6 +145,8 @@ impl TlsMaterial {
 }
 
 /// AES-128-GCM is the cheapest TLS 1.3 suite, and the one that every implementation must support.
-fn build_provider() -> Arc<CryptoProvider> {
-    Arc::new(CryptoProvider { cipher_suites: vec![cipher_suite::TLS13_AES_128_GCM_SHA256], ..default_provider() })
+pub(crate) fn build_provider() -> Arc<CryptoProvider> {
+    #[allow(deprecated, reason = "ring has no post-quantum key exchange")]
+    let defaults = rustls::crypto::ring::default_provider();
+    Arc::new(CryptoProvider { cipher_suites: vec![cipher_suite::TLS13_AES_128_GCM_SHA256], ..defaults })
 }

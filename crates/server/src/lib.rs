@@ -9,6 +9,7 @@ mod credentials;
 mod data_directory;
 mod event_loop;
 mod faults;
+pub mod health;
 mod mailbox;
 mod membership;
 mod network;

@@ -4,14 +4,14 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use kenvat_client::json::parse_integer;
+use kenvat_client::json::convert_integer;
+use kenvat_client::objects::{AccountInfo, Administration};
 use kenvat_client::{Reference, Token};
-use kenvat_protocol::{ShardId, TokenHash};
 use serde_json::{Map, Value, json};
 
 use crate::connection::{Authority, ConnectionArguments};
 use crate::objects::{call_method, list_items};
-use crate::output::{Output, format_scalar, format_table};
+use crate::output::{Output, format_records, format_scalar, format_table};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -54,16 +54,14 @@ struct TokenArguments {
 }
 
 pub async fn run(Arguments { command, connection }: Arguments, output: Output) -> Result<()> {
+let is_new = matches!(command, Command::Create(_));
     let is_own_usage = matches!(command, Command::Usage { name: None });
     let authority = if is_own_usage { Authority::Account } else { Authority::Administrator };
     let run_command = async |root: &Reference| match command {
-        Command::Create(arguments) => deliver_token(root, "create_account", arguments, &connection, output).await,
-        Command::Rotate(arguments) => deliver_token(root, "rotate_token", arguments, &connection, output).await,
+        Command::Create(arguments) | Command::Rotate(arguments) => deliver_token(&Administration(root.clone()), is_new, arguments, &connection, output).await,
         Command::List => {
             let accounts = list_items(root, "list_accounts").await?;
-            let rows =
-                accounts.iter().map(|account| ["name", "account", "shard"].map(|key| format_scalar(&account[key])));
-            output.print_result(&accounts, format_table(["NAME", "ACCOUNT", "SHARD"], rows))
+output.print_result(&accounts, format_records(["name", "account", "shard"], &accounts))
         }
         Command::Usage { name } => print_usage(root, name, output).await,
         Command::Quotas { name, changes } => {
@@ -77,18 +75,19 @@ pub async fn run(Arguments { command, connection }: Arguments, output: Output) -
     connection.run_in_session(authority, run_command).await
 }
 
-/// Calls `create_account` or `rotate_token` with the hash of a new secret. Returns the account and its token.
-pub async fn issue_token(administration: &Reference, method: &str, name: &str) -> Result<(Value, Token)> {
-    let secret: [u8; 32] = rand::random();
-    let token_hash = kenvat_client::json::convert_bytes(&TokenHash::from_secret(&secret).0);
-    let account = call_method(administration, method, json!([name, token_hash])).await?;
-    let shard = parse_integer(&account["shard"]).with_context(|| format!("{method} returned no shard"))?;
-    Ok((account, Token { shard: ShardId(shard), secret }))
+/// Gives the account `name` a new token: its first, or else one that replaces all others.
+pub async fn issue_token(administration: &Administration, name: &str, is_new: bool) -> Result<(AccountInfo, Token)> {
+    if is_new {
+        return Ok(administration.create_account_with_token(name).await?);
+    }
+    let account = administration.find_account(name).await?.with_context(|| format!("no account is named {name:?}"))?;
+    let token = administration.replace_token(account.account).await?;
+    Ok((account, token))
 }
 
 async fn deliver_token(
-    administration: &Reference,
-    method: &str,
+    administration: &Administration,
+    is_new: bool,
     TokenArguments { name, output_profile }: TokenArguments,
     connection: &ConnectionArguments,
     output: Output,
@@ -101,7 +100,8 @@ async fn deliver_token(
         );
     }
     let (profile, _) = connection.load_profile(Authority::Administrator)?;
-    let (mut account, token) = issue_token(administration, method, &name).await?;
+    let (info, token) = issue_token(administration, &name, is_new).await?;
+let mut account = json!({ "account": convert_integer(info.account), "name": name });
     let save_result = output_profile.map(|path| profile.with_token(token).save(&path).map(|()| path)).transpose();
     if let Ok(Some(path)) = &save_result {
         account["profile"] = json!(path);
@@ -118,7 +118,7 @@ async fn print_usage(root: &Reference, name: Option<String>, output: Output) -> 
     let columns = [&report["usage"], &report["quotas"]];
     let resources: BTreeSet<&String> = columns.into_iter().filter_map(Value::as_object).flat_map(Map::keys).collect();
     let rows = resources.into_iter().map(|resource| {
-        let [usage, quota] = columns.map(|column| column.get(resource).map_or("-".to_owned(), format_scalar));
+        let [usage, quota] = columns.map(|column| format_scalar(&column[resource]));
         [resource.clone(), usage, quota]
     });
     output.print_result(&report, format_table(["RESOURCE", "USAGE", "QUOTA"], rows))

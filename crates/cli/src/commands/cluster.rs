@@ -105,7 +105,7 @@ fn create_cluster(arguments: &CreateArguments, output: Output) -> Result<()> {
 }
 
 async fn send_control_request(connection: &ConnectionArguments, request: ControlRequest) -> Result<Operator> {
-    let operator = Operator::connect(connection).await?;
+    let operator = Operator::connect(connection)?;
     operator.send_request(OperatorRequest::Control(request)).await?;
     Ok(operator)
 }
@@ -134,7 +134,7 @@ fn count_replicas(map: &ClusterMap, node: NodeId) -> u64 {
 /// Tells every other worker directly, because the control group may itself be waiting for the node.
 async fn declare_lost(member: &MemberArguments) -> Result<()> {
     let node = NodeId(member.node);
-    let operator = Operator::connect(&member.connection).await?;
+    let operator = Operator::connect(&member.connection)?;
     let (_, map) = operator.get_cluster_map().await?;
     let record = map.get_node(node).with_context(|| format!("the cluster has no node {node}"))?;
     ensure!(

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use kenvat_client::Client;
+use kenvat_client::objects::Administration;
 use kenvat_local_cluster::{LocalCluster, LocalClusterOptions};
 use kenvat_server::DEFAULT_PORT;
 use serde_json::json;
@@ -12,8 +13,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use super::account::issue_token;
 use crate::connection::{DEVELOPER_PROFILE_PATH, get_development_directory};
-use crate::objects::call_method;
-use crate::output::{Output, format_scalar, format_table};
+use crate::output::{Output, format_records};
 
 const ACCOUNT_NAME: &str = "developer";
 const RESTART_CHECK_INTERVAL: Duration = Duration::from_secs(2);
@@ -71,9 +71,9 @@ async fn create_developer_profile(cluster: &LocalCluster) -> Result<()> {
     let profile = cluster.admin_profile();
     let admin_token = profile.token.context("the administrator's profile has no token")?;
     let session = Client::connect(&profile).await?.open_session(&admin_token).await?;
-    let is_new = call_method(&session.root(), "find_account", json!([ACCOUNT_NAME])).await?.is_null();
-    let method = if is_new { "create_account" } else { "rotate_token" };
-    let (_, token) = issue_token(&session.root(), method, ACCOUNT_NAME).await?;
+let administration = Administration(session.root());
+let is_new = administration.find_account(ACCOUNT_NAME).await?.is_none();
+let (_, token) = issue_token(&administration, ACCOUNT_NAME, is_new).await?;
     profile.with_token(token).save(&path)?;
     Ok(session.close().await?)
 }
@@ -88,13 +88,12 @@ fn print_summary(cluster: &LocalCluster, output: Output) -> Result<()> {
         })
     };
     let nodes: Vec<_> = (0..cluster.node_count()).map(describe_node).collect();
-    let rows = nodes.iter().map(|node| ["node", "address", "process_id", "log"].map(|key| format_scalar(&node[key])));
     let (profile, admin_profile) = (cluster.directory().join(DEVELOPER_PROFILE_PATH), cluster.admin_profile_path());
     let text = format!(
         "{}\n\nAccount {ACCOUNT_NAME}: {}\nAdministrator: {}\n\n\
          The cluster is ready, and other kenvat commands use it by default.\n\
          A killed node restarts. Ctrl-C stops the cluster and keeps its data.",
-        format_table(["NODE", "ADDRESS", "PID", "LOG"], rows),
+        format_records(["node", "address", "process_id", "log"], &nodes),
         profile.display(),
         admin_profile.display(),
     );

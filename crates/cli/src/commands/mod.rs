@@ -5,7 +5,7 @@ mod bench;
 mod cluster;
 mod demo;
 mod dev;
-mod node;
+mod node;mod audit;mod build;mod call;mod deploy;mod describe;mod logs;mod new;mod status;mod vat;
 
 use anyhow::Result;
 
@@ -19,6 +19,24 @@ pub enum Command {
     Bench(Box<bench::Arguments>),
     /// Run a persistent local cluster for development
     Dev(dev::Arguments),
+    /// Create a contract project
+    New(new::Arguments),
+    /// Compile a contract project to a module
+    Build(build::Arguments),
+    /// Start a contract in a new vat
+    Deploy(deploy::Arguments),
+    /// Call a method, and print its result
+    Call(call::Arguments),
+    /// Show a vat's identity and methods
+    Describe(describe::Arguments),
+    /// Print a vat's log
+    Logs(logs::Arguments),
+    /// List, upgrade, suspend or delete vats
+    Vat(vat::Arguments),
+    /// Show what is unavailable, why, and what fixes it
+    Status(status::Arguments),
+    /// Check each issuer's total against its purses and holds
+    Audit(audit::Arguments),
     /// Manage accounts, their tokens and their quotas
     Account(account::Arguments),
     /// Create a cluster, or change its membership
@@ -34,7 +52,7 @@ impl Command {
             Self::Demo => block_on(demo::run(output)),
             Self::Bench(arguments) => block_on(bench::run(*arguments, output)),
             Self::Dev(arguments) => block_on(dev::run(arguments, output)),
-            Self::Account(arguments) => block_on(account::run(arguments, output)),
+Self::New(arguments) => new::run(arguments, output),Self::Build(arguments) => build::run(arguments, output),Self::Deploy(arguments) => block_on(deploy::run(arguments, output)),Self::Call(arguments) => block_on(call::run(arguments, output)),Self::Describe(arguments) => block_on(describe::run(arguments, output)),Self::Logs(arguments) => block_on(logs::run(arguments, output)),Self::Vat(arguments) => block_on(vat::run(arguments, output)),Self::Status(arguments) => block_on(status::run(arguments, output)),Self::Audit(arguments) => block_on(audit::run(arguments, output)),Self::Account(arguments) => block_on(account::run(arguments, output)),
             Self::Cluster(command) => block_on(cluster::run(command, output)),
             Self::Node(arguments) => node::run(arguments, output),
         }

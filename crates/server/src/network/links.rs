@@ -36,8 +36,7 @@ const MAX_READS_PER_ITERATION: usize = 8;
 struct Link {
     /// `None` between attempts.
     stream: Option<FrameStream>,
-    /// `Some` while the link is open. A hello of this attempt or an earlier one is stale.
-    peer_last_dial: Option<DialId>,
+    is_open: bool,
     /// When the current attempt started or, on an open link, when the last frame passed.
     last_activity: Timestamp,
     next_check: Timestamp,
@@ -48,12 +47,8 @@ struct Link {
 }
 
 impl Link {
-    fn is_open(&self) -> bool {
-        self.peer_last_dial.is_some()
-    }
-
     fn is_awaiting_reply(&self) -> bool {
-        !self.is_open() && self.stream.as_ref().is_some_and(|stream| !stream.tls().is_handshaking())
+        !self.is_open && self.stream.as_ref().is_some_and(|stream| !stream.tls().is_handshaking())
     }
 }
 
@@ -62,6 +57,8 @@ pub(super) struct Links {
     registry: Registry,
     failure_timeout: Duration,
     links: HashMap<WorkerId, Link>,
+    /// A hello of this attempt or an earlier one is stale. It outlives the link, because the hello may do so too.
+    peer_last_dials: HashMap<WorkerId, DialId>,
     readable: Vec<WorkerId>,
     unflushed: HashSet<WorkerId>,
     /// No link's `next_check` is earlier.
@@ -77,7 +74,7 @@ impl Links {
             registry,
             failure_timeout,
             links: HashMap::default(),
-            readable: Vec::new(),
+peer_last_dials: HashMap::default(),readable: Vec::new(),
             unflushed: HashSet::default(),
             next_check: Timestamp::MAX,
             dialer,
@@ -86,7 +83,7 @@ impl Links {
     }
 
     pub fn count_open_links(&self) -> usize {
-        self.links.values().filter(|link| link.is_open()).count()
+        self.links.values().filter(|link| link.is_open).count()
     }
 
     pub fn next_deadline(&self) -> Timestamp {
@@ -99,13 +96,13 @@ impl Links {
             self.next_check = Timestamp::ZERO;
             Link::default()
         });
-        match (&mut link.stream, link.peer_last_dial) {
-            (Some(stream), Some(_)) if stream.unsent_bytes() < MAX_UNSENT_BYTES => {
+        match (&mut link.stream, link.is_open) {
+            (Some(stream), true) if stream.unsent_bytes() < MAX_UNSENT_BYTES => {
                 stream.queue_frame(frame);
                 link.last_activity = now;
                 self.unflushed.insert(peer);
             }
-            (_, None) if link.queued_bytes < MAX_QUEUED_BYTES => {
+            (_, false) if link.queued_bytes < MAX_QUEUED_BYTES => {
                 link.queued_bytes += frame.len();
                 link.queued_frames.push(frame.to_vec());
             }
@@ -125,7 +122,7 @@ impl Links {
     pub fn add_connection(&mut self, hello: PeerHello, mut stream: FrameStream, now: Timestamp) -> io::Result<()> {
         let peer = hello.from;
         let link = self.links.get(&peer);
-        let known_dial = link.and_then(|link| link.peer_last_dial);
+        let known_dial = self.peer_last_dials.get(&peer);
         let has_restarted = known_dial.is_some_and(|dial| dial.incarnation != hello.dial.incarnation);
         let is_stale = !has_restarted && known_dial.is_some_and(|dial| hello.dial.sequence <= dial.sequence);
         if is_stale || (self.worker < peer && link.is_some_and(Link::is_awaiting_reply)) {
@@ -133,11 +130,11 @@ impl Links {
             stream.finish();
             return Ok(());
         }
-        stream.queue_frame(&encode_value(&PeerReply::Accepted { last_dial: self.dialer.last_dial() }));
-        self.attach_stream(peer, stream, now)?;
-        if has_restarted {
+        if has_restarted && link.is_some_and(|link| link.is_open) {
             self.events.push(NetworkEvent::LinkClosed(peer));
         }
+        stream.queue_frame(&encode_value(&PeerReply::Accepted { last_dial: self.dialer.last_dial() }));
+        self.attach_stream(peer, stream, now)?;
         self.open_link(peer, hello.dial);
         Ok(())
     }
@@ -181,7 +178,7 @@ impl Links {
             let Some(stream) = &mut link.stream else { return Ok(ReadOutcome::Finished) };
             let Some(frame) = stream.pop_frame() else { break };
             link.last_activity = now;
-            if link.is_open() {
+            if link.is_open {
                 self.events.push(NetworkEvent::PeerFrame(peer, frame));
                 continue;
             }
@@ -193,7 +190,7 @@ impl Links {
             }
         }
         if let Ok(ReadOutcome::Finished) = outcome {
-            ensure!(self.links[&peer].is_open(), "the peer closed the connection without a reply");
+            ensure!(self.links[&peer].is_open, "the peer closed the connection without a reply");
             self.links.remove(&peer);
         }
         Ok(outcome?)
@@ -213,7 +210,7 @@ impl Links {
         let link = self.links.entry(peer).or_default();
         let timeout = match &link.stream {
             None => return self.dial_link(peer, map, now),
-            Some(_) if link.is_open() => IDLE_TIMEOUT,
+            Some(_) if link.is_open => IDLE_TIMEOUT,
             Some(stream) if stream.is_connected() => HANDSHAKE_TIMEOUT,
             Some(_) => CONNECT_TIMEOUT,
         };
@@ -221,7 +218,7 @@ impl Links {
         if now < link.next_check {
             return Ok(());
         }
-        let stream = link.stream.take().filter(|_| link.is_open());
+        let stream = link.stream.take().filter(|_| link.is_open);
         stream.ok_or_else(|| anyhow!("no answer within {timeout:?}"))?.finish();
         self.links.remove(&peer);
         Ok(())
@@ -259,7 +256,8 @@ impl Links {
         let stream = link.stream.as_mut().expect("a link opens on its attached stream");
         mem::take(&mut link.queued_frames).iter().for_each(|frame| stream.queue_frame(frame));
         link.queued_bytes = 0;
-        link.peer_last_dial = Some(peer_last_dial);
+        link.is_open = true;
+self.peer_last_dials.insert(peer, peer_last_dial);
         if mem::take(&mut link.failure_count) > 0 {
             info!(%peer, "link restored");
         }

@@ -1,0 +1,68 @@
+//! The arguments of a contract's method, as typed on a command line.
+
+use anyhow::{Result, bail};
+use kenvat_client::Reference;
+use serde_json::{Value, json};
+
+use crate::objects::resolve_name;
+
+#[derive(clap::Args)]
+pub struct CallArguments {
+    /// One JSON value each. A word that starts with a letter is text, and @NAME or {"$ref":"NAME"} is a reference
+    #[arg(value_name = "ARGUMENT", value_parser = parse_argument, allow_negative_numbers = true)]
+    values: Vec<Value>,
+}
+
+impl CallArguments {
+    /// Returns the JSON array of arguments, with each named reference replaced by its slot in the session of `root`.
+    pub async fn resolve_references(self, root: &Reference) -> Result<Value> {
+        let mut arguments = Value::Array(self.values);
+        let mut pending = vec![&mut arguments];
+        while let Some(value) = pending.pop() {
+            if let Some(name) = value.get("$ref").and_then(Value::as_str) {
+                value["$ref"] = resolve_name(root, name).await?.slot().into();
+                continue;
+            }
+            match value {
+                Value::Array(elements) => pending.extend(elements),
+                Value::Object(fields) => pending.extend(fields.values_mut()),
+                _ => {}
+            }
+        }
+        Ok(arguments)
+    }
+}
+
+/// Anything that may be mistyped JSON, such as `1,000` or `{a:1}`, is an error rather than text.
+fn parse_argument(text: &str) -> Result<Value> {
+    if let Some(name) = text.strip_prefix('@') {
+        return Ok(json!({ "$ref": name }));
+    }
+    match serde_json::from_str(text) {
+        Err(_) if text.is_empty() || text.starts_with(char::is_alphabetic) => Ok(text.into()),
+        Err(error) => bail!("invalid JSON ({error}); to pass it as text, put it in double quotes"),
+        Ok(value) => Ok(value),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parses_json_words_and_references() {
+        for (text, expected) in [
+            ("18446744073709551615", json!(u64::MAX)),
+            ("-5", json!(-5)),
+            ("true", json!(true)),
+            ("front row", json!("front row")),
+            ("\"7\"", json!("7")),
+            ("@shop/till", json!({ "$ref": "shop/till" })),
+        ] {
+            assert_eq!(parse_argument(text).unwrap(), expected);
+        }
+        for ambiguous_text in ["1,000", "{a:1}", "[1", "007"] {
+            assert!(parse_argument(ambiguous_text).is_err(), "{ambiguous_text}");
+        }
+    }
+}

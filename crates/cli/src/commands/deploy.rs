@@ -1,0 +1,67 @@
+//! `kenvat deploy`: spawns a vat and names it.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use kenvat_client::Reference;
+use kenvat_client::json::{convert_bytes, convert_integer};
+use kenvat_client::objects::{Home, SpawnedVat};
+use kenvat_protocol::CodeHash;
+use serde_json::json;
+
+use super::build::load_module;
+use crate::call_arguments::CallArguments;
+use crate::connection::{Authority, ConnectionArguments};
+use crate::objects::{VatSelector, check_name_is_free, get_control_name};
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Name for the vat's root object in the account's home
+    name: String,
+    /// A project directory to build, or a .wasm file
+    #[arg(default_value = ".")]
+    source: PathBuf,
+    #[command(flatten)]
+    start_arguments: CallArguments,
+    /// Allow `kenvat vat upgrade`. Every holder of a reference can see this
+    #[arg(long)]
+    upgradable: bool,
+    /// Publish the root object in the directory, where every account can call it
+    #[arg(long)]
+    publish: bool,
+    /// Shard for the vat [default: the shards in rotation]
+    #[arg(long)]
+    shard: Option<u32>,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+pub async fn run(arguments: Arguments, output: Output) -> Result<()> {
+    let Arguments { name, source, start_arguments, upgradable, publish, shard, connection } = arguments;
+    ensure!(matches!(name.parse()?, VatSelector::Name(_)), "name {name} would be mistaken for a vat id");
+    let code = load_module(&source)?;
+    let deploy = async |root: &Reference| {
+        let _progress = output.start_progress("Deploying", None);
+        let (home, control_name) = (Home(root.clone()), get_control_name(&name));
+        check_name_is_free(&home, &name).await?;
+        check_name_is_free(&home, &control_name).await?;
+        let arguments = start_arguments.resolve_references(root).await?;
+        let options = json!({ "code": convert_bytes(&code), "arguments": arguments, "upgradable": upgradable, "shard": shard });
+        let vat: SpawnedVat = root.call_json("spawn", &json!([options])).await?.decode()?;
+        // Both calls are sent before either is awaited, so that an interruption cannot leave only one name.
+        let (saves_control, saves_root) = (home.set_reference(&control_name, &vat.control.0), home.set_reference(&name, &vat.root));
+        let vat_id = vat.root.vat();
+        saves_control.await.and(saves_root.await).with_context(|| format!("vat {vat_id} was created, but not named"))?;
+        let path = if publish { Some(home.publish(&name, &vat.root).await?) } else { None };
+        Ok((vat_id, path))
+    };
+    let (vat, path) = connection.run_in_session(Authority::Account, deploy).await?;
+
+    let publication = path.as_ref().map(|path| format!(", published as {path}")).unwrap_or_default();
+    let code_hash = CodeHash::from_code(&code).to_string();
+    output.print_result(
+        &json!({ "name": name, "vat": convert_integer(vat.0), "shard": vat.shard(), "code_hash": code_hash, "path": path }),
+        format!("Deployed {name} as vat {vat} on shard {}{publication}.", vat.shard()),
+    )
+}

@@ -1,0 +1,74 @@
+//! `kenvat describe`: what the kernel attests about a vat, and the interface that its module declares.
+
+use anyhow::Result;
+use kenvat_client::Reference;
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use crate::connection::ConnectionArguments;
+use crate::objects::{VatSelector, call_method, resolve_name};
+use crate::output::{Output, escape_control_characters, format_scalar};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A name in the account's home, a published ACCOUNT/NAME, or for administrators a vat id
+    target: VatSelector,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+/// One line of the `kenvat.interface` section, as the SDK writes it.
+#[derive(Deserialize)]
+struct Method {
+    interface: String,
+    method: String,
+    parameters: Vec<Parameter>,
+    result: String,
+    #[serde(default)]
+    doc: String,
+}
+
+#[derive(Deserialize)]
+struct Parameter {
+    name: String,
+    r#type: String,
+}
+
+pub async fn run(Arguments { target, connection }: Arguments, output: Output) -> Result<()> {
+    let describe = async |root: &Reference| match &target {
+        VatSelector::Id(vat) => call_method(root, "describe_vat", json!([vat])).await,
+        VatSelector::Name(name) => {
+            call_method(root, "describe", json!([{ "$ref": resolve_name(root, name).await?.slot() }])).await
+        }
+    };
+    let description = connection.run_in_session(target.authority(), describe).await?;
+    output.print_result(&description, format_description(&description))
+}
+
+fn format_description(description: &Value) -> String {
+    let fields = [description, &description["details"]].into_iter().filter_map(Value::as_object).flatten();
+    let shown_fields = fields.filter(|(key, value)| !value.is_null() && !["interface", "details"].contains(&key.as_str()));
+    let mut lines: Vec<String> = shown_fields.map(|(key, value)| format!("{key}: {}", format_scalar(value))).collect();
+    let interface_lines = format_interface(description["interface"].as_str().unwrap_or_default());
+    lines.extend(interface_lines.iter().map(|line| escape_control_characters(line)));
+    lines.join("\n")
+}
+
+/// The section is the contract's own text, so a line in any other format is shown as it is.
+fn format_interface(section: &str) -> Vec<String> {
+    let (mut lines, mut current_interface) = (Vec::new(), String::new());
+    for line in section.lines() {
+        let Ok(Method { interface, method, parameters, result, doc }) = serde_json::from_str(line) else {
+            lines.push(format!("  {line}"));
+            continue;
+        };
+        if interface != current_interface {
+            lines.extend([String::new(), format!("interface {interface}")]);
+            current_interface = interface;
+        }
+        let parameters: Vec<_> = parameters.iter().map(|entry| format!("{}: {}", entry.name, entry.r#type)).collect();
+        lines.push(format!("  {method}({}) -> {result}", parameters.join(", ")));
+        lines.extend((!doc.is_empty()).then(|| format!("      {doc}")));
+    }
+    lines
+}

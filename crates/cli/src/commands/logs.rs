@@ -1,0 +1,62 @@
+//! `kenvat logs`: a vat's recent log lines and turn failures.
+
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result};
+use kenvat_client::Reference;
+use kenvat_client::json::parse_integer;
+use serde_json::Value;
+
+use crate::connection::ConnectionArguments;
+use crate::objects::{VatMethod, VatSelector};
+use crate::output::{Output, format_scalar};
+
+const GET_LOGS: VatMethod = VatMethod { by_owner: "get_logs", by_administrator: "get_vat_logs" };
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A deployed name, or for administrators a vat id
+    vat: VatSelector,
+    /// Keep printing new lines
+    #[arg(long, short)]
+    follow: bool,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+pub async fn run(Arguments { vat, follow, connection }: Arguments, output: Output) -> Result<()> {
+    let print_logs = async |root: &Reference| {
+        let mut last_index = Value::Null;
+        loop {
+            let page = vat.call_method(root, &GET_LOGS, vec![last_index.clone()]).await?;
+            for entry in page.as_array().context("get_logs returned no list")? {
+                output.print_result(entry, format_entry(entry))?;
+                last_index = entry["index"].clone();
+            }
+            if !follow {
+                return Ok(());
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    };
+    // Ctrl-C is the normal end of `--follow`.
+    let print_until_interrupted = async |root: &Reference| {
+        tokio::select! {
+            result = print_logs(root) => result,
+            result = tokio::signal::ctrl_c() => Ok(result?),
+        }
+    };
+    connection.run_in_session(vat.authority(), print_until_interrupted).await
+}
+
+fn format_entry(entry: &Value) -> String {
+    let time = SystemTime::UNIX_EPOCH + Duration::from_micros(parse_integer(&entry["time_us"]).unwrap_or_default());
+    let level = match entry["level"].as_u64() {
+        Some(1) => "ERROR",
+        Some(2) => "WARN",
+        Some(3) => "INFO",
+        _ => "DEBUG",
+    };
+    format!("{} {level:5} {}", humantime::format_rfc3339_millis(time), format_scalar(&entry["text"]))
+}

@@ -1,0 +1,230 @@
+//! Explains a cluster's condition from its map and the statuses of the workers that answered.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::{self, Display};
+
+use kenvat_protocol::cluster::{ClusterMap, ClusterSettings, NodeRecord, NodeState, Placement};
+use kenvat_protocol::status::{ReplicaRole, ReplicaStatus, WorkerStatus};
+use kenvat_protocol::{NodeId, ShardId, WorkerId};
+use serde::Serialize;
+
+const MAX_LISTED_ID_COUNT: usize = 12;
+
+/// Ordered from best to worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Condition {
+    Healthy,
+    /// Serving, but with less redundancy than it should have, or with an alarm.
+    Degraded,
+    Unavailable,
+}
+
+#[derive(Debug, Serialize)]
+pub struct ClusterHealth {
+    /// That of the worst problem.
+    pub condition: Condition,
+    pub map_version: u64,
+    pub nodes: Vec<NodeHealth>,
+    /// Starts with the control group.
+    pub shards: Vec<ShardHealth>,
+    /// Worst first.
+    pub problems: Vec<Problem>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct NodeHealth {
+    pub node: NodeId,
+    pub address: String,
+    pub machine: String,
+    pub state: NodeState,
+    pub is_reachable: bool,
+    pub leader_count: usize,
+    pub replica_count: usize,
+    pub vat_count: u64,
+    pub resident_bytes: u64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct ShardHealth {
+    pub shard: ShardId,
+    pub condition: Condition,
+    pub leader: Option<WorkerId>,
+    pub replicas: Vec<WorkerId>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Problem {
+    pub condition: Condition,
+    pub summary: String,
+    pub cause: String,
+    pub remedy: String,
+}
+
+/// Why a shard is not healthy. Shards with equal causes are reported together.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum ShardCause {
+    /// A restarted replica may not vote until these unreachable nodes have answered.
+    RejoinBlocked(BTreeSet<NodeId>),
+    QuorumLost(BTreeSet<NodeId>),
+    NoLeader,
+    ReplicasUnreachable(BTreeSet<NodeId>),
+    CatchingUp,
+}
+
+impl Display for Condition {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+impl ClusterHealth {
+    /// A worker with no entry in `statuses` counts as unreachable.
+    pub fn diagnose(settings: &ClusterSettings, map: &ClusterMap, statuses: &[WorkerStatus]) -> Self {
+        let workers: BTreeMap<WorkerId, &WorkerStatus> = statuses.iter().map(|status| (status.worker, status)).collect();
+        let nodes: Vec<NodeHealth> = map.members().map(|record| summarize_node(record, &workers)).collect();
+        let mut shards = Vec::new();
+        let mut shards_by_cause: BTreeMap<(Condition, ShardCause), Vec<ShardId>> = BTreeMap::new();
+        for (shard, placement) in map.shards() {
+            let (health, cause) = diagnose_shard(shard, placement, &workers);
+            if let Some(cause) = cause {
+                shards_by_cause.entry((health.condition, cause)).or_default().push(shard);
+            }
+            shards.push(health);
+        }
+
+        let mut problems = Vec::from_iter(map.placements.is_empty().then(|| explain_formation(settings, &nodes)));
+        problems.extend(nodes.iter().filter(|node| !node.is_reachable).map(explain_unreachable_node));
+        problems.extend(shards_by_cause.iter().map(|((condition, cause), shards)| explain_shards(*condition, cause, shards)));
+        problems.extend(statuses.iter().flat_map(explain_alarms));
+        problems.sort_by_key(|problem| std::cmp::Reverse(problem.condition));
+        let condition = problems.first().map_or(Condition::Healthy, |problem| problem.condition);
+        Self { condition, map_version: map.version, nodes, shards, problems }
+    }
+}
+
+/// Joins the first few `ids` with commas.
+pub fn format_ids(ids: impl IntoIterator<Item = impl Display>) -> String {
+    let ids: Vec<String> = ids.into_iter().map(|id| id.to_string()).collect();
+    match ids.split_at_checked(MAX_LISTED_ID_COUNT) {
+        Some((listed, omitted @ [_, ..])) => format!("{} and {} more", listed.join(", "), omitted.len()),
+        _ => ids.join(", "),
+    }
+}
+
+fn summarize_node(record: &NodeRecord, workers: &BTreeMap<WorkerId, &WorkerStatus>) -> NodeHealth {
+    let statuses: Vec<_> = record.workers().filter_map(|worker| workers.get(&worker)).collect();
+    let led_shards = statuses.iter().flat_map(|status| &status.shards);
+    NodeHealth {
+        node: record.id,
+        address: record.descriptor.address.clone(),
+        machine: record.descriptor.machine.clone(),
+        state: record.state,
+        is_reachable: statuses.len() == usize::from(record.descriptor.worker_count),
+        leader_count: led_shards.clone().count(),
+        replica_count: statuses.iter().map(|status| status.replicas.len()).sum(),
+        vat_count: led_shards.filter_map(|shard| shard.metrics.get("vats")).sum(),
+        resident_bytes: statuses.iter().find_map(|status| status.metrics.get("process_resident_bytes").copied()).unwrap_or(0),
+    }
+}
+
+fn diagnose_shard(
+    shard: ShardId,
+    placement: &Placement,
+    workers: &BTreeMap<WorkerId, &WorkerStatus>,
+) -> (ShardHealth, Option<ShardCause>) {
+    let find_replica = |worker| workers.get(&worker)?.replicas.iter().find(|replica| replica.shard == shard);
+    let replicas: BTreeMap<WorkerId, &ReplicaStatus> =
+        placement.members().filter_map(|worker| Some((worker, find_replica(worker)?))).collect();
+    let is_following = |worker: &WorkerId, leader: WorkerId| {
+        replicas.get(worker).is_some_and(|replica| {
+            replica.leader == Some(leader) && matches!(replica.role, ReplicaRole::Leader | ReplicaRole::Follower)
+        })
+    };
+    // A deposed leader may not know it yet, so only one that a majority of its voters follows counts.
+    let leader = replicas.iter().find_map(|(&worker, replica)| {
+        let follower_count = replica.voters.iter().filter(|voter| is_following(voter, worker)).count();
+        (replica.role == ReplicaRole::Leader && 2 * follower_count > replica.voters.len()).then_some(worker)
+    });
+
+    let is_unreachable = |worker: &WorkerId| !workers.contains_key(worker);
+    let unreachable_nodes: BTreeSet<_> = placement.members().filter(is_unreachable).map(WorkerId::node).collect();
+    let awaited_peers = replicas.values().flat_map(|replica| replica.awaited_peers.iter().copied());
+    let awaited_nodes: BTreeSet<_> = awaited_peers.filter(is_unreachable).map(WorkerId::node).collect();
+    let cause = match leader {
+        Some(leader) if placement.replicas.iter().all(|worker| is_following(worker, leader)) => None,
+        None if unreachable_nodes.len() > 1 => Some(ShardCause::QuorumLost(unreachable_nodes)),
+        _ if !awaited_nodes.is_empty() => Some(ShardCause::RejoinBlocked(awaited_nodes)),
+        None => Some(ShardCause::NoLeader),
+        Some(_) if unreachable_nodes.is_empty() => Some(ShardCause::CatchingUp),
+        Some(_) => Some(ShardCause::ReplicasUnreachable(unreachable_nodes)),
+    };
+    let condition = match (leader, &cause) {
+        (None, _) => Condition::Unavailable,
+        (_, Some(_)) => Condition::Degraded,
+        (_, None) => Condition::Healthy,
+    };
+    (ShardHealth { shard, condition, leader, replicas: placement.replicas.clone() }, cause)
+}
+
+fn explain_shards(condition: Condition, cause: &ShardCause, shards: &[ShardId]) -> Problem {
+    let (cause, remedy) = match cause {
+        ShardCause::RejoinBlocked(nodes) => (
+            format!("a restarted replica cannot rule out that only node {} has the newest turns", format_ids(nodes)),
+            format!(
+                "start that node; if its disk is gone for good, run {}",
+                format_ids(nodes.iter().map(|node| format!("`kenvat cluster declare-lost {node} --yes`")))
+            ),
+        ),
+        ShardCause::QuorumLost(nodes) => (
+            format!("a commit needs 2 of 3 replicas, and nodes {} are unreachable", format_ids(nodes)),
+            "start those nodes with `kenvat node`, or repair the network".to_owned(),
+        ),
+        ShardCause::NoLeader => (
+            "the replicas have not elected a leader".to_owned(),
+            "run `kenvat status --wait`; if it persists, check that the nodes can reach each other's addresses".to_owned(),
+        ),
+        ShardCause::ReplicasUnreachable(nodes) => (
+            format!("a replica is on the unreachable node {}", format_ids(nodes)),
+            "start that node; otherwise the cluster rebuilds the replica, given a spare machine".to_owned(),
+        ),
+        ShardCause::CatchingUp => ("a replica is catching up".to_owned(), "run `kenvat status --wait`".to_owned()),
+    };
+    let name_shard = |&shard: &ShardId| if shard == ShardId::CONTROL { "0 (control)".to_owned() } else { shard.to_string() };
+    let summary = format!("Shards {condition}: {}", format_ids(shards.iter().map(name_shard)));
+    Problem { condition, summary, cause, remedy }
+}
+
+fn explain_formation(settings: &ClusterSettings, nodes: &[NodeHealth]) -> Problem {
+    let machine_count = nodes.iter().map(|node| &node.machine).collect::<BTreeSet<_>>().len();
+    Problem {
+        condition: Condition::Unavailable,
+        summary: "The cluster has no shards yet".to_owned(),
+        cause: format!(
+            "{} of {} nodes have joined, on {machine_count} of at least 3 machines",
+            nodes.len(),
+            settings.initial_node_count
+        ),
+        remedy: "run `kenvat node` on the remaining machines".to_owned(),
+    }
+}
+
+fn explain_unreachable_node(NodeHealth { node, address, .. }: &NodeHealth) -> Problem {
+    Problem {
+        condition: Condition::Degraded,
+        summary: format!("Node {node} is unreachable"),
+        cause: format!("{address} gave no status in time"),
+        remedy: format!(
+            "start it with `kenvat node`, or retire it with `kenvat cluster drain {node}` and `kenvat cluster remove {node}`"
+        ),
+    }
+}
+
+fn explain_alarms(status: &WorkerStatus) -> impl Iterator<Item = Problem> {
+    status.alarms.iter().chain(status.shards.iter().flat_map(|shard| &shard.alarms)).map(|alarm| Problem {
+        condition: Condition::Degraded,
+        summary: format!("Worker {} has an alarm", status.worker),
+        cause: alarm.clone(),
+        remedy: format!("read the log of node {}", status.worker.node()),
+    })
+}
