@@ -43,7 +43,9 @@ pub async fn check_name_is_free(home: &Home, name: &str) -> Result<()> {
     match home.get_reference(name).await {
         Err(error) if error.status() == Some(Status::InvalidArgument) => Ok(()),
         Err(error) => Err(error.into()),
-        Ok(reference) => bail!("name {name:?} already refers to vat {}; choose another, or see `kenvat vat`", reference.vat()),
+        Ok(reference) => {
+            bail!("name {name:?} already refers to vat {}; choose another, or see `kenvat vat`", reference.vat())
+        }
     }
 }
 
@@ -83,8 +85,8 @@ impl VatSelector {
             Self::Name(name) => {
                 let control = resolve_name(root, &get_control_name(name)).await?;
                 let result = call_method(&control, method.by_owner, arguments.into()).await?;
-control.release()?;
-Ok(result)
+                control.release()?;
+                Ok(result)
             }
             Self::Id(vat) => {
                 arguments.insert(0, json!(vat));

@@ -25,7 +25,7 @@ impl Operator {
     pub fn connect(connection: &ConnectionArguments) -> Result<Self> {
         let (profile, token) = connection.load_profile(Authority::Administrator)?;
         let options = ClientOptions { request_timeout: REQUEST_TIMEOUT, ..ClientOptions::default() };
-Ok(Self { client: Client::connect_lazily(&profile, options)?, token })
+        Ok(Self { client: Client::connect_lazily(&profile, options)?, token })
     }
 
     pub async fn send_request(&self, request: OperatorRequest) -> Result<OperatorResponse, ClientError> {

@@ -115,10 +115,10 @@ impl FromStr for JoinToken {
 impl TlsMaterial {
     /// Accepts connections with or without a certificate. The acceptor requires one for [`PEER_ALPN`].
     pub(crate) fn build_acceptor_config(&self) -> Result<Arc<ServerConfig>> {
-        let verifier = WebPkiClientVerifier::builder_with_provider(self.build_roots()?, build_provider())
+        let verifier = WebPkiClientVerifier::builder_with_provider(self.build_roots()?, build_tls_provider())
             .allow_unauthenticated()
             .build()?;
-        let mut config = ServerConfig::builder_with_provider(build_provider())
+        let mut config = ServerConfig::builder_with_provider(build_tls_provider())
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(verifier)
             .with_single_cert(vec![self.certificate.clone()], self.private_key.clone_key())?;
@@ -128,7 +128,7 @@ impl TlsMaterial {
     }
 
     pub(crate) fn build_dialer_config(&self) -> Result<Arc<ClientConfig>> {
-        let mut config = ClientConfig::builder_with_provider(build_provider())
+        let mut config = ClientConfig::builder_with_provider(build_tls_provider())
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_root_certificates(self.build_roots()?)
             .with_client_auth_cert(vec![self.certificate.clone()], self.private_key.clone_key())?;
@@ -145,7 +145,7 @@ impl TlsMaterial {
 }
 
 /// AES-128-GCM is the cheapest TLS 1.3 suite, and the one that every implementation must support.
-pub(crate) fn build_provider() -> Arc<CryptoProvider> {
+pub fn build_tls_provider() -> Arc<CryptoProvider> {
     #[allow(deprecated, reason = "ring has no post-quantum key exchange")]
     let defaults = rustls::crypto::ring::default_provider();
     Arc::new(CryptoProvider { cipher_suites: vec![cipher_suite::TLS13_AES_128_GCM_SHA256], ..defaults })

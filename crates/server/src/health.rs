@@ -81,7 +81,8 @@ impl Display for Condition {
 impl ClusterHealth {
     /// A worker with no entry in `statuses` counts as unreachable.
     pub fn diagnose(settings: &ClusterSettings, map: &ClusterMap, statuses: &[WorkerStatus]) -> Self {
-        let workers: BTreeMap<WorkerId, &WorkerStatus> = statuses.iter().map(|status| (status.worker, status)).collect();
+        let workers: BTreeMap<WorkerId, &WorkerStatus> =
+            statuses.iter().map(|status| (status.worker, status)).collect();
         let nodes: Vec<NodeHealth> = map.members().map(|record| summarize_node(record, &workers)).collect();
         let mut shards = Vec::new();
         let mut shards_by_cause: BTreeMap<(Condition, ShardCause), Vec<ShardId>> = BTreeMap::new();
@@ -95,7 +96,9 @@ impl ClusterHealth {
 
         let mut problems = Vec::from_iter(map.placements.is_empty().then(|| explain_formation(settings, &nodes)));
         problems.extend(nodes.iter().filter(|node| !node.is_reachable).map(explain_unreachable_node));
-        problems.extend(shards_by_cause.iter().map(|((condition, cause), shards)| explain_shards(*condition, cause, shards)));
+        problems.extend(
+            shards_by_cause.iter().map(|((condition, cause), shards)| explain_shards(*condition, cause, shards)),
+        );
         problems.extend(statuses.iter().flat_map(explain_alarms));
         problems.sort_by_key(|problem| std::cmp::Reverse(problem.condition));
         let condition = problems.first().map_or(Condition::Healthy, |problem| problem.condition);
@@ -124,7 +127,10 @@ fn summarize_node(record: &NodeRecord, workers: &BTreeMap<WorkerId, &WorkerStatu
         leader_count: led_shards.clone().count(),
         replica_count: statuses.iter().map(|status| status.replicas.len()).sum(),
         vat_count: led_shards.filter_map(|shard| shard.metrics.get("vats")).sum(),
-        resident_bytes: statuses.iter().find_map(|status| status.metrics.get("process_resident_bytes").copied()).unwrap_or(0),
+        resident_bytes: statuses
+            .iter()
+            .find_map(|status| status.metrics.get("process_resident_bytes").copied())
+            .unwrap_or(0),
     }
 }
 
@@ -182,7 +188,8 @@ fn explain_shards(condition: Condition, cause: &ShardCause, shards: &[ShardId]) 
         ),
         ShardCause::NoLeader => (
             "the replicas have not elected a leader".to_owned(),
-            "run `kenvat status --wait`; if it persists, check that the nodes can reach each other's addresses".to_owned(),
+            "run `kenvat status --wait`; if it persists, check that the nodes can reach each other's addresses"
+                .to_owned(),
         ),
         ShardCause::ReplicasUnreachable(nodes) => (
             format!("a replica is on the unreachable node {}", format_ids(nodes)),
@@ -190,7 +197,8 @@ fn explain_shards(condition: Condition, cause: &ShardCause, shards: &[ShardId]) 
         ),
         ShardCause::CatchingUp => ("a replica is catching up".to_owned(), "run `kenvat status --wait`".to_owned()),
     };
-    let name_shard = |&shard: &ShardId| if shard == ShardId::CONTROL { "0 (control)".to_owned() } else { shard.to_string() };
+    let name_shard =
+        |&shard: &ShardId| if shard == ShardId::CONTROL { "0 (control)".to_owned() } else { shard.to_string() };
     let summary = format!("Shards {condition}: {}", format_ids(shards.iter().map(name_shard)));
     Problem { condition, summary, cause, remedy }
 }

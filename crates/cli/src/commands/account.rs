@@ -54,14 +54,16 @@ struct TokenArguments {
 }
 
 pub async fn run(Arguments { command, connection }: Arguments, output: Output) -> Result<()> {
-let is_new = matches!(command, Command::Create(_));
+    let is_new = matches!(command, Command::Create(_));
     let is_own_usage = matches!(command, Command::Usage { name: None });
     let authority = if is_own_usage { Authority::Account } else { Authority::Administrator };
     let run_command = async |root: &Reference| match command {
-        Command::Create(arguments) | Command::Rotate(arguments) => deliver_token(&Administration(root.clone()), is_new, arguments, &connection, output).await,
+        Command::Create(arguments) | Command::Rotate(arguments) => {
+            deliver_token(&Administration(root.clone()), is_new, arguments, &connection, output).await
+        }
         Command::List => {
             let accounts = list_items(root, "list_accounts").await?;
-output.print_result(&accounts, format_records(["name", "account", "shard"], &accounts))
+            output.print_result(&accounts, format_records(["name", "account", "shard"], &accounts))
         }
         Command::Usage { name } => print_usage(root, name, output).await,
         Command::Quotas { name, changes } => {
@@ -101,7 +103,7 @@ async fn deliver_token(
     }
     let (profile, _) = connection.load_profile(Authority::Administrator)?;
     let (info, token) = issue_token(administration, &name, is_new).await?;
-let mut account = json!({ "account": convert_integer(info.account), "name": name });
+    let mut account = json!({ "account": convert_integer(info.account), "name": name });
     let save_result = output_profile.map(|path| profile.with_token(token).save(&path).map(|()| path)).transpose();
     if let Ok(Some(path)) = &save_result {
         account["profile"] = json!(path);

@@ -39,7 +39,11 @@ pub fn load_module(source: &Path) -> Result<Vec<u8>> {
 }
 
 fn build_project(directory: &Path) -> Result<PathBuf> {
-    ensure!(directory.join("Cargo.toml").exists(), "{} has no Cargo.toml; create a project with `kenvat new`", directory.display());
+    ensure!(
+        directory.join("Cargo.toml").exists(),
+        "{} has no Cargo.toml; create a project with `kenvat new`",
+        directory.display()
+    );
     let rustc = find_tool("rustc")?;
     let library_directory = capture_output(Command::new(&rustc).args(["--print", "target-libdir"]), directory, &[])?;
     ensure!(
@@ -53,11 +57,17 @@ fn build_project(directory: &Path) -> Result<PathBuf> {
     // The stack must be exactly the memory that is not checkpointed.
     let stack_size_flag = format!("-Clink-arg=-zstack-size={SCRATCH_BYTES}");
     let messages = capture_output(&mut cargo, directory, &["--", "-Clink-arg=--stack-first", &stack_size_flag])?;
-    messages.lines().rev().find_map(find_module_path).context("the build gave no module; set crate-type = [\"cdylib\"] under [lib]")
+    messages
+        .lines()
+        .rev()
+        .find_map(find_module_path)
+        .context("the build gave no module; set crate-type = [\"cdylib\"] under [lib]")
 }
 
 fn find_tool(name: &str) -> Result<PathBuf> {
-    let Some(toolchain) = env::var_os(TOOLCHAIN_VARIABLE).filter(|value| !value.is_empty()) else { return Ok(name.into()) };
+    let Some(toolchain) = env::var_os(TOOLCHAIN_VARIABLE).filter(|value| !value.is_empty()) else {
+        return Ok(name.into());
+    };
     Ok(std::path::absolute(toolchain)?.join("bin").join(name))
 }
 

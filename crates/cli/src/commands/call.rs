@@ -43,9 +43,15 @@ pub async fn run(Arguments { target, method, arguments, save, connection }: Argu
         output.print_result(&result, format_args!("{result:#}"))?;
         let (reference_count, name_count) = (reply.references.len(), save.len());
         if reference_count > name_count && !output.is_json() {
-            eprintln!("note: {} of the result's references end with this command; --save keeps them", reference_count - name_count);
+            eprintln!(
+                "note: {} of the result's references end with this command; --save keeps them",
+                reference_count - name_count
+            );
         }
-        ensure!(name_count <= reference_count, "the call succeeded, but returned {reference_count} references for {name_count} --save names");
+        ensure!(
+            name_count <= reference_count,
+            "the call succeeded, but returned {reference_count} references for {name_count} --save names"
+        );
         Ok(())
     };
     connection.run_in_session(Authority::Account, call).await

@@ -47,12 +47,17 @@ pub async fn run(arguments: Arguments, output: Output) -> Result<()> {
         check_name_is_free(&home, &name).await?;
         check_name_is_free(&home, &control_name).await?;
         let arguments = start_arguments.resolve_references(root).await?;
-        let options = json!({ "code": convert_bytes(&code), "arguments": arguments, "upgradable": upgradable, "shard": shard });
+        let options =
+            json!({ "code": convert_bytes(&code), "arguments": arguments, "upgradable": upgradable, "shard": shard });
         let vat: SpawnedVat = root.call_json("spawn", &json!([options])).await?.decode()?;
         // Both calls are sent before either is awaited, so that an interruption cannot leave only one name.
-        let (saves_control, saves_root) = (home.set_reference(&control_name, &vat.control.0), home.set_reference(&name, &vat.root));
+        let (saves_control, saves_root) =
+            (home.set_reference(&control_name, &vat.control.0), home.set_reference(&name, &vat.root));
         let vat_id = vat.root.vat();
-        saves_control.await.and(saves_root.await).with_context(|| format!("vat {vat_id} was created, but not named"))?;
+        saves_control
+            .await
+            .and(saves_root.await)
+            .with_context(|| format!("vat {vat_id} was created, but not named"))?;
         let path = if publish { Some(home.publish(&name, &vat.root).await?) } else { None };
         Ok((vat_id, path))
     };

@@ -47,7 +47,8 @@ pub async fn run(Arguments { target, connection }: Arguments, output: Output) ->
 
 fn format_description(description: &Value) -> String {
     let fields = [description, &description["details"]].into_iter().filter_map(Value::as_object).flatten();
-    let shown_fields = fields.filter(|(key, value)| !value.is_null() && !["interface", "details"].contains(&key.as_str()));
+    let shown_fields =
+        fields.filter(|(key, value)| !value.is_null() && !["interface", "details"].contains(&key.as_str()));
     let mut lines: Vec<String> = shown_fields.map(|(key, value)| format!("{key}: {}", format_scalar(value))).collect();
     let interface_lines = format_interface(description["interface"].as_str().unwrap_or_default());
     lines.extend(interface_lines.iter().map(|line| escape_control_characters(line)));

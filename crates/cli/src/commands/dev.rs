@@ -71,9 +71,9 @@ async fn create_developer_profile(cluster: &LocalCluster) -> Result<()> {
     let profile = cluster.admin_profile();
     let admin_token = profile.token.context("the administrator's profile has no token")?;
     let session = Client::connect(&profile).await?.open_session(&admin_token).await?;
-let administration = Administration(session.root());
-let is_new = administration.find_account(ACCOUNT_NAME).await?.is_none();
-let (_, token) = issue_token(&administration, ACCOUNT_NAME, is_new).await?;
+    let administration = Administration(session.root());
+    let is_new = administration.find_account(ACCOUNT_NAME).await?.is_none();
+    let (_, token) = issue_token(&administration, ACCOUNT_NAME, is_new).await?;
     profile.with_token(token).save(&path)?;
     Ok(session.close().await?)
 }

@@ -2,10 +2,19 @@
 
 mod account;
 mod bench;
-mod cluster;
 mod demo;
+mod audit;
+mod build;
+mod call;
+mod cluster;
+mod deploy;
+mod describe;
 mod dev;
-mod node;mod audit;mod build;mod call;mod deploy;mod describe;mod logs;mod new;mod status;mod vat;
+mod logs;
+mod new;
+mod node;
+mod status;
+mod vat;
 
 use anyhow::Result;
 
@@ -52,7 +61,16 @@ impl Command {
             Self::Demo => block_on(demo::run(output)),
             Self::Bench(arguments) => block_on(bench::run(*arguments, output)),
             Self::Dev(arguments) => block_on(dev::run(arguments, output)),
-Self::New(arguments) => new::run(arguments, output),Self::Build(arguments) => build::run(arguments, output),Self::Deploy(arguments) => block_on(deploy::run(arguments, output)),Self::Call(arguments) => block_on(call::run(arguments, output)),Self::Describe(arguments) => block_on(describe::run(arguments, output)),Self::Logs(arguments) => block_on(logs::run(arguments, output)),Self::Vat(arguments) => block_on(vat::run(arguments, output)),Self::Status(arguments) => block_on(status::run(arguments, output)),Self::Audit(arguments) => block_on(audit::run(arguments, output)),Self::Account(arguments) => block_on(account::run(arguments, output)),
+            Self::New(arguments) => new::run(arguments, output),
+            Self::Build(arguments) => build::run(arguments, output),
+            Self::Deploy(arguments) => block_on(deploy::run(arguments, output)),
+            Self::Call(arguments) => block_on(call::run(arguments, output)),
+            Self::Describe(arguments) => block_on(describe::run(arguments, output)),
+            Self::Logs(arguments) => block_on(logs::run(arguments, output)),
+            Self::Vat(arguments) => block_on(vat::run(arguments, output)),
+            Self::Status(arguments) => block_on(status::run(arguments, output)),
+            Self::Audit(arguments) => block_on(audit::run(arguments, output)),
+            Self::Account(arguments) => block_on(account::run(arguments, output)),
             Self::Cluster(command) => block_on(cluster::run(command, output)),
             Self::Node(arguments) => node::run(arguments, output),
         }

@@ -21,7 +21,8 @@ pub struct Arguments {
 
 pub fn run(Arguments { directory }: Arguments, output: Output) -> Result<()> {
     let name = directory.file_name().unwrap_or_default().to_string_lossy();
-    let has_valid_characters = name.chars().all(|character| character.is_ascii_alphanumeric() || "-_".contains(character));
+    let has_valid_characters =
+        name.chars().all(|character| character.is_ascii_alphanumeric() || "-_".contains(character));
     ensure!(
         has_valid_characters && name.starts_with(char::is_alphabetic),
         "package name {name:?} must start with a letter and have only ASCII letters, digits, - and _"

@@ -33,7 +33,9 @@ pub async fn run(Arguments { shards, wait, connection }: Arguments, output: Outp
     let poll_health = async {
         loop {
             match last_result.insert(get_health(&operator).await) {
-                Ok(health) if wait && health.condition != Condition::Healthy => progress.set_message(format_summary(health)),
+                Ok(health) if wait && health.condition != Condition::Healthy => {
+                    progress.set_message(format_summary(health))
+                }
                 Err(ClientError::Unavailable { .. }) if wait => {}
                 _ => return Ok(()),
             }
@@ -85,7 +87,12 @@ fn format_health(health: &ClusterHealth, includes_shards: bool) -> String {
         vec![format_table(["NODE", "ADDRESS", "MACHINE", "STATE", "LEADERS", "REPLICAS", "VATS", "MEMORY"], node_rows)];
     if includes_shards {
         let shard_rows = health.shards.iter().map(|shard| {
-            [shard.shard.to_string(), shard.condition.to_string(), format_ids(shard.leader), format_ids(&shard.replicas)]
+            [
+                shard.shard.to_string(),
+                shard.condition.to_string(),
+                format_ids(shard.leader),
+                format_ids(&shard.replicas),
+            ]
         });
         sections.push(format_table(["SHARD", "CONDITION", "LEADER", "REPLICAS"], shard_rows));
     }

@@ -74,7 +74,8 @@ impl Links {
             registry,
             failure_timeout,
             links: HashMap::default(),
-peer_last_dials: HashMap::default(),readable: Vec::new(),
+            peer_last_dials: HashMap::default(),
+            readable: Vec::new(),
             unflushed: HashSet::default(),
             next_check: Timestamp::MAX,
             dialer,
@@ -257,7 +258,7 @@ peer_last_dials: HashMap::default(),readable: Vec::new(),
         mem::take(&mut link.queued_frames).iter().for_each(|frame| stream.queue_frame(frame));
         link.queued_bytes = 0;
         link.is_open = true;
-self.peer_last_dials.insert(peer, peer_last_dial);
+        self.peer_last_dials.insert(peer, peer_last_dial);
         if mem::take(&mut link.failure_count) > 0 {
             info!(%peer, "link restored");
         }

@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 
 use super::hello::{DialId, PeerReply};
 use super::*;
-use crate::credentials::build_provider;
+use crate::credentials::build_tls_provider;
 use crate::mailbox::Input;
 use crate::{JoinToken, PEER_ALPN, TlsMaterial};
 
@@ -110,8 +110,8 @@ impl TestCluster {
     fn build_anonymous_config(&self, alpn: &[u8]) -> Arc<ClientConfig> {
         let mut roots = RootCertStore::empty();
         roots.add(self.tls_material.ca_certificate.clone()).unwrap();
-        let builder = ClientConfig::builder_with_provider(build_provider()).with_safe_default_protocol_versions();
-let mut config = builder.unwrap().with_root_certificates(roots).with_no_client_auth();
+        let builder = ClientConfig::builder_with_provider(build_tls_provider()).with_safe_default_protocol_versions();
+        let mut config = builder.unwrap().with_root_certificates(roots).with_no_client_auth();
         config.alpn_protocols = vec![alpn.to_vec()];
         Arc::new(config)
     }

@@ -1,0 +1,108 @@
+//! Malformed input and missing credentials get a clear error and harm no node.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::sync::Arc;
+
+use anyhow::Result;
+use kenvat_modules::COUNTER;
+use kenvat_protocol::client::{CLIENT_ALPN, ClientHello, ClientResponse, SERVER_NAME};
+use kenvat_protocol::codec::{WIRE_VERSION, decode_value, encode_value};
+use kenvat_server::{JoinToken, PEER_ALPN};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
+use serde_json::json;
+
+use crate::fixture::{Fixture, ProcessGuard, RunCommand, TEST_TIMEOUT, build_command, call_method, wait_until};
+
+fn encode_frame(body: &[u8]) -> Vec<u8> {
+    [&(body.len() as u32).to_le_bytes(), body].concat()
+}
+
+/// Sends `request` over TLS with no client certificate, and returns what arrives until the node closes the connection.
+fn exchange_bytes(fixture: &Fixture, alpn: &[u8], request: &[u8]) -> Result<Vec<u8>> {
+    let mut roots = RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_slice(fixture.cluster.admin_profile().ca_certificate.as_bytes())?)?;
+    let builder = ClientConfig::builder_with_provider(kenvat_server::build_tls_provider())
+        .with_safe_default_protocol_versions()?;
+    let mut config = builder.with_root_certificates(roots).with_no_client_auth();
+    config.alpn_protocols.push(alpn.to_vec());
+    let socket = TcpStream::connect(fixture.cluster.addresses()[0])?;
+    socket.set_read_timeout(Some(TEST_TIMEOUT))?;
+    let mut stream = StreamOwned::new(ClientConnection::new(Arc::new(config), SERVER_NAME.try_into()?)?, socket);
+    stream.write_all(request)?;
+    let mut response = Vec::new();
+    stream.read_to_end(&mut response)?;
+    Ok(response)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn malformed_frames_and_modules_harm_no_node() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    TcpStream::connect(fixture.cluster.addresses()[0])?.write_all(b"GET / HTTP/1.1\r\n\r\n")?;
+    let response = exchange_bytes(&fixture, CLIENT_ALPN, &encode_frame(&[0xff; 8]))?;
+    assert!(String::from_utf8_lossy(&response).contains("malformed record"));
+
+    let hello = encode_frame(&encode_value(&ClientHello { wire_version: WIRE_VERSION, worker_index: None }));
+    let response = exchange_bytes(&fixture, CLIENT_ALPN, &[hello, encode_frame(&[0xff; 64])].concat())?;
+    let second_frame = &response[4 + usize::from(response[0]) + 4..];
+    assert!(matches!(decode_value(second_frame)?, ClientResponse::ProtocolError { .. }));
+
+    let wasi_module = wat::parse_str(r#"(module (import "wasi_snapshot_preview1" "fd_write" (func)))"#)?;
+    for (module, expected_text) in [
+        (&b"not a module"[..], "magic"),
+        (&COUNTER[..COUNTER.len() / 2], "end"),
+        (&wasi_module, "wasi_snapshot_preview1"),
+    ] {
+        let message = fixture.spawn_vat(module, None).await.unwrap_err().to_string();
+        assert!(message.starts_with("rejected with no effect") && message.contains(expected_text), "{message}");
+    }
+    assert_eq!(call_method(&fixture.spawn_vat(COUNTER, None).await?, "add", json!([1])).await?, 1);
+    fixture.cluster.check_processes()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn peers_and_operators_without_credentials_get_nothing() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let response = exchange_bytes(&fixture, PEER_ALPN, &encode_frame(&encode_value(&WIRE_VERSION)))?;
+    assert!(response.ends_with(b"a peer must present a certificate of this cluster"));
+    fixture.build_account_command("status").assert_fails_with("the token does not permit this request");
+    fixture.build_account_command("account create other").assert_fails_with("needs the administrator token");
+
+    let (directory, seed) = (fixture.cluster.directory(), fixture.cluster.addresses()[0]);
+    let arguments = format!("node --seed {seed} --address 127.0.0.2:{} --data-directory foreign", seed.port());
+    let log_path = directory.join("foreign.log");
+    let mut foreign_node = build_command(directory, &arguments);
+    foreign_node.env("KENVAT_JOIN_TOKEN", JoinToken::generate().expose_secret()).stderr(fs::File::create(&log_path)?);
+    let _process = ProcessGuard(foreign_node.spawn()?);
+    wait_until(async || Ok(fs::read_to_string(&log_path)?.contains("invalid peer certificate"))).await?;
+    fixture.build_admin_command("status --wait").assert_prints("3 of 3 nodes");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn node_refuses_a_wrong_directory_token_or_configuration() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let directory = fixture.cluster.directory();
+    let build_node_command =
+        |flags| build_command(directory, &format!("node --join-token-file credentials/join-token {flags}"));
+    build_node_command("--data-directory node-1").assert_fails_with("in use by another process");
+    fixture.cluster.kill_node(1)?;
+    build_node_command("--data-directory node-1 --workers 7")
+        .assert_fails_with("workers is 7, but this node joined with 1");
+    build_node_command("--data-directory node-1")
+        .env("KENVAT_JOIN_TOKEN", JoinToken::generate().expose_secret())
+        .assert_fails_with("belongs to another cluster");
+    build_node_command("--data-directory empty --address")
+        .arg(fixture.cluster.addresses()[1].to_string())
+        .assert_fails_with("has no identity; set --seed");
+    build_command(directory, "cluster create --nodes 3 --address localhost --data-directory node-1")
+        .assert_fails_with("belongs to another cluster");
+    fs::write(directory.join("bad.toml"), "workers = 1\n\n[worker.routing]\nmax_direct_workers = -1\n")?;
+    build_node_command("--config bad.toml").assert_fails_with("line 4, key worker.routing.max_direct_workers");
+
+    fixture.cluster.restart_node(1)?;
+    fixture.wait_until_healthy().map(drop)
+}

@@ -1,0 +1,176 @@
+//! A local cluster with one account, and ways to run the command line against it.
+
+use std::path::Path;
+use std::process::{Child, Command};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use kenvat_client::objects::{Administration, Code, Home, SpawnOptions};
+use kenvat_client::{Client, Reference, Token};
+use kenvat_local_cluster::{LocalCluster, LocalClusterOptions};
+use kenvat_protocol::{NodeId, ShardId, WorkerId};
+use serde_json::Value;
+
+pub const BINARY: &str = env!("CARGO_BIN_EXE_kenvat");
+pub const TEST_TIMEOUT: Duration = Duration::from_secs(90);
+
+pub struct Fixture {
+    pub cluster: LocalCluster,
+    pub client: Client,
+    pub home: Home,
+    pub token: Token,
+}
+
+/// Node indexes.
+pub struct ShardNodes {
+    pub leader: usize,
+    pub followers: Vec<usize>,
+}
+
+impl Fixture {
+    pub async fn start(node_count: usize) -> Result<Self> {
+        Self::start_with_workers(node_count, 1).await
+    }
+
+    pub async fn start_with_workers(node_count: usize, worker_count: u8) -> Result<Self> {
+        let cluster = LocalCluster::start(LocalClusterOptions {
+            workers_per_node: Some(worker_count),
+            shards_per_worker: Some(2),
+            timeout: TEST_TIMEOUT,
+            ..LocalClusterOptions::new(BINARY, node_count)
+        })?;
+        let profile = cluster.admin_profile();
+        let client = Client::connect(&profile).await?;
+        let administration = Administration(client.open_session(&profile.token.context("no token")?).await?.root());
+        let (_, token) = with_timeout(administration.create_account_with_token("tester")).await??;
+        profile.with_token(token).save(&cluster.directory().join("tester.toml"))?;
+        let home = Home(client.open_session(&token).await?.root());
+        Ok(Self { cluster, client, home, token })
+    }
+
+    pub async fn spawn_vat(&self, module: &[u8], shard: Option<ShardId>) -> Result<Reference> {
+        let options = SpawnOptions { shard: shard.map(|shard| shard.0), ..SpawnOptions::new(Code::Inline(module)) };
+        Ok(with_timeout(self.home.spawn(options)).await??.root)
+    }
+
+    pub fn build_account_command(&self, arguments: &str) -> Command {
+        let mut command = build_command(self.cluster.directory(), arguments);
+        command.env("KENVAT_PROFILE", "tester.toml").arg(format!("--timeout-s={}", TEST_TIMEOUT.as_secs()));
+        command
+    }
+
+    pub fn build_admin_command(&self, arguments: &str) -> Command {
+        let mut command = self.build_account_command(arguments);
+        command.env("KENVAT_PROFILE", self.cluster.admin_profile_path());
+        command
+    }
+
+    /// Returns each shard's nodes, indexed by shard id.
+    pub fn wait_until_healthy(&self) -> Result<Vec<ShardNodes>> {
+        self.cluster.wait_until_ready()?;
+        let status = self.build_admin_command("status --wait").get_json()?;
+        let find_index = |worker: &Value| self.find_node(WorkerId(worker.as_u64().unwrap() as u32).node());
+        let shards = status["shards"].as_array().context("no shards")?.iter().map(|shard| {
+            let leader = find_index(&shard["leader"]);
+            let replicas = shard["replicas"].as_array().unwrap().iter().map(find_index);
+            ShardNodes { leader, followers: replicas.filter(|&index| index != leader).collect() }
+        });
+        Ok(shards.collect())
+    }
+
+    pub fn find_node(&self, node: NodeId) -> usize {
+        self.cluster.find_node(node).expect("every node has reported its id")
+    }
+
+    /// Calls `run_round` with 0, 1, 2 and so on, on another thread, until `disturb` has returned.
+    pub async fn run_under_load<Round: Future<Output = Result<T>> + Send, T: Send + 'static>(
+        &self,
+        run_round: impl Fn(u64) -> Round + Send + 'static,
+        disturb: impl FnOnce(&Self) -> Result<()>,
+    ) -> Result<Vec<T>> {
+        let is_stopping = Arc::new(AtomicBool::new(false));
+        let load_is_stopping = is_stopping.clone();
+        let load = tokio::spawn(async move {
+            let mut results = Vec::new();
+            while !load_is_stopping.load(Ordering::Relaxed) {
+                let round = run_round(results.len() as u64);
+                results.push(with_timeout(round).await??);
+            }
+            Ok(results)
+        });
+        disturb(self)?;
+        is_stopping.store(true, Ordering::Relaxed);
+        let results = load.await?;
+        self.cluster.check_processes()?;
+        results
+    }
+}
+
+/// Splits `arguments` at spaces. The user's own profile and development cluster are out of the command's reach.
+pub fn build_command(directory: &Path, arguments: &str) -> Command {
+    let mut command = Command::new(BINARY);
+    command.args(arguments.split_whitespace()).current_dir(directory).env("KENVAT_HOME", directory);
+    command.env_remove("KENVAT_PROFILE").env_remove("KENVAT_TOKEN").env_remove("KENVAT_JOIN_TOKEN");
+    command
+}
+
+pub trait RunCommand {
+    /// Returns standard output, and after a failure also standard error.
+    fn capture_output(&mut self, expects_success: bool) -> Result<String>;
+
+    fn get_json(&mut self) -> Result<Value>;
+
+    #[track_caller]
+    fn assert_prints(&mut self, expected_text: &str) {
+        let text = self.capture_output(true).unwrap();
+        assert!(text.contains(expected_text), "expected {expected_text:?} in:\n{text}");
+    }
+
+    #[track_caller]
+    fn assert_fails_with(&mut self, expected_text: &str) {
+        let text = self.capture_output(false).unwrap();
+        assert!(text.contains(expected_text), "expected {expected_text:?} in:\n{text}");
+    }
+}
+
+impl RunCommand for Command {
+    fn capture_output(&mut self, expects_success: bool) -> Result<String> {
+        let output = self.output()?;
+        let (stdout, stderr) = (String::from_utf8(output.stdout)?, String::from_utf8(output.stderr)?);
+        ensure!(output.status.success() == expects_success, "{self:?} ended with {}:\n{stdout}{stderr}", output.status);
+        Ok(if expects_success { stdout } else { stdout + &stderr })
+    }
+
+    fn get_json(&mut self) -> Result<Value> {
+        Ok(serde_json::from_str(&self.arg("--json").capture_output(true)?)?)
+    }
+}
+
+/// Kills its process when the test ends.
+pub struct ProcessGuard(pub Child);
+
+impl Drop for ProcessGuard {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+pub async fn with_timeout<T>(future: impl Future<Output = T>) -> Result<T> {
+    tokio::time::timeout(TEST_TIMEOUT, future).await.context("no result within the test timeout")
+}
+
+pub async fn wait_until(mut is_reached: impl AsyncFnMut() -> Result<bool>) -> Result<()> {
+    let start = Instant::now();
+    while !with_timeout(is_reached()).await?? {
+        ensure!(start.elapsed() < TEST_TIMEOUT, "the condition was not reached within {TEST_TIMEOUT:?}");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    Ok(())
+}
+
+pub async fn call_method(target: &Reference, method: &str, arguments: Value) -> Result<Value> {
+    Ok(target.call_json(method, &arguments).with_timeout(TEST_TIMEOUT).await?.to_json()?)
+}

@@ -1,0 +1,8 @@
+//! Tests of real `kenvat` processes on loopback, through the public client and the command line.
+
+mod bad_input;
+mod contract_commands;
+mod fixture;
+mod operations;
+mod promises;
+mod recovery;

@@ -1,0 +1,85 @@
+//! Vats and calls across failover and restarts.
+
+use std::fs;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures_util::future::try_join_all;
+use kenvat_client::interface::{Amount, LedgerOptions, Outcome, Receipt, Supply, Terms};
+use kenvat_client::objects::Purse;
+use kenvat_modules::{COUNTER, SWAP_AGENT, TRADER};
+use kenvat_protocol::NodeId;
+use serde_json::json;
+
+use crate::fixture::{Fixture, call_method, wait_until, with_timeout};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn suspended_task_resumes_on_another_node() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let (trader, agent) = (fixture.spawn_vat(TRADER, None).await?, fixture.spawn_vat(SWAP_AGENT, None).await?);
+    let mut treasuries = Vec::new();
+    for key in 0..2u64 {
+        let mint = fixture.home.create_ledger(&LedgerOptions::new("units", Supply::Units(100))).await?.root;
+        let treasury = mint.get_treasury().await?;
+        trader.call_typed::<()>("add_purse", &(key, treasury.withdraw(&Amount::Units(10)).await?)).await?;
+        treasuries.push(treasury);
+    }
+    let terms = Terms::new(5, 5).with_data(&1u64).with_timeout(Duration::from_secs(600));
+    let trade = trader.call_typed::<Receipt<Purse>>("trade", &(1u64, &agent, 0u64, 1u64, &terms));
+    let offering_purse: Purse = trader.call_typed("get_purse", &(0u64,)).await?;
+    wait_until(async || Ok(offering_purse.get_balance().await? == Amount::Units(5))).await?;
+
+    fixture.cluster.wipe_node(fixture.wait_until_healthy()?[trader.vat().shard().0 as usize].leader)?;
+    let counter_receipt = with_timeout(treasuries[1].make_offer(1, &agent, &treasuries[0], &terms)).await??;
+    assert_eq!((with_timeout(trade).await??.outcome, counter_receipt.outcome), (Outcome::Paid, Outcome::Paid));
+    assert_eq!(call_method(&trader, "get_paid_count", json!([])).await?, 1, "the code after the await ran once");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn rolling_restart_fails_no_call() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let counters = try_join_all((0..6).map(|_| fixture.spawn_vat(COUNTER, None))).await?;
+    let add_to_all = move |round: u64| {
+        let replies: Vec<_> = counters.iter().map(|counter| counter.call_json("add", &json!([1]))).collect();
+        async move {
+            for reply in replies {
+                assert_eq!(reply.await?.to_json()?, round + 1);
+            }
+            Ok(())
+        }
+    };
+    let restart_each_node = |fixture: &Fixture| {
+        for node_index in 0..3 {
+            fixture.cluster.stop_nodes([node_index])?;
+            let log = fs::read_to_string(fixture.cluster.get_log_path(node_index))?;
+            assert!(log.contains("node stopped") && !log.contains("before all leadership"), "{log}");
+            fixture.cluster.restart_node(node_index)?;
+            fixture.wait_until_healthy()?;
+        }
+        Ok(())
+    };
+    assert!(!fixture.run_under_load(add_to_all, restart_each_node).await?.is_empty());
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn founder_rejoins_without_its_identity_while_all_nodes_restart() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let (cluster, founder) = (&fixture.cluster, fixture.find_node(NodeId::FOUNDER));
+    let counter = fixture.spawn_vat(COUNTER, None).await?;
+    assert_eq!(call_method(&counter, "add", json!([5])).await?, 5);
+    for is_wiped in [false, true] {
+        (0..3).try_for_each(|node_index| cluster.kill_node(node_index))?;
+        if is_wiped {
+            cluster.wipe_node(founder)?;
+        } else {
+            fs::write(cluster.get_data_directory(founder).join("identity"), [0x55; 200])?;
+        }
+        (0..3).try_for_each(|node_index| cluster.restart_node(node_index))?;
+        fixture.wait_until_healthy()?;
+        assert_eq!(cluster.get_node_id(founder), Some(NodeId::FOUNDER));
+        assert_eq!(call_method(&counter, "get_count", json!([])).await?, 5);
+    }
+    Ok(())
+}
