@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::future::join_all;
-use kenvat_client::{Client, ClientError, Token};
+use kenvat_client::{Client, ClientError, ClientOptions, Token};
 use kenvat_protocol::WorkerId;
 use kenvat_protocol::cluster::{ClusterMap, ClusterSettings};
 use kenvat_protocol::operator::{OperatorRequest, OperatorResponse};

@@ -1,20 +1,16 @@
 //! `kenvat build`: compiles a contract project, and checks the module as a node would.
 
+use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
-use std::{env, fs};
+use std::process::Stdio;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use kenvat_protocol::CodeHash;
-use kenvat_protocol::abi::SCRATCH_BYTES;
 use kenvat_sandbox::{Engine, EngineOptions};
+use kenvat_toolchain::Toolchain;
 use serde_json::{Value, json};
 
 use crate::output::Output;
-
-const WASM_TARGET: &str = "wasm32-unknown-unknown";
-/// Names a directory with `bin/cargo` and `bin/rustc`, to use instead of those on the search path.
-const TOOLCHAIN_VARIABLE: &str = "KENVAT_CONTRACT_TOOLCHAIN";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -44,40 +40,16 @@ fn build_project(directory: &Path) -> Result<PathBuf> {
         "{} has no Cargo.toml; create a project with `kenvat new`",
         directory.display()
     );
-    let rustc = find_tool("rustc")?;
-    let library_directory = capture_output(Command::new(&rustc).args(["--print", "target-libdir"]), directory, &[])?;
-    ensure!(
-        Path::new(library_directory.trim()).exists(),
-        "Rust lacks the {WASM_TARGET} target; run `rustup target add {WASM_TARGET}`, \
-         or set {TOOLCHAIN_VARIABLE} to the directory of a toolchain that has it"
-    );
-
-    let mut cargo = Command::new(find_tool("cargo")?);
-    cargo.env("RUSTC", rustc).args(["rustc", "--lib", "--release", "--message-format=json-render-diagnostics"]);
-    // The stack must be exactly the memory that is not checkpointed.
-    let stack_size_flag = format!("-Clink-arg=-zstack-size={SCRATCH_BYTES}");
-    let messages = capture_output(&mut cargo, directory, &["--", "-Clink-arg=--stack-first", &stack_size_flag])?;
-    messages
-        .lines()
-        .rev()
-        .find_map(find_module_path)
-        .context("the build gave no module; set crate-type = [\"cdylib\"] under [lib]")
-}
-
-fn find_tool(name: &str) -> Result<PathBuf> {
-    let Some(toolchain) = env::var_os(TOOLCHAIN_VARIABLE).filter(|value| !value.is_empty()) else {
-        return Ok(name.into());
-    };
-    Ok(std::path::absolute(toolchain)?.join("bin").join(name))
-}
-
-/// Runs `command` for the Wasm target. Its diagnostics and progress go to the terminal.
-fn capture_output(command: &mut Command, directory: &Path, trailing_arguments: &[&str]) -> Result<String> {
-    let program = command.get_program().display().to_string();
-    command.args(["--target", WASM_TARGET]).args(trailing_arguments).current_dir(directory).stderr(Stdio::inherit());
-    let output = command.output().with_context(|| format!("cannot run {program}"))?;
-    ensure!(output.status.success(), "{program} failed with {}", output.status);
-    Ok(String::from_utf8(output.stdout)?)
+    let mut cargo = Toolchain::find_or_install()?.create_cargo_command(&[])?;
+    cargo.args(["build", "--lib", "--release", "--message-format=json-render-diagnostics"]);
+    let output = cargo.current_dir(directory).stderr(Stdio::inherit()).output().context("cannot run cargo")?;
+    ensure!(output.status.success(), "cargo failed with {}", output.status);
+    let module_paths: Vec<_> = String::from_utf8(output.stdout)?.lines().filter_map(find_module_path).collect();
+    match module_paths.as_slice() {
+        [path] => Ok(path.clone()),
+        [] => bail!("the build gave no module; set crate-type = [\"cdylib\"] under [lib]"),
+        _ => bail!("the build gave {} modules; name the directory of one contract", module_paths.len()),
+    }
 }
 
 fn find_module_path(cargo_message: &str) -> Option<PathBuf> {

@@ -1,12 +1,12 @@
 //! One file per command.
 
 mod account;
-mod bench;
-mod demo;
 mod audit;
+mod bench;
 mod build;
 mod call;
 mod cluster;
+mod demo;
 mod deploy;
 mod describe;
 mod dev;
