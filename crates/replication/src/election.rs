@@ -21,6 +21,8 @@ pub struct Election {
     campaign_count: u32,
     /// A candidate, possibly this replica, has until `deadline` to win.
     is_awaiting_result: bool,
+    /// The latest rival, and the last index of its log.
+    pub rival: Option<(WorkerId, u64)>,
 }
 
 impl Election {
@@ -71,6 +73,7 @@ impl Election {
         log: &ReplicaLog,
         context: &Context,
     ) -> bool {
+        self.rival = Some((rival, rival_last.index));
         let (membership, worker) = (log.membership(), &context.worker);
         let get_rank = |id, fitness| (!membership.voters.contains(&id), fitness, membership.get_preference(id), id);
         let has_better_rank = self.campaign_count < MAX_RANKED_CAMPAIGN_COUNT

@@ -52,14 +52,19 @@ pub enum GroupMessage {
         segment: LogSegment,
     },
     ChunkRequest(ChunkId),
-    /// Part of the state at `position`. The last chunk has no data.
-    Chunk {
-        id: ChunkId,
-        position: LogPosition,
-        is_last: bool,
-        #[serde(skip)]
-        data: Bytes,
-    },
+    Chunk(Chunk),
+}
+
+/// Part of the state at `position`. The last chunk has no data.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Chunk {
+    pub id: ChunkId,
+    /// Chosen at random by the sender. A delayed first request opens a second snapshot for the same transfer.
+    pub upload_nonce: u64,
+    pub position: LogPosition,
+    pub is_last: bool,
+    #[serde(skip)]
+    pub data: Bytes,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -190,7 +195,7 @@ impl Message {
                     term = entry.position.term;
                 }
             }
-            Self::Group(_, GroupMessage::Chunk { data, .. }) => parts.push(data),
+            Self::Group(_, GroupMessage::Chunk(chunk)) => parts.push(&chunk.data),
             _ => {}
         }
         parts[0] = header;
@@ -210,7 +215,7 @@ impl Message {
             | GroupMessage::Fetched { segment, .. } => {
                 segment.decode_entries(input, &mut reader)?;
             }
-            GroupMessage::Chunk { data, .. } => *data = input.slice_ref(reader.remaining()),
+            GroupMessage::Chunk(chunk) => chunk.data = input.slice_ref(reader.remaining()),
             _ => {}
         }
         Ok(message)

@@ -232,8 +232,8 @@ impl Participant {
         if let Some(position) = self.consensus.take_appended(context) {
             if is_leader {
                 log.append_entries(&[LogEntry { position, kind: BATCH_KIND, data: Bytes::new() }], context)?;
-                self.leader = Some(Leader::new(&mut self.consensus, log, context));
-                self.election = Election::default();
+                self.leader =
+                    Some(Leader::new(std::mem::take(&mut self.election).rival, &mut self.consensus, log, context));
             } else {
                 log.append_entries(&entries[(position.index - entries[0].position.index) as usize..], context)?;
                 self.consensus.set_membership(log.membership());
@@ -303,9 +303,10 @@ impl Participant {
             {
                 continue;
             }
-            // The time for an election excludes the local sync.
+            // The time for an election excludes the local sync. A replica that refuses its vote waits too, because
+            // the candidate may win without it, and then the two would depose each other in turn.
             if let RaftMessage::VoteRequest { is_pre_vote: false, .. }
-            | RaftMessage::VoteResponse { is_pre_vote: false, is_granted: true } = envelope.message
+            | RaftMessage::VoteResponse { is_pre_vote: false, .. } = envelope.message
             {
                 self.election.await_result(log, context);
             }

@@ -88,10 +88,10 @@ impl Replica {
             (GroupMessage::Fetch(fetch), _) => self.source.handle_fetch(from, fetch),
             (GroupMessage::ChunkRequest(id), _) => self.source.handle_chunk_request(from, id, context)?,
             // The state must not be replaced under a running kernel.
-            (GroupMessage::Chunk { .. }, Phase::Participating(participant)) if participant.leader.is_some() => {}
-            (GroupMessage::Chunk { id, position, is_last, data }, _) => {
+            (GroupMessage::Chunk(_), Phase::Participating(participant)) if participant.leader.is_some() => {}
+            (GroupMessage::Chunk(chunk), _) => {
                 if let Some(download) = &mut self.download {
-                    download.handle_chunk(id, position, (!is_last).then_some(data), &self.log, context);
+                    download.handle_chunk(chunk, &self.log, context);
                 }
             }
         }

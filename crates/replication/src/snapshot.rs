@@ -12,7 +12,7 @@ use rand::Rng;
 
 use crate::context::Context;
 use crate::log::ReplicaLog;
-use crate::message::{ChunkId, GroupMessage};
+use crate::message::{Chunk, ChunkId, GroupMessage};
 
 /// The chunks in flight. With one, a transfer over a long round trip is slower than the growth of the log.
 const WINDOW_CHUNK_COUNT: usize = 8;
@@ -23,6 +23,7 @@ const UPLOAD_TIMEOUT_TICKS: u32 = 50;
 
 pub struct Upload {
     snapshot: SnapshotId,
+    nonce: u64,
     position: LogPosition,
     /// The first chunk that the receiver lacks.
     requested: ChunkId,
@@ -39,6 +40,7 @@ impl Upload {
         let requested = ChunkId { transfer, index: 0 };
         Ok(Self {
             snapshot,
+            nonce: context.worker.random.random(),
             position,
             requested,
             window: VecDeque::new(),
@@ -88,7 +90,8 @@ impl Upload {
             let id = ChunkId { index: self.requested.index + self.sent_count as u64, ..self.requested };
             let (is_last, data) = (chunk.is_none(), chunk.unwrap_or_default());
             context.charge_catch_up(data.len());
-            context.send_message(receiver, GroupMessage::Chunk { id, position: self.position, is_last, data });
+            let chunk = Chunk { id, upload_nonce: self.nonce, position: self.position, is_last, data };
+            context.send_message(receiver, GroupMessage::Chunk(chunk));
             self.sent_count += 1;
         }
         Ok(())
@@ -98,6 +101,7 @@ impl Upload {
 pub struct Download {
     source: WorkerId,
     expected: ChunkId,
+    upload_nonce: Option<u64>,
     state: DownloadState,
 }
 
@@ -124,7 +128,7 @@ impl Download {
         context.worker.downloading_shards.insert(context.shard);
         context.storage.begin_install(context.shard);
         let expected = ChunkId { transfer: context.worker.random.random(), index: 0 };
-        Some(Self { source, expected, state: DownloadState::Writing })
+        Some(Self { source, expected, upload_nonce: None, state: DownloadState::Writing })
     }
 
     pub fn close(self, context: &mut Context) {
@@ -139,23 +143,17 @@ impl Download {
         self.state == DownloadState::Installing
     }
 
-    /// `data` is `None` after the last chunk.
-    pub fn handle_chunk(
-        &mut self,
-        id: ChunkId,
-        position: LogPosition,
-        data: Option<Bytes>,
-        log: &ReplicaLog,
-        context: &mut Context,
-    ) {
+    pub fn handle_chunk(&mut self, chunk: Chunk, log: &ReplicaLog, context: &mut Context) {
+        let Chunk { id, upload_nonce, position, is_last, data } = chunk;
         if id != self.expected || !matches!(self.state, DownloadState::Requested { .. } | DownloadState::Writing) {
             return;
         }
         self.expected.index += 1;
+        let is_other_snapshot = *self.upload_nonce.get_or_insert(upload_nonce) != upload_nonce;
         // Another leader may have sent the entries meanwhile. Installing would drop acknowledged entries after them.
-        self.state = if log.contains(position, context) {
+        self.state = if is_other_snapshot || log.contains(position, context) {
             DownloadState::Abandoned
-        } else if let Some(data) = data {
+        } else if !is_last {
             match context.storage.write_install_chunk(context.shard, data) {
                 Ok(()) => DownloadState::Writing,
                 Err(error) => {

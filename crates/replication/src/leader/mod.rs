@@ -38,8 +38,13 @@ struct AppendedBatch {
 }
 
 impl Leader {
-    /// `log` must end with the term's first entry.
-    pub fn new(consensus: &mut Consensus, log: &ReplicaLog, context: &mut Context) -> Self {
+    /// `log` must end with the term's first entry. `rival` is a follower whose last index is known from the election.
+    pub fn new(
+        rival: Option<(WorkerId, u64)>,
+        consensus: &mut Consensus,
+        log: &ReplicaLog,
+        context: &mut Context,
+    ) -> Self {
         let mut leader = Self {
             first_index: log.last().index,
             is_serving: false,
@@ -51,6 +56,10 @@ impl Leader {
             ticks_without_quorum: 0,
         };
         leader.update_followers(consensus, log, context);
+        // Starting at the end of a shorter log saves the round trip of a rejection.
+        if let Some((id, last_index)) = rival.filter(|&(id, _)| leader.find_follower(id).is_some()) {
+            consensus.get_progress_mut(id).next_idx = last_index.min(leader.first_index - 1) + 1;
+        }
         context.worker.counters.elections_won += 1;
         tracing::info!(shard = %context.shard, term = log.last().term, "elected leader");
         leader
@@ -157,7 +166,7 @@ impl Leader {
         for id in membership.members() {
             if id != context.worker.id && self.find_follower(id).is_none() {
                 // The raft crate has paused the progress for its own append of the first entry, which is not sent.
-                consensus.reset_progress(id);
+                consensus.get_progress_mut(id).resume();
                 self.followers.push(Follower::new(id));
             }
         }

@@ -78,9 +78,10 @@ fn bytes_in_flight_to_an_unresponsive_follower_are_bounded() {
     cluster.machines[2].sync_duration = seconds(20);
     // The leader retains this much log, so no snapshot adds to the traffic.
     (cluster.environment.batch_bytes, cluster.environment.network.sent_bytes) = (1000, 0);
-    assert_eq!(cluster.measure_stall(seconds(1)), milliseconds(5));
-    let responsive_follower_bytes = 200 * 1080;
-    assert!(cluster.environment.network.sent_bytes < responsive_follower_bytes + 22_000);
+    assert_eq!(cluster.measure_stall(milliseconds(500)), milliseconds(5));
+    let responsive_follower_bytes = 100 * 1080;
+    let sent_bytes = cluster.environment.network.sent_bytes;
+    assert!(sent_bytes < responsive_follower_bytes + 22_000, "sent {sent_bytes} bytes");
 }
 
 #[test]
