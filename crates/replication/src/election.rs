@@ -28,14 +28,12 @@ pub struct Election {
 impl Election {
     /// Starts a pre-vote if it is due.
     pub fn advance(&mut self, consensus: &mut Consensus, log: &ReplicaLog, context: &mut Context) {
-        let id = context.worker.id;
-        // A demoted replica may hold the only copy of its demotion, and then no other replica can get its vote.
-        if !log.membership().electors().any(|elector| elector == id) {
+        // A rejoining replica does not query a non-voter, so it would forget a vote that it gave to one.
+        if !log.membership().voters.contains(&context.worker.id) {
             return;
         }
         let tick_interval = context.worker.options.tick_interval;
-        let is_suitable = context.worker.fitness == Fitness::Healthy && log.membership().voters.contains(&id);
-        if self.deadline.is_none() && !is_suitable {
+        if self.deadline.is_none() && context.worker.fitness != Fitness::Healthy {
             self.delay_campaign(tick_interval / 2, context);
         }
         if self.deadline.is_some_and(|deadline| deadline > context.now) || !log.is_durable(context) {

@@ -58,7 +58,8 @@ impl Follower {
         self.update_reachability(progress, context);
         let previous_index = progress.next_idx - 1;
         let is_catch_up = previous_index < log.commit_index();
-        let has_entries = previous_index < log.last().index
+        let last_index = if log.is_sole_survivor(context) { log.last().index } else { log.get_send_limit(self.id) };
+        let has_entries = previous_index < last_index
             && self.is_reachable
             && !progress.paused
             && self.has_window(context)
@@ -67,7 +68,7 @@ impl Follower {
             return Ok(None);
         }
         let segment =
-            log.read_segment(previous_index, if has_entries { log.last().index } else { previous_index }, context)?;
+            log.read_segment(previous_index, if has_entries { last_index } else { previous_index }, context)?;
         let size_bytes = segment.size_bytes();
         if is_catch_up {
             context.charge_catch_up(size_bytes);

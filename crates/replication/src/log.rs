@@ -99,6 +99,20 @@ impl ReplicaLog {
         self.unapplied_memberships.is_empty()
     }
 
+    /// Returns the last index that `follower` may receive, which excludes its own uncommitted demotion.
+    ///
+    /// With the only surviving copy of that entry, it could neither campaign nor vote for a replica that needs its vote.
+    pub fn get_send_limit(&self, follower: WorkerId) -> u64 {
+        match self.unapplied_memberships.last() {
+            Some((index, membership))
+                if membership.transitional == Some(follower) && self.applied_membership.voters.contains(&follower) =>
+            {
+                index - 1
+            }
+            _ => self.last.index,
+        }
+    }
+
     /// Returns whether this replica is one of two voters, and the other is declared lost.
     pub fn is_sole_survivor(&self, context: &Context) -> bool {
         self.membership().find_sole_survivor(|id| context.worker.peers.is_lost(id)) == Some(context.worker.id)

@@ -38,7 +38,7 @@ impl Membership {
         Self { voters: target.clone(), transitional: None, target, placement_version: placement.version }
     }
 
-    /// Returns the voters and the transitional replica: all that can be part of a quorum or lead.
+    /// Returns the voters and the transitional replica: all that may be part of a quorum.
     pub fn electors(&self) -> impl Iterator<Item = WorkerId> {
         self.voters.iter().copied().chain(self.transitional)
     }
@@ -92,8 +92,6 @@ impl Membership {
             let mut next = Self { transitional: None, ..self.clone() };
             if self.target.contains(&id) && is_in_sync(id) {
                 next.voters.push(id);
-            } else if id == leader {
-                return None;
             }
             return Some(next);
         }

@@ -52,9 +52,10 @@ impl Replica {
         context.worker.peers.is_stale = true;
     }
 
-    /// The lost voter may have promoted the transitional replica and committed with it, which a rejoin finds out.
+    /// Rejoins if the lost node may have left entries on a replica that does not campaign, and no leader replaces them.
     pub fn handle_lost_node(&mut self, context: &mut Context) {
-        if self.log.is_sole_survivor(context) {
+        let has_lost_voter = self.log.membership().voters.iter().any(|&id| context.worker.peers.is_lost(id));
+        if self.log.is_sole_survivor(context) || has_lost_voter && self.get_leader_id().is_none() {
             self.restart_rejoin(context);
         }
     }

@@ -124,8 +124,7 @@ impl Leader {
                 && follower.get_health(consensus.get_progress(follower.id), log, context) == MemberHealth::InSync
         });
         let is_resigning = worker.fitness == Fitness::Resigning;
-        let is_surplus =
-            membership.voters.len() > membership.target.len() || membership.transitional == Some(worker.id);
+        let is_surplus = membership.voters.len() > membership.target.len();
         if is_resigning || is_surplus && !membership.target.contains(&worker.id) {
             let ids =
                 candidates.map(|follower| follower.id).filter(|id| is_resigning || membership.target.contains(id));

@@ -65,3 +65,19 @@ fn replica_rolled_back_to_a_former_membership_finds_the_current_one() {
     cluster.machines[0].receives_placements = true;
     cluster.assert_recovery();
 }
+
+#[test]
+fn leader_failure_at_any_step_of_a_move_stalls_the_group_only_for_an_election() {
+    for delay_ms in 0..40 {
+        let mut cluster = Cluster::with_one_shard(4);
+        cluster.move_shard(SHARD, &[0, 1, 3]);
+        cluster.run_for(milliseconds(delay_ms));
+        // The leader's last entries reach only the outgoing replica.
+        cluster.block_link(0, 1);
+        cluster.block_link(0, 3);
+        cluster.run_for(milliseconds(5));
+        cluster.heal_network();
+        cluster.kill_worker(0);
+        assert!(cluster.measure_stall(seconds(2)) < seconds(1), "after {delay_ms} ms");
+    }
+}

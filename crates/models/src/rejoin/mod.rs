@@ -1,0 +1,244 @@
+//! One Raft group with restarts, disk faults, snapshots and membership changes.
+//!
+//! Raft is abstracted to atomic steps between two replicas. The rejoin decision and the membership steps are the
+//! product's own functions.
+
+mod state;
+
+use std::sync::Arc;
+
+use kenvat_protocol::WorkerId;
+use kenvat_protocol::cluster::Placement;
+use kenvat_replication::membership::{MemberHealth, Membership};
+use kenvat_replication::rejoin_rule::{RejoinStep, decide_rejoin_step};
+use state::{Entry, Role};
+pub use state::{Replica, State};
+use stateright::{Model, Property};
+
+pub const KEEPS_COMMITTED_ENTRIES: &str = "no committed entry is lost";
+pub const HAS_ONE_LEADER_PER_TERM: &str = "no term has two leaders";
+pub const CAN_RECOVER: &str = "after a restart of all replicas, all rejoin and one can be elected";
+
+/// The product's rule, or a simpler one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rule {
+    Complete,
+    /// Plain Raft: a replica trusts its disk.
+    NoRejoin,
+    /// The report of one peer, which makes a majority of three, is enough.
+    AnyReport,
+    /// The report of a leader is enough.
+    LeaderReport,
+    /// The term is adopted, but the log is not copied.
+    NoCopy,
+    /// The replica may still vote in the adopted term.
+    UnspentVote,
+    /// Only the voters are awaited.
+    NoTransitional,
+    /// The transitional replica may campaign.
+    TransitionalCampaigns,
+}
+
+#[derive(Clone)]
+pub struct RejoinModel {
+    pub rule: Rule,
+    /// Worker ids are the indexes of the replicas. Replica 0 leads at first.
+    pub initial_membership: Membership,
+    pub budget: Budget,
+}
+
+/// How many more of each event a run may contain.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Budget {
+    pub campaigns: u8,
+    pub proposals: u8,
+    pub membership_changes: u8,
+    pub snapshots: u8,
+    pub restarts: u8,
+    /// A disk fault waits until the replica of the previous one has rejoined.
+    pub disk_faults: u8,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Action {
+    Campaign,
+    Vote {
+        candidate: usize,
+    },
+    Propose,
+    ChangeMembership(Membership),
+    /// Stores one entry of `leader` durably. The acknowledgment is in flight until a later `Commit`.
+    Replicate {
+        leader: usize,
+    },
+    Commit {
+        is_own_log_synced: bool,
+    },
+    /// Installs a committed prefix, from any source and in any role but leader.
+    InstallSnapshot {
+        length: usize,
+    },
+    /// Loses the unsynced entries, which only a leader has.
+    Restart,
+    /// Restarts with a prefix of the log and the term of its last entry. Length 0 is an empty disk.
+    RollBack {
+        length: usize,
+    },
+    Query {
+        peer: usize,
+    },
+    /// Copies one entry or finishes.
+    AdvanceRejoin,
+}
+
+fn get_id(index: usize) -> WorkerId {
+    WorkerId(index as u32)
+}
+
+impl RejoinModel {
+    fn decide_step(&self, index: usize, replica: &Replica) -> RejoinStep {
+        let Role::Rejoining { reports } = &replica.role else { unreachable!("only a rejoining replica decides") };
+        let (mut own, mut reports) = (replica.create_report(), reports.clone());
+        if self.rule == Rule::NoTransitional {
+            own.membership.transitional = None;
+            reports.iter_mut().for_each(|(_, report)| report.membership.transitional = None);
+        }
+        let is_satisfied = matches!(self.rule, Rule::AnyReport | Rule::LeaderReport) && !reports.is_empty();
+        match (self.rule, decide_rejoin_step(get_id(index), &own, &reports, &Placement::default(), |_| is_satisfied)) {
+            (Rule::NoRejoin, _) => RejoinStep::Finish { term: own.term },
+            (Rule::NoCopy, RejoinStep::Copy { term, .. }) => RejoinStep::Finish { term },
+            (_, step) => step,
+        }
+    }
+
+    fn advance_rejoin(&self, state: &mut State, index: usize) -> Option<()> {
+        match self.decide_step(index, &state.replicas[index]) {
+            RejoinStep::Await(_) | RejoinStep::Form => return None,
+            RejoinStep::Copy { term, source, target } => {
+                let source = source.0 as usize;
+                state.replicas[source].log.get(target.index as usize - 1).filter(|entry| entry.term == target.term)?;
+                state.copy_entry(source, index);
+                state.get_replica_mut(index).term = term;
+            }
+            RejoinStep::Finish { term } => {
+                let replica = state.get_replica_mut(index);
+                (replica.term, replica.role) = (term, Role::Follower { has_voted: self.rule != Rule::UnspentVote });
+                state.damaged_replica.take_if(|damaged| *damaged == index);
+            }
+        }
+        Some(())
+    }
+
+    fn can_recover(&self, state: &State) -> bool {
+        let reports: Vec<_> = state
+            .replicas
+            .iter()
+            .enumerate()
+            .map(|(index, replica)| (get_id(index), replica.create_report()))
+            .collect();
+        let (_, highest) = reports.iter().max_by_key(|(_, report)| report.last).expect("the group has replicas");
+        // Every replica then holds the highest log, so any of its voters gets every vote.
+        reports.iter().all(|(id, own)| match decide_rejoin_step(*id, own, &reports, &Placement::default(), |_| false) {
+            RejoinStep::Copy { target, .. } => target == highest.last,
+            RejoinStep::Finish { .. } => own.last == highest.last,
+            RejoinStep::Await(_) | RejoinStep::Form => false,
+        })
+    }
+}
+
+fn list_actions(rule: Rule, state: &State, index: usize) -> Vec<Action> {
+    let (replica, budget, mut actions) = (&state.replicas[index], state.budget, Vec::new());
+    let peers = (0..state.replicas.len()).filter(|&peer| peer != index);
+    match replica.role {
+        Role::Rejoining { .. } => {
+            let sources = peers.filter(|&peer| rule != Rule::LeaderReport || state.replicas[peer].is_leader());
+            actions.extend(sources.map(|peer| Action::Query { peer }).chain([Action::AdvanceRejoin]));
+        }
+        _ => {
+            actions.extend(peers.filter_map(|peer| match state.replicas[peer].role {
+                Role::Candidate { .. } => Some(Action::Vote { candidate: peer }),
+                Role::Leader { .. } => Some(Action::Replicate { leader: peer }),
+                _ => None,
+            }));
+            let (id, membership) = (get_id(index), replica.membership());
+            let is_eligible = membership.voters.contains(&id)
+                || rule == Rule::TransitionalCampaigns && membership.transitional == Some(id);
+            let can_campaign = is_eligible && !replica.is_leader();
+            actions.extend((can_campaign && budget.campaigns > 0).then_some(Action::Campaign));
+        }
+    }
+    if let Role::Leader { commit_length, .. } = replica.role {
+        actions.extend([true, false].map(|is_own_log_synced| Action::Commit { is_own_log_synced }));
+        actions.extend((budget.proposals > 0).then_some(Action::Propose));
+        let is_membership_committed = replica.log[commit_length..].iter().all(|entry| entry.membership.is_none());
+        if budget.membership_changes > 0 && commit_length > 0 && is_membership_committed {
+            // The leader may take any one replica, or none, for silent, whatever its real state.
+            for silent in (0..state.replicas.len()).map(get_id) {
+                let get_health = |id| if id == silent { MemberHealth::Silent } else { MemberHealth::InSync };
+                actions
+                    .extend(replica.membership().plan_change(get_id(index), get_health).map(Action::ChangeMembership));
+            }
+        }
+    } else if budget.snapshots > 0 {
+        let lengths =
+            (1..=state.committed.len()).filter(|&length| !replica.log.starts_with(&state.committed[..length]));
+        actions.extend(lengths.map(|length| Action::InstallSnapshot { length }));
+    }
+    actions.extend((budget.restarts > 0).then_some(Action::Restart));
+    if budget.disk_faults > 0 && state.damaged_replica.is_none() {
+        actions.extend((0..=replica.log.len()).map(|length| Action::RollBack { length }));
+    }
+    actions
+}
+
+impl Model for RejoinModel {
+    type State = State;
+    /// The index of the acting replica, and its action.
+    type Action = (usize, Action);
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State::new(&self.initial_membership, self.budget)]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Self::Action>) {
+        for index in 0..state.replicas.len() {
+            actions.extend(list_actions(self.rule, state, index).into_iter().map(|action| (index, action)));
+        }
+    }
+
+    fn next_state(&self, previous: &State, (index, action): Self::Action) -> Option<State> {
+        let mut state = previous.clone();
+        let term = state.replicas[index].term;
+        match action {
+            Action::Campaign => state.start_campaign(index),
+            Action::Vote { candidate } => state.request_vote(candidate, index)?,
+            Action::Propose => {
+                state.budget.proposals -= 1;
+                state.get_replica_mut(index).log.push(Entry { term, membership: None });
+            }
+            Action::ChangeMembership(membership) => {
+                state.budget.membership_changes -= 1;
+                state.get_replica_mut(index).log.push(Entry { term, membership: Some(Arc::new(membership)) });
+            }
+            Action::Replicate { leader } => state.replicate_entry(leader, index)?,
+            Action::Commit { is_own_log_synced } => state.advance_commit(index, is_own_log_synced)?,
+            Action::InstallSnapshot { length } => state.install_snapshot(index, length),
+            Action::Restart => state.restart_replica(index),
+            Action::RollBack { length } => state.roll_back_replica(index, length),
+            Action::Query { peer } => state.query_peer(index, peer),
+            Action::AdvanceRejoin => self.advance_rejoin(&mut state, index)?,
+        }
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(KEEPS_COMMITTED_ENTRIES, |_, state: &State| state.are_leaders_complete()),
+            Property::always(HAS_ONE_LEADER_PER_TERM, |_, state: &State| state.elected_terms.is_sorted_by(u64::lt)),
+            Property::always(CAN_RECOVER, Self::can_recover),
+            Property::sometimes("a new leader commits after every fault and change", |_, state: &State| {
+                state.budget == Budget::default() && state.damaged_replica.is_none() && state.commit_term() > 1
+            }),
+        ]
+    }
+}

@@ -1,0 +1,235 @@
+//! The replicas of the model, and the steps of Raft between them.
+
+use std::sync::{Arc, LazyLock};
+
+use kenvat_protocol::WorkerId;
+use kenvat_protocol::replica_storage::LogPosition;
+use kenvat_replication::membership::Membership;
+use kenvat_replication::rejoin_rule::Report;
+
+use super::{Budget, get_id};
+
+const MAX_REPLICA_COUNT: usize = 4;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Entry {
+    pub term: u64,
+    pub membership: Option<Arc<Membership>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Role {
+    Rejoining {
+        reports: Vec<(WorkerId, Report)>,
+    },
+    Follower {
+        has_voted: bool,
+    },
+    Candidate {
+        votes: [bool; MAX_REPLICA_COUNT],
+    },
+    /// The leader's own matched length is what it has synced. `commit_length` is 0 until its term's first commit.
+    Leader {
+        matched_lengths: [usize; MAX_REPLICA_COUNT],
+        commit_length: usize,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Replica {
+    pub(super) term: u64,
+    pub(super) log: Vec<Entry>,
+    pub(super) role: Role,
+}
+
+impl Replica {
+    pub(super) fn is_leader(&self) -> bool {
+        matches!(self.role, Role::Leader { .. })
+    }
+
+    pub(super) fn membership(&self) -> &Membership {
+        static EMPTY: LazyLock<Membership> = LazyLock::new(Membership::default);
+        self.log.iter().rev().find_map(|entry| entry.membership.as_deref()).unwrap_or(&EMPTY)
+    }
+
+    pub(super) fn create_report(&self) -> Report {
+        Report { term: self.term, last: self.last(), membership: self.membership().clone(), reached_version: Some(0) }
+    }
+
+    fn last(&self) -> LogPosition {
+        LogPosition { term: self.log.last().map_or(0, |entry| entry.term), index: self.log.len() as u64 }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct State {
+    pub(super) replicas: Vec<Arc<Replica>>,
+    pub(super) budget: Budget,
+    pub(super) damaged_replica: Option<usize>,
+    /// The longest prefix that a leader has committed.
+    pub(super) committed: Vec<Entry>,
+    has_conflicting_commit: bool,
+    /// Sorted, with one element per election won.
+    pub(super) elected_terms: Vec<u64>,
+}
+
+impl State {
+    pub(super) fn new(membership: &Membership, budget: Budget) -> Self {
+        let log = vec![Entry { term: 1, membership: Some(Arc::new(membership.clone())) }];
+        let create_replica = |index| {
+            let role = match index {
+                0 => Role::Leader { matched_lengths: [1; MAX_REPLICA_COUNT], commit_length: 1 },
+                _ => Role::Follower { has_voted: true },
+            };
+            Arc::new(Replica { term: 1, log: log.clone(), role })
+        };
+        let replicas = (0..membership.members().count()).map(create_replica).collect();
+        Self {
+            replicas,
+            budget,
+            damaged_replica: None,
+            committed: log,
+            has_conflicting_commit: false,
+            elected_terms: vec![1],
+        }
+    }
+
+    pub(super) fn get_replica_mut(&mut self, index: usize) -> &mut Replica {
+        Arc::make_mut(&mut self.replicas[index])
+    }
+
+    pub(super) fn commit_term(&self) -> u64 {
+        self.committed.last().map_or(0, |entry| entry.term)
+    }
+
+    pub(super) fn are_leaders_complete(&self) -> bool {
+        let mut current_leaders =
+            self.replicas.iter().filter(|replica| replica.is_leader() && replica.term >= self.commit_term());
+        !self.has_conflicting_commit && current_leaders.all(|leader| leader.log.starts_with(&self.committed))
+    }
+
+    pub(super) fn start_campaign(&mut self, index: usize) {
+        self.budget.campaigns -= 1;
+        let replica = self.get_replica_mut(index);
+        replica.term += 1;
+        replica.role = Role::Candidate { votes: std::array::from_fn(|voter| voter == index) };
+    }
+
+    pub(super) fn request_vote(&mut self, candidate_index: usize, voter_index: usize) -> Option<()> {
+        let (candidate, voter) = (self.replicas[candidate_index].clone(), &self.replicas[voter_index]);
+        let can_vote = candidate.term > voter.term
+            || candidate.term == voter.term && voter.role == Role::Follower { has_voted: false };
+        if !can_vote || !candidate.membership().voters.contains(&get_id(voter_index)) {
+            return None;
+        }
+        let has_voted = candidate.last() >= voter.last();
+        let voter = self.get_replica_mut(voter_index);
+        (voter.term, voter.role) = (candidate.term, Role::Follower { has_voted });
+        let Role::Candidate { votes } = &mut self.get_replica_mut(candidate_index).role else { return None };
+        votes[voter_index] |= has_voted;
+        if candidate.membership().has_quorum(|id| votes[id.0 as usize]) {
+            self.elect_leader(candidate_index);
+        }
+        Some(())
+    }
+
+    fn elect_leader(&mut self, index: usize) {
+        let leader = self.get_replica_mut(index);
+        let mut matched_lengths = [0; MAX_REPLICA_COUNT];
+        matched_lengths[index] = leader.log.len();
+        leader.role = Role::Leader { matched_lengths, commit_length: 0 };
+        let term = leader.term;
+        leader.log.push(Entry { term, membership: None });
+        self.elected_terms.push(term);
+        self.elected_terms.sort_unstable();
+    }
+
+    /// Copies the first entry that `destination` lacks, replacing its log from there. Returns the matching length.
+    pub(super) fn copy_entry(&mut self, source: usize, destination: usize) -> usize {
+        let source = self.replicas[source].clone();
+        let log = &mut self.get_replica_mut(destination).log;
+        let length = log.iter().zip(&source.log).take_while(|(own, other)| own.term == other.term).count();
+        let Some(entry) = source.log.get(length) else { return length };
+        log.truncate(length);
+        log.push(entry.clone());
+        length + 1
+    }
+
+    pub(super) fn replicate_entry(&mut self, leader_index: usize, follower_index: usize) -> Option<()> {
+        let leader = &self.replicas[leader_index];
+        let term = leader.term;
+        if term < self.replicas[follower_index].term
+            || leader.membership().members().all(|id| id != get_id(follower_index))
+        {
+            return None;
+        }
+        let length = self.copy_entry(leader_index, follower_index);
+        let follower = self.get_replica_mut(follower_index);
+        let has_voted = follower.term == term && follower.role != Role::Follower { has_voted: false };
+        (follower.term, follower.role) = (term, Role::Follower { has_voted });
+        self.set_matched_length(leader_index, follower_index, length);
+        Some(())
+    }
+
+    pub(super) fn advance_commit(&mut self, index: usize, is_own_log_synced: bool) -> Option<()> {
+        let leader = self.replicas[index].clone();
+        let Role::Leader { mut matched_lengths, commit_length } = leader.role else { return None };
+        if is_own_log_synced {
+            matched_lengths[index] = leader.log.len();
+        }
+        let commit_length = (commit_length + 1..=leader.log.len()).rfind(|&length| {
+            leader.log[length - 1].term == leader.term
+                && leader.membership().has_quorum(|id| matched_lengths[id.0 as usize] >= length)
+        })?;
+        self.get_replica_mut(index).role = Role::Leader { matched_lengths, commit_length };
+        let prefix = &leader.log[..commit_length];
+        if prefix.starts_with(&self.committed) {
+            self.committed = prefix.to_vec();
+        }
+        self.has_conflicting_commit |= !self.committed.starts_with(prefix);
+        Some(())
+    }
+
+    pub(super) fn install_snapshot(&mut self, index: usize, length: usize) {
+        self.budget.snapshots -= 1;
+        let log = self.committed[..length].to_vec();
+        let replica = self.get_replica_mut(index);
+        replica.log = log;
+        if let Role::Candidate { .. } = replica.role {
+            replica.role = Role::Follower { has_voted: true };
+        }
+    }
+
+    pub(super) fn restart_replica(&mut self, index: usize) {
+        self.budget.restarts -= 1;
+        let replica = self.get_replica_mut(index);
+        if let Role::Leader { matched_lengths, .. } = replica.role {
+            replica.log.truncate(matched_lengths[index]);
+        }
+        replica.role = Role::Rejoining { reports: Vec::new() };
+    }
+
+    pub(super) fn roll_back_replica(&mut self, index: usize, length: usize) {
+        self.budget.disk_faults -= 1;
+        self.damaged_replica = Some(index);
+        let replica = self.get_replica_mut(index);
+        replica.log.truncate(length);
+        (replica.term, replica.role) = (replica.last().term, Role::Rejoining { reports: Vec::new() });
+    }
+
+    pub(super) fn query_peer(&mut self, index: usize, peer: usize) {
+        self.set_matched_length(peer, index, 0);
+        let report = self.replicas[peer].create_report();
+        if let Role::Rejoining { reports } = &mut self.get_replica_mut(index).role {
+            reports.retain(|(reporter, _)| *reporter != get_id(peer));
+            reports.push((get_id(peer), report));
+            reports.sort_by_key(|(reporter, _)| *reporter);
+        }
+    }
+
+    fn set_matched_length(&mut self, leader_index: usize, follower_index: usize, length: usize) {
+        if let Role::Leader { matched_lengths, .. } = &mut self.get_replica_mut(leader_index).role {
+            matched_lengths[follower_index] = length;
+        }
+    }
+}

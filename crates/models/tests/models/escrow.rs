@@ -1,0 +1,43 @@
+use kenvat_models::escrow::{self, EscrowModel, Protocol};
+
+use crate::{assert_properties, assert_violation};
+
+fn create_model(protocol: Protocol) -> EscrowModel {
+    EscrowModel { protocol, offer_count: 2 }
+}
+
+#[test]
+fn every_order_of_events_keeps_the_promises() {
+    assert_properties(create_model(Protocol::Complete));
+}
+
+#[test]
+fn ledger_timeout_races_a_delayed_payout() {
+    assert_violation(create_model(Protocol::LedgerTimeout), escrow::RELEASES_OWN_HOLD);
+    assert_violation(create_model(Protocol::LedgerTimeout), escrow::PAYS_BOTH_OR_NEITHER);
+}
+
+#[test]
+fn direct_cancel_overtakes_its_offer() {
+    assert_violation(create_model(Protocol::DirectCancel), escrow::HONORS_CANCEL);
+}
+
+#[test]
+fn late_approval_funds_a_cancelled_offer() {
+    assert_violation(create_model(Protocol::LateApproval), escrow::ANSWERS_ONCE);
+}
+
+#[test]
+fn stalled_policy_blocks_an_offer_without_a_timeout() {
+    assert_violation(create_model(Protocol::NoPolicyTimeout), escrow::ENDS_WITHOUT_THIRD_PARTIES);
+}
+
+#[test]
+fn late_timer_admits_a_settlement_after_the_deadline() {
+    assert_violation(create_model(Protocol::TimerOnlyDeadline), escrow::HONORS_DEADLINE);
+}
+
+#[test]
+fn separate_decisions_pay_one_side() {
+    assert_violation(create_model(Protocol::SeparateDecisions), escrow::PAYS_BOTH_OR_NEITHER);
+}

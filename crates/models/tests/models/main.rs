@@ -1,0 +1,39 @@
+//! Exhaustive checks of the models, and counterexamples for their flawed variants.
+
+mod escrow;
+mod rejoin;
+
+use std::collections::BTreeSet;
+use std::fmt::Debug;
+use std::hash::Hash;
+
+use stateright::{Checker, HasDiscoveries, Model};
+
+/// Visits every reachable state, and prints their count.
+fn assert_properties(
+    model: impl Model<
+        State: Debug + Hash + Clone + PartialEq + Send + Sync,
+        Action: Debug + Clone + PartialEq + Send + Sync,
+    > + Send
+    + Sync
+    + 'static,
+) {
+    let checker = model.checker().threads(2).spawn_dfs().join();
+    checker.assert_properties();
+    println!("{}: {} states", std::thread::current().name().unwrap(), checker.unique_state_count());
+}
+
+/// Finds and prints a counterexample to `property`.
+fn assert_violation(
+    model: impl Model<
+        State: Debug + Hash + Clone + PartialEq + Send + Sync,
+        Action: Debug + Clone + PartialEq + Send + Sync,
+    > + Send
+    + Sync
+    + 'static,
+    property: &'static str,
+) {
+    let checker = model.checker().finish_when(HasDiscoveries::AllOf(BTreeSet::from([property]))).spawn_bfs().join();
+    let actions = checker.assert_any_discovery(property).into_actions();
+    println!("{}: {actions:?}", std::thread::current().name().unwrap());
+}

@@ -1,0 +1,94 @@
+use kenvat_models::rejoin::{Budget, HAS_ONE_LEADER_PER_TERM, KEEPS_COMMITTED_ENTRIES, RejoinModel, Rule};
+use kenvat_protocol::WorkerId;
+use kenvat_replication::membership::Membership;
+
+use crate::{assert_properties, assert_violation};
+
+const ONE_FAULT: Budget =
+    Budget { campaigns: 1, proposals: 0, membership_changes: 0, snapshots: 0, restarts: 0, disk_faults: 1 };
+const ALL: &[u32] = &[0, 1, 2];
+
+fn create_model(voters: &[u32], target: &[u32], budget: Budget) -> RejoinModel {
+    let [voters, target] = [voters, target].map(|ids| ids.iter().copied().map(WorkerId).collect());
+    let initial_membership = Membership { voters, transitional: None, target, placement_version: 1 };
+    RejoinModel { rule: Rule::Complete, initial_membership, budget }
+}
+
+fn create_variant(rule: Rule) -> RejoinModel {
+    RejoinModel { rule, ..create_model(ALL, ALL, Budget { campaigns: 2, proposals: 1, ..ONE_FAULT }) }
+}
+
+#[test]
+fn rule_is_safe_with_elections_and_restarts() {
+    assert_properties(create_model(ALL, ALL, Budget { campaigns: 2, proposals: 1, ..ONE_FAULT }));
+    assert_properties(create_model(ALL, ALL, Budget { proposals: 1, restarts: 1, ..ONE_FAULT }));
+}
+
+#[test]
+fn rule_is_safe_with_snapshots_and_successive_disk_faults() {
+    assert_properties(create_model(ALL, ALL, Budget { proposals: 1, snapshots: 1, disk_faults: 2, ..ONE_FAULT }));
+}
+
+#[test]
+fn rule_is_safe_during_demotion_and_promotion() {
+    for voters in [ALL, &[0, 1]] {
+        assert_properties(create_model(voters, ALL, Budget { membership_changes: 2, snapshots: 1, ..ONE_FAULT }));
+    }
+}
+
+#[test]
+fn rule_is_safe_during_the_addition_of_a_fourth_voter() {
+    assert_properties(create_model(ALL, &[0, 1, 3], Budget { membership_changes: 2, ..ONE_FAULT }));
+}
+
+#[test]
+#[ignore = "takes several minutes"]
+fn rule_is_safe_within_larger_bounds() {
+    assert_properties(create_model(ALL, ALL, Budget { campaigns: 2, proposals: 1, restarts: 1, ..ONE_FAULT }));
+    assert_properties(create_model(ALL, ALL, Budget { proposals: 1, restarts: 2, ..ONE_FAULT }));
+    assert_properties(create_model(ALL, ALL, Budget { membership_changes: 4, snapshots: 1, ..ONE_FAULT }));
+    assert_properties(create_model(ALL, ALL, Budget { membership_changes: 2, campaigns: 2, ..ONE_FAULT }));
+    assert_properties(create_model(&[0, 1], ALL, Budget { membership_changes: 3, restarts: 1, ..ONE_FAULT }));
+    assert_properties(create_model(&[0, 1, 2, 3], &[0, 1, 3], Budget { membership_changes: 2, ..ONE_FAULT }));
+    assert_properties(create_model(ALL, &[0, 1, 3], Budget { membership_changes: 3, ..ONE_FAULT }));
+}
+
+#[test]
+fn plain_raft_loses_entries() {
+    assert_violation(create_variant(Rule::NoRejoin), KEEPS_COMMITTED_ENTRIES);
+}
+
+#[test]
+fn reports_from_a_majority_are_not_enough() {
+    assert_violation(create_variant(Rule::AnyReport), KEEPS_COMMITTED_ENTRIES);
+}
+
+#[test]
+fn report_from_a_leader_is_not_enough() {
+    assert_violation(create_variant(Rule::LeaderReport), KEEPS_COMMITTED_ENTRIES);
+}
+
+#[test]
+fn adopting_the_term_without_the_log_loses_entries() {
+    assert_violation(create_variant(Rule::NoCopy), KEEPS_COMMITTED_ENTRIES);
+}
+
+#[test]
+fn voting_in_the_adopted_term_elects_two_leaders() {
+    assert_violation(create_variant(Rule::UnspentVote), HAS_ONE_LEADER_PER_TERM);
+}
+
+#[test]
+fn ignoring_the_transitional_replica_loses_entries() {
+    let budget = Budget { campaigns: 2, proposals: 1, membership_changes: 2, ..ONE_FAULT };
+    for voters in [ALL, &[0, 1]] {
+        let model = RejoinModel { rule: Rule::NoTransitional, ..create_model(voters, ALL, budget) };
+        assert_violation(model, KEEPS_COMMITTED_ENTRIES);
+    }
+}
+
+#[test]
+fn campaign_of_the_transitional_replica_loses_entries() {
+    let model = create_model(ALL, &[0, 1, 3], Budget { membership_changes: 2, ..ONE_FAULT });
+    assert_violation(RejoinModel { rule: Rule::TransitionalCampaigns, ..model }, KEEPS_COMMITTED_ENTRIES);
+}
