@@ -1,0 +1,234 @@
+//! The nodes, their processes and their disks.
+
+mod network;
+mod node;
+
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kenvat_node::{Worker, WorkerConfig, WorkerError};
+use kenvat_protocol::cluster::{ClusterMap, NodeDescriptor};
+use kenvat_protocol::status::Metrics;
+use kenvat_protocol::{ConnectionId, HashMap, NodeId, Timestamp, WorkerId};
+use kenvat_sandbox::{Engine, EngineOptions, ExecutionMode};
+use kenvat_storage::{DiskCompletion, DiskQueue, StorageError};
+pub use network::{ClientInput, Network, Partition};
+pub use node::Node;
+use node::WorkerThread;
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::configuration::{Configuration, RandomChoices};
+use crate::violation::{Result, ensure};
+
+/// The time from a worker's input or deadline to its next loop iteration.
+const SCHEDULING_DELAY_US: std::ops::Range<u64> = 30..500;
+
+pub fn create_engine() -> Engine {
+    Engine::new(EngineOptions { mode: ExecutionMode::Interpreted, ..EngineOptions::default() })
+}
+
+enum WorkerInput {
+    LinkOpened(WorkerId),
+    LinkClosed(WorkerId),
+    PeerFrame(WorkerId, Bytes),
+    ClientFrame(ConnectionId, Bytes),
+    ClientClosed(ConnectionId),
+    DiskCompletion(Box<DiskCompletion>),
+}
+
+enum Event {
+    RunWorker(WorkerId),
+    FinishDiskJob(WorkerId, DiskQueue),
+    DeliverToWorker(WorkerId, WorkerInput),
+    DeliverToClient(ConnectionId, ClientInput),
+}
+
+pub struct Cluster {
+    pub now: Timestamp,
+    pub random: ChaCha8Rng,
+    /// In order of creation, which differs from the order of their ids.
+    pub nodes: Vec<Node>,
+    pub network: Network,
+    pub client_inputs: VecDeque<(ConnectionId, ClientInput)>,
+    pub coverage: Metrics,
+    configuration: Rc<Configuration>,
+    engine: Engine,
+    events: crate::event_queue::EventQueue<Event>,
+    node_indexes: HashMap<NodeId, usize>,
+}
+
+impl Cluster {
+    pub fn new(configuration: Rc<Configuration>, random: ChaCha8Rng, engine: Engine) -> Self {
+        let (now, nodes, network, client_inputs, coverage, events, node_indexes) = Default::default();
+        let mut cluster =
+            Self { now, random, nodes, network, client_inputs, coverage, configuration, engine, events, node_indexes };
+        for _ in 0..cluster.configuration.settings.initial_node_count {
+            cluster.add_node();
+        }
+        let founding_map = kenvat_node::create_founding_map(cluster.nodes[0].descriptor.clone());
+        cluster.set_identity(0, NodeId::FOUNDER, founding_map);
+        cluster
+    }
+
+    /// Adds a stopped node that has not joined.
+    pub fn add_node(&mut self) {
+        let name = self.nodes.len().to_string();
+        let worker_count = self.random.random_range(1..=self.configuration.max_worker_count);
+        self.nodes
+            .push(Node::new(NodeDescriptor { address: name.clone(), machine: name, worker_count }, &mut self.random));
+    }
+
+    pub fn set_identity(&mut self, node_index: usize, id: NodeId, initial_map: ClusterMap) {
+        self.node_indexes.insert(id, node_index);
+        (self.nodes[node_index].id, self.nodes[node_index].initial_map) = (Some(id), Some(initial_map));
+    }
+
+    pub fn find_node_index(&self, worker: WorkerId) -> Option<usize> {
+        self.node_indexes.get(&worker.node()).copied()
+    }
+
+    fn find_thread(&mut self, worker: WorkerId) -> Option<&mut WorkerThread> {
+        let node_index = self.find_node_index(worker)?;
+        self.nodes[node_index].threads.get_mut(usize::from(worker.index()))
+    }
+
+    pub fn iter_workers(&self) -> impl Iterator<Item = (&Node, &Worker)> {
+        self.nodes.iter().flat_map(|node| node.threads.iter().map(move |thread| (node, &thread.worker)))
+    }
+
+    pub fn find_newest_map(&self) -> Option<&ClusterMap> {
+        self.iter_workers().map(|(_, worker)| worker.cluster_map()).max_by_key(|map| map.version)
+    }
+
+    pub fn is_ready(&self) -> bool {
+        let is_ready = |node: &Node| node.is_running() && node.threads.iter().all(|thread| thread.worker.is_ready());
+        self.nodes.iter().all(|node| node.is_decommissioned || is_ready(node))
+    }
+
+    /// Starts the process of a node that has joined. It may fail during recovery, and then stays stopped.
+    pub fn start_node(&mut self, node_index: usize) -> Result {
+        let Configuration { settings, worker_options, has_cold_engines, .. } = &*self.configuration.clone();
+        let engine = if *has_cold_engines { create_engine() } else { self.engine.clone() };
+        let node = &mut self.nodes[node_index];
+        let Some(initial_map) = node.initial_map.clone() else { return Ok(()) };
+        tracing::info!(node = ?node.id, "starting");
+        node.start_time = self.now;
+        for (id, disk) in node.list_workers().zip(node.disks.clone()) {
+            let (settings, initial_map, options) = (settings.clone(), initial_map.clone(), worker_options.clone());
+            let config = WorkerConfig { id, settings, initial_map, seed: self.random.random(), options };
+            match Worker::new(config, std::sync::Arc::new(disk), engine.clone(), node.read_clock(self.now)) {
+                Ok(worker) => node.threads.push(WorkerThread::new(worker)),
+                Err(error) => return self.handle_process_failure(node_index, &error),
+            }
+        }
+        node.list_workers().for_each(|id| self.schedule_worker(id, self.now));
+        Ok(())
+    }
+
+    /// Ends the node's process at a random point of its disk jobs. Only a crash closes its connections.
+    pub fn stop_node(&mut self, node_index: usize, is_power_loss: bool) {
+        let node = &mut self.nodes[node_index];
+        tracing::info!(node = ?node.id, is_power_loss, "stopping");
+        for (thread, disk) in node.threads.drain(..).zip(&node.disks) {
+            for (_, job) in thread.disk_jobs.into_iter().flatten() {
+                disk.set_crash_point(Some(self.random.random_range(0..5)));
+                drop(job.run());
+            }
+        }
+        for disk in &node.disks {
+            disk.set_crash_point(None);
+            if is_power_loss {
+                disk.lose_power();
+            }
+        }
+        node.is_powered_off = is_power_loss;
+        self.disconnect_node(node_index);
+    }
+
+    fn handle_process_failure(&mut self, node_index: usize, error: &WorkerError) -> Result {
+        let node = &self.nodes[node_index];
+        let is_injected = match error {
+            WorkerError::Storage(StorageError::DiskFull { .. }) => true,
+            WorkerError::Storage(StorageError::Damaged { .. }) => node.has_faulty_disk,
+            _ => error.to_string().contains("simulated"),
+        };
+        ensure!(is_injected, NoUnexpectedError, "{:?} failed: {error}", node.id);
+        tracing::info!(node = ?node.id, %error, "process failed");
+        let is_power_loss = self.random.random();
+        self.stop_node(node_index, is_power_loss);
+        Ok(())
+    }
+
+    pub fn next_deadline(&self) -> Timestamp {
+        self.events.next_deadline()
+    }
+
+    /// Returns whether an event was due.
+    pub fn handle_due_event(&mut self) -> Result<bool> {
+        match self.events.pop_due_event(self.now) {
+            Some(Event::RunWorker(worker)) => self.run_worker(worker)?,
+            Some(Event::FinishDiskJob(worker, queue)) => self.finish_disk_job(worker, queue),
+            Some(Event::DeliverToWorker(worker, input)) => self.deliver_input(worker, input),
+            Some(Event::DeliverToClient(connection, input)) => self.client_inputs.push_back((connection, input)),
+            None => return Ok(false),
+        }
+        Ok(true)
+    }
+
+    fn deliver_input(&mut self, worker: WorkerId, input: WorkerInput) {
+        if let Some(thread) = self.find_thread(worker) {
+            thread.inputs.push(input);
+            self.schedule_worker(worker, self.now);
+        }
+    }
+
+    fn schedule_worker(&mut self, worker: WorkerId, deadline: Timestamp) {
+        let time = deadline.max(self.now + Duration::from_micros(self.random.random_range(SCHEDULING_DELAY_US)));
+        if let Some(thread) = self.find_thread(worker).filter(|thread| time < thread.next_run_time) {
+            thread.next_run_time = time;
+            self.events.schedule_event(time, Event::RunWorker(worker));
+        }
+    }
+
+    fn run_worker(&mut self, id: WorkerId) -> Result {
+        let _span = tracing::error_span!("worker", %id).entered();
+        let (now, node_index) = (self.now, self.node_indexes[&id.node()]);
+        let node = &self.nodes[node_index];
+        let (clock, paused_until) = (node.read_clock(now), node.paused_until);
+        let Some(thread) = self.find_thread(id).filter(|thread| thread.next_run_time == now) else { return Ok(()) };
+        thread.next_run_time = Timestamp::MAX;
+        if now < paused_until {
+            self.schedule_worker(id, paused_until);
+            return Ok(());
+        }
+        let (jobs, frames) = match thread.run_iteration(clock) {
+            Ok(output) => output,
+            Err(error) => return self.handle_process_failure(node_index, &error),
+        };
+        let deadline = now + (thread.worker.next_deadline() - clock.now);
+        self.schedule_worker(id, deadline);
+        self.send_worker_output(id, frames);
+        for job in jobs {
+            let is_slow = now < self.nodes[node_index].disk_slow_until;
+            let delay_us = if is_slow { 100_000..400_000 } else { 100..self.configuration.max_disk_delay_us };
+            let (time, queue) = (now + self.random.draw_duration(delay_us), job.queue());
+            self.nodes[node_index].threads[usize::from(id.index())].disk_jobs[queue as usize] = Some((time, job));
+            self.events.schedule_event(time, Event::FinishDiskJob(id, queue));
+        }
+        Ok(())
+    }
+
+    fn finish_disk_job(&mut self, id: WorkerId, queue: DiskQueue) {
+        let (now, stalled_until) = (self.now, self.nodes[self.node_indexes[&id.node()]].disk_stalled_until);
+        if now < stalled_until {
+            return self.events.schedule_event(stalled_until, Event::FinishDiskJob(id, queue));
+        }
+        let slot = self.find_thread(id).map(|thread| &mut thread.disk_jobs[queue as usize]);
+        if let Some((_, job)) = slot.and_then(|slot| slot.take_if(|(time, _)| *time <= now)) {
+            self.deliver_input(id, WorkerInput::DiskCompletion(Box::new(job.run())));
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! One machine, and the worker threads of its process.
+
+use kenvat_node::{Worker, WorkerError};
+use kenvat_protocol::cluster::{ClusterMap, NodeDescriptor};
+use kenvat_protocol::{Clock, NodeId, Timestamp, WorkerId};
+use kenvat_storage::{DiskJob, SimulatedFileSystem};
+use rand::Rng;
+
+use super::WorkerInput;
+use super::network::WorkerOutput;
+
+const START_UNIX_TIME_US: u64 = 1_800_000_000_000_000;
+
+pub struct Node {
+    pub descriptor: NodeDescriptor,
+    /// `None` before the first join.
+    pub id: Option<NodeId>,
+    /// What the last join returned. A wiped node has none, and joins again.
+    pub initial_map: Option<ClusterMap>,
+    /// One directory per worker.
+    pub disks: Vec<SimulatedFileSystem>,
+    /// Empty while the process is stopped.
+    pub(super) threads: Vec<WorkerThread>,
+    pub(super) start_time: Timestamp,
+    /// Whether a stopped node ignores connection attempts instead of refusing them.
+    pub(super) is_powered_off: bool,
+    /// Whether the node never starts again.
+    pub is_decommissioned: bool,
+    /// Whether faults may destroy what this node has synced.
+    pub has_faulty_disk: bool,
+    pub clock_offset_us: i64,
+    pub stopped_until: Timestamp,
+    pub paused_until: Timestamp,
+    pub disk_slow_until: Timestamp,
+    pub disk_stalled_until: Timestamp,
+}
+
+impl Node {
+    pub(super) fn new(descriptor: NodeDescriptor, random: &mut impl Rng) -> Self {
+        Self {
+            disks: (0..descriptor.worker_count).map(|_| SimulatedFileSystem::new(random.random())).collect(),
+            descriptor,
+            id: None,
+            initial_map: None,
+            threads: Vec::new(),
+            start_time: Timestamp::ZERO,
+            is_powered_off: false,
+            is_decommissioned: false,
+            has_faulty_disk: false,
+            clock_offset_us: 0,
+            stopped_until: Timestamp::ZERO,
+            paused_until: Timestamp::ZERO,
+            disk_slow_until: Timestamp::ZERO,
+            disk_stalled_until: Timestamp::ZERO,
+        }
+    }
+
+    pub fn is_running(&self) -> bool {
+        !self.threads.is_empty()
+    }
+
+    pub fn list_workers(&self) -> impl Iterator<Item = WorkerId> + use<> {
+        let id = self.id;
+        (0..self.descriptor.worker_count).filter_map(move |index| Some(WorkerId::new(id?, index)))
+    }
+
+    pub(super) fn read_clock(&self, now: Timestamp) -> Clock {
+        Clock {
+            now: Timestamp::ZERO + (now - self.start_time),
+            unix_time_us: (START_UNIX_TIME_US + now.0).saturating_add_signed(self.clock_offset_us),
+        }
+    }
+}
+
+pub(super) struct WorkerThread {
+    pub worker: Worker,
+    pub inputs: Vec<WorkerInput>,
+    pub next_run_time: Timestamp,
+    /// By queue: the job in flight and when it ends. A job takes effect when it ends, or in part at a crash.
+    pub disk_jobs: [Option<(Timestamp, DiskJob)>; 2],
+}
+
+impl WorkerThread {
+    pub fn new(worker: Worker) -> Self {
+        Self { worker, inputs: Vec::new(), next_run_time: Timestamp::MAX, disk_jobs: [None, None] }
+    }
+
+    /// Makes the same calls as one iteration of the server's event loop.
+    pub fn run_iteration(&mut self, clock: Clock) -> Result<(Vec<DiskJob>, WorkerOutput), WorkerError> {
+        let worker = &mut self.worker;
+        for input in self.inputs.drain(..) {
+            match input {
+                WorkerInput::LinkOpened(peer) => worker.handle_link_opened(peer, clock),
+                WorkerInput::LinkClosed(peer) => worker.handle_link_closed(peer, clock),
+                WorkerInput::PeerFrame(peer, frame) => worker.handle_peer_frame(peer, frame, clock),
+                WorkerInput::ClientFrame(connection, frame) => worker.handle_client_frame(connection, frame, clock),
+                WorkerInput::ClientClosed(connection) => worker.handle_client_closed(connection),
+                WorkerInput::DiskCompletion(completion) => worker.handle_disk_completion(*completion)?,
+            }
+        }
+        worker.advance(clock);
+        let jobs = std::iter::from_fn(|| worker.poll_disk_job()).collect();
+        let mut output = WorkerOutput::default();
+        worker.drain_frames(&mut output);
+        Ok((jobs, output))
+    }
+}

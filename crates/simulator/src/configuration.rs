@@ -1,0 +1,119 @@
+//! Draws a run's cluster size, limits and timing from its seed.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use kenvat_node::WorkerOptions;
+use kenvat_protocol::cluster::ClusterSettings;
+use kenvat_protocol::defect::Defect;
+use kenvat_protocol::{ShardId, Token, TokenHash};
+use kenvat_storage::StorageOptions;
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+
+pub const ADMIN_TOKEN: Token = Token { shard: ShardId::ROOT, secret: [1; 32] };
+pub const JOIN_SECRET: [u8; 32] = [2; 32];
+
+/// What the seed does not decide.
+#[derive(Clone, Debug, Default)]
+pub struct RunOptions {
+    /// `None` draws 3 to 6 nodes with very small limits. A given count runs with the product's default timeouts.
+    pub node_count: Option<usize>,
+    pub defect: Option<Defect>,
+}
+
+pub struct Configuration {
+    pub settings: ClusterSettings,
+    pub worker_options: WorkerOptions,
+    pub max_worker_count: u8,
+    /// Whether each process starts with an empty module cache, and so reads its contracts from disk.
+    pub has_cold_engines: bool,
+    pub max_network_delay_us: u64,
+    pub max_disk_delay_us: u64,
+    /// The number of independent sets of accounts, ledgers, traders and message streams.
+    pub market_count: usize,
+    /// The number of faults that can be active at once.
+    pub concurrent_fault_count: usize,
+    /// Whether faults start with the first node instead of after the workload's set-up.
+    pub has_early_faults: bool,
+    pub load_duration: Duration,
+    pub monitor_interval: Duration,
+}
+
+pub trait RandomChoices: Rng {
+    fn choose_value<T: Clone>(&mut self, values: &[T]) -> T {
+        values[self.random_range(0..values.len())].clone()
+    }
+
+    /// Draws from `range_us` so that each power of two is about equally likely.
+    fn draw_duration(&mut self, range_us: Range<u64>) -> Duration {
+        let exponent = self.random_range(range_us.start.ilog2()..=(range_us.end - 1).ilog2());
+        Duration::from_micros(self.random_range(range_us.start.max(1 << exponent)..range_us.end.min(2 << exponent)))
+    }
+}
+
+impl<T: Rng> RandomChoices for T {}
+
+impl Configuration {
+    pub fn draw(random: &mut ChaCha8Rng, options: &RunOptions) -> Self {
+        let is_small = options.node_count.is_none();
+        let node_count = options.node_count.unwrap_or_else(|| random.choose_value(&[3, 3, 3, 4, 4, 5, 6]));
+        let mut worker_options = WorkerOptions { storage: StorageOptions::for_simulation(), ..Default::default() };
+        if is_small {
+            reduce_limits(&mut worker_options, random);
+        }
+        Self {
+            settings: ClusterSettings {
+                admin_token_hash: ADMIN_TOKEN.to_hash(),
+                join_token_hash: TokenHash::from_secret(&JOIN_SECRET),
+                initial_node_count: node_count as u32,
+                shards_per_worker: if is_small { random.choose_value(&[1, 1, 2]) } else { 2 },
+            },
+            worker_options,
+            max_worker_count: if is_small && random.random_ratio(1, 5) { 2 } else { 1 },
+            has_cold_engines: is_small && random.random_ratio(1, 20),
+            max_network_delay_us: random.choose_value(&[300, 2000, 10_000]),
+            max_disk_delay_us: random.choose_value(&[300, 2000, 10_000]),
+            market_count: node_count.div_ceil(8),
+            concurrent_fault_count: random.random_range(1..=3) + node_count / 100,
+            has_early_faults: is_small && random.random_ratio(1, 8),
+            load_duration: Duration::from_secs(if is_small { random.choose_value(&[3, 6, 12]) } else { 10 }),
+            monitor_interval: Duration::from_millis(node_count.max(100) as u64),
+        }
+    }
+}
+
+/// Lowers a random subset of the limits, so that a short run reaches eviction, spilling, relays and replacement.
+fn reduce_limits(options: &mut WorkerOptions, random: &mut ChaCha8Rng) {
+    macro_rules! reduce {
+        ($($field:expr => $value:expr,)*) => {$(
+            if random.random() {
+                $field = $value;
+            }
+        )*};
+    }
+    let WorkerOptions { max_uncommitted_batches, routing, control, kernel, replication, storage, .. } = options;
+    reduce! {
+        *max_uncommitted_batches => std::num::NonZeroUsize::MIN,
+        routing.max_direct_workers => 2,
+        control.report_interval => Duration::from_millis(200),
+        control.replacement_timeout => control.report_interval * 8,
+        control.busy_turns_per_s => 20,
+        kernel.max_batch_bytes => 2 << 10,
+        kernel.max_uncommitted_bytes => 8 << 10,
+        kernel.max_queued_input_bytes => 16 << 10,
+        kernel.receive_credit_bytes => 8 << 10,
+        kernel.max_resident_sessions => 1,
+        kernel.vats.memory_budget_bytes => random.choose_value(&[1, 256 << 10]),
+        kernel.vats.inbox_memory_bytes => 256,
+        kernel.vats.slice_fuel => 1,
+        replication.demotion_timeout_ticks => 10,
+        replication.handover_delay_ticks => 3,
+        replication.catch_up_bytes_per_s => 1 << 20,
+        replication.max_message_bytes => 8 << 10,
+        replication.max_group_inflight_bytes => 16 << 10,
+        replication.max_peer_inflight_bytes => 32 << 10,
+        replication.max_download_count => 1,
+        storage.max_log_bytes => storage.min_log_bytes,
+    }
+}

@@ -1,0 +1,183 @@
+//! Chooses and injects faults. Each run enables a random subset, so that rare combinations are not diluted.
+
+mod data_loss;
+mod membership;
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+
+use kenvat_protocol::Timestamp;
+pub use membership::MAX_ADDED_NODE_COUNT;
+use rand::Rng;
+
+use crate::cluster::{Cluster, Partition};
+use crate::configuration::RandomChoices;
+use crate::simulation::{Simulation, run_concurrently};
+use crate::violation::Result;
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Transient(TransientFault),
+    DataLoss(data_loss::DataLoss),
+    Membership(membership::Change),
+    FullDisk,
+}
+
+/// A fault that takes effect at once and ends by itself.
+#[derive(Clone, Copy, Debug)]
+enum TransientFault {
+    Crash,
+    PowerLoss,
+    CrashDuringRecovery,
+    StopOfAllNodes,
+    Pause,
+    Partition,
+    OneWayPartition,
+    BrokenLink,
+    ClosedConnections,
+    UnreliableNetwork,
+    ClockJump,
+    SlowDisk,
+    StalledDisk,
+    FailedSync,
+}
+
+fn list_faults() -> impl Iterator<Item = Fault> {
+    use TransientFault::*;
+    let process_faults = [Crash, PowerLoss, CrashDuringRecovery, StopOfAllNodes, Pause, ClockJump];
+    let network_faults = [Partition, OneWayPartition, BrokenLink, ClosedConnections, UnreliableNetwork];
+    let transient_faults = process_faults.into_iter().chain(network_faults).chain([SlowDisk, StalledDisk, FailedSync]);
+    (transient_faults.map(Fault::Transient))
+        .chain(data_loss::DataLoss::ALL.map(Fault::DataLoss))
+        .chain(membership::Change::ALL.map(Fault::Membership))
+        .chain([Fault::FullDisk])
+}
+
+pub struct FaultInjector<'a> {
+    simulation: &'a Simulation,
+    enabled_faults: Vec<Fault>,
+    /// Whether a node is being drained, removed or declared lost. An operator does these one at a time.
+    is_operator_busy: Cell<bool>,
+}
+
+impl<'a> FaultInjector<'a> {
+    pub fn new(simulation: &'a Simulation) -> Self {
+        let probability = simulation.random().choose_value(&[0.15, 0.4, 1.0]);
+        let mut enabled_faults: Vec<_> =
+            list_faults().filter(|_| simulation.random().random_bool(probability)).collect();
+        enabled_faults.push(Fault::Transient(TransientFault::PowerLoss));
+        Self { simulation, enabled_faults, is_operator_busy: Cell::new(false) }
+    }
+
+    /// Injects faults while the load runs, and returns when all have ended.
+    pub async fn inject_faults(&self) -> Result {
+        let inject_sequence = async |_| {
+            while self.simulation.is_load_running() {
+                self.simulation.sleep_randomly(20_000..2_000_000).await;
+                self.inject_random_fault().await?;
+            }
+            Ok(())
+        };
+        run_concurrently((0..self.simulation.configuration.concurrent_fault_count).map(&inject_sequence))
+            .await?;
+        self.simulation.cluster.borrow_mut().nodes.iter_mut().for_each(|node| node.clock_offset_us = 0);
+        Ok(())
+    }
+
+    async fn inject_random_fault(&self) -> Result {
+        let simulation = self.simulation;
+        let fault = simulation.random().choose_value(&self.enabled_faults);
+        let duration =
+            (simulation.load_end.get() - simulation.now()).min(simulation.random().draw_duration(30_000..8_000_000));
+        let node_count = simulation.cluster.borrow().nodes.len();
+        let node_index = simulation.random().random_range(0..node_count);
+        let end = simulation.now() + duration;
+        tracing::info!(?fault, node = ?simulation.cluster.borrow().nodes[node_index].id, ?duration, "injecting");
+        let is_injected = match fault {
+            Fault::Transient(fault) => {
+                inject_transient_fault(&mut simulation.cluster.borrow_mut(), fault, node_index, end);
+                simulation.sleep(duration).await;
+                true
+            }
+            Fault::FullDisk => {
+                let disks = simulation.cluster.borrow().nodes[node_index].disks.clone();
+                disks.iter().for_each(|disk| disk.set_full(true));
+                simulation.sleep(duration).await;
+                disks.iter().for_each(|disk| disk.set_full(false));
+                true
+            }
+            Fault::DataLoss(fault) => self.inject_data_loss(fault, node_index, duration).await?,
+            Fault::Membership(change) => self.change_membership(change, node_index, duration).await?,
+        };
+        simulation.record_coverage(&format!("fault {fault:?}"), is_injected.into());
+        Ok(())
+    }
+}
+
+fn inject_transient_fault(cluster: &mut Cluster, fault: TransientFault, node_index: usize, end: Timestamp) {
+    let (random, node_count) = (&mut cluster.random, cluster.nodes.len());
+    let node = &mut cluster.nodes[node_index];
+    let extend = |until: &mut Timestamp| *until = end.max(*until);
+    let is_first_variant: bool = random.random();
+    match fault {
+        TransientFault::Crash | TransientFault::PowerLoss => {
+            extend(&mut node.stopped_until);
+            cluster.stop_node(node_index, matches!(fault, TransientFault::PowerLoss));
+        }
+        TransientFault::CrashDuringRecovery => {
+            let max_operation_count = random.choose_value(&[6, 40]);
+            let (disk, operation_count) =
+                (random.choose_value(&node.disks), random.random_range(0..max_operation_count));
+            cluster.stop_node(node_index, is_first_variant);
+            disk.set_crash_point(Some(operation_count));
+        }
+        TransientFault::StopOfAllNodes => stop_all_nodes(cluster, is_first_variant),
+        TransientFault::Pause => extend(&mut node.paused_until),
+        TransientFault::Partition => {
+            let side = (0..node_count).filter(|&index| index == node_index || random.random_ratio(1, 8)).collect();
+            isolate_nodes(cluster, side, end);
+        }
+        TransientFault::OneWayPartition => {
+            isolate_nodes(cluster, [node_index].into(), end);
+            let partitions = &mut cluster.network.partitions;
+            partitions.swap_remove(partitions.len() - 1 - usize::from(is_first_variant));
+        }
+        TransientFault::BrokenLink => {
+            let peer_index = (node_index + random.random_range(1..node_count)) % node_count;
+            separate_nodes(cluster, [node_index].into(), [peer_index].into(), end);
+        }
+        TransientFault::ClosedConnections => cluster.disconnect_node(node_index),
+        TransientFault::UnreliableNetwork => {
+            extend(&mut cluster.network.unreliable_until);
+            cluster.network.fault_probability = random.choose_value(&[0.02, 0.1, 0.3]);
+        }
+        TransientFault::ClockJump => {
+            let offset_us = random.draw_duration(100_000..86_400_000_000).as_micros() as i64;
+            node.clock_offset_us = if is_first_variant { offset_us } else { -offset_us };
+        }
+        TransientFault::SlowDisk => extend(&mut node.disk_slow_until),
+        TransientFault::StalledDisk => extend(&mut node.disk_stalled_until),
+        TransientFault::FailedSync => random.choose_value(&node.disks).fail_next_sync(),
+    }
+}
+
+pub fn stop_all_nodes(cluster: &mut Cluster, is_power_loss: bool) {
+    for node_index in 0..cluster.nodes.len() {
+        let restart_time = cluster.now + cluster.random.draw_duration(1000..1_000_000);
+        cluster.nodes[node_index].stopped_until = restart_time;
+        cluster.stop_node(node_index, is_power_loss);
+    }
+}
+
+/// Separates `side` from all other nodes.
+fn isolate_nodes(cluster: &mut Cluster, side: BTreeSet<usize>, end: Timestamp) {
+    let others = (0..cluster.nodes.len()).filter(|index| !side.contains(index)).collect();
+    separate_nodes(cluster, side, others, end);
+}
+
+/// Adds one partition for each direction.
+fn separate_nodes(cluster: &mut Cluster, left: BTreeSet<usize>, right: BTreeSet<usize>, end: Timestamp) {
+    for (senders, receivers) in [(left.clone(), right.clone()), (right, left)] {
+        cluster.network.partitions.push(Partition { senders, receivers, end });
+    }
+}

@@ -1,0 +1,100 @@
+//! Samples every worker's status, for what clients cannot see and for the coverage counters.
+
+use std::collections::BTreeMap;
+
+use kenvat_protocol::status::{Metrics, ReplicaRole, ReplicaStatus, WorkerStatus, add_metric};
+use kenvat_protocol::{HashMap, ShardId, WorkerId};
+
+use crate::cluster::Cluster;
+use crate::simulation::Simulation;
+use crate::violation::{Result, ensure};
+
+/// A worker whose disk has no injected damage must keep these at zero.
+const DAMAGE_METRICS: [&str; 2] = ["storage_damage_reports_total", "replication_repairs_total"];
+
+#[derive(Default)]
+struct Monitor {
+    leaders: HashMap<(ShardId, u64), WorkerId>,
+    /// By shard and term: the highest index that a replica in that term had applied.
+    applied_indexes: BTreeMap<(ShardId, u64), u64>,
+    /// The last sample of each worker, and of each shard that it leads.
+    metrics: HashMap<(WorkerId, Option<ShardId>), Metrics>,
+}
+
+/// Returns only with a violation.
+pub async fn monitor_workers(simulation: &Simulation) -> Result {
+    let mut monitor = Monitor::default();
+    loop {
+        simulation.sleep(simulation.configuration.monitor_interval).await;
+        let cluster = &mut *simulation.cluster.borrow_mut();
+        let samples = cluster.iter_workers().map(|(node, worker)| (node.has_faulty_disk, worker.get_status()));
+        for (has_faulty_disk, status) in samples.collect::<Vec<_>>() {
+            status.replicas.iter().try_for_each(|replica| monitor.check_replica(status.worker, replica))?;
+            check_alarms(&status, has_faulty_disk)?;
+            monitor.add_counters(status, &mut cluster.coverage);
+        }
+    }
+}
+
+/// Logs what the diagnosis of a violation starts from.
+pub fn log_statuses(cluster: &Cluster) {
+    for (_, worker) in cluster.iter_workers() {
+        let WorkerStatus { worker, map_version, replicas, shards, alarms, metrics, .. } = worker.get_status();
+        tracing::info!(%worker, map_version, ?alarms);
+        replicas.iter().for_each(|replica| tracing::info!(%worker, ?replica));
+        tracing::debug!(%worker, ?metrics, ?shards);
+    }
+    if let Some(map) = cluster.find_newest_map() {
+        tracing::info!(node_states = ?map.nodes.iter().map(|node| node.state).collect::<Vec<_>>());
+        map.shards().for_each(|(shard, placement)| tracing::info!(%shard, ?placement));
+    }
+}
+
+fn check_alarms(status: &WorkerStatus, has_faulty_disk: bool) -> Result {
+    let WorkerStatus { worker, alarms, .. } = status;
+    for name in DAMAGE_METRICS {
+        let is_explained = has_faulty_disk || status.metrics[name] == 0;
+        ensure!(is_explained, NoUnexpectedError, "worker {worker} has an intact disk, but counts {name}: {alarms:?}");
+    }
+    for shard in &status.shards {
+        ensure!(shard.alarms.is_empty(), NoUnexpectedError, "shard {} has alarms: {:?}", shard.shard, shard.alarms);
+    }
+    Ok(())
+}
+
+impl Monitor {
+    fn check_replica(&mut self, worker: WorkerId, replica: &ReplicaStatus) -> Result {
+        let &ReplicaStatus { shard, term, last_index, applied_index, .. } = replica;
+        let highest_index = self.applied_indexes.entry((shard, term)).or_default();
+        *highest_index = applied_index.max(*highest_index);
+        if replica.role != ReplicaRole::Leader {
+            return Ok(());
+        }
+        let leader = *self.leaders.entry((shard, term)).or_insert(worker);
+        ensure!(leader == worker, Durability, "workers {leader} and {worker} both led shard {shard} in term {term}");
+        for (_, &committed_index) in self.applied_indexes.range((shard, 1)..(shard, term)) {
+            ensure!(
+                committed_index <= last_index,
+                Durability,
+                "shard {shard} had committed index {committed_index}, but the log of {worker}, its leader in term \
+                 {term}, ends at {last_index}"
+            );
+        }
+        Ok(())
+    }
+
+    fn add_counters(&mut self, status: WorkerStatus, coverage: &mut Metrics) {
+        let shards = status.shards.into_iter().map(|shard| (Some(shard.shard), shard.metrics));
+        for (shard, metrics) in shards.chain([(None, status.metrics)]) {
+            let previous = self.metrics.entry((status.worker, shard)).or_default();
+            for (name, &value) in metrics.iter().filter(|&(name, &value)| value > 0 && name.ends_with("_total")) {
+                // A smaller value means that the counter has restarted.
+                let increase = previous.get(name).and_then(|&previous| value.checked_sub(previous)).unwrap_or(value);
+                if increase > 0 {
+                    add_metric(coverage, name, increase);
+                }
+            }
+            *previous = metrics;
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! The phases of a run: formation, set-up, load under faults, recovery and the final checks.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{select_all, try_join, try_join_all};
+use kenvat_protocol::Timestamp;
+use kenvat_protocol::operator::{ControlRequest, OperatorRequest, OperatorResponse};
+use rand::Rng;
+
+use crate::cluster::Cluster;
+use crate::configuration::{ADMIN_TOKEN, JOIN_SECRET};
+use crate::faults::{self, MAX_ADDED_NODE_COUNT};
+use crate::monitor::monitor_workers;
+use crate::simulation::{Simulation, run_concurrently};
+use crate::violation::Result;
+use crate::workload::Workload;
+use crate::{Check, Violation};
+
+/// How long each phase may take once no fault is injected.
+const PHASE_TIMEOUT: Duration = Duration::from_secs(120);
+const EARLY_FAULT_DURATION: Duration = Duration::from_secs(3);
+
+pub async fn run_scenario(simulation: &Simulation) -> Result {
+    let node_count = simulation.configuration.settings.initial_node_count as usize + MAX_ADDED_NODE_COUNT;
+    let supervisors = run_concurrently((0..node_count).map(|node_index| supervise_node(simulation, node_index)));
+    let tasks =
+        [run_phases(simulation).boxed_local(), monitor_workers(simulation).boxed_local(), supervisors.boxed_local()];
+    select_all(tasks).await.0
+}
+
+async fn run_phases(simulation: &Simulation) -> Result {
+    let configuration = &simulation.configuration;
+    let injector = faults::FaultInjector::new(simulation);
+    let early_fault_duration = if configuration.has_early_faults { EARLY_FAULT_DURATION } else { Duration::ZERO };
+    simulation.load_end.set(Timestamp::ZERO + early_fault_duration);
+    let set_up = try_join(set_up_workloads(simulation), injector.inject_faults());
+    let (workloads, ()) = run_phase(simulation, "set-up", set_up).await?;
+
+    simulation.load_end.set(simulation.now() + configuration.load_duration);
+    let open_offer_count = Cell::new(0);
+    let load = run_concurrently(workloads.iter().map(|workload| workload.run_load(&open_offer_count)));
+    match run_phase(simulation, "load", try_join(load, injector.inject_faults())).await {
+        Err(Violation { check: Check::Liveness, .. })
+            if open_offer_count.get() > 0 && simulation.cluster.borrow().is_ready() =>
+        {
+            let detail = format!("{} offers never ended, although every node is ready", open_offer_count.get());
+            return Err(Violation::new(Check::EscrowOutcome, detail));
+        }
+        result => result?,
+    };
+
+    if simulation.random().random_ratio(1, 3) {
+        faults::stop_all_nodes(&mut simulation.cluster.borrow_mut(), true);
+    }
+    run_phase(simulation, "verification", run_concurrently(workloads.iter().map(Workload::verify_final_state))).await?;
+    run_phase(simulation, "recovery", simulation.wait_until(Cluster::is_ready).map(Ok)).await?;
+    run_phase(simulation, "output gate", workloads[0].check_output_gate()).await
+}
+
+async fn run_phase<T>(simulation: &Simulation, name: &str, phase: impl Future<Output = Result<T>>) -> Result<T> {
+    tracing::info!(name, "starting phase");
+    let result = simulation.run_with_timeout(simulation.load_end.get() - simulation.now() + PHASE_TIMEOUT, phase).await;
+    result.unwrap_or_else(|| Err(Violation::new(Check::Liveness, format!("the {name} phase did not end"))))
+}
+
+async fn set_up_workloads(simulation: &Simulation) -> Result<Vec<Workload<'_>>> {
+    if !simulation.configuration.has_early_faults {
+        simulation.wait_until(Cluster::is_ready).await;
+        simulation.record_coverage("formation_ms", simulation.now().0 / 1000);
+    }
+    let administration = simulation.open_session(&ADMIN_TOKEN).await?;
+    let indexes = 0..simulation.configuration.market_count;
+    try_join_all(indexes.map(|index| Workload::set_up(simulation, administration, index))).await
+}
+
+/// Starts the node whenever it is stopped and no fault holds it, as a service manager would.
+async fn supervise_node(simulation: &Simulation, node_index: usize) -> Result {
+    loop {
+        let is_start_due = |cluster: &Cluster| {
+            let node = cluster.nodes.get(node_index);
+            node.is_some_and(|node| !node.is_running() && !node.is_decommissioned && node.stopped_until <= cluster.now)
+        };
+        simulation.wait_until(is_start_due).await;
+        if simulation.cluster.borrow().nodes[node_index].initial_map.is_none() {
+            join_node(simulation, node_index).await?;
+        } else {
+            simulation.cluster.borrow_mut().start_node(node_index)?;
+            simulation.sleep_randomly(1000..100_000).await;
+        }
+    }
+}
+
+async fn join_node(simulation: &Simulation, node_index: usize) -> Result {
+    let request = ControlRequest::Join(simulation.cluster.borrow().nodes[node_index].descriptor.clone());
+    match simulation
+        .send_operator_request(JOIN_SECRET, OperatorRequest::Control(request))
+        .await
+        .map(|response| *response)
+    {
+        Ok(OperatorResponse::Joined { node, map, .. }) => {
+            simulation.cluster.borrow_mut().set_identity(node_index, node, map)
+        }
+        result => {
+            return Err(Violation::from_unexpected(format!("the join of node index {node_index} gave {result:?}")));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,144 @@
+//! Ledgers, traders and agents, with the balances that the receipts imply.
+
+use std::cell::{Cell, RefCell};
+
+use futures::future::{try_join_all, try_join3};
+use kenvat_interface::{Amount, Audit, ItemRange, LedgerOptions, NoArguments, Supply};
+use kenvat_modules::{CURRENCY_ISSUER, SWAP_AGENT, TRADER};
+use rand::Rng;
+
+use super::account::Account;
+use crate::client::Object;
+use crate::simulation::{Simulation, run_concurrently};
+use crate::violation::{Result, ensure};
+
+pub const LEDGER_COUNT: usize = 3;
+pub const TRADER_COUNT: usize = 3;
+pub const AGENT_COUNT: usize = 2;
+pub const POLICY_LEDGER: usize = 1;
+const NON_FUNGIBLE_LEDGER: usize = 2;
+/// The units or items in each purse at the start, which is more than all swaps of a run can give.
+const INITIAL_COUNT: u64 = 250;
+const SUPPLY_COUNT: u64 = 1000;
+
+/// An object as each of the two accounts refers to it.
+pub type SharedObject<'a> = [Object<'a>; 2];
+
+pub struct Market<'a> {
+    pub simulation: &'a Simulation,
+    pub traders: Vec<SharedObject<'a>>,
+    pub agents: Vec<SharedObject<'a>>,
+    pub swap_count: Cell<u64>,
+    auditors: Vec<Object<'a>>,
+    /// By trader and ledger. A trader keeps its purse of a ledger under that ledger's index.
+    expected_balances: RefCell<[[Amount; LEDGER_COUNT]; TRADER_COUNT]>,
+}
+
+fn get_initial_balance(trader_index: usize, ledger_index: usize) -> Amount {
+    let first_item = trader_index as u64 * INITIAL_COUNT;
+    match ledger_index {
+        NON_FUNGIBLE_LEDGER => Amount::from_items(first_item..first_item + INITIAL_COUNT),
+        _ => Amount::Units(INITIAL_COUNT),
+    }
+}
+
+/// Returns the ledger's treasury and auditor.
+async fn create_ledger<'a>(owner: &Account<'a>, index: usize) -> Result<(Object<'a>, Object<'a>)> {
+    let supply = match index {
+        NON_FUNGIBLE_LEDGER => Supply::Items(ItemRange { first: 0, last: SUPPLY_COUNT - 1 }),
+        _ => Supply::Units(SUPPLY_COUNT),
+    };
+    let mut options = LedgerOptions::new(format!("ledger-{index}"), supply);
+    if index == POLICY_LEDGER {
+        options.policy = Some(owner.spawn_vat(CURRENCY_ISSUER).await?);
+        // Longer than any clock jump, so that the set-up cannot fail.
+        options.policy_timeout_us = Some(7 * 86_400_000_000);
+    }
+    let mint = owner.create_vat("create_ledger", options).await?;
+    Ok((mint.fetch_object("get_treasury", &NoArguments).await?, mint.fetch_object("get_auditor", &NoArguments).await?))
+}
+
+impl<'a> Market<'a> {
+    pub async fn set_up(simulation: &'a Simulation, owner: &Account<'a>, partner: &Account<'a>) -> Result<Self> {
+        let spawn_shared = async |module| {
+            let object = owner.spawn_vat(module).await?;
+            Result::Ok([object, owner.share_object(object, partner).await?])
+        };
+        let (ledgers, traders, agents) = try_join3(
+            try_join_all((0..LEDGER_COUNT).map(|index| create_ledger(owner, index))),
+            try_join_all((0..TRADER_COUNT).map(|_| spawn_shared(TRADER))),
+            try_join_all((0..AGENT_COUNT).map(|_| spawn_shared(SWAP_AGENT))),
+        )
+        .await?;
+        let (treasuries, auditors): (Vec<_>, _) = ledgers.into_iter().unzip();
+        let balances: [[_; LEDGER_COUNT]; TRADER_COUNT] =
+            std::array::from_fn(|trader| std::array::from_fn(|ledger| get_initial_balance(trader, ledger)));
+        run_concurrently(traders.iter().zip(&balances).map(async |(trader, balances)| {
+            let entries: Vec<_> = (0..LEDGER_COUNT).map(|index| (index, treasuries[index], &balances[index])).collect();
+            let failures: Vec<(u64, u32, String)> = trader[0].call("open_purses", &(entries,)).await?;
+            ensure!(failures.is_empty(), NoUnexpectedError, "open_purses failed: {failures:?}");
+            Ok(())
+        }))
+        .await?;
+        let expected_balances = RefCell::new(balances);
+        Ok(Self { simulation, traders, agents, swap_count: Cell::new(0), auditors, expected_balances })
+    }
+
+    /// Takes a random amount out of the expected balance.
+    pub fn debit_random_amount(&self, trader_index: usize, ledger_index: usize) -> Amount {
+        let random = &mut *self.simulation.random();
+        let count = random.random_range(1..=3);
+        match &mut self.expected_balances.borrow_mut()[trader_index][ledger_index] {
+            Amount::Units(balance) => {
+                *balance -= count;
+                Amount::Units(count)
+            }
+            Amount::Items(items) => {
+                Amount::from_items((0..count).map(|_| items.remove(random.random_range(0..items.len()))))
+            }
+        }
+    }
+
+    pub fn credit_amount(&self, trader_index: usize, ledger_index: usize, amount: &Amount) {
+        let balance = &mut self.expected_balances.borrow_mut()[trader_index][ledger_index];
+        *balance = match balance {
+            Amount::Units(count) => Amount::Units(*count + amount.count()),
+            Amount::Items(items) => Amount::from_items(items.iter().chain(amount.items()).copied()),
+        };
+    }
+
+    /// Checks each ledger's total, and returns the number of holds.
+    pub async fn audit_ledgers(&self) -> Result<u64> {
+        let hold_counts = try_join_all(self.auditors.iter().map(async |auditor| {
+            let mut audit: Audit = auditor.call("audit", &NoArguments).await?;
+            let report = loop {
+                match audit.report {
+                    Some(report) => break report,
+                    None => audit = auditor.call("audit", &(audit.run,)).await?,
+                }
+            };
+            let is_constant = report.is_balanced && report.purse_total + report.hold_total == SUPPLY_COUNT;
+            ensure!(is_constant, Conservation, "a ledger with supply {SUPPLY_COUNT} reports {report:?}");
+            Ok(report.hold_count)
+        }));
+        Ok(hold_counts.await?.into_iter().sum())
+    }
+
+    /// Call this after every offer has its receipt.
+    pub async fn verify_purses(&self) -> Result {
+        let hold_count = self.audit_ledgers().await?;
+        ensure!(hold_count == 0, EscrowOutcome, "{hold_count} holds remain after all offers have ended");
+        let purses = (0..TRADER_COUNT).flat_map(|trader| (0..LEDGER_COUNT).map(move |ledger| (trader, ledger)));
+        run_concurrently(purses.map(async |(trader, ledger)| {
+            let balance: Amount = self.traders[trader][0].call("get_balance", &(ledger,)).await?;
+            let expected = &self.expected_balances.borrow()[trader][ledger];
+            ensure!(
+                balance == *expected,
+                Conservation,
+                "trader {trader} has {balance:?} of ledger {ledger}, expected {expected:?}"
+            );
+            Ok(())
+        }))
+        .await
+    }
+}

@@ -1,0 +1,75 @@
+//! What clients do, and the checks on what they get back.
+
+mod account;
+mod authority;
+mod market;
+mod streams;
+mod swaps;
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use account::Account;
+use futures::future::{try_join, try_join4};
+use market::Market;
+use rand::Rng;
+use streams::Streams;
+
+use crate::client::Object;
+use crate::simulation::{Simulation, run_concurrently};
+use crate::violation::Result;
+
+/// Two accounts that trade with each other, and a set of message streams.
+pub struct Workload<'a> {
+    simulation: &'a Simulation,
+    market: Market<'a>,
+    streams: Streams<'a>,
+    /// A session that is never given a reference besides this one, its account's home.
+    unprivileged_home: Object<'a>,
+}
+
+impl<'a> Workload<'a> {
+    pub async fn set_up(simulation: &'a Simulation, administration: Object<'a>, index: usize) -> Result<Self> {
+        let create_account = |side| Account::create(simulation, administration, format!("{side}-{index}"));
+        let (left, right) = try_join(create_account("left"), create_account("right")).await?;
+        let (market, streams) =
+            try_join(Market::set_up(simulation, &left, &right), Streams::set_up(simulation, &right)).await?;
+        Ok(Self { simulation, market, streams, unprivileged_home: simulation.open_session(&left.token).await? })
+    }
+
+    /// Starts operations at random times of the load phase, and returns when all have ended.
+    pub async fn run_load(&self, open_offer_count: &Cell<u64>) -> Result {
+        let swap_burst = async || {
+            let swap_count = self.simulation.random().random_range(1..=3);
+            run_concurrently((0..swap_count).map(|_| swaps::run_swap(&self.market, open_offer_count))).await
+        };
+        try_join4(
+            self.repeat_at_random_times(24, swap_burst),
+            self.repeat_at_random_times(30, async || self.streams.send_burst().await),
+            self.repeat_at_random_times(3, async || self.market.audit_ledgers().await.map(drop)),
+            self.repeat_at_random_times(4, async || {
+                authority::attempt_call(&self.market, self.unprivileged_home).await
+            }),
+        )
+        .await
+        .map(drop)
+    }
+
+    async fn repeat_at_random_times(&self, count: usize, operation: impl AsyncFn() -> Result) -> Result {
+        let (simulation, operation) = (self.simulation, &operation);
+        run_concurrently((0..count).map(|_| async move {
+            let delay = simulation.random().random_range(Duration::ZERO..simulation.configuration.load_duration);
+            simulation.sleep(delay).await;
+            operation().await
+        }))
+        .await
+    }
+
+    pub async fn verify_final_state(&self) -> Result {
+        try_join(self.market.verify_purses(), self.streams.verify_delivery()).await.map(drop)
+    }
+
+    pub async fn check_output_gate(&self) -> Result {
+        self.streams.check_output_gate().await
+    }
+}

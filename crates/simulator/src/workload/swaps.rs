@@ -1,0 +1,106 @@
+//! One swap, in which the second offer, a cancel and the deadline may race.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use futures::future::try_join3;
+use kenvat_interface::{Amount, Outcome, Receipt, Terms};
+use kenvat_protocol::Status;
+use rand::Rng;
+
+use super::market::{AGENT_COUNT, LEDGER_COUNT, Market, TRADER_COUNT};
+use crate::configuration::RandomChoices;
+use crate::violation::{Result, ensure};
+
+struct Side {
+    trader_index: usize,
+    ledger_index: usize,
+    give: Amount,
+}
+
+struct Swap<'a> {
+    market: &'a Market<'a>,
+    id: u64,
+    agent_index: usize,
+    sides: [Side; 2],
+    timeout: Duration,
+    open_offer_count: &'a Cell<u64>,
+}
+
+fn draw_distinct_pair(random: &mut impl Rng, count: usize) -> [usize; 2] {
+    let first = random.random_range(0..count);
+    [first, (first + random.random_range(1..count)) % count]
+}
+
+pub async fn run_swap(market: &Market<'_>, open_offer_count: &Cell<u64>) -> Result {
+    let simulation = market.simulation;
+    let trader_indexes = draw_distinct_pair(&mut *simulation.random(), TRADER_COUNT);
+    let ledger_indexes = draw_distinct_pair(&mut *simulation.random(), LEDGER_COUNT);
+    let sides = [0, 1].map(|side_index| {
+        let (trader_index, ledger_index) = (trader_indexes[side_index], ledger_indexes[side_index]);
+        Side { trader_index, ledger_index, give: market.debit_random_amount(trader_index, ledger_index) }
+    });
+    let [has_short_timeout, is_cancelled, is_one_sided] =
+        [4, 5, 12].map(|odds| simulation.random().random_ratio(1, odds));
+    let timeout_us = if has_short_timeout { 1000..500_000 } else { 1_000_000..4_000_000 };
+    let timeout = simulation.random().draw_duration(timeout_us);
+    let agent_index = simulation.random().random_range(0..AGENT_COUNT);
+    let id = market.swap_count.replace(market.swap_count.get() + 1);
+    let swap = Swap { market, id, agent_index, sides, timeout, open_offer_count };
+
+    let second_offer = async {
+        simulation.sleep_randomly(10..200_000).await;
+        if is_one_sided { Ok(swap.record_outcome(1, Outcome::Refunded)) } else { swap.make_offer(1).await }
+    };
+    let cancel = async {
+        simulation.sleep_randomly(10..200_000).await;
+        if is_cancelled { swap.cancel_first_offer().await } else { Ok(()) }
+    };
+    let (first_outcome, second_outcome, ()) = try_join3(swap.make_offer(0), second_offer, cancel).await?;
+    ensure!(first_outcome == second_outcome, EscrowOutcome, "swap {id} ended {first_outcome:?} and {second_outcome:?}");
+    simulation.record_coverage(&format!("swap {first_outcome:?}"), 1);
+    Ok(())
+}
+
+impl Swap<'_> {
+    async fn make_offer(&self, side_index: usize) -> Result<Outcome> {
+        let (own, other, market) = (&self.sides[side_index], &self.sides[1 - side_index], self.market);
+        let terms = Terms::new(own.give.clone(), other.give.clone()).with_data(&self.id).with_timeout(self.timeout);
+        let agent = market.agents[self.agent_index][side_index];
+        let arguments = (self.id, agent, own.ledger_index, other.ledger_index, terms);
+        // With `trade`, a task stays suspended in the trader's heap until the receipt arrives.
+        let method = market.simulation.random().choose_value(&["make_offer", "trade"]);
+        self.open_offer_count.update(|count| count + 1);
+        let result = market.traders[own.trader_index][side_index].call::<Receipt>(method, &arguments).await;
+        self.open_offer_count.update(|count| count - 1);
+        let receipt = match result {
+            Err(error) if error.status() == Some(Status::Overloaded) => {
+                return Ok(self.record_outcome(side_index, Outcome::Refunded));
+            }
+            result => result?,
+        };
+        let expected = &self.get_received_side(side_index, receipt.outcome).give;
+        let is_exact = receipt.amount == *expected && receipt.change.is_none() && receipt.purse.is_none();
+        ensure!(is_exact, EscrowOutcome, "swap {} gave {receipt:?}, expected {expected:?}", self.id);
+        Ok(self.record_outcome(side_index, receipt.outcome))
+    }
+
+    /// Returns the side whose amount goes to side `side_index`.
+    fn get_received_side(&self, side_index: usize, outcome: Outcome) -> &Side {
+        &self.sides[if outcome == Outcome::Paid { 1 - side_index } else { side_index }]
+    }
+
+    fn record_outcome(&self, side_index: usize, outcome: Outcome) -> Outcome {
+        let received = self.get_received_side(side_index, outcome);
+        self.market.credit_amount(self.sides[side_index].trader_index, received.ledger_index, &received.give);
+        outcome
+    }
+
+    async fn cancel_first_offer(&self) -> Result {
+        let Side { trader_index, ledger_index, .. } = self.sides[0];
+        match self.market.traders[trader_index][0].call("cancel_offer", &(ledger_index, self.id)).await {
+            Err(error) if error.status() == Some(Status::Overloaded) => Ok(()),
+            result => Ok(result?),
+        }
+    }
+}
