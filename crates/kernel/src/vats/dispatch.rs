@@ -226,8 +226,7 @@ impl Dispatcher<'_, '_> {
                 _ => "contract",
             };
             let (code_hash, is_upgradable) = (self.vat.record.code_hash.to_string(), self.vat.record.is_upgradable);
-            let mut payload = Vec::new();
-            ciborium::into_writer(&Attestation { role, code_hash, is_upgradable }, &mut payload)
+            let payload = minicbor_serde::to_vec(Attestation { role, code_hash, is_upgradable })
                 .expect("an attestation serializes into a Vec without errors");
             self.sink.send(Message::new_reply(self.vat.id, message.account, target, Status::Ok, payload.into()));
         }

@@ -1,0 +1,73 @@
+//! The syscalls that send calls and replies.
+
+use bytes::Bytes;
+use kenvat_protocol::Status;
+use kenvat_protocol::abi::{Handle, MAX_MESSAGE_REFERENCES, MAX_METHOD_BYTES, MAX_PAYLOAD_BYTES, SEND_ADMIT_NOW, SEND_PRE_ADMITTED, SYSTEM_LIMIT_FACTOR};
+use kenvat_protocol::message::{Message, MessageKind, Reference, ReplyTarget};
+use kenvat_sandbox::Guest;
+use smallvec::SmallVec;
+
+use super::{MESSAGE_FUEL, PAYLOAD_BYTE_FUEL, SyscallResult, TurnHost, charge_reference, check_condition};
+use crate::vats::vat::is_system_contract;
+
+/// The most message bytes that one turn can send, whatever its fuel.
+const MAX_TURN_SENT_BYTES: u64 = 16 << 20;
+
+impl TurnHost<'_> {
+    pub(super) fn send_call(&mut self, words: [u64; 12], guest: &mut Guest) -> SyscallResult {
+        let [kind, value, method_pointer, method_length, body @ .., call_id, reply_kind, reply_value, flags] = words;
+        let is_pre_admitted = flags != 0;
+        check_condition(flags & !(SEND_PRE_ADMITTED | SEND_ADMIT_NOW) == 0, Status::InvalidArgument)?;
+        check_condition(!is_pre_admitted || is_system_contract(self.vat), Status::Forbidden)?;
+        check_condition(method_length <= MAX_METHOD_BYTES as u64, Status::LimitExceeded)?;
+        let target = self.resolve_object([kind, value])?;
+        let reply = if reply_kind == Handle::NONE.kind {
+            (call_id != 0).then_some(ReplyTarget { vat: self.vat, call_id })
+        } else {
+            check_condition(call_id == 0, Status::InvalidArgument)?;
+            Some(self.take_reply_target([reply_kind, reply_value])?)
+        };
+        let method = guest.read(method_pointer, method_length)?;
+        check_condition(str::from_utf8(method).is_ok(), Status::InvalidArgument)?;
+        let kind = MessageKind::Call { target, method: Bytes::copy_from_slice(method), reply, is_pre_admitted };
+        let message = self.read_message(kind, body, guest)?;
+        if flags != SEND_PRE_ADMITTED {
+            self.sink.admit(self.vat, self.account, message.receiver(), guest.read(method_pointer, method_length)?)?;
+        }
+        self.effects.messages.push(message);
+        Ok(0)
+    }
+
+    pub(super) fn send_reply(&mut self, [kind, value, status, body @ ..]: [u64; 7], guest: &mut Guest) -> SyscallResult {
+        let status = u32::try_from(status).ok().and_then(Status::from_code).ok_or(Status::InvalidArgument)?;
+        let target = self.take_reply_target([kind, value])?;
+        let message = self.read_message(MessageKind::Reply { target, status }, body, guest)?;
+        self.effects.messages.push(message);
+        Ok(0)
+    }
+
+    fn read_message(&mut self, kind: MessageKind, body: [u64; 4], guest: &mut Guest) -> SyscallResult<Message> {
+        let [payload_pointer, payload_length, handle_pointer, handle_count] = body;
+        let limit_factor = if is_system_contract(self.vat) { SYSTEM_LIMIT_FACTOR } else { 1 };
+        check_condition(payload_length <= (MAX_PAYLOAD_BYTES * limit_factor) as u64, Status::LimitExceeded)?;
+        check_condition(handle_count <= (MAX_MESSAGE_REFERENCES * limit_factor) as u64, Status::LimitExceeded)?;
+        guest.charge_fuel(MESSAGE_FUEL + payload_length * PAYLOAD_BYTE_FUEL)?;
+
+        let mut references = SmallVec::new();
+        let mut sent_bytes = self.sent_bytes + payload_length;
+        let target = if let MessageKind::Call { target, .. } = &kind { Some(target) } else { None };
+        sent_bytes += charge_reference(target, guest)?;
+        for index in 0..handle_count {
+            let address = handle_pointer.saturating_add(index * size_of::<Handle>() as u64);
+            let reference = self.export_handle(guest.read_words(address)?)?;
+            sent_bytes +=
+                charge_reference(if let Reference::Object(object) = &reference { Some(object) } else { None }, guest)?;
+            references.push(reference);
+        }
+        check_condition(sent_bytes <= MAX_TURN_SENT_BYTES || self.input.is_guaranteed, Status::LimitExceeded)?;
+        let payload = Bytes::copy_from_slice(guest.read(payload_pointer, payload_length)?);
+        self.sent_bytes = sent_bytes;
+        Ok(Message { sender: self.vat, account: self.account, kind, references, payload })
+    }
+
+}

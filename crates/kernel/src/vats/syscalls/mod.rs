@@ -1,0 +1,205 @@
+//! The kernel's side of the contract ABI. A syscall changes only the c-list, under an undo log, and [`TurnEffects`].
+
+mod handles;
+mod messages;
+
+use std::collections::BTreeMap;
+
+use kenvat_protocol::abi::{Handle, InputKind, MAX_LOG_BYTES, MAX_PAYLOAD_BYTES, Quota, Syscall};
+use kenvat_protocol::message::{Message, ObjectReference};
+use kenvat_protocol::state::{StateError, StateReader};
+use kenvat_protocol::{AccountId, Status, VatId};
+use kenvat_sandbox::{Guest, Host, TurnFailure};
+use rand::RngCore;
+use rand_chacha::ChaCha12Rng;
+
+use super::MessageSink;
+use super::accounts::Accounts;
+use super::clist::{BYTES_PER_WEIGHT, CList, UndoLog, get_weight};
+use super::input::Input;
+use super::logs::{LEVEL_DEBUG, LEVEL_ERROR};
+use super::timers::{Timer, Timers};
+use super::vat::is_system_contract;
+
+// The fuel for host work includes what follows the turn: encoding, logging and replicating its effects.
+const SYSCALL_FUEL: u64 = 200;
+const MESSAGE_FUEL: u64 = 4000;
+const REFERENCE_FUEL: u64 = 400;
+const PAYLOAD_BYTE_FUEL: u64 = 2;
+const TIMER_FUEL: u64 = 2000;
+const LOG_FUEL: u64 = 10_000;
+const RANDOM_BYTE_FUEL: u64 = 8;
+
+/// What a turn has requested. It is applied only if the turn succeeds.
+#[derive(Default)]
+pub struct TurnEffects {
+    pub messages: Vec<Message>,
+    /// Whether each timer ends up set or cancelled.
+    pub timers: BTreeMap<Timer, bool>,
+    pub log_entries: Vec<(u8, String)>,
+    /// The chunk of an `Export` turn, and whether it is the last.
+    pub state_chunk: Option<(Vec<u8>, bool)>,
+    pub undo_log: UndoLog,
+    /// The input's right to reply, followed by its references.
+    input_handles: Vec<Handle>,
+}
+
+impl TurnEffects {
+    pub fn discard_requests(&mut self) {
+        self.messages.clear();
+        self.timers.clear();
+        self.log_entries.clear();
+        self.state_chunk = None;
+    }
+}
+
+enum SyscallError {
+    /// The syscall has no effect, and the turn continues.
+    Refused(Status),
+    Failed(TurnFailure),
+}
+
+impl From<Status> for SyscallError {
+    fn from(status: Status) -> Self {
+        Self::Refused(status)
+    }
+}
+
+impl From<TurnFailure> for SyscallError {
+    fn from(failure: TurnFailure) -> Self {
+        Self::Failed(failure)
+    }
+}
+
+type SyscallResult<T = u64> = Result<T, SyscallError>;
+
+fn check_condition(condition: bool, status: Status) -> Result<(), Status> {
+    if condition { Ok(()) } else { Err(status) }
+}
+
+/// The kernel during one turn.
+pub struct TurnHost<'a> {
+    pub vat: VatId,
+    /// The account that is charged for the turn and its messages.
+    pub account: AccountId,
+    pub time_us: u64,
+    pub input: &'a Input<'a>,
+    pub clist: &'a mut CList,
+    pub timers: Option<&'a Timers>,
+    /// The number of timers if the turn ended now. System contracts have no quota and do not maintain it.
+    pub timer_count: u64,
+    pub sent_bytes: u64,
+    pub effects: &'a mut TurnEffects,
+    pub accounts: &'a mut Accounts,
+    pub state: &'a mut dyn StateReader,
+    /// Set if the turn was ended because the replica is unreadable.
+    pub state_error: Option<StateError>,
+    pub rng: &'a mut ChaCha12Rng,
+    pub sink: &'a mut dyn MessageSink,
+}
+
+impl Host for TurnHost<'_> {
+    fn handle_syscall(&mut self, operation: u32, arguments: u32, guest: &mut Guest<'_>) -> Result<i64, TurnFailure> {
+        guest.charge_fuel(SYSCALL_FUEL)?;
+        let undo_position = self.effects.undo_log.get_position();
+        match self.run_syscall(operation, arguments.into(), guest) {
+            Ok(result) => Ok(result as i64),
+            Err(SyscallError::Refused(status)) => {
+                self.clist.undo_changes(&mut self.effects.undo_log, undo_position);
+                Ok(-(status as i64))
+            }
+            Err(SyscallError::Failed(failure)) => Err(failure),
+        }
+    }
+}
+
+impl TurnHost<'_> {
+    fn run_syscall(&mut self, operation: u32, arguments: u64, guest: &mut Guest) -> SyscallResult {
+        let is_upgrading = matches!(self.input.kind, InputKind::Export | InputKind::Import);
+        match Syscall::from_code(operation).ok_or(Status::UnknownMethod)? {
+            Syscall::Send | Syscall::Reply | Syscall::SetTimer | Syscall::Attenuate if is_upgrading => {
+                Err(Status::Forbidden.into())
+            }
+            Syscall::ReadInput => self.read_input(guest.read_words(arguments)?, guest),
+            Syscall::Send => self.send_call(guest.read_words(arguments)?, guest),
+            Syscall::Reply => self.send_reply(guest.read_words(arguments)?, guest),
+            Syscall::Drop => self.drop_handle(guest.read_words(arguments)?, guest),
+            Syscall::SetTimer => self.update_timer(guest.read_words(arguments)?, true, guest),
+            Syscall::CancelTimer => self.update_timer(guest.read_words(arguments)?, false, guest),
+            Syscall::Log => self.append_log(guest.read_words(arguments)?, guest),
+            Syscall::Abort => Err(TurnFailure::Aborted(read_text(guest.read_words(arguments)?, guest)?).into()),
+            Syscall::GetVatId => self.get_vat_id(guest.read_words(arguments)?),
+            Syscall::Attenuate => self.attenuate_reference(guest.read_words(arguments)?, guest),
+            Syscall::ResolveOwn => self.resolve_own_object(guest.read_words(arguments)?, guest),
+            Syscall::GetRandom => self.write_random_bytes(guest.read_words(arguments)?, guest),
+            Syscall::WriteState => self.write_state(guest.read_words(arguments)?, guest),
+            Syscall::GetQuota => self.get_quota(guest.read_words(arguments)?),
+        }
+    }
+
+    fn read_input(&self, [pointer]: [u64; 1], guest: &mut Guest) -> SyscallResult {
+        let output = guest.prepare_write(pointer, self.input.get_encoded_length() as u64)?;
+        self.input.encode(self.vat, self.time_us, &self.effects.input_handles, output);
+        Ok(0)
+    }
+
+    fn update_timer(&mut self, [id, deadline_us]: [u64; 2], is_set: bool, guest: &mut Guest) -> SyscallResult {
+        guest.charge_fuel(TIMER_FUEL)?;
+        let timer = Timer { deadline_us, id };
+        if !is_system_contract(self.vat) {
+            let is_loaded = || self.timers.is_some_and(|timers| timers.is_loaded(timer));
+            let was_set = self.effects.timers.get(&timer).copied().unwrap_or_else(is_loaded);
+            let has_quota = self.timer_count < self.accounts.get_quotas(self.account).max_timers;
+            check_condition(has_quota || was_set || !is_set, Status::QuotaExceeded)?;
+            self.timer_count = self.timer_count + u64::from(is_set) - u64::from(was_set);
+        }
+        self.effects.timers.insert(timer, is_set);
+        Ok(0)
+    }
+
+    fn append_log(&mut self, [level, text @ ..]: [u64; 3], guest: &mut Guest) -> SyscallResult {
+        check_condition((LEVEL_ERROR.into()..=LEVEL_DEBUG.into()).contains(&level), Status::InvalidArgument)?;
+        guest.charge_fuel(LOG_FUEL)?;
+        self.effects.log_entries.push((level as u8, read_text(text, guest)?));
+        Ok(0)
+    }
+
+    fn write_random_bytes(&mut self, [pointer, length]: [u64; 2], guest: &mut Guest) -> SyscallResult {
+        guest.charge_fuel(length.saturating_mul(RANDOM_BYTE_FUEL))?;
+        self.rng.fill_bytes(guest.prepare_write(pointer, length)?);
+        Ok(0)
+    }
+
+    fn write_state(&mut self, [pointer, length, is_last]: [u64; 3], guest: &mut Guest) -> SyscallResult {
+        check_condition(self.input.kind == InputKind::Export && self.effects.state_chunk.is_none(), Status::Forbidden)?;
+        check_condition(length <= MAX_PAYLOAD_BYTES as u64, Status::LimitExceeded)?;
+        guest.charge_fuel(length)?;
+        self.effects.state_chunk = Some((guest.read(pointer, length)?.to_vec(), is_last != 0));
+        Ok(0)
+    }
+
+    fn get_quota(&mut self, [account, quota]: [u64; 2]) -> SyscallResult {
+        check_condition(is_system_contract(self.vat), Status::Forbidden)?;
+        let quota = u32::try_from(quota).ok().and_then(Quota::from_code).ok_or(Status::InvalidArgument)?;
+        if let Err(error) = self.accounts.load_account(AccountId(account), self.state) {
+            return Err(TurnFailure::Internal(self.state_error.insert(error).to_string()).into());
+        }
+        let quotas = self.accounts.get_quotas(AccountId(account));
+        let limit = match quota {
+            Quota::Purses => quotas.max_purses,
+            Quota::OpenOffers => quotas.max_open_offers,
+        };
+        Ok(limit.min(i64::MAX as u64))
+    }
+}
+
+/// Charges for sending `object`, or a right to reply if that is `None`. Returns an upper bound of its encoded size.
+fn charge_reference(object: Option<&ObjectReference>, guest: &mut Guest) -> Result<u64, TurnFailure> {
+    let weight = get_weight(object.and_then(|object| object.restriction.as_deref()));
+    guest.charge_fuel(weight * REFERENCE_FUEL)?;
+    Ok(weight * BYTES_PER_WEIGHT)
+}
+
+fn read_text([pointer, length]: [u64; 2], guest: &Guest) -> Result<String, TurnFailure> {
+    Ok(String::from_utf8_lossy(guest.read(pointer, length.min(MAX_LOG_BYTES as u64))?).into_owned())
+}

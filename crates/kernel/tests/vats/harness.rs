@@ -1,0 +1,342 @@
+//! Drives the vats of one shard with a virtual clock. It collects their output instead of routing it.
+
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+use kenvat_kernel::vats::{
+    MessageSink, Quotas, SpawnRequest, SystemModules, VatCode, VatContext, VatOptions, VatRuntime, Vats,
+};
+use kenvat_protocol::abi::InputKind;
+use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference, ReplyTarget};
+use kenvat_protocol::state::{MemoryState, ScanVisitor, StateError, StateKey, StateReader, WriteBatch};
+use kenvat_protocol::status::ShardStatus;
+use kenvat_protocol::{AccountId, BatchId, Clock, Role, ShardId, Status, Timestamp, VatId};
+use kenvat_sandbox::{Engine, EngineOptions};
+
+use crate::program::{Literal, Program, build_module};
+
+pub const SHARD: ShardId = ShardId(7);
+pub const ESCROW: VatId = VatId::new(SHARD, Role::Escrow, 0);
+/// A contract on another shard, which sends the tests' calls.
+pub const CALLER: VatId = VatId::new(ShardId(8), Role::Contract, 1);
+pub const ALICE: AccountId = AccountId(VatId::new(ShardId(1), Role::Account, 1).0);
+pub const BOB: AccountId = AccountId(VatId::new(ShardId(1), Role::Account, 2).0);
+pub const START_TIME_US: u64 = 1_800_000_000_000_000;
+pub const SECOND_US: u64 = 1_000_000;
+
+pub type Handlers<'a> = &'a [(InputKind, Program)];
+
+#[derive(Default)]
+pub struct Sink {
+    pub messages: Vec<Message>,
+    pub is_overloaded: bool,
+}
+
+impl MessageSink for Sink {
+    fn admit(&mut self, _: VatId, _: AccountId, _: VatId, _: &[u8]) -> Result<(), Status> {
+        if self.is_overloaded { Err(Status::Overloaded) } else { Ok(()) }
+    }
+
+    fn send(&mut self, message: Message) {
+        self.messages.push(message);
+    }
+}
+
+#[derive(Default)]
+pub struct CountingState {
+    pub stored: MemoryState,
+    pub read_key_count: usize,
+}
+
+impl StateReader for CountingState {
+    fn read_value(&mut self, key: StateKey) -> Result<Option<Bytes>, StateError> {
+        self.read_key_count += 1;
+        self.stored.read_value(key)
+    }
+
+    fn scan_range(&mut self, range: RangeInclusive<StateKey>, visit: &mut ScanVisitor<'_>) -> Result<(), StateError> {
+        self.stored.scan_range(range, &mut |key, value| {
+            self.read_key_count += 1;
+            visit(key, value)
+        })
+    }
+}
+
+pub struct Harness {
+    pub vats: Vats,
+    pub state: CountingState,
+    pub clock: Clock,
+    pub sink: Sink,
+    /// The messages of committed batches.
+    pub output: Vec<Message>,
+    runtime: VatRuntime,
+    uncommitted_batches: VecDeque<(BatchId, Bytes, Vec<Message>)>,
+    batch_count: u64,
+}
+
+impl Harness {
+    pub fn new() -> Self {
+        Self::with_options(VatOptions::default(), &[])
+    }
+
+    /// Ledgers and the escrow run the interpreter with `system_handlers`.
+    pub fn with_options(options: VatOptions, system_handlers: Handlers) -> Self {
+        Self::with_engine(Engine::new(EngineOptions::default()), options, system_handlers)
+    }
+
+    pub fn with_engine(engine: Engine, options: VatOptions, system_handlers: Handlers) -> Self {
+        let code = build_module(system_handlers);
+        let mut runtime = VatRuntime::new(engine, options, SystemModules { ledger: code.clone(), escrow: code }, [1; 32]);
+        let clock = Clock { now: Timestamp(SECOND_US), unix_time_us: START_TIME_US };
+        let mut state = CountingState::default();
+        let vats = Vats::open(SHARD, &mut VatContext { clock, state: &mut state, runtime: &mut runtime }).unwrap();
+        let (sink, output, uncommitted_batches) = Default::default();
+        Self { vats, state, clock, sink, output, runtime, uncommitted_batches, batch_count: 0 }
+    }
+
+    pub fn apply<T>(&mut self, operation: impl FnOnce(&mut Vats, &mut VatContext) -> Result<T, StateError>) -> T {
+        let mut context = VatContext { clock: self.clock, state: &mut self.state, runtime: &mut self.runtime };
+        operation(&mut self.vats, &mut context).unwrap()
+    }
+
+    pub fn deliver(&mut self, message: Message) {
+        self.apply(|vats, context| vats.deliver(message, context));
+    }
+
+    pub fn run_slice(&mut self) {
+        let mut sink = std::mem::take(&mut self.sink);
+        self.apply(|vats, context| vats.run_turns(context, &mut sink));
+        self.sink = sink;
+    }
+
+    /// Returns the size of the batch.
+    pub fn take_batch(&mut self) -> usize {
+        if !self.vats.has_changes() && self.sink.messages.is_empty() {
+            return 0;
+        }
+        self.batch_count += 1;
+        let (mut batch, batch_id) = (WriteBatch::default(), BatchId(self.batch_count));
+        self.apply(|vats, context| {
+            vats.write_changes(&mut batch, batch_id, context);
+            Ok(())
+        });
+        let batch_bytes = batch.len();
+        self.uncommitted_batches.push_back((batch_id, batch.into_bytes(), std::mem::take(&mut self.sink.messages)));
+        batch_bytes
+    }
+
+    /// Returns false if there is no batch to commit.
+    pub fn commit_batch(&mut self) -> bool {
+        let Some((batch_id, batch, messages)) = self.uncommitted_batches.pop_front() else { return false };
+        self.state.stored.apply_batch(&batch).unwrap();
+        self.vats.handle_commit(batch_id);
+        self.output.extend(messages);
+        true
+    }
+
+    /// Runs one slice and commits everything. Returns the size of the slice's batch.
+    pub fn run_iteration(&mut self) -> usize {
+        self.run_slice();
+        let batch_bytes = self.take_batch();
+        while self.commit_batch() {}
+        batch_bytes
+    }
+
+    /// Runs and commits all that is due, and returns the output since the last call.
+    pub fn run_until_idle(&mut self) -> Vec<Message> {
+        for _ in 0..1_000_000 {
+            self.take_batch();
+            while self.commit_batch() {}
+            if self.vats.next_deadline() > self.clock.now {
+                return std::mem::take(&mut self.output);
+            }
+            self.run_slice();
+        }
+        panic!("the vats are still runnable after a million slices");
+    }
+
+    /// Discards everything that has not committed, like a change of leader.
+    pub fn fail_over(&mut self) {
+        self.uncommitted_batches.clear();
+        self.sink.messages.clear();
+        self.batch_count = 0;
+        self.vats = self.apply(|_, context| Vats::open(SHARD, context));
+    }
+
+    pub fn advance_time(&mut self, duration_us: u64) {
+        self.clock.now.0 += duration_us;
+        self.clock.unix_time_us += duration_us;
+    }
+
+    /// Advances the time, and returns the words that programs report.
+    pub fn collect_reports_after(&mut self, duration_us: u64) -> Vec<u64> {
+        self.advance_time(duration_us);
+        get_reports(&self.run_until_idle())
+    }
+
+    /// Returns the vat and the answer to its creator.
+    pub fn spawn_with(&mut self, code: Bytes, customize: impl FnOnce(&mut SpawnRequest)) -> (VatId, Message) {
+        let hash = self.apply(|vats, context| vats.store_module(code, context)).unwrap();
+        let mut request = SpawnRequest {
+            code: VatCode::Contract(hash),
+            account: ALICE,
+            is_upgradable: true,
+            payload: Program::new().encode(),
+            references: Default::default(),
+            reply: Some(create_reply_target(1)),
+        };
+        customize(&mut request);
+        let vat = self.apply(|vats, context| vats.spawn(request, context)).unwrap();
+        self.apply(|vats, context| vats.release_module(hash, context));
+        (vat, self.run_until_idle().pop().expect("the creator gets an answer"))
+    }
+
+    pub fn spawn_contract(&mut self, handlers: Handlers) -> VatId {
+        self.spawn_with(build_module(handlers), |_| {}).0
+    }
+
+    pub fn spawn_for_account(&mut self, account: AccountId) -> VatId {
+        self.spawn_with(build_module(&[]), |request| request.account = account).0
+    }
+
+    pub fn spawn_ledger(&mut self) -> VatId {
+        self.spawn_with(build_module(&[]), |request| request.code = VatCode::Ledger).0
+    }
+
+    /// Delivers `message` and returns all output.
+    pub fn run_message(&mut self, message: Message) -> Vec<Message> {
+        self.deliver(message);
+        self.run_until_idle()
+    }
+
+    /// Runs `program` in a call of `vat`, and returns the result of each instruction.
+    pub fn run_program(&mut self, vat: VatId, program: Program) -> Vec<i64> {
+        get_results(self.run_message(create_call(vat, &program)).last().expect("the call is answered"))
+    }
+
+    pub fn read_counter(&mut self, vat: VatId) -> i64 {
+        self.run_program(vat, Program::new().add_to_counter(Literal(0)))[0]
+    }
+
+    pub fn set_quotas(&mut self, account: AccountId, quotas: Quotas) {
+        self.apply(|vats, context| vats.set_quotas(account, quotas, context));
+    }
+
+    pub fn get_status(&self) -> ShardStatus {
+        let mut status = ShardStatus::default();
+        self.vats.collect_status(&mut status);
+        status
+    }
+
+    pub fn get_metric(&self, name: &str) -> u64 {
+        self.get_status().metrics[name]
+    }
+
+    pub fn get_stored_keys(&self) -> Vec<StateKey> {
+        self.state.stored.values.keys().copied().collect()
+    }
+}
+
+pub fn create_reply_target(call_id: u64) -> ReplyTarget {
+    ReplyTarget { vat: CALLER, call_id }
+}
+
+/// Returns an object of [`CALLER`].
+pub fn create_remote_object(object_id: u64) -> Reference {
+    Reference::Object(ObjectReference::new(CALLER, object_id))
+}
+
+/// Returns a call of method `run` from [`CALLER`], with call id 1.
+pub fn create_object_call(target: ObjectReference, program: &Program) -> Message {
+    let reply = Some(create_reply_target(1));
+    let kind = MessageKind::Call { target, method: "run".into(), reply, is_pre_admitted: false };
+    Message { sender: CALLER, account: ALICE, kind, references: Default::default(), payload: program.encode() }
+}
+
+pub fn create_call(vat: VatId, program: &Program) -> Message {
+    create_object_call(ObjectReference::new(vat, 0), program)
+}
+
+/// Changes single fields of a call.
+pub trait CallExt {
+    fn with_sender(self, sender: VatId) -> Self;
+    fn with_reference(self, reference: Reference) -> Self;
+    fn with_method(self, name: &'static str) -> Self;
+    fn without_reply(self) -> Self;
+    fn into_pre_admitted(self) -> Self;
+}
+
+impl CallExt for Message {
+    fn with_sender(self, sender: VatId) -> Self {
+        Self { sender, ..self }
+    }
+
+    fn with_reference(mut self, reference: Reference) -> Self {
+        self.references.push(reference);
+        self
+    }
+
+    fn with_method(mut self, name: &'static str) -> Self {
+        if let MessageKind::Call { method, .. } = &mut self.kind {
+            *method = name.into();
+        }
+        self
+    }
+
+    fn without_reply(mut self) -> Self {
+        if let MessageKind::Call { reply, .. } = &mut self.kind {
+            *reply = None;
+        }
+        self
+    }
+
+    fn into_pre_admitted(mut self) -> Self {
+        if let MessageKind::Call { is_pre_admitted, .. } = &mut self.kind {
+            *is_pre_admitted = true;
+        }
+        self
+    }
+}
+
+/// Returns a one-way message whose turn reports `value`.
+pub fn create_report_message(vat: VatId, value: u64) -> Message {
+    create_call(vat, &Program::new().report_word(Literal(value))).without_reply()
+}
+
+/// Returns the words of [`Program::report_word`].
+pub fn get_reports(messages: &[Message]) -> Vec<u64> {
+    let get_report = |message: &Message| match &message.kind {
+        MessageKind::Call { target, .. } => Some(target.object_id),
+        MessageKind::Reply { .. } => None,
+    };
+    messages.iter().filter_map(get_report).collect()
+}
+
+/// Returns the call id and status of each message, all of which must be replies.
+pub fn get_replies(messages: &[Message]) -> Vec<(u64, Status)> {
+    let get_reply = |message: &Message| match message.kind {
+        MessageKind::Reply { target, status } => (target.call_id, status),
+        MessageKind::Call { .. } => panic!("expected a reply, found {message:?}"),
+    };
+    messages.iter().map(get_reply).collect()
+}
+
+#[track_caller]
+pub fn get_results(reply: &Message) -> Vec<i64> {
+    assert!(matches!(reply.kind, MessageKind::Reply { status: Status::Ok, .. }), "{reply:?}");
+    reply.payload.as_chunks().0.iter().map(|word| i64::from_le_bytes(*word)).collect()
+}
+
+/// Returns the result of a syscall that fails with `status`.
+pub fn negate_status(status: Status) -> i64 {
+    -(status as i64)
+}
+
+/// Asserts that `messages` is one error reply whose text contains `expected_text`.
+#[track_caller]
+pub fn assert_error(messages: &[Message], expected_status: Status, expected_text: &str) {
+    assert_eq!(get_replies(messages), [(1, expected_status)], "{messages:?}");
+    let text = String::from_utf8_lossy(&messages[0].payload);
+    assert!(text.contains(expected_text), "{text:?} does not contain {expected_text:?}");
+}

@@ -1,0 +1,143 @@
+//! Queued messages run exactly once and in order per sender, with bounded memory.
+
+use kenvat_kernel::vats::{Quotas, VatOptions};
+use kenvat_protocol::message::Message;
+use kenvat_protocol::{Role, ShardId, VatId};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::harness::*;
+
+fn create_sender(index: u64) -> VatId {
+    VatId::new(ShardId(9), Role::Contract, index)
+}
+
+/// Senders number their messages to two vats. Like channels, they resend what no committed batch acknowledged.
+#[test]
+fn random_schedules_deliver_once_and_in_order() {
+    const STREAM_COUNT: usize = 80;
+    for seed in 0..150 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let options = VatOptions {
+            inbox_memory_bytes: [0, 8000, 200_000][rng.random_range(0..3)],
+            memory_budget_bytes: [0, 1 << 30][rng.random_range(0..2)],
+            slice_fuel: rng.random_range(1..1_000_000),
+            ..VatOptions::default()
+        };
+        let mut harness = Harness::with_options(options, &[]);
+        let vats = [harness.spawn_contract(&[]), harness.spawn_contract(&[])];
+        let initial_keys = harness.get_stored_keys();
+        let mut sent_counts = [0; STREAM_COUNT];
+        // The counts as of the last committed batch, and as of each later one.
+        let mut batch_counts = std::collections::VecDeque::from([sent_counts]);
+        for _ in 0..400 {
+            match rng.random_range(0..100) {
+                0..35 => {
+                    let limit = rng.random_range(1..=STREAM_COUNT);
+                    let stream = rng.random_range(0..limit) * usize::from(rng.random_bool(0.8));
+                    for _ in 0..rng.random_range(1..25) {
+                        let message = create_report_message(vats[stream % 2], (stream as u64) << 32 | sent_counts[stream]);
+                        harness.deliver(message.with_sender(create_sender(stream as u64 / 2)));
+                        sent_counts[stream] += 1;
+                    }
+                }
+                35..55 => harness.run_slice(),
+                55..75 if harness.vats.has_changes() => {
+                    harness.take_batch();
+                    batch_counts.push_back(sent_counts);
+                }
+                75..95 if harness.commit_batch() => _ = batch_counts.pop_front(),
+                95..99 => harness.apply(|shard, context| shard.set_suspended(vats[0], rng.random(), context)).unwrap(),
+                99 => {
+                    harness.fail_over();
+                    batch_counts.truncate(1);
+                    sent_counts = batch_counts[0];
+                }
+                _ => {}
+            }
+        }
+        harness.apply(|shard, context| shard.set_suspended(vats[0], false, context)).unwrap();
+        let mut received_counts = [0; STREAM_COUNT];
+        for report in harness.collect_reports_after(0) {
+            let received_count = &mut received_counts[(report >> 32) as usize];
+            assert_eq!(u64::from(report as u32), *received_count, "seed {seed}, stream {}", report >> 32);
+            *received_count += 1;
+        }
+        assert_eq!(received_counts, sent_counts, "seed {seed}");
+        assert_eq!(harness.get_stored_keys(), initial_keys, "seed {seed}");
+        assert_eq!(["inbox_messages", "inbox_memory_bytes"].map(|name| harness.get_metric(name)), [0, 0]);
+    }
+}
+
+#[test]
+fn flood_stays_on_disk_and_does_not_starve_another_sender() {
+    let options = VatOptions { inbox_memory_bytes: 256 << 10, slice_fuel: 1, ..VatOptions::default() };
+    let mut harness = Harness::with_options(options, &[]);
+    let vat = harness.spawn_contract(&[]);
+    for index in 0..30_000 {
+        harness.deliver(create_report_message(vat, index));
+        if index % 1000 == 999 {
+            harness.run_iteration();
+            assert!(harness.get_metric("inbox_memory_bytes") <= 256 << 10);
+        }
+    }
+    harness.state.read_key_count = 0;
+    harness.fail_over();
+    assert!(harness.state.read_key_count < 10, "opening read {} keys", harness.state.read_key_count);
+    assert_eq!(harness.vats.get_inbox_length(vat) as usize + harness.output.len(), 30_000);
+
+    let earlier_count = harness.output.len();
+    harness.deliver(create_report_message(vat, u64::MAX).with_sender(create_sender(5)));
+    let mut reports = harness.collect_reports_after(0);
+    let index = reports.iter().position(|&report| report == u64::MAX).unwrap();
+    assert!(index - earlier_count <= 64, "the second sender waited for {} messages", index - earlier_count);
+    reports.remove(index);
+    assert!(reports.into_iter().eq(0..30_000));
+}
+
+#[test]
+fn spilling_ends_under_constant_input() {
+    let options = VatOptions { inbox_memory_bytes: 64 << 10, slice_fuel: 1_000_000, ..VatOptions::default() };
+    let mut harness = Harness::with_options(options, &[]);
+    let vat = harness.spawn_contract(&[]);
+    (0..2000).for_each(|index| harness.deliver(create_report_message(vat, index)));
+    harness.take_batch();
+    let mut batch_bytes = usize::MAX;
+    for _ in 0..200 {
+        (0..10).for_each(|index| harness.deliver(create_report_message(vat, index)));
+        harness.run_slice();
+        batch_bytes = harness.take_batch();
+        // One batch is always uncommitted.
+        harness.commit_batch();
+    }
+    assert_eq!(batch_bytes, 0);
+}
+
+#[test]
+fn congestion_refuses_the_heaviest_account_first() {
+    let mut harness = Harness::new();
+    let (vat, neighbour) = (harness.spawn_contract(&[]), harness.spawn_contract(&[]));
+    (0..30_000).for_each(|index| harness.deliver(Message { account: BOB, ..create_report_message(vat, index) }));
+    (0..100).for_each(|index| harness.deliver(create_report_message(vat, index)));
+    harness.take_batch();
+    assert!(harness.vats.is_congested(vat, BOB));
+    assert!(!harness.vats.is_congested(vat, ALICE));
+    assert!(!harness.vats.is_congested(neighbour, BOB));
+    harness.run_until_idle();
+    assert!(!harness.vats.is_congested(vat, BOB));
+}
+
+#[test]
+fn more_vats_gain_no_queue_quota() {
+    let mut harness = Harness::new();
+    harness.set_quotas(BOB, Quotas { max_queued_messages: 15, ..Quotas::default() });
+    let vats = [BOB, BOB, ALICE].map(|account| harness.spawn_for_account(account));
+    for vat in vats {
+        (0..10).for_each(|index| harness.deliver(create_report_message(vat, index)));
+    }
+    harness.take_batch();
+    assert_eq!(vats.map(|vat| harness.vats.is_congested(vat, ALICE)), [true, true, false]);
+    harness.commit_batch();
+    harness.fail_over();
+    assert_eq!(harness.apply(|shard, context| shard.get_usage(BOB, context)).queued_message_count, 20);
+}

@@ -1,0 +1,14 @@
+//! Tests of a shard's vats through their public interface, with real Wasm and state in memory.
+
+mod c_counter;
+mod harness;
+mod hostile;
+mod inboxes;
+mod lifecycle;
+mod measurements;
+mod program;
+mod references;
+mod scheduling;
+mod system_contracts;
+mod timers;
+mod upgrade;

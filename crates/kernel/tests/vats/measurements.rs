@@ -1,0 +1,79 @@
+//! The figures in the journal. Run them with
+//! `cargo test --release -p kenvat-kernel --test vats -- --ignored --nocapture --test-threads 1`.
+
+use std::time::{Duration, Instant};
+
+use kenvat_kernel::vats::{Quotas, VatOptions};
+use kenvat_sandbox::{Engine, EngineOptions, ExecutionMode};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::harness::*;
+use crate::program::*;
+use crate::scheduling::simulate_p99_us;
+
+fn create_compiled_harness(options: VatOptions) -> Harness {
+    let engine = Engine::new(EngineOptions { mode: ExecutionMode::Compiled, ..EngineOptions::default() });
+    Harness::with_engine(engine, options, &[])
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn measure_turn_cost() {
+    const BATCH_COUNT: usize = 20_000;
+    const TURNS_PER_BATCH: usize = 32;
+    for vat_count in [1, 2000, 40_000] {
+        let mut harness = create_compiled_harness(VatOptions::default());
+        let code = build_module(&[]);
+        let vats: Vec<_> = (0..vat_count).map(|_| harness.spawn_with(code.clone(), |_| {}).0).collect();
+        let program = Program::new().add_to_counter(Literal(1));
+        let (mut rng, mut elapsed, mut log_bytes) = (ChaCha8Rng::seed_from_u64(0), Duration::ZERO, 0);
+        for _ in 0..BATCH_COUNT {
+            let calls = [(); TURNS_PER_BATCH].map(|()| create_call(vats[rng.random_range(0..vat_count)], &program));
+            let start = Instant::now();
+            calls.into_iter().for_each(|call| harness.deliver(call));
+            harness.run_slice();
+            log_bytes += harness.take_batch();
+            elapsed += start.elapsed();
+            assert_eq!(harness.run_until_idle().len(), TURNS_PER_BATCH);
+        }
+        let turn_count = BATCH_COUNT * TURNS_PER_BATCH;
+        let (turn_time, turn_bytes) = (elapsed / turn_count as u32, log_bytes as f64 / turn_count as f64);
+        let vat_bytes = harness.get_metric("resident_vat_bytes") / vat_count as u64;
+        println!("{vat_count} vats of {vat_bytes} bytes: {turn_time:?} and {turn_bytes:.1} log bytes per turn");
+    }
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn measure_two_million_timers() {
+    let mut harness = create_compiled_harness(VatOptions::default());
+    let (start, mut log_bytes) = (Instant::now(), 0);
+    for index in 1..=2000 {
+        let program = Program::new().set_timer(REPETITION, START_TIME_US + index * SECOND_US).repeat(1000);
+        harness.deliver(create_call(ESCROW, &program));
+        log_bytes += harness.run_iteration();
+    }
+    let resident_bytes = harness.get_metric("resident_vat_bytes");
+    println!("set in {:?} with {log_bytes} log bytes and {resident_bytes} resident bytes", start.elapsed());
+    let start = Instant::now();
+    harness.fail_over();
+    harness.read_counter(ESCROW);
+    println!("failover and first call in {:?}", start.elapsed());
+    harness.collect_reports_after(2000 * SECOND_US);
+    println!("fired in {:?}", start.elapsed());
+    assert_eq!(harness.get_metric("turns_total"), 2_000_001);
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn measure_pacing() {
+    for fuel_per_second in [u64::MAX, 2_000_000_000, 1_000_000_000] {
+        let options = VatOptions { default_quotas: Quotas { fuel_per_second, ..Quotas::default() }, ..Default::default() };
+        let p99s_us = [None, Some(1), Some(20_000), Some(200_000), Some(u32::MAX)].map(|iteration_count| {
+            let program = iteration_count.map(|count| Program::new().spin_loop(count));
+            simulate_p99_us(create_compiled_harness(options.clone()), program, 2 * SECOND_US)
+        });
+        println!("fuel_per_second {fuel_per_second}: p99 {p99s_us:?} µs");
+    }
+}

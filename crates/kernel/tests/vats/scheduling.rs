@@ -1,0 +1,105 @@
+//! No vat, sender or timer can take the others' share.
+
+use kenvat_kernel::vats::VatOptions;
+use kenvat_protocol::VatId;
+use kenvat_protocol::abi::InputKind;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::harness::*;
+use crate::program::*;
+
+#[test]
+fn more_vats_gain_no_share() {
+    let mut harness = Harness::new();
+    let honest_vat = harness.spawn_for_account(ALICE);
+    let hostile_vats: Vec<_> = (0..20).map(|_| harness.spawn_for_account(BOB)).collect();
+    for _ in 0..1000 {
+        hostile_vats.iter().for_each(|&vat| harness.deliver(create_report_message(vat, 0)));
+        harness.deliver(create_report_message(honest_vat, 1));
+    }
+    harness.run_iteration();
+    let reports = get_reports(&harness.output);
+    let honest_percentage = 100 * reports.iter().sum::<u64>() / reports.len() as u64;
+    assert!((45..=55).contains(&honest_percentage), "{honest_percentage}% of {} turns", reports.len());
+}
+
+#[test]
+fn timers_and_messages_do_not_starve_each_other() {
+    let mut harness = Harness::with_options(VatOptions { slice_fuel: 1, ..VatOptions::default() }, &[]);
+    let endless_timer = Program::new().report_word(Literal(7)).set_timer(Literal(7), 0);
+    let vat = harness.spawn_contract(&[(InputKind::Timer, endless_timer)]);
+    harness.deliver(create_call(vat, &Program::new().set_timer(Literal(7), 0)));
+    (0..1000).for_each(|_| harness.deliver(create_report_message(vat, 8)));
+    harness.run_iteration();
+    harness.output.clear();
+    harness.run_iteration();
+    assert_eq!(get_reports(&harness.output)[..6], [7, 8, 7, 8, 7, 8]);
+}
+
+/// A model of one worker, in which time passes with the fuel that turns use.
+const FUEL_PER_US: u64 = 5000;
+const ITERATION_US: u64 = 100;
+/// The commit and the network between two turns of one request.
+const HOP_US: u64 = 1000;
+const HOP_COUNT: u64 = 7;
+
+/// Returns the p99 latency of requests that take [`HOP_COUNT`] turns, beside another account's endless `program`.
+pub fn simulate_p99_us(mut harness: Harness, program: Option<Program>, duration_us: u64) -> u64 {
+    let vats: [VatId; 2] = [ALICE, BOB].map(|account| harness.spawn_for_account(account));
+    let hostile_message = program.map(|program| create_call(vats[1], &program).without_reply());
+    let mut rng = ChaCha8Rng::seed_from_u64(0);
+    // A request is its start time and the number of turns that it has had.
+    let mut hops = std::collections::BTreeSet::new();
+    for _ in 0..duration_us / 1000 {
+        let start_us = harness.clock.now.0 + rng.random_range(0..duration_us);
+        hops.insert((start_us, start_us << 8));
+    }
+    let mut latencies_us = Vec::new();
+    let request_count = hops.len();
+    while latencies_us.len() < request_count {
+        for (_, request) in hops.extract_if(..(harness.clock.now.0, 0), |_| true) {
+            harness.deliver(create_report_message(vats[0], request + 1));
+        }
+        while let Some(message) = hostile_message.as_ref().filter(|_| harness.vats.get_inbox_length(vats[1]) < 1000) {
+            harness.deliver(message.clone());
+        }
+        let get_fuel = |harness: &Harness| harness.get_metric("fuel_total") + 10_000 * harness.get_metric("turns_total");
+        let initial_fuel = get_fuel(&harness);
+        harness.run_iteration();
+        harness.advance_time(ITERATION_US + (get_fuel(&harness) - initial_fuel) / FUEL_PER_US);
+        let next_hop_us = harness.clock.now.0 + HOP_US;
+        for request in get_reports(&std::mem::take(&mut harness.output)) {
+            if request & 0xff == HOP_COUNT {
+                latencies_us.push(next_hop_us - (request >> 8));
+            } else {
+                hops.insert((next_hop_us, request));
+            }
+        }
+    }
+    latencies_us.sort_unstable();
+    latencies_us[request_count * 99 / 100]
+}
+
+/// The clock is virtual, so the result does not depend on the machine.
+#[test]
+fn hostile_account_does_not_double_the_p99_of_its_neighbour() {
+    let normal_us = simulate_p99_us(Harness::new(), None, SECOND_US / 2);
+    for iteration_count in [1, 20_000, 200_000, 1_000_000, u32::MAX] {
+        let p99_us = simulate_p99_us(Harness::new(), Some(Program::new().spin_loop(iteration_count)), SECOND_US / 2);
+        assert!(p99_us < 2 * normal_us, "{iteration_count} iterations per turn: p99 {p99_us} µs, normally {normal_us} µs");
+    }
+}
+
+#[test]
+fn status_names_the_hottest_vats() {
+    let mut harness = Harness::new();
+    let vats: Vec<_> = (0..12).map(|_| harness.spawn_contract(&[])).collect();
+    for (index, &vat) in vats.iter().enumerate() {
+        (0..index * 5 % 12).for_each(|_| harness.deliver(create_report_message(vat, 0)));
+    }
+    harness.run_until_idle();
+    let hottest_vats = harness.get_status().hottest_vats;
+    assert_eq!(hottest_vats[0].vat, vats[7]);
+    assert!(hottest_vats.iter().map(|activity| activity.turn_count).eq((5..=12).rev()), "{hottest_vats:?}");
+}

@@ -1,0 +1,115 @@
+//! What the kernel does differently for ledgers and escrows.
+
+use std::mem::offset_of;
+
+use kenvat_kernel::vats::{Quotas, VatOptions};
+use kenvat_protocol::abi::{InputHeader, InputKind, Quota, SEND_ADMIT_NOW, SEND_PRE_ADMITTED, Syscall};
+use kenvat_protocol::message::{Message, MessageKind, ReplyTarget};
+use kenvat_protocol::{Role, ShardId, Status, VatId};
+
+use crate::harness::*;
+use crate::program::*;
+
+const REMOTE_LEDGER: VatId = VatId::new(ShardId(9), Role::Ledger, 1);
+
+/// Returns a program that traps until the counter is increased.
+fn create_faulty_program(report: Word) -> Program {
+    Program::new().report_word(report).divide_words(Literal(1), Load(HEAP_ADDRESS))
+}
+
+#[test]
+fn sender_is_revealed_only_to_or_about_system_contracts() {
+    let mut harness = Harness::new();
+    let (contract, ledger) = (harness.spawn_contract(&[]), harness.spawn_ledger());
+    let sender_address = INPUT_ADDRESS + offset_of!(InputHeader, sender_vat) as u64;
+    let program = Program::new().get_word(Load(sender_address)).get_word(Load(sender_address + 8));
+    for (sender, receiver, expected_results, expected_account) in [
+        (CALLER, contract, [0, 0], ALICE),
+        (REMOTE_LEDGER, contract, [REMOTE_LEDGER.0, 0], ALICE),
+        (CALLER, ledger, [CALLER.0, BOB.0], BOB),
+    ] {
+        let output = harness.run_message(Message { sender, account: BOB, ..create_call(receiver, &program) });
+        assert_eq!(get_results(&output[0]), expected_results.map(|word| word as i64));
+        assert_eq!(output[0].account, expected_account);
+    }
+    assert_eq!(harness.apply(|vats, context| vats.get_usage(BOB, context)).turn_count, 1);
+}
+
+#[test]
+fn pre_admitted_send_passes_an_overload() {
+    let mut harness = Harness::new();
+    let send = |flags| Program::new().send_call(Send { flags, ..Send::to([Literal(REMOTE_LEDGER.0), Literal(5)]) });
+    for (is_overloaded, flags) in [(false, SEND_ADMIT_NOW), (true, SEND_PRE_ADMITTED)] {
+        harness.sink.is_overloaded = is_overloaded;
+        let output = harness.run_message(create_call(ESCROW, &send(flags)));
+        assert_eq!(output[0].receiver(), REMOTE_LEDGER);
+        assert!(matches!(output[0].kind, MessageKind::Call { is_pre_admitted: true, .. }));
+    }
+    for flags in [0, SEND_ADMIT_NOW] {
+        assert_eq!(harness.run_program(ESCROW, send(flags)), [negate_status(Status::Overloaded)]);
+    }
+}
+
+#[test]
+fn ledger_reads_the_quotas_of_any_account() {
+    let mut harness = Harness::new();
+    harness.set_quotas(BOB, Quotas { max_purses: 3, max_open_offers: u64::MAX, ..Quotas::default() });
+    let ledger = harness.spawn_ledger();
+    harness.fail_over();
+    let get_quota = |program: Program, quota| program.call_kernel(Syscall::GetQuota, &[&[BOB.0, quota as u64].map(Literal)]);
+    let program = [Quota::Purses, Quota::OpenOffers].into_iter().fold(Program::new(), get_quota);
+    assert_eq!(harness.run_program(ledger, program), [3, i64::MAX]);
+}
+
+#[test]
+fn failed_guaranteed_inputs_are_kept_in_order_with_an_alarm() {
+    for is_failover in [false, true] {
+        let handlers = [(InputKind::Timer, create_faulty_program(INPUT_ID))];
+        let mut harness = Harness::with_options(VatOptions::default(), &handlers);
+        let payout = create_call(ESCROW, &create_faulty_program(Literal(11))).without_reply();
+        for message in [payout, create_report_message(ESCROW, 12)] {
+            harness.deliver(message.with_sender(REMOTE_LEDGER).into_pre_admitted());
+        }
+        harness.deliver(create_call(ESCROW, &Program::new().report_word(Literal(20)).set_timer(Literal(30), 0)));
+        harness.run_slice();
+        assert_eq!(harness.collect_reports_after(0), [20], "other senders continue");
+        assert_eq!(harness.collect_reports_after(SECOND_US), []);
+        assert!(harness.get_status().alarms[0].contains("division by zero"));
+
+        harness.run_program(ESCROW, Program::new().add_to_counter(Literal(1)));
+        if is_failover {
+            harness.fail_over();
+        }
+        let (timers, messages): (Vec<_>, _) = harness.collect_reports_after(SECOND_US).into_iter().partition(|&id| id == 30);
+        assert_eq!((timers, messages), (vec![30], vec![11, 12]));
+        assert_eq!(harness.get_status().alarms, [""; 0]);
+    }
+}
+
+#[test]
+fn third_party_cannot_block_a_system_contract() {
+    let trap = Program::new().abort_turn("bad input");
+    let mut harness = Harness::with_options(VatOptions::default(), &[(InputKind::Reply, trap.clone())]);
+    let (contract, ledger) = (harness.spawn_contract(&[]), harness.spawn_ledger());
+    for call in [
+        create_call(ledger, &trap).into_pre_admitted(),
+        create_call(ledger, &trap).with_sender(REMOTE_LEDGER),
+        create_call(contract, &trap).with_sender(REMOTE_LEDGER).into_pre_admitted(),
+    ] {
+        assert_error(&harness.run_message(call), Status::TurnFailed, "bad input");
+    }
+    let target = ReplyTarget { vat: ledger, call_id: 1 };
+    harness.run_message(Message::new_reply(CALLER, BOB, target, Status::Ok, Default::default()));
+    assert_eq!(["failed_turns_total", "inbox_messages", "blocked_vats"].map(|name| harness.get_metric(name)), [4, 0, 0]);
+}
+
+#[test]
+fn system_contracts_cannot_be_suspended_or_deleted() {
+    let mut harness = Harness::new();
+    for vat in [harness.spawn_ledger(), ESCROW] {
+        assert_eq!(harness.apply(|vats, context| vats.delete(vat, context)).unwrap_err().status, Status::Forbidden);
+        let refusal = harness.apply(|vats, context| vats.set_suspended(vat, true, context)).unwrap_err();
+        assert_eq!(refusal.status, Status::Forbidden);
+        assert_eq!(harness.read_counter(vat), 0);
+    }
+}

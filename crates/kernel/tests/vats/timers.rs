@@ -1,0 +1,110 @@
+//! Durable timers and the shard's clock.
+
+use std::collections::BTreeSet;
+
+use kenvat_kernel::vats::{Quotas, VatOptions};
+use kenvat_protocol::abi::InputKind;
+use kenvat_protocol::{Status, Timestamp};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::harness::*;
+use crate::program::*;
+
+pub fn create_timer_handlers() -> [(InputKind, Program); 1] {
+    [(InputKind::Timer, Program::new().report_word(INPUT_ID))]
+}
+
+#[test]
+fn timers_fire_once_and_in_order_across_failovers() {
+    let mut harness = Harness::new();
+    let vat = harness.spawn_contract(&create_timer_handlers());
+    let initial_keys = harness.get_stored_keys();
+    let set_timer = |program: Program, id| program.set_timer(Literal(id), START_TIME_US + id * SECOND_US);
+    harness.run_program(vat, [4, 2, 3, 2, 1].into_iter().fold(Program::new(), set_timer));
+    harness.run_program(vat, Program::new().cancel_timer(Literal(1), START_TIME_US + SECOND_US));
+    harness.fail_over();
+    assert_eq!(harness.collect_reports_after(2 * SECOND_US - 1), []);
+    assert_eq!(harness.collect_reports_after(1), [2]);
+
+    harness.advance_time(2 * SECOND_US);
+    harness.run_slice();
+    harness.take_batch();
+    harness.fail_over();
+    assert_eq!(harness.collect_reports_after(0), [3, 4]);
+    assert_eq!(harness.vats.next_deadline(), Timestamp::MAX);
+    assert_eq!(harness.get_stored_keys(), initial_keys);
+}
+
+#[test]
+fn timer_quota_counts_pending_timers() {
+    let mut harness = Harness::new();
+    harness.set_quotas(ALICE, Quotas { max_timers: 2, ..Quotas::default() });
+    let vat = harness.spawn_contract(&[]);
+    harness.run_program(vat, Program::new().set_timer(REPETITION, u64::MAX).repeat(2));
+    harness.fail_over();
+    let program = Program::new().set_timer(Literal(3), u64::MAX).cancel_timer(Literal(1), u64::MAX).repeat(2);
+    let program = program.set_timer(Literal(3), u64::MAX).set_timer(Literal(4), u64::MAX);
+    let refused = negate_status(Status::QuotaExceeded);
+    assert_eq!(harness.run_program(vat, program), [refused, 0, 0, refused]);
+}
+
+/// The escrow has more timers than it keeps in memory, and changes them while batches are uncommitted.
+#[test]
+fn system_timers_match_a_model() {
+    for seed in 0..4 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let mut harness = Harness::with_options(VatOptions::default(), &create_timer_handlers());
+        let mut model = BTreeSet::new();
+        let mut expected_reports = Vec::new();
+        for step in 0..50 {
+            let deadline_us = harness.clock.unix_time_us + rng.random_range(1..10) * SECOND_US;
+            let timer_count = rng.random_range(1..12_000);
+            let timers = (1..=u64::from(timer_count)).map(|id| (deadline_us, id));
+            let program = if rng.random_bool(0.6) {
+                model.extend(timers);
+                Program::new().set_timer(REPETITION, deadline_us)
+            } else {
+                timers.for_each(|timer| _ = model.remove(&timer));
+                Program::new().cancel_timer(REPETITION, deadline_us)
+            };
+            harness.deliver(create_call(ESCROW, &program.repeat(timer_count)));
+            harness.run_slice();
+            harness.take_batch();
+            harness.advance_time(if step == 49 { 10 } else { u64::from(rng.random_bool(0.3)) } * SECOND_US);
+            while harness.vats.next_deadline() <= harness.clock.now {
+                harness.run_slice();
+            }
+            let due_timers = model.extract_if(..(harness.clock.unix_time_us + 1, 0), |_| true);
+            expected_reports.extend(due_timers.map(|(_, id)| id));
+            if rng.random_bool(0.2) {
+                harness.run_iteration();
+                if rng.random_bool(0.3) {
+                    harness.fail_over();
+                }
+            }
+        }
+        assert!(harness.collect_reports_after(0) == expected_reports, "seed {seed}");
+    }
+}
+
+#[test]
+fn pending_timers_do_not_slow_a_failover() {
+    let mut harness = Harness::new();
+    harness.run_program(ESCROW, Program::new().set_timer(REPETITION, u64::MAX).repeat(50_000));
+    harness.state.read_key_count = 0;
+    harness.fail_over();
+    assert_eq!(harness.read_counter(ESCROW), 0);
+    assert!(harness.state.read_key_count < 2000, "the failover read {} keys", harness.state.read_key_count);
+}
+
+#[test]
+fn deadlines_pass_after_the_wall_clock_jumps_back() {
+    let mut harness = Harness::new();
+    let vat = harness.spawn_contract(&create_timer_handlers());
+    harness.run_program(vat, Program::new().set_timer(Literal(5), START_TIME_US + SECOND_US));
+    harness.clock.unix_time_us -= 86_400 * SECOND_US;
+    harness.fail_over();
+    assert!(harness.run_program(vat, Program::new().get_word(INPUT_TIME))[0] as u64 >= START_TIME_US);
+    assert_eq!(harness.collect_reports_after(2 * SECOND_US), [5]);
+}
