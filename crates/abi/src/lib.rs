@@ -17,6 +17,9 @@ pub const SCRATCH_BYTES: u32 = 65_536;
 pub const REFERENCE_TAG: u64 = 39;
 /// The object that the creator of a vat receives.
 pub const ROOT_OBJECT: u64 = 0;
+/// The object through which system contracts call each other. They give out no reference to it, so no third party can
+/// direct a message there. If the turn of a pre-admitted call to it fails, the call is kept and retried.
+pub const PEER_OBJECT: u64 = 4;
 /// The kernel answers this method for every object of a Wasm vat, whatever methods the reference permits. The result is
 /// the map `{"role": text, "code_hash": hexadecimal text, "is_upgradable": bool}`.
 pub const ATTEST_METHOD: &str = "$attest";

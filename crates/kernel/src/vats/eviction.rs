@@ -74,9 +74,13 @@ impl ResidentSet {
         }
     }
 
+    pub fn is_over_budget(&self) -> bool {
+        self.budget.used_bytes.load(Relaxed) > self.budget.limit_bytes
+    }
+
     fn is_eviction_needed(&self) -> bool {
-        let is_over_budget = self.budget.used_bytes.load(Relaxed) > self.budget.limit_bytes;
-        self.queue.front().is_some_and(|entry| is_over_budget || entry.0.0 < self.budget.eviction_horizon.load(Relaxed))
+        let horizon = Timestamp(self.budget.eviction_horizon.load(Relaxed));
+        self.queue.front().is_some_and(|entry| self.is_over_budget() || entry.0 < horizon)
     }
 
     pub fn next_deadline(&self) -> Timestamp {

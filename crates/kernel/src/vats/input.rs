@@ -1,6 +1,6 @@
 //! What a turn receives, and its layout in guest memory.
 
-use kenvat_protocol::abi::{Handle, InputHeader, InputKind};
+use kenvat_protocol::abi::{Handle, InputHeader, InputKind, PEER_OBJECT};
 use kenvat_protocol::message::{Message, MessageKind, Reference, ReplyTarget};
 use kenvat_protocol::{AccountId, VatId};
 
@@ -31,17 +31,17 @@ impl<'a> Input<'a> {
 
     pub fn from_message(message: &'a Message) -> Self {
         let Message { sender, account, references, payload, .. } = message;
-        let (input, is_pre_admitted) = match &message.kind {
+        let input = match &message.kind {
             MessageKind::Call { target, method, reply, is_pre_admitted } => {
-                let call = Self::new(InputKind::Call, target.object_id, *account);
-                (Self { reply: *reply, method, ..call }, *is_pre_admitted)
+                let is_between_peers = target.object_id == PEER_OBJECT && is_system_contract(target.vat) && is_system_contract(*sender);
+                let is_guaranteed = *is_pre_admitted && is_between_peers;
+                Self { reply: *reply, method, is_guaranteed, ..Self::new(InputKind::Call, target.object_id, *account) }
             }
             MessageKind::Reply { target, status } => {
-                (Self { status: *status as u32, ..Self::new(InputKind::Reply, target.call_id, *account) }, true)
+                Self { status: *status as u32, ..Self::new(InputKind::Reply, target.call_id, *account) }
             }
         };
-        let is_guaranteed = is_pre_admitted && is_system_contract(*sender) && is_system_contract(message.receiver());
-        Self { sender: *sender, references, payload, is_guaranteed, ..input }
+        Self { sender: *sender, references, payload, ..input }
     }
 
     pub fn get_encoded_length(&self) -> usize {

@@ -93,7 +93,12 @@ impl Dispatcher<'_, '_> {
         self.shared.update_memory_charge(instance);
         self.shared.resident_set.insert_vat(id, self.context.clock.now);
         self.shared.counters.load_count += 1;
-        self.fuel_used += LOAD_FUEL + instance.charged_bytes as u64;
+        let fuel = LOAD_FUEL + instance.charged_bytes as u64;
+        self.fuel_used += fuel;
+        // Loads after a failover are not the owner's doing, but cycling through large heaps to evict others is.
+        if self.shared.resident_set.is_over_budget() {
+            self.pace_account(self.vat.get_charged_account(), fuel);
+        }
         Ok(())
     }
 }

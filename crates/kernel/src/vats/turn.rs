@@ -123,13 +123,19 @@ impl Dispatcher<'_, '_> {
         usage.fuel_used = usage.fuel_used.saturating_add(outcome.fuel_used);
         usage.written_bytes += outcome.written_bytes;
         // Another party decides how large guaranteed work is, so it must not slow the account's own contracts.
-        if !input.is_guaranteed && account != SYSTEM_ACCOUNT {
-            let fuel_per_second = self.shared.accounts.get_quotas(account).fuel_per_second;
-            self.context.runtime.pacer.charge_turn(account, fuel, fuel_per_second, self.context.clock.now);
+        if !input.is_guaranteed {
+            self.pace_account(account, fuel);
         }
         self.vat.turn_count += 1;
         self.vat.mean_turn_fuel = (self.vat.mean_turn_fuel * 15 + outcome.fuel_used) / 16;
         self.shared.counters.record_turn(self.vat, outcome.fuel_used);
+    }
+
+    pub fn pace_account(&mut self, account: AccountId, fuel: u64) {
+        if account != SYSTEM_ACCOUNT {
+            let fuel_per_second = self.shared.accounts.get_quotas(account).fuel_per_second;
+            self.context.runtime.pacer.charge_turn(account, fuel, fuel_per_second, self.context.clock.now);
+        }
     }
 
     fn apply_effects(&mut self, account: AccountId) {

@@ -3,8 +3,8 @@
 use std::mem::offset_of;
 
 use kenvat_kernel::vats::{Quotas, VatOptions};
-use kenvat_protocol::abi::{InputHeader, InputKind, Quota, SEND_ADMIT_NOW, SEND_PRE_ADMITTED, Syscall};
-use kenvat_protocol::message::{Message, MessageKind, ReplyTarget};
+use kenvat_protocol::abi::{InputHeader, InputKind, PEER_OBJECT, Quota, SEND_ADMIT_NOW, SEND_PRE_ADMITTED, Syscall};
+use kenvat_protocol::message::{Message, MessageKind, ObjectReference, ReplyTarget};
 use kenvat_protocol::{Role, ShardId, Status, VatId};
 
 use crate::harness::*;
@@ -15,6 +15,10 @@ const REMOTE_LEDGER: VatId = VatId::new(ShardId(9), Role::Ledger, 1);
 /// Returns a program that traps until the counter is increased.
 fn create_faulty_program(report: Word) -> Program {
     Program::new().report_word(report).divide_words(Literal(1), Load(HEAP_ADDRESS))
+}
+
+fn create_peer_call(vat: VatId, program: &Program) -> Message {
+    create_object_call(ObjectReference::new(vat, PEER_OBJECT), program).with_sender(REMOTE_LEDGER)
 }
 
 #[test]
@@ -66,9 +70,8 @@ fn failed_guaranteed_inputs_are_kept_in_order_with_an_alarm() {
     for is_failover in [false, true] {
         let handlers = [(InputKind::Timer, create_faulty_program(INPUT_ID))];
         let mut harness = Harness::with_options(VatOptions::default(), &handlers);
-        let payout = create_call(ESCROW, &create_faulty_program(Literal(11))).without_reply();
-        for message in [payout, create_report_message(ESCROW, 12)] {
-            harness.deliver(message.with_sender(REMOTE_LEDGER).into_pre_admitted());
+        for program in [create_faulty_program(Literal(11)), Program::new().report_word(Literal(12))] {
+            harness.deliver(create_peer_call(ESCROW, &program).without_reply().into_pre_admitted());
         }
         harness.deliver(create_call(ESCROW, &Program::new().report_word(Literal(20)).set_timer(Literal(30), 0)));
         harness.run_slice();
@@ -92,15 +95,16 @@ fn third_party_cannot_block_a_system_contract() {
     let mut harness = Harness::with_options(VatOptions::default(), &[(InputKind::Reply, trap.clone())]);
     let (contract, ledger) = (harness.spawn_contract(&[]), harness.spawn_ledger());
     for call in [
-        create_call(ledger, &trap).into_pre_admitted(),
-        create_call(ledger, &trap).with_sender(REMOTE_LEDGER),
-        create_call(contract, &trap).with_sender(REMOTE_LEDGER).into_pre_admitted(),
+        create_peer_call(ledger, &trap),
+        create_peer_call(ledger, &trap).with_sender(CALLER).into_pre_admitted(),
+        create_peer_call(contract, &trap).into_pre_admitted(),
+        create_call(ledger, &trap).with_sender(REMOTE_LEDGER).into_pre_admitted(),
     ] {
         assert_error(&harness.run_message(call), Status::TurnFailed, "bad input");
     }
     let target = ReplyTarget { vat: ledger, call_id: 1 };
-    harness.run_message(Message::new_reply(CALLER, BOB, target, Status::Ok, Default::default()));
-    assert_eq!(["failed_turns_total", "inbox_messages", "blocked_vats"].map(|name| harness.get_metric(name)), [4, 0, 0]);
+    harness.run_message(Message::new_reply(REMOTE_LEDGER, BOB, target, Status::Ok, Default::default()));
+    assert_eq!(["failed_turns_total", "inbox_messages", "blocked_vats"].map(|name| harness.get_metric(name)), [5, 0, 0]);
 }
 
 #[test]
