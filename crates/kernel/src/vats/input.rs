@@ -33,7 +33,8 @@ impl<'a> Input<'a> {
         let Message { sender, account, references, payload, .. } = message;
         let input = match &message.kind {
             MessageKind::Call { target, method, reply, is_pre_admitted } => {
-                let is_between_peers = target.object_id == PEER_OBJECT && is_system_contract(target.vat) && is_system_contract(*sender);
+                let is_between_peers =
+                    target.object_id == PEER_OBJECT && is_system_contract(target.vat) && is_system_contract(*sender);
                 let is_guaranteed = *is_pre_admitted && is_between_peers;
                 Self { reply: *reply, method, is_guaranteed, ..Self::new(InputKind::Call, target.object_id, *account) }
             }

@@ -87,7 +87,8 @@ impl Harness {
 
     pub fn with_engine(engine: Engine, options: VatOptions, system_handlers: Handlers) -> Self {
         let code = build_module(system_handlers);
-        let mut runtime = VatRuntime::new(engine, options, SystemModules { ledger: code.clone(), escrow: code }, [1; 32]);
+        let mut runtime =
+            VatRuntime::new(engine, options, SystemModules { ledger: code.clone(), escrow: code }, [1; 32]);
         let clock = Clock { now: Timestamp(SECOND_US), unix_time_us: START_TIME_US };
         let mut state = CountingState::default();
         let vats = Vats::open(SHARD, &mut VatContext { clock, state: &mut state, runtime: &mut runtime }).unwrap();

@@ -66,7 +66,8 @@ fn failed_turn_restores_references_and_timers() {
         let change = Program::new().drop_handle(load_handle(HEAP_ADDRESS));
         let change = change.attenuate_handle(create_own_handle(Literal(0)), "a", 0);
         let change = change.cancel_timer(Literal(5), deadline_us).set_timer(Literal(6), deadline_us).abort_turn("x");
-        let output = harness.run_message(create_call(vat, &change).with_reference(Reference::Reply(create_reply_target(2))));
+        let output =
+            harness.run_message(create_call(vat, &change).with_reference(Reference::Reply(create_reply_target(2))));
         assert_eq!(get_replies(&output), [(1, Status::TurnFailed), (2, Status::Abandoned)]);
         if is_failover {
             harness.fail_over();

@@ -36,7 +36,8 @@ fn random_schedules_deliver_once_and_in_order() {
                     let limit = rng.random_range(1..=STREAM_COUNT);
                     let stream = rng.random_range(0..limit) * usize::from(rng.random_bool(0.8));
                     for _ in 0..rng.random_range(1..25) {
-                        let message = create_report_message(vats[stream % 2], (stream as u64) << 32 | sent_counts[stream]);
+                        let message =
+                            create_report_message(vats[stream % 2], (stream as u64) << 32 | sent_counts[stream]);
                         harness.deliver(message.with_sender(create_sender(stream as u64 / 2)));
                         sent_counts[stream] += 1;
                     }

@@ -142,6 +142,9 @@ fn deletion_answers_every_caller_once_and_proceeds_in_bounded_steps() {
     assert!(harness.vats.get_inbox_length(vat) > 0);
 
     harness.apply(|vats, context| vats.delete(vat, context)).unwrap();
+    // This batch also holds the slice above.
+    harness.take_batch();
+    harness.commit_batch();
     for _ in 0..30 {
         let key_count = harness.get_stored_keys().len();
         harness.run_iteration();

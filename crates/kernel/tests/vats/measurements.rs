@@ -69,7 +69,8 @@ fn measure_two_million_timers() {
 #[ignore = "a measurement"]
 fn measure_pacing() {
     for fuel_per_second in [u64::MAX, 2_000_000_000, 1_000_000_000] {
-        let options = VatOptions { default_quotas: Quotas { fuel_per_second, ..Quotas::default() }, ..Default::default() };
+        let options =
+            VatOptions { default_quotas: Quotas { fuel_per_second, ..Quotas::default() }, ..Default::default() };
         let p99s_us = [None, Some(1), Some(20_000), Some(200_000), Some(u32::MAX)].map(|iteration_count| {
             let program = iteration_count.map(|count| Program::new().spin_loop(count));
             simulate_p99_us(create_compiled_harness(options.clone()), program, 2 * SECOND_US)

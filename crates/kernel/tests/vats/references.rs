@@ -76,7 +76,8 @@ fn right_to_reply_is_used_once() {
     let vat = harness.spawn_contract(&[]);
     let mut run = |program: Program| {
         let result_index = 1;
-        let output = harness.run_message(create_call(vat, &program.send_reply(reply()).report_word(load_result(result_index))));
+        let output =
+            harness.run_message(create_call(vat, &program.send_reply(reply()).report_word(load_result(result_index))));
         assert_eq!(output.len(), 2, "{output:?}");
         assert_eq!(get_reports(&output[1..]), [negate_status(Status::InvalidReference) as u64]);
         output[0].clone()
@@ -133,7 +134,11 @@ fn restriction_binds_an_own_object_that_is_passed_back() {
     let vat = harness.spawn_contract(&[]);
     let deposit_only = ObjectReference::new(vat, 42).attenuate(Some(vec!["deposit".into()]), None).unwrap();
     for (object, method, expected_results) in [
-        (ObjectReference::new(CALLER, 42), "deposit", [Handle::SLOT as i64, negate_status(Status::InvalidReference), 0]),
+        (
+            ObjectReference::new(CALLER, 42),
+            "deposit",
+            [Handle::SLOT as i64, negate_status(Status::InvalidReference), 0],
+        ),
         (deposit_only.clone(), "withdraw", [Handle::SLOT as i64, negate_status(Status::Forbidden), 0]),
         (deposit_only, "deposit", [Handle::SLOT as i64, 0, 42]),
         (ObjectReference::new(vat, 43), "withdraw", [Handle::OWN as i64, 0, 43]),

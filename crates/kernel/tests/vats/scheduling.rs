@@ -64,7 +64,8 @@ pub fn simulate_p99_us(mut harness: Harness, program: Option<Program>, duration_
         while let Some(message) = hostile_message.as_ref().filter(|_| harness.vats.get_inbox_length(vats[1]) < 1000) {
             harness.deliver(message.clone());
         }
-        let get_fuel = |harness: &Harness| harness.get_metric("fuel_total") + 10_000 * harness.get_metric("turns_total");
+        let get_fuel =
+            |harness: &Harness| harness.get_metric("fuel_total") + 10_000 * harness.get_metric("turns_total");
         let initial_fuel = get_fuel(&harness);
         harness.run_iteration();
         harness.advance_time(ITERATION_US + (get_fuel(&harness) - initial_fuel) / FUEL_PER_US);
@@ -87,7 +88,10 @@ fn hostile_account_does_not_double_the_p99_of_its_neighbour() {
     let normal_us = simulate_p99_us(Harness::new(), None, SECOND_US / 2);
     for iteration_count in [1, 20_000, 200_000, 1_000_000, u32::MAX] {
         let p99_us = simulate_p99_us(Harness::new(), Some(Program::new().spin_loop(iteration_count)), SECOND_US / 2);
-        assert!(p99_us < 2 * normal_us, "{iteration_count} iterations per turn: p99 {p99_us} µs, normally {normal_us} µs");
+        assert!(
+            p99_us < 2 * normal_us,
+            "{iteration_count} iterations per turn: p99 {p99_us} µs, normally {normal_us} µs"
+        );
     }
 }
 

@@ -60,7 +60,8 @@ fn ledger_reads_the_quotas_of_any_account() {
     harness.set_quotas(BOB, Quotas { max_purses: 3, max_open_offers: u64::MAX, ..Quotas::default() });
     let ledger = harness.spawn_ledger();
     harness.fail_over();
-    let get_quota = |program: Program, quota| program.call_kernel(Syscall::GetQuota, &[&[BOB.0, quota as u64].map(Literal)]);
+    let get_quota =
+        |program: Program, quota| program.call_kernel(Syscall::GetQuota, &[&[BOB.0, quota as u64].map(Literal)]);
     let program = [Quota::Purses, Quota::OpenOffers].into_iter().fold(Program::new(), get_quota);
     assert_eq!(harness.run_program(ledger, program), [3, i64::MAX]);
 }
@@ -83,7 +84,8 @@ fn failed_guaranteed_inputs_are_kept_in_order_with_an_alarm() {
         if is_failover {
             harness.fail_over();
         }
-        let (timers, messages): (Vec<_>, _) = harness.collect_reports_after(SECOND_US).into_iter().partition(|&id| id == 30);
+        let (timers, messages): (Vec<_>, _) =
+            harness.collect_reports_after(SECOND_US).into_iter().partition(|&id| id == 30);
         assert_eq!((timers, messages), (vec![30], vec![11, 12]));
         assert_eq!(harness.get_status().alarms, [""; 0]);
     }
@@ -104,7 +106,10 @@ fn third_party_cannot_block_a_system_contract() {
     }
     let target = ReplyTarget { vat: ledger, call_id: 1 };
     harness.run_message(Message::new_reply(REMOTE_LEDGER, BOB, target, Status::Ok, Default::default()));
-    assert_eq!(["failed_turns_total", "inbox_messages", "blocked_vats"].map(|name| harness.get_metric(name)), [5, 0, 0]);
+    assert_eq!(
+        ["failed_turns_total", "inbox_messages", "blocked_vats"].map(|name| harness.get_metric(name)),
+        [5, 0, 0]
+    );
 }
 
 #[test]

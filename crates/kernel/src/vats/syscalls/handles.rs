@@ -120,5 +120,4 @@ impl TurnHost<'_> {
         guest.write(result_pointer, &object.object_id.to_le_bytes())?;
         Ok(0)
     }
-
 }

@@ -2,7 +2,10 @@
 
 use bytes::Bytes;
 use kenvat_protocol::Status;
-use kenvat_protocol::abi::{Handle, MAX_MESSAGE_REFERENCES, MAX_METHOD_BYTES, MAX_PAYLOAD_BYTES, SEND_ADMIT_NOW, SEND_PRE_ADMITTED, SYSTEM_LIMIT_FACTOR};
+use kenvat_protocol::abi::{
+    Handle, MAX_MESSAGE_REFERENCES, MAX_METHOD_BYTES, MAX_PAYLOAD_BYTES, SEND_ADMIT_NOW, SEND_PRE_ADMITTED,
+    SYSTEM_LIMIT_FACTOR,
+};
 use kenvat_protocol::message::{Message, MessageKind, Reference, ReplyTarget};
 use kenvat_sandbox::Guest;
 use smallvec::SmallVec;
@@ -38,7 +41,11 @@ impl TurnHost<'_> {
         Ok(0)
     }
 
-    pub(super) fn send_reply(&mut self, [kind, value, status, body @ ..]: [u64; 7], guest: &mut Guest) -> SyscallResult {
+    pub(super) fn send_reply(
+        &mut self,
+        [kind, value, status, body @ ..]: [u64; 7],
+        guest: &mut Guest,
+    ) -> SyscallResult {
         let status = u32::try_from(status).ok().and_then(Status::from_code).ok_or(Status::InvalidArgument)?;
         let target = self.take_reply_target([kind, value])?;
         let message = self.read_message(MessageKind::Reply { target, status }, body, guest)?;
@@ -69,5 +76,4 @@ impl TurnHost<'_> {
         self.sent_bytes = sent_bytes;
         Ok(Message { sender: self.vat, account: self.account, kind, references, payload })
     }
-
 }
