@@ -28,11 +28,6 @@ pub trait OperationSource {
     /// Whether a party cancels its offer when the other party's was rejected, instead of awaiting the deadline.
     const CANCELS_UNMATCHED_OFFERS: bool = false;
 
-    /// Returns the trader's method that makes an offer.
-    fn get_offer_method(&self) -> &'static str {
-        "make_offer"
-    }
-
     fn peek_arrival(&mut self, now_us: u64) -> Arrival;
 
     /// Returns the next operation and its line number, which no other operation of the run has.
@@ -148,7 +143,7 @@ impl<'a, S: OperationSource> Executor<'a, S> {
         let agent = &trader.shared_references[swap.agent as usize];
         let arguments = (self.get_offer_key(line, side_index), agent, own.issuer, other.issuer, terms);
         let tag = CallTag::Operation { operation_key, side_index, sent_us: now_us };
-        calls.submit_call(tag, &trader.reference, self.source.get_offer_method(), &arguments)
+        calls.submit_call(tag, &trader.reference, "trade", &arguments)
     }
 
     /// Returns the step's swap unless it has ended.

@@ -1,6 +1,6 @@
 //! Judges a swap from the replies to its two offers.
 
-use kenvat_client::{ClientError, Reference};
+use kenvat_client::{ClientError, Reference, Status};
 use kenvat_interface::{Amount, Outcome as ReceiptOutcome, Receipt};
 
 use super::Swap;
@@ -17,12 +17,13 @@ pub(super) struct OfferEnd {
     pub end_us: u64,
 }
 
-/// The trader and the ledger change nothing before an error reply, so only a missing reply leaves doubt.
+/// The trader and the ledger change nothing before they return an error. A trader that fails while it awaits its
+/// receipt, or a missing reply, leaves the outcome unknown.
 pub(super) fn classify_error(error: &ClientError) -> Outcome {
     match error {
-        ClientError::Rejected { .. } | ClientError::Failed { .. } | ClientError::SessionEnded { .. } => {
-            Outcome::Rejected
-        }
+        ClientError::Rejected { .. }
+        | ClientError::Failed { status: Status::Application, .. }
+        | ClientError::SessionEnded { .. } => Outcome::Rejected,
         _ => Outcome::Unfinished,
     }
 }

@@ -65,8 +65,7 @@ fn require_single_generator(options: &mut RunOptions, benchmark_name: &str) -> R
 pub async fn run_demo(binary: PathBuf) -> Result<Report> {
     let options = RunOptions { workers_per_node: Some(1), threads: Some(1), ..RunOptions::try_parse_from(["demo"])? };
     let load = LoadOptions { rate: Some(500), duration_s: 10, warmup_s: 0, in_flight: None };
-    let workload =
-        swap::SwapWorkload::new(swap::SwapOptions { scale: 0.001, await_receipts: true, load }, options.seed)?;
+    let workload = swap::SwapWorkload::new(swap::SwapOptions { scale: 0.001, load }, options.seed)?;
     let fault = Fault {
         at_s: 4.0,
         action: Action::Kill,

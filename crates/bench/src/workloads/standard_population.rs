@@ -285,8 +285,9 @@ mod tests {
                 0.02,
                 "issuer skew",
             );
+            // At scale 1 the busiest trader is limited by its cell, since it can take only one side of each swap.
             let top_share = trader_counts[0] / f64::from(2 * SWAP_COUNT);
-            assert_near(top_share / population.trader_weights[0], 1.0, 0.2, "the relative share of trader 0");
+            assert_near(top_share / population.trader_weights[0], 1.0, 0.4, "the relative share of trader 0");
             assert_near(measure_skew(trader_counts), get_zipf_skew(population.trader_count), 0.03, "trader skew");
             assert_near(
                 f64::from(first_cell_count) / f64::from(SWAP_COUNT),

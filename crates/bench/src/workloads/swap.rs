@@ -35,9 +35,6 @@ pub struct SwapOptions {
     /// Size of the market. At 1 it has 370,000 traders, 10,000 issuers, 20,000 agents and 20 million purses
     #[arg(long, value_name = "F", default_value_t = 0.01)]
     pub scale: f64,
-    /// Make each trader await its receipt in a turn of its own, instead of letting the ledger answer the client
-    #[arg(long)]
-    pub await_receipts: bool,
     #[command(flatten)]
     pub load: LoadOptions,
 }
@@ -117,7 +114,7 @@ impl Workload for SwapWorkload {
             generator,
             cell_owners,
             agents: WeightedAliasIndex::new(agents.iter().map(|&agent| agent_weights[agent as usize]).collect()).ok(),
-            awaits_receipts: self.options.await_receipts,
+
             pacer: Pacer::new(&self.options.load, generator, shares[generator.index]),
             random: generator.create_random(),
             offered_items: HashSet::default(),
@@ -133,7 +130,6 @@ struct SwapSource<'a> {
     cell_owners: Vec<usize>,
     /// `None` if the generator has no share of the load.
     agents: Option<WeightedAliasIndex<f64>>,
-    awaits_receipts: bool,
     pacer: Pacer,
     random: SmallRng,
     /// The issuer and id of each item in an unfinished swap.
@@ -178,10 +174,6 @@ fn list_offered_items(sides: &[Side; 2]) -> impl Iterator<Item = (u32, u64)> {
 
 impl OperationSource for SwapSource<'_> {
     const CANCELS_UNMATCHED_OFFERS: bool = true;
-
-    fn get_offer_method(&self) -> &'static str {
-        if self.awaits_receipts { "trade" } else { "make_offer" }
-    }
 
     fn peek_arrival(&mut self, now_us: u64) -> Arrival {
         self.pacer.peek_arrival(now_us, self.in_flight_count)
