@@ -222,7 +222,11 @@ impl<'a> Decoder<'a> {
                 major_type @ (cbor::BYTES | cbor::TEXT) => _ = self.read_string(major_type)?,
                 cbor::ARRAY => pending_count += self.begin_array()? as u64,
                 cbor::MAP => pending_count += 2 * self.begin_map()? as u64,
-                major_type => has_reference |= self.read_head(major_type)? == REFERENCE_TAG && major_type == cbor::TAG,
+                cbor::TAG => {
+                    has_reference |= self.read_head(cbor::TAG)? == REFERENCE_TAG;
+                    pending_count += 1;
+                }
+                major_type => _ = self.read_head(major_type)?,
             }
         }
         Ok(has_reference)

@@ -1,0 +1,167 @@
+//! Exercises the SDK for the tests in `crates/modules`. It is also a policy that answers only when it is told to.
+#![no_std]
+
+extern crate alloc;
+
+use alloc::string::String;
+use alloc::vec::Vec;
+use core::time::Duration;
+
+use kenvat::rights::PolicyRequest;
+use kenvat::{Attestation, CallSet, Contract, Decode, Encode, Exported, Forwarder, NoArguments, Reference, Reply};
+use kenvat::{Result, Shared, StateReader, StateWriter, Upgrade, ensure, format_error};
+
+#[kenvat::interface]
+trait Account {
+    fn add(&mut self, amount: u64) -> u64;
+}
+
+#[derive(Encode, Decode)]
+struct Cell(u64);
+
+#[kenvat::object]
+impl Account for Cell {
+    fn add(&mut self, amount: u64) -> u64 {
+        self.0 += amount;
+        self.0
+    }
+}
+
+#[derive(Encode, Decode)]
+struct Fixture {
+    total: u64,
+    policy_requests: Vec<(PolicyRequest, Reply)>,
+}
+
+/// The total that makes `import_state` fail.
+const UNIMPORTABLE_TOTAL: u64 = 13;
+
+impl Account for Fixture {
+    fn add(&mut self, amount: u64) -> u64 {
+        self.total += amount;
+        self.total
+    }
+}
+
+#[kenvat::object(Account)]
+impl Fixture {
+    pub fn add_then_panic(&mut self, amount: u64) {
+        panic!("the total became {}", self.add(amount));
+    }
+
+    pub fn add_then_fail(&mut self, amount: u64) -> Result {
+        Err(format_error!(Overloaded, "the total became {}", self.add(amount)))
+    }
+
+    /// Adds `amount` to `target` after `delay_ms`, and then adds the result to this vat's total.
+    pub async fn relay_add(this: Shared<Self>, target: AccountRef, amount: u64, delay_ms: u64) -> Result<u64> {
+        kenvat::sleep(Duration::from_millis(delay_ms)).await?;
+        let target_total = target.add(amount).await?;
+        Ok(this.borrow_mut().add(target_total))
+    }
+
+    pub async fn panic_after_await(this: Shared<Self>, target: Option<AccountRef>) -> Result {
+        match target {
+            Some(target) => _ = target.add(1).await?,
+            None => kenvat::sleep(Duration::from_millis(1)).await?,
+        }
+        this.borrow_mut().add_then_panic(100);
+        Ok(())
+    }
+
+    /// Calls `relay_add` on `target`, and returns null if that takes longer than `timeout_ms`.
+    pub async fn add_with_timeout(
+        _this: Shared<Self>,
+        target: Reference,
+        delay_ms: u64,
+        timeout_ms: u64,
+    ) -> Result<Option<u64>> {
+        let request = target.create_request("relay_add", (&target, 1, delay_ms));
+        kenvat::with_timeout(Duration::from_millis(timeout_ms), request).await?.transpose()
+    }
+
+    pub async fn add_to_all(_this: Shared<Self>, targets: Vec<AccountRef>, amount: u64) -> Result<Vec<u64>> {
+        let (mut calls, mut totals) = (CallSet::default(), alloc::vec![0; targets.len()]);
+        for target in &targets {
+            calls.start_call(target.add(amount))?;
+        }
+        while let Some((index, total)) = calls.receive_result().await {
+            totals[index] = total?;
+        }
+        Ok(totals)
+    }
+
+    pub fn create_cell(&self, total: u64) -> Exported<Cell> {
+        Exported::new(Cell(total))
+    }
+
+    pub fn retire_cell(&self, cell: Exported<Cell>) -> u64 {
+        cell.retire();
+        cell.borrow().0
+    }
+
+    pub fn create_forwarder(&self, target: Reference) -> Exported<Forwarder> {
+        Forwarder::export(target)
+    }
+
+    pub fn revoke_forwarder(&self, forwarder: Exported<Forwarder>) {
+        forwarder.retire();
+    }
+
+    pub fn restrict_reference(&self, target: Reference, methods: Vec<&str>, expiry_us: u64) -> Result<Reference> {
+        target.clone().restrict_methods(&methods)?.restrict_expiry(expiry_us)
+    }
+
+    pub async fn attest_reference(_this: Shared<Self>, target: Reference) -> Result<(u64, String, bool)> {
+        let Attestation { code_hash, is_upgradable, .. } = target.attest_code().await?;
+        Ok((target.get_vat(), code_hash, is_upgradable))
+    }
+
+    pub fn abandon_call(&self, _reply: &mut Reply) {}
+
+    pub fn send_one_way(&self, target: Reference, method: &str) -> Result {
+        target.create_request::<_, ()>(method, NoArguments).send()
+    }
+
+    pub fn exhaust_heap(&self) -> usize {
+        core::hint::black_box(Vec::<u8>::with_capacity(isize::MAX as usize)).capacity()
+    }
+
+    pub fn approve(&mut self, request: PolicyRequest, reply: &mut Reply) {
+        self.policy_requests.push((request, reply.take()));
+    }
+
+    pub fn list_policy_requests(&self) -> Vec<&PolicyRequest> {
+        self.policy_requests.iter().map(|(request, _)| request).collect()
+    }
+
+    /// Approves request `index`, or vetoes it with `veto_reason`.
+    pub fn answer_policy_request(&mut self, index: usize, veto_reason: Option<&str>) {
+        self.policy_requests[index].1.send_result(veto_reason.map_or(Ok(()), |reason| Err(reason.into())));
+    }
+}
+
+impl Contract for Fixture {
+    type Arguments = (u64,);
+
+    fn start((total,): (u64,)) -> Result<Self> {
+        ensure!(total < 1000, "total {total} is too large");
+        Ok(Self { total, policy_requests: Vec::new() })
+    }
+}
+
+impl Upgrade for Fixture {
+    async fn export_state(&self, writer: &mut StateWriter) {
+        writer.write_objects::<Cell>().await;
+        writer.write_record(self).await;
+    }
+
+    async fn import_state(reader: &mut StateReader) -> Result<Self> {
+        reader.read_objects::<Cell>().await?;
+        let fixture: Self = reader.read_record().await?;
+        ensure!(fixture.total != UNIMPORTABLE_TOTAL, "cannot import total {UNIMPORTABLE_TOTAL}");
+        Ok(fixture)
+    }
+}
+
+kenvat::export_contract!(Fixture: Upgrade);

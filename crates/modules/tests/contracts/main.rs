@@ -1,0 +1,11 @@
+//! Tests of the SDK, the system contracts and the examples, on the real kernel and sandbox.
+
+mod escrow;
+mod examples;
+mod ledger;
+mod market;
+mod policy;
+mod properties;
+mod sdk;
+mod settlement;
+mod upgrade;

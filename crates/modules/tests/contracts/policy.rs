@@ -1,0 +1,114 @@
+use kenvat_harness::PendingCall;
+use kenvat_interface::{
+    AccountUsage, Handle, NoArguments, OfferInfo, OfferState, Operation, PolicyRequest, Result, Status,
+};
+
+use crate::market::{Ledger, Market, TEST_AGENT, UNITS, assert_error, create_refund_receipt, create_terms};
+
+/// Returns a ledger and its policy, which answers only through [`answer_request`].
+pub fn open_governed_ledger(market: &mut Market) -> (Ledger, Handle) {
+    let policy = market.spawn_fixture().root;
+    (market.open_ledger_with_policy(UNITS, Some(policy)), policy)
+}
+
+pub fn answer_request(market: &mut Market, policy: Handle, index: usize, veto_reason: Option<&str>) {
+    market.run_until_idle();
+    market.call::<()>(policy, "answer_policy_request", &(index, veto_reason)).unwrap();
+}
+
+fn start_withdrawal(market: &mut Market, ledger: Ledger, amount: u64) -> PendingCall {
+    market.start_call(ledger.treasury, "withdraw", &(amount,))
+}
+
+#[test]
+fn operations_keep_their_order_when_the_policy_answers_in_reverse() -> Result {
+    let mut market = Market::default();
+    let (ledger, policy) = open_governed_ledger(&mut market);
+    let first = start_withdrawal(&mut market, ledger, 600);
+    let balance = market.start_call(ledger.treasury, "get_balance", &NoArguments);
+    let [vetoed, last] = [100, 500].map(|amount| start_withdrawal(&mut market, ledger, amount));
+    answer_request(&mut market, policy, 2, None);
+    answer_request(&mut market, policy, 1, Some("sanctioned"));
+    assert_error(market.wait_for_reply::<Handle>(vetoed), Status::Forbidden, "policy refused: sanctioned");
+    assert_eq!((market.poll_reply::<u64>(balance), market.poll_reply::<Handle>(last)), (None, None));
+    answer_request(&mut market, policy, 0, None);
+    market.wait_for_reply::<Handle>(first)?;
+    assert_eq!(market.wait_for_reply(balance), Ok(400));
+    assert_error(market.wait_for_reply::<Handle>(last), Status::InvalidArgument, "insufficient funds");
+    Ok(())
+}
+
+#[test]
+fn cancel_ends_an_offer_before_its_hold_and_a_late_approval_is_ignored() -> Result {
+    let mut market = Market::default();
+    let ((ledger, policy), agent) = (open_governed_ledger(&mut market), market.spawn_fixture().root);
+    let offer = market.make_offer(ledger.treasury, agent, ledger.treasury, create_terms(10, 1).forbid_cancel());
+    let info: OfferInfo = market.call(ledger.treasury, "inspect_offer", &(offer.key,))?;
+    assert_eq!((info.state, info.waiting_for), (OfferState::AwaitingPolicy, market.get_vat_id(policy).0));
+    market.cancel_offer(offer)?;
+    assert_eq!(market.wait_for_receipt(offer)?, create_refund_receipt(10, "cancelled"));
+    // The approval must not apply to a later offer with the same key either.
+    market.start_call(ledger.treasury, "make_offer", &(offer.key, agent, ledger.treasury, create_terms(99, 1)));
+    answer_request(&mut market, policy, 0, None);
+    market.run_until_idle();
+    assert_eq!(market.audit_ledger(ledger).hold_count, 0);
+    let expected_request = PolicyRequest {
+        operation: Operation::Offer,
+        account: market.get_vat_id(market.home).0,
+        source: Some(0),
+        amount: Some(10.into()),
+        agent: Some(market.get_vat_id(agent).0),
+        destination: None,
+    };
+    assert_eq!(market.query::<Vec<PolicyRequest>>(policy, "list_policy_requests")[0], expected_request);
+    Ok(())
+}
+
+#[test]
+fn timeout_releases_a_long_queue_in_bounded_turns() -> Result {
+    let mut market = Market::default();
+    let (ledger, _) = open_governed_ledger(&mut market);
+    let stalled_calls = [
+        start_withdrawal(&mut market, ledger, 1),
+        market.start_call(ledger.public_facet, "create_purse", &NoArguments),
+    ];
+    let reads = Vec::from_iter((0..500).map(|_| market.start_call(ledger.treasury, "get_balance", &NoArguments)));
+    for call in stalled_calls {
+        assert_error(market.wait_for_reply::<Handle>(call), Status::Forbidden, "policy_timeout_us 30000000");
+    }
+    reads.into_iter().for_each(|call| assert_eq!(market.wait_for_reply(call), Ok(1000)));
+    let (auditor, account) = (market.query(ledger.mint, "get_auditor"), market.get_vat_id(market.home).0);
+    assert_eq!(market.call(auditor, "get_usage", &(account,)), Ok(AccountUsage { offer_weight: 0, purse_count: 1 }));
+    Ok(())
+}
+
+#[test]
+fn policy_has_no_say_after_the_hold() -> Result {
+    let mut market = Market::default();
+    let policy = market.spawn_fixture();
+    let purse = market.open_ledger_with_policy(UNITS, Some(policy.root)).treasury;
+    let offer = market.make_offer(purse, TEST_AGENT, purse, create_terms(10, 1));
+    answer_request(&mut market, policy.root, 0, None);
+    market.wait_for_message(purse);
+    market.query::<()>(policy.control, "delete");
+    market.cancel_offer(offer)?;
+    assert_eq!(market.wait_for_receipt(offer)?, create_refund_receipt(10, "cancelled"));
+    assert_error(market.transfer(purse, purse, 1), Status::Forbidden, "policy refused");
+    market.assert_balance(purse, 1000);
+    Ok(())
+}
+
+#[test]
+fn destination_that_closes_during_the_wait_receives_nothing() -> Result {
+    let mut market = Market::default();
+    let (ledger, policy) = open_governed_ledger(&mut market);
+    let creation = market.start_call(ledger.public_facet, "create_purse", &NoArguments);
+    answer_request(&mut market, policy, 0, None);
+    let purse: Handle = market.wait_for_reply(creation)?;
+    let transfer = market.start_call(ledger.treasury, "transfer", &(purse, 5));
+    market.query::<()>(purse, "close");
+    answer_request(&mut market, policy, 1, None);
+    assert_error(market.wait_for_reply::<()>(transfer), Status::Retired, "`destination`");
+    market.assert_balance(ledger.treasury, 1000);
+    Ok(())
+}

@@ -1,0 +1,191 @@
+use std::time::Duration;
+
+use kenvat_interface::{Data, Decode, Handle, NoArguments, Result, Status};
+
+use crate::market::{FIXTURE, Market, UNITS, assert_error};
+
+#[derive(Decode)]
+#[value(crate = kenvat_interface, extensible)]
+struct Description {
+    code_hash: String,
+    interface: String,
+}
+
+#[test]
+fn start_arguments_are_checked() {
+    let mut market = Market::default();
+    let home = market.home;
+    let error = market.spawn(home, FIXTURE, &(5000,)).unwrap_err();
+    assert!(error.message().contains("total 5000 is too large"), "{error}");
+    let error = market.spawn(home, FIXTURE, &("five",)).unwrap_err();
+    assert!(error.message().contains("expected an unsigned integer, found a string"), "{error}");
+}
+
+#[test]
+fn errors_list_expected_methods_and_arguments() {
+    let mut market = Market::default();
+    let root = market.spawn_fixture().root;
+    let result = market.call::<()>(root, "subtract", &NoArguments);
+    assert_error(result.clone(), Status::UnknownMethod, "unknown method `subtract`; expected one of: add_then_panic,");
+    assert_error(result, Status::UnknownMethod, "answer_policy_request, add");
+    let expected_text = "`amount` of add(amount: u64): expected an unsigned integer, found a negative integer";
+    assert_error(market.call::<u64>(root, "add", &(-1,)), Status::InvalidArgument, expected_text);
+    assert_error(market.call::<u64>(root, "add", &NoArguments), Status::InvalidArgument, "a value is required");
+    assert_error(market.call::<u64>(root, "add", &(1, 2)), Status::InvalidArgument, "2 values exceed add(amount: u64)");
+    market.assert_no_turn_failed();
+}
+
+#[test]
+fn panic_reports_source_line_and_undoes_turn() {
+    let mut market = Market::default();
+    let root = market.spawn_fixture().root;
+    let source = include_str!("../../../../contracts/sdk-fixture/src/lib.rs");
+    let line = 1 + source.lines().position(|line| line.contains("panic!(")).unwrap();
+    let expected_text = format!("panicked at sdk-fixture/src/lib.rs:{line}: the total became 5");
+    assert_error(market.call::<()>(root, "add_then_panic", &(5,)), Status::TurnFailed, &expected_text);
+    assert_eq!(market.call::<u64>(root, "exhaust_heap", &NoArguments).unwrap_err().status(), Status::TurnFailed);
+    assert_eq!(market.call(root, "add", &(0,)), Ok(0));
+}
+
+#[test]
+fn returned_error_commits_and_does_not_claim_no_effect() {
+    let mut market = Market::default();
+    let root = market.spawn_fixture().root;
+    assert_error(market.call::<()>(root, "add_then_fail", &(5,)), Status::Application, "the total became 5");
+    assert_eq!(market.call(root, "add", &(0,)), Ok(5));
+}
+
+#[test]
+fn suspended_tasks_survive_crashes() {
+    let mut market = Market::default();
+    let (caller, target) = (market.spawn_fixture().root, market.spawn_fixture().root);
+    let late_call = market.start_call(caller, "relay_add", &(target, 1, 2000));
+    let early_call = market.start_call(caller, "relay_add", &(target, 10, 1000));
+    market.run_until_idle();
+    market.crash_all_shards();
+    assert_eq!(market.wait_for_reply(early_call), Ok(10));
+    market.crash_all_shards();
+    assert_eq!(market.wait_for_reply(late_call), Ok(21));
+}
+
+#[test]
+fn failed_resumption_fails_only_its_own_call() {
+    let mut market = Market::default();
+    let (caller, target) = (market.spawn_fixture().root, market.spawn_fixture().root);
+    let other_call = market.start_call(caller, "relay_add", &(target, 2, 5000));
+    for awaited_target in [Some(target), None] {
+        let result = market.call::<()>(caller, "panic_after_await", &(awaited_target,));
+        assert_error(result, Status::TurnFailed, "the total became 100");
+    }
+    assert_eq!(market.wait_for_reply(other_call), Ok(3));
+}
+
+#[test]
+fn late_reply_does_not_answer_a_later_call() {
+    let mut market = Market::default();
+    let (caller, target) = (market.spawn_fixture().root, market.spawn_fixture().root);
+    assert_eq!(market.call(caller, "add_with_timeout", &(target, 2000, 1000)), Ok(None::<u64>));
+    // The first call makes the target's total 2 while the second one waits.
+    assert_eq!(market.call(caller, "add_with_timeout", &(target, 3000, 9000)), Ok(Some(6)));
+    market.assert_no_turn_failed();
+}
+
+#[test]
+fn call_set_matches_results_to_calls() -> Result {
+    let mut market = Market::default();
+    let targets = [(); 4].map(|()| market.spawn_fixture().root);
+    for (index, &target) in targets.iter().enumerate() {
+        market.call::<u64>(target, "add", &(index,))?;
+    }
+    assert_eq!(market.call(targets[0], "add_to_all", &(targets, 10)), Ok(vec![10, 11, 12, 13]));
+    // This input is larger than the stack buffer.
+    assert_eq!(market.call(targets[0], "add_to_all", &(vec![targets[1]; 600], 1)), Ok(Vec::from_iter(12..612)));
+    Ok(())
+}
+
+#[test]
+fn exported_objects_are_unforgeable_and_stay_retired() -> Result {
+    let mut market = Market::default();
+    let (root, other_root) = (market.spawn_fixture().root, market.spawn_fixture().root);
+    let cell: Handle = market.call(root, "create_cell", &(7,))?;
+    assert_eq!(market.call(cell, "add", &(1,)), Ok(8));
+    let foreign_cell: Handle = market.call(other_root, "create_cell", &(7,))?;
+    let restricted_cell = market.attenuate(cell, Some(&["add"]), None)?;
+    let forwarder: Handle = market.call(root, "create_forwarder", &(cell,))?;
+    for argument in [foreign_cell, restricted_cell, forwarder, root] {
+        assert_error(market.call::<u64>(root, "retire_cell", &(argument,)), Status::InvalidArgument, "`cell`");
+    }
+    assert_eq!(market.call(root, "retire_cell", &(cell,)), Ok(8));
+    market.call::<Handle>(root, "create_cell", &(0,))?;
+    assert_error(market.call::<u64>(cell, "add", &(1,)), Status::Retired, "retired");
+    Ok(())
+}
+
+#[test]
+fn forwarder_passes_references_until_revoked() -> Result {
+    let mut market = Market::default();
+    let (owner, target) = (market.spawn_fixture().root, market.spawn_fixture().root);
+    let forwarder: Handle = market.call(owner, "create_forwarder", &(target,))?;
+    let cell: Handle = market.call(forwarder, "create_cell", &(4,))?;
+    assert_eq!(market.call(forwarder, "retire_cell", &(cell,)), Ok(4));
+    market.call::<()>(owner, "revoke_forwarder", &(forwarder,))?;
+    assert_error(market.call::<u64>(forwarder, "add", &(1,)), Status::Retired, "retired");
+    Ok(())
+}
+
+#[test]
+fn attenuation_restricts_methods_and_time() -> Result {
+    let mut market = Market::default();
+    let (holder, target) = (market.spawn_fixture().root, market.spawn_fixture().root);
+    let expiry_us = market.get_time_us() + 5_000_000;
+    let restricted: Handle = market.call(holder, "restrict_reference", &(target, ["add"], expiry_us))?;
+    assert_eq!(market.call(restricted, "add", &(1,)), Ok(1));
+    assert_error(market.call::<Handle>(restricted, "create_cell", &(1,)), Status::Forbidden, "");
+    market.advance_time(Duration::from_secs(5));
+    assert_error(market.call::<u64>(restricted, "add", &(1,)), Status::Forbidden, "");
+    let result = market.call::<Handle>(holder, "restrict_reference", &(target, NoArguments, expiry_us));
+    assert_error(result, Status::Application, "at least one name");
+    Ok(())
+}
+
+#[test]
+fn attestation_reports_vat_and_code() -> Result {
+    let mut market = Market::default();
+    let (home, root, counter) =
+        (market.home, market.spawn_fixture().root, market.spawn_example(kenvat_modules::COUNTER));
+    let Description { code_hash, .. } = market.call(home, "describe", &(counter.root,))?;
+    let expected = (market.get_vat_id(counter.root).0, code_hash, false);
+    assert_eq!(market.call(root, "attest_reference", &(counter.root,)), Ok(expected));
+    Ok(())
+}
+
+#[test]
+fn unanswered_and_one_way_failures_are_reported() -> Result {
+    let mut market = Market::default();
+    let (caller, target) = (market.spawn_fixture().root, market.spawn_fixture());
+    assert_error(market.call::<Data>(caller, "abandon_call", &NoArguments), Status::Abandoned, "");
+    market.call::<()>(caller, "send_one_way", &(target.root, "subtract"))?;
+    market.run_until_idle();
+    assert!(market.read_logs(target.control)?.concat().contains("unknown method `subtract`"));
+    Ok(())
+}
+
+#[test]
+fn description_lists_served_interfaces() -> Result {
+    let mut market = Market::default();
+    let (home, mint) = (market.home, market.open_ledger(UNITS).mint);
+    let Description { interface, .. } = market.call(home, "describe", &(mint,))?;
+    let methods =
+        Vec::from_iter(interface.lines().map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap()));
+    assert!(methods.contains(&serde_json::json!({
+        "interface": "Purse",
+        "method": "withdraw",
+        "parameters": [{"name": "amount", "type": "Amount"}],
+        "result": "PurseRef",
+        "doc": "Moves an amount into a new purse of the caller's account.",
+    })));
+    let interface_names =
+        std::collections::BTreeSet::from_iter(methods.iter().flat_map(|line| line["interface"].as_str()));
+    assert_eq!(Vec::from_iter(interface_names), ["Auditor", "Ledger", "Mint", "Purse"]);
+    Ok(())
+}
