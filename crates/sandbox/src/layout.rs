@@ -29,7 +29,7 @@ pub const BLOCK_MAP_OFFSET: usize = ((FIRST_GLOBAL_REGISTER + MAX_GLOBAL_COUNT) 
 
 /// The block has not been written in this turn.
 pub const BLOCK_CLEAN: u8 = 0;
-/// The block is in the undo log.
+/// The block is in the undo log, and may be written.
 pub const BLOCK_SAVED: u8 = 1;
 /// The block and its successor may be written, so one check covers the 64 bytes from any address in the block.
 pub const BLOCK_WRITABLE: u8 = 2;

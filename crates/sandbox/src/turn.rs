@@ -99,15 +99,12 @@ impl Guest<'_> {
 
     #[inline]
     fn prepare_blocks(&mut self, blocks: Range<usize>) -> Result<(), TurnFailure> {
-        let get_cost = |undo_log: &UndoLog| {
-            undo_log.saved_block_count() as u64 * fuel::SAVED_BLOCK + (undo_log.scratch_bytes() / BLOCK_BYTES) as u64
-        };
-        let previous_cost = get_cost(self.undo_log);
+        let previous_count = self.undo_log.saved_block_count();
         self.undo_log.prepare_blocks(self.memory.view(), blocks);
         if (self.undo_log.saved_block_count() * BLOCK_BYTES) as u64 > self.limits.max_written_bytes {
             return Err(TurnFailure::WriteLimitExceeded { limit_bytes: self.limits.max_written_bytes });
         }
-        self.charge_fuel(get_cost(self.undo_log) - previous_cost)
+        self.charge_fuel((self.undo_log.saved_block_count() - previous_count) as u64 * fuel::SAVED_BLOCK)
     }
 
     fn grow_memory(&mut self, added_page_count: u32) -> Result<i64, TurnFailure> {
@@ -166,7 +163,6 @@ impl Turn<'_> {
         for (register, bits) in (FIRST_GLOBAL_REGISTER..).zip(&header.globals) {
             memory.set_register(register, bits.cast_signed());
         }
-        undo_log.begin_turn(memory.view());
 
         let guest = Guest { memory, undo_log, limits, page_count: header.page_count, max_page_count };
         let mut turn = Turn { guest, host, host_failure: None };

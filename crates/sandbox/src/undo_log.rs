@@ -7,49 +7,48 @@ use kenvat_protocol::patch::{BLOCK_BYTES, WORD_BYTES};
 use crate::layout::{BLOCK_CLEAN, BLOCK_SAVED, BLOCK_WRITABLE, Block, SCRATCH_BLOCK_COUNT};
 use crate::memory::MemoryView;
 
-/// Scratch memory becomes writable from the top, in steps of this many blocks.
-const SCRATCH_STEP_BLOCKS: usize = 16;
+/// Scratch memory becomes writable in chunks of this many blocks.
+pub const SCRATCH_CHUNK_BLOCKS: usize = SCRATCH_BLOCK_COUNT / u64::BITS as usize;
 /// The capacity that is kept after a large turn.
 const RETAINED_BLOCK_COUNT: usize = 16_384;
 
+/// Between turns the log is empty, and every block of every memory is clean.
 #[derive(Default)]
 pub struct UndoLog {
     saved_blocks: Vec<(u32, Block)>,
-    /// Scratch memory is not saved. It is writable from this block up, and zeroed when the turn ends.
-    first_scratch_block: usize,
+    /// One bit for each writable chunk of scratch memory. They are not saved, but zeroed when the turn ends.
+    scratch_chunks: u64,
 }
 
 impl UndoLog {
-    /// Starts a turn in `memory`, whose blocks must all be clean. The top of the stack is writable from the start.
-    pub fn begin_turn(&mut self, memory: MemoryView<'_>) {
-        self.first_scratch_block = SCRATCH_BLOCK_COUNT;
-        self.prepare_blocks(memory, SCRATCH_BLOCK_COUNT - 1..SCRATCH_BLOCK_COUNT + 1);
-    }
-
     pub fn saved_block_count(&self) -> usize {
         self.saved_blocks.len()
-    }
-
-    pub fn scratch_bytes(&self) -> usize {
-        (SCRATCH_BLOCK_COUNT - self.first_scratch_block) * BLOCK_BYTES
     }
 
     /// Permits writes to the non-empty range `blocks`. Its last block may lie beyond the accessible memory. It is
     /// saved as zeros, because the turn may yet grow the memory and write to it.
     #[inline]
     pub fn prepare_blocks(&mut self, memory: MemoryView<'_>, blocks: Range<usize>) {
-        if blocks.start < self.first_scratch_block {
-            let first_block = blocks.start - blocks.start % SCRATCH_STEP_BLOCKS;
-            memory.block_states[first_block..self.first_scratch_block].fill(BLOCK_WRITABLE);
-            self.first_scratch_block = first_block;
-        }
-        for index in blocks.start.max(SCRATCH_BLOCK_COUNT)..blocks.end {
-            let state = &mut memory.block_states[index];
-            if *state == BLOCK_CLEAN {
-                self.saved_blocks.push((index as u32, *memory.blocks.get(index).unwrap_or(&[0; BLOCK_BYTES])));
+        for index in blocks.clone() {
+            if memory.block_states[index] == BLOCK_CLEAN {
+                if index < SCRATCH_BLOCK_COUNT {
+                    self.open_scratch_chunk(memory.block_states, index / SCRATCH_CHUNK_BLOCKS);
+                } else {
+                    self.saved_blocks.push((index as u32, *memory.blocks.get(index).unwrap_or(&[0; BLOCK_BYTES])));
+                    memory.block_states[index] = BLOCK_SAVED;
+                }
             }
-            *state = if index + 1 < blocks.end { BLOCK_WRITABLE } else { BLOCK_SAVED.max(*state) };
+            if index + 1 < blocks.end {
+                memory.block_states[index] = BLOCK_WRITABLE;
+            }
         }
+    }
+
+    fn open_scratch_chunk(&mut self, block_states: &mut [u8], chunk_index: usize) {
+        let mut chunk_states = [BLOCK_WRITABLE; SCRATCH_CHUNK_BLOCKS];
+        chunk_states[SCRATCH_CHUNK_BLOCKS - 1] = BLOCK_SAVED;
+        block_states.as_chunks_mut().0[chunk_index] = chunk_states;
+        self.scratch_chunks |= 1 << chunk_index;
     }
 
     /// Ends the turn, and calls `visit` with the index, the mask of changed words and the content of each changed block.
@@ -76,8 +75,12 @@ impl UndoLog {
         }
         self.saved_blocks.clear();
         self.saved_blocks.shrink_to(RETAINED_BLOCK_COUNT);
-        memory.block_states[self.first_scratch_block..SCRATCH_BLOCK_COUNT].fill(BLOCK_CLEAN);
-        memory.blocks[self.first_scratch_block..SCRATCH_BLOCK_COUNT].as_flattened_mut().fill(0);
+        while self.scratch_chunks != 0 {
+            let chunk_index = self.scratch_chunks.trailing_zeros() as usize;
+            memory.block_states.as_chunks_mut().0[chunk_index] = [BLOCK_CLEAN; SCRATCH_CHUNK_BLOCKS];
+            memory.blocks.as_chunks_mut().0[chunk_index] = [[0; BLOCK_BYTES]; SCRATCH_CHUNK_BLOCKS];
+            self.scratch_chunks &= self.scratch_chunks - 1;
+        }
     }
 }
 

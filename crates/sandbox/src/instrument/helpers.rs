@@ -9,9 +9,10 @@ use super::decode::NumberType;
 use super::parse::ParsedModule;
 use crate::fuel::MAX_UNMETERED_BULK_BYTES;
 use crate::layout::{
-    BLOCK_WRITABLE, CONTROL_MEMORY, FIRST_GLOBAL_REGISTER, GUEST_MEMORY, GUEST_PAGES_PER_CONTROL_PAGE, HostFunction,
-    PAGE_COUNT_REGISTER,
+    BLOCK_CLEAN, BLOCK_WRITABLE, CONTROL_MEMORY, FIRST_GLOBAL_REGISTER, GUEST_MEMORY, GUEST_PAGES_PER_CONTROL_PAGE,
+    HostFunction, PAGE_COUNT_REGISTER,
 };
+use crate::undo_log::SCRATCH_CHUNK_BLOCKS;
 
 /// In the function index space, helpers follow the host functions and precede the guest's functions.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -88,18 +89,23 @@ fn write_entry(writer: &mut CodeWriter, module: &ParsedModule<'_>) {
     }
 }
 
-/// Makes the destination range writable and pushes the three parameters. The host is not called for a short range that
-/// starts in a writable block and either fits its window or ends in scratch memory, which is writable from there up.
+/// Makes the destination range writable and pushes the three parameters. The host is not called for a range that starts
+/// in a writable block and either fits its window, or is shorter than a scratch chunk and ends in a writable one.
 fn write_bulk_barrier(writer: &mut CodeWriter) -> &mut CodeWriter {
+    const { assert!(MAX_UNMETERED_BULK_BYTES as usize <= SCRATCH_CHUNK_BLOCKS * BLOCK_BYTES) };
     let (destination, source, length) = (0, 1, 2);
-    writer.sink().block(BlockType::Empty).local_get(destination);
+    let (call_host, skip_host) = (0, 1);
+    writer.sink().block(BlockType::Empty).block(BlockType::Empty).local_get(destination);
     writer.write_block_state_load();
     let mut sink = writer.sink();
-    sink.i32_const(BLOCK_WRITABLE.into()).i32_eq().if_(BlockType::Empty);
-    sink.local_get(length).i32_const(BLOCK_BYTES as i32).i32_le_u().br_if(1);
-    sink.local_get(length).i32_const(MAX_UNMETERED_BULK_BYTES as i32).i32_le_u();
-    sink.local_get(destination).local_get(length).i32_add().i32_const(SCRATCH_BYTES as i32).i32_le_u();
-    sink.i32_and().br_if(1).end();
+    sink.i32_const(BLOCK_WRITABLE.into()).i32_ne().br_if(call_host);
+    sink.local_get(length).i32_const(BLOCK_BYTES as i32).i32_le_u().br_if(skip_host);
+    sink.local_get(length).i32_const(MAX_UNMETERED_BULK_BYTES as i32).i32_gt_u().br_if(call_host);
+    sink.local_get(destination).local_get(length).i32_add().i32_const(SCRATCH_BYTES as i32).i32_ge_u().br_if(call_host);
+    sink.local_get(destination).local_get(length).i32_add();
+    writer.write_block_state_load();
+    let mut sink = writer.sink();
+    sink.i32_const(BLOCK_CLEAN.into()).i32_ne().br_if(skip_host).end();
     sink.local_get(destination).local_get(length).call(HostFunction::PrepareRange as u32).drop().end();
     sink.local_get(destination).local_get(source).local_get(length);
     writer
