@@ -3,9 +3,17 @@
 use anyhow::{Result, ensure};
 use kenvat_client::objects::{Mint, Purse};
 use kenvat_client::{Reference, define_object};
-use kenvat_interface::{Amount, ByteString, Page};
+use kenvat_interface::{Amount, ByteString, Decode, Page};
 use wasm_encoder::{CodeSection, Encode, Instruction, Module, RawSection};
 use wasmparser::{BinaryReader, CodeSectionReader, Parser, Payload};
+
+#[derive(Clone, Copy, Debug, Decode)]
+#[value(crate = kenvat_interface, extensible)]
+pub struct MessageCounts {
+    pub received_count: u64,
+    /// Messages that arrived out of sequence.
+    pub violation_count: u64,
+}
 
 define_object! {
     pub struct Trader {
@@ -20,6 +28,13 @@ define_object! {
     pub struct Issuer {
         /// Returns the treasury.
         fn set_mint(mint: &Mint) -> Purse;
+    }
+
+    pub struct SequenceChecker {
+        /// Returns how many messages were sent, which under overload is less than `count`.
+        fn send_messages(receiver: &Reference, stream: u64, count: u64, padding_bytes: u32) -> u64;
+        fn receive_message(stream: u64, number: u64, padding: &ByteString) -> ();
+        fn get_counts() -> MessageCounts;
     }
 
     pub struct Registry {

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -13,7 +14,10 @@ use kenvat_interface::ByteString;
 use kenvat_protocol::ShardId;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
+use crate::contracts::create_module_variant;
 use crate::deployment::{Store, retry_overloaded};
 use crate::load::RunClock;
 use crate::run::Run;
@@ -44,6 +48,12 @@ pub async fn spawn_vats(
     .await
 }
 
+/// Spawns a vat whose code is variant number `variant` of `module`.
+pub async fn spawn_variant(home: &Home, module: &[u8], variant: u32) -> Result<Reference> {
+    let module = create_module_variant(module, variant)?;
+    Ok(retry_overloaded(|| home.spawn(SpawnOptions::new(Code::Inline(&module)))).await?.root)
+}
+
 /// Numbered vats of one kind, divided among accounts.
 #[derive(Clone, Copy)]
 pub struct VatGroup {
@@ -66,7 +76,7 @@ impl VatGroup {
 pub struct LocalVat {
     pub reference: Reference,
     /// The shared references, as that session holds them.
-    pub shared_references: std::rc::Rc<[Reference]>,
+    pub shared_references: Rc<[Reference]>,
 }
 
 pub struct Generator {
@@ -127,7 +137,7 @@ impl Generator {
     pub async fn deploy_group(
         &self,
         group: VatGroup,
-        create_vats: impl AsyncFn(&Home, Range<u32>) -> Result<Vec<Reference>>,
+        create_vats: impl AsyncFn(&Store, Range<u32>) -> Result<Vec<Reference>>,
     ) -> Result<Vec<Reference>> {
         if !self.run.is_reused {
             let deployment = &self.run.deployment;
@@ -135,7 +145,7 @@ impl Generator {
             let deploy_account = async |(name, indexes): (String, Range<u32>)| {
                 let token = deployment.create_account(&administration, &name).await?;
                 let store = deployment.open_store(&self.client, &token).await?;
-                store.put_references(&name, &create_vats(&store.home, indexes).await?).await?;
+                store.put_references(&name, &create_vats(&store, indexes).await?).await?;
                 Ok(store.home.0.session().close().await?)
             };
             let accounts = self.select_share(group.list_accounts());
@@ -148,7 +158,7 @@ impl Generator {
             )
             .await?;
             administration.0.session().close().await?;
-            self.wait_for_generators(group.name).await?;
+            self.gather_values(group.name, ()).await?;
         }
         let read_account = async |(name, _): (String, _)| self.store.get_references(&name).await;
         Ok(map_concurrently(group.list_accounts(), CONCURRENT_SESSION_COUNT, read_account).await?.concat())
@@ -164,7 +174,7 @@ impl Generator {
             let session = self.run.deployment.open_shard_session(&self.client, shard).await?;
             self.sessions.borrow_mut().push(session.clone());
             let mut references = self.store.pass_references(&[vats, shared_references].concat(), &session).await?;
-            let shared_references: std::rc::Rc<[Reference]> = references.split_off(vats.len()).into();
+            let shared_references: Rc<[Reference]> = references.split_off(vats.len()).into();
             Ok((shard, (references.into_iter(), shared_references)))
         };
         let shards =
@@ -177,9 +187,9 @@ impl Generator {
         vats.iter().map(take_local_vat).collect::<Option<_>>().context("a registry returned too few references")
     }
 
-    /// Waits until the generators of all processes have reached the point `name`.
-    pub async fn wait_for_generators(&self, name: &str) -> Result<()> {
-        self.run.gather_values(&self.store, name, self.index, self.count, ()).await.map(drop)
+    /// Waits until the generators of all processes have reached the point `name`, and returns their values.
+    pub async fn gather_values<T: Serialize + DeserializeOwned>(&self, name: &str, value: T) -> Result<Vec<T>> {
+        self.run.gather_values(&self.store, name, self.index, self.count, value).await
     }
 
     /// Reports that the set-up is complete, and waits for the common start of the load.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use indicatif::{HumanCount, MultiProgress, ProgressBar, ProgressStyle};
 use parking_lot::Mutex;
@@ -15,6 +15,7 @@ pub struct Progress {
     generator_count: usize,
     /// Indexed by [`crate::measure::Outcome`].
     outcome_counts: [AtomicU64; 4],
+    has_outcomes: AtomicBool,
 }
 
 impl Progress {
@@ -59,10 +60,14 @@ impl Progress {
         self.outcome_counts[outcome as usize].fetch_add(1, Ordering::Relaxed);
     }
 
-    /// Prints the outcomes since the previous call.
+    /// Prints the outcomes since the previous call, unless the run has had none at all.
     pub fn print_outcomes(&self, second: i64) {
         let [settled, refunded, rejected, _] =
             self.outcome_counts.each_ref().map(|count| count.swap(0, Ordering::Relaxed));
+        let is_active = settled + refunded + rejected > 0;
+        if !self.has_outcomes.fetch_or(is_active, Ordering::Relaxed) && !is_active {
+            return;
+        }
         self.print_line(format!("{second:>5} s  {settled:>8} settled  {refunded:>7} refunded  {rejected:>6} rejected"));
     }
 }

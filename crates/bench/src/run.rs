@@ -1,7 +1,7 @@
 //! The supervising thread of a run: starts the cluster and the generators, observes the load, and merges the results.
 
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -52,7 +52,7 @@ pub struct Run {
     pub profile: Profile,
     pub admin_token: Token,
     /// Is weak so that the nodes stop when the supervising thread returns, whatever the generators are doing.
-    pub local_cluster: std::sync::Weak<LocalCluster>,
+    pub local_cluster: Weak<LocalCluster>,
     pub worker_count: usize,
     pub thread_count: usize,
     pub deployment: Deployment,
@@ -72,6 +72,11 @@ pub struct Run {
 }
 
 impl Run {
+    /// The result must not be kept across an `await` in a generator.
+    pub fn get_local_cluster(&self) -> Result<Arc<LocalCluster>> {
+        self.local_cluster.upgrade().context("this benchmark needs --local-nodes")
+    }
+
     pub fn create_recorder(&self, clock: RunClock) -> Recorder<'_> {
         Recorder::new(&self.progress, self.affected_shards.as_ref(), clock.warmup_us)
     }

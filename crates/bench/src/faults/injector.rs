@@ -77,7 +77,7 @@ impl FaultInjector {
                         result = wait_for_recovery(observer) => result?,
                         _ = load_end.wait() => break,
                     }
-                    let fault = Fault::draw(&mut *self.random.borrow_mut(), self.get_cluster()?.node_count());
+                    let fault = Fault::draw(&mut *self.random.borrow_mut(), self.run.get_local_cluster()?.node_count());
                     self.inject_fault(&fault, observer, clock).await?;
                 }
             }
@@ -100,10 +100,6 @@ impl FaultInjector {
         silences.iter().map(|(shard, silence)| compute_stall_us(*shard, silence, &faults)).max().unwrap_or_default()
     }
 
-    fn get_cluster(&self) -> Result<Arc<LocalCluster>> {
-        self.run.local_cluster.upgrade().context("faults need --local-nodes")
-    }
-
     fn get_base_sync_delay(&self) -> Duration {
         Duration::from_millis(self.run.options.sync_delay_ms.unwrap_or_default().into())
     }
@@ -120,13 +116,13 @@ impl FaultInjector {
         self.faults.borrow_mut().push(injected);
         let description = format!("{} of nodes {nodes:?}", serde_json::to_value(action)?.as_str().unwrap_or_default());
         self.run.progress.print_line(format!("fault begins: {description} for {duration_s} s"));
-        let (cluster, faulted_nodes) = (self.get_cluster()?, nodes.clone());
+        let (cluster, faulted_nodes) = (self.run.get_local_cluster()?, nodes.clone());
         let partition =
             tokio::task::spawn_blocking(move || apply_fault(&cluster, action, &faulted_nodes, one_way)).await??;
         drop(start_guard);
 
         tokio::time::sleep(clock.get_delay(start_us + (duration_s * 1e6) as u64)).await;
-        let (cluster, sync_delay) = (self.get_cluster()?, self.get_base_sync_delay());
+        let (cluster, sync_delay) = (self.run.get_local_cluster()?, self.get_base_sync_delay());
         tokio::task::spawn_blocking(move || undo_fault(&cluster, action, &nodes, partition, sync_delay)).await??;
         self.faults.borrow_mut()[fault_index].period_us.end = clock.get_time_us();
         self.run.progress.print_line(format!("fault ends: {description}"));
@@ -135,7 +131,7 @@ impl FaultInjector {
 
     /// Finds the fault's nodes, and marks the shards that they lead as affected.
     fn resolve_fault(&self, fault: &Fault, view: &ClusterView, clock: RunClock) -> Result<InjectedFault> {
-        let (cluster, start_us) = (self.get_cluster()?, clock.get_time_us());
+        let (cluster, start_us) = (self.run.get_local_cluster()?, clock.get_time_us());
         let nodes = self.resolve_target(fault.target, &cluster, view);
         let nodes = nodes.with_context(|| format!("cannot find the nodes of fault target {:?}", fault.target))?;
         let affected_end_us = start_us + (fault.duration_s * 1e6) as u64 + RECOVERY_PERIOD_US;

@@ -13,7 +13,7 @@ pub use balances::Balances;
 pub use executor::OperationSource;
 pub use history::History;
 pub use operation::{JsonAmount, Operation, PurseName, Side, Swap};
-pub use setup::{InitialPurse, IssuerKind, IssuerPlan, Market, MarketLayout, MarketShare, Population};
+pub use setup::{InitialPurse, IssuerKind, IssuerPlan, Market, MarketLayout, MarketShare, Population, create_issuer};
 
 use crate::generator::Generator;
 use crate::load::drive_load;

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::ops::Range;
 
 use anyhow::{Context, Result, bail};
-use kenvat_client::objects::{Code, Home, Purse, SpawnOptions};
+use kenvat_client::objects::{Home, Purse};
 use kenvat_client::{Reference, Status};
 use kenvat_interface::limits::MAX_ITEM_COUNT;
 use kenvat_interface::{Amount, ItemRange, LedgerOptions, Supply};
@@ -13,9 +13,9 @@ use serde::Deserialize;
 
 use super::check::read_purses;
 use super::{Balances, PurseName};
-use crate::contracts::{Issuer, Trader, create_module_variant};
-use crate::deployment::{poll_until, retry_overloaded};
-use crate::generator::{Generator, LocalVat, VatGroup, map_concurrently, spawn_vats};
+use crate::contracts::{Issuer, Trader};
+use crate::deployment::{Store, poll_until, retry_overloaded};
+use crate::generator::{Generator, LocalVat, VatGroup, map_concurrently, spawn_variant, spawn_vats};
 
 const CONTRACTS_PER_ACCOUNT: u32 = 16;
 const PURSES_PER_CALL: usize = 64;
@@ -198,13 +198,8 @@ async fn open_purses(trader: &Trader, mut entries: Vec<(u32, &Purse, Amount)>) -
     .await
 }
 
-async fn spawn_variant(home: &Home, module: &[u8], variant: u32) -> Result<Reference> {
-    let module = create_module_variant(module, variant)?;
-    Ok(retry_overloaded(|| home.spawn(SpawnOptions::new(Code::Inline(&module)))).await?.root)
-}
-
 /// Returns the issuer's contract and its treasury.
-async fn create_issuer(home: &Home, issuer_index: u32, plan: IssuerPlan) -> Result<[Reference; 2]> {
+pub async fn create_issuer(home: &Home, issuer_index: u32, plan: IssuerPlan) -> Result<[Reference; 2]> {
     let issuer = Issuer(spawn_variant(home, kenvat_modules::CURRENCY_ISSUER, issuer_index).await?);
     let supply = match plan.kind {
         IssuerKind::Fungible => Supply::Units(u64::MAX),
@@ -225,8 +220,8 @@ async fn deploy_issuers(generator: &Generator, population: &impl Population) -> 
         vat_count,
         vats_per_account: CONTRACTS_PER_ACCOUNT,
     };
-    let create_issuers = async |home: &Home, indexes: Range<u32>| {
-        let create = async |index| create_issuer(home, index, population.get_issuer(index)).await;
+    let create_issuers = async |store: &Store, indexes: Range<u32>| {
+        let create = async |index| create_issuer(&store.home, index, population.get_issuer(index)).await;
         Ok(map_concurrently(indexes, CONTRACTS_PER_ACCOUNT as usize, create).await?.into_flattened())
     };
     let references = generator.deploy_group(group, create_issuers).await?;
@@ -244,8 +239,8 @@ async fn deploy_agents(generator: &Generator, vat_count: u32) -> Result<Vec<Refe
         vat_count,
         vats_per_account: CONTRACTS_PER_ACCOUNT,
     };
-    let spawn_agents = async |home: &Home, indexes: Range<u32>| {
-        let spawn = async |index| spawn_variant(home, kenvat_modules::SWAP_AGENT, index).await;
+    let spawn_agents = async |store: &Store, indexes: Range<u32>| {
+        let spawn = async |index| spawn_variant(&store.home, kenvat_modules::SWAP_AGENT, index).await;
         map_concurrently(indexes, CONTRACTS_PER_ACCOUNT as usize, spawn).await
     };
     generator.deploy_group(group, spawn_agents).await
@@ -254,7 +249,8 @@ async fn deploy_agents(generator: &Generator, vat_count: u32) -> Result<Vec<Refe
 async fn deploy_traders(generator: &Generator, population: &impl Population) -> Result<Vec<Reference>> {
     let (vat_count, vats_per_account) = (population.trader_count(), population.traders_per_account());
     let group = VatGroup { name: "traders", progress_label: "traders spawned", vat_count, vats_per_account };
-    let spawn_traders =
-        async |home: &Home, indexes: Range<u32>| spawn_vats(home, kenvat_modules::TRADER, indexes.map(|_| None)).await;
+    let spawn_traders = async |store: &Store, indexes: Range<u32>| {
+        spawn_vats(&store.home, kenvat_modules::TRADER, indexes.map(|_| None)).await
+    };
     generator.deploy_group(group, spawn_traders).await
 }

@@ -2,6 +2,7 @@
 
 use std::cell::{Ref, RefCell};
 use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -16,27 +17,36 @@ const STATUS_TIMEOUT: Duration = Duration::from_millis(1_500);
 /// What the nodes did between samples. The last moments of a process that is killed are missing.
 #[derive(Clone, Debug, Default)]
 pub struct Usage {
-    /// The increase of every counter, summed over the workers.
+    /// The increase of every counter, summed over the workers and shards.
     pub counters: Metrics,
+    /// The last value of every gauge, summed likewise.
+    pub gauges: Metrics,
     pub vat_turn_counts: HashMap<VatId, u64>,
     pub max_resident_bytes: BTreeMap<NodeId, u64>,
 }
 
+/// Every worker of a node reports the same process figures, so only the first worker's count.
+fn list_worker_metrics(status: &WorkerStatus) -> impl Iterator<Item = (&String, &u64)> {
+    status.metrics.iter().filter(|(name, _)| status.worker.index() == 0 || !name.starts_with("process_"))
+}
+
 impl Usage {
+    fn add_counters<'a>(&mut self, previous: Option<&Metrics>, current: impl Iterator<Item = (&'a String, &'a u64)>) {
+        for (name, value) in current.filter(|(name, _)| name.ends_with("_total")) {
+            let previous_value = previous.and_then(|previous| previous.get(name)).unwrap_or(&0);
+            add_metric(&mut self.counters, name, value.saturating_sub(*previous_value));
+        }
+    }
+
     fn add_sample(&mut self, previous: &WorkerStatus, current: &WorkerStatus) {
         let previous = Some(previous).filter(|previous| previous.incarnation == current.incarnation);
-        for (name, value) in current.metrics.iter().filter(|(name, _)| name.ends_with("_total")) {
-            // Every worker of a node reports the same process figures.
-            if current.worker.index() == 0 || !name.starts_with("process_") {
-                let previous_value = previous.and_then(|previous| previous.metrics.get(name)).unwrap_or(&0);
-                add_metric(&mut self.counters, name, value.saturating_sub(*previous_value));
-            }
-        }
+        self.add_counters(previous.map(|previous| &previous.metrics), list_worker_metrics(current));
         let max_bytes = self.max_resident_bytes.entry(current.worker.node()).or_default();
         *max_bytes = current.metrics.get("process_resident_bytes").map_or(*max_bytes, |&bytes| bytes.max(*max_bytes));
         for shard in &current.shards {
             let previous_shard =
                 previous.and_then(|status| status.shards.iter().find(|other| other.shard == shard.shard));
+            self.add_counters(previous_shard.map(|previous_shard| &previous_shard.metrics), shard.metrics.iter());
             for activity in &shard.hottest_vats {
                 // A vat that has just entered the list has an unknown count before this sample.
                 let previous_count = previous_shard.map_or(0, |previous_shard| {
@@ -100,7 +110,7 @@ pub struct Observer {
     admin_token: Token,
     view: RefCell<ClusterView>,
     /// One request at a time for each worker, so that its counters never appear to run backwards.
-    worker_locks: RefCell<HashMap<WorkerId, std::rc::Rc<tokio::sync::Mutex<()>>>>,
+    worker_locks: RefCell<HashMap<WorkerId, Rc<tokio::sync::Mutex<()>>>>,
 }
 
 impl Observer {
@@ -116,7 +126,15 @@ impl Observer {
 
     /// Returns the usage that samples have shown since the previous call.
     pub fn take_usage(&self) -> Usage {
-        std::mem::take(&mut self.view.borrow_mut().usage)
+        let view = &mut *self.view.borrow_mut();
+        let mut usage = std::mem::take(&mut view.usage);
+        for status in view.list_current_statuses() {
+            let metrics = list_worker_metrics(status).chain(status.shards.iter().flat_map(|shard| &shard.metrics));
+            for (name, &value) in metrics.filter(|(name, _)| !name.ends_with("_total")) {
+                add_metric(&mut usage.gauges, name, value);
+            }
+        }
+        usage
     }
 
     /// Requests the status of every worker outside `stopped_nodes`. Returns the shards whose last known leader did not
@@ -154,9 +172,11 @@ impl Observer {
             if current.as_ref().is_none_or(|current| current.incarnation != previous.incarnation) {
                 faulted_shards.extend(previous.shards.iter().map(|shard| shard.shard));
             }
-            current.iter().for_each(|current| view.usage.add_sample(previous, current));
         }
-        view.statuses.extend(current.map(|current| (worker, (current, true))));
+        if let Some(current) = current {
+            view.usage.add_sample(view.statuses.get(&worker).map_or(&current, |(previous, _)| previous), &current);
+            view.statuses.insert(worker, (current, true));
+        }
         faulted_shards
     }
 }

@@ -60,7 +60,7 @@ impl Latencies {
         self.0.value_at_quantile(quantile).min(FAILURE_LATENCY_US) as f64 / 1e3
     }
 
-    fn merge_from(&mut self, other: &Self) {
+    pub fn merge_from(&mut self, other: &Self) {
         self.0.add(&other.0).expect("the histogram grows as needed");
     }
 }
@@ -105,6 +105,10 @@ impl Measurements {
             Some(total) => *total += count,
             None => _ = self.counts.insert(name.to_owned(), count),
         }
+    }
+
+    pub fn set_figure(&mut self, name: &str, figure: f64) {
+        self.figures.insert(name.to_owned(), figure);
     }
 
     pub fn record_violation(&mut self, description: String) {

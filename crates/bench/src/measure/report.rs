@@ -62,6 +62,7 @@ pub struct Report {
     #[serde(flatten)]
     pub figures: BTreeMap<String, f64>,
     pub node_counters: Metrics,
+    pub node_gauges: Metrics,
     pub faults: Vec<InjectedFault>,
     pub timeline: Vec<TimelineEntry>,
 }
@@ -112,6 +113,7 @@ impl Report {
             counts: measurements.counts,
             figures: measurements.figures,
             node_counters: usage.counters,
+            node_gauges: usage.gauges,
             faults,
         }
     }
@@ -119,7 +121,7 @@ impl Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut write_row = |name: &str, value: fmt::Arguments<'_>| writeln!(formatter, "{name:<36} {value}");
+        let mut write_row = |name: &str, value: fmt::Arguments<'_>| writeln!(formatter, "{name:<40} {value}");
         let counts = [self.settled_count, self.refunded_count, self.rejected_count, self.unfinished_count];
         if counts != [0; 4] {
             let [settled, refunded, rejected, unfinished] = counts.map(HumanCount);

@@ -1,6 +1,9 @@
 //! The benchmarks and the demonstration.
 
+mod backlog;
 mod hot_mint;
+mod messages;
+mod operations;
 mod replay;
 mod standard_population;
 mod swap;
@@ -28,6 +31,12 @@ pub enum Benchmark {
         /// A JSON Lines file
         trace: PathBuf,
     },
+    /// Send numbered messages between many pairs of vats, and check that each arrives once and in order
+    Messages(messages::Messages),
+    /// Let messages accumulate for unavailable shards of a local cluster, and measure how they drain
+    Backlog(backlog::Backlog),
+    /// Time every other operation, on small and large inputs
+    Operations(operations::Operations),
 }
 
 impl Benchmark {
@@ -42,6 +51,23 @@ impl Benchmark {
             }
             Self::HotMint(workload) => {
                 let plan = FaultPlan::load(&options, 1, 0)?;
+                run_workload(workload, target, options, plan).await
+            }
+            Self::Messages(workload) => {
+                let plan = FaultPlan::load(&options, 0, 0)?;
+                run_workload(workload, target, options, plan).await
+            }
+            Self::Backlog(workload) => {
+                require_single_generator(&mut options, "backlog")?;
+                ensure!(
+                    options.local_nodes >= Some(4) && !options.has_faults(),
+                    "backlog needs --local-nodes 4 or more, and no other faults"
+                );
+                run_workload(workload, target, options, FaultPlan::Scheduled(Vec::new())).await
+            }
+            Self::Operations(workload) => {
+                require_single_generator(&mut options, "operations")?;
+                let plan = FaultPlan::load(&options, 0, 0)?;
                 run_workload(workload, target, options, plan).await
             }
             Self::Replay { trace } => {

@@ -1,0 +1,127 @@
+//! Times the operations beside the swap, each on a small and on a large input, and checks their results.
+
+mod rights;
+mod vats;
+
+use std::cell::{Cell, RefCell};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use futures_util::future::try_join_all;
+use kenvat_client::objects::Home;
+
+use crate::generator::Generator;
+use crate::measure::report::compute_ratio;
+use crate::measure::{Latencies, Measurements};
+use crate::options::{LoadOptions, parse_count};
+use crate::run::Workload;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Operations {
+    /// Purses in the large ledger, and items in the large purse
+    #[arg(long, value_name = "N", default_value_t = 1_000_000, value_parser = parse_count(4_000_000))]
+    large_count: usize,
+    /// Offers to keep open in one ledger and one escrow while offers are timed again
+    #[arg(long, value_name = "N", default_value_t = 2_000_000, value_parser = parse_count(2_000_000))]
+    open_offers: usize,
+    /// Vats with distinct modules that are called after a restart of a local cluster
+    #[arg(long, value_name = "N", default_value_t = 2_000, value_parser = parse_count(100_000))]
+    cold_vats: usize,
+    /// For how long each operation is timed alone, and then again under concurrency
+    #[arg(long, value_name = "MS", default_value_t = 1_000)]
+    period_ms: u32,
+}
+
+impl Workload for Operations {
+    fn describe_deployment(&self) -> String {
+        "operations".to_owned()
+    }
+
+    fn get_load_options(&self) -> Option<&LoadOptions> {
+        None
+    }
+
+    async fn run_generator(&self, generator: &Generator) -> Result<Measurements> {
+        generator.wait_for_start().await;
+        let suite = Suite { options: self, generator, home: &generator.store.home, measurements: RefCell::default() };
+        rights::time_transfers(&suite).await?;
+        rights::time_items(&suite).await?;
+        rights::time_offers(&suite).await?;
+        vats::time_messages(&suite).await?;
+        vats::time_creation(&suite).await?;
+        vats::time_cold_vats(&suite).await?;
+        generator.wait_for_end(0).await;
+        Ok(suite.measurements.into_inner())
+    }
+}
+
+/// Runs as one account, through one session.
+struct Suite<'a> {
+    options: &'a Operations,
+    generator: &'a Generator,
+    home: &'a Home,
+    measurements: RefCell<Measurements>,
+}
+
+/// How hard an operation is driven for its throughput.
+#[derive(Clone, Copy)]
+struct Limits {
+    concurrency: usize,
+    /// Bounds the state that an operation leaves behind.
+    max_count: u64,
+}
+
+impl Limits {
+    const SMALL: Self = Self { concurrency: 1_024, max_count: u64::MAX };
+    const LARGE: Self = Self { concurrency: 8, max_count: u64::MAX };
+}
+
+impl Suite<'_> {
+    /// Records the latency of `operation` alone, and then its throughput. Each call gets a new number from 0.
+    async fn time_operation(
+        &self,
+        name: &str,
+        limits: Limits,
+        operation: impl AsyncFn(u64) -> Result<()>,
+    ) -> Result<()> {
+        let next_number = Cell::new(0);
+        let period = Duration::from_millis(self.options.period_ms.into());
+        let repeat_operation = async |max_number: u64| {
+            let (start_time, mut latencies) = (Instant::now(), Latencies::default());
+            while next_number.get() < max_number {
+                let call_time = Instant::now();
+                operation(next_number.replace(next_number.get() + 1))
+                    .await
+                    .with_context(|| format!("{name} failed"))?;
+                latencies.record_latency(call_time.elapsed().as_micros() as u64, 1);
+                if start_time.elapsed() >= period {
+                    break;
+                }
+            }
+            anyhow::Ok(latencies)
+        };
+        let latencies = repeat_operation(limits.max_count / 2).await?;
+        let (start_time, start_number) = (Instant::now(), next_number.get());
+        try_join_all((0..limits.concurrency).map(|_| repeat_operation(limits.max_count))).await?;
+        let rate = compute_ratio((next_number.get() - start_number) as f64, start_time.elapsed().as_secs_f64());
+        let [p50_ms, p99_ms] = [0.5, 0.99].map(|quantile| latencies.get_quantile_ms(quantile));
+        self.generator
+            .run
+            .progress
+            .print_line(format!("{name:<32} p50 {p50_ms:>8.1} ms   p99 {p99_ms:>8.1} ms {rate:>11.1}/s"));
+        for (suffix, figure) in [("p50_ms", p50_ms), ("p99_ms", p99_ms), ("per_s", rate)] {
+            self.measurements.borrow_mut().set_figure(&format!("{name}_{suffix}"), figure);
+        }
+        Ok(())
+    }
+
+    /// Records the seconds that `future` takes.
+    async fn time_once<T>(&self, name: &str, future: impl Future<Output = Result<T>>) -> Result<T> {
+        let start_time = Instant::now();
+        let result = future.await.with_context(|| format!("{name} failed"))?;
+        let duration_s = start_time.elapsed().as_secs_f64();
+        self.generator.run.progress.print_line(format!("{name:<32} {duration_s:.2} s"));
+        self.measurements.borrow_mut().set_figure(&format!("{name}_s"), duration_s);
+        Ok(result)
+    }
+}
