@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use super::keys::TABLE_ACCOUNT;
 
+/// Owns the escrows, and is charged for the memory of all system contracts. No real account has this id.
+pub const SYSTEM_ACCOUNT: AccountId = AccountId(0);
 /// The counters of turns are written at most this often, so a failover can lose their latest increments.
 const COUNTER_WRITE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -96,6 +98,8 @@ pub struct Accounts {
     dirty_accounts: Vec<AccountId>,
     next_counter_write: Timestamp,
     has_changes: bool,
+    /// The accounts whose `queued_message_count` is not zero.
+    backlogged_count: u64,
 }
 
 fn get_account_key(account: AccountId) -> StateKey {
@@ -105,14 +109,20 @@ fn get_account_key(account: AccountId) -> StateKey {
 impl Accounts {
     pub fn new(default_quotas: Quotas) -> Self {
         let (accounts, dirty_accounts) = Default::default();
-        Self { default_quotas, accounts, dirty_accounts, next_counter_write: Timestamp::ZERO, has_changes: false }
+        Self {
+            default_quotas,
+            accounts,
+            dirty_accounts,
+            next_counter_write: Timestamp::ZERO,
+            has_changes: false,
+            backlogged_count: 0,
+        }
     }
 
     /// Must precede every other use of `account`.
     pub fn load_account(&mut self, account: AccountId, state: &mut dyn StateReader) -> Result<(), StateError> {
         if let Entry::Vacant(entry) = self.accounts.entry(account) {
             let stored = state.read_value(get_account_key(account))?.map(|value| decode_value(&value)).transpose()?;
-            // Opening the shard counts the queued messages again.
             entry.insert(stored.unwrap_or_default()).usage.queued_message_count = 0;
         }
         Ok(())
@@ -142,6 +152,18 @@ impl Accounts {
     /// Returns the usage for a change that need not be written at once.
     pub fn modify_counters(&mut self, account: AccountId) -> &mut Usage {
         &mut self.modify_account(account).usage
+    }
+
+    /// Changes `queued_message_count`, which need not be written because opening the shard counts it again.
+    pub fn update_queued_count(&mut self, account: AccountId, difference: i64) {
+        let count = &mut self.accounts.get_mut(&account).expect("the account is loaded").usage.queued_message_count;
+        self.backlogged_count -= u64::from(*count > 0);
+        *count = count.strict_add_signed(difference);
+        self.backlogged_count += u64::from(*count > 0);
+    }
+
+    pub fn backlogged_count(&self) -> u64 {
+        self.backlogged_count
     }
 
     fn modify_account(&mut self, id: AccountId) -> &mut Account {

@@ -27,6 +27,10 @@ impl ShardClock {
         self.time_us
     }
 
+    pub fn updated_at(&self) -> Timestamp {
+        self.updated_at
+    }
+
     /// Follows the wall clock. While that is behind, time runs at half speed: stopping it would stop every deadline.
     pub fn update_time(&mut self, clock: Clock) -> u64 {
         if clock.unix_time_us >= self.time_us {

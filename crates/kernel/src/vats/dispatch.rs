@@ -20,6 +20,10 @@ use super::{MessageSink, Refusal, Shared, VatContext, Vats};
 
 /// A vat keeps running until it has used this much fuel, while its memory is in the cache.
 const QUANTUM_FUEL: u64 = 250_000;
+/// A slice grows with the messages delivered before it, up to [`MAX_SLICE_FACTOR`] times. Otherwise a busy worker would
+/// spend its time writing messages to inboxes, which costs more than running them.
+const DELIVERY_FUEL: u64 = 50_000;
+const MAX_SLICE_FACTOR: u64 = 8;
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// The most vats that one slice wakes for their timers.
 const SLICE_WAKEUP_COUNT: usize = 1024;
@@ -29,12 +33,15 @@ impl Vats {
     /// must not be revealed before that commits.
     pub fn run_turns(&mut self, context: &mut VatContext, sink: &mut dyn MessageSink) -> Result<(), StateError> {
         let now = context.clock.now;
+        let initial_load_count = self.shared.counters.load_count;
         self.wake_vats(context)?;
         if now >= self.shared.next_retry {
             self.retry_blocked_inputs(context)?;
         }
-        let mut slice_fuel = 0;
-        while slice_fuel < context.runtime.options.slice_fuel
+        let base_fuel = context.runtime.options.slice_fuel;
+        let delivered_fuel = std::mem::take(&mut self.shared.delivered_count) * DELIVERY_FUEL;
+        let mut remaining_fuel = delivered_fuel.clamp(base_fuel, base_fuel.saturating_mul(MAX_SLICE_FACTOR));
+        while remaining_fuel > 0
             && let Some((group, id)) = self.shared.scheduler.pop_vat(&context.runtime.pacer, now)
         {
             let vat = self.table.get_mut(&id).expect("a scheduled vat is in the table");
@@ -42,7 +49,7 @@ impl Vats {
             let mut dispatcher = Dispatcher { vat, shared: &mut self.shared, context, sink, fuel_used: 0 };
             dispatcher.run_quantum()?;
             let fuel_used = dispatcher.fuel_used;
-            slice_fuel += fuel_used;
+            remaining_fuel = remaining_fuel.saturating_sub(fuel_used);
             self.shared.scheduler.charge_group(group, fuel_used);
             if vat.is_removable() {
                 self.table.remove(&id);
@@ -52,7 +59,7 @@ impl Vats {
         if reclamation.is_runnable(epochs) {
             reclamation.run_step(*shard, context.state, overlay, sink)?;
         }
-        self.evict_vats(now);
+        self.evict_vats(now, self.shared.counters.load_count - initial_load_count);
         Ok(())
     }
 
@@ -133,10 +140,9 @@ impl Dispatcher<'_, '_> {
         }
         self.vat.is_timer_next ^= true;
         if self.vat.is_timer_next {
-            Ok(self.run_next_timer()? || self.run_next_message()?)
-        } else {
-            Ok(self.run_next_message()? || self.run_next_timer()?)
+            return Ok(self.run_next_timer()? || self.run_next_message()?);
         }
+        Ok(self.run_next_message()? || self.run_next_timer()?)
     }
 
     fn run_next_timer(&mut self) -> Result<bool, StateError> {

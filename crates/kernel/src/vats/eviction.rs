@@ -13,8 +13,8 @@ use kenvat_protocol::{Timestamp, VatId};
 
 use super::Vats;
 
-/// The most vats that one pass examines. It exceeds twice the number that one slice can load.
-const PASS_VAT_COUNT: usize = 256;
+/// The most vats that one pass examines, beyond those that make up for the slice's loads.
+const PASS_VAT_COUNT: usize = 128;
 /// How often a shard without other work makes a pass while memory is short.
 const PASS_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -96,9 +96,9 @@ impl Drop for ResidentSet {
 
 impl Vats {
     /// Evicts vats whose turns have all committed, since only those can be loaded again.
-    pub(super) fn evict_vats(&mut self, now: Timestamp) {
+    pub(super) fn evict_vats(&mut self, now: Timestamp, load_count: u64) {
         self.shared.resident_set.last_pass = now;
-        for _ in 0..self.shared.resident_set.queue.len().min(PASS_VAT_COUNT) {
+        for _ in 0..self.shared.resident_set.queue.len().min(PASS_VAT_COUNT + 2 * load_count as usize) {
             let resident_set = &mut self.shared.resident_set;
             if !resident_set.is_eviction_needed() {
                 break;

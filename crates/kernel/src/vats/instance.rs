@@ -10,6 +10,7 @@ use super::clist::CList;
 use super::dispatch::Dispatcher;
 use super::epochs::Epoch;
 use super::keys::{HEAP_HEADER_INDEX, get_data_key, get_section_range, scan_keys};
+use super::pacer::get_long_turn_penalty;
 use super::timers::Timers;
 use super::upgrade::Transfer;
 use super::vat::{Vat, VatState, is_system_contract};
@@ -97,7 +98,7 @@ impl Dispatcher<'_, '_> {
         self.fuel_used += fuel;
         // Loads after a failover are not the owner's doing, but cycling through large heaps to evict others is.
         if self.shared.resident_set.is_over_budget() {
-            self.pace_account(self.vat.get_charged_account(), fuel);
+            self.pace_account(self.vat.get_charged_account(), get_long_turn_penalty(fuel));
         }
         Ok(())
     }

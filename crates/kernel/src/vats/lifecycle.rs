@@ -8,13 +8,13 @@ use kenvat_protocol::{AccountId, CodeHash, Role, Status, VatId};
 use serde::Serialize;
 use smallvec::SmallVec;
 
+use super::accounts::SYSTEM_ACCOUNT;
 use super::dispatch::Dispatcher;
 use super::input::Input;
 use super::keys::{
     LAST_VAT_INDEX_KEY, SECTION_FIRST_HEAP, TABLE_DATA, TABLE_RECORD, TABLE_TIMER, VAT_COUNT_KEY, get_vat_key,
 };
 use super::reclamation::ALL_SECTIONS;
-use super::scheduler::SYSTEM_ACCOUNT;
 use super::vat::{Vat, VatRecord, VatState, is_system_contract};
 use super::{Refusal, Shared, VatContext, Vats};
 

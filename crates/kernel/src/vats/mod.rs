@@ -8,6 +8,7 @@ mod accounts;
 mod arrivals;
 mod clist;
 mod clock;
+mod congestion;
 mod dispatch;
 mod epochs;
 mod eviction;
@@ -39,7 +40,7 @@ use kenvat_protocol::message::Message;
 use kenvat_protocol::state::{StateError, WriteBatch};
 use kenvat_protocol::{AccountId, BatchId, Clock, HashMap, Role, ShardId, Status, Timestamp, VatId};
 
-use self::accounts::Accounts;
+use self::accounts::{Accounts, SYSTEM_ACCOUNT};
 pub use self::accounts::{Quotas, Usage};
 use self::arrivals::Arrivals;
 use self::clock::ShardClock;
@@ -48,10 +49,11 @@ use self::eviction::ResidentSet;
 use self::keys::{LAST_VAT_INDEX_KEY, VAT_COUNT_KEY};
 pub use self::lifecycle::{SpawnRequest, VatCode, VatDescription};
 pub use self::logs::LogEntry;
+use self::pacer::Pacer;
 use self::reclamation::Reclamation;
 pub use self::refusal::{Refusal, refuse_message};
 pub use self::runtime::{SystemModules, VatContext, VatOptions, VatRuntime};
-use self::scheduler::{SYSTEM_ACCOUNT, Scheduler};
+use self::scheduler::Scheduler;
 use self::status::Counters;
 use self::vat::{InboxKind, Vat};
 use self::wakeups::Wakeups;
@@ -81,6 +83,8 @@ struct Shared {
     overlay: StateOverlay,
     accounts: Accounts,
     scheduler: Scheduler,
+    /// Measures the long turns that each account causes in the shard's system contracts.
+    system_pacer: Pacer,
     wakeups: Wakeups,
     arrivals: Arrivals,
     resident_set: ResidentSet,
@@ -88,6 +92,8 @@ struct Shared {
     counters: Counters,
     last_vat_index: u64,
     vat_count: u64,
+    /// The messages delivered since the last slice.
+    delivered_count: u64,
     /// The messages in all inboxes, by [`InboxKind`].
     inbox_message_counts: [u64; 2],
     inbox_memory_bytes: u64,
@@ -109,7 +115,7 @@ impl Shared {
 
     fn schedule_vat(&mut self, vat: &mut Vat) {
         if !std::mem::replace(&mut vat.is_scheduled, true) {
-            self.scheduler.push_vat(vat.get_charged_account(), vat.id);
+            self.scheduler.push_vat(vat.record.account, vat.id);
         }
     }
 
@@ -132,6 +138,7 @@ impl Vats {
             epochs: Epochs::default(),
             accounts,
             scheduler: Scheduler::default(),
+            system_pacer: Pacer::default(),
             wakeups: Wakeups::open(shard, state)?,
             arrivals: Arrivals::default(),
             resident_set: ResidentSet::new(context.runtime.memory_budget.clone()),
@@ -140,6 +147,7 @@ impl Vats {
             last_vat_index: overlay.read_record(state, LAST_VAT_INDEX_KEY)?.unwrap_or(0),
             vat_count: overlay.read_record(state, VAT_COUNT_KEY)?.unwrap_or(0),
             overlay,
+            delivered_count: 0,
             inbox_message_counts: [0; 2],
             inbox_memory_bytes: 0,
             inbox_budget_bytes: options.inbox_memory_bytes,
@@ -174,6 +182,7 @@ impl Vats {
     /// message itself.
     pub fn deliver(&mut self, message: Message, context: &mut VatContext) -> Result<(), StateError> {
         let (vat, shared) = self.load_vat(message.receiver(), context)?;
+        shared.delivered_count += 1;
         if vat.inboxes[InboxKind::Backlog as usize].is_some() {
             shared.enqueue_message(vat, InboxKind::Backlog, &message);
         } else {

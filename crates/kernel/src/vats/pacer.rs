@@ -16,6 +16,12 @@ const MAX_PAUSE_NS: u64 = 5_000_000_000;
 /// An account is paced only if another one ran a turn on the worker this recently.
 const CONTENTION_WINDOW: Duration = Duration::from_secs(1);
 
+/// Returns what a turn counts in addition to its `fuel`. It cannot be preempted, so the delay that it causes others
+/// grows with the square of its length.
+pub fn get_long_turn_penalty(fuel: u64) -> u64 {
+    fuel.saturating_mul(fuel) / LONG_TURN_FUEL
+}
+
 #[derive(Default)]
 pub struct Pacer {
     /// The monotonic time at which each account has paid for its past turns.
@@ -26,7 +32,7 @@ pub struct Pacer {
 }
 
 impl Pacer {
-    /// Returns the earliest time at which a contract of `account` may run.
+    /// Returns the earliest time at which `account` is within its rate.
     pub fn get_resume_time(&self, account: AccountId) -> Timestamp {
         Timestamp(self.paid_until_ns.get(&account).map_or(0, |paid_until_ns| paid_until_ns / 1000))
     }
@@ -40,9 +46,7 @@ impl Pacer {
         if self.other_turn_at.is_none_or(|other_turn_at| now - other_turn_at > CONTENTION_WINDOW) {
             return;
         }
-        // A turn cannot be preempted, so the delay that it causes others grows with the square of its length.
-        let cost = fuel.saturating_add(fuel.saturating_mul(fuel) / LONG_TURN_FUEL);
-        let pause_ns = (cost.saturating_mul(1_000_000_000) / fuel_per_second.max(1)).min(MAX_PAUSE_NS);
+        let pause_ns = (fuel.saturating_mul(1_000_000_000) / fuel_per_second.max(1)).min(MAX_PAUSE_NS);
         let paid_until_ns = self.paid_until_ns.entry(account).or_default();
         let burst_start_ns = now.0.saturating_mul(1000).saturating_sub(BURST_NS);
         *paid_until_ns = burst_start_ns.max(*paid_until_ns).saturating_add(pause_ns);

@@ -1,4 +1,4 @@
-//! Moves messages into and out of a vat's inboxes within the shard's memory budget, and detects congestion.
+//! Moves messages into and out of a vat's inboxes within the shard's memory budget.
 
 use kenvat_protocol::message::Message;
 use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
@@ -7,7 +7,6 @@ use kenvat_protocol::{AccountId, VatId};
 use super::epochs::Epochs;
 use super::inbox::{Inbox, InboxCounters};
 use super::keys::{TABLE_INBOX_COUNTERS, decode_vat, encode_vat};
-use super::turn::TURN_OVERHEAD_FUEL;
 use super::vat::{InboxKind, Vat};
 use super::{Shared, VatContext, Vats};
 
@@ -18,42 +17,7 @@ const MIN_READ_BYTES: u64 = 4 << 10;
 /// One inbox can use this fraction of the shard's budget.
 const INBOX_BUDGET_DIVISOR: u64 = 4;
 
-/// A vat is congested when its queued messages need this much fuel, which is about 50 ms of work.
-const CONGESTED_FUEL: u64 = 250_000_000;
-/// However slow its turns are, a vat can queue this many messages.
-const MIN_CONGESTED_MESSAGE_COUNT: u64 = 256;
-const CONGESTED_BYTES: u64 = 32 << 20;
-/// At this multiple of a threshold, accounts with less than the mean share are refused too.
-const SEVERE_CONGESTION_FACTOR: u64 = 4;
-/// Up to this many queued messages, an account is never the cause of a vat's congestion.
-const LIGHT_ACCOUNT_MESSAGE_COUNT: u64 = 4;
-
 impl Vats {
-    /// Returns whether new calls of `account` to `target` should be refused, because too much waits for `target` or
-    /// for its owner's contracts. The accounts that have queued the most are refused first.
-    pub fn is_congested(&self, target: VatId, account: AccountId) -> bool {
-        if self.shared.inbox_message_counts == [0, 0] {
-            return false;
-        }
-        let Some(vat) = self.table.get(&target) else { return false };
-        vat.inboxes.iter().flatten().any(|inbox| {
-            let (owner, accounts) = (vat.get_charged_account(), &self.shared.accounts);
-            let (account_count, mean_count) = inbox.get_account_share(account);
-            let is_heavy = account_count >= mean_count.max(1);
-            if is_heavy
-                && accounts.get_usage(owner).queued_message_count > accounts.get_quotas(owner).max_queued_messages
-            {
-                return true;
-            }
-            let max_count =
-                (CONGESTED_FUEL / (vat.mean_turn_fuel + TURN_OVERHEAD_FUEL)).max(MIN_CONGESTED_MESSAGE_COUNT);
-            let counters = inbox.counters();
-            let load_factor = (counters.message_count / max_count).max(counters.encoded_bytes / CONGESTED_BYTES);
-            account_count > LIGHT_ACCOUNT_MESSAGE_COUNT
-                && load_factor >= if is_heavy { 1 } else { SEVERE_CONGESTION_FACTOR }
-        })
-    }
-
     /// Returns the number of messages that wait for `vat`.
     pub fn get_inbox_length(&self, vat: VatId) -> u64 {
         self.table.get(&vat).map_or(0, |vat| vat.get_message_count())
@@ -84,8 +48,7 @@ impl Shared {
         let total_count = &mut self.inbox_message_counts[kind as usize];
         *total_count = *total_count + message_count - previous_count;
         if kind == InboxKind::Backlog {
-            let usage = self.accounts.modify_counters(vat.get_charged_account());
-            usage.queued_message_count = usage.queued_message_count + message_count - previous_count;
+            self.accounts.update_queued_count(vat.get_charged_account(), message_count as i64 - previous_count as i64);
         }
     }
 

@@ -8,11 +8,11 @@ use kenvat_protocol::state::{StateError, StateKey, StateReader};
 use kenvat_protocol::{ShardId, VatId};
 
 use super::MessageSink;
+use super::accounts::SYSTEM_ACCOUNT;
 use super::clist::find_reply_targets;
 use super::epochs::{Epoch, Epochs};
 use super::keys::{SECTION_CLIST, TABLE_DATA, TABLE_RECLAMATION, decode_vat, encode_vat, scan_keys};
 use super::lifecycle::create_deleted_refusal;
-use super::scheduler::SYSTEM_ACCOUNT;
 use crate::overlay::StateOverlay;
 
 /// In place of a section, selects all keys of the vat.

@@ -21,7 +21,8 @@ pub struct VatOptions {
     pub memory_budget_bytes: usize,
     /// Above this much queued data per shard, new messages stay only on disk.
     pub inbox_memory_bytes: u64,
-    /// [`Vats::run_turns`](super::Vats::run_turns) starts no further turn after this much fuel.
+    /// [`Vats::run_turns`](super::Vats::run_turns) starts no further turn after this much fuel, unless many messages
+    /// have just been delivered.
     pub slice_fuel: u64,
     /// The quotas of an account for which the operator has set none.
     pub default_quotas: Quotas,

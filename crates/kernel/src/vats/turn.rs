@@ -6,9 +6,10 @@ use kenvat_protocol::state::StateError;
 use kenvat_sandbox::limits::MAX_HEAP_BYTES;
 use kenvat_sandbox::{TurnFailure, TurnLimits, TurnOutcome};
 
+use super::accounts::SYSTEM_ACCOUNT;
 use super::dispatch::Dispatcher;
 use super::input::Input;
-use super::scheduler::SYSTEM_ACCOUNT;
+use super::pacer::get_long_turn_penalty;
 use super::syscalls::TurnHost;
 use super::vat::is_system_contract;
 
@@ -122,9 +123,15 @@ impl Dispatcher<'_, '_> {
         usage.turn_count += 1;
         usage.fuel_used = usage.fuel_used.saturating_add(outcome.fuel_used);
         usage.written_bytes += outcome.written_bytes;
-        // Another party decides how large guaranteed work is, so it must not slow the account's own contracts.
-        if !input.is_guaranteed {
-            self.pace_account(account, fuel);
+        let penalty = get_long_turn_penalty(fuel);
+        if !is_system_contract(self.vat.id) {
+            // System contracts are never paced, so the sender pays in advance for their turns.
+            let messages = self.context.runtime.effects.messages.iter();
+            let system_turn_count = messages.filter(|message| is_system_contract(message.receiver())).count() as u64;
+            self.pace_account(account, fuel + penalty + system_turn_count * TURN_OVERHEAD_FUEL);
+        } else if !input.is_guaranteed {
+            // The size of guaranteed work can be another party's choice.
+            self.pace_account(account, penalty);
         }
         self.vat.turn_count += 1;
         self.vat.mean_turn_fuel = (self.vat.mean_turn_fuel * 15 + outcome.fuel_used) / 16;
@@ -134,7 +141,9 @@ impl Dispatcher<'_, '_> {
     pub fn pace_account(&mut self, account: AccountId, fuel: u64) {
         if account != SYSTEM_ACCOUNT {
             let fuel_per_second = self.shared.accounts.get_quotas(account).fuel_per_second;
-            self.context.runtime.pacer.charge_turn(account, fuel, fuel_per_second, self.context.clock.now);
+            let is_system = is_system_contract(self.vat.id);
+            let pacer = if is_system { &mut self.shared.system_pacer } else { &mut self.context.runtime.pacer };
+            pacer.charge_turn(account, fuel, fuel_per_second, self.context.clock.now);
         }
     }
 

@@ -3,10 +3,10 @@
 use kenvat_protocol::{AccountId, CodeHash, Role, VatId};
 use serde::{Deserialize, Serialize};
 
+use super::accounts::SYSTEM_ACCOUNT;
 use super::arrivals::ArrivalList;
 use super::inbox::Inbox;
 use super::instance::Instance;
-use super::scheduler::SYSTEM_ACCOUNT;
 use super::upgrade::PendingUpgrade;
 
 pub fn is_system_contract(vat: VatId) -> bool {

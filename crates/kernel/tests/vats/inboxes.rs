@@ -2,11 +2,12 @@
 
 use kenvat_kernel::vats::{Quotas, VatOptions};
 use kenvat_protocol::message::Message;
-use kenvat_protocol::{Role, ShardId, VatId};
+use kenvat_protocol::{AccountId, Role, ShardId, VatId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::harness::*;
+use crate::program::Program;
 
 fn create_sender(index: u64) -> VatId {
     VatId::new(ShardId(9), Role::Contract, index)
@@ -141,4 +142,28 @@ fn more_vats_gain_no_queue_quota() {
     harness.commit_batch();
     harness.fail_over();
     assert_eq!(harness.apply(|shard, context| shard.get_usage(BOB, context)).queued_message_count, 20);
+}
+
+#[test]
+fn load_on_many_owners_congests_the_shard() {
+    let mut harness = Harness::new();
+    let owners = (10..41).map(|index| AccountId(VatId::new(ShardId(1), Role::Account, index).0));
+    let vats: Vec<_> = owners.map(|owner| harness.spawn_for_account(owner)).collect();
+    for &vat in &vats {
+        let message_count = if vat == vats[0] { 10 } else { 1000 };
+        (0..message_count).for_each(|index| harness.deliver(create_report_message(vat, index)));
+    }
+    harness.take_batch();
+    assert!(vats.iter().all(|&vat| harness.vats.is_congested(vat, ALICE) == (vat != vats[0])));
+}
+
+#[test]
+fn long_ledger_turns_refuse_only_the_account_that_causes_them() {
+    let mut harness = Harness::new();
+    let ledger = harness.spawn_ledger();
+    harness.run_message(Message { account: BOB, ..create_call(ledger, &Program::new().spin_loop(10_000_000)) });
+    assert_eq!([ALICE, BOB].map(|account| harness.vats.is_congested(ledger, account)), [false, true]);
+    harness.advance_time(5 * SECOND_US);
+    harness.run_slice();
+    assert!(!harness.vats.is_congested(ledger, BOB));
 }

@@ -127,7 +127,7 @@ fn suspended_vat_refuses_calls_and_keeps_other_inputs() {
 
 #[test]
 fn deletion_answers_every_caller_once_and_proceeds_in_bounded_steps() {
-    let mut harness = Harness::new();
+    let mut harness = Harness::with_options(VatOptions { slice_fuel: 5_000_000, ..VatOptions::default() }, &[]);
     harness.spawn_contract(&[]);
     let initial_keys = harness.get_stored_keys();
     let vat = harness.spawn_contract(&create_timer_handlers());
@@ -148,7 +148,7 @@ fn deletion_answers_every_caller_once_and_proceeds_in_bounded_steps() {
     for _ in 0..30 {
         let key_count = harness.get_stored_keys().len();
         harness.run_iteration();
-        assert!(key_count.saturating_sub(harness.get_stored_keys().len()) < 1600);
+        assert!(key_count.saturating_sub(harness.get_stored_keys().len()) < 1100);
         harness.run_slice();
         harness.fail_over();
     }

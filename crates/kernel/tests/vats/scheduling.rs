@@ -1,8 +1,8 @@
 //! No vat, sender or timer can take the others' share.
 
-use kenvat_kernel::vats::VatOptions;
-use kenvat_protocol::VatId;
+use kenvat_kernel::vats::{VatCode, VatOptions};
 use kenvat_protocol::abi::InputKind;
+use kenvat_protocol::{CodeHash, VatId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -11,15 +11,23 @@ use crate::program::*;
 
 #[test]
 fn more_vats_gain_no_share() {
+    assert_equal_shares(VatCode::Contract(CodeHash::from_code(&build_module(&[]))));
+    assert_equal_shares(VatCode::Ledger);
+}
+
+fn assert_equal_shares(code: VatCode) {
     let mut harness = Harness::new();
-    let honest_vat = harness.spawn_for_account(ALICE);
-    let hostile_vats: Vec<_> = (0..20).map(|_| harness.spawn_for_account(BOB)).collect();
+    let mut spawn_vat =
+        |account| harness.spawn_with(build_module(&[]), |request| (request.code, request.account) = (code, account)).0;
+    let honest_vat = spawn_vat(ALICE);
+    let hostile_vats = [BOB; 20].map(spawn_vat);
     for _ in 0..1000 {
         hostile_vats.iter().for_each(|&vat| harness.deliver(create_report_message(vat, 0)));
         harness.deliver(create_report_message(honest_vat, 1));
     }
     harness.run_iteration();
-    let reports = get_reports(&harness.output);
+    // Both accounts have messages left during these turns.
+    let reports = &get_reports(&harness.output)[..1000];
     let honest_percentage = 100 * reports.iter().sum::<u64>() / reports.len() as u64;
     assert!((45..=55).contains(&honest_percentage), "{honest_percentage}% of {} turns", reports.len());
 }

@@ -1,0 +1,62 @@
+//! Tells admission control which new calls to refuse.
+//!
+//! Every rule selects the accounts that cause the load, so that a flood does not get other accounts' calls refused.
+
+use std::time::Duration;
+
+use kenvat_protocol::{AccountId, VatId};
+
+use super::Vats;
+use super::inbox::Inbox;
+use super::turn::TURN_OVERHEAD_FUEL;
+use super::vat::{InboxKind, is_system_contract};
+
+/// A vat is congested when its queued messages need this much fuel, which is about 50 ms of work.
+const CONGESTED_FUEL: u64 = 250_000_000;
+/// However slow its turns are, a vat can queue this many messages.
+const MIN_CONGESTED_MESSAGE_COUNT: u64 = 256;
+const CONGESTED_BYTES: u64 = 32 << 20;
+/// At this multiple of a threshold, accounts with less than the mean share are refused too.
+const SEVERE_CONGESTION_FACTOR: u64 = 4;
+/// Up to this many queued messages, an account is never the cause of a vat's congestion.
+const LIGHT_ACCOUNT_MESSAGE_COUNT: u64 = 4;
+/// A shard is congested when this many messages wait for its vats.
+const CONGESTED_SHARD_MESSAGE_COUNT: u64 = 20_000;
+/// How far an account's long turns in system contracts can run ahead of its rate.
+const SYSTEM_BURST: Duration = Duration::from_secs(2);
+
+impl Vats {
+    /// Returns whether new calls of `account` to `target` should be refused.
+    pub fn is_congested(&self, target: VatId, account: AccountId) -> bool {
+        let (shared, is_system) = (&self.shared, is_system_contract(target));
+        if is_system && shared.system_pacer.get_resume_time(account) - shared.clock.updated_at() > SYSTEM_BURST {
+            return true;
+        }
+        shared.inbox_message_counts != [0, 0]
+            && self.table.get(&target).is_some_and(|vat| {
+                (!is_system && self.is_owner_congested(vat.record.account))
+                    || vat.inboxes.iter().flatten().any(|inbox| is_inbox_congested(inbox, vat.mean_turn_fuel, account))
+            })
+    }
+
+    /// Detects a load that is spread over many contracts, or over many owners.
+    fn is_owner_congested(&self, owner: AccountId) -> bool {
+        let accounts = &self.shared.accounts;
+        let owner_count = accounts.get_usage(owner).queued_message_count;
+        let shard_count = self.shared.inbox_message_counts[InboxKind::Backlog as usize];
+        // Without the owner's own part, one congested vat does not count as a congested shard. With a threshold of the
+        // whole mean, the owners below it would keep raising it.
+        owner_count > accounts.get_quotas(owner).max_queued_messages
+            || (shard_count - owner_count > CONGESTED_SHARD_MESSAGE_COUNT
+                && 2 * owner_count * accounts.backlogged_count() > shard_count)
+    }
+}
+
+fn is_inbox_congested(inbox: &Inbox, mean_turn_fuel: u64, account: AccountId) -> bool {
+    let (account_count, mean_count) = inbox.get_account_share(account);
+    let max_count = (CONGESTED_FUEL / (mean_turn_fuel + TURN_OVERHEAD_FUEL)).max(MIN_CONGESTED_MESSAGE_COUNT);
+    let load_factor =
+        (inbox.counters().message_count / max_count).max(inbox.counters().encoded_bytes / CONGESTED_BYTES);
+    let max_load_factor = if account_count >= mean_count { 1 } else { SEVERE_CONGESTION_FACTOR };
+    account_count > LIGHT_ACCOUNT_MESSAGE_COUNT && load_factor >= max_load_factor
+}
