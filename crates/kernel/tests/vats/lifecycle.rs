@@ -135,22 +135,23 @@ fn deletion_answers_every_caller_once_and_proceeds_in_bounded_steps() {
     harness.run_program(vat, program);
     harness.run_program(vat, Program::new().grow_memory(16).fill_memory(3 << 16, 1, 1 << 20));
     let unanswered_call = create_object_call(ObjectReference::new(vat, SILENT_OBJECT), &Program::new());
-    (0..5000).for_each(|_| harness.deliver(unanswered_call.clone()));
     // Some rights to reply are stored, some are only in memory, and some calls are still queued.
-    (0..3).for_each(|_| _ = harness.run_iteration());
+    (0..3000).for_each(|_| harness.deliver(unanswered_call.clone()));
+    harness.run_until_idle();
+    (0..100).for_each(|_| harness.deliver(unanswered_call.clone()));
     harness.run_slice();
-    assert!(harness.vats.get_inbox_length(vat) > 0);
+    (0..1900).for_each(|_| harness.deliver(unanswered_call.clone()));
+    assert_eq!(harness.vats.get_inbox_length(vat), 1900);
 
     harness.apply(|vats, context| vats.delete(vat, context)).unwrap();
-    // This batch also holds the slice above.
     harness.take_batch();
     harness.commit_batch();
     for _ in 0..30 {
+        harness.fail_over();
         let key_count = harness.get_stored_keys().len();
         harness.run_iteration();
         assert!(key_count.saturating_sub(harness.get_stored_keys().len()) < 1100);
         harness.run_slice();
-        harness.fail_over();
     }
     harness.advance_time(SECOND_US);
     assert!(get_replies(&harness.run_until_idle()) == [(1, Status::VatDeleted); 5000]);
