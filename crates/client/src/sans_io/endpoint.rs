@@ -136,6 +136,9 @@ impl<T> Endpoint<T> {
         while let Some(shard) = self.router.changed_shards.pop_front() {
             self.sessions.resume_shard(shard, now);
         }
+        while let Some(shard) = self.sessions.poll_silent_shard() {
+            self.router.rotate_route(shard, now);
+        }
         while let Some((shard, request)) = self.sessions.poll_request() {
             self.router.send_to_shard(shard, &ClientRequest::Session { shard, request }, now);
         }

@@ -16,6 +16,8 @@ use super::link::{Link, LinkHealth, LinkState};
 
 const BUSY_TICK_INTERVAL: Duration = Duration::from_millis(25);
 const IDLE_TICK_INTERVAL: Duration = Duration::from_millis(125);
+const MAX_SPARE_GATEWAY_COUNT: usize = 3;
+const SPARE_GATEWAY_INTERVAL: Duration = Duration::from_secs(1);
 const NODE_LIST_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const NODE_LIST_REFRESH_INTERVAL: Duration = Duration::from_secs(30);
 
@@ -72,6 +74,8 @@ struct Route {
     link_index: Option<usize>,
     leader: Option<WorkerId>,
     term: u64,
+    /// Selects the gateway, together with the shard id.
+    rotation_count: usize,
 }
 
 pub(super) struct Router {
@@ -86,6 +90,9 @@ pub(super) struct Router {
     routes: HashMap<ShardId, Route>,
     tick_time: Timestamp,
     node_list_time: Timestamp,
+    /// The gateways that silent shards have added to `gateway_count`, and when the next may be added.
+    spare_gateway_count: usize,
+    spare_gateway_time: Timestamp,
     pub actions: VecDeque<LinkAction>,
     /// Shards whose leader or connection has changed.
     pub changed_shards: VecDeque<ShardId>,
@@ -103,6 +110,8 @@ impl Router {
             routes: HashMap::default(),
             tick_time: now + BUSY_TICK_INTERVAL,
             node_list_time: Timestamp::ZERO,
+            spare_gateway_count: 0,
+            spare_gateway_time: Timestamp::ZERO,
             actions: VecDeque::new(),
             changed_shards: VecDeque::new(),
         };
@@ -189,6 +198,18 @@ impl Router {
         self.changed_shards.push_back(shard);
     }
 
+    /// Moves a silent shard to the next gateway. Its sessions resume by themselves when it answers.
+    pub fn rotate_route(&mut self, shard: ShardId, now: Timestamp) {
+        let route = self.routes.entry(shard).or_default();
+        (route.leader, route.rotation_count) = (None, route.rotation_count + 1);
+        self.update_route(shard);
+        // All the present gateways may be on the wrong side of a partition.
+        if now >= self.spare_gateway_time && self.spare_gateway_count < MAX_SPARE_GATEWAY_COUNT {
+            self.spare_gateway_time = now + SPARE_GATEWAY_INTERVAL;
+            self.spare_gateway_count += 1;
+        }
+    }
+
     pub fn handle_node_list(&mut self, nodes: Vec<NodeEndpoint>, now: Timestamp) {
         self.node_list_time = now + NODE_LIST_REFRESH_INTERVAL;
         let previous_links = std::mem::take(&mut self.worker_links);
@@ -253,7 +274,7 @@ impl Router {
         };
         let active_links = self.active_links.iter().map(|&index| &self.links[index]);
         let usable_count = active_links.filter(is_usable).filter(|link| self.is_preferred_gateway(link)).count();
-        for _ in usable_count..self.options.gateway_count.max(1) {
+        for _ in usable_count..self.options.gateway_count.max(1) + self.spare_gateway_count {
             let is_active = |address: &str| self.active_links.iter().any(|&index| self.links[index].address == address);
             let is_candidate =
                 |&index: &usize| self.links[index].can_connect(now) && !is_active(&self.links[index].address);
@@ -291,7 +312,10 @@ impl Router {
     }
 
     fn choose_link(&self, shard: ShardId, route: &Route) -> Option<usize> {
-        route.leader.and_then(|leader| self.find_healthy_link(leader)).or_else(|| self.choose_gateway(shard.0 as usize))
+        route
+            .leader
+            .and_then(|leader| self.find_healthy_link(leader))
+            .or_else(|| self.choose_gateway(shard.0 as usize + route.rotation_count))
     }
 
     /// Returns whether the shard now uses another connection.

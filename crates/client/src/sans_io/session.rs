@@ -40,7 +40,7 @@ impl Default for SessionOptions {
             probe_delay: Duration::from_millis(300),
             retry_interval: Duration::from_millis(100),
             resume_delay: Duration::from_millis(600),
-            max_resume_delay: Duration::from_secs(10),
+            max_resume_delay: Duration::from_secs(20),
             reorder_delay: Duration::from_millis(20),
             confirmation_delay: Duration::from_secs(3),
             keepalive_interval: SESSION_IDLE_TIMEOUT / 100,
@@ -362,8 +362,12 @@ impl<T> SessionState<T> {
 
     fn deliver_event(&mut self, event: Event, context: &mut SessionContext<T>) {
         self.received_event = event.index;
-        self.resume_delay = context.options.resume_delay;
-        if self.unconfirmed_bytes <= MAX_UNCONFIRMED_BYTES {
+        let admitted_sequence = self.position.unwrap_or_default().admitted_sequence;
+        // Other events must not postpone the `Resume` that would reveal a lost command.
+        let is_progress = self.last_sequence <= admitted_sequence
+            || matches!(event.kind, EventKind::Reply { sequence, .. } if sequence > admitted_sequence);
+        if is_progress && self.unconfirmed_bytes <= MAX_UNCONFIRMED_BYTES {
+            self.resume_delay = context.options.resume_delay;
             self.timer.deadline = Timestamp::MAX;
         }
         if let EventKind::Reply { sequence, .. } = event.kind {

@@ -91,13 +91,20 @@ pub struct SessionTable<T> {
     sessions: HashMap<VatId, Box<SessionState<T>>>,
     shards: HashMap<ShardId, ShardWaiters>,
     timers: TimerQueue<TimerKey>,
+    silent_shards: BTreeSet<ShardId>,
 }
 
 impl<T> SessionTable<T> {
     pub fn new(options: SessionOptions) -> Self {
         let context =
             SessionContext { options, requests: VecDeque::new(), events: VecDeque::new(), last_request_id: 0 };
-        Self { context, sessions: HashMap::default(), shards: HashMap::default(), timers: TimerQueue::new() }
+        Self {
+            context,
+            sessions: HashMap::default(),
+            shards: HashMap::default(),
+            timers: TimerQueue::new(),
+            silent_shards: BTreeSet::new(),
+        }
     }
 
     pub fn get_session(&self, session: VatId) -> Option<&SessionState<T>> {
@@ -256,6 +263,12 @@ impl<T> SessionTable<T> {
         self.context.requests.pop_front()
     }
 
+    /// Returns a shard that left a probe unanswered. Its next probe should take another connection, since a worker can
+    /// answer its clients while it is cut off from the other nodes.
+    pub fn poll_silent_shard(&mut self) -> Option<ShardId> {
+        self.silent_shards.pop_first()
+    }
+
     pub fn poll_event(&mut self) -> Option<SessionEvent<T>> {
         self.context.events.pop_front()
     }
@@ -353,6 +366,9 @@ impl<T> SessionTable<T> {
         let handshake_count = if waiters.unanswered_probe_count == 0 { usize::MAX } else { 1 };
         self.context.requests.extend(waiters.list_handshakes().take(handshake_count).map(|request| (shard, request)));
         waiters.unanswered_probe_count = waiters.unanswered_probe_count.saturating_add(1);
+        if waiters.unanswered_probe_count > 1 {
+            self.silent_shards.insert(shard);
+        }
         waiters.probe_delay = (waiters.probe_delay * 2).min(options.max_resume_delay);
         waiters.timer.deadline = now + options.retry_interval;
         self.timers.schedule_timer(TimerKey::Shard(shard), &mut waiters.timer);

@@ -1,0 +1,189 @@
+//! Tests of the sans-IO client. All durations are virtual time.
+
+mod model;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use kenvat_client::ClientError;
+use kenvat_client::protocol::VatId;
+use kenvat_client::protocol::session::{EventKind, SessionCredential, SessionKey};
+use kenvat_client::sans_io::{RoutingOptions, SessionEvent};
+use model::{Model, NODE_COUNT, create_call};
+
+/// Returns a model whose client has made a call and learned the cluster's nodes.
+fn start_model(options: RoutingOptions) -> (Model, VatId) {
+    let mut model = Model::new(options, 1);
+    let session = model.open_sessions(1)[0];
+    model.run_for_ms(100);
+    complete_call(&mut model, session, 0);
+    model.run_for_ms(100);
+    (model, session)
+}
+
+fn complete_call(model: &mut Model, session: VatId, number: u64) -> Duration {
+    model.submit_call(session, number);
+    wait_for_reply(model, number)
+}
+
+fn wait_for_reply(model: &mut Model, number: u64) -> Duration {
+    model.run_until(
+        |model| matches!(model.client_events.last(), Some(SessionEvent::Reply { tag, .. }) if *tag == number),
+    )
+}
+
+fn create_gateway_options() -> RoutingOptions {
+    RoutingOptions { max_direct_worker_count: 0, ..RoutingOptions::default() }
+}
+
+/// Client retries must neither run a call twice nor report a success as a failure.
+#[test]
+fn each_call_runs_once_and_in_order_through_loss_and_failover() {
+    const CALL_COUNT: u64 = 60;
+    for seed in 0..200 {
+        let mut model = Model::new(RoutingOptions::default(), seed);
+        model.fault_probability = 0.1;
+        let sessions = model.open_sessions(3);
+        for number in 0..CALL_COUNT {
+            sessions.iter().for_each(|&session| model.submit_call(session, number));
+            model.run_for_ms((seed + number) % 40);
+            if number % 20 == 7 {
+                model.elect_leader(1 + number as u32 % NODE_COUNT, seed % 2 == 0);
+            }
+        }
+        model.run_until(|model| model.client_events.len() == 3 * CALL_COUNT as usize);
+        model.run_for_ms(1_000);
+
+        assert_eq!(model.client_events.len(), 3 * CALL_COUNT as usize, "seed {seed}");
+        let is_own_reply = |event: &_| matches!(event, SessionEvent::<u64>::Reply { tag, event } if event.payload[..] == tag.to_le_bytes());
+        assert!(model.client_events.iter().all(is_own_reply), "seed {seed}");
+        let expected_payloads = Vec::from_iter((0..CALL_COUNT).map(|number| number.to_le_bytes().to_vec()));
+        assert!(model.sessions.values().all(|session| session.executed == expected_payloads), "seed {seed}");
+    }
+}
+
+#[test]
+fn connects_to_the_leader_only_in_a_small_cluster() {
+    let (mut model, session) = start_model(RoutingOptions::default());
+    complete_call(&mut model, session, 1);
+    assert_eq!(model.request_nodes.last(), model.leader.as_ref());
+
+    let (mut model, session) = start_model(create_gateway_options());
+    let expected_links = model.links.clone();
+    for node in 1..=NODE_COUNT {
+        model.elect_leader(node, true);
+        complete_call(&mut model, session, node.into());
+    }
+    assert_eq!(model.links, expected_links);
+}
+
+#[test]
+fn reaches_the_successor_of_a_paused_leader_without_being_told() {
+    let (mut model, session) = start_model(RoutingOptions::default());
+    model.paused_nodes.extend(model.leader.take());
+    model.submit_call(session, 1);
+    model.run_for_ms(400);
+    model.elect_leader(3, false);
+    assert!(wait_for_reply(&mut model, 1) < Duration::from_millis(300));
+}
+
+#[test]
+fn resends_at_once_when_a_new_leader_is_announced() {
+    let (mut model, session) = start_model(RoutingOptions::default());
+    model.leader = None;
+    model.submit_call(session, 1);
+    model.run_for_ms(30);
+    model.elect_leader(3, true);
+    assert!(wait_for_reply(&mut model, 1) < Duration::from_millis(10));
+}
+
+#[test]
+fn leaves_gateways_that_answer_pings_but_are_cut_off() {
+    let (mut model, session) = start_model(create_gateway_options());
+    model.isolated_nodes.extend(model.request_nodes.last());
+    model.leader = Some(1);
+    assert!(complete_call(&mut model, session, 1) < Duration::from_secs(1));
+
+    let (mut model, session) = start_model(create_gateway_options());
+    model.isolated_nodes.extend(model.links.values());
+    model.leader = (1..=NODE_COUNT).find(|node| !model.isolated_nodes.contains(node));
+    assert!(complete_call(&mut model, session, 1) < Duration::from_secs(5));
+}
+
+#[test]
+fn only_one_session_probes_an_unavailable_shard() {
+    const SESSION_COUNT: usize = 1_000;
+    let mut model = Model::new(RoutingOptions::default(), 1);
+    let sessions = model.open_sessions(SESSION_COUNT);
+    model.leader = None;
+    sessions.iter().for_each(|&session| model.submit_call(session, 0));
+    model.run_for_ms(20_000);
+    model.request_nodes.clear();
+    model.run_for_ms(10_000);
+    assert!(model.request_nodes.len() < SESSION_COUNT / 5, "{} requests", model.request_nodes.len());
+
+    model.elect_leader(NODE_COUNT, false);
+    assert!(model.run_until(|model| model.client_events.len() == SESSION_COUNT) < Duration::from_millis(300));
+}
+
+#[test]
+fn idle_session_confirms_its_last_reply_and_then_sends_nothing() {
+    let (mut model, session) = start_model(RoutingOptions::default());
+    assert_eq!(model.sessions[&session].confirmed_event, 0);
+    model.run_until(|model| model.sessions[&session].confirmed_event == 1);
+    model.request_nodes.clear();
+    model.run_for_ms(60_000);
+    assert_eq!(model.request_nodes, [0; 0]);
+}
+
+#[test]
+fn steady_events_do_not_hide_a_lost_command() {
+    let (mut model, session) = start_model(RoutingOptions::default());
+    let leader = model.leader.take();
+    model.submit_call(session, 1);
+    model.run_for_ms(5);
+    model.leader = leader;
+    for _ in 0..40 {
+        model.add_event(session, EventKind::Message { object_id: 1, method: "notify".into() }, Bytes::new());
+        model.run_for_ms(50);
+    }
+    assert_eq!(model.sessions[&session].executed.len(), 2);
+}
+
+#[test]
+fn numbered_command_runs_once_across_a_client_crash() {
+    let (mut model, session) = start_model(RoutingOptions::default());
+    let credential = model.get_state(session).credential();
+    for _ in 0..2 {
+        model.client.sessions_mut().submit_numbered_command(session, 2, create_call(7), model.now).unwrap();
+        model.run_for_ms(10_000);
+        model.restart_client();
+        model.client.sessions_mut().restore_session(credential, model.now);
+        model.run_until(|model| model.get_state(session).is_synchronized());
+        let kinds = Vec::from_iter(model.get_state(session).inbox().iter().map(|event| &event.kind));
+        assert_eq!(kinds, [&EventKind::Reply { sequence: 2, status: 0 }]);
+    }
+    model.client.sessions_mut().confirm_events(session, 2, model.now);
+    complete_call(&mut model, session, 8);
+    assert_eq!((model.sessions[&session].executed.len(), model.sessions[&session].confirmed_event), (3, 2));
+}
+
+#[test]
+fn wrong_key_gets_no_event_that_was_directed_to_the_same_connection() {
+    let (mut model, session) = start_model(RoutingOptions::default());
+    model.client.sessions_mut().remove_session(session);
+    model.client.sessions_mut().restore_session(SessionCredential { session, key: SessionKey([0; 16]) }, model.now);
+    model.add_event(session, EventKind::Message { object_id: 1, method: "notify".into() }, Bytes::new());
+    model.run_until(|model| model.get_state(session).end_reason().is_some());
+    assert!(model.get_state(session).inbox().is_empty() && model.get_state(session).position().is_none());
+}
+
+#[test]
+fn end_of_a_session_makes_sent_calls_unknown_and_refuses_new_ones() {
+    let (mut model, session) = start_model(RoutingOptions::default());
+    model.client.sessions_mut().close_session(session, model.now);
+    model.submit_call(session, 1);
+    model.run_until(|model| matches!(model.client_events.last(), Some(SessionEvent::Unanswered { tag: 1, .. })));
+    let result = model.client.sessions_mut().submit_command(session, create_call(2), Some(2), model.now);
+    assert!(matches!(result, Err(ClientError::SessionEnded { .. })));
+}
