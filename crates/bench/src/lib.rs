@@ -1,6 +1,6 @@
 //! Load generation, fault injection and outcome checking for kenvat clusters. See `docs/benchmark.md`.
 //!
-//! A run has one or more processes, each with a supervising thread (`run`) and some generator threads (`generator`).
+//! A run has one or more processes, each with a supervising thread (`supervisor`) and some generator threads (`generator`).
 //! Every generator has its own client and its own share of the vats, so generators exchange nothing under load.
 
 mod contracts;
@@ -13,6 +13,7 @@ mod measure;
 mod options;
 mod progress;
 mod run;
+mod supervisor;
 mod workloads;
 
 pub use measure::report::Report;

@@ -1,10 +1,9 @@
-//! The supervising thread of a run: starts the cluster and the generators, observes the load, and merges the results.
+//! One run of a workload: its cluster, and the state that its threads share.
 
-use std::convert::Infallible;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
 use kenvat_client::{Client, ClientOptions, Profile, Token};
 use kenvat_local_cluster::{LocalCluster, LocalClusterOptions};
@@ -12,27 +11,18 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::{Barrier, SetOnce, oneshot};
+use tokio::sync::{Barrier, SetOnce};
 
 use crate::deployment::{Deployment, Store, poll_until};
-use crate::faults::{FaultInjector, FaultPlan, RECOVERY_PERIOD_US};
+use crate::faults::FaultPlan;
 use crate::generator::Generator;
-use crate::load::{RunClock, SECOND_US, get_unix_time_us};
+use crate::load::RunClock;
 use crate::market::{History, MarketLayout};
-use crate::measure::observer::Observer;
-use crate::measure::report::{Observations, Report};
-use crate::measure::stalls::StallProbes;
+use crate::measure::report::Report;
 use crate::measure::{AffectedShards, Measurements, Recorder};
 use crate::options::{LoadOptions, RunOptions, Target};
 use crate::progress::Progress;
-
-/// Marks a deployment whose set-up has finished.
-const COMPLETE_KEY: &str = "complete";
-/// The time for all processes to learn the start time.
-const START_DELAY_US: u64 = SECOND_US;
-const MAX_DEFAULT_THREAD_COUNT: usize = 8;
-/// Limits the status requests per second in a run without external faults.
-const WORKERS_PER_SAMPLE_SECOND: usize = 100;
+use crate::supervisor::Supervisor;
 
 pub trait Workload: Send + Sync + 'static {
     /// Describes what the set-up creates. Only a run with the same description can reuse it.
@@ -108,6 +98,11 @@ impl Run {
             Ok((values.len() == count).then(|| std::mem::take(&mut values)))
         })
         .await
+    }
+
+    /// Makes [`Self::gather_values`] fail in the other processes, which would otherwise wait for this one.
+    pub async fn report_failure(&self, store: &Store, error: &anyhow::Error) -> Result<()> {
+        store.put_value(&self.get_run_key("failure"), &format!("{error:#}")).await
     }
 
     fn get_run_key(&self, name: &str) -> String {
@@ -203,208 +198,4 @@ async fn wait_for_crash(local_cluster: Option<Arc<LocalCluster>>) -> anyhow::Err
         tokio::time::sleep(Duration::from_millis(250)).await;
     }
     std::future::pending().await
-}
-
-/// Runs a generator on a thread of its own, until it ends or the returned future is dropped.
-fn spawn_generator<W: Workload>(
-    workload: Arc<W>,
-    run: Arc<Run>,
-    thread_index: usize,
-) -> Result<impl Future<Output = Result<Measurements>>> {
-    let (mut sender, receiver) = oneshot::channel();
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let run_thread = async move || {
-        let run_generator = async {
-            let generator = Generator::connect(run, thread_index).await?;
-            let measurements = workload.run_generator(&generator).await?;
-            generator.close_sessions().await?;
-            Ok(measurements)
-        };
-        tokio::select! {
-            result = run_generator => drop(sender.send(result)),
-            () = sender.closed() => {}
-        }
-    };
-    std::thread::Builder::new()
-        .name(format!("generator-{thread_index}"))
-        .spawn(move || runtime.block_on(run_thread()))?;
-    Ok(async move { receiver.await.map_err(|_| anyhow!("generator thread {thread_index} panicked"))? })
-}
-
-struct Supervisor {
-    run: Arc<Run>,
-    store: Store,
-    observer: Observer,
-    probes: StallProbes,
-    injector: FaultInjector,
-    start_time: Instant,
-}
-
-impl Supervisor {
-    async fn connect(
-        workload: &impl Workload,
-        profile: Profile,
-        local_cluster: Option<Arc<LocalCluster>>,
-        options: RunOptions,
-        history: Option<History>,
-        plan: FaultPlan,
-    ) -> Result<Self> {
-        let start_time = Instant::now();
-        let admin_token = profile.token.context("the profile has no token")?;
-        let client = connect_client(&profile).await?;
-        let (name, is_first) = (options.deployment.as_deref().unwrap_or_default(), options.process_index == 0);
-        let (deployment, is_created) =
-            Deployment::open(&client, admin_token, name, &workload.describe_deployment(), is_first).await?;
-        let store = deployment.open_main_store(&client).await?;
-        let is_reused = store.find_value::<()>(COMPLETE_KEY).await?.is_some();
-        ensure!(
-            is_reused || is_created || !is_first,
-            "the set-up of deployment {name} never finished; choose another name"
-        );
-        let observer = Observer::new(client.clone(), admin_token).await?;
-
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        let spare_core_count = if local_cluster.is_some() { core_count / 8 } else { core_count };
-        let thread_count = options.threads.unwrap_or(spare_core_count.clamp(1, MAX_DEFAULT_THREAD_COUNT));
-        let has_faults = options.has_faults() || !plan.is_empty();
-        let run = Arc::new(Run {
-            profile,
-            admin_token,
-            local_cluster: local_cluster.as_ref().map(Arc::downgrade).unwrap_or_default(),
-            worker_count: observer.view().list_workers().len(),
-            thread_count,
-            is_reused,
-            progress: Progress::new(thread_count),
-            history,
-            affected_shards: has_faults.then(|| AffectedShards::new(deployment.shard_count)),
-            market_layout: SetOnce::new(),
-            barrier: Barrier::new(thread_count + 1),
-            clock: SetOnce::new(),
-            own_unfinished_count: Mutex::new(0),
-            total_unfinished_count: SetOnce::new(),
-            deployment,
-            options,
-        });
-        let probes = StallProbes::open(&run, &client).await?;
-        Ok(Self { injector: FaultInjector::new(run.clone(), plan), run, store, observer, probes, start_time })
-    }
-
-    async fn run_generators(&self, workload: Arc<impl Workload>) -> Result<Report> {
-        let run = &self.run;
-        let settings =
-            format!("{} threads, seed {}, {:?}", run.thread_count, run.options.seed, workload.get_load_options());
-        if let Some(other) =
-            self.gather_values("settings", settings.clone()).await?.iter().find(|&other| *other != settings)
-        {
-            bail!("this process has {settings}, but another has {other}");
-        }
-        let generators =
-            (0..run.thread_count).map(|thread_index| spawn_generator(workload.clone(), run.clone(), thread_index));
-        let generators = try_join_all(generators.collect::<Result<Vec<_>>>()?);
-        let (measurements, (observations, setup_s)) =
-            tokio::try_join!(generators, self.supervise_load(workload.get_load_options()))?;
-        run.history.as_ref().map_or(Ok(()), History::flush)?;
-        let merge_all = |parts: Vec<Measurements>| parts.into_iter().fold(Measurements::default(), Measurements::merge);
-        let measurements = merge_all(self.gather_values("measurements", merge_all(measurements)).await?);
-        Ok(Report::new(measurements, observations, setup_s))
-    }
-
-    /// Tells the other processes of a failure, so that they stop waiting, and closes this thread's sessions.
-    async fn leave_run(&self, error: Option<&anyhow::Error>) {
-        let leave = async {
-            if let Some(error) = error.filter(|_| self.run.options.process_count > 1) {
-                self.store.put_value(&self.run.get_run_key("failure"), &format!("{error:#}")).await?;
-            }
-            self.probes.close_sessions().await?;
-            anyhow::Ok(self.store.home.0.session().close().await?)
-        };
-        _ = tokio::time::timeout(Duration::from_secs(3), leave).await;
-    }
-
-    async fn gather_values<T: Serialize + DeserializeOwned>(&self, name: &str, value: T) -> Result<Vec<T>> {
-        let RunOptions { process_index, process_count, .. } = self.run.options;
-        self.run.gather_values(&self.store, name, process_index, process_count, value).await
-    }
-
-    /// Starts the load once all generators are set up, and releases them for their checks when the load and the faults
-    /// have ended. Also returns the seconds that the set-up took.
-    async fn supervise_load(&self, load_options: Option<&LoadOptions>) -> Result<(Observations, f64)> {
-        let run = &self.run;
-        run.barrier.wait().await;
-        let setup_s = self.start_time.elapsed().as_secs_f64();
-        self.injector.prepare_nodes().await?;
-        let start_delay_us = if run.options.process_count > 1 { START_DELAY_US } else { 0 };
-        let start_times = self.gather_values("start", get_unix_time_us() + start_delay_us).await?;
-        self.store.put_value(COMPLETE_KEY, &()).await?;
-        let warmup_us = load_options.map_or(0, |options| u64::from(options.warmup_s) * SECOND_US);
-        let clock = RunClock::new(start_times.into_iter().max().unwrap_or_default(), warmup_us);
-        _ = run.clock.set(clock);
-
-        let load_end = SetOnce::new();
-        let wait_for_load = async {
-            run.barrier.wait().await;
-            Ok(load_end.set(clock.get_time_us()))
-        };
-        let duration_us = load_options.map(|options| options.duration_s as u64 * SECOND_US);
-        let measure_usage = async { Ok(self.measure_usage(clock, duration_us, &load_end).await) };
-        let inject_faults = self.injector.inject_faults(&self.observer, clock, &load_end);
-        let mut observations = tokio::select! {
-            results = async { tokio::try_join!(measure_usage, inject_faults, wait_for_load) } => results?.0,
-            never = self.sample_periodically(clock) => match never {},
-            never = self.print_periodically(clock) => match never {},
-            never = self.probes.probe_shards(clock) => match never {},
-        };
-        let silences = self.probes.list_silences(clock.get_time_us());
-        let own_result = (self.injector.compute_max_stall_us(&silences), *run.own_unfinished_count.lock());
-        let results = self.gather_values("end", own_result).await?;
-        _ = run.total_unfinished_count.set(results.iter().map(|(_, unfinished_count)| unfinished_count).sum());
-        observations.max_stall_us =
-            run.affected_shards.as_ref().and(results.iter().map(|&(stall_us, _)| stall_us).max());
-        observations.faults = self.injector.list_faults();
-        Ok((observations, setup_s))
-    }
-
-    /// Measures the nodes from the end of the warm-up, for `duration_us` or else until `load_end`.
-    async fn measure_usage(&self, clock: RunClock, duration_us: Option<u64>, load_end: &SetOnce<u64>) -> Observations {
-        // Unlike the statuses, this includes all the time of processes that are killed.
-        let get_local_cpu_time = || self.run.local_cluster.upgrade().map(|cluster| cluster.get_cpu_time());
-        clock.sleep_until(clock.warmup_us).await;
-        let start_cpu_time = get_local_cpu_time();
-        self.observer.sample_workers(&self.injector.list_stopped_nodes()).await;
-        self.observer.take_usage();
-        let duration_us = match duration_us {
-            Some(duration_us) => duration_us,
-            None => *load_end.wait().await,
-        };
-        clock.sleep_until(clock.warmup_us + duration_us).await;
-        let local_cpu_time = get_local_cpu_time().zip(start_cpu_time).map(|(end, start)| end.saturating_sub(start));
-        self.observer.sample_workers(&self.injector.list_stopped_nodes()).await;
-        let usage = self.observer.take_usage();
-        let reported_cpu_us = usage.counters.get("process_cpu_microseconds_total").copied().unwrap_or_default();
-        let cpu_s = local_cpu_time.unwrap_or(Duration::from_micros(reported_cpu_us)).as_secs_f64();
-        Observations { duration_us, usage, cpu_s, max_stall_us: None, faults: Vec::new() }
-    }
-
-    /// Keeps the usage current across restarts and leader changes, and notices external faults.
-    async fn sample_periodically(&self, clock: RunClock) -> Infallible {
-        let external_fault_shards = self.run.affected_shards.as_ref().filter(|_| self.run.options.external_faults);
-        let interval_s =
-            if external_fault_shards.is_some() { 1 } else { self.run.worker_count.div_ceil(WORKERS_PER_SAMPLE_SECOND) };
-        loop {
-            tokio::time::sleep(Duration::from_secs(interval_s as u64)).await;
-            for shard in self.observer.sample_workers(&self.injector.list_stopped_nodes()).await {
-                external_fault_shards
-                    .inspect(|shards| shards.mark_shard(shard, clock.get_time_us() + RECOVERY_PERIOD_US));
-            }
-        }
-    }
-
-    async fn print_periodically(&self, clock: RunClock) -> Infallible {
-        let mut time_us = 0;
-        loop {
-            time_us += SECOND_US;
-            tokio::time::sleep(clock.get_delay(time_us)).await;
-            self.run.progress.print_outcomes((time_us as i64 - clock.warmup_us as i64) / SECOND_US as i64);
-        }
-    }
 }

@@ -18,3 +18,8 @@ pub use kenvat_interface as interface;
 pub use kenvat_protocol::{self as protocol, Status, Token};
 pub use profile::{Profile, ProfileError};
 pub use typed::OwnObject;
+
+/// Compiles the examples of the manual.
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/rust-client.md")]
+struct ManualExamples;

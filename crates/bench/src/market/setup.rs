@@ -198,7 +198,7 @@ async fn open_purses(trader: &Trader, mut entries: Vec<(u32, &Purse, Amount)>) -
     .await
 }
 
-/// Returns the issuer's contract and its treasury.
+/// Creates an issuer and publishes its ledger. Returns the issuer's contract and its treasury.
 pub async fn create_issuer(home: &Home, issuer_index: u32, plan: IssuerPlan) -> Result<[Reference; 2]> {
     let issuer = Issuer(spawn_variant(home, kenvat_modules::CURRENCY_ISSUER, issuer_index).await?);
     let supply = match plan.kind {
@@ -206,9 +206,11 @@ pub async fn create_issuer(home: &Home, issuer_index: u32, plan: IssuerPlan) -> 
         IssuerKind::NonFungible => Supply::Items(ItemRange { first: 0, last: u64::MAX }),
     };
     let policy = plan.has_policy.then(|| issuer.0.clone());
-    let options = LedgerOptions { policy, ..LedgerOptions::new(format!("issuer {issuer_index}"), supply) };
+    let options = LedgerOptions { policy, ..LedgerOptions::new(format!("issuer-{issuer_index}"), supply) };
     let mint = retry_overloaded(|| home.create_ledger(&options)).await?.root;
     let treasury = retry_overloaded(|| issuer.set_mint(&mint)).await?;
+    let ledger = retry_overloaded(|| mint.get_ledger()).await?;
+    retry_overloaded(|| home.publish(&options.name, &ledger.0)).await?;
     Ok([issuer.0, treasury.0])
 }
 

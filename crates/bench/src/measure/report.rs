@@ -20,6 +20,7 @@ pub struct Observations {
     pub duration_us: u64,
     pub usage: Usage,
     pub cpu_s: f64,
+    pub generator_cpu_s: f64,
     /// `None` in a run without faults.
     pub max_stall_us: Option<u64>,
     pub faults: Vec<InjectedFault>,
@@ -55,6 +56,7 @@ pub struct Report {
     pub duration_s: f64,
     pub setup_s: f64,
     pub node_cpu_s: f64,
+    pub generator_cpu_s: f64,
     pub total_node_rss_bytes: u64,
     pub violations: Vec<String>,
     #[serde(flatten)]
@@ -74,7 +76,7 @@ pub fn compute_ratio(dividend: f64, divisor: f64) -> f64 {
 
 impl Report {
     pub(crate) fn new(mut measurements: Measurements, observations: Observations, setup_s: f64) -> Self {
-        let Observations { duration_us, usage, cpu_s, max_stall_us, faults } = observations;
+        let Observations { duration_us, usage, cpu_s, generator_cpu_s, max_stall_us, faults } = observations;
         let (duration_s, second_count) = (duration_us as f64 / 1e6, duration_us.div_ceil(SECOND_US) as usize);
         let timeline = &mut measurements.timeline;
         timeline.resize_with(timeline.len().max(second_count), Interval::default);
@@ -108,6 +110,7 @@ impl Report {
             duration_s,
             setup_s,
             node_cpu_s: cpu_s,
+            generator_cpu_s,
             total_node_rss_bytes: usage.max_resident_bytes.values().sum(),
             violations: measurements.violations,
             counts: measurements.counts,

@@ -43,7 +43,13 @@ impl Workload for Operations {
 
     async fn run_generator(&self, generator: &Generator) -> Result<Measurements> {
         generator.wait_for_start().await;
-        let suite = Suite { options: self, generator, home: &generator.store.home, measurements: RefCell::default() };
+        let suite = Suite {
+            options: self,
+            generator,
+            home: &generator.store.home,
+            issuer_count: Cell::new(0),
+            measurements: RefCell::default(),
+        };
         rights::time_transfers(&suite).await?;
         rights::time_items(&suite).await?;
         rights::time_offers(&suite).await?;
@@ -60,6 +66,7 @@ struct Suite<'a> {
     options: &'a Operations,
     generator: &'a Generator,
     home: &'a Home,
+    issuer_count: Cell<u32>,
     measurements: RefCell<Measurements>,
 }
 

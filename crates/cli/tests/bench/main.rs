@@ -1,0 +1,179 @@
+//! Runs every benchmark, briefly, on real processes.
+
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+use kenvat_client::Client;
+use kenvat_client::interface::Amount;
+use kenvat_client::objects::{Administration, Home};
+use kenvat_local_cluster::{LocalCluster, LocalClusterOptions};
+use serde_json::{Value, json};
+
+const BINARY: &str = env!("CARGO_BIN_EXE_kenvat");
+const SMALL_NODES: &str = "--workers-per-node 1 --shards-per-worker 2";
+const SAMPLE_TRACE: &str = include_str!("../../../bench/samples/trace.jsonl");
+
+fn start_command(directory: &Path, arguments: &str) -> Child {
+    let mut command = Command::new(BINARY);
+    command.args(arguments.split_whitespace()).arg("--json").current_dir(directory);
+    command.env_remove("KENVAT_PROFILE").env_remove("KENVAT_TOKEN");
+    command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
+}
+
+/// Returns the report of a run that must have no violation and nothing unfinished.
+fn read_report(process: Child) -> Value {
+    let output = process.wait_with_output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&[output.stdout, output.stderr].concat()));
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert!(report["violation_count"] == 0 && report["unfinished_count"] == 0, "{report}");
+    report
+}
+
+fn run_benchmark(arguments: &str) -> Value {
+    read_report(start_command(&std::env::temp_dir(), &format!("bench {arguments} {SMALL_NODES}")))
+}
+
+fn start_cluster() -> LocalCluster {
+    let options = LocalClusterOptions::new(BINARY, 3);
+    LocalCluster::start(LocalClusterOptions { workers_per_node: Some(1), shards_per_worker: Some(2), ..options })
+        .unwrap()
+}
+
+fn start_remote_benchmark(cluster: &LocalCluster, arguments: &str) -> Child {
+    cluster.admin_profile().save(&cluster.directory().join("bench.toml")).unwrap();
+    let address = cluster.addresses()[0];
+    start_command(cluster.directory(), &format!("bench {arguments} --profile bench.toml --cluster {address}"))
+}
+
+#[test]
+fn demo_accounts_for_every_unit_through_a_kill() {
+    let report = read_report(start_command(&std::env::temp_dir(), "demo"));
+    assert!(report["settled_count"].as_u64() > Some(0) && report["refunded_count"].as_u64() > Some(0), "{report}");
+    assert_eq!((&report["checked_purse_count"], &report["faults"][0]["action"]), (&json!(3_700), &json!("kill")));
+}
+
+#[test]
+fn swaps_survive_every_action_and_target() {
+    let directory = tempfile::tempdir().unwrap();
+    // Only node 3 loses data, so the promises hold however slowly it recovers.
+    let faults = json!([
+        {"at_s": 0.5, "action": "kill", "target": {"leader_of_issuer": 0}, "duration_s": 0.5},
+        {"at_s": 1.5, "action": "slow_disk", "target": "previous", "duration_s": 0.5},
+        {"at_s": 2.5, "action": "pause", "target": {"leader_of_agent": 0}, "duration_s": 0.8},
+        {"at_s": 3.5, "action": "partition", "target": {"follower_of_issuer": 0}, "duration_s": 0.8, "one_way": true},
+        {"at_s": 4.5, "action": "partition", "target": {"random_nodes": 2}, "duration_s": 0.8},
+        {"at_s": 5.5, "action": "rollback", "target": {"node": 3}, "duration_s": 0.2},
+        {"at_s": 6.5, "action": "wipe", "target": {"node": 3}, "duration_s": 0.2},
+        {"at_s": 7.5, "action": "kill", "target": "all", "duration_s": 0.2},
+    ]);
+    std::fs::write(directory.path().join("faults.json"), faults.to_string()).unwrap();
+    let arguments = "bench swap --local-nodes 4 --scale 0.001 --rate 200 --duration-s 9 --faults faults.json";
+    let report = read_report(start_command(directory.path(), &format!("{arguments} {SMALL_NODES}")));
+    let counts = ["settled_count", "refunded_count", "rejected_count"].map(|field| report[field].as_u64().unwrap());
+    assert_eq!(counts.iter().sum::<u64>(), 1_800);
+    let faults = report["faults"].as_array().unwrap();
+    assert!(faults.len() == 8 && faults[0]["nodes"] == faults[1]["nodes"] && faults[7]["nodes"] == json!([0, 1, 2, 3]));
+    assert!(report["max_stall_ms"].is_number() && report["unaffected_p99_ms"].is_number());
+}
+
+#[test]
+fn replay_writes_each_result_and_then_each_purse() {
+    let directory = tempfile::tempdir().unwrap();
+    let many_items = Vec::from_iter((0..5_000).map(|number| u64::MAX - 2 * number).rev());
+    let create_swap = |left_amount: u64, right_delay_us: Option<u64>, cancel_after_us: Option<u64>, timeout_us: u64| {
+        json!({"type": "swap", "at_us": 990_000, "agent": 0, "left": {"trader": 0, "issuer": 0, "amount": left_amount},
+            "right": {"trader": 1, "issuer": 1, "amount": [u64::MAX]},
+            "right_delay_us": right_delay_us, "cancel_after_us": cancel_after_us, "timeout_us": timeout_us})
+    };
+    let mut trace = SAMPLE_TRACE.replace("[7,8]", &json!([&[7], &many_items[..]].concat()).to_string());
+    for swap in [create_swap(1, None, Some(0), 600_000_000), create_swap(501, Some(0), None, 200_000)] {
+        trace += &format!("{swap}\n");
+    }
+    std::fs::write(directory.path().join("trace.jsonl"), trace).unwrap();
+    let arguments = format!("bench replay trace.jsonl --local-nodes 3 --history history.jsonl {SMALL_NODES}");
+    read_report(start_command(directory.path(), &arguments));
+
+    let history = std::fs::read_to_string(directory.path().join("history.jsonl")).unwrap();
+    let lines = Vec::from_iter(history.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()));
+    let select_fields = |lines: &[Value], fields: [&str; 3]| {
+        let mut rows = Vec::from_iter(lines.iter().map(|line| fields.map(|field| line[field].clone())));
+        rows.sort_by_key(|row| (row[0].as_u64(), row[1].to_string()));
+        json!(rows)
+    };
+    let expected_results = json!([
+        [8, "left", "paid"],
+        [8, "right", "paid"],
+        [9, null, "ok"],
+        [10, null, "ok"],
+        [11, "left", "refunded"],
+        [12, "left", "rejected"],
+        [12, "right", "refunded"],
+    ]);
+    assert_eq!(select_fields(&lines[..7], ["line", "side", "outcome"]), expected_results);
+    let expected_purses = json!([[0, 0, 375], [0, 1, [7]], [1, 0, 125], [1, 1, many_items]]);
+    assert_eq!(select_fields(&lines[7..], ["trader", "issuer", "amount"]), expected_purses);
+}
+
+#[test]
+fn processes_share_a_deployment_and_a_later_run_reuses_it() {
+    let cluster = start_cluster();
+    let arguments = "swap --scale 0.006 --rate 300 --duration-s 2 --deployment shared";
+    let start_process = |index| {
+        let flags = format!("--threads 1 --process-count 2 --process-index {index} --run-name first --external-faults");
+        start_remote_benchmark(&cluster, &format!("{arguments} {flags}"))
+    };
+    let [first_report, second_report] = [1, 0].map(start_process).map(read_report);
+    assert_eq!(first_report["timeline"], second_report["timeline"]);
+    let later_report = read_report(start_remote_benchmark(&cluster, &format!("{arguments} --threads 3 --seed 2")));
+    for report in [first_report, later_report] {
+        assert!(report["checked_purse_count"] == 120_000 && report["audited_ledger_count"] == 60, "{report}");
+    }
+}
+
+#[tokio::test]
+async fn transfer_that_no_generator_made_is_a_violation() -> anyhow::Result<()> {
+    let cluster = start_cluster();
+    let mut process =
+        start_remote_benchmark(&cluster, "hot-mint --purses 40 --rate 50 --duration-s 15 --deployment audit");
+    let mut progress = std::io::BufRead::lines(std::io::BufReader::new(process.stderr.take().unwrap()));
+    assert!(progress.any(|line| line.unwrap().contains("settled")), "the load never started");
+
+    let profile = cluster.admin_profile();
+    let client = Client::connect(&profile).await?;
+    let administration = Administration(client.open_session(&profile.token.unwrap()).await?.root());
+    let account = administration.find_account("bench-audit-traders-0").await?.unwrap().account;
+    let home = Home(client.open_session(&administration.replace_token(account).await?).await?.root());
+    let ledger = home.lookup("bench-audit-issuers-0/issuer-0").await?;
+    let purses = home.recover_purses(&ledger, None).await?.entries;
+    purses[0].transfer(&purses[1], &Amount::Units(1), None).await?;
+
+    let output = process.wait_with_output()?;
+    let report: Value = serde_json::from_slice(&output.stdout)?;
+    assert!(!output.status.success() && report["violation_count"] == 2, "{report}");
+    Ok(())
+}
+
+#[test]
+fn hot_mint_runs_with_a_policy() {
+    let report = run_benchmark("hot-mint --local-nodes 3 --purses 500 --policy --rate 500 --duration-s 1 --threads 1");
+    assert!(report["settled_count"] == 500 && report["checked_purse_count"] == 500, "{report}");
+}
+
+#[test]
+fn numbered_messages_survive_random_faults() {
+    let report =
+        run_benchmark("messages --local-nodes 4 --vats 40 --rate 500 --duration-s 8 --random-faults 4 --threads 2");
+    assert!(report["pair_count"] == 1_600 && report["message_count"].as_u64() > Some(0), "{report}");
+}
+
+#[test]
+fn backlog_drains_completely() {
+    assert_eq!(run_benchmark("backlog --local-nodes 5 --vats 20 --messages 20000")["backlog_message_count"], 20_000);
+}
+
+#[test]
+fn every_other_operation_gives_its_expected_result() {
+    let report =
+        run_benchmark("operations --local-nodes 3 --large-count 5000 --open-offers 3000 --cold-vats 10 --period-ms 1");
+    assert!(report["open_offer_count"] == 3_000 && report["restart_and_call_all_cold_vats_s"].is_number(), "{report}");
+}
