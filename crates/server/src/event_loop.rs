@@ -9,6 +9,7 @@ use anyhow::Result;
 use kenvat_node::Worker;
 use kenvat_protocol::status::{Metrics, add_metric};
 use kenvat_protocol::{Clock, Timestamp};
+use kenvat_sandbox::Engine;
 use tracing::info;
 
 use crate::mailbox::Input;
@@ -26,6 +27,8 @@ pub(crate) struct EventLoop {
     pub disk_threads: DiskThreads,
     pub pacer: Pacer,
     pub supervisor: Supervisor,
+    /// Only one worker reports the shared engine, so that a sum over workers is correct.
+    pub reported_engine: Option<Engine>,
     pub is_ready: Arc<AtomicBool>,
 }
 
@@ -107,6 +110,9 @@ impl EventLoop {
     fn publish_report(&mut self, statistics: &LoopStatistics) {
         let mut metrics = Metrics::new();
         collect_process_metrics(&mut metrics);
+        if let Some(engine) = &self.reported_engine {
+            engine.collect_metrics(&mut metrics);
+        }
         self.network.collect_metrics(&mut metrics);
         add_metric(&mut metrics, "loop_iterations_total", statistics.iteration_count);
         add_metric(&mut metrics, "loop_busy_microseconds_total", statistics.busy_time.as_micros() as u64);

@@ -154,11 +154,12 @@ impl Node {
         let pacer = Pacer::new(Duration::from_micros(self.config.loop_period_us.into()));
         let is_ready = worker_readiness[usize::from(id.index())].clone();
         let engine = self.engine.clone();
+        let reported_engine = (id.index() == 0).then(|| engine.clone());
         self.handle.supervisor.spawn_thread(&format!("worker-{}", id.index()), move || {
             let _span = error_span!("worker", %id).entered();
             // Each worker recovers its log on its own thread, in parallel with the others.
             let worker = Worker::new(worker_config, file_system, engine, read_clock())?;
-            EventLoop { worker, network, disk_threads, pacer, supervisor, is_ready }.run()
+            EventLoop { worker, network, disk_threads, pacer, supervisor, reported_engine, is_ready }.run()
         })
     }
 }

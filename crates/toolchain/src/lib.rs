@@ -1,10 +1,13 @@
 //! Finds, installs and runs the Rust toolchain that builds contracts.
 
+mod project;
+
 use std::env;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, bail, ensure};
+pub use project::build_project;
 
 pub const TARGET: &str = "wasm32-unknown-unknown";
 /// The version that builds the committed modules.

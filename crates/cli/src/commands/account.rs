@@ -1,6 +1,5 @@
 //! `kenvat account`: accounts, their tokens and their quotas.
 
-use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -29,7 +28,7 @@ enum Command {
     Rotate(TokenArguments),
     /// List all accounts
     List,
-    /// Show what an account uses, beside its quotas
+    /// Show what an account uses, and its quotas
     Usage {
         /// An account's name, for administrators [default: the token's own account]
         name: Option<String>,
@@ -117,13 +116,11 @@ async fn deliver_token(
 
 async fn print_usage(root: &Reference, name: Option<String>, output: Output) -> Result<()> {
     let report = call_method(root, "get_usage", Value::from_iter(name)).await?;
-    let columns = [&report["usage"], &report["quotas"]];
-    let resources: BTreeSet<&String> = columns.into_iter().filter_map(Value::as_object).flat_map(Map::keys).collect();
-    let rows = resources.into_iter().map(|resource| {
-        let [usage, quota] = columns.map(|column| format_scalar(&column[resource]));
-        [resource.clone(), usage, quota]
+    let tables = [("usage", ["RESOURCE", "USAGE"]), ("quotas", ["QUOTA", "LIMIT"])].map(|(key, header)| {
+        let entries = report[key].as_object().into_iter().flatten();
+        format_table(header, entries.map(|(name, value)| [name.clone(), format_scalar(value)]))
     });
-    output.print_result(&report, format_table(["RESOURCE", "USAGE", "QUOTA"], rows))
+    output.print_result(&report, tables.join("\n\n"))
 }
 
 fn parse_quota(text: &str) -> Result<(String, u64)> {

@@ -9,8 +9,9 @@ use serde_json::json;
 use crate::output::Output;
 
 /// Relative paths and contents, from `build.rs`.
-const SDK_FILES: &[(&str, &str)] = include!(concat!(env!("OUT_DIR"), "/sdk_files.rs"));
+const SDK_FILES: &[(&str, &[u8])] = include!(concat!(env!("OUT_DIR"), "/sdk_files.rs"));
 const MANIFEST_TEMPLATE: &str = include_str!("../../template/Cargo.toml.in");
+const STARTER_TEST: &str = include_str!("../../template/contract_test.rs");
 const STARTER_CONTRACT: &str = include_str!("../../../../examples/counter/src/lib.rs");
 
 #[derive(clap::Args)]
@@ -30,9 +31,10 @@ pub fn run(Arguments { directory }: Arguments, output: Output) -> Result<()> {
     let is_occupied = fs::read_dir(&directory).is_ok_and(|mut entries| entries.next().is_some());
     ensure!(!is_occupied, "directory {} is not empty", directory.display());
 
-    write_file(&directory.join("Cargo.toml"), &MANIFEST_TEMPLATE.replace("PACKAGE_NAME", &name))?;
+    write_file(&directory.join("Cargo.toml"), MANIFEST_TEMPLATE.replace("PACKAGE_NAME", &name))?;
     write_file(&directory.join(".gitignore"), "/target\n")?;
     write_file(&directory.join("src/lib.rs"), STARTER_CONTRACT)?;
+    write_file(&directory.join("tests/contract.rs"), STARTER_TEST)?;
     for (path, contents) in SDK_FILES {
         write_file(&directory.join("vendor/kenvat").join(path), contents)?;
     }
@@ -43,7 +45,7 @@ pub fn run(Arguments { directory }: Arguments, output: Output) -> Result<()> {
     output.print_result(&json!({ "name": name, "directory": directory }), text)
 }
 
-fn write_file(path: &Path, contents: &str) -> Result<()> {
+fn write_file(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
     let result = path.parent().map_or(Ok(()), fs::create_dir_all).and_then(|()| fs::write(path, contents));
     result.with_context(|| format!("cannot write {}", path.display()))
 }

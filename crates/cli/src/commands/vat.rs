@@ -9,7 +9,6 @@ use kenvat_client::objects::{Administration, Home};
 use serde_json::json;
 
 use super::build::load_module;
-use crate::call_arguments::CallArguments;
 use crate::connection::{Authority, ConnectionArguments};
 use crate::objects::{VatMethod, VatSelector, get_control_name, list_items};
 use crate::output::{Output, format_records};
@@ -36,8 +35,6 @@ enum Command {
         /// A project directory to build, or a .wasm file
         #[arg(default_value = ".")]
         source: PathBuf,
-        #[command(flatten)]
-        arguments: CallArguments,
     },
     /// Delete a vat and its heap for good
     Delete {
@@ -63,11 +60,11 @@ pub async fn run(Arguments { command, connection }: Arguments, output: Output) -
             let references = connection.run_in_session(Authority::Account, list).await?;
             return output.print_result(&references, format_records(["name", "vat"], &references));
         }
-        Command::Upgrade { vat, source, arguments } => {
+        Command::Upgrade { vat, source } => {
             let code = convert_bytes(&load_module(&source)?);
             let _progress = output.start_progress("Upgrading", None);
             let upgrade = async |root: &Reference| {
-                let options = json!({ "code": code, "arguments": arguments.resolve_references(root).await? });
+                let options = json!({ "code": code });
                 vat.call_method(root, &UPGRADE, vec![options]).await
             };
             connection.run_in_session(vat.authority(), upgrade).await?;

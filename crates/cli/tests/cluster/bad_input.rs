@@ -52,7 +52,7 @@ async fn malformed_frames_and_modules_harm_no_node() -> Result<()> {
 
     let wasi_module = wat::parse_str(r#"(module (import "wasi_snapshot_preview1" "fd_write" (func)))"#)?;
     for (module, expected_text) in [
-        (&b"not a module"[..], "magic"),
+        (&b"not a module"[..], "header of a binary core module"),
         (&COUNTER[..COUNTER.len() / 2], "end"),
         (&wasi_module, "wasi_snapshot_preview1"),
     ] {

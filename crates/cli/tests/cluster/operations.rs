@@ -75,8 +75,8 @@ async fn manages_accounts_quotas_and_vats() -> Result<()> {
     build("account rotate alice --output-profile new.toml").assert_prints("new.toml");
     build("call first add 1 --profile old.toml").assert_fails_with("token");
     build("account list").assert_prints("alice");
-    assert_eq!(build("account quotas alice vats=1").get_json()?["quotas"]["vats"], 1);
-    assert_eq!(build("account usage --profile new.toml").get_json()?["usage"]["vats"], 1);
+    assert_eq!(build("account quotas alice max_vats=1").get_json()?["quotas"]["max_vats"], 1);
+    assert_eq!(build("account usage --profile new.toml").get_json()?["usage"]["vat_count"], 1);
 
     let mut add = build("call first add 1 --profile new.toml");
     build(&format!("vat suspend {vat}")).assert_prints("suspended");
