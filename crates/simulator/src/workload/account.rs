@@ -19,7 +19,6 @@ struct CreatedAccount {
 #[value(crate = kenvat_interface, extensible)]
 struct CreatedVat {
     root: Handle,
-    control: Option<Handle>,
 }
 
 pub struct Account<'a> {
