@@ -1,5 +1,6 @@
 //! Samples every worker's status, for what clients cannot see and for the coverage counters.
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 
 use kenvat_protocol::status::{Metrics, ReplicaRole, ReplicaStatus, WorkerStatus, add_metric};
@@ -7,7 +8,7 @@ use kenvat_protocol::{HashMap, ShardId, WorkerId};
 
 use crate::cluster::Cluster;
 use crate::simulation::Simulation;
-use crate::violation::{Result, ensure};
+use crate::violation::{Result, Violation, ensure};
 
 /// A worker whose disk has no injected damage must keep these at zero.
 const DAMAGE_METRICS: [&str; 2] = ["storage_damage_reports_total", "replication_repairs_total"];
@@ -21,8 +22,9 @@ struct Monitor {
     metrics: HashMap<(WorkerId, Option<ShardId>), Metrics>,
 }
 
-/// Returns only with a violation.
-pub async fn monitor_workers(simulation: &Simulation) -> Result {
+/// Returns only with a violation. An unexplained alarm goes to `first_alarm` instead, so that the run continues and
+/// shows whether clients are affected.
+pub async fn monitor_workers(simulation: &Simulation, first_alarm: &OnceCell<Violation>) -> Result {
     let mut monitor = Monitor::default();
     loop {
         simulation.sleep(simulation.configuration.monitor_interval).await;
@@ -30,7 +32,11 @@ pub async fn monitor_workers(simulation: &Simulation) -> Result {
         let samples = cluster.iter_workers().map(|(node, worker)| (node.has_faulty_disk, worker.get_status()));
         for (has_faulty_disk, status) in samples.collect::<Vec<_>>() {
             status.replicas.iter().try_for_each(|replica| monitor.check_replica(status.worker, replica))?;
-            check_alarms(&status, has_faulty_disk)?;
+            if let Err(alarm) = check_alarms(&status, has_faulty_disk)
+                && first_alarm.set(alarm).is_ok()
+            {
+                tracing::warn!(?first_alarm);
+            }
             monitor.add_counters(status, &mut cluster.coverage);
         }
     }

@@ -1,6 +1,6 @@
 //! The phases of a run: formation, set-up, load under faults, recovery and the final checks.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -25,9 +25,14 @@ const EARLY_FAULT_DURATION: Duration = Duration::from_secs(3);
 pub async fn run_scenario(simulation: &Simulation) -> Result {
     let node_count = simulation.configuration.settings.initial_node_count as usize + MAX_ADDED_NODE_COUNT;
     let supervisors = run_concurrently((0..node_count).map(|node_index| supervise_node(simulation, node_index)));
-    let tasks =
-        [run_phases(simulation).boxed_local(), monitor_workers(simulation).boxed_local(), supervisors.boxed_local()];
-    select_all(tasks).await.0
+    let first_alarm = OnceCell::new();
+    let tasks = [
+        run_phases(simulation).boxed_local(),
+        monitor_workers(simulation, &first_alarm).boxed_local(),
+        supervisors.boxed_local(),
+    ];
+    select_all(tasks).await.0?;
+    first_alarm.into_inner().map_or(Ok(()), Err)
 }
 
 async fn run_phases(simulation: &Simulation) -> Result {

@@ -78,8 +78,7 @@ impl<'a> FaultInjector<'a> {
             }
             Ok(())
         };
-        run_concurrently((0..self.simulation.configuration.concurrent_fault_count).map(&inject_sequence))
-            .await?;
+        run_concurrently((0..self.simulation.configuration.concurrent_fault_count).map(&inject_sequence)).await?;
         self.simulation.cluster.borrow_mut().nodes.iter_mut().for_each(|node| node.clock_offset_us = 0);
         Ok(())
     }

@@ -1,0 +1,79 @@
+//! A quick share of the seeds, and proof that the checks catch each deliberate defect.
+
+use kenvat_protocol::defect::Defect;
+use kenvat_protocol::status::{Metrics, add_metric};
+use kenvat_simulator::{Check, RunOptions, Simulator};
+
+/// The search for a defect stops at the first seed that reveals it, which is usually among the first twenty.
+const MAX_DEFECT_SEED_COUNT: u64 = 400;
+
+#[test]
+fn keeps_the_promises_and_reaches_the_recovery_paths() {
+    let (simulator, mut coverage) = (Simulator::default(), Metrics::new());
+    for seed in 0..100 {
+        let report = simulator.run_seed(seed, &RunOptions::default());
+        assert_eq!(report.violation, None, "seed {seed}");
+        report.coverage.iter().for_each(|(name, &count)| add_metric(&mut coverage, name, count));
+    }
+    for name in [
+        "swap Paid",
+        "swap Refunded",
+        "numbered messages",
+        "refused calls",
+        "channel_timeouts_total",
+        "replication_installed_snapshots_total",
+        "replication_membership_changes_total",
+        "storage_damage_reports_total",
+        "storage_merges_total",
+        "vat_evictions_total",
+    ] {
+        assert!(coverage.get(name) > Some(&0), "no seed reached {name}");
+    }
+}
+
+#[test]
+fn keeps_the_promises_on_a_relay_grid() {
+    let options = RunOptions { node_count: Some(50), defect: None };
+    assert_eq!(Simulator::default().run_seed(0, &options).violation, None);
+}
+
+#[test]
+fn reproduces_a_seed_whatever_ran_before_it() {
+    let (simulator, options) = (Simulator::default(), RunOptions::default());
+    let reports = [0, 1, 2, 3].map(|seed| simulator.run_seed(seed, &options));
+    assert_ne!(reports[0].trace_hash, reports[1].trace_hash);
+    for (seed, expected_report) in (0..).zip(reports) {
+        assert_eq!(Simulator::default().run_seed(seed, &options), expected_report);
+    }
+}
+
+fn assert_caught(defect: Defect, expected_check: Check) {
+    let (simulator, options) = (Simulator::default(), RunOptions { node_count: None, defect: Some(defect) });
+    let mut violations = (0..MAX_DEFECT_SEED_COUNT).filter_map(|seed| simulator.run_seed(seed, &options).violation);
+    assert!(violations.any(|violation| violation.check == expected_check), "{expected_check:?} missed {defect:?}");
+}
+
+#[test]
+fn catches_a_skipped_sync() {
+    assert_caught(Defect::SkippedSync, Check::Durability);
+}
+
+#[test]
+fn catches_output_before_commit() {
+    assert_caught(Defect::OutputBeforeCommit, Check::Durability);
+}
+
+#[test]
+fn catches_disabled_dedup() {
+    assert_caught(Defect::DedupDisabled, Check::Delivery);
+}
+
+#[test]
+fn catches_a_vote_from_a_rolled_back_disk() {
+    assert_caught(Defect::VoteFromRolledBackDisk, Check::Durability);
+}
+
+#[test]
+fn catches_a_dropped_payout() {
+    assert_caught(Defect::DroppedPayout, Check::EscrowOutcome);
+}
