@@ -9,6 +9,8 @@ mod outbox;
 mod packet;
 mod receiver;
 mod sender;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 

@@ -1,0 +1,369 @@
+//! Channels between endpoints that have no vats. Every message carries its number, which the receiver checks.
+
+use std::time::{Duration, Instant};
+
+use kenvat_protocol::message::{MessageKind, ReplyTarget};
+use kenvat_protocol::state::MemoryState;
+use kenvat_protocol::{HashMap, Role, Status, VatId};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::*;
+
+const CREDIT_BYTES: u32 = 256 << 10;
+const PAYLOAD: &[u8] = &[0; 80];
+
+struct Packet {
+    from: usize,
+    to: usize,
+    encoded: Bytes,
+}
+
+/// Message counts by peer.
+#[derive(Clone, Default)]
+struct Counts {
+    sent: HashMap<usize, u64>,
+    received: HashMap<usize, u64>,
+}
+
+struct Endpoint {
+    index: usize,
+    channels: Channels,
+    credit: CreditBudget,
+    state: MemoryState,
+    counts: Counts,
+    last_batch: BatchId,
+    written_bytes: usize,
+}
+
+impl Endpoint {
+    fn new(index: usize) -> Self {
+        let (channels, state, counts, last_batch) = Default::default();
+        Self { index, channels, credit: CreditBudget::new(CREDIT_BYTES), state, counts, last_batch, written_bytes: 0 }
+    }
+
+    /// Sends messages between vat pairs that no earlier message has used.
+    fn send_messages(&mut self, to: usize, count: u64, payload: &Bytes) {
+        let sent_count = self.counts.sent.entry(to).or_default();
+        for call_id in *sent_count..*sent_count + count {
+            let create_vat = |shard: usize| VatId::new(ShardId(shard as u32), Role::Contract, call_id);
+            let target = ReplyTarget { vat: create_vat(to), call_id };
+            let message = Message::new_reply(create_vat(self.index), AccountId(2), target, Status::Ok, payload.clone());
+            self.channels.send_message(&message);
+        }
+        *sent_count += count;
+    }
+
+    fn handle_packet(&mut self, packet: &Packet, now: Timestamp) {
+        let (peer, mut messages) = (ShardId(packet.from as u32), Vec::new());
+        self.channels.handle_packet(peer, &packet.encoded, &mut self.credit, now, &mut messages).unwrap();
+        for message in messages {
+            let received_count = self.counts.received.entry(packet.from).or_default();
+            let MessageKind::Reply { target, .. } = message.kind else { panic!("only replies are sent") };
+            assert_eq!(target.call_id, *received_count, "message from {} to {}", packet.from, packet.to);
+            *received_count += 1;
+        }
+    }
+
+    fn take_batch(&mut self, now: Timestamp) -> Option<(BatchId, Bytes)> {
+        self.channels.has_changes(now).then(|| {
+            let mut batch = WriteBatch::default();
+            self.last_batch.0 += 1;
+            self.channels.write_changes(&mut batch, self.last_batch, now);
+            self.written_bytes += batch.len();
+            (self.last_batch, batch.into_bytes())
+        })
+    }
+
+    fn commit_batch(&mut self, (id, encoded): (BatchId, Bytes)) {
+        self.state.apply_batch(&encoded).unwrap();
+        self.channels.handle_commit(id);
+    }
+
+    fn drain_packets(&mut self, now: Timestamp) -> Vec<Packet> {
+        let mut packets = Vec::new();
+        let send_packet = |to: ShardId, _, encoded: &[u8]| {
+            packets.push(Packet { from: self.index, to: to.0 as usize, encoded: Bytes::copy_from_slice(encoded) });
+        };
+        self.channels.drain_packets(&mut self.state, &self.credit, now, send_packet).unwrap();
+        packets
+    }
+
+    fn reopen_channels(&mut self, now: Timestamp) {
+        self.channels = Channels::open(&mut self.state, now).unwrap();
+        self.last_batch = BatchId(0);
+    }
+
+    fn get_status(&self) -> ShardStatus {
+        let mut status = ShardStatus::default();
+        self.channels.collect_status(&mut status);
+        status
+    }
+}
+
+/// Endpoints that commit and exchange packets once per millisecond.
+struct Mesh {
+    endpoints: Vec<Endpoint>,
+    now: Timestamp,
+    unreachable_index: Option<usize>,
+}
+
+impl Mesh {
+    fn new(endpoint_count: usize) -> Self {
+        Self { endpoints: (0..endpoint_count).map(Endpoint::new).collect(), now: Timestamp(1), unreachable_index: None }
+    }
+
+    fn send_messages(&mut self, from: usize, to: usize, count: u64) {
+        self.endpoints[from].send_messages(to, count, &Bytes::from_static(PAYLOAD));
+    }
+
+    /// Returns the size of the packets that were sent.
+    fn run_step(&mut self) -> usize {
+        self.now = self.now + Duration::from_millis(1);
+        let mut packets = Vec::new();
+        for endpoint in &mut self.endpoints {
+            if let Some(batch) = endpoint.take_batch(self.now) {
+                endpoint.commit_batch(batch);
+            }
+            packets.extend(endpoint.drain_packets(self.now));
+        }
+        for packet in packets.iter().filter(|packet| Some(packet.to) != self.unreachable_index) {
+            self.endpoints[packet.to].handle_packet(packet, self.now);
+        }
+        packets.iter().map(|packet| packet.encoded.len()).sum()
+    }
+
+    fn run_steps(&mut self, count: usize) {
+        (0..count).for_each(|_| _ = self.run_step());
+    }
+
+    fn sum_metric(&self, name: &str) -> u64 {
+        self.endpoints.iter().map(|endpoint| endpoint.get_status().metrics[name]).sum()
+    }
+
+    fn assert_drained(&self) {
+        for endpoint in &self.endpoints {
+            for (&to, sent_count) in &endpoint.counts.sent {
+                assert_eq!(self.endpoints[to].counts.received.get(&endpoint.index), Some(sent_count));
+            }
+            assert!(endpoint.state.values.keys().all(|key| key.table == CHANNEL_COUNTERS));
+            assert_eq!(endpoint.get_status().alarms, [""; 0]);
+            assert_eq!(endpoint.channels.next_output_deadline(), Timestamp::MAX);
+            assert_eq!(endpoint.channels.next_write_deadline(), Timestamp::MAX);
+        }
+        assert_eq!(self.sum_metric("outbox_messages") + self.sum_metric("outbox_resident_bytes"), 0);
+    }
+}
+
+#[test]
+fn messages_and_acknowledgments_wait_for_their_commits() {
+    let (mut sender, mut receiver, later) = (Endpoint::new(0), Endpoint::new(1), Timestamp(10 * TICK_US));
+    sender.send_messages(1, 1, &Bytes::new());
+    let first_batch = sender.take_batch(Timestamp::ZERO).unwrap();
+    sender.send_messages(1, 1, &Bytes::new());
+    sender.take_batch(Timestamp::ZERO).unwrap();
+    assert!(sender.drain_packets(Timestamp::ZERO).is_empty());
+
+    sender.commit_batch(first_batch);
+    let packets = sender.drain_packets(Timestamp::ZERO);
+    for _ in 0..2 {
+        receiver.handle_packet(&packets[0], Timestamp::ZERO);
+    }
+    assert_eq!(receiver.counts.received[&0], 1, "the first packet needs no handshake, and has no uncommitted message");
+
+    let receiving_batch = receiver.take_batch(later).unwrap();
+    receiver.handle_packet(&sender.drain_packets(later)[0], later);
+    assert!(receiver.drain_packets(later).is_empty(), "a probe is not answered before the commit either");
+    receiver.commit_batch(receiving_batch);
+    sender.handle_packet(&receiver.drain_packets(later + Duration::from_micros(TICK_US))[0], later);
+    assert_eq!(sender.get_status().metrics["outbox_messages"], 1);
+}
+
+#[test]
+fn delivers_once_and_in_order_through_random_faults() {
+    for seed in 0..150 {
+        let (mut rng, mut mesh, mut packets) = (ChaCha8Rng::seed_from_u64(seed), Mesh::new(3), Vec::<Packet>::new());
+        let mut uncommitted_batches: [VecDeque<_>; 3] = Default::default();
+        let mut committed_counts: [Counts; 3] = Default::default();
+        for step in 0..4000 {
+            let (index, now) = (rng.random_range(0..3), mesh.now);
+            let endpoint = &mut mesh.endpoints[index];
+            match if step < 3950 { rng.random_range(0..100) } else { 0 } {
+                0 => {
+                    uncommitted_batches[index].clear();
+                    endpoint.counts = committed_counts[index].clone();
+                    endpoint.reopen_channels(now);
+                }
+                1 => mesh.unreachable_index = rng.random_bool(0.5).then_some(index),
+                2..6 => mesh.now = now + Duration::from_millis(rng.random_range(0..400)),
+                6..16 => {
+                    let payload = vec![0; [0, 50, 900, 20_000][rng.random_range(0..4)]].into();
+                    endpoint.send_messages(rng.random_range(0..3), rng.random_range(1..8), &payload);
+                }
+                16..30 => {
+                    let batch = endpoint.take_batch(now);
+                    uncommitted_batches[index].extend(batch.map(|batch| (batch, endpoint.counts.clone())));
+                }
+                30..50 => {
+                    if let Some((batch, counts)) = uncommitted_batches[index].pop_front() {
+                        endpoint.commit_batch(batch);
+                        committed_counts[index] = counts;
+                    }
+                }
+                50..70 => packets.extend(endpoint.drain_packets(now)),
+                _ if packets.is_empty() => {}
+                action => {
+                    let packet = packets.remove(rng.random_range(0..packets.len()));
+                    if action > 72 && Some(packet.to) != mesh.unreachable_index {
+                        mesh.endpoints[packet.to].handle_packet(&packet, now);
+                    }
+                    packets.extend((action > 94).then_some(packet));
+                }
+            }
+        }
+        mesh.unreachable_index = None;
+        mesh.run_steps(5000);
+        mesh.assert_drained();
+    }
+}
+
+#[test]
+fn leader_change_causes_a_retransmission_without_a_timeout() {
+    let mut mesh = Mesh::new(2);
+    mesh.unreachable_index = Some(1);
+    mesh.send_messages(0, 1, 3);
+    mesh.run_steps(5);
+    mesh.unreachable_index = None;
+    mesh.endpoints[0].channels.handle_leader_change(ShardId(1), mesh.now);
+    mesh.run_steps(3);
+    assert_eq!(mesh.endpoints[1].counts.received[&0], 3);
+    assert_eq!(mesh.sum_metric("channel_timeouts_total"), 0);
+}
+
+/// Queues `message_count` messages from 40 senders for an unreachable receiver, then drains them.
+fn run_retransmission_storm(message_count: u64) {
+    const SENDER_COUNT: usize = 40;
+    let (mut mesh, mut max_resident_bytes) = (Mesh::new(SENDER_COUNT + 1), 0);
+    mesh.unreachable_index = Some(0);
+    for _ in 0..message_count / SENDER_COUNT as u64 {
+        (1..=SENDER_COUNT).for_each(|from| mesh.send_messages(from, 0, 1));
+        mesh.run_step();
+    }
+    mesh.run_steps(3000);
+    assert_eq!(mesh.sum_metric("outbox_messages"), message_count);
+    assert!(mesh.sum_metric("outbox_spilled_bytes") > message_count * PAYLOAD.len() as u64);
+    mesh.endpoints[1].reopen_channels(mesh.now);
+
+    mesh.unreachable_index = None;
+    let (start, transmitted_count) = (Instant::now(), mesh.sum_metric("channel_transmitted_messages_total"));
+    while mesh.sum_metric("outbox_messages") > 0 {
+        assert!(mesh.run_step() < CREDIT_BYTES as usize * 11 / 10, "all senders together keep to the budget");
+        max_resident_bytes = max_resident_bytes.max(mesh.sum_metric("outbox_resident_bytes"));
+    }
+    println!("drained {message_count} messages in {:?} with {max_resident_bytes} resident bytes", start.elapsed());
+    assert!(max_resident_bytes < SENDER_COUNT as u64 * (64 << 10));
+    let transmitted_count = mesh.sum_metric("channel_transmitted_messages_total") - transmitted_count;
+    assert!(transmitted_count <= message_count + SENDER_COUNT as u64, "{transmitted_count} transmissions");
+    mesh.run_steps(5000);
+    mesh.assert_drained();
+    assert_eq!(mesh.endpoints[0].state.values.len(), SENDER_COUNT, "dedup state does not depend on the vat pairs");
+}
+
+#[test]
+fn backlog_waits_on_disk_and_drains_within_the_credit_budget() {
+    run_retransmission_storm(200_000);
+}
+
+#[test]
+fn full_outbox_refuses_the_heaviest_account_first() {
+    let mut mesh = Mesh::new(2);
+    mesh.unreachable_index = Some(1);
+    let has_capacity =
+        |mesh: &Mesh, account| mesh.endpoints[0].channels.has_capacity(ShardId(1), AccountId(account), 1 << 20);
+    while has_capacity(&mesh, 2) {
+        mesh.send_messages(0, 1, 1);
+        mesh.run_step();
+        assert!(mesh.sum_metric("outbox_spilled_bytes") < 1 << 20);
+    }
+    assert!(has_capacity(&mesh, 18));
+    mesh.unreachable_index = None;
+    mesh.run_steps(2000);
+    assert!(has_capacity(&mesh, 2));
+}
+
+#[test]
+fn lost_state_on_either_side_stops_the_channel_for_good() {
+    for reset_index in [0, 1] {
+        let mut mesh = Mesh::new(2);
+        mesh.send_messages(0, 1, 5);
+        mesh.run_steps(200);
+        mesh.endpoints[reset_index] = Endpoint::new(reset_index);
+        mesh.send_messages(0, 1, 1);
+        mesh.run_steps(2000);
+        mesh.endpoints[reset_index].reopen_channels(mesh.now);
+        assert_eq!(mesh.endpoints[reset_index].get_status().alarms.len(), 1);
+        assert_eq!(mesh.endpoints[0].get_status().metrics["outbox_messages"], 1, "the message is not discarded");
+    }
+}
+
+#[test]
+fn deposed_leader_raises_no_alarm() {
+    let (mut mesh, mut deposed_receiver) = (Mesh::new(2), Endpoint::new(1));
+    mesh.send_messages(0, 1, 5);
+    mesh.run_steps(200);
+    mesh.send_messages(0, 1, 1);
+    let sender = &mut mesh.endpoints[0];
+    let batch = sender.take_batch(mesh.now).unwrap();
+    sender.commit_batch(batch);
+    deposed_receiver.handle_packet(&sender.drain_packets(mesh.now)[0], mesh.now);
+    assert_eq!(deposed_receiver.take_batch(mesh.now).unwrap().1.len(), 0, "it only asks whether it still leads");
+    assert_eq!(deposed_receiver.get_status().alarms, [""; 0]);
+}
+
+#[test]
+fn random_packets_cause_no_panic() {
+    let mut rng = ChaCha8Rng::seed_from_u64(0);
+    for _ in 0..100_000 {
+        let mut endpoint = Endpoint::new(0);
+        let packet: Bytes = (0..rng.random_range(0..24)).map(|_| rng.random::<u8>() >> rng.random_range(0..8)).collect();
+        let Endpoint { channels, credit, .. } = &mut endpoint;
+        if channels.handle_packet(ShardId(1), &packet, credit, Timestamp::ZERO, &mut Vec::new()).is_err() {
+            assert!(!channels.has_changes(Timestamp::ZERO), "a malformed packet has no effect");
+        }
+    }
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn measure_retransmission_storm() {
+    run_retransmission_storm(5_000_000);
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn measure_cost_per_message() {
+    // The last case sends between 100 million distinct vat pairs.
+    for (endpoint_count, messages_per_step, step_count) in [(800, 2, 4000), (24, 40, 4000), (24, 420, 10_000)] {
+        let (mut mesh, mut rng) = (Mesh::new(endpoint_count), ChaCha8Rng::seed_from_u64(0));
+        let start = Instant::now();
+        for _ in 0..step_count {
+            for index in 0..endpoint_count * messages_per_step {
+                mesh.send_messages(index / messages_per_step, rng.random_range(0..endpoint_count), 1);
+            }
+            mesh.run_step();
+        }
+        mesh.run_steps(3000);
+        let (elapsed, message_count) = (start.elapsed(), mesh.sum_metric("channel_sent_messages_total") as f64);
+        mesh.assert_drained();
+        let states = mesh.endpoints.iter().map(|endpoint| &endpoint.state.values);
+        println!(
+            "{endpoint_count} shards, {message_count} messages; each: {:.0} ns, {:.1} log bytes, {:.2} packets, {:.1} packet \
+             bytes; {} state records remain",
+            elapsed.as_nanos() as f64 / message_count,
+            mesh.endpoints.iter().map(|endpoint| endpoint.written_bytes).sum::<usize>() as f64 / message_count,
+            mesh.sum_metric("channel_packets_total") as f64 / message_count,
+            mesh.sum_metric("channel_packet_bytes_total") as f64 / message_count,
+            states.map(|values| values.len()).sum::<usize>(),
+        );
+    }
+}
