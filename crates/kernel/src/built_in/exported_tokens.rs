@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::accounts::AccountRecord;
 use super::work_budget::SCAN_COST;
-use super::{BuiltInObjects, Call, MethodResult, Outcome, PeerRequest, data_map};
+use super::{BuiltInObjects, Call, MethodResult, Outcome, PeerRequest, REPLY_NULL, data_map};
 use crate::failure::{Failure, check_size};
 use crate::quotas::MAX_TOKENS;
 use crate::sessions::{find_token, insert_token};
@@ -21,6 +21,8 @@ struct ExportedToken {
     hash: TokenHash,
     label: String,
     vat: VatId,
+    /// Tells this export from an earlier one with the same hash.
+    serial: u64,
 }
 
 fn create_duplicate_error(hash: TokenHash) -> Failure {
@@ -49,23 +51,45 @@ impl BuiltInObjects<'_, '_> {
         target: ObjectReference,
         label: String,
     ) -> MethodResult {
+        let serial = self.services.allocate_serial();
         let (overlay, vat) = (&mut self.services.overlay, target.vat);
-        overlay.put_record(create_hash_key(EXPORTED_TOKENS, account.0, &hash.0), &ExportedToken { hash, label, vat });
+        overlay.put_record(
+            create_hash_key(EXPORTED_TOKENS, account.0, &hash.0),
+            &ExportedToken { hash, label, vat, serial },
+        );
         if vat == account.home_vat() {
             overlay.put_record(create_hash_key(HOME_TOKENS, account.0, &hash.0), &hash);
         }
         record.token_count += 1;
         self.save_account(account, record);
         self.share_quotas(account, vat.shard())?;
-        self.forward_call(call, vat.shard(), &PeerRequest::StoreToken { account, hash, target })
+        self.forward_call(call, vat.shard(), &PeerRequest::StoreToken { account, hash, target, serial })
     }
 
-    pub(super) fn store_token(&mut self, account: AccountId, hash: TokenHash, target: ObjectReference) -> MethodResult {
+    pub(super) fn store_token(
+        &mut self,
+        account: AccountId,
+        hash: TokenHash,
+        target: ObjectReference,
+        serial: u64,
+    ) -> MethodResult {
         if find_token(hash, self.services, self.context)?.is_some() {
+            let request = PeerRequest::UnlistRefusedToken { account, hash, serial };
+            self.send_request(account, account.home_vat().shard(), &request, None);
             return Err(create_duplicate_error(hash));
         }
         insert_token(hash, account, target, self.services);
         Ok(Outcome::Reply(data_map!(shard: self.services.shard.0)))
+    }
+
+    /// Does nothing if the token has meanwhile been revoked, or revoked and exported again.
+    pub(super) fn unlist_refused_token(&mut self, account: AccountId, hash: TokenHash, serial: u64) -> MethodResult {
+        let token = self.read_record::<ExportedToken>(create_hash_key(EXPORTED_TOKENS, account.0, &hash.0))?;
+        if token.is_some_and(|token| token.serial == serial) {
+            let mut record = self.read_account(account)?;
+            self.unlist_token(account, &mut record, hash);
+        }
+        REPLY_NULL
     }
 
     fn unlist_token(&mut self, account: AccountId, record: &mut AccountRecord, hash: TokenHash) {

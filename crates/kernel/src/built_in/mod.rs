@@ -82,7 +82,9 @@ impl Call<'_> {
     fn decode_arguments<T: Argument>(&self) -> Result<T, Failure> {
         ArgumentReader::new(self.payload, self.references, self.shard_count).read_argument().map_err(|error| {
             let (name, parameters) = self.signature;
-            Failure::new_invalid_argument(format!("invalid arguments for {name}({parameters}): {error}"))
+            let error = error.to_string();
+            let cause = error.trim_start_matches("decode error: ");
+            Failure::new_invalid_argument(format!("invalid arguments for {name}({parameters}): {cause}"))
         })
     }
 }

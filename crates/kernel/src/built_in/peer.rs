@@ -27,7 +27,8 @@ use crate::vats::{MessageSink, VatCode};
 pub enum PeerRequest {
     CreateHome { account: AccountId, name: String, token_hash: TokenHash },
     RotateToken { account: AccountId, token_hash: TokenHash },
-    StoreToken { account: AccountId, hash: TokenHash, target: ObjectReference },
+    StoreToken { account: AccountId, hash: TokenHash, target: ObjectReference, serial: u64 },
+    UnlistRefusedToken { account: AccountId, hash: TokenHash, serial: u64 },
     RevokeToken { account: AccountId, hash: TokenHash },
     CollectUsage(AccountId),
     ChangeQuotas { account: AccountId, changes: NamedValues },
@@ -124,7 +125,12 @@ impl BuiltInObjects<'_, '_> {
         match request {
             PeerRequest::CreateHome { account, name, token_hash } => self.create_home(call, account, name, token_hash),
             PeerRequest::RotateToken { account, token_hash } => self.replace_home_tokens(call, account, token_hash),
-            PeerRequest::StoreToken { account, hash, target } => self.store_token(account, hash, target),
+            PeerRequest::StoreToken { account, hash, target, serial } => {
+                self.store_token(account, hash, target, serial)
+            }
+            PeerRequest::UnlistRefusedToken { account, hash, serial } => {
+                self.unlist_refused_token(account, hash, serial)
+            }
             PeerRequest::RevokeToken { account, hash } => {
                 self.sessions.revoke_token(hash, account, self.services, self.context)?;
                 REPLY_NULL

@@ -325,7 +325,8 @@ fn random_packets_cause_no_panic() {
     let mut rng = ChaCha8Rng::seed_from_u64(0);
     for _ in 0..100_000 {
         let mut endpoint = Endpoint::new(0);
-        let packet: Bytes = (0..rng.random_range(0..24)).map(|_| rng.random::<u8>() >> rng.random_range(0..8)).collect();
+        let packet: Bytes =
+            (0..rng.random_range(0..24)).map(|_| rng.random::<u8>() >> rng.random_range(0..8)).collect();
         let Endpoint { channels, credit, .. } = &mut endpoint;
         if channels.handle_packet(ShardId(1), &packet, credit, Timestamp::ZERO, &mut Vec::new()).is_err() {
             assert!(!channels.has_changes(Timestamp::ZERO), "a malformed packet has no effect");

@@ -1,0 +1,148 @@
+//! Accounts, tokens, quotas and usage.
+
+use std::collections::BTreeSet;
+
+use kenvat_harness::interface::{ByteString, Decode};
+use kenvat_harness::{Handle, Harness, NoArguments, Status};
+use kenvat_modules::{REGISTRY, SEQUENCE_CHECKER};
+
+use crate::support::{NamedValues, UsageReport, assert_error, get_counts, get_usage, list_items, spawn_checker};
+
+#[derive(Debug, Decode)]
+#[value(crate = kenvat_harness::interface, extensible)]
+struct Account {
+    account: u64,
+    name: String,
+    shard: u32,
+}
+
+#[derive(Debug, Decode)]
+#[value(crate = kenvat_harness::interface, extensible)]
+struct ListedToken {
+    token_hash: String,
+}
+
+fn set_quota(harness: &mut Harness, name: &str, limit: u64) {
+    let changes = NamedValues::from([(name.into(), limit)]);
+    let quotas: NamedValues = harness.call(harness.administration(), "set_quotas", &("alice", changes)).unwrap();
+    assert_eq!(quotas[name], limit);
+}
+
+#[test]
+fn accounts_have_unique_names_and_spread_over_the_shards() {
+    let mut harness = Harness::default();
+    let administration = harness.administration();
+    let homes = ["a", "b", "c"].map(|name| harness.create_account(name));
+    let accounts: Vec<Account> = list_items(&mut harness, administration, "list_accounts");
+    assert_eq!(accounts.iter().map(|account| account.shard).collect::<BTreeSet<_>>(), [1, 2, 3].into());
+    let own_account: Account = harness.call(homes[1], "get_account", &NoArguments).unwrap();
+    let found_account: Account = harness.call(administration, "find_account", &("b",)).unwrap();
+    assert_eq!((own_account.account, own_account.name.as_str()), (found_account.account, "b"));
+    assert!(harness.call::<Option<Account>>(administration, "find_account", &("d",)).unwrap().is_none());
+    assert_error(harness.request_token(administration, "create_account", &"a"), Status::InvalidArgument, "already");
+    assert_error(harness.request_token(homes[0], "create_account", &"d"), Status::UnknownMethod, "spawn({code");
+}
+
+#[test]
+fn revocation_ends_sessions_even_if_the_hash_is_exported_again() {
+    let mut harness = Harness::default();
+    let (home, other_home) = (harness.create_account("alice"), harness.create_account("bob"));
+    let checker = spawn_checker(&mut harness, home, 1).root;
+    let token = harness.export_token(home, checker).unwrap();
+    let hash = ByteString(token.to_hash().0.into());
+    let roots: Vec<Handle> = (0..300).map(|_| harness.open_session(token).unwrap()).collect();
+    assert_error(harness.call::<()>(other_home, "revoke_token", &(&hash,)), Status::InvalidArgument, "no token");
+    get_counts(&mut harness, roots[299]);
+
+    harness.start_call(home, "revoke_token", &(&hash,));
+    harness.call::<NamedValues>(home, "export_token", &(checker, &hash)).unwrap();
+    harness.crash_all_shards();
+    assert_error(harness.call::<()>(roots[299], "get_counts", &NoArguments), Status::Abandoned, "revoked");
+    harness.run_until_idle();
+    assert_eq!(get_usage(&mut harness, home)["session_count"], 1);
+    let root = harness.open_session(token).unwrap();
+    get_counts(&mut harness, root);
+}
+
+#[test]
+fn token_hash_of_another_account_cannot_be_taken_over() {
+    let mut harness = Harness::default();
+    let (home, other_home) = (harness.create_account("alice"), harness.create_account("bob"));
+    let token = harness.export_token(home, home).unwrap();
+    let (hash, checker) =
+        (ByteString(token.to_hash().0.into()), spawn_checker(&mut harness, other_home, token.shard.0));
+    assert_error(
+        harness.call::<()>(other_home, "export_token", &(checker.root, &hash)),
+        Status::InvalidArgument,
+        "in use",
+    );
+    harness.run_until_idle();
+    assert_error(harness.call::<()>(other_home, "revoke_token", &(&hash,)), Status::InvalidArgument, "no token");
+    let root = harness.open_session(token).unwrap();
+    assert_eq!(harness.get_vat_id(root), harness.get_vat_id(home));
+}
+
+#[test]
+fn rotation_revokes_every_token_of_the_home_and_no_other() {
+    let mut harness = Harness::default();
+    let home = harness.create_account("alice");
+    let checker = spawn_checker(&mut harness, home, 1).root;
+    let narrowed_home = harness.attenuate(home, Some(&["spawn"]), None).unwrap();
+    let [home_token, checker_token] =
+        [narrowed_home, checker].map(|target| harness.export_token(home, target).unwrap());
+
+    let new_token = harness.request_token(harness.administration(), "rotate_token", &"alice").unwrap();
+    assert_error(harness.call::<()>(home, "get_account", &NoArguments), Status::Abandoned, "revoked");
+    assert_error(harness.open_session(home_token), Status::Forbidden, "revoked");
+    harness.open_session(checker_token).unwrap();
+    let new_home = harness.open_session(new_token).unwrap();
+    let tokens: Vec<ListedToken> = list_items(&mut harness, new_home, "list_tokens");
+    let expected_hashes = [new_token, checker_token].map(|token| hex::encode(token.to_hash().0));
+    assert_eq!(tokens.into_iter().map(|token| token.token_hash).collect::<BTreeSet<_>>(), expected_hashes.into());
+}
+
+#[test]
+fn usage_is_summed_over_the_shards() {
+    let mut harness = Harness::default();
+    let home = harness.create_account("alice");
+    (1..=3).for_each(|shard| _ = spawn_checker(&mut harness, home, shard));
+    let account = harness.get_vat_id(home).0;
+    let UsageReport { usage, quotas } = harness.call(harness.administration(), "get_usage", &(account,)).unwrap();
+    assert_eq!((usage["vat_count"], usage["turn_count"], usage["token_count"]), (3, 3, 1));
+    assert!(quotas.contains_key("max_turn_fuel") && quotas.contains_key("max_sessions"));
+}
+
+#[test]
+fn quotas_refuse_growth_until_something_is_freed() {
+    let mut harness = Harness::default();
+    let home = harness.create_account("alice");
+    let checker = spawn_checker(&mut harness, home, 1);
+    let token = harness.export_token(home, checker.root).unwrap();
+    let root = harness.open_session(token).unwrap();
+    harness.call::<()>(home, "set_reference", &("first", home)).unwrap();
+    for name in ["max_vats", "max_sessions", "max_tokens", "max_names", "max_uploaded_bytes"] {
+        set_quota(&mut harness, name, 1);
+    }
+    harness.crash_all_shards();
+    assert_error(harness.spawn(home, SEQUENCE_CHECKER, &NoArguments), Status::QuotaExceeded, "max_vats");
+    assert_error(harness.spawn(home, REGISTRY, &NoArguments), Status::QuotaExceeded, "max_uploaded_bytes");
+    assert_error(harness.open_session(token), Status::QuotaExceeded, "max_sessions");
+    assert_error(harness.export_token(home, home), Status::QuotaExceeded, "max_tokens");
+    assert_error(harness.call::<String>(home, "publish", &("second", home)), Status::QuotaExceeded, "max_names");
+
+    harness.close_session(root);
+    harness.open_session(token).unwrap();
+    harness.call::<()>(home, "remove_reference", &("first",)).unwrap();
+    harness.call::<()>(home, "set_reference", &("second", home)).unwrap();
+    harness.call::<()>(checker.control, "delete", &NoArguments).unwrap();
+    assert_error(harness.call::<()>(checker.control, "delete", &NoArguments), Status::VatDeleted, "deleted");
+    set_quota(&mut harness, "max_turn_fuel", 1);
+    assert_error(harness.spawn(home, SEQUENCE_CHECKER, &NoArguments), Status::TurnFailed, "fuel");
+    set_quota(&mut harness, "max_turn_fuel", 10_000_000);
+    spawn_checker(&mut harness, home, 3);
+    assert_error(harness.spawn(home, SEQUENCE_CHECKER, &NoArguments), Status::QuotaExceeded, "max_vats");
+
+    let changes = NamedValues::from([("max_vat".into(), 1)]);
+    let result = harness.call::<()>(harness.administration(), "set_quotas", &("alice", changes));
+    assert_error(result, Status::InvalidArgument, "max_vats");
+}

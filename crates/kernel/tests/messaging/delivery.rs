@@ -1,0 +1,102 @@
+//! Exactly-once, ordered delivery between vats, and the output gate.
+
+use std::time::Duration;
+
+use kenvat_harness::{Faults, Harness, HarnessOptions, ShardId, create_own_handle};
+
+use crate::support::{Counts, get_counts, measure_settled_state, spawn_checker};
+
+#[test]
+fn numbered_messages_arrive_once_and_in_order_despite_faults() {
+    for seed in 0..30 {
+        let mut harness = Harness::new(HarnessOptions { seed, faults: Faults::FREQUENT, ..HarnessOptions::default() });
+        let home = harness.create_account("alice");
+        let checkers = [1, 1, 2, 3].map(|shard| spawn_checker(&mut harness, home, shard).root);
+        for round in 0..5 {
+            for stream in 0..16 {
+                let arguments = (checkers[stream % 4], stream, 20, round * 300);
+                harness.start_call(checkers[stream / 4], "send_messages", &arguments);
+            }
+            harness.advance_time(Duration::from_millis(round * round * seed * 5));
+        }
+        harness.cluster().set_faults(Faults::default());
+        harness.run_until_idle();
+        for checker in checkers {
+            let expected_counts = Counts { sent_count: 400, received_count: 400, violation_count: 0 };
+            assert_eq!(get_counts(&mut harness, checker), expected_counts, "seed {seed}");
+        }
+        assert!(harness.cluster().get_statuses().all(|status| status.alarms.is_empty()));
+    }
+}
+
+#[test]
+fn client_receives_messages_once_and_in_order_despite_faults() {
+    let mut harness = Harness::new(HarnessOptions { faults: Faults::FREQUENT, ..HarnessOptions::default() });
+    let home = harness.create_account("alice");
+    for shard in 1..=3 {
+        let checker = spawn_checker(&mut harness, home, shard).root;
+        for expected_number in 0..100 {
+            if expected_number % 5 == 0 {
+                harness.start_call(checker, "send_messages", &(create_own_handle(1), shard, 5));
+            }
+            let (stream, number, _): (u32, u64, kenvat_harness::interface::ByteString) =
+                harness.wait_for_message(home).arguments.decode().unwrap();
+            assert_eq!((stream, number), (shard, expected_number));
+        }
+    }
+    assert!(harness.cluster().restart_count() > 10);
+}
+
+#[test]
+fn no_vat_sees_an_uncommitted_turn_even_on_the_same_shard() {
+    let mut harness = Harness::default();
+    let home = harness.create_account("alice");
+    let shard = harness.get_vat_id(home).shard();
+    let [sender, local_receiver, remote_receiver] =
+        [shard.0, shard.0, 1].map(|id| spawn_checker(&mut harness, home, id).root);
+    harness.run_until_idle();
+    let turn_count = harness.cluster().sum_metric("turns_total");
+
+    harness.cluster().set_commits_paused(shard, true);
+    let calls = [(local_receiver, 1), (remote_receiver, 2)]
+        .map(|(receiver, stream)| harness.start_call(sender, "send_messages", &(receiver, stream, 1)));
+    harness.advance_time(Duration::from_secs(10));
+    assert_eq!(harness.cluster().sum_metric("turns_total"), turn_count + 2, "only the sender has run ahead");
+    assert_eq!(calls.map(|call| harness.poll_reply::<u64>(call)), [None, None]);
+
+    harness.cluster().crash_shard(shard);
+    harness.cluster().set_commits_paused(shard, false);
+    harness.run_until_idle();
+    for receiver in [local_receiver, remote_receiver] {
+        assert_eq!(get_counts(&mut harness, receiver), Counts { sent_count: 0, received_count: 1, violation_count: 0 });
+    }
+}
+
+#[test]
+fn backlog_for_a_stopped_shard_blocks_no_other_and_leaves_no_state() {
+    let mut harness = Harness::default();
+    let home = harness.create_account("alice");
+    let [sender, neighbor, receiver] = [1, 2, 3].map(|shard| spawn_checker(&mut harness, home, shard).root);
+    assert_eq!(harness.call(sender, "send_messages", &(receiver, 1, 1)), Ok(1));
+    let (expected_record_count, _) = measure_settled_state(&mut harness);
+
+    harness.cluster().stop_shard(ShardId(3));
+    for _ in 0..400 {
+        assert_eq!(harness.call(sender, "send_messages", &(receiver, 1, 500, 100)), Ok(500));
+        assert_eq!(harness.call(sender, "send_messages", &(neighbor, 2, 1)), Ok(1));
+        assert!(harness.cluster().sum_metric("outbox_resident_bytes") < 5 << 20);
+    }
+    assert_eq!(get_counts(&mut harness, neighbor).received_count, 400);
+    harness.cluster().start_shard(ShardId(3));
+    for shard in [3, 1, 3] {
+        harness.advance_time(Duration::from_millis(6));
+        assert!(harness.cluster().sum_metric("outbox_spilled_bytes") > 0);
+        harness.cluster().crash_shard(ShardId(shard));
+    }
+    harness.run_until_idle();
+    assert_eq!(
+        get_counts(&mut harness, receiver),
+        Counts { sent_count: 0, received_count: 200_001, violation_count: 0 }
+    );
+    assert_eq!(measure_settled_state(&mut harness).0, expected_record_count);
+}

@@ -1,0 +1,9 @@
+//! Whole shards, as clients and contracts see them.
+
+mod accounts;
+mod built_in_objects;
+mod delivery;
+mod overload;
+mod sessions;
+mod spawning;
+mod support;

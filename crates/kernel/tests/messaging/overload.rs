@@ -1,0 +1,99 @@
+//! Admission control. A small fuel slice gives each shard a fixed capacity in virtual time.
+
+use std::time::Duration;
+
+use kenvat_harness::interface::{Amount, LedgerOptions, Supply};
+use kenvat_harness::{Handle, Harness, HarnessOptions, NoArguments, Status};
+
+use crate::support::{Counts, assert_error, get_counts, spawn_checker};
+
+fn create_slow_harness(slice_fuel: u64, max_client_backlog: u64) -> Harness {
+    let mut options = HarnessOptions { shard_count: 10, ..HarnessOptions::default() };
+    options.kernel.vats.slice_fuel = slice_fuel;
+    options.kernel.max_client_backlog = max_client_backlog;
+    Harness::new(options)
+}
+
+fn get_metric(harness: &mut Harness, shard: u32, name: &str) -> u64 {
+    harness.cluster().get_statuses().find(|status| status.shard.0 == shard).unwrap().metrics[name]
+}
+
+#[test]
+fn overloaded_vat_keeps_its_throughput_and_serves_light_accounts() {
+    let mut harness = create_slow_harness(100_000, u64::MAX);
+    let (home, light_home) = (harness.create_account("heavy"), harness.create_account("light"));
+    let receiver = spawn_checker(&mut harness, home, 1).root;
+    let light_receiver = harness.share_reference(receiver, light_home).unwrap();
+    let senders: Vec<Handle> = (3..=10).map(|shard| spawn_checker(&mut harness, home, shard).root).collect();
+
+    let (mut turn_counts, mut max_backlog, mut offered_count) = (Vec::new(), 0, 0);
+    for _ in 0..8 {
+        let start_turn_count = get_metric(&mut harness, 1, "turns_total");
+        let light_call = harness.start_call(light_receiver, "get_counts", &NoArguments);
+        for step in 0..100 {
+            for (stream, &sender) in senders.iter().enumerate() {
+                harness.start_call(sender, "send_messages", &(receiver, stream, 200));
+                offered_count += 200;
+            }
+            harness.advance_time(Duration::from_millis(5));
+            max_backlog = max_backlog.max(harness.cluster().sum_metric("runnable_messages"));
+            if step == 4 {
+                harness.poll_reply::<Counts>(light_call).expect("the light account does not queue").unwrap();
+            }
+        }
+        turn_counts.push(get_metric(&mut harness, 1, "turns_total") - start_turn_count);
+    }
+    println!("offered {offered_count}, turns per 500 ms {turn_counts:?}, largest backlog {max_backlog}");
+    assert!(offered_count > 4 * turn_counts.iter().sum::<u64>());
+    assert!(turn_counts.iter().min().unwrap() * 10 > turn_counts.iter().max().unwrap() * 9);
+    assert!(max_backlog < 60_000);
+
+    harness.run_until_idle();
+    let received_count = senders.iter().map(|&sender| get_counts(&mut harness, sender).sent_count).sum();
+    assert_eq!(get_counts(&mut harness, receiver), Counts { sent_count: 0, received_count, violation_count: 0 });
+    assert_eq!(harness.call(senders[0], "send_messages", &(receiver, 0, 10)), Ok(10));
+}
+
+#[test]
+fn client_calls_are_refused_for_the_account_that_fills_a_shard() {
+    let mut harness = create_slow_harness(100_000, 500);
+    let (home, light_home) = (harness.create_account("heavy"), harness.create_account("light"));
+    let shard = harness.get_vat_id(home).shard().0;
+    let checkers: Vec<Handle> = (0..50).map(|_| spawn_checker(&mut harness, home, shard).root).collect();
+    let light_checker = spawn_checker(&mut harness, light_home, shard).root;
+    let light_token = harness.export_token(light_home, light_checker).unwrap();
+    let light_root = harness.open_session(light_token).unwrap();
+    let start_turn_count = harness.cluster().sum_metric("turns_total");
+
+    let (mut calls, mut light_calls) = (Vec::new(), Vec::new());
+    for _ in 0..50 {
+        calls.extend(
+            checkers.repeat(8).into_iter().map(|checker| harness.start_call(checker, "get_counts", &NoArguments)),
+        );
+        light_calls.push(harness.start_call(light_root, "get_counts", &NoArguments));
+        harness.advance_time(Duration::from_millis(1));
+        assert!(harness.cluster().sum_metric("runnable_messages") < 1000);
+    }
+    light_calls.into_iter().for_each(|call| _ = harness.wait_for_reply::<Counts>(call).unwrap());
+    let errors: Vec<_> = calls.iter().filter_map(|&call| harness.wait_for_reply::<Counts>(call).err()).collect();
+    assert!(errors.len() > calls.len() / 2 && errors.iter().all(|error| error.status() == Status::Overloaded));
+    let turn_count = harness.cluster().sum_metric("turns_total") - start_turn_count;
+    assert_eq!(turn_count as usize, calls.len() - errors.len() + 50, "a refused call has no effect");
+}
+
+#[test]
+fn congested_ledger_still_takes_cancels() {
+    let mut harness = create_slow_harness(1, u64::MAX);
+    let home = harness.create_account("alice");
+    let mint = harness.create_ledger(home, &LedgerOptions::<Handle>::new("coin", Supply::Units(1))).unwrap();
+    let purse: Handle = harness.call(mint, "get_treasury", &NoArguments).unwrap();
+    harness.wait_until("the ledger is congested", |harness| {
+        (0..500).for_each(|_| _ = harness.start_call(purse, "get_balance", &NoArguments));
+        (harness.cluster().sum_metric("overloaded_calls_total") > 0).then_some(())
+    });
+    (0..500).for_each(|_| _ = harness.start_call(purse, "get_balance", &NoArguments));
+    let cancel_call = harness.start_call(purse, "cancel_offer", &(1,));
+    assert_error(harness.call::<Amount>(purse, "get_balance", &NoArguments), Status::Overloaded, "retry");
+    let result = harness.wait_for_reply::<()>(cancel_call);
+    assert!(!result.is_err_and(|error| error.status() == Status::Overloaded));
+}

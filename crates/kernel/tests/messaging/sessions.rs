@@ -1,0 +1,258 @@
+//! The session protocol, request by request. Creating an account is the effect that must happen once.
+
+use std::time::Duration;
+
+use kenvat_harness::interface::{ByteString, Encode, encode_payload};
+use kenvat_harness::{Cluster, Handle, Harness, HarnessOptions, NoArguments, ShardId, Status, VatId};
+use kenvat_protocol::Role;
+use kenvat_protocol::session::{
+    ClientHandle, Command, Event, EventKind, MAX_BUILT_IN_PAYLOAD_BYTES, ROOT_SLOT, SESSION_IDLE_TIMEOUT,
+    SessionCredential, SessionKey, SessionRequest, SessionResponse,
+};
+
+use crate::support::{assert_error, get_usage, measure_settled_state};
+
+const KEY: SessionKey = SessionKey([7; 16]);
+
+struct Client {
+    cluster: Cluster,
+    credential: SessionCredential,
+}
+
+impl Client {
+    fn new() -> Self {
+        let cluster = Cluster::new(HarnessOptions::default());
+        let mut client = Self { cluster, credential: SessionCredential { session: VatId(0), key: KEY } };
+        client.credential.session = client.open_session();
+        client
+    }
+
+    fn open_session(&mut self) -> VatId {
+        let token_secret = self.cluster.admin_token().secret;
+        match self.send_request(SessionRequest::Open { request_id: 1, token_secret, key: KEY })[..] {
+            [SessionResponse::Opened { session, .. }] => session,
+            ref responses => panic!("expected Opened, got {responses:?}"),
+        }
+    }
+
+    fn collect_responses(&mut self, duration: Duration) -> Vec<SessionResponse> {
+        let deadline = self.cluster.clock().now + duration;
+        while self.cluster.clock().now < deadline {
+            self.cluster.run_step(deadline);
+        }
+        std::iter::from_fn(|| self.cluster.poll_response()).collect()
+    }
+
+    fn send_request(&mut self, request: SessionRequest) -> Vec<SessionResponse> {
+        self.cluster.send_request(ShardId::ROOT, request);
+        self.collect_responses(Duration::from_secs(1))
+    }
+
+    fn submit_command(&mut self, sequence: u64, command: Command) -> Vec<SessionResponse> {
+        self.send_request(SessionRequest::Submit { credential: self.credential, sequence, confirmed_event: 0, command })
+    }
+
+    fn resume_session(&mut self, confirmed_event: u64) -> Vec<SessionResponse> {
+        let credential = self.credential;
+        self.send_request(SessionRequest::Resume { credential, probe_id: 9, confirmed_event, received_event: 0 })
+    }
+
+    fn create_position(
+        &self,
+        probe_id: u64,
+        [admitted_sequence, confirmed_event, last_event]: [u64; 3],
+    ) -> SessionResponse {
+        let session = self.credential.session;
+        SessionResponse::Resumed { session, probe_id, admitted_sequence, confirmed_event, last_event }
+    }
+}
+
+fn create_call(method: &str, arguments: &dyn Encode) -> Command {
+    let payload = encode_payload(arguments).0.into();
+    Command::Call { target_slot: ROOT_SLOT, method: method.into(), payload, handles: Default::default() }
+}
+
+fn create_account_command() -> Command {
+    create_call("create_account", &("alice", ByteString(vec![1; 32])))
+}
+
+#[track_caller]
+fn get_reply_status(responses: &[SessionResponse]) -> Status {
+    match responses {
+        [SessionResponse::Event { event: Event { kind: EventKind::Reply { status, .. }, .. }, .. }] => {
+            Status::from_code(*status).unwrap()
+        }
+        _ => panic!("expected one reply, got {responses:?}"),
+    }
+}
+
+#[track_caller]
+fn assert_ended(responses: &[SessionResponse]) {
+    assert!(matches!(responses, [SessionResponse::Ended { .. }]), "{responses:?}");
+}
+
+#[test]
+fn repeated_command_runs_once_and_its_reply_is_saved_until_confirmed() {
+    let mut client = Client::new();
+    let responses = client.submit_command(1, create_account_command());
+    assert_eq!(get_reply_status(&responses), Status::Ok);
+    client.cluster.crash_shard(ShardId::ROOT);
+    assert_eq!(client.submit_command(1, create_account_command()), []);
+    assert_eq!(client.resume_session(0), [responses[0].clone(), client.create_position(9, [1, 0, 1])]);
+    assert_eq!(client.resume_session(u64::MAX), [client.create_position(9, [1, 1, 1])]);
+    assert_eq!(client.submit_command(1, create_account_command()), []);
+}
+
+#[test]
+fn command_after_a_gap_is_reported_and_not_run() {
+    let mut client = Client::new();
+    assert_eq!(client.submit_command(2, create_account_command()), [client.create_position(0, [0, 0, 0])]);
+    assert_eq!(get_reply_status(&client.submit_command(1, create_account_command())), Status::Ok);
+}
+
+#[test]
+fn delayed_duplicates_do_not_revive_a_closed_session() {
+    let mut client = Client::new();
+    assert_eq!(client.open_session(), client.credential.session);
+    client.submit_command(1, create_account_command());
+    assert_ended(&client.send_request(SessionRequest::Close { credential: client.credential }));
+    client.cluster.crash_shard(ShardId::ROOT);
+    assert_ne!(client.open_session(), client.credential.session);
+    assert_ended(&client.submit_command(1, create_account_command()));
+}
+
+#[test]
+fn wrong_key_id_or_token_gets_nothing() {
+    let mut client = Client::new();
+    client.submit_command(1, create_account_command());
+    let valid = client.credential;
+    for (session, key) in [
+        (valid.session, SessionKey([8; 16])),
+        (VatId::new(ShardId::ROOT, Role::Contract, valid.session.index()), KEY),
+        (VatId(u64::MAX), KEY),
+    ] {
+        client.credential = SessionCredential { session, key };
+        assert_ended(&client.resume_session(1));
+        client.cluster.crash_shard(ShardId::ROOT);
+        assert_ended(&client.send_request(SessionRequest::Close { credential: client.credential }));
+    }
+    let responses = client.send_request(SessionRequest::Open { request_id: 2, token_secret: [0; 32], key: KEY });
+    assert!(matches!(responses[..], [SessionResponse::OpenRefused { request_id: 2, .. }]));
+    client.credential = valid;
+    assert_eq!(client.resume_session(0).len(), 2, "the saved reply is untouched");
+}
+
+#[test]
+fn leader_without_a_quorum_answers_nothing() {
+    let mut client = Client::new();
+    client.submit_command(1, create_call("list_accounts", &NoArguments));
+    client.cluster.set_commits_paused(ShardId::ROOT, true);
+    assert_eq!(client.resume_session(0), []);
+    assert_eq!(client.send_request(SessionRequest::Open { request_id: 2, token_secret: [0; 32], key: KEY }), []);
+    assert_eq!(client.submit_command(2, create_call("unknown", &NoArguments)), []);
+    assert_eq!(client.submit_command(3, create_account_command()), []);
+    assert_eq!(client.cluster.sum_metric("channel_packets_total"), 0);
+    client.cluster.set_commits_paused(ShardId::ROOT, false);
+    assert_eq!(client.collect_responses(Duration::from_secs(1)).len(), 5);
+}
+
+#[test]
+fn leader_without_a_quorum_holds_bounded_input() {
+    let mut client = Client::new();
+    client.cluster.set_commits_paused(ShardId::ROOT, true);
+    let command = create_call("upload", &(ByteString(vec![0; 1 << 20]),));
+    (1..=100).for_each(|sequence| _ = client.submit_command(sequence, command.clone()));
+    assert!(client.cluster.sum_metric("uncommitted_bytes") < 20 << 20);
+    let dropped_count = client.cluster.sum_metric("dropped_requests_total");
+    assert!((45..60).contains(&dropped_count), "{dropped_count}");
+    client.cluster.set_commits_paused(ShardId::ROOT, false);
+    assert_eq!(client.collect_responses(Duration::from_secs(1)).len() as u64, 100 - dropped_count);
+}
+
+#[test]
+fn invalid_commands_get_error_replies() {
+    let mut client = Client::new();
+    let create_raw_call = |target_slot, method_length, payload_bytes, handles: Vec<ClientHandle>| Command::Call {
+        target_slot,
+        method: "m".repeat(method_length),
+        payload: vec![0; payload_bytes].into(),
+        handles: handles.into(),
+    };
+    let cases = [
+        (create_raw_call(1, 1, 1, vec![]), Status::InvalidReference),
+        (create_raw_call(0, 1, 1, vec![ClientHandle::Slot(u64::MAX)]), Status::InvalidReference),
+        (create_raw_call(0, 65, 1, vec![]), Status::LimitExceeded),
+        (create_raw_call(0, 1, MAX_BUILT_IN_PAYLOAD_BYTES + 1, vec![]), Status::LimitExceeded),
+        (create_raw_call(0, 1, 1, vec![ClientHandle::Own(0); 1025]), Status::LimitExceeded),
+        (Command::Attenuate { slot: 5, methods: None, expiry_us: None }, Status::InvalidReference),
+        (
+            Command::Attenuate { slot: 0, methods: Some(vec![String::new(); 33]), expiry_us: None },
+            Status::LimitExceeded,
+        ),
+        (Command::Drop { slots: vec![1; 1 << 17] }, Status::LimitExceeded),
+    ];
+    for (sequence, (command, expected_status)) in (1..).zip(cases) {
+        assert_eq!(get_reply_status(&client.submit_command(sequence, command)), expected_status, "case {sequence}");
+    }
+}
+
+#[test]
+fn session_expires_only_after_the_idle_timeout() {
+    let mut client = Client::new();
+    client.submit_command(1, create_account_command());
+    for _ in 0..2 {
+        assert_eq!(client.collect_responses(SESSION_IDLE_TIMEOUT), []);
+        assert_eq!(client.resume_session(0).len(), 2);
+    }
+    assert_ended(&client.collect_responses(SESSION_IDLE_TIMEOUT.mul_f64(1.03)));
+    assert_ended(&client.submit_command(1, create_account_command()));
+}
+
+#[test]
+fn dropped_slot_stays_empty() {
+    let mut harness = Harness::default();
+    let home = harness.create_account("alice");
+    let copy = harness.attenuate(home, None, None).unwrap();
+    get_usage(&mut harness, copy);
+    harness.submit_command(home, Command::Drop { slots: vec![copy.value, copy.value, ROOT_SLOT, 99] });
+    assert_ne!(harness.attenuate(home, None, None).unwrap(), copy);
+    for _ in 0..2 {
+        assert_error(harness.call::<()>(copy, "get_usage", &NoArguments), Status::InvalidReference, "slot 1");
+        harness.crash_all_shards();
+    }
+}
+
+#[test]
+fn closed_session_leaves_no_state() {
+    let mut harness = Harness::default();
+    let home = harness.create_account("alice");
+    let token = harness.export_token(home, home).unwrap();
+    let (expected_record_count, _) = measure_settled_state(&mut harness);
+    let root = harness.open_session(token).unwrap();
+    for _ in 0..2000 {
+        harness.submit_command(root, Command::Attenuate { slot: ROOT_SLOT, methods: None, expiry_us: None });
+    }
+    harness.close_session(root);
+    harness.crash_all_shards();
+    assert!(harness.cluster().get_state(token.shard).values.len() > 2000, "deletion takes several batches");
+    assert_eq!(measure_settled_state(&mut harness).0, expected_record_count);
+}
+
+#[test]
+fn evicted_sessions_continue_where_they_were() {
+    let mut options = HarnessOptions::default();
+    options.kernel.max_resident_sessions = 2;
+    let mut harness = Harness::new(options);
+    let home = harness.create_account("alice");
+    let token = harness.export_token(home, home).unwrap();
+    let mut references: Vec<Handle> = (0..20).map(|_| harness.open_session(token).unwrap()).collect();
+    for round in 1..=3 {
+        for reference in &mut references {
+            *reference = harness.attenuate(*reference, None, None).unwrap();
+            assert_eq!(reference.value, round);
+        }
+        harness.wait_until("sessions are evicted", |harness| {
+            (harness.cluster().sum_metric("resident_sessions") < 15).then_some(())
+        });
+    }
+}
