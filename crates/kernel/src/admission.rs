@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kenvat_protocol::codec::{DecodeError, decode_value, write_value};
+use kenvat_protocol::message::{Message, MessageKind};
 use kenvat_protocol::{AccountId, HashMap, Role, ShardId, Timestamp, VatId};
 use serde::{Deserialize, Serialize};
 
@@ -18,11 +19,12 @@ const NOTICE_LEASE: Duration = Duration::from_secs(1);
 const NOTICE_INTERVAL: Duration = Duration::from_millis(50);
 const RECHECK_INTERVAL: Duration = Duration::from_millis(2);
 
-/// The ledger method that overload must not block.
-const CANCEL_METHOD: &[u8] = b"cancel_offer";
-/// Covers offers that were made before this leadership, or through another shard.
-const FREE_CANCELS_PER_SECOND: u32 = 1000;
-const MAX_EARNED_CANCEL_COUNT: u32 = 1 << 20;
+/// The method that overload must not block.
+pub const CANCEL_METHOD: &[u8] = b"cancel_offer";
+/// An account that congests a ledger can still add cancels until this many messages wait there.
+pub const MAX_INBOX_LENGTH_FOR_CANCELS: u64 = 1_000_000;
+/// A genuine cancel carries one integer.
+const MAX_CANCEL_PAYLOAD_BYTES: usize = 64;
 
 /// The calls of one account to one vat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -31,10 +33,24 @@ pub struct Flow {
     pub account: AccountId,
 }
 
+impl Flow {
+    pub fn is_ledger_cancel(self, method: &[u8]) -> bool {
+        method == CANCEL_METHOD && self.target.role() == Some(Role::Ledger)
+    }
+}
+
+/// Which new calls of a flow are refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Congestion {
+    None,
+    AllButCancels,
+    All,
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Notice {
     pub flow: Flow,
-    pub is_congested: bool,
+    pub congestion: Congestion,
 }
 
 impl Notice {
@@ -68,24 +84,24 @@ impl CongestionReporter {
         is_due
     }
 
-    /// Passes the notices for flows that have recovered to `send_notice`.
+    /// Returns the notices for the flows that have recovered.
     pub fn recheck_flows(
         &mut self,
         now: Timestamp,
-        is_congested: impl Fn(Flow) -> bool,
-        mut send_notice: impl FnMut(ShardId, Notice),
-    ) {
-        if now < self.next_deadline() {
-            return;
+        get_congestion: impl Fn(Flow) -> Congestion,
+    ) -> Vec<(ShardId, Notice)> {
+        let mut notices = Vec::new();
+        if self.next_deadline() <= now {
+            self.next_recheck = now + RECHECK_INTERVAL;
+            self.flows.retain(|&flow, peers| match get_congestion(flow) {
+                congestion @ Congestion::None => {
+                    notices.extend(peers.keys().map(|&peer| (peer, Notice { flow, congestion })));
+                    false
+                }
+                _ => peers.values().any(|&next_notice| now < next_notice + NOTICE_LEASE),
+            });
         }
-        self.next_recheck = now + RECHECK_INTERVAL;
-        self.flows.retain(|&flow, peers| {
-            if is_congested(flow) {
-                return peers.values().any(|&notified_at| now < notified_at + NOTICE_LEASE);
-            }
-            peers.keys().for_each(|&peer| send_notice(peer, Notice { flow, is_congested: false }));
-            false
-        });
+        notices
     }
 
     pub fn next_deadline(&self) -> Timestamp {
@@ -93,60 +109,43 @@ impl CongestionReporter {
     }
 }
 
-#[derive(Default)]
-struct CancelCredit {
-    /// One for each admitted call to a ledger, any of which may have opened an offer.
-    earned_count: u32,
-    free_count: u32,
-    next_refill: Timestamp,
-}
-
-impl CancelCredit {
-    fn take_one(&mut self, now: Timestamp) -> bool {
-        if self.next_refill <= now {
-            (self.free_count, self.next_refill) = (FREE_CANCELS_PER_SECOND, now + Duration::from_secs(1));
-        }
-        let count = if self.free_count > 0 { &mut self.free_count } else { &mut self.earned_count };
-        let has_credit = *count > 0;
-        *count -= u32::from(has_credit);
-        has_credit
-    }
+struct Lease {
+    congestion: Congestion,
+    expiry: Timestamp,
 }
 
 /// The sending side.
 #[derive(Default)]
 pub struct AdmissionControl {
-    lease_expiries: HashMap<Flow, Timestamp>,
+    leases: HashMap<Flow, Lease>,
     next_purge: Timestamp,
-    cancel_credits: HashMap<AccountId, CancelCredit>,
-    pub refused_call_count: u64,
 }
 
 impl AdmissionControl {
-    pub fn handle_notice(&mut self, notice: Notice, now: Timestamp) {
+    pub fn handle_notice(&mut self, Notice { flow, congestion }: Notice, now: Timestamp) {
         if self.next_purge <= now {
-            self.lease_expiries.retain(|_, expiry| now < *expiry);
+            self.leases.retain(|_, lease| now < lease.expiry);
             self.next_purge = now + NOTICE_LEASE;
         }
-        if notice.is_congested {
-            self.lease_expiries.insert(notice.flow, now + NOTICE_LEASE);
-        } else {
-            self.lease_expiries.remove(&notice.flow);
+        if congestion == Congestion::None {
+            self.leases.remove(&flow);
+        } else if congestion >= self.get_congestion(flow, now) {
+            self.leases.insert(flow, Lease { congestion, expiry: now + NOTICE_LEASE });
         }
     }
 
-    /// Decides on a new call. `has_capacity` says whether this shard's own queues have room for it.
-    pub fn admit_call(&mut self, flow: Flow, method: &[u8], has_capacity: bool, now: Timestamp) -> bool {
-        let mut is_admitted = has_capacity && self.lease_expiries.get(&flow).is_none_or(|&expiry| expiry <= now);
-        if flow.target.role() == Some(Role::Ledger) {
-            let credit = self.cancel_credits.entry(flow.account).or_default();
-            if method == CANCEL_METHOD {
-                is_admitted = is_admitted || credit.take_one(now);
-            } else if is_admitted {
-                credit.earned_count = MAX_EARNED_CANCEL_COUNT.min(credit.earned_count + 1);
-            }
+    pub fn get_congestion(&self, flow: Flow, now: Timestamp) -> Congestion {
+        self.leases.get(&flow).filter(|lease| now < lease.expiry).map_or(Congestion::None, |lease| lease.congestion)
+    }
+
+    /// Ends the exemption of a congested flow's cancels if `message` has used it to carry other data.
+    pub fn inspect_message(&mut self, message: &Message) {
+        if let MessageKind::Call { target, method, .. } = &message.kind
+            && method == CANCEL_METHOD
+            && (message.payload.len() > MAX_CANCEL_PAYLOAD_BYTES || !message.references.is_empty())
+            && let Some(lease) = self.leases.get_mut(&Flow { target: target.vat, account: message.account })
+        {
+            lease.congestion = Congestion::All;
         }
-        self.refused_call_count += u64::from(!is_admitted);
-        is_admitted
     }
 }

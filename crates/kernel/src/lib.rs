@@ -20,6 +20,7 @@ mod shard;
 mod tables;
 mod value;
 pub mod vats;
+mod work_budget;
 
 pub use runtime::{Context, KernelOptions, Runtime};
 pub use shard::{Output, Shard};

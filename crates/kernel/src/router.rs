@@ -6,7 +6,7 @@ use kenvat_protocol::defect::{Defect, is_injected};
 use kenvat_protocol::message::{Message, MessageKind};
 use kenvat_protocol::{AccountId, Role, ShardId, Status, Timestamp, VatId};
 
-use crate::admission::{AdmissionControl, Flow};
+use crate::admission::{AdmissionControl, Congestion, Flow};
 use crate::channels::Channels;
 use crate::vats::{MessageSink, Refusal, refuse_message};
 
@@ -22,21 +22,26 @@ pub struct Router {
     pub immediate_messages: VecDeque<Message>,
     /// The time of the current operation.
     pub now: Timestamp,
+    pub refused_call_count: u64,
 }
 
 impl Router {
     pub fn new(shard: ShardId, channels: Channels, max_backlog_bytes: u64, now: Timestamp) -> Self {
         let (admission, immediate_messages) = Default::default();
-        Self { shard, max_backlog_bytes, channels, admission, immediate_messages, now }
+        Self { shard, max_backlog_bytes, channels, admission, immediate_messages, now, refused_call_count: 0 }
     }
 
-    /// Decides on a new call. `is_overloaded` is what the caller knows about this shard's vats.
-    pub fn admit_call(&mut self, flow: Flow, method: &[u8], is_overloaded: bool) -> Result<(), Overloaded> {
-        let has_capacity = self.channels.has_capacity(flow.target.shard(), flow.account, self.max_backlog_bytes);
-        self.admission
-            .admit_call(flow, method, has_capacity && !is_overloaded, self.now)
-            .then_some(())
-            .ok_or(Overloaded)
+    /// Decides on a new call. `local_congestion` is what the caller knows about this shard's vats.
+    pub fn admit_call(&mut self, flow: Flow, method: &[u8], local_congestion: Congestion) -> Result<(), Overloaded> {
+        let congestion = self.admission.get_congestion(flow, self.now).max(local_congestion);
+        let has_capacity = |max_bytes| self.channels.has_capacity(flow.target.shard(), flow.account, max_bytes);
+        let is_admitted = if flow.is_ledger_cancel(method) {
+            congestion < Congestion::All && has_capacity(self.max_backlog_bytes.saturating_mul(2))
+        } else {
+            congestion == Congestion::None && has_capacity(self.max_backlog_bytes)
+        };
+        self.refused_call_count += u64::from(!is_admitted);
+        if is_admitted { Ok(()) } else { Err(Overloaded) }
     }
 
     /// Answers every right to reply that `message` carries with an error.
@@ -58,10 +63,11 @@ impl Router {
 
 impl MessageSink for Router {
     fn admit(&mut self, _sender: VatId, account: AccountId, target: VatId, method: &[u8]) -> Result<(), Status> {
-        self.admit_call(Flow { target, account }, method, false).map_err(|Overloaded| Status::Overloaded)
+        self.admit_call(Flow { target, account }, method, Congestion::None).map_err(|Overloaded| Status::Overloaded)
     }
 
     fn send(&mut self, message: Message) {
+        self.admission.inspect_message(&message);
         if self.is_immediate(&message) {
             self.immediate_messages.push_back(message);
         } else if !(is_injected(Defect::DroppedPayout) && is_sampled_payout(&message)) {

@@ -2,17 +2,18 @@
 
 use kenvat_protocol::message::ObjectReference;
 use kenvat_protocol::state::{StateError, WriteBatch};
-use kenvat_protocol::{Clock, ShardId, Status};
+use kenvat_protocol::{Clock, Role, ShardId, Status, Timestamp};
 use rand::Rng;
 
 use crate::Context;
-use crate::built_in::WorkBudget;
+use crate::admission::{Congestion, Flow, MAX_INBOX_LENGTH_FOR_CANCELS};
 use crate::channels::Channels;
 use crate::gate::OutputGate;
 use crate::overlay::StateOverlay;
 use crate::router::Router;
 use crate::tables::{LAST_SERIAL, create_key};
 use crate::vats::{Refusal, Vats};
+use crate::work_budget::WorkBudget;
 
 pub struct Services {
     pub shard: ShardId,
@@ -25,6 +26,7 @@ pub struct Services {
     pub batch: WriteBatch,
     /// Memory that the open batch holds besides its writes: the input that it consumes and the reads that it fences.
     pub retained_bytes: usize,
+    /// The work of built-in objects.
     pub work_budget: WorkBudget,
     /// The shard of the last vat that a home on this shard has placed. It starts at random.
     pub placement_cursor: u32,
@@ -63,6 +65,16 @@ impl Services {
         }
         let method = String::from_utf8_lossy(method);
         Err(Refusal::new(Status::Forbidden, format!("the reference has expired or does not permit method {method:?}")))
+    }
+
+    /// Returns which new calls of `flow`, whose target is on this shard, should be refused.
+    pub fn get_congestion(&self, Flow { target, account }: Flow, now: Timestamp) -> Congestion {
+        match target.role() {
+            Some(Role::Kernel | Role::Account) if !self.work_budget.has_budget(account, now) => Congestion::All,
+            _ if !self.vats.is_congested(target, account) => Congestion::None,
+            _ if self.vats.get_inbox_length(target) < MAX_INBOX_LENGTH_FOR_CANCELS => Congestion::AllButCancels,
+            _ => Congestion::All,
+        }
     }
 
     /// Returns the size of the open batch, apart from the changes that the vats have yet to write.

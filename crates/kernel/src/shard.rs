@@ -13,7 +13,7 @@ use kenvat_protocol::status::{ShardStatus, add_metric};
 use kenvat_protocol::{BatchId, Role, ShardId, Timestamp};
 
 use crate::Context;
-use crate::admission::{CongestionReporter, Flow, Notice};
+use crate::admission::{Congestion, CongestionReporter, Flow, Notice};
 use crate::built_in::BuiltInObjects;
 use crate::gate::GatedOutput;
 use crate::input_queue::InputQueue;
@@ -119,12 +119,9 @@ impl Shard {
             self.services.vats.run_turns(&mut context.as_vat_context(), &mut self.services.router)?;
             self.deliver_immediate_messages(context)?;
             self.sessions.run_maintenance(&mut self.services, context)?;
-            let Services { vats, gate, .. } = &mut self.services;
-            self.congestion.recheck_flows(
-                now,
-                |flow| vats.is_congested(flow.target, flow.account),
-                |peer, notice| gate.push_output(GatedOutput::Notice(peer, notice)),
-            );
+            for (peer, notice) in self.congestion.recheck_flows(now, |flow| self.services.get_congestion(flow, now)) {
+                self.services.gate.push_output(GatedOutput::Notice(peer, notice));
+            }
         }
         Ok(())
     }
@@ -173,11 +170,9 @@ impl Shard {
             self.services.retained_bytes += size_of::<Message>() + message.payload.len();
             self.deliver_message(message, context)?;
             self.deliver_immediate_messages(context)?;
-            if is_call
-                && self.services.vats.is_congested(flow.target, flow.account)
-                && self.congestion.record_call(flow, from, context.clock.now)
-            {
-                self.services.gate.push_output(GatedOutput::Notice(from, Notice { flow, is_congested: true }));
+            let congestion = self.services.get_congestion(flow, context.clock.now);
+            if is_call && congestion != Congestion::None && self.congestion.record_call(flow, from, context.clock.now) {
+                self.services.gate.push_output(GatedOutput::Notice(from, Notice { flow, congestion }));
             }
         }
         self.received_messages = messages;
@@ -305,7 +300,7 @@ impl Shard {
             ("uncommitted_bytes", self.uncommitted_bytes as u64),
             ("runnable_messages", self.services.vats.get_backlog()),
             ("resident_sessions", self.sessions.resident_count() as u64),
-            ("overloaded_calls_total", self.services.router.admission.refused_call_count),
+            ("overloaded_calls_total", self.services.router.refused_call_count),
             ("dropped_packets_total", self.queued_packets.dropped_count()),
             ("dropped_requests_total", self.queued_requests.dropped_count()),
             ("malformed_packets_total", self.malformed_packet_count),

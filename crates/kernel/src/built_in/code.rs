@@ -9,13 +9,13 @@ use serde::{Deserialize, Serialize};
 
 use super::arguments::{Argument, ArgumentReader};
 use super::spawn::VatParameters;
-use super::work_budget::VALIDATED_BYTE_COST;
 use super::{BuiltInObjects, Call, MethodResult, Outcome, PeerRequest, REPLY_NULL, data_map};
 use crate::failure::Failure;
 use crate::quotas::MAX_UPLOADED_BYTES;
 use crate::tables::{UPLOADS, create_hash_key};
 use crate::value::Value;
 use crate::vats::VatCode;
+use crate::work_budget::VALIDATED_BYTE_COST;
 
 /// What an upload counts towards its quota besides the module, so that the number of uploads is bounded too.
 const UPLOAD_OVERHEAD_BYTES: u64 = 4096;
@@ -115,7 +115,7 @@ impl BuiltInObjects<'_, '_> {
         shard: ShardId,
         code_use: CodeUse,
     ) -> MethodResult {
-        self.check_channel_capacity(call, shard)?;
+        self.admit_request(call, shard)?;
         let transfer = match source {
             CodeSource::Inline(code) => CodeTransfer::Inline(code),
             CodeSource::Uploaded(hash) => self.prepare_transfer(account, hash, shard)?,
@@ -143,6 +143,7 @@ impl BuiltInObjects<'_, '_> {
         let hash = match transfer {
             CodeTransfer::Stored(hash) => Ok(hash),
             CodeTransfer::Upload(code) | CodeTransfer::Inline(code) => {
+                self.charge_work(call, VALIDATED_BYTE_COST * code.len() as u32);
                 self.services.vats.store_module(code, &mut self.context.as_vat_context())?
             }
         };

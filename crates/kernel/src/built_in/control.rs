@@ -7,11 +7,11 @@ use serde::{Deserialize, Serialize};
 use wasmparser::{Parser, Payload};
 
 use super::code::{CodeSource, CodeUse, UpgradeOptions};
-use super::work_budget::SCAN_COST;
 use super::{BuiltInObjects, Call, Method, MethodResult, Outcome, PeerRequest, REPLY_NULL};
 use crate::failure::Failure;
 use crate::value::Value;
 use crate::vats::VatDescription;
+use crate::work_budget::SCAN_COST;
 
 const INTERFACE_SECTION: &str = "kenvat.interface";
 /// Leaves room for the other fields in a payload that a contract can receive.
@@ -69,6 +69,7 @@ struct Details {
 impl BuiltInObjects<'_, '_> {
     fn request_operation(&mut self, call: &Call<'_>, vat: VatId, operation: VatOperation) -> MethodResult {
         if !matches!(operation, VatOperation::Delete) {
+            self.admit_request(call, vat.shard())?;
             self.charge_work(call, SCAN_COST);
         }
         self.forward_call(call, vat.shard(), &PeerRequest::OperateOnVat(vat, operation))

@@ -6,12 +6,12 @@ use kenvat_protocol::{AccountId, TokenHash, VatId};
 use serde::{Deserialize, Serialize};
 
 use super::accounts::AccountRecord;
-use super::work_budget::SCAN_COST;
 use super::{BuiltInObjects, Call, MethodResult, Outcome, PeerRequest, REPLY_NULL, data_map};
 use crate::failure::{Failure, check_size};
 use crate::quotas::MAX_TOKENS;
 use crate::sessions::{find_token, insert_token};
 use crate::tables::{EXPORTED_TOKENS, HOME_TOKENS, create_hash_key};
+use crate::work_budget::SCAN_COST;
 
 /// Bounds the work of a rotation, which revokes all of them in one batch.
 const MAX_HOME_TOKEN_COUNT: usize = 1024;

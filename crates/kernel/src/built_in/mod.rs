@@ -16,7 +16,6 @@ mod peer;
 mod spawn;
 mod system_contracts;
 mod usage;
-mod work_budget;
 
 use std::time::Duration;
 
@@ -29,14 +28,13 @@ use serde::de::DeserializeOwned;
 
 use self::arguments::{Argument, ArgumentReader};
 use self::peer::{Caller, PeerRequest};
-pub use self::work_budget::WorkBudget;
-use self::work_budget::{CALL_COST, PAYLOAD_BYTE_COST};
 use crate::Context;
 use crate::failure::Failure;
 use crate::object_ids::{ADMINISTRATION, KERNEL_PEER_OBJECT};
 use crate::services::Services;
 use crate::sessions::Sessions;
 use crate::value::{References, Value};
+use crate::work_budget::{CALL_COST, PAYLOAD_BYTE_COST};
 
 /// Builds a [`Value::Map`] whose fields are serializable data.
 macro_rules! data_map {

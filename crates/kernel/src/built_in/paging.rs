@@ -6,10 +6,10 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::arguments::{Argument, ArgumentReader};
-use super::work_budget::SCAN_COST;
 use super::{BuiltInObjects, Call, MethodResult, Outcome};
 use crate::failure::Failure;
 use crate::value::Value;
+use crate::work_budget::SCAN_COST;
 
 const PAGE_ITEM_COUNT: usize = 256;
 

@@ -14,13 +14,14 @@ use super::paging::Cursor;
 use super::spawn::VatParameters;
 use super::usage::Survey;
 use super::{BuiltInObjects, Call, MethodResult, Outcome, REPLY_NULL};
-use crate::admission::Flow;
+use crate::admission::{Congestion, Flow};
 use crate::failure::Failure;
 use crate::object_ids::{KERNEL_PEER_OBJECT, get_kernel_vat};
 use crate::quotas::{NamedValues, QuotaOverrides};
 use crate::tables::{PENDING_CALLS, create_key};
 use crate::value::{References, Value};
 use crate::vats::{MessageSink, VatCode};
+use crate::work_budget::PAYLOAD_BYTE_COST;
 
 /// Outboxes store the encoding, so new variants go at the end.
 #[derive(Serialize, Deserialize)]
@@ -105,14 +106,17 @@ impl BuiltInObjects<'_, '_> {
 
     pub(super) fn answer_caller(&mut self, caller: Caller, result: &Value) {
         if let Some(reply) = caller.reply {
-            self.services.router.send(result.to_reply(get_kernel_vat(self.services.shard), caller.account, reply));
+            let message = result.to_reply(get_kernel_vat(self.services.shard), caller.account, reply);
+            let cost = PAYLOAD_BYTE_COST * message.payload.len() as u32;
+            self.services.work_budget.charge_work(caller.account, cost, self.context.clock.now);
+            self.services.router.send(message);
         }
     }
 
-    /// Guards the requests that can be large.
-    pub(super) fn check_channel_capacity(&mut self, call: &Call<'_>, shard: ShardId) -> Result<(), Failure> {
+    /// Guards the requests that are large or cost `shard` much work.
+    pub(super) fn admit_request(&mut self, call: &Call<'_>, shard: ShardId) -> Result<(), Failure> {
         let flow = Flow { target: get_kernel_vat(shard), account: call.caller.account };
-        Ok(self.services.router.admit_call(flow, &[], false)?)
+        Ok(self.services.router.admit_call(flow, &[], Congestion::None)?)
     }
 
     pub(super) fn handle_peer_request(&mut self, call: &Call<'_>) -> MethodResult {

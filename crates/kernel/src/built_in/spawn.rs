@@ -157,7 +157,7 @@ pub fn create_ledger(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> M
     let parameters = VatParameters { account, is_upgradable: false, arguments: call.payload.clone() };
     let record = objects.reserve_vat(&parameters)?;
     let shard = objects.choose_shard();
-    objects.check_channel_capacity(call, shard)?;
+    objects.admit_request(call, shard)?;
     objects.share_quotas(account, shard)?;
     objects.save_account(account, &record);
     objects.forward_call(call, shard, &PeerRequest::StartLedger(parameters))

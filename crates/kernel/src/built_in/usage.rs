@@ -5,12 +5,12 @@ use kenvat_protocol::{AccountId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use super::peer::{Caller, Continuation, PendingCall};
-use super::work_budget::MESSAGE_COST;
 use super::{BuiltInObjects, Call, MethodResult, Outcome, PeerRequest, data_map};
 use crate::failure::Failure;
 use crate::quotas::{NamedValues, QuotaOverrides, convert_fields};
 use crate::tables::{QUOTA_OVERRIDES, SESSION_COUNTS, create_key};
 use crate::value::Value;
+use crate::work_budget::MESSAGE_COST;
 
 /// A home's exchange with every shard, in which it sends its quotas and receives the usage.
 #[derive(Serialize, Deserialize)]

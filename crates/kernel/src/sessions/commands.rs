@@ -1,5 +1,7 @@
 //! Executes a client's admitted commands, and turns the messages for a client into events.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use kenvat_protocol::codec::write_value;
 use kenvat_protocol::message::{
@@ -17,20 +19,25 @@ use smallvec::SmallVec;
 use super::session::Session;
 use super::slots::{Slots, insert_reference};
 use crate::Context;
-use crate::admission::Flow;
+use crate::admission::{CANCEL_METHOD, Congestion, Flow};
 use crate::failure::{Failure, check_size};
 use crate::services::Services;
 use crate::value::Value;
 use crate::vats::{MessageSink, Refusal};
+use crate::work_budget::{LOOKUP_COST, WorkBudget};
 
 /// Stands for a right to reply in an event. A client cannot hold one, so this slot is always empty.
 const EMPTY_SLOT: u64 = (1 << 53) - 1;
+
+/// The slots of an ordinary call, which is charged as a turn instead.
+const FREE_LOOKUP_COUNT: usize = 8;
 
 /// A session with all that its commands and events touch.
 pub struct ActiveSession<'a, 'context> {
     pub session: &'a mut Session,
     pub slots: &'a mut Slots,
     pub dirty_indexes: &'a mut Vec<u64>,
+    pub work_budget: &'a mut WorkBudget,
     pub buffer: &'a mut Vec<u8>,
     pub services: &'a mut Services,
     pub context: &'a mut Context<'context>,
@@ -43,6 +50,14 @@ impl ActiveSession<'_, '_> {
         if !std::mem::replace(&mut self.session.is_dirty, true) {
             self.dirty_indexes.push(self.session.id.index());
         }
+    }
+
+    pub fn has_budget(&self) -> bool {
+        self.work_budget.has_budget(self.session.record.token.account, self.context.clock.now)
+    }
+
+    pub fn charge_work(&mut self, cost: Duration) {
+        self.work_budget.charge_work(self.session.record.token.account, cost, self.context.clock.now);
     }
 
     /// Admits `command` as the next in sequence. A refusal is saved like any reply, so a repeat cannot succeed later.
@@ -97,6 +112,9 @@ impl ActiveSession<'_, '_> {
         check_size("reference count", handles.len(), MAX_REFERENCE_COUNT)?;
         self.check_slot_count()?;
         let (sender, account) = (self.session.id, self.session.record.token.account);
+        if handles.len() > FREE_LOOKUP_COUNT {
+            self.charge_work(LOOKUP_COST * handles.len() as u32);
+        }
         let mut references = SmallVec::with_capacity(handles.len());
         for &handle in handles {
             references.push(Reference::Object(match handle {
@@ -105,8 +123,9 @@ impl ActiveSession<'_, '_> {
             }));
         }
         let flow = Flow { target: target.vat, account };
-        let is_overloaded = !is_built_in && self.is_overloaded(flow)?;
-        self.services.router.admit_call(flow, method.as_bytes(), is_overloaded)?;
+        let congestion =
+            if is_built_in { Congestion::None } else { self.get_local_congestion(flow, method.as_bytes())? };
+        self.services.router.admit_call(flow, method.as_bytes(), congestion)?;
         let reply = Some(ReplyTarget { vat: sender, call_id: sequence });
         let kind = MessageKind::Call { target, method: method.into(), reply, is_pre_admitted: false };
         self.services.router.send(Message { sender, account, kind, references, payload });
@@ -114,12 +133,17 @@ impl ActiveSession<'_, '_> {
     }
 
     /// Clients are where work enters, so their calls are also refused when their account has filled the shard's inboxes
-    /// without congesting any single vat.
-    fn is_overloaded(&mut self, flow: Flow) -> Result<bool, StateError> {
+    /// without congesting any single vat. A cancel is exempt from that, also on its way through a contract.
+    fn get_local_congestion(&mut self, flow: Flow, method: &[u8]) -> Result<Congestion, StateError> {
         let (vats, limit) = (&mut self.services.vats, self.context.runtime.options.max_client_backlog);
-        Ok((flow.target.shard() == self.services.shard && vats.is_congested(flow.target, flow.account))
-            || (vats.get_backlog() > limit
-                && vats.get_usage(flow.account, &mut self.context.as_vat_context())?.queued_message_count > limit))
+        if method != CANCEL_METHOD
+            && vats.get_backlog() > limit
+            && vats.get_usage(flow.account, &mut self.context.as_vat_context())?.queued_message_count > limit
+        {
+            return Ok(Congestion::All);
+        }
+        let is_local = flow.target.shard() == self.services.shard;
+        Ok(if is_local { self.services.get_congestion(flow, self.context.clock.now) } else { Congestion::None })
     }
 
     fn attenuate_slot(
@@ -141,6 +165,7 @@ impl ActiveSession<'_, '_> {
 
     fn drop_slots(&mut self, slots: &[u64]) -> Result<(), Failure> {
         check_size("dropped slot count", slots.len(), MAX_DROPPED_SLOT_COUNT)?;
+        self.charge_work(LOOKUP_COST * slots.len() as u32);
         for &slot in slots {
             self.slots.remove_reference(self.session, slot, &mut self.services.overlay, self.context.state)?;
         }

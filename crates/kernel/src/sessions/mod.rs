@@ -32,6 +32,7 @@ use crate::quotas::{MAX_SESSIONS, QuotaOverrides};
 use crate::services::Services;
 use crate::tables::{REVOKED_TOKENS, SESSION_COUNTS, SESSION_PROGRESS, SESSIONS, create_key};
 use crate::vats::Refusal;
+use crate::work_budget::{PAYLOAD_BYTE_COST, WorkBudget};
 
 const GAP_REPORT_INTERVAL: Duration = Duration::from_millis(100);
 const UNKNOWN_SESSION_REASON: &str = "the session is closed, expired, revoked or unknown";
@@ -45,6 +46,8 @@ pub struct Sessions {
     revoked_tokens: BTreeSet<u64>,
     committed_batch: BatchId,
     maintenance: Maintenance,
+    /// Slot lookups and reads of saved events. An account that exceeds it waits, and is not refused.
+    work_budget: WorkBudget,
     buffer: Vec<u8>,
 }
 
@@ -71,6 +74,7 @@ impl Sessions {
             revoked_tokens: revoked_tokens.iter().map(|(key, _)| key.parts[0]).collect(),
             committed_batch: BatchId(0),
             maintenance: Maintenance::new(context.clock.now),
+            work_budget: WorkBudget::default(),
             buffer: Vec::new(),
         })
     }
@@ -89,7 +93,7 @@ impl Sessions {
         if id != VatId::new(services.shard, Role::Session, id.index()) {
             return Ok(None);
         }
-        let Self { resident, slots, dirty_indexes, buffer, revoked_tokens, .. } = self;
+        let Self { resident, slots, dirty_indexes, work_budget, buffer, revoked_tokens, .. } = self;
         let session = match resident.entry(id.index()) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => match Session::load(id, &services.overlay, context.state)? {
@@ -98,7 +102,7 @@ impl Sessions {
             },
         };
         let is_valid = !revoked_tokens.contains(&session.record.token.serial);
-        Ok(is_valid.then_some(ActiveSession { session, slots, dirty_indexes, buffer, services, context }))
+        Ok(is_valid.then_some(ActiveSession { session, slots, dirty_indexes, work_budget, buffer, services, context }))
     }
 
     /// Runs `handle_request` on the session of `credential` after directing its events to `from`, or answers `Ended`.
@@ -245,7 +249,7 @@ impl ActiveSession<'_, '_> {
 
     fn submit_command(&mut self, from: ClientAddress, sequence: u64, command: Command) -> Result<(), StateError> {
         let (next_sequence, now) = (self.session.progress.admitted_sequence + 1, self.context.clock.now);
-        if sequence == next_sequence && !self.session.is_full() {
+        if sequence == next_sequence && !self.session.is_full() && self.has_budget() {
             self.session.next_gap_report = Timestamp::ZERO;
             self.execute_command(command)?;
         } else if sequence >= next_sequence && self.session.next_gap_report <= now {
@@ -258,10 +262,12 @@ impl ActiveSession<'_, '_> {
     fn resend_events(&mut self, to: ClientAddress, probe_id: u64, received_event: u64) {
         let session = &*self.session;
         let indexes = received_event.max(session.progress.confirmed_event).saturating_add(1)..=session.last_event();
-        if !indexes.is_empty() {
-            self.services.retained_bytes += MAX_RESUME_BYTES.min(session.saved_event_bytes() as usize);
+        if !indexes.is_empty() && self.has_budget() {
+            let size_bytes = MAX_RESUME_BYTES.min(session.saved_event_bytes() as usize);
+            self.services.retained_bytes += size_bytes;
             self.services.gate.push_output(GatedOutput::SavedEvents { to, session: session.id, indexes });
+            self.charge_work(PAYLOAD_BYTE_COST * size_bytes as u32);
         }
-        self.services.gate.push_response(to, session.report_position(probe_id));
+        self.services.gate.push_response(to, self.session.report_position(probe_id));
     }
 }

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use kenvat_harness::interface::{Amount, LedgerOptions, Supply};
+use kenvat_harness::interface::{Amount, ByteString, LedgerOptions, Supply};
 use kenvat_harness::{Handle, Harness, HarnessOptions, NoArguments, Status};
 
-use crate::support::{Counts, assert_error, get_counts, spawn_checker};
+use crate::support::{Counts, assert_error, create_map, get_counts, spawn_checker};
 
 fn create_slow_harness(slice_fuel: u64, max_client_backlog: u64) -> Harness {
     let mut options = HarnessOptions { shard_count: 10, ..HarnessOptions::default() };
@@ -82,7 +82,7 @@ fn client_calls_are_refused_for_the_account_that_fills_a_shard() {
 }
 
 #[test]
-fn congested_ledger_still_takes_cancels() {
+fn congested_ledger_still_takes_genuine_cancels() {
     let mut harness = create_slow_harness(1, u64::MAX);
     let home = harness.create_account("alice");
     let mint = harness.create_ledger(home, &LedgerOptions::<Handle>::new("coin", Supply::Units(1))).unwrap();
@@ -94,6 +94,20 @@ fn congested_ledger_still_takes_cancels() {
     (0..500).for_each(|_| _ = harness.start_call(purse, "get_balance", &NoArguments));
     let cancel_call = harness.start_call(purse, "cancel_offer", &(1,));
     assert_error(harness.call::<Amount>(purse, "get_balance", &NoArguments), Status::Overloaded, "retry");
+    harness.start_call(purse, "cancel_offer", &("x".repeat(1000),));
+    assert_error(harness.call::<()>(purse, "cancel_offer", &("x".repeat(1000),)), Status::Overloaded, "retry");
     let result = harness.wait_for_reply::<()>(cancel_call);
     assert!(!result.is_err_and(|error| error.status() == Status::Overloaded));
+}
+
+#[test]
+fn flood_of_modules_to_one_shard_is_refused_at_the_home() {
+    let mut harness = Harness::default();
+    let home = harness.create_account("alice");
+    let module = ByteString(vec![0; 4 << 20]);
+    let mut spawn_on_shard = |shard: u32| {
+        harness.call::<()>(home, "spawn", &(create_map([("code", &module), ("shard", &shard)]),)).unwrap_err().status()
+    };
+    assert!((0..40).any(|_| spawn_on_shard(3) == Status::Overloaded));
+    assert_ne!(spawn_on_shard(1), Status::Overloaded);
 }

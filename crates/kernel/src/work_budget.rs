@@ -1,4 +1,5 @@
-//! Limits the kernel work that one account causes on a shard. Built-in methods run outside the fuel scheduler.
+//! Limits the kernel work that one account causes on a shard. Built-in methods and session requests run outside
+//! the fuel scheduler.
 
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ const TIME_SHARE_DIVISOR: u32 = 4;
 const MAX_DEBT: Duration = Duration::from_secs(8);
 
 /// Estimates of CPU time.
+pub const LOOKUP_COST: Duration = Duration::from_nanos(250);
 pub const CALL_COST: Duration = Duration::from_micros(3);
 pub const SCAN_COST: Duration = Duration::from_micros(100);
 pub const MESSAGE_COST: Duration = Duration::from_micros(10);
