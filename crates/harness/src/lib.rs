@@ -1,16 +1,6 @@
 //! Runs contracts inside `cargo test`, on the real kernel and sandbox, with virtual time and injected crashes.
 //!
-//! ```
-//! use kenvat_harness::{Handle, Harness};
-//!
-//! let mut harness = Harness::default();
-//! let home = harness.create_account("alice");
-//! harness.call::<()>(home, "set_reference", &("self", home))?;
-//! harness.crash_all_shards();
-//! let reference: Handle = harness.call(home, "get_reference", &("self",))?;
-//! assert_eq!(harness.get_vat_id(reference), harness.get_vat_id(home));
-//! # Ok::<(), kenvat_harness::Error>(())
-//! ```
+//! Start with [`Harness`]. `docs/testing-contracts.md` has examples.
 
 mod cluster;
 mod harness;
@@ -25,3 +15,7 @@ pub use kenvat_interface::{self as interface, Error, Handle, NoArguments, Result
 pub use kenvat_protocol::{ShardId, VatId};
 pub use options::{Faults, HarnessOptions};
 pub use session::{Payload, ReceivedMessage};
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/testing-contracts.md")]
+struct ManualExamples;
