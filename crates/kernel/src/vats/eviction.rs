@@ -17,6 +17,8 @@ use super::Vats;
 const PASS_VAT_COUNT: usize = 128;
 /// How often a shard without other work makes a pass while memory is short.
 const PASS_INTERVAL: Duration = Duration::from_millis(10);
+/// Upgrades can exceed the budget by half, and always by this much.
+const MIN_EXCESS_BYTES: usize = 4 << 20;
 
 /// Only one thread uses it. It is shared so that a dropped shard returns its part.
 pub struct MemoryBudget {
@@ -76,6 +78,12 @@ impl ResidentSet {
 
     pub fn is_over_budget(&self) -> bool {
         self.budget.used_bytes.load(Relaxed) > self.budget.limit_bytes
+    }
+
+    /// Returns whether the worker is far over its budget even without the `own_bytes` of one resident vat.
+    pub fn is_memory_exhausted(&self, own_bytes: usize) -> bool {
+        let excess_bytes = (self.budget.used_bytes.load(Relaxed) - own_bytes).saturating_sub(self.budget.limit_bytes);
+        excess_bytes > MIN_EXCESS_BYTES.max(self.budget.limit_bytes / 2)
     }
 
     fn is_eviction_needed(&self) -> bool {

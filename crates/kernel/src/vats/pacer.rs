@@ -12,7 +12,7 @@ const LONG_TURN_FUEL: u64 = 500_000;
 /// An idle account saves up its rate for at most this long.
 const BURST_NS: u64 = 50_000_000;
 /// The longest pause for one turn.
-const MAX_PAUSE_NS: u64 = 5_000_000_000;
+const MAX_PAUSE_NS: u64 = 10_000_000_000;
 /// An account is paced only if another one ran a turn on the worker this recently.
 const CONTENTION_WINDOW: Duration = Duration::from_secs(1);
 

@@ -1,6 +1,7 @@
 //! What the vats of all shards of one worker share.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use kenvat_protocol::state::StateReader;
@@ -26,6 +27,10 @@ pub struct VatOptions {
     pub slice_fuel: u64,
     /// The quotas of an account for which the operator has set none.
     pub default_quotas: Quotas,
+    /// Returns the CPU time of the calling thread. With it, a contract whose instructions are slow, such as one that
+    /// always misses the cache, is scheduled by the time that it takes. It never changes the result of a turn. It is
+    /// unset by default to keep simulations reproducible, and a server sets it. See `journal/vat-scheduling.md`.
+    pub read_cpu_time: Option<fn() -> Duration>,
 }
 
 impl Default for VatOptions {
@@ -35,6 +40,7 @@ impl Default for VatOptions {
             inbox_memory_bytes: 8 << 20,
             slice_fuel: 10_000_000,
             default_quotas: Quotas::default(),
+            read_cpu_time: None,
         }
     }
 }

@@ -15,6 +15,10 @@ use super::vat::is_system_contract;
 
 /// What the kernel's own work for one input takes from the slice and from the account's share.
 pub const TURN_OVERHEAD_FUEL: u64 = 10_000;
+/// A timed turn counts at least this much fuel per nanosecond.
+const FUEL_PER_CPU_NS: u64 = 3;
+/// Smaller vats fit into the cache, so their turns are not worth the two system calls of timing them.
+const MIN_TIMED_RESIDENT_BYTES: usize = 512 << 10;
 /// A turn commits whole, so its checkpoint must fit into one frame.
 const MAX_WRITTEN_BYTES: u64 = 32 << 20;
 
@@ -33,8 +37,12 @@ impl Dispatcher<'_, '_> {
             self.shared.accounts.load_account(account, self.context.state)?;
         }
         let initial_weight = self.vat.get_instance().clist.weight();
+        let is_timed = !is_system && self.vat.get_instance().charged_bytes > MIN_TIMED_RESIDENT_BYTES;
+        let read_cpu_time = self.context.runtime.options.read_cpu_time.filter(|_| is_timed);
+        let get_cpu_time_ns = || read_cpu_time.map_or(0, |read_cpu_time| read_cpu_time().as_nanos() as u64);
+        let start_ns = get_cpu_time_ns();
         let outcome = self.call_guest(input, account)?;
-        self.charge_turn(input, account, &outcome);
+        self.charge_turn(input, account, &outcome, get_cpu_time_ns().saturating_sub(start_ns));
 
         let result = outcome.result.and_then(|()| self.check_reference_quota(initial_weight));
         let instance = self.vat.get_instance();
@@ -116,8 +124,8 @@ impl Dispatcher<'_, '_> {
         Ok(())
     }
 
-    fn charge_turn(&mut self, input: &Input, account: AccountId, outcome: &TurnOutcome) {
-        let fuel = outcome.fuel_used + TURN_OVERHEAD_FUEL;
+    fn charge_turn(&mut self, input: &Input, account: AccountId, outcome: &TurnOutcome, cpu_time_ns: u64) {
+        let fuel = (outcome.fuel_used + TURN_OVERHEAD_FUEL).max(cpu_time_ns * FUEL_PER_CPU_NS);
         self.fuel_used += fuel;
         let usage = self.shared.accounts.modify_counters(account);
         usage.turn_count += 1;

@@ -88,10 +88,14 @@ fn check_is_upgradable(vat: &Vat) -> Result<(), Refusal> {
 impl Dispatcher<'_, '_> {
     /// Transfers one chunk. Returns false if the upgrade must wait.
     pub fn run_upgrade_step(&mut self) -> Result<bool, StateError> {
+        let own_bytes = self.vat.instance.as_ref().map_or(0, |instance| instance.charged_bytes);
         let result = if self.vat.record.state == VatState::Deleted {
             Err(create_deleted_refusal(self.vat.id))
         } else if self.vat.record.is_suspended {
             Err(create_suspended_refusal(self.vat.id))
+        } else if self.shared.resident_set.is_memory_exhausted(own_bytes) && !is_system_contract(self.vat.id) {
+            // A vat cannot be evicted during its upgrade, so many at once could exhaust the node.
+            Err(Refusal::new(Status::Overloaded, "concurrent upgrades exceed the worker's memory budget; retry later"))
         } else if !self.ensure_resident()? {
             return Ok(false);
         } else if self.vat.get_instance().transfer.is_some() {

@@ -163,7 +163,7 @@ fn long_ledger_turns_refuse_only_the_account_that_causes_them() {
     let ledger = harness.spawn_ledger();
     harness.run_message(Message { account: BOB, ..create_call(ledger, &Program::new().spin_loop(10_000_000)) });
     assert_eq!([ALICE, BOB].map(|account| harness.vats.is_congested(ledger, account)), [false, true]);
-    harness.advance_time(5 * SECOND_US);
+    harness.advance_time(10 * SECOND_US);
     harness.run_slice();
     assert!(!harness.vats.is_congested(ledger, BOB));
 }

@@ -4,6 +4,7 @@
 use std::time::{Duration, Instant};
 
 use kenvat_kernel::vats::{Quotas, VatOptions};
+use kenvat_protocol::Status;
 use kenvat_sandbox::{Engine, EngineOptions, ExecutionMode};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -76,5 +77,33 @@ fn measure_pacing() {
             simulate_p99_us(create_compiled_harness(options.clone()), program, 2 * SECOND_US)
         });
         println!("fuel_per_second {fuel_per_second}: p99 {p99s_us:?} µs");
+    }
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn measure_time_of_a_whole_fuel_limit() {
+    let dependent_load = "(local.set $seed (i32.add (i32.mul (local.get $seed) (i32.const 1664525))
+        (i32.load offset=65536 (i32.shr_u (local.get $seed) (i32.const 5)))))";
+    for (name, body) in [("empty loop", ""), ("dependent loads over 128 MiB", dependent_load)] {
+        // The first 33 turns fill the memory.
+        let text = format!(
+            r#"(memory (export "memory") 2200) (global $end (mut i32) (i32.const 65536))
+            (func (export "kenvat_turn") (param $seed i32)
+              (if (i32.lt_u (global.get $end) (i32.const 0x8400000)) (then
+                (memory.fill (global.get $end) (i32.const 1) (i32.const 0x400000))
+                (global.set $end (i32.add (global.get $end) (i32.const 0x400000)))
+                (return)))
+              (loop $again {body} (br $again)))"#
+        );
+        let mut harness = create_compiled_harness(VatOptions::default());
+        let call = create_call(harness.spawn_with(wat::parse_str(text).unwrap().into(), |_| {}).0, &Program::new());
+        (0..32).for_each(|_| assert_eq!(harness.run_message(call.clone()), []));
+        let durations = [(); 3].map(|()| {
+            let start = Instant::now();
+            assert_error(&harness.run_message(call.clone()), Status::TurnFailed, "max_fuel");
+            start.elapsed()
+        });
+        println!("{name}: {durations:?}");
     }
 }

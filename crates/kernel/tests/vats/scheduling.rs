@@ -1,5 +1,8 @@
 //! No vat, sender or timer can take the others' share.
 
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
 use kenvat_kernel::vats::{VatCode, VatOptions};
 use kenvat_protocol::abi::InputKind;
 use kenvat_protocol::{CodeHash, VatId};
@@ -101,6 +104,23 @@ fn hostile_account_does_not_double_the_p99_of_its_neighbour() {
             "{iteration_count} iterations per turn: p99 {p99_us} µs, normally {normal_us} µs"
         );
     }
+}
+
+#[test]
+fn slow_turn_is_paced_by_its_time_whatever_its_fuel() {
+    static CPU_TIME_MS: AtomicU64 = AtomicU64::new(0);
+    let read_cpu_time = || Duration::from_millis(CPU_TIME_MS.fetch_add(5, Ordering::Relaxed));
+    let options = VatOptions { read_cpu_time: Some(read_cpu_time), ..VatOptions::default() };
+    let mut harness = Harness::with_options(options, &[]);
+    let [small_vat, large_vat] = [ALICE, BOB].map(|account| harness.spawn_for_account(account));
+    harness.run_program(large_vat, Program::new().grow_memory(40));
+    for _ in 0..2 {
+        harness.deliver(create_report_message(small_vat, 1));
+        harness.deliver(create_report_message(large_vat, 2));
+    }
+    assert_eq!(harness.collect_reports_after(0), [1, 1, 2]);
+    assert_eq!(harness.collect_reports_after(SECOND_US / 4), []);
+    assert_eq!(harness.collect_reports_after(SECOND_US / 4), [2]);
 }
 
 #[test]

@@ -127,3 +127,17 @@ fn upgrade_needs_an_upgradable_vat_that_exports_its_state() {
     assert!(request_upgrade(&mut harness, vat, new_module).unwrap_err().reason.contains("already being upgraded"));
     assert!(harness.run_until_idle()[0].payload.ends_with(b"did not call WriteState"));
 }
+
+#[test]
+fn concurrent_upgrades_cannot_exhaust_the_memory() {
+    let mut harness = Harness::with_options(VatOptions { memory_budget_bytes: 4 << 20, ..VatOptions::default() }, &[]);
+    let vats = [(); 40].map(|()| harness.spawn_contract(&create_old_handlers()));
+    let new_module = build_new_module(Program::new().grow_memory(8).fill_memory(3 << 16, 1, 8 << 16));
+    vats.into_iter().for_each(|vat| request_upgrade(&mut harness, vat, new_module.clone()).unwrap());
+    while harness.output.len() < vats.len() {
+        harness.run_iteration();
+        // One new heap alone reaches 50 MiB.
+        assert!(harness.get_metric("resident_vat_bytes") < 80 << 20);
+    }
+    assert!(get_replies(&harness.output).contains(&(2, Status::Overloaded)));
+}

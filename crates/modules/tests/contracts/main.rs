@@ -2,6 +2,7 @@
 
 mod escrow;
 mod examples;
+mod large_upgrade;
 mod ledger;
 mod market;
 mod policy;
