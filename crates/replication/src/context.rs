@@ -1,7 +1,7 @@
 //! What the replicas of one worker share.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeSet, BinaryHeap, VecDeque};
+use std::collections::{BinaryHeap, VecDeque};
 
 use kenvat_protocol::replica_storage::ReplicaStorage;
 use kenvat_protocol::status::{Metrics, add_metric};
@@ -25,7 +25,8 @@ pub struct WorkerState {
     pub random: ChaCha8Rng,
     /// A timer only advances its replica, so one that is no longer needed may stay.
     pub timers: BinaryHeap<Reverse<(Timestamp, ShardId)>>,
-    pub downloading_shards: BTreeSet<ShardId>,
+    /// The shards that need a snapshot. The first `max_download_count` are receiving one.
+    pub download_queue: VecDeque<ShardId>,
     /// At most one hand-over to a preferred replica starts per tick.
     pub has_started_handover: bool,
     pub outbox: Vec<(WorkerId, Message)>,
@@ -45,13 +46,17 @@ impl WorkerState {
             budget: CatchUpBudget::new(options.catch_up_bytes_per_s),
             random,
             timers: BinaryHeap::new(),
-            downloading_shards: BTreeSet::new(),
+            download_queue: VecDeque::new(),
             has_started_handover: false,
             outbox: Vec::new(),
             events: VecDeque::new(),
             counters: Counters::default(),
             options,
         }
+    }
+
+    pub fn list_active_downloads(&self) -> impl Iterator<Item = ShardId> {
+        self.download_queue.iter().copied().take(self.options.max_download_count)
     }
 }
 

@@ -74,3 +74,22 @@ fn precedes_version(membership: &Membership, version: u64) -> bool {
     membership.placement_version < version
         || membership.placement_version == version && membership.electors().any(|id| !membership.target.contains(&id))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ignores_a_former_voter_that_erased_its_replica_and_was_placed_again() {
+        let (id, former_voter) = (WorkerId(0), WorkerId(1));
+        let placement = Placement { replicas: vec![id, former_voter], is_initialized: true, ..Placement::default() };
+        let (last, membership) = (LogPosition { term: 1, index: 1 }, Membership::from_placement(&placement));
+        let own = Report { term: 1, last, membership, reached_version: Some(0) };
+        let decide_step = |reached_version| {
+            let reports = [(former_voter, Report { reached_version, ..Report::default() })];
+            decide_rejoin_step(id, &own, &reports, &placement, |_| false)
+        };
+        assert_eq!(decide_step(Some(0)), RejoinStep::Finish { term: 1 });
+        assert_eq!(decide_step(Some(2)), RejoinStep::Await(WorkerList::new()));
+    }
+}

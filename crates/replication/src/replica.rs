@@ -97,7 +97,7 @@ impl Replica {
             }
         }
         if is_snapshot_needed && self.download.is_none() {
-            self.download = Download::open(from, context);
+            self.download = Some(Download::open(from, context));
         }
         Ok(())
     }

@@ -179,7 +179,7 @@ impl Replicator {
             self.ready_shards.push(shard);
         }
         // Storage has no event for the progress of an installation.
-        self.worker.downloading_shards.iter().for_each(|&shard| self.ready_shards.push(shard));
+        self.worker.list_active_downloads().for_each(|shard| self.ready_shards.push(shard));
         if now >= self.next_tick {
             self.handle_tick(now, storage);
         }
@@ -229,7 +229,7 @@ impl Replicator {
             ("replication_rejoining_replicas", self.replicas.values().filter(|replica| replica.is_rejoining()).count()),
             ("replication_leaders", leaders.clone().count()),
             ("replication_uncommitted_bytes", leaders.map(|leader| leader.get_uncommitted().1).sum()),
-            ("replication_snapshot_downloads", self.worker.downloading_shards.len()),
+            ("replication_snapshot_downloads", self.worker.download_queue.len()),
             ("replication_unreachable_peers", self.worker.peers.count_unreachable()),
         ] {
             add_metric(metrics, name, value as u64);

@@ -107,6 +107,7 @@ pub struct Download {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum DownloadState {
+    Queued,
     /// The next request waits until the received chunks are written.
     Writing,
     Requested {
@@ -119,20 +120,16 @@ pub enum DownloadState {
 }
 
 impl Download {
-    /// Returns `None` if the worker has reached `max_download_count`. The source's next probe starts another attempt.
-    pub fn open(source: WorkerId, context: &mut Context) -> Option<Self> {
-        if context.worker.downloading_shards.len() >= context.worker.options.max_download_count {
-            return None;
-        }
-        tracing::info!(shard = %context.shard, %source, "downloading a snapshot");
-        context.worker.downloading_shards.insert(context.shard);
-        context.storage.begin_install(context.shard);
+    pub fn open(source: WorkerId, context: &mut Context) -> Self {
+        context.worker.download_queue.push_back(context.shard);
         let expected = ChunkId { transfer: context.worker.random.random(), index: 0 };
-        Some(Self { source, expected, upload_nonce: None, state: DownloadState::Writing })
+        Self { source, expected, upload_nonce: None, state: DownloadState::Queued }
     }
 
     pub fn close(self, context: &mut Context) {
-        context.worker.downloading_shards.remove(&context.shard);
+        context.worker.download_queue.retain(|&shard| shard != context.shard);
+        // The next `advance` starts a queued download.
+        context.set_timer(context.now);
         if self.state == DownloadState::Abandoned {
             // This discards the chunks that were written.
             context.storage.begin_install(context.shard);
@@ -170,7 +167,9 @@ impl Download {
     pub fn handle_tick(&mut self, context: &mut Context) {
         let DownloadState::Requested { elapsed_ticks } = &mut self.state else { return };
         *elapsed_ticks += 1;
-        if *elapsed_ticks >= DOWNLOAD_TIMEOUT_TICKS {
+        if *elapsed_ticks >= DOWNLOAD_TIMEOUT_TICKS
+            || context.worker.peers.get_silent_ticks(self.source) >= DOWNLOAD_TIMEOUT_TICKS
+        {
             self.state = DownloadState::Abandoned;
         } else if elapsed_ticks.is_multiple_of(RETRY_TICKS) {
             context.send_message(self.source, GroupMessage::ChunkRequest(self.expected));
@@ -179,6 +178,12 @@ impl Download {
 
     pub fn advance(&mut self, context: &mut Context) -> DownloadState {
         match self.state {
+            DownloadState::Queued if context.worker.list_active_downloads().any(|shard| shard == context.shard) => {
+                tracing::info!(shard = %context.shard, source = %self.source, "downloading a snapshot");
+                context.storage.begin_install(context.shard);
+                self.state = DownloadState::Writing;
+                return self.advance(context);
+            }
             DownloadState::Writing if !context.storage.is_install_pending(context.shard) => {
                 context.send_message(self.source, GroupMessage::ChunkRequest(self.expected));
                 self.state = DownloadState::Requested { elapsed_ticks: 0 };

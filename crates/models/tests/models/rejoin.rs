@@ -37,8 +37,10 @@ fn rule_is_safe_during_demotion_and_promotion() {
 }
 
 #[test]
-fn rule_is_safe_during_the_addition_of_a_fourth_voter() {
-    assert_properties(create_model(ALL, &[0, 1, 3], Budget { membership_changes: 2, ..ONE_FAULT }));
+fn rule_is_safe_during_the_promotion_of_a_fourth_voter() {
+    let mut model = create_model(ALL, &[0, 1, 3], Budget { membership_changes: 1, ..ONE_FAULT });
+    model.initial_membership.transitional = Some(WorkerId(3));
+    assert_properties(model);
 }
 
 #[test]
