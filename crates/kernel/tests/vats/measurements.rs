@@ -88,9 +88,10 @@ fn measure_time_of_a_whole_fuel_limit() {
     for (name, body) in [("empty loop", ""), ("dependent loads over 128 MiB", dependent_load)] {
         // The first 33 turns fill the memory.
         let text = format!(
-            r#"(memory (export "memory") 2200) (global $end (mut i32) (i32.const 65536))
+            r#"(memory (export "memory") 1) (global $end (mut i32) (i32.const 65536))
             (func (export "kenvat_turn") (param $seed i32)
               (if (i32.lt_u (global.get $end) (i32.const 0x8400000)) (then
+                (drop (memory.grow (i32.const 64)))
                 (memory.fill (global.get $end) (i32.const 1) (i32.const 0x400000))
                 (global.set $end (i32.add (global.get $end) (i32.const 0x400000)))
                 (return)))
