@@ -138,8 +138,8 @@ define_codes! {
         Reply = 3,
         /// `id` is the timer id.
         Timer = 4,
-        /// The `Reply` or `Timer` turn for `id` failed, so its task must be freed. `status` is that turn's kind, and the
-        /// payload is the UTF-8 text of the failure.
+        /// The `Reply` or `Timer` turn for `id` failed, so its task must be freed. `status` is that turn's kind,
+        /// and the payload is the UTF-8 text of the failure.
         Cleanup = 5,
         /// An upgrade asks the old code for state chunk `id`, counted from 0. The turn calls [`Syscall::WriteState`].
         /// No other turn runs between `Export` turns, and their heap changes are discarded if the upgrade fails.
@@ -174,8 +174,8 @@ pub struct InputHeader {
 
 /// A flag of [`Syscall::Send`] for system contracts: the message was admitted with its request and is never refused.
 pub const SEND_PRE_ADMITTED: u64 = 1;
-/// A flag of [`Syscall::Send`] for system contracts: the syscall can be refused like an ordinary one, but a message that
-/// it accepts counts as pre-admitted.
+/// A flag of [`Syscall::Send`] for system contracts: the syscall can be refused like an ordinary one, but a message
+/// that it accepts counts as pre-admitted.
 pub const SEND_ADMIT_NOW: u64 = 2;
 
 define_codes! {
