@@ -64,6 +64,7 @@ impl Flush {
         let mut groups = Vec::<Group<'_>>::with_capacity(batch_bytes / 128);
         let mut patches = Vec::with_capacity(batch_bytes / 128);
         for batch in &self.batches {
+            super::load_into_cache(batch);
             let mut reader = Reader::new(batch);
             while !reader.is_empty() {
                 let (key, operation) = read_operation(&mut reader)?;

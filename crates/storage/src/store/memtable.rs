@@ -92,6 +92,7 @@ impl Memtable {
 impl Index {
     fn link_batches(&mut self, batches: &[Bytes]) -> Result<(), DecodeError> {
         for batch in &batches[self.batch_count..] {
+            super::load_into_cache(batch);
             let mut reader = Reader::new(batch);
             while !reader.is_empty() {
                 let offset = (batch.len() - reader.remaining().len()) as u32;

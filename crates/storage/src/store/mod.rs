@@ -70,6 +70,12 @@ impl PageStore {
     }
 }
 
+/// Reads one byte of each cache line, so that the misses overlap. A decoder would take them one after another, because
+/// each operation's address depends on the previous one's length.
+fn load_into_cache(batch: &[u8]) {
+    std::hint::black_box(batch.iter().step_by(64).fold(0, |sum, byte| sum ^ byte));
+}
+
 fn describe_malformed_batch(error: kenvat_protocol::codec::DecodeError) -> StorageError {
     StorageError::from_damage("a write batch", error)
 }
