@@ -99,7 +99,7 @@ impl Pacer {
     }
 
     pub fn peek_arrival(&self, now_us: u64, in_flight_count: usize) -> Arrival {
-        let time_us = if self.interval_us.is_some() { self.next_time_us as u64 } else { now_us };
+        let time_us = if self.interval_us.is_some() { self.next_time_us.round() as u64 } else { now_us };
         if time_us >= self.end_us {
             Arrival::Never
         } else if self.interval_us.is_none() && in_flight_count >= self.max_in_flight_count {

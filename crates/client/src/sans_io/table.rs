@@ -16,7 +16,7 @@ use super::timers::{Timer, TimerQueue};
 use crate::ClientError;
 
 /// The most unanswered commands of one session.
-const MAX_PENDING_COMMAND_COUNT: usize = 1 << 20;
+const MAX_PENDING_COMMAND_COUNT: usize = 1 << 22;
 
 /// Output for the application.
 #[derive(Debug, PartialEq, Eq)]
