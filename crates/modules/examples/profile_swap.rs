@@ -1,0 +1,216 @@
+//! Measures each turn of a swap in the sandbox alone, with a minimal stand-in for the kernel.
+//!
+//! `cargo run --release -p kenvat-modules --example profile_swap [MODULE_DIRECTORY] [TRADER_METHOD]`
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use kenvat_interface::{Encode, LedgerOptions, NoArguments, Outcome, Receipt, Supply, Terms, decode_payload, encode_payload};
+use kenvat_protocol::abi::{Handle, InputKind, Role, Syscall};
+use kenvat_protocol::{ShardId, VatId};
+use kenvat_sandbox::{
+    Engine, EngineOptions, ExecutionMode, Executor, Guest, Heap, HeapChange, Host, TurnFailure, TurnLimits,
+};
+
+const SWAP_COUNT: u64 = 20_000;
+const LIMITS: TurnLimits = TurnLimits { max_fuel: 10_000_000, max_heap_bytes: 1 << 30, max_written_bytes: 1 << 20 };
+const CLIENT: u64 = VatId::new(ShardId(1), Role::Session, 1).0;
+const ACCOUNT: u64 = VatId::new(ShardId(1), Role::Account, 1).0;
+
+/// All handles are direct.
+#[derive(Default)]
+struct Message {
+    target: Handle,
+    reply: Handle,
+    sender: u64,
+    method: Vec<u8>,
+    payload: Vec<u8>,
+    handles: Vec<Handle>,
+}
+
+#[derive(Default)]
+struct Kernel {
+    current_vat: u64,
+    time_us: u64,
+    input: Vec<u8>,
+    /// One c-list for all vats, which only grows.
+    slots: Vec<Handle>,
+    /// The arguments of this turn's `Send` and `Reply` syscalls, with their slices copied to `sent_bytes`.
+    sent_arguments: Vec<[u64; 12]>,
+    sent_bytes: Vec<u8>,
+}
+
+impl Host for Kernel {
+    fn handle_syscall(&mut self, operation: u32, address: u32, guest: &mut Guest<'_>) -> Result<i64, TurnFailure> {
+        let arguments = match Syscall::from_code(operation) {
+            Some(Syscall::Send) => guest.read_words(address.into())?,
+            Some(Syscall::Reply) => {
+                let [kind, value, status, payload, payload_length, handles, count] = guest.read_words(address.into())?;
+                assert_eq!(status, 0, "{}", String::from_utf8_lossy(guest.read(payload, payload_length)?));
+                [kind, value, 0, 0, payload, payload_length, handles, count, 0, 0, 0, 0]
+            }
+            Some(Syscall::ReadInput) => return guest.write(guest.read_words::<1>(address.into())?[0], &self.input).map(|()| 0),
+            Some(Syscall::GetVatId) => return Ok(self.slots[guest.read_words::<2>(address.into())?[1] as usize - 1].kind as i64),
+            Some(Syscall::GetRandom) => {
+                return guest.write(guest.read_words::<1>(address.into())?[0], &self.time_us.to_be_bytes()).map(|()| 0);
+            }
+            Some(Syscall::GetQuota) => return Ok(1_000_000),
+            _ => return Ok(0),
+        };
+        for (index, element_bytes) in [(2, 1), (4, 1), (6, size_of::<Handle>() as u64)] {
+            self.sent_bytes.extend_from_slice(guest.read(arguments[index], arguments[index + 1] * element_bytes)?);
+        }
+        self.sent_arguments.push(arguments);
+        Ok(0)
+    }
+}
+
+impl Kernel {
+    fn export_handle(&self, kind: u64, value: u64) -> Handle {
+        match kind {
+            Handle::SLOT => self.slots[value as usize - 1],
+            Handle::OWN => Handle { kind: self.current_vat, value },
+            _ => Handle { kind, value },
+        }
+    }
+
+    fn import_handle(&mut self, handle: Handle) -> [u64; 2] {
+        if handle.kind == self.current_vat {
+            [Handle::OWN, handle.value]
+        } else if handle == Handle::NONE || Role::from_vat_id(self.current_vat) != Some(Role::Contract) {
+            [handle.kind, handle.value]
+        } else {
+            self.slots.push(handle);
+            [Handle::SLOT, self.slots.len() as u64]
+        }
+    }
+
+    fn prepare_input(&mut self, kind: InputKind, message: &Message) {
+        (self.current_vat, self.time_us) = (message.target.kind & !Handle::REPLY_FLAG, self.time_us + 1000);
+        let mut words = vec![kind as u64, message.target.value];
+        words.extend(self.import_handle(message.reply));
+        words.extend([message.sender, ACCOUNT, self.time_us, self.current_vat]);
+        words.extend([message.handles.len() as u64 | (message.method.len() as u64) << 32, message.payload.len() as u64]);
+        words.extend(message.handles.iter().flat_map(|&handle| self.import_handle(handle)));
+        self.input = words.iter().flat_map(|word| word.to_le_bytes()).collect();
+        self.input.extend(message.method.iter().chain(&message.payload));
+    }
+
+    fn take_messages(&mut self) -> Vec<Message> {
+        let mut bytes = std::mem::replace(&mut self.sent_bytes, Vec::with_capacity(1024)).into_iter();
+        let sent_arguments = std::mem::replace(&mut self.sent_arguments, Vec::with_capacity(4));
+        Vec::from_iter(sent_arguments.iter().map(|words| {
+            let [method, payload, table] =
+                [words[3], words[5], words[7] * 16].map(|length| Vec::from_iter(bytes.by_ref().take(length as usize)));
+            let table = table.as_chunks().0.iter().map(|&entry| u128::from_le_bytes(entry));
+            let handles = table.map(|entry| self.export_handle(entry as u64, (entry >> 64) as u64)).collect();
+            let reply = match words[8] {
+                0 => self.export_handle(words[9], words[10]),
+                call_id => Handle { kind: self.current_vat | Handle::REPLY_FLAG, value: call_id },
+            };
+            let target = self.export_handle(words[0], words[1]);
+            Message { target, reply, sender: self.current_vat, method, payload, handles }
+        }))
+    }
+}
+
+/// A turn's name, and its nanoseconds, fuel, patch bytes and sent bytes.
+type Sample = (String, [u64; 4]);
+
+struct Profiler {
+    executor: Executor,
+    kernel: Kernel,
+    vats: BTreeMap<u64, (&'static str, Heap)>,
+    samples: Vec<Sample>,
+}
+
+impl Profiler {
+    fn run_turn(&mut self, kind: InputKind, message: &Message) -> Vec<Message> {
+        self.kernel.prepare_input(kind, message);
+        let (name, heap) = self.vats.get_mut(&self.kernel.current_vat).expect("the vat was spawned");
+        let (start, mut patch_bytes) = (Instant::now(), 0);
+        let outcome = self.executor.run_turn(heap, self.kernel.input.len() as u32, LIMITS, &mut self.kernel);
+        self.executor.drain_changes(heap, |(HeapChange::Header(patch) | HeapChange::Page { patch, .. })| {
+            patch_bytes += patch.len() as u64;
+        });
+        let figures = [start.elapsed().as_nanos() as u64, outcome.fuel_used, patch_bytes, self.kernel.sent_bytes.len() as u64];
+        outcome.result.expect("the turn succeeds");
+        let method = if kind == InputKind::Call { String::from_utf8_lossy(&message.method) } else { "(reply)".into() };
+        self.samples.push((format!("{name} {method}"), figures));
+        self.kernel.take_messages()
+    }
+
+    fn spawn_vat(&mut self, name: &'static str, role: Role, arguments: &dyn Encode) -> Handle {
+        let directory = std::env::args().nth(1).unwrap_or(concat!(env!("CARGO_MANIFEST_DIR"), "/wasm").into());
+        let code = std::fs::read(format!("{directory}/{name}.wasm")).expect("MODULE_DIRECTORY has the module");
+        let module = self.executor.engine().load_module(&code).expect("the module is valid");
+        let root = Handle { kind: VatId::new(ShardId(1), role, self.vats.len() as u64).0, value: 0 };
+        self.vats.insert(root.kind, (name, Heap::new(&module)));
+        self.run_turn(InputKind::Start, &Message { target: root, payload: encode_payload(arguments).0, ..Message::default() });
+        root
+    }
+
+    /// Runs calls until nothing is left to deliver, and returns the last reply to the client.
+    fn run_calls(&mut self, calls: &[(Handle, &str, &dyn Encode)]) -> Message {
+        let mut queue = VecDeque::from_iter(calls.iter().map(|&(target, method, arguments)| {
+            let ((payload, handles), reply) = (encode_payload(arguments), Handle { kind: CLIENT | Handle::REPLY_FLAG, value: self.kernel.time_us });
+            Message { target, reply, sender: CLIENT, method: method.into(), payload, handles }
+        }));
+        let mut last_reply = Message::default();
+        while let Some(message) = queue.pop_front() {
+            match message.target.kind.checked_sub(Handle::REPLY_FLAG) {
+                Some(CLIENT) => last_reply = message,
+                Some(_) => queue.extend(self.run_turn(InputKind::Reply, &message)),
+                None => queue.extend(self.run_turn(InputKind::Call, &message)),
+            }
+        }
+        last_reply
+    }
+}
+
+/// Returns the median of each figure for each turn of a swap.
+fn profile_swaps(mode: ExecutionMode) -> Vec<Sample> {
+    let executor = Executor::new(Engine::new(EngineOptions { mode, ..EngineOptions::default() }));
+    let kernel = Kernel { time_us: 1_800_000_000_000_000, ..Kernel::default() };
+    let mut profiler = Profiler { executor, kernel, vats: BTreeMap::new(), samples: Vec::new() };
+    profiler.spawn_vat("escrow", Role::Escrow, &NoArguments);
+    let agent = profiler.spawn_vat("swap-agent", Role::Contract, &NoArguments);
+    let traders = [(); 2].map(|()| profiler.spawn_vat("trader", Role::Contract, &NoArguments));
+    for key in 0..2 {
+        let mint = profiler.spawn_vat("ledger", Role::Ledger, &(LedgerOptions::<Handle>::new("", Supply::Units(1 << 40)),));
+        let treasury = profiler.run_calls(&[(mint, "get_treasury", &NoArguments)]).handles[0];
+        let arguments = ([(key, treasury, 1 << 30)],);
+        profiler.run_calls(&traders.map(|trader| (trader, "open_purses", &arguments as &dyn Encode)));
+    }
+    profiler.samples.clear();
+    let method = std::env::args().nth(2).unwrap_or("trade".into());
+    for swap_id in 100_000..100_000 + SWAP_COUNT {
+        let [left, right] = [(0, 1), (1, 0)].map(|(give_key, want_key)| {
+            let terms = Terms::new(swap_id % 1000 + give_key, swap_id % 1000 + want_key).with_data(&swap_id);
+            (2 * swap_id + give_key, agent, give_key, want_key, terms.with_timeout(Duration::from_secs(60)))
+        });
+        let reply = profiler.run_calls(&[(traders[0], &method, &left), (traders[1], &method, &right)]);
+        assert_eq!(decode_payload(&reply.payload, &mut []).map(|receipt: Receipt| receipt.outcome), Ok(Outcome::Paid));
+    }
+    let turn_count = profiler.samples.len() / SWAP_COUNT as usize;
+    Vec::from_iter((0..turn_count).map(|turn| {
+        let compute_median = |figure: usize| {
+            let mut values = Vec::from_iter(profiler.samples[turn..].iter().step_by(turn_count).map(|sample| sample.1[figure]));
+            *values.select_nth_unstable(SWAP_COUNT as usize / 2).1
+        };
+        (profiler.samples[turn].0.clone(), std::array::from_fn(compute_median))
+    }))
+}
+
+fn main() {
+    let print_row = |name: &str, cells: [String; 5]| println!("{name:<26}{}", cells.map(|cell| format!("{cell:>16}")).concat());
+    print_row("turn", ["compiled ns", "interpreted ns", "fuel", "patch bytes", "sent bytes"].map(String::from));
+    let [compiled, interpreted] = [ExecutionMode::Compiled, ExecutionMode::Interpreted].map(profile_swaps);
+    let mut totals = [0; 5];
+    for ((name, [compiled_ns, fuel, patch_bytes, sent_bytes]), (_, [interpreted_ns, ..])) in compiled.into_iter().zip(interpreted) {
+        let figures = [compiled_ns, interpreted_ns, fuel, patch_bytes, sent_bytes];
+        print_row(&name, figures.map(|figure| figure.to_string()));
+        totals = std::array::from_fn(|index| totals[index] + figures[index]);
+    }
+    print_row("total", totals.map(|figure| figure.to_string()));
+}
