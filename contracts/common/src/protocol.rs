@@ -7,13 +7,11 @@
 use alloc::vec::Vec;
 
 use kenvat::rights::{Amount, OfferId, OfferInfo, PurseId, PurseRef, Receipt, Terms};
-use kenvat::system::create_direct_reference;
+use kenvat::system::{PEER_OBJECT, create_direct_reference};
 use kenvat::{Decode, Encode, Reference, Reply, Request};
 
 /// The object of a ledger or an escrow that the kernel gives to the operator.
 pub const OPERATOR_OBJECT: u64 = 1;
-/// The object through which ledgers and escrows call each other. No reference to it is ever given out.
-pub const PEER_OBJECT: u64 = 4;
 
 /// Names a hold within its ledger.
 #[derive(Clone, Copy, Encode, Decode)]
@@ -21,7 +19,7 @@ pub struct HoldKey(pub PurseId, pub u64);
 
 /// A purse that receives part of a settlement.
 #[derive(Encode, Decode)]
-#[value(compact)]
+#[value(positional)]
 pub struct Credit {
     pub destination: PurseRef,
     /// The account that receives the amount if `destination` is unusable.

@@ -10,9 +10,9 @@ mod offer;
 mod settlement;
 
 use kenvat::rights::OfferId;
-use kenvat::system::Quota;
+use kenvat::system::{PEER_OBJECT, Quota};
 use kenvat::{Call, Contract, IdMap, Result, Role, Shared, StateReader, StateWriter, Upgrade, format_error};
-use system_common::protocol::{EscrowPeer, OPERATOR_OBJECT, PEER_OBJECT};
+use system_common::protocol::{EscrowPeer, OPERATOR_OBJECT};
 use system_common::{Budget, check_state_version};
 
 use crate::inspection::Inspection;

@@ -10,7 +10,7 @@ use system_common::weigh_terms;
 use crate::EscrowState;
 
 #[derive(Encode, Decode)]
-#[value(compact)]
+#[value(positional)]
 pub struct OpenOffer {
     /// The ledger of the hold.
     pub ledger: u64,

@@ -44,7 +44,7 @@ pub fn create_public_reference() -> LedgerRef {
 }
 
 #[derive(Encode, Decode)]
-#[value(compact)]
+#[value(positional)]
 pub struct SpendingLimit {
     pub purse: PurseId,
     pub remaining_count: u64,
@@ -52,7 +52,7 @@ pub struct SpendingLimit {
 
 /// A purse, and the spending facet through which it was reached.
 #[derive(Clone, Copy, Encode, Decode)]
-#[value(compact)]
+#[value(positional)]
 pub struct Access {
     pub purse: PurseId,
     pub spending_facet: Option<PurseId>,

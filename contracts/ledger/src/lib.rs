@@ -20,10 +20,10 @@ mod upgrade;
 
 use kenvat::rights::limits::{DEFAULT_POLICY_TIMEOUT_US, MAX_MEMO_BYTES, MAX_TIMEOUT_US};
 use kenvat::rights::{Auditor, DepositListenerRef, ItemRange, Ledger, LedgerOptions, OfferId, Purse, PurseId, Supply};
-use kenvat::system::{Quota, get_sender_account};
+use kenvat::system::{PEER_OBJECT, Quota, get_sender_account};
 use kenvat::{Call, Contract, IdMap, Response, Result, Role, Shared, dispatch_interface, ensure, format_error};
 use system_common::Budget;
-use system_common::protocol::{LedgerPeer, OPERATOR_OBJECT, PEER_OBJECT};
+use system_common::protocol::{LedgerPeer, OPERATOR_OBJECT};
 
 use crate::audit::AuditState;
 use crate::facets::{FIRST_PURSE_OBJECT, PUBLIC_OBJECT, RECOVERY_OBJECT, Recovery, SpendingLimit};
@@ -91,10 +91,10 @@ impl Contract for LedgerState {
         if let Supply::Items(ItemRange { first, last }) = options.supply {
             ensure!(first <= last, InvalidArgument, "the supply's first item {first} exceeds its last item {last}");
         }
-        // A random base makes offer ids distinct across ledgers. They stay below 2^63 because they are timer ids.
+        // A random base makes offer ids distinct across ledgers. They stay below 2^62 because they are timer ids.
         let mut random_bytes = [0; 8];
         kenvat::fill_random(&mut random_bytes)?;
-        let mut ledger = Self::new(options, u64::from_le_bytes(random_bytes) >> 2);
+        let mut ledger = Self::new(options, u64::from_le_bytes(random_bytes) >> 3);
         ledger.purses.insert_purse_over_quota(get_sender_account());
         match ledger.options.supply {
             Supply::Units(unit_count) => ledger.purses[TREASURY].unit_count = unit_count,

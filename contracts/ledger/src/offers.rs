@@ -13,7 +13,7 @@ use crate::operations::Operation;
 use crate::payouts::create_refund_receipt;
 
 #[derive(Encode, Decode)]
-#[value(compact)]
+#[value(positional)]
 pub struct OfferRequest {
     pub source: Access,
     pub offer_key: u64,
@@ -24,7 +24,7 @@ pub struct OfferRequest {
 
 /// An amount that left its purse for an offer. Only `escrow` releases it.
 #[derive(Encode, Decode)]
-#[value(compact)]
+#[value(positional)]
 pub struct Hold {
     pub amount: Amount,
     pub escrow: u64,

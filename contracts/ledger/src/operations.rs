@@ -11,7 +11,7 @@ use crate::facets::{Access, Facet, create_closed_error};
 use crate::offers::OfferRequest;
 
 #[derive(Encode, Decode)]
-#[value(compact)]
+#[value(positional)]
 pub struct Transfer {
     pub source: Access,
     pub destination: PurseId,

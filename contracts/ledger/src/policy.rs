@@ -18,7 +18,7 @@ use crate::operations::Operation;
 const DRAIN_WEIGHT_PER_TURN: u32 = 32;
 
 #[derive(Encode, Decode)]
-#[value(compact)]
+#[value(positional)]
 pub struct PendingOperation {
     pub account: u64,
     pub operation: Operation,

@@ -32,7 +32,7 @@ pub struct PurseRecord {
 }
 
 #[derive(Encode, Decode)]
-#[value(compact)]
+#[value(positional)]
 struct AccountPurses {
     first_index: u32,
     /// Receives the payouts to unusable destinations while the account is at its quota.

@@ -7,9 +7,9 @@ use alloc::string::String;
 use alloc::vec::Vec;
 use core::time::Duration;
 
-use kenvat::rights::PolicyRequest;
+use kenvat::rights::{PolicyRequest, PurseRef, Terms};
 use kenvat::{Attestation, CallSet, Contract, Decode, Encode, Exported, Forwarder, NoArguments, Reference, Reply};
-use kenvat::{Result, Shared, StateReader, StateWriter, Upgrade, ensure, format_error};
+use kenvat::{Response, Result, Shared, StateReader, StateWriter, Upgrade, ensure, format_error};
 
 #[kenvat::interface]
 trait Account {
@@ -119,8 +119,19 @@ impl Fixture {
 
     pub fn abandon_call(&self, _reply: &mut Reply) {}
 
-    pub fn send_one_way(&self, target: Reference, method: &str) -> Result {
-        target.create_request::<_, ()>(method, NoArguments).send()
+    pub fn send_one_way(&self, target: Reference, method: &str, count: u32) -> Result {
+        (0..count).try_for_each(|_| target.create_request::<_, ()>(method, NoArguments).send())
+    }
+
+    /// Makes `count` offers of one unit, and ignores their receipts.
+    pub fn make_offers(&self, purse: PurseRef, agent: Reference, first_key: u64, count: u64) -> Result {
+        let terms = Terms::new(1, 1).with_timeout(Duration::from_secs(30 * 24 * 3600));
+        (first_key..first_key + count).try_for_each(|key| purse.make_offer(key, &agent, &purse, &terms).send())
+    }
+
+    /// Adds `amount` to `target`, and answers with twice the result. It panics if the result is zero.
+    pub fn add_and_double(&self, target: AccountRef, amount: u64, reply: &mut Reply<u64>) -> Result {
+        target.add(amount).relay(reply)
     }
 
     pub fn exhaust_heap(&self) -> usize {
@@ -147,6 +158,12 @@ impl Contract for Fixture {
     fn start((total,): (u64,)) -> Result<Self> {
         ensure!(total < 1000, "total {total} is too large");
         Ok(Self { total, policy_requests: Vec::new() })
+    }
+
+    fn handle_relayed_reply(&mut self, response: Response<'_>, reply: Reply) {
+        let result = response.decode::<u64>();
+        assert!(result != Ok(0), "the result is zero");
+        reply.cast().send_result(result.map(|total| 2 * total));
     }
 }
 

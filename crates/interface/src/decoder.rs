@@ -28,19 +28,65 @@ pub fn decode_payload<'a, T: Decode<'a>>(bytes: &'a [u8], handles: &'a mut [Hand
 /// The unread part of a payload, and its reference table.
 pub struct Decoder<'a> {
     bytes: &'a [u8],
-    position: usize,
     handles: &'a mut [Handle],
 }
 
+/// Splits off the argument of a head, whose initial byte had `additional_information`, from the bytes after that byte.
+#[inline(always)]
+fn split_argument(additional_information: u8, bytes: &[u8]) -> Option<(u64, &[u8])> {
+    match additional_information {
+        0..24 => Some((additional_information.into(), bytes)),
+        24 => bytes.split_first().map(|(&argument, rest)| (argument.into(), rest)),
+        25 => bytes.split_first_chunk().map(|(&argument, rest)| (u16::from_be_bytes(argument).into(), rest)),
+        26 => bytes.split_first_chunk().map(|(&argument, rest)| (u32::from_be_bytes(argument).into(), rest)),
+        27 => bytes.split_first_chunk().map(|(&argument, rest)| (u64::from_be_bytes(argument), rest)),
+        _ => None,
+    }
+}
+
+#[cold]
+#[inline(never)]
+fn create_truncation_error() -> Error {
+    format_error!(InvalidArgument, "the payload is truncated or has an item of indefinite length")
+}
+
+#[cold]
+#[inline(never)]
+fn create_index_error(index: u64) -> Error {
+    format_error!(InvalidArgument, "reference index {index} is repeated or outside the table")
+}
+
+/// Returns whether the first value of `bytes` contains a reference, and the bytes after that value.
+#[inline(always)]
+fn split_value(mut bytes: &[u8]) -> Option<(bool, &[u8])> {
+    let (mut has_reference, mut pending_count) = (false, 1_u64);
+    while pending_count > 0 {
+        let (&initial_byte, rest) = bytes.split_first()?;
+        let (argument, rest) = split_argument(initial_byte & !cbor::MAJOR_TYPE_MASK, rest)?;
+        (bytes, pending_count) = (rest, pending_count - 1);
+        match initial_byte & cbor::MAJOR_TYPE_MASK {
+            cbor::UNSIGNED | cbor::NEGATIVE | cbor::SIMPLE => {}
+            cbor::TAG => {
+                (has_reference, pending_count) = (has_reference || argument == REFERENCE_TAG, pending_count + 1)
+            }
+            _ if argument > bytes.len() as u64 => return None,
+            cbor::ARRAY => pending_count += argument,
+            cbor::MAP => pending_count += 2 * argument,
+            _ => bytes = bytes.get(argument as usize..)?,
+        }
+    }
+    Some((has_reference, bytes))
+}
+
 impl<'a> Decoder<'a> {
-    #[inline]
+    #[inline(always)]
     pub fn new(bytes: &'a [u8], handles: &'a mut [Handle]) -> Self {
-        Self { bytes, position: 0, handles }
+        Self { bytes, handles }
     }
 
     #[inline(always)]
     pub fn remaining_bytes(&self) -> &'a [u8] {
-        self.bytes.get(self.position..).unwrap_or_default()
+        self.bytes
     }
 
     /// Returns the reference table, in which taken entries are [`Handle::NONE`].
@@ -62,18 +108,24 @@ impl<'a> Decoder<'a> {
         Ok(value)
     }
 
+    #[inline(always)]
     pub fn expect_end(&self) -> Result {
-        if self.position == self.bytes.len() { Ok(()) } else { Err(self.create_type_error("the end of the payload")) }
+        if self.bytes.is_empty() { Ok(()) } else { Err(self.create_type_error("the end of the payload")) }
     }
 
     #[inline(always)]
     pub(crate) fn peek_byte(&self) -> Option<u8> {
-        self.bytes.get(self.position).copied()
+        self.bytes.first().copied()
     }
 
     #[inline(always)]
     pub(crate) fn has_major_type(&self, major_type: u8) -> bool {
         matches!(self.peek_byte(), Some(byte) if byte & cbor::MAJOR_TYPE_MASK == major_type)
+    }
+
+    #[inline(always)]
+    pub fn is_at_map(&self) -> bool {
+        self.has_major_type(cbor::MAP)
     }
 
     /// Returns an error which says that the next item is not `expected`.
@@ -88,60 +140,54 @@ impl<'a> Decoder<'a> {
     /// The result is a plain integer because Wasm returns anything larger through memory.
     #[inline(never)]
     fn advance_past_head(&mut self, major_type: u8) -> u64 {
-        let Some((&initial_byte, rest)) = self.remaining_bytes().split_first() else { return 0 };
-        let additional_information = initial_byte ^ major_type;
-        if additional_information < 24 {
-            self.position += 1;
-            return u64::from(additional_information);
-        }
-        let (argument, head_bytes) = match additional_information {
-            24 => (rest.first().map(|&byte| u64::from(byte)), 2),
-            25 => (rest.first_chunk().map(|&bytes| u64::from(u16::from_be_bytes(bytes))), 3),
-            26 => (rest.first_chunk().map(|&bytes| u64::from(u32::from_be_bytes(bytes))), 5),
-            27 => (rest.first_chunk().map(|&bytes| u64::from_be_bytes(bytes)), 9),
-            _ => (None, 0),
-        };
-        let Some(argument) = argument else { return 0 };
-        self.position += head_bytes;
+        let Some((&initial_byte, rest)) = self.bytes.split_first() else { return 0 };
+        let Some((argument, rest)) = split_argument(initial_byte ^ major_type, rest) else { return 0 };
+        self.bytes = rest;
         argument
     }
 
     #[inline(always)]
     pub(crate) fn read_head(&mut self, major_type: u8) -> Result<u64> {
-        let start = self.position;
+        let length_before = self.bytes.len();
         let argument = self.advance_past_head(major_type);
-        if self.position == start { Err(self.create_head_error(major_type)) } else { Ok(argument) }
+        if self.bytes.len() == length_before { Err(self.create_head_error(major_type)) } else { Ok(argument) }
     }
 
     #[cold]
     #[inline(never)]
     fn create_head_error(&self, major_type: u8) -> Error {
         match self.peek_byte() {
-            Some(byte) if byte ^ major_type < 28 => self.create_truncation_error(),
+            Some(byte) if byte ^ major_type < 28 => create_truncation_error(),
             _ => self.create_type_error(cbor::describe_item(major_type)),
         }
     }
 
-    #[cold]
-    #[inline(never)]
-    fn create_truncation_error(&self) -> Error {
-        format_error!(InvalidArgument, "the payload is truncated after {} bytes", self.bytes.len() as u64)
+    /// Reads a head of one byte whose argument is at most `max_argument`, with no call.
+    #[inline(always)]
+    pub(crate) fn try_read_short_head(&mut self, major_type: u8, max_argument: usize) -> Option<usize> {
+        let (&initial_byte, rest) = self.bytes.split_first()?;
+        let argument = usize::from(initial_byte ^ major_type);
+        if argument > max_argument.min(23) {
+            return None;
+        }
+        self.bytes = rest;
+        Some(argument)
     }
 
     /// Reads a length. Every element takes a byte at least, so the result is bounded by the size of the payload.
     #[inline(always)]
     fn read_length(&mut self, major_type: u8) -> Result<usize> {
-        let length = self.read_head(major_type)?;
-        let is_plausible = length <= (self.bytes.len() - self.position) as u64;
-        if is_plausible { Ok(length as usize) } else { Err(self.create_truncation_error()) }
+        let length = match self.try_read_short_head(major_type, usize::MAX) {
+            Some(length) => length as u64,
+            None => self.read_head(major_type)?,
+        };
+        if length <= self.bytes.len() as u64 { Ok(length as usize) } else { Err(create_truncation_error()) }
     }
 
     #[inline(never)]
     fn read_string(&mut self, major_type: u8) -> Result<&'a [u8]> {
         let length = self.read_length(major_type)?;
-        let bytes = self.remaining_bytes().get(..length).unwrap_or_default();
-        self.position += length;
-        Ok(bytes)
+        Ok(self.bytes.split_off(..length).unwrap_or_default())
     }
 
     #[inline(always)]
@@ -157,11 +203,11 @@ impl<'a> Decoder<'a> {
 
     #[inline(always)]
     pub(crate) fn skip_byte(&mut self, expected_byte: u8) -> bool {
-        let is_match = self.peek_byte() == Some(expected_byte);
-        if is_match {
-            self.position += 1;
+        match self.bytes {
+            [byte, rest @ ..] if *byte == expected_byte => self.bytes = rest,
+            _ => return false,
         }
-        is_match
+        true
     }
 
     pub fn read_bytes(&mut self) -> Result<&'a [u8]> {
@@ -170,7 +216,7 @@ impl<'a> Decoder<'a> {
 
     /// Reads a string without checking its UTF-8, for comparison with known names.
     #[inline]
-    pub(crate) fn read_name(&mut self) -> Result<&'a [u8]> {
+    pub fn read_name(&mut self) -> Result<&'a [u8]> {
         self.read_string(cbor::TEXT)
     }
 
@@ -193,42 +239,41 @@ impl<'a> Decoder<'a> {
     /// Takes a reference out of the table, so that each entry has one owner.
     #[inline(never)]
     pub fn take_handle(&mut self) -> Result<Handle> {
-        let tag = self.read_head(cbor::TAG)?;
-        ensure!(tag == REFERENCE_TAG, InvalidArgument, "expected a reference, found tag {}", { tag });
-        let index = self.read_u64()?;
-        match usize::try_from(index).ok().and_then(|index| self.handles.get_mut(index)) {
+        const ONE_BYTE_TAG: u8 = cbor::TAG | 24;
+        let index = match *self.bytes {
+            [ONE_BYTE_TAG, tag, index @ 0..24, ref rest @ ..] if u64::from(tag) == REFERENCE_TAG => {
+                self.bytes = rest;
+                index.into()
+            }
+            _ => self.read_reference_index()?,
+        };
+        match self.handles.get_mut(index) {
             Some(handle) if *handle != Handle::NONE => Ok(core::mem::take(handle)),
-            _ => Err(format_error!(InvalidArgument, "reference index {} is repeated or outside the table", { index })),
+            _ => Err(create_index_error(index as u64)),
         }
+    }
+
+    #[inline(never)]
+    fn read_reference_index(&mut self) -> Result<usize> {
+        let tag = self.read_head(cbor::TAG)?;
+        ensure!(tag == REFERENCE_TAG, InvalidArgument, "expected a reference, found tag {tag}");
+        self.read()
     }
 
     /// Advances past one value and returns its bytes. It fails on a reference, whose index would name a different
     /// reference in the message that the bytes are copied to.
+    #[inline]
     pub fn read_encoded(&mut self) -> Result<&'a [u8]> {
-        let start = self.position;
+        let bytes = self.bytes;
         ensure!(!self.skip_value()?, InvalidArgument, "expected a value that contains no reference");
-        Ok(self.bytes.get(start..self.position).unwrap_or_default())
+        Ok(bytes.get(..bytes.len().wrapping_sub(self.bytes.len())).unwrap_or_default())
     }
 
     /// Advances past one value of any depth, without recursion, and returns whether it contains a reference.
     #[inline(never)]
     pub fn skip_value(&mut self) -> Result<bool> {
-        let mut has_reference = false;
-        let mut pending_count: u64 = 1;
-        while pending_count > 0 {
-            pending_count -= 1;
-            let Some(initial_byte) = self.peek_byte() else { return Err(self.create_truncation_error()) };
-            match initial_byte & cbor::MAJOR_TYPE_MASK {
-                major_type @ (cbor::BYTES | cbor::TEXT) => _ = self.read_string(major_type)?,
-                cbor::ARRAY => pending_count += self.begin_array()? as u64,
-                cbor::MAP => pending_count += 2 * self.begin_map()? as u64,
-                cbor::TAG => {
-                    has_reference |= self.read_head(cbor::TAG)? == REFERENCE_TAG;
-                    pending_count += 1;
-                }
-                major_type => _ = self.read_head(major_type)?,
-            }
-        }
+        let (has_reference, rest) = split_value(self.bytes).ok_or_else(create_truncation_error)?;
+        self.bytes = rest;
         Ok(has_reference)
     }
 

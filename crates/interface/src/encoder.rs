@@ -43,8 +43,14 @@ impl Encoder<'_> {
     /// Calls `function` with an empty encoder, which allocates only for a large message.
     #[inline(always)]
     pub fn run_on_stack<T>(function: impl FnOnce(&mut Encoder<'_>) -> T) -> T {
-        let mut bytes = [const { MaybeUninit::uninit() }; 1024];
-        let mut handles = [const { MaybeUninit::uninit() }; 16];
+        Self::run_with_capacity::<512, T>(function)
+    }
+
+    /// Calls `function` with an empty encoder, which allocates only beyond `CAPACITY_BYTES` or 8 references.
+    #[inline(always)]
+    pub fn run_with_capacity<const CAPACITY_BYTES: usize, T>(function: impl FnOnce(&mut Encoder<'_>) -> T) -> T {
+        let mut bytes = [const { MaybeUninit::uninit() }; CAPACITY_BYTES];
+        let mut handles = [const { MaybeUninit::uninit() }; 8];
         function(&mut Encoder { bytes: Buffer::new(&mut bytes), handles: Buffer::new(&mut handles) })
     }
 
@@ -75,6 +81,22 @@ impl Encoder<'_> {
         self.bytes.append_prefix(&head.to_le_bytes(), 1 + argument_bytes);
     }
 
+    /// Needs no call if `argument` is a small constant.
+    #[inline(always)]
+    pub(crate) fn write_short_head(&mut self, major_type: u8, argument: usize) {
+        match argument {
+            0..24 => self.bytes.append_prefix(&[major_type | argument as u8], 1),
+            _ => self.write_head(major_type, argument as u64),
+        }
+    }
+
+    /// Writes a constant string, as a few stores.
+    #[inline(always)]
+    pub fn write_name(&mut self, name: &'static str) {
+        self.write_short_head(cbor::TEXT, name.len());
+        self.bytes.append_prefix(name.as_bytes(), name.len());
+    }
+
     /// Appends bytes that are already CBOR.
     #[inline(never)]
     pub fn write_encoded(&mut self, bytes: &[u8]) {
@@ -102,22 +124,22 @@ impl Encoder<'_> {
     }
 
     /// Starts an array. The caller then writes `element_count` values.
-    #[inline]
+    #[inline(always)]
     pub fn begin_array(&mut self, element_count: usize) {
-        self.write_head(cbor::ARRAY, element_count as u64);
+        self.write_short_head(cbor::ARRAY, element_count);
     }
 
     /// Starts a map. The caller then writes `entry_count` pairs of a key and a value.
-    #[inline]
+    #[inline(always)]
     pub fn begin_map(&mut self, entry_count: usize) {
-        self.write_head(cbor::MAP, entry_count as u64);
+        self.write_short_head(cbor::MAP, entry_count);
     }
 
     /// Adds `handle` to the table and writes a reference to it.
     #[inline(never)]
     pub fn write_handle(&mut self, handle: Handle) {
         self.bytes.append_prefix(&[cbor::TAG | 24, REFERENCE_TAG as u8], 2);
-        self.write_u64(self.handles().len() as u64);
+        self.write_short_head(cbor::UNSIGNED, self.handles().len());
         self.handles.append_prefix(&[handle], 1);
     }
 }

@@ -14,10 +14,6 @@ pub struct Schema {
 }
 
 impl Schema {
-    fn find_name(&self, name: &[u8]) -> Option<usize> {
-        self.names.iter().position(|candidate| candidate.as_bytes() == name)
-    }
-
     #[cold]
     #[inline(never)]
     fn create_name_error(&self, name: &[u8]) -> Error {
@@ -53,8 +49,17 @@ impl Schema {
     }
 
     /// Starts an array with at most one element for each name, and returns its element count.
-    #[inline(never)]
+    #[inline(always)]
     pub fn begin_elements(&self, decoder: &mut Decoder<'_>) -> Result<usize> {
+        match decoder.try_read_short_head(cbor::ARRAY, self.names.len()) {
+            Some(count) => Ok(count),
+            None => self.begin_unusual_elements(decoder),
+        }
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn begin_unusual_elements(&self, decoder: &mut Decoder<'_>) -> Result<usize> {
         match decoder.begin_array() {
             Ok(count) if count <= self.names.len() || self.is_extensible => Ok(count),
             Ok(count) => Err(format_error!(InvalidArgument, "{} values exceed {}", count as u64, self.declaration)),
@@ -73,54 +78,39 @@ impl Schema {
         if index < element_count { self.read_field(decoder, index) } else { self.require_field(None, index) }
     }
 
-    /// Reads a variant's name, alone or as the only key of a map. Returns its index and whether a value follows.
+    /// Skips the elements that follow the named ones in the array of an extensible struct.
+    #[inline(always)]
+    pub fn end_elements(&self, decoder: &mut Decoder<'_>, element_count: usize) -> Result {
+        let surplus_count = if self.is_extensible { element_count.saturating_sub(self.names.len()) } else { 0 };
+        (0..surplus_count).try_for_each(|_| decoder.skip_value().map(drop))
+    }
+
+    /// Skips the value of a map entry that names no field, if the struct is extensible.
     #[inline(never)]
-    pub fn read_variant(&self, decoder: &mut Decoder<'_>) -> Result<(usize, bool)> {
+    pub fn skip_unknown_field(&self, decoder: &mut Decoder<'_>, name: &[u8]) -> Result {
+        if self.is_extensible { decoder.skip_value().map(drop) } else { Err(self.create_name_error(name)) }
+    }
+
+    /// Starts the map of a struct, and returns its entry count.
+    #[inline(always)]
+    pub fn begin_entries(&self, decoder: &mut Decoder<'_>) -> Result<usize> {
+        decoder.begin_map().map_err(|cause| cause.add_context(self.declaration))
+    }
+
+    /// Reads a variant's name, alone or as the only key of a map, and returns whether a value follows.
+    #[inline(always)]
+    pub fn read_variant<'a>(&self, decoder: &mut Decoder<'a>) -> Result<(&'a [u8], bool)> {
         let has_value = decoder.skip_byte(cbor::MAP | 1);
-        let name = decoder.read_name().map_err(|cause| cause.add_context(self.declaration))?;
-        Ok((self.find_name(name).ok_or_else(|| self.create_name_error(name))?, has_value))
+        Ok((decoder.read_name().map_err(|cause| cause.add_context(self.declaration))?, has_value))
     }
 
-    /// Returns the error for a variant that lacks its value or has a surplus one.
+    /// Returns the error for a variant that is unknown, lacks its value or has a surplus one.
     #[cold]
-    pub fn create_variant_error(&self, index: usize, has_value: bool) -> Error {
-        self.create_field_error(index, has_value.then(|| "the variant has no value".into()))
-    }
-}
-
-/// Iterates over the fields of a struct, which is either a map with field names or an array in field order.
-pub struct FieldReader {
-    read_count: usize,
-    total_count: usize,
-    is_map: bool,
-}
-
-impl FieldReader {
-    #[inline(always)]
-    pub fn new(schema: &Schema, decoder: &mut Decoder<'_>) -> Result<Self> {
-        let is_map = !decoder.has_major_type(cbor::ARRAY);
-        let total_count = if is_map { begin_entries(schema, decoder) } else { schema.begin_elements(decoder) }?;
-        Ok(Self { read_count: 0, total_count, is_map })
-    }
-
-    /// Returns the index of the next field. The caller reads its value, or skips it if the index has no name.
-    #[inline(always)]
-    pub fn read_index(&mut self, schema: &Schema, decoder: &mut Decoder<'_>) -> Result<Option<usize>> {
-        if self.read_count == self.total_count {
-            return Ok(None);
+    #[inline(never)]
+    pub fn create_variant_error(&self, name: &[u8], has_value: bool) -> Error {
+        match self.names.iter().position(|candidate| candidate.as_bytes() == name) {
+            Some(index) => self.create_field_error(index, has_value.then(|| "the variant has no value".into())),
+            None => self.create_name_error(name),
         }
-        self.read_count += 1;
-        Ok(Some(if self.is_map { read_key(schema, decoder)? } else { self.read_count - 1 }))
     }
-}
-
-#[inline(never)]
-fn begin_entries(schema: &Schema, decoder: &mut Decoder<'_>) -> Result<usize> {
-    decoder.begin_map().map_err(|cause| cause.add_context(schema.declaration))
-}
-
-#[inline(never)]
-fn read_key(schema: &Schema, decoder: &mut Decoder<'_>) -> Result<usize> {
-    let name = decoder.read_name()?;
-    schema.find_name(name).or(schema.is_extensible.then_some(usize::MAX)).ok_or_else(|| schema.create_name_error(name))
 }

@@ -133,7 +133,7 @@ pub enum Operation {
 
 /// An operation that waits for the issuer's policy.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
-#[value(crate = crate, compact, extensible)]
+#[value(crate = crate, positional, extensible)]
 pub struct PolicyRequest {
     pub operation: Operation,
     /// The account that requests the operation.

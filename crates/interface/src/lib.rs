@@ -33,7 +33,7 @@ pub use decoder::{Decode, DecodeOwned, Decoder, decode_payload};
 pub use encoded::{Data, Encoded, List};
 pub use encoder::{Encode, EncodeAs, Encoder, encode_payload};
 pub use error::{Error, Result};
-pub use fields::{FieldReader, Schema};
+pub use fields::Schema;
 pub use kenvat_abi::{Handle, Role, Status};
 pub use kenvat_sdk_macros::{Decode, Encode};
 pub use ledger::{

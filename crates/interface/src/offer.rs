@@ -73,7 +73,7 @@ pub struct Receipt<R = Handle> {
 
 /// An offer as its agent sees it.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
-#[value(crate = crate, compact, extensible)]
+#[value(crate = crate, positional, extensible)]
 pub struct OfferView {
     pub id: OfferId,
     /// The account that made the offer.

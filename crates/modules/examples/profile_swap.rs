@@ -5,7 +5,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use kenvat_interface::{Encode, LedgerOptions, NoArguments, Outcome, Receipt, Supply, Terms, decode_payload, encode_payload};
+use kenvat_interface::{
+    Encode, LedgerOptions, NoArguments, Outcome, Receipt, Supply, Terms, decode_payload, encode_payload,
+};
 use kenvat_protocol::abi::{Handle, InputKind, Role, Syscall};
 use kenvat_protocol::{ShardId, VatId};
 use kenvat_sandbox::{
@@ -45,12 +47,17 @@ impl Host for Kernel {
         let arguments = match Syscall::from_code(operation) {
             Some(Syscall::Send) => guest.read_words(address.into())?,
             Some(Syscall::Reply) => {
-                let [kind, value, status, payload, payload_length, handles, count] = guest.read_words(address.into())?;
+                let [kind, value, status, payload, payload_length, handles, count] =
+                    guest.read_words(address.into())?;
                 assert_eq!(status, 0, "{}", String::from_utf8_lossy(guest.read(payload, payload_length)?));
                 [kind, value, 0, 0, payload, payload_length, handles, count, 0, 0, 0, 0]
             }
-            Some(Syscall::ReadInput) => return guest.write(guest.read_words::<1>(address.into())?[0], &self.input).map(|()| 0),
-            Some(Syscall::GetVatId) => return Ok(self.slots[guest.read_words::<2>(address.into())?[1] as usize - 1].kind as i64),
+            Some(Syscall::ReadInput) => {
+                return guest.write(guest.read_words::<1>(address.into())?[0], &self.input).map(|()| 0);
+            }
+            Some(Syscall::GetVatId) => {
+                return Ok(self.slots[guest.read_words::<2>(address.into())?[1] as usize - 1].kind as i64);
+            }
             Some(Syscall::GetRandom) => {
                 return guest.write(guest.read_words::<1>(address.into())?[0], &self.time_us.to_be_bytes()).map(|()| 0);
             }
@@ -90,7 +97,8 @@ impl Kernel {
         let mut words = vec![kind as u64, message.target.value];
         words.extend(self.import_handle(message.reply));
         words.extend([message.sender, ACCOUNT, self.time_us, self.current_vat]);
-        words.extend([message.handles.len() as u64 | (message.method.len() as u64) << 32, message.payload.len() as u64]);
+        words
+            .extend([message.handles.len() as u64 | (message.method.len() as u64) << 32, message.payload.len() as u64]);
         words.extend(message.handles.iter().flat_map(|&handle| self.import_handle(handle)));
         self.input = words.iter().flat_map(|word| word.to_le_bytes()).collect();
         self.input.extend(message.method.iter().chain(&message.payload));
@@ -133,7 +141,8 @@ impl Profiler {
         self.executor.drain_changes(heap, |(HeapChange::Header(patch) | HeapChange::Page { patch, .. })| {
             patch_bytes += patch.len() as u64;
         });
-        let figures = [start.elapsed().as_nanos() as u64, outcome.fuel_used, patch_bytes, self.kernel.sent_bytes.len() as u64];
+        let figures =
+            [start.elapsed().as_nanos() as u64, outcome.fuel_used, patch_bytes, self.kernel.sent_bytes.len() as u64];
         outcome.result.expect("the turn succeeds");
         let method = if kind == InputKind::Call { String::from_utf8_lossy(&message.method) } else { "(reply)".into() };
         self.samples.push((format!("{name} {method}"), figures));
@@ -146,14 +155,18 @@ impl Profiler {
         let module = self.executor.engine().load_module(&code).expect("the module is valid");
         let root = Handle { kind: VatId::new(ShardId(1), role, self.vats.len() as u64).0, value: 0 };
         self.vats.insert(root.kind, (name, Heap::new(&module)));
-        self.run_turn(InputKind::Start, &Message { target: root, payload: encode_payload(arguments).0, ..Message::default() });
+        self.run_turn(
+            InputKind::Start,
+            &Message { target: root, payload: encode_payload(arguments).0, ..Message::default() },
+        );
         root
     }
 
     /// Runs calls until nothing is left to deliver, and returns the last reply to the client.
     fn run_calls(&mut self, calls: &[(Handle, &str, &dyn Encode)]) -> Message {
         let mut queue = VecDeque::from_iter(calls.iter().map(|&(target, method, arguments)| {
-            let ((payload, handles), reply) = (encode_payload(arguments), Handle { kind: CLIENT | Handle::REPLY_FLAG, value: self.kernel.time_us });
+            let ((payload, handles), reply) =
+                (encode_payload(arguments), Handle { kind: CLIENT | Handle::REPLY_FLAG, value: self.kernel.time_us });
             Message { target, reply, sender: CLIENT, method: method.into(), payload, handles }
         }));
         let mut last_reply = Message::default();
@@ -177,7 +190,8 @@ fn profile_swaps(mode: ExecutionMode) -> Vec<Sample> {
     let agent = profiler.spawn_vat("swap-agent", Role::Contract, &NoArguments);
     let traders = [(); 2].map(|()| profiler.spawn_vat("trader", Role::Contract, &NoArguments));
     for key in 0..2 {
-        let mint = profiler.spawn_vat("ledger", Role::Ledger, &(LedgerOptions::<Handle>::new("", Supply::Units(1 << 40)),));
+        let mint =
+            profiler.spawn_vat("ledger", Role::Ledger, &(LedgerOptions::<Handle>::new("", Supply::Units(1 << 40)),));
         let treasury = profiler.run_calls(&[(mint, "get_treasury", &NoArguments)]).handles[0];
         let arguments = ([(key, treasury, 1 << 30)],);
         profiler.run_calls(&traders.map(|trader| (trader, "open_purses", &arguments as &dyn Encode)));
@@ -195,7 +209,8 @@ fn profile_swaps(mode: ExecutionMode) -> Vec<Sample> {
     let turn_count = profiler.samples.len() / SWAP_COUNT as usize;
     Vec::from_iter((0..turn_count).map(|turn| {
         let compute_median = |figure: usize| {
-            let mut values = Vec::from_iter(profiler.samples[turn..].iter().step_by(turn_count).map(|sample| sample.1[figure]));
+            let mut values =
+                Vec::from_iter(profiler.samples[turn..].iter().step_by(turn_count).map(|sample| sample.1[figure]));
             *values.select_nth_unstable(SWAP_COUNT as usize / 2).1
         };
         (profiler.samples[turn].0.clone(), std::array::from_fn(compute_median))
@@ -203,11 +218,14 @@ fn profile_swaps(mode: ExecutionMode) -> Vec<Sample> {
 }
 
 fn main() {
-    let print_row = |name: &str, cells: [String; 5]| println!("{name:<26}{}", cells.map(|cell| format!("{cell:>16}")).concat());
+    let print_row =
+        |name: &str, cells: [String; 5]| println!("{name:<26}{}", cells.map(|cell| format!("{cell:>16}")).concat());
     print_row("turn", ["compiled ns", "interpreted ns", "fuel", "patch bytes", "sent bytes"].map(String::from));
     let [compiled, interpreted] = [ExecutionMode::Compiled, ExecutionMode::Interpreted].map(profile_swaps);
     let mut totals = [0; 5];
-    for ((name, [compiled_ns, fuel, patch_bytes, sent_bytes]), (_, [interpreted_ns, ..])) in compiled.into_iter().zip(interpreted) {
+    for ((name, [compiled_ns, fuel, patch_bytes, sent_bytes]), (_, [interpreted_ns, ..])) in
+        compiled.into_iter().zip(interpreted)
+    {
         let figures = [compiled_ns, interpreted_ns, fuel, patch_bytes, sent_bytes];
         print_row(&name, figures.map(|figure| figure.to_string()));
         totals = std::array::from_fn(|index| totals[index] + figures[index]);

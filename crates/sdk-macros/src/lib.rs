@@ -49,7 +49,8 @@ pub fn facet(arguments: TokenStream, item: TokenStream) -> TokenStream {
 /// only field. A variant is its name in snake case, or a map from that name to its fields.
 ///
 /// Options go in `#[value(...)]`:
-/// - `compact` writes named fields as an array in field order, without its trailing `None` fields.
+/// - `positional` makes named fields an array in field order, without its trailing `None` fields.
+/// - `compact` writes that array too, but also reads a map.
 /// - `extensible` makes the decoder skip unknown fields instead of refusing them.
 /// - `crate = path` names the crate that defines the traits. The default is `kenvat`.
 #[proc_macro_derive(Encode, attributes(value))]
@@ -57,7 +58,7 @@ pub fn derive_encode(input: TokenStream) -> TokenStream {
     emit_tokens(value::derive_encode(&parse_macro_input!(input)))
 }
 
-/// Derives `Decode`. Named fields are read from a map or from an array in field order. See [`Encode`] for options.
+/// Derives `Decode`. See [`Encode`] for options.
 #[proc_macro_derive(Decode, attributes(value))]
 pub fn derive_decode(input: TokenStream) -> TokenStream {
     emit_tokens(value::derive_decode(&parse_macro_input!(input)))

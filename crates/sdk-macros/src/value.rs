@@ -8,24 +8,35 @@ use syn::{Data, DataEnum, DeriveInput, Fields, Generics, Ident, Path, parse_quot
 
 use crate::syntax::format_type;
 
+/// How named fields are written and read.
+#[derive(Clone, Copy, PartialEq)]
+enum Layout {
+    Map,
+    /// Written as an array, and read from an array or a map.
+    Compact,
+    Positional,
+}
+
 struct Options {
     crate_path: Path,
-    is_compact: bool,
+    layout: Layout,
     is_extensible: bool,
 }
 
 fn parse_options(input: &DeriveInput) -> syn::Result<Options> {
-    let mut options = Options { crate_path: parse_quote!(::kenvat), is_compact: false, is_extensible: false };
+    let mut options = Options { crate_path: parse_quote!(::kenvat), layout: Layout::Map, is_extensible: false };
     for attribute in input.attrs.iter().filter(|attribute| attribute.path().is_ident("value")) {
         attribute.parse_nested_meta(|meta| {
             if meta.path.is_ident("crate") {
                 options.crate_path = meta.value()?.parse()?;
             } else if meta.path.is_ident("compact") {
-                options.is_compact = true;
+                options.layout = Layout::Compact;
+            } else if meta.path.is_ident("positional") {
+                options.layout = Layout::Positional;
             } else if meta.path.is_ident("extensible") {
                 options.is_extensible = true;
             } else {
-                return Err(meta.error("expected `compact`, `extensible` or `crate = path`"));
+                return Err(meta.error("expected `compact`, `positional`, `extensible` or `crate = path`"));
             }
             Ok(())
         })?;
@@ -62,8 +73,8 @@ pub fn derive_encode(input: &DeriveInput) -> syn::Result<TokenStream> {
             let (identifier, name) = (&variant.ident, variant.ident.to_string().to_snake_case());
             let value = encode_fields(&variant.fields, &options);
             let body = match variant.fields {
-                Fields::Unit => quote!(encoder.write_str(#name);),
-                _ => quote!(encoder.begin_map(1); encoder.write_str(#name); #value),
+                Fields::Unit => quote!(encoder.write_name(#name);),
+                _ => quote!(encoder.begin_map(1); encoder.write_name(#name); #value),
             };
             create_arm(quote!(Self::#identifier), &variant.fields, body)
         })),
@@ -86,7 +97,7 @@ fn encode_fields(fields: &Fields, options: &Options) -> TokenStream {
     let (bindings, names, field_count) = (create_bindings(fields), get_field_names(fields), fields.len());
     let indexes: Vec<usize> = (0..field_count).collect();
     match fields {
-        Fields::Named(_) if options.is_compact => quote! {
+        Fields::Named(_) if options.layout != Layout::Map => quote! {
             let mut element_count = 0;
             #(if !Encode::is_absent(#bindings) { element_count = #indexes + 1; })*
             encoder.begin_array(element_count);
@@ -95,7 +106,7 @@ fn encode_fields(fields: &Fields, options: &Options) -> TokenStream {
         Fields::Named(_) => quote! {
             encoder.begin_map(#field_count #(- usize::from(Encode::is_absent(#bindings)))*);
             #(if !Encode::is_absent(#bindings) {
-                encoder.write_str(#names);
+                encoder.write_name(#names);
                 Encode::encode(#bindings, encoder);
             })*
         },
@@ -135,25 +146,23 @@ fn define_schema(declaration: &str, names: &[String], options: &Options) -> Toke
 fn decode_variants(data: &DataEnum, options: &Options) -> TokenStream {
     let names: Vec<String> = data.variants.iter().map(|variant| variant.ident.to_string().to_snake_case()).collect();
     let schema = define_schema(&names.join(" | "), &names, options);
-    let arms = data.variants.iter().enumerate().map(|(index, variant)| {
+    let branches = data.variants.iter().zip(&names).map(|(variant, name)| {
         let identifier = &variant.ident;
-        let value = decode_fields(&quote!(Self::#identifier), &names[index], &variant.fields, options);
+        let value = decode_fields(&quote!(Self::#identifier), name, &variant.fields, options);
         match variant.fields {
-            Fields::Unit => quote!((#index, false) => Ok(Self::#identifier),),
-            _ => quote!((#index, true) => { #value }),
+            Fields::Unit => quote!(if name == #name.as_bytes() && !has_value { Ok(Self::#identifier) }),
+            _ => quote!(if name == #name.as_bytes() && has_value { #value }),
         }
     });
     quote! {
         #schema
-        match SCHEMA.read_variant(decoder)? {
-            #(#arms)*
-            (index, has_value) => Err(SCHEMA.create_variant_error(index, has_value)),
-        }
+        let (name, has_value) = SCHEMA.read_variant(decoder)?;
+        #(#branches else)* { Err(SCHEMA.create_variant_error(name, has_value)) }
     }
 }
 
 fn decode_fields(path: &TokenStream, type_name: &str, fields: &Fields, options: &Options) -> TokenStream {
-    let (crate_path, members, bindings) = (&options.crate_path, fields.members(), create_bindings(fields));
+    let (members, bindings) = (Vec::from_iter(fields.members()), create_bindings(fields));
     if !matches!(fields, Fields::Named(_)) {
         return quote! {
             let (#(#bindings),*) = decoder.read()?;
@@ -165,16 +174,25 @@ fn decode_fields(path: &TokenStream, type_name: &str, fields: &Fields, options: 
     let declaration = format!("{type_name} {{ {} }}", Vec::from_iter(declarations).join(", "));
     let schema = define_schema(&declaration, &names, options);
     let indexes: Vec<usize> = (0..fields.len()).collect();
-    quote! {
-        #schema
+    let read_array = quote! {
+        let element_count = SCHEMA.begin_elements(decoder)?;
+        #(let #bindings = SCHEMA.read_element(decoder, #indexes, element_count)?;)*
+        SCHEMA.end_elements(decoder, element_count)?;
+        Ok(#path { #(#members: #bindings),* })
+    };
+    let read_map = quote! {
         #(let mut #bindings = None;)*
-        let mut reader = #crate_path::FieldReader::new(SCHEMA, decoder)?;
-        while let Some(index) = reader.read_index(SCHEMA, decoder)? {
-            match index {
-                #(#indexes => #bindings = Some(SCHEMA.read_field(decoder, #indexes)?),)*
-                _ => _ = decoder.skip_value()?,
+        for _ in 0..SCHEMA.begin_entries(decoder)? {
+            let name = decoder.read_name()?;
+            #(if name == #names.as_bytes() { #bindings = Some(SCHEMA.read_field(decoder, #indexes)?); } else)* {
+                SCHEMA.skip_unknown_field(decoder, name)?;
             }
         }
         Ok(#path { #(#members: SCHEMA.require_field(#bindings, #indexes)?),* })
+    };
+    match options.layout {
+        Layout::Map => quote!(#schema #read_map),
+        Layout::Compact => quote!(#schema if decoder.is_at_map() { #read_map } else { #read_array }),
+        Layout::Positional => quote!(#schema #read_array),
     }
 }

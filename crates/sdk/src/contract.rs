@@ -5,12 +5,13 @@ use core::cell::{Cell, OnceCell};
 use kenvat_abi::{InputKind, ROOT_OBJECT};
 use kenvat_interface::decode_payload;
 
+use crate::call_id::{Route, decode_id};
 use crate::input::{self, Input};
 use crate::local::VatLocal;
 use crate::log::{abort_turn, install_panic_hook};
 use crate::object::{call_exported_object, call_object};
-use crate::waiter::{self, decode_explicit_id};
-use crate::{Call, DecodeOwned, Error, Object, Response, Result, Shared, Status, task};
+use crate::waiter;
+use crate::{Call, DecodeOwned, Error, Object, Reply, Response, Result, Shared, Status, task};
 
 /// The root object of a vat, which its creator receives. [`crate::export_contract!`] makes it the module's entry point.
 pub trait Contract: Object {
@@ -31,6 +32,10 @@ pub trait Contract: Object {
 
     /// Handles the reply to a call that [`crate::Request::send_with_id`] sent.
     fn handle_reply(&mut self, _call_id: u64, _response: Response<'_>) {}
+
+    /// Handles the reply to a call that [`crate::Request::relay`] sent. [`Reply::cast`] restores the type of `reply`. If
+    /// this turn fails, the caller gets that failure.
+    fn handle_relayed_reply(&mut self, _response: Response<'_>, _reply: Reply) {}
 
     /// Serves a call of any object other than the root. The default serves the [`crate::Exported`] objects.
     ///
@@ -145,14 +150,19 @@ fn handle_other_input<T: Contract>(
     input: Input<'_>,
     run_upgrade: impl FnOnce(&'static Root<T>, Input<'_>),
 ) {
-    match (InputKind::from_code(input.header.kind), decode_explicit_id(input.header.id), root.get()) {
-        (Some(InputKind::Start), ..) => start_contract(root, input),
-        (Some(InputKind::Export | InputKind::Import), ..) => return run_upgrade(root, input),
-        (Some(InputKind::Reply | InputKind::Timer | InputKind::Cleanup), None, _) => waiter::deliver_input(input),
-        (Some(InputKind::Timer), Some(timer_id), Some(this)) => this.borrow_mut().handle_timer(timer_id),
-        (Some(InputKind::Reply), Some(call_id), Some(this)) => {
-            this.borrow_mut().handle_reply(call_id, Response::new(input.header.status, input));
+    use InputKind as Kind;
+    match (Kind::from_code(input.header.kind), decode_id(input.header.id), root.get()) {
+        (Some(Kind::Start), ..) => start_contract(root, input),
+        (Some(Kind::Export | Kind::Import), ..) => return run_upgrade(root, input),
+        (Some(Kind::Reply | Kind::Timer | Kind::Cleanup), Route::Waiter(id), _) => waiter::deliver_input(id, input),
+        (Some(Kind::Timer), Route::Explicit(id), Some(this)) => this.borrow_mut().handle_timer(id),
+        (Some(Kind::Reply), Route::Explicit(id), Some(this)) => {
+            this.borrow_mut().handle_reply(id, Response::new(input))
         }
+        (Some(Kind::Reply), Route::Relay(reply), Some(this)) => {
+            this.borrow_mut().handle_relayed_reply(Response::new(input), Reply::new(reply));
+        }
+        (Some(Kind::Cleanup), Route::Relay(reply), _) => drop(Reply::<()>::new(reply)),
         _ => {}
     }
     task::run_tasks();

@@ -11,8 +11,10 @@ use kenvat_abi::{Handle, InputHeader};
 use crate::local::VatLocal;
 use crate::syscall;
 
-/// An input of up to 8 KiB is read onto the stack, which is not checkpointed.
-const STACK_WORD_COUNT: usize = 1024;
+/// An input is read onto the stack, which is not checkpointed. The sandbox clears as much stack as a turn used, so
+/// the usual small input gets a small buffer.
+const SMALL_BUFFER_WORD_COUNT: usize = 48;
+const LARGE_BUFFER_WORD_COUNT: usize = 2048;
 
 /// Contract code runs only below [`read_input`], so this pointer is valid whenever it is read. It has the same value in
 /// every turn with a small input, and therefore adds nothing to a checkpoint.
@@ -40,9 +42,28 @@ fn locate_parts(start: *mut InputHeader, header: &InputHeader) -> (*mut Handle, 
 /// `input_length` must be the argument of the exported turn function, which must be the only caller.
 #[inline(always)]
 pub unsafe fn read_input(input_length: usize, handle_input: impl FnOnce(Input<'_>)) {
-    let mut stack_buffer = [const { MaybeUninit::<u64>::uninit() }; STACK_WORD_COUNT];
-    let mut heap_buffer = (input_length > size_of_val(&stack_buffer)).then(|| allocate_buffer(input_length));
-    let start = heap_buffer.as_deref_mut().unwrap_or(&mut stack_buffer).as_mut_ptr().cast::<InputHeader>();
+    #[inline(never)]
+    fn provide_large_buffer(word_count: usize, use_buffer: impl FnOnce(&mut [MaybeUninit<u64>])) {
+        match word_count {
+            ..=LARGE_BUFFER_WORD_COUNT => use_buffer(&mut [const { MaybeUninit::uninit() }; LARGE_BUFFER_WORD_COUNT]),
+            _ => use_buffer(&mut Box::new_uninit_slice(word_count)),
+        }
+    }
+    // SAFETY: each buffer below holds `input_length` bytes.
+    let use_buffer =
+        |buffer: &mut [MaybeUninit<u64>]| unsafe { process_input(buffer.as_mut_ptr().cast(), handle_input) };
+    if input_length <= SMALL_BUFFER_WORD_COUNT * size_of::<u64>() {
+        use_buffer(&mut [const { MaybeUninit::uninit() }; SMALL_BUFFER_WORD_COUNT]);
+    } else {
+        provide_large_buffer(input_length.div_ceil(size_of::<u64>()), use_buffer);
+    }
+}
+
+/// # Safety
+///
+/// `start` must be aligned, and valid for the length of the turn's input.
+#[inline(never)]
+unsafe fn process_input(start: *mut InputHeader, handle_input: impl FnOnce(Input<'_>)) {
     if CURRENT_INPUT.get() != start {
         CURRENT_INPUT.set(start);
     }
@@ -60,13 +81,9 @@ pub unsafe fn read_input(input_length: usize, handle_input: impl FnOnce(Input<'_
         )
     };
     handle_input(Input { header, handles, method, payload });
-    handles.iter().copied().for_each(syscall::drop_handle);
-}
-
-#[cold]
-#[inline(never)]
-fn allocate_buffer(input_length: usize) -> Box<[MaybeUninit<u64>]> {
-    Box::new_uninit_slice(input_length.div_ceil(size_of::<u64>()))
+    for &handle in &*handles {
+        syscall::drop_handle(handle);
+    }
 }
 
 #[inline(always)]

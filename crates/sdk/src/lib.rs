@@ -31,6 +31,7 @@ extern crate std;
 mod agent;
 #[cfg(any(target_arch = "wasm32", test))]
 mod allocator;
+mod call_id;
 mod context;
 mod contract;
 mod forwarder;
@@ -56,8 +57,8 @@ pub use contract::Contract;
 pub use forwarder::Forwarder;
 pub use id_map::IdMap;
 pub use kenvat_interface::{
-    ByteString, Data, Decode, DecodeOwned, Decoder, Encode, EncodeAs, Encoded, Encoder, Error, FieldReader, List,
-    NoArguments, Page, Result, Role, Schema, Status, ensure, format_error,
+    ByteString, Data, Decode, DecodeOwned, Decoder, Encode, EncodeAs, Encoded, Encoder, Error, List, NoArguments, Page,
+    Result, Role, Schema, Status, ensure, format_error,
 };
 pub use kenvat_sdk_macros::{facet, interface, object};
 pub use log::{LogLevel, write_log};

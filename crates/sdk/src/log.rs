@@ -38,7 +38,7 @@ impl fmt::Write for TextWriter<'_, '_> {
 /// Logs `text` at `level`, or aborts the turn with it if there is no level.
 #[inline(never)]
 fn emit_text(level: Option<LogLevel>, text: fmt::Arguments<'_>) {
-    Encoder::run_on_stack(|encoder| {
+    Encoder::run_with_capacity::<{ kenvat_abi::MAX_LOG_BYTES }, _>(|encoder| {
         // The only error is truncation.
         _ = fmt::write(&mut TextWriter(encoder), text);
         let (address, length) = (get_address(encoder.bytes()), encoder.bytes().len() as u64);

@@ -4,7 +4,7 @@ use core::future::poll_fn;
 use core::pin::Pin;
 use core::task::{Context, Poll};
 
-use kenvat_abi::Handle;
+use kenvat_abi::{Handle, InputKind};
 
 use crate::input::Input;
 use crate::log::decode_message;
@@ -18,19 +18,26 @@ pub struct Response<'a> {
 }
 
 impl<'a> Response<'a> {
-    #[inline]
-    pub(crate) fn new(status_code: u32, input: Input<'a>) -> Self {
+    #[inline(always)]
+    pub(crate) fn new(input: Input<'a>) -> Self {
+        let is_cleanup = input.header.kind == InputKind::Cleanup as u32;
+        let status_code = if is_cleanup { Status::TurnFailed as u32 } else { input.header.status };
         Self { status_code, decoder: Decoder::new(input.payload, input.handles) }
     }
 
     /// Returns the error of a failed call.
+    #[inline(always)]
     pub fn check_status(&self) -> Result {
-        match Status::from_code(self.status_code).unwrap_or(Status::Application) {
-            Status::Ok => Ok(()),
-            status => Err(Error::new(status, decode_message(self.decoder.remaining_bytes()))),
-        }
+        if self.status_code == Status::Ok as u32 { Ok(()) } else { Err(self.create_error()) }
     }
 
+    #[cold]
+    fn create_error(&self) -> Error {
+        let status = Status::from_code(self.status_code).unwrap_or(Status::Application);
+        Error::new(status, decode_message(self.decoder.remaining_bytes()))
+    }
+
+    #[inline]
     pub fn decode<T: Decode<'a>>(mut self) -> Result<T> {
         self.check_status()?;
         let context = "the call succeeded, but its result is unexpected";

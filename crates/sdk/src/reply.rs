@@ -42,6 +42,12 @@ impl<T> Reply<T> {
         mem::take(self)
     }
 
+    /// Changes the type of the value that the right accepts.
+    #[inline(always)]
+    pub fn cast<U>(mut self) -> Reply<U> {
+        Reply::new(mem::take(&mut self.handle))
+    }
+
     /// Answers with `value`. If the kernel refuses it, for example for its size, the caller gets that error.
     #[inline]
     pub fn send_value(&mut self, value: impl EncodeAs<T>) {

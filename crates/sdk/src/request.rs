@@ -5,8 +5,8 @@ use core::marker::PhantomData;
 
 use kenvat_abi::{Handle, Syscall};
 
+use crate::call_id::{encode_explicit_id, encode_relay_id};
 use crate::syscall::{check_result, get_address, invoke_syscall};
-use crate::waiter::encode_explicit_id;
 use crate::{DecodeOwned, Encode, Encoder, Promise, Reference, Reply, Result};
 
 /// A call with arguments `A` and result `T` that has not been sent yet.
@@ -80,7 +80,18 @@ impl<'a, A: Encode, T> Request<'a, A, T> {
         Ok(())
     }
 
-    /// Sends the call, whose result goes to [`crate::Contract::handle_reply`]. `call_id` must be below 2^63.
+    /// Sends the call, whose result goes to [`crate::Contract::handle_relayed_reply`] together with `reply`.
+    ///
+    /// Unlike `.await` it leaves nothing in the heap, because the slot of `reply` serves as the call id. It is not for
+    /// ledgers and escrows, whose rights to reply have no slot.
+    #[inline(always)]
+    pub fn relay(self, reply: &mut Reply<T>) -> Result {
+        self.submit(encode_relay_id(reply.handle), Handle::NONE)?;
+        reply.handle = Handle::NONE;
+        Ok(())
+    }
+
+    /// Sends the call, whose result goes to [`crate::Contract::handle_reply`]. `call_id` must be below 2^62.
     #[inline(always)]
     pub fn send_with_id(self, call_id: u64) -> Result {
         self.submit(encode_explicit_id(call_id), Handle::NONE)

@@ -7,11 +7,12 @@ use core::time::Duration;
 
 use kenvat_abi::Syscall;
 
+use crate::call_id::encode_explicit_id;
 use crate::syscall::{check_result, invoke_syscall};
-use crate::waiter::{Waiter, encode_explicit_id};
+use crate::waiter::Waiter;
 use crate::{Decode, Decoder, Result, get_time_us};
 
-/// Calls [`crate::Contract::handle_timer`] at `deadline_us`, with no heap use. `timer_id` must be below 2^63.
+/// Calls [`crate::Contract::handle_timer`] at `deadline_us`, with no heap use. `timer_id` must be below 2^62.
 #[inline]
 pub fn set_timer(timer_id: u64, deadline_us: u64) -> Result {
     set_kernel_timer(encode_explicit_id(timer_id), deadline_us)

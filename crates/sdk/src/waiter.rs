@@ -1,15 +1,15 @@
 //! Routes replies and timers to the futures that wait for them.
 //!
-//! The SDK allocates even call and timer ids, and never reuses one, so a late reply cannot answer a different call.
-//! Odd ids carry the explicit ids of [`crate::Request::send_with_id`] and [`crate::set_timer`].
+//! No id is reused, so a late reply cannot answer a different call.
 
 use alloc::collections::VecDeque;
 use alloc::rc::Rc;
 use core::cell::{Cell, RefCell};
 use core::task::{Context, Poll, Waker};
 
-use kenvat_abi::{InputKind, Status};
+use kenvat_abi::InputKind;
 
+use crate::call_id::encode_waiter_id;
 use crate::input::Input;
 use crate::local::VatLocal;
 use crate::task::{self, TaskId};
@@ -19,19 +19,8 @@ use crate::{DecodeOwned, IdMap, Response, Result};
 pub const MAX_ID_COUNT: u64 = 1 << 20;
 
 static WAITERS: VatLocal<RefCell<IdMap<Rc<dyn ResultSink>>>> = VatLocal::new(RefCell::new(IdMap::new()));
-/// The highest reserved id, before doubling.
+/// The highest reserved id.
 pub static LAST_ID: VatLocal<Cell<u64>> = VatLocal::new(Cell::new(0));
-
-#[inline(always)]
-pub fn encode_explicit_id(id: u64) -> u64 {
-    assert!(id < 1 << 63, "an explicit call or timer id must be below 2^63");
-    id << 1 | 1
-}
-
-#[inline(always)]
-pub fn decode_explicit_id(kernel_id: u64) -> Option<u64> {
-    (kernel_id & 1 == 1).then_some(kernel_id >> 1)
-}
 
 trait ResultSink {
     fn accept_input(&self, index: u32, input: Input<'_>);
@@ -52,8 +41,7 @@ impl<T: DecodeOwned> ResultSink for RefCell<Queue<T>> {
         if index >= id_count || is_cleanup && task.is_some_and(task::drop_task) {
             return;
         }
-        let status = if is_cleanup { Status::TurnFailed as u32 } else { input.header.status };
-        let result = Response::new(status, input).decode();
+        let result = Response::new(input).decode();
         let mut queue = self.borrow_mut();
         queue.results.reserve_exact(usize::from(id_count == 1));
         queue.results.push_back((index, result));
@@ -61,10 +49,9 @@ impl<T: DecodeOwned> ResultSink for RefCell<Queue<T>> {
     }
 }
 
-/// Delivers a `Reply`, `Timer` or `Cleanup` input with an even id. It is ignored if its future was dropped.
+/// Delivers a `Reply`, `Timer` or `Cleanup` input. It is ignored if its future was dropped.
 #[inline(never)]
-pub fn deliver_input(input: Input<'_>) {
-    let id = input.header.id >> 1;
+pub fn deliver_input(id: u64, input: Input<'_>) {
     for first_id in [id, id - id % MAX_ID_COUNT] {
         let Some(sink) = WAITERS.borrow().get(first_id).cloned() else { continue };
         return sink.accept_input((id - first_id) as u32, input);
@@ -92,7 +79,7 @@ impl<T: DecodeOwned> Waiter<T> {
 impl<T> Waiter<T> {
     /// Returns the id under which the kernel delivers result `index`.
     pub fn get_kernel_id(&self, index: u32) -> u64 {
-        (self.first_id + u64::from(index)) << 1
+        encode_waiter_id(self.first_id + u64::from(index))
     }
 
     pub fn poll_result(&self, context: &Context<'_>) -> Poll<(u32, Result<T>)> {

@@ -50,15 +50,14 @@ fn build_module(checkout: &Checkout, workspace: &str, name: &str, cargo_options:
     let library_sources = checkout.toolchain.directory().join("lib/rustlib/src/rust");
     let commit_hash = checkout.toolchain.get_version_field("commit-hash")?;
     let rustc_flags = [
+        "-Clink-arg=--compress-relocations".to_owned(),
         format!("--remap-path-prefix={}/=", checkout.root_directory.display()),
         format!("--remap-path-prefix={}=/rustc/{commit_hash}", library_sources.display()),
     ];
     let mut command = checkout.create_cargo_command(workspace, &rustc_flags)?;
     rustc_wrapper::enable_wrapper(&mut command)?;
-    for (variable, _) in std::env::vars_os().filter(|(name, _)| name.as_encoded_bytes().starts_with(b"CARGO_PROFILE_"))
-    {
-        command.env_remove(variable);
-    }
+    // A profile in the user's Cargo configuration or environment overrides the manifest's, but not that of `--config`.
+    command.args(["--config", "Cargo.toml"]);
     command.env("CARGO_INCREMENTAL", "0").args(["build", "--quiet", "--release", "--package", name]);
     run_command(command.args(cargo_options))?;
     let path = checkout.get_target_directory().join(format!("{TARGET}/release/{}.wasm", name.replace('-', "_")));

@@ -11,7 +11,7 @@ use alloc::vec::Vec;
 
 use kenvat::rights::limits::MAX_PAGE_ENTRY_COUNT;
 use kenvat::rights::{Amount, Outcome, PurseRef, Receipt, Terms};
-use kenvat::{CallSet, Contract, Encoded, Error, IdMap, List, Page, Reference, Reply, Result, Role, Shared};
+use kenvat::{CallSet, Contract, Encoded, Error, IdMap, List, Page, Reference, Reply, Response, Result, Role, Shared};
 use kenvat::{ensure, format_error};
 
 /// An object that does not exist. A reference to it reserves a key while `open_purses` waits for the purse.
@@ -64,22 +64,17 @@ impl Trader {
         self.get_purse(key)?.get_balance().forward(reply)
     }
 
-    /// Like `make_offer`, but the trader itself awaits the receipt.
-    pub async fn trade(
-        this: Shared<Self>,
+    /// Like `make_offer`, but the trader itself receives the receipt, and then answers with it.
+    pub fn trade(
+        &self,
         offer_key: u64,
         agent: Reference,
         give_key: u64,
         want_key: u64,
-        terms: Terms,
-    ) -> Result<Receipt> {
-        let promise = {
-            let trader = this.borrow();
-            trader.get_purse(give_key)?.make_offer(offer_key, agent, trader.get_purse(want_key)?, terms).start()?
-        };
-        let receipt = promise.await?;
-        this.borrow_mut().paid_count += u64::from(receipt.outcome == Outcome::Paid);
-        Ok(receipt)
+        terms: Encoded<'_, Terms>,
+        reply: &mut Reply<Receipt>,
+    ) -> Result {
+        self.get_purse(give_key)?.make_offer(offer_key, &agent, self.get_purse(want_key)?, terms).relay(reply)
     }
 
     /// Returns how many `trade` calls were paid.
@@ -186,6 +181,13 @@ impl Contract for Trader {
 
     fn start((): ()) -> Result<Self> {
         Ok(Self::default())
+    }
+
+    /// Completes `trade`.
+    fn handle_relayed_reply(&mut self, response: Response<'_>, reply: Reply) {
+        let result = response.decode::<Receipt>();
+        self.paid_count += u64::from(matches!(result, Ok(Receipt { outcome: Outcome::Paid, .. })));
+        reply.cast().send_result(result);
     }
 }
 

@@ -7,6 +7,7 @@ mod ledger;
 mod market;
 mod policy;
 mod properties;
+mod scale;
 mod sdk;
 mod settlement;
 mod upgrade;

@@ -191,6 +191,7 @@ impl Scenario {
                 fees.iter().for_each(|(purse, fee)| self.expected_balances[*purse].add_amount(fee, 1));
             }
         }
+        assert!(is_settled.contains(&true), "the scenario settled nothing");
         for (TrackedOffer { made, source, destination, terms }, is_settled) in self.offers.into_iter().zip(is_settled) {
             match self.market.wait_for_receipt(made) {
                 Ok(receipt) if is_settled => {
@@ -264,15 +265,15 @@ fn generate_call() -> impl Strategy<Value = (&'static str, Value)> {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig { max_shrink_iters: 200, ..ProptestConfig::with_cases(12) })]
+    #![proptest_config(ProptestConfig { max_shrink_iters: 200, ..ProptestConfig::with_cases(32) })]
 
     #[test]
-    fn units_are_conserved_and_offers_are_safe(seed: u64, steps in prop::collection::vec(generate_step(), 300)) {
+    fn units_are_conserved_and_offers_are_safe(seed: u64, steps in prop::collection::vec(generate_step(), 400)) {
         let mut scenario = Scenario::new(seed);
-        if seed.is_multiple_of(2) {
-            scenario.market.cluster().set_faults(Faults::FREQUENT);
-        }
-        steps.into_iter().for_each(|step| scenario.apply_step(step));
+        let mut steps = steps.into_iter();
+        steps.by_ref().take(200).for_each(|step| scenario.apply_step(step));
+        scenario.market.cluster().set_faults(Faults::FREQUENT);
+        steps.for_each(|step| scenario.apply_step(step));
         scenario.check_outcomes();
     }
 

@@ -81,6 +81,20 @@ fn failed_resumption_fails_only_its_own_call() {
 }
 
 #[test]
+fn relayed_call_passes_on_results_errors_and_failures() -> Result {
+    let mut market = Market::default();
+    let (caller, target) = (market.spawn_fixture(), market.spawn_fixture().root);
+    let result = market.call::<u64>(caller.root, "add_and_double", &(target, 0));
+    assert_error(result, Status::TurnFailed, "the result is zero");
+    let home = market.home;
+    assert_error(market.call::<u64>(caller.root, "add_and_double", &(home, 1)), Status::UnknownMethod, "");
+    let calls = [1, 2].map(|amount| market.start_call(caller.root, "add_and_double", &(target, amount)));
+    market.upgrade_vat(caller.control, FIXTURE)?;
+    assert_eq!(calls.map(|call| market.wait_for_reply(call)), [Ok(2), Ok(6)]);
+    Ok(())
+}
+
+#[test]
 fn late_reply_does_not_answer_a_later_call() {
     let mut market = Market::default();
     let (caller, target) = (market.spawn_fixture().root, market.spawn_fixture().root);
@@ -164,7 +178,7 @@ fn unanswered_and_one_way_failures_are_reported() -> Result {
     let mut market = Market::default();
     let (caller, target) = (market.spawn_fixture().root, market.spawn_fixture());
     assert_error(market.call::<Data>(caller, "abandon_call", &NoArguments), Status::Abandoned, "");
-    market.call::<()>(caller, "send_one_way", &(target.root, "subtract"))?;
+    market.call::<()>(caller, "send_one_way", &(target.root, "subtract", 1))?;
     market.run_until_idle();
     assert!(market.read_logs(target.control)?.concat().contains("unknown method `subtract`"));
     Ok(())

@@ -9,7 +9,7 @@ use crate::market::{
 };
 use crate::policy::{answer_request, open_governed_ledger};
 
-fn upgrade_system_contract(market: &mut Market, reference: Handle, module: &[u8]) -> Result {
+pub fn upgrade_system_contract(market: &mut Market, reference: Handle, module: &[u8]) -> Result {
     let (administration, vat) = (market.administration(), market.get_vat_id(reference).0);
     let options = BTreeMap::from([("code", ByteString(module.into()))]);
     market.call::<()>(administration, "upgrade_system_contract", &(vat, options))?;

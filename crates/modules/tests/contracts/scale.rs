@@ -1,0 +1,80 @@
+//! Large ledgers and escrows. Cost is compared in fuel, which does not depend on the machine.
+
+use std::time::Instant;
+
+use kenvat_interface::{Handle, Result};
+use kenvat_modules::{ESCROW, LEDGER, SWAP_AGENT};
+
+use crate::market::{Market, create_payout_receipt, create_refund_receipt, create_terms};
+use crate::upgrade::upgrade_system_contract;
+
+const CALLS_PER_TURN: u64 = 200;
+
+/// Returns the fuel of all turns of one settled swap and of one cancelled offer.
+fn measure_fuel(market: &mut Market, purse: Handle, agent: Handle) -> Result<[u64; 2]> {
+    let read_fuel = |market: &mut Market| {
+        market.run_until_idle();
+        market.cluster().sum_metric("fuel_total")
+    };
+    let mut lowest_fuel = [u64::MAX; 2];
+    // The minimum excludes the turns that grow a heap.
+    for _ in 0..3 {
+        let (terms, start_fuel) = (create_terms(1, 1).with_data(&market.get_time_us()), read_fuel(market));
+        for offer in [(); 2].map(|()| market.make_offer(purse, agent, purse, terms.clone())) {
+            assert_eq!(market.wait_for_receipt(offer)?, create_payout_receipt(1));
+        }
+        let settled_fuel = read_fuel(market);
+        let offer = market.make_offer(purse, agent, purse, terms);
+        market.cancel_offer(offer)?;
+        assert_eq!(market.wait_for_receipt(offer)?, create_refund_receipt(1, "cancelled"));
+        let fuel = [settled_fuel - start_fuel, read_fuel(market) - settled_fuel];
+        lowest_fuel = [0, 1].map(|index| fuel[index].min(lowest_fuel[index]));
+    }
+    Ok(lowest_fuel)
+}
+
+/// Puts all offers in one purse and one escrow, and then upgrades both contracts.
+fn check_large_market(purse_count: u64, offer_count: u64) -> Result {
+    let mut market = Market::default();
+    let ledger = market.open_ledger(kenvat_interface::Supply::Units(u64::MAX));
+    let (sender, agent) = (market.spawn_fixture().root, market.spawn_example(SWAP_AGENT).root);
+    let small_fuel = measure_fuel(&mut market, ledger.treasury, agent)?;
+
+    for _ in 0..purse_count / CALLS_PER_TURN {
+        market.call::<()>(sender, "send_one_way", &(ledger.public_facet, "create_purse", CALLS_PER_TURN))?;
+        market.run_until_idle();
+    }
+    // The agent never hears of offers that are made through this reference, so they stay open.
+    let restricted_agent = market.attenuate(agent, Some(&["none"]), None)?;
+    for first_key in (1 << 32..).step_by(CALLS_PER_TURN as usize).take((offer_count / CALLS_PER_TURN) as usize) {
+        let arguments: (_, _, u64, _) = (ledger.treasury, restricted_agent, first_key, CALLS_PER_TURN);
+        market.call::<()>(sender, "make_offers", &arguments)?;
+        market.run_until_idle();
+    }
+    let large_fuel = measure_fuel(&mut market, ledger.treasury, agent)?;
+    println!("fuel of [swap, cancel]: {small_fuel:?} when empty, {large_fuel:?} with {offer_count} open offers");
+    assert!(large_fuel[0] < 2 * small_fuel[0] && large_fuel[1] < 2 * small_fuel[1] && large_fuel[1] < large_fuel[0]);
+
+    let escrow = market.get_escrow_inspection(agent);
+    for (name, reference, module) in [("ledger", ledger.mint, LEDGER), ("escrow", escrow, ESCROW)] {
+        let (start, start_time_us) = (Instant::now(), market.get_time_us());
+        upgrade_system_contract(&mut market, reference, module)?;
+        println!("{name} upgrade: {:?}, {} us of virtual time", start.elapsed(), market.get_time_us() - start_time_us);
+    }
+    market.call::<()>(ledger.treasury, "cancel_offer", &(1_u64 << 32,))?;
+    market.run_until_idle();
+    let report = market.audit_ledger(ledger);
+    assert_eq!((report.purse_count, report.hold_count), (purse_count + 1, offer_count - 1));
+    Ok(())
+}
+
+#[test]
+fn cost_is_logarithmic_in_purses_and_offers() -> Result {
+    check_large_market(20_000, 10_000)
+}
+
+#[test]
+#[ignore = "takes minutes and about 5 GiB of memory"]
+fn ledger_with_four_million_purses_and_two_million_offers_is_upgraded() -> Result {
+    check_large_market(4_000_000, 2_000_000)
+}
