@@ -120,6 +120,7 @@ define_counters!(
     elections_won,
     handovers,
     membership_changes,
+    demotions,
     rejoins,
     repairs,
     installed_snapshots

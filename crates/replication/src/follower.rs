@@ -9,7 +9,7 @@ use crate::consensus::{Progress, ProgressState};
 use crate::context::Context;
 use crate::log::ReplicaLog;
 use crate::membership::MemberHealth;
-use crate::message::{LogSegment, RaftMessage};
+use crate::message::{Fitness, LogSegment, RaftMessage};
 
 /// The ticks without a response after which an empty append probes for lost messages.
 const PROBE_TICKS: u32 = 2;
@@ -120,25 +120,22 @@ impl Follower {
     }
 
     pub fn get_health(&self, progress: &Progress, log: &ReplicaLog, context: &Context) -> MemberHealth {
-        let silent_ticks = self.unanswered_ticks.max(context.worker.peers.get_silent_ticks(self.id));
-        // A worker with an older placement may still be told to erase its replica, so it is not promoted.
-        let is_placed =
-            self.placement_version >= log.membership().placement_version || log.membership().voters.contains(&self.id);
-        let is_streaming = progress.state == ProgressState::Replicate && progress.next_idx > log.commit_index();
+        let (worker, membership) = (&context.worker, log.membership());
+        let silent_ticks = worker.peers.get_silent_ticks(self.id);
+        let is_reachable = worker.peers.is_reachable(self.id);
+        // A replica that only waits for its disk still reports to a rejoin, so its demotion would gain nothing.
+        let is_syncing = is_reachable && worker.peers.get_fitness(self.id) != Fitness::Healthy;
+        let absent_ticks = if is_syncing { silent_ticks } else { silent_ticks.max(self.unanswered_ticks) };
         // A failed outgoing voter blocks the rejoin of its replacement, and there is no reason to wait for it.
-        let is_outgoing = !log.membership().target.contains(&self.id);
-        if silent_ticks >= context.worker.options.demotion_timeout_ticks || is_outgoing && silent_ticks >= LAGGING_TICKS
-        {
-            MemberHealth::Silent
-        } else if is_streaming
-            && is_placed
-            && silent_ticks < LAGGING_TICKS
-            && context.worker.peers.is_reachable(self.id)
-        {
-            MemberHealth::InSync
-        } else {
-            MemberHealth::Lagging
+        let is_outgoing = !membership.target.contains(&self.id);
+        if absent_ticks >= worker.options.demotion_timeout_ticks || is_outgoing && silent_ticks >= LAGGING_TICKS {
+            return MemberHealth::Silent;
         }
+        // A worker with an older placement may still be told to erase its replica, so it is not promoted.
+        let is_placed = self.placement_version >= membership.placement_version || membership.voters.contains(&self.id);
+        let is_streaming = progress.state == ProgressState::Replicate && progress.next_idx > log.commit_index();
+        let is_in_sync = is_reachable && is_placed && is_streaming && self.unanswered_ticks < LAGGING_TICKS;
+        if is_in_sync { MemberHealth::InSync } else { MemberHealth::Lagging }
     }
 
     /// Stops counting the appends through `index` as in flight.

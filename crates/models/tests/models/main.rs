@@ -9,15 +9,13 @@ use std::hash::Hash;
 
 use stateright::{Checker, HasDiscoveries, Model};
 
+/// What the checker requires of states and actions.
+trait Value: Debug + Clone + PartialEq + Send + Sync {}
+
+impl<T: Debug + Clone + PartialEq + Send + Sync> Value for T {}
+
 /// Visits every reachable state, and prints their count.
-fn assert_properties(
-    model: impl Model<
-        State: Debug + Hash + Clone + PartialEq + Send + Sync,
-        Action: Debug + Clone + PartialEq + Send + Sync,
-    > + Send
-    + Sync
-    + 'static,
-) {
+fn assert_properties(model: impl Model<State: Value + Hash, Action: Value> + Send + Sync + 'static) {
     let checker = model.checker().threads(2).spawn_dfs().join();
     checker.assert_properties();
     println!("{}: {} states", std::thread::current().name().unwrap(), checker.unique_state_count());
@@ -25,12 +23,7 @@ fn assert_properties(
 
 /// Finds and prints a counterexample to `property`.
 fn assert_violation(
-    model: impl Model<
-        State: Debug + Hash + Clone + PartialEq + Send + Sync,
-        Action: Debug + Clone + PartialEq + Send + Sync,
-    > + Send
-    + Sync
-    + 'static,
+    model: impl Model<State: Value + Hash, Action: Value> + Send + Sync + 'static,
     property: &'static str,
 ) {
     let checker = model.checker().finish_when(HasDiscoveries::AllOf(BTreeSet::from([property]))).spawn_bfs().join();

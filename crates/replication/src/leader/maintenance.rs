@@ -64,6 +64,13 @@ impl Leader {
         }
         if let Some(membership) = self.plan_membership(placement, consensus, log, context) {
             tracing::info!(shard = %context.shard, ?membership, "changing membership");
+            if let Some(voter) = membership
+                .transitional
+                .filter(|id| log.membership().voters.contains(id) && membership.target.contains(id))
+            {
+                tracing::warn!(shard = %context.shard, %voter, "demoting a silent voter");
+                context.worker.counters.demotions += 1;
+            }
             let position = consensus.append_entry(context);
             log.append_entries(
                 &[LogEntry { position, kind: MEMBERSHIP_KIND, data: encode_membership(&membership) }],

@@ -1,7 +1,5 @@
 //! Commit, its cost in messages, and flow control.
 
-use bytes::Bytes;
-
 use crate::harness::{Cluster, Input, SHARD, get_worker_id, milliseconds, seconds};
 
 #[test]
@@ -108,9 +106,10 @@ fn truncated_messages_are_counted_and_dropped() {
     cluster.wipe_worker(0);
     cluster.start_worker(0);
     cluster.run_for(milliseconds(100));
-    let messages: Vec<Bytes> = cluster.environment.network.recorded_messages.take().unwrap();
+    let messages = cluster.environment.network.recorded_messages.take().unwrap();
     let mut expected_count = 0;
-    for message in messages.iter().flat_map(|message| (0..message.len()).map(|length| message.slice(..length))) {
+    for message in messages.iter().flat_map(|(_, _, message)| (0..message.len()).map(|length| message.slice(..length)))
+    {
         let now = cluster.environment.now;
         cluster.environment.network.send_input(get_worker_id(1), get_worker_id(2), Input::Message(message), now);
         expected_count += 1;

@@ -3,7 +3,7 @@
 use kenvat_protocol::defect::{Defect, inject_defect};
 use kenvat_protocol::status::ReplicaRole;
 
-use crate::harness::{Cluster, SHARD, get_worker_id, milliseconds, seconds};
+use crate::harness::{Cluster, Input, SHARD, get_worker_id, milliseconds, seconds};
 
 /// Commits on workers 0 and 1 only, then stops 0 and rolls 1 back, so that no running replica has those entries.
 fn roll_back_the_only_other_copy() -> Cluster {
@@ -82,7 +82,7 @@ fn wiped_follower_copies_a_snapshot_without_delaying_commits() {
 }
 
 #[test]
-fn repair_of_one_replica_leaves_the_worker_s_other_groups_alone() {
+fn repair_of_one_replica_leaves_the_other_groups_alone() {
     let mut cluster = Cluster::new(1, 3, 6);
     cluster.start_all();
     cluster.wait_until_converged();
@@ -160,4 +160,42 @@ fn sole_survivor_replaces_a_lost_voter_but_never_commits_alone() {
         cluster.move_shard(SHARD, &[1, 3, 4]);
         cluster.assert_recovery();
     }
+}
+
+#[test]
+fn replica_with_a_stalled_disk_is_not_demoted() {
+    let mut cluster = Cluster::with_one_shard(3);
+    cluster.machines[2].sync_duration = seconds(15);
+    cluster.run_for(seconds(12));
+    assert_eq!(cluster.get_voters(0), [0, 1, 2]);
+    cluster.machines[2].sync_duration = milliseconds(1);
+    cluster.assert_recovery();
+}
+
+#[test]
+fn delayed_chunk_requests_do_not_mix_two_snapshots() {
+    let mut cluster = Cluster::new(1, 3, 1);
+    (cluster.options.catch_up_bytes_per_s, cluster.options.max_message_bytes) = (200_000, 10_000);
+    cluster.environment.batch_bytes = 20_000;
+    cluster.start_all();
+    cluster.run_for(seconds(2));
+    cluster.environment.proposal_interval = Some(milliseconds(500));
+    cluster.wipe_worker(2);
+    cluster.start_worker(2);
+    cluster.environment.network.recorded_messages = Some(Vec::new());
+    cluster.run_for(milliseconds(500));
+    let messages = cluster.environment.network.recorded_messages.take().unwrap();
+
+    // The upload times out, so the duplicated requests open a later snapshot.
+    cluster.machines[2].is_paused = true;
+    cluster.environment.proposal_interval = Some(milliseconds(5));
+    cluster.run_for(seconds(7));
+    cluster.environment.proposal_interval = None;
+    for (from, to, message) in messages.into_iter().filter(|(from, ..)| *from == get_worker_id(2)) {
+        cluster.environment.network.send_input(from, to, Input::Message(message), cluster.environment.now);
+        cluster.run_for(milliseconds(100));
+    }
+    cluster.machines[2].is_paused = false;
+    cluster.assert_recovery();
+    assert_eq!(cluster.sum_metric("replication_repairs_total"), 0, "storage received keys out of order");
 }

@@ -22,8 +22,8 @@ pub struct Network {
     pub blocked_links: BTreeSet<(WorkerId, WorkerId)>,
     pub message_count: u64,
     pub sent_bytes: u64,
-    /// Receives a copy of each message while it is set.
-    pub recorded_messages: Option<Vec<Bytes>>,
+    /// Receives a copy of each message, with its sender and recipient, while it is set.
+    pub recorded_messages: Option<Vec<(WorkerId, WorkerId, Bytes)>>,
     /// Keyed by recipient, arrival time and sequence number.
     inputs: BTreeMap<(WorkerId, Timestamp, u64), (WorkerId, Input)>,
     input_count: u64,
@@ -49,7 +49,7 @@ impl Network {
         self.message_count += 1;
         self.sent_bytes += message.len() as u64;
         if let Some(messages) = &mut self.recorded_messages {
-            messages.push(message.clone());
+            messages.push((from, to, message.clone()));
         }
         let [is_lost, is_duplicated, is_delayed] = [(); 3].map(|()| self.random.random_bool(self.fault_probability));
         if is_duplicated || is_delayed {
