@@ -19,7 +19,13 @@ pub const SECOND_US: u64 = 1_000_000;
 /// The least time between two rounds of submissions. It makes one frame carry many calls, and its delay counts as
 /// latency.
 const TICK_US: u64 = 1_000;
-const IN_FLIGHT_COUNT_PER_WORKER: usize = 256;
+/// The same in a closed loop with many calls in flight, whose latency is mostly queueing anyway.
+const SATURATED_TICK_US: u64 = 4_000;
+/// With this many calls in flight, replies are read once in each round instead of as they arrive.
+const BUSY_CALL_COUNT: usize = 256;
+const IN_FLIGHT_COUNT_PER_WORKER: usize = 1_024;
+/// Keeps the queue of the hot mint, which has a fifth of the swaps, below what admission control refuses.
+const MAX_DEFAULT_IN_FLIGHT_COUNT: usize = 65_536;
 /// Bounds the memory of an open-loop generator whose cluster does not keep up. Latency still runs from the schedule.
 const MAX_PENDING_CALL_COUNT: usize = 1_000_000;
 /// Lets a generator that is behind its schedule read replies between rounds.
@@ -50,6 +56,16 @@ impl RunClock {
 
     pub fn get_delay(&self, time_us: u64) -> Duration {
         (self.start_time + Duration::from_micros(time_us)).saturating_duration_since(Instant::now())
+    }
+
+    /// Lets the connections send, blocks this thread, and then lets them receive. Waking the thread for each frame
+    /// costs more than handling the frame.
+    async fn block_until(&self, time_us: u64) {
+        tokio::task::yield_now().await;
+        std::thread::sleep(self.get_delay(time_us));
+        // The first yield polls the sockets, and the second runs their tasks.
+        tokio::task::yield_now().await;
+        tokio::task::yield_now().await;
     }
 
     /// Sleeps the last moments on a thread, because tokio's timer is up to 2 ms late, which would count as latency.
@@ -87,7 +103,8 @@ pub struct Pacer {
 impl Pacer {
     /// `share` is the generator's fraction of the load.
     pub fn new(options: &LoadOptions, generator: &Generator, share: f64) -> Self {
-        let in_flight_count = options.in_flight.unwrap_or(IN_FLIGHT_COUNT_PER_WORKER * generator.run.worker_count);
+        let default_count = MAX_DEFAULT_IN_FLIGHT_COUNT.min(IN_FLIGHT_COUNT_PER_WORKER * generator.run.worker_count);
+        let in_flight_count = options.in_flight.unwrap_or(default_count);
         let interval_us = options.rate.map(|rate| SECOND_US as f64 / (rate as f64 * share));
         Self {
             end_us: if share > 0.0 { (u64::from(options.warmup_s) + options.duration_s as u64) * SECOND_US } else { 0 },
@@ -158,15 +175,19 @@ pub async fn drive_load<L: Load>(load: &mut L, clock: RunClock, drain_timeout_s:
     let mut calls = Calls(FuturesUnordered::new());
     loop {
         let now_us = clock.get_time_us();
-        let wake_time_us = match submit_due_calls(load, now_us, &mut calls)? {
+        let arrival = submit_due_calls(load, now_us, &mut calls)?;
+        let is_busy = calls.0.len() >= BUSY_CALL_COUNT;
+        let wake_time_us = match arrival {
             Arrival::At(time_us) => time_us.max(now_us + TICK_US),
-            Arrival::Blocked => now_us + TICK_US,
+            Arrival::Blocked => now_us + if is_busy { SATURATED_TICK_US } else { TICK_US },
             Arrival::Never => break,
         };
+        let is_batched = is_busy && (arrival == Arrival::Blocked || wake_time_us == now_us + TICK_US);
         tokio::select! {
             biased;
             Err(error) = collect_replies(load, clock, &mut calls) => return Err(error),
-            () = clock.sleep_until(wake_time_us) => {}
+            () = clock.block_until(wake_time_us), if is_batched => {}
+            () = clock.sleep_until(wake_time_us), if !is_batched => {}
         }
     }
     let drain_timeout = Duration::from_secs(drain_timeout_s.into());

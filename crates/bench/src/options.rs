@@ -89,7 +89,7 @@ pub struct LoadOptions {
     /// Length of the load before the measurement starts
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub warmup_s: u16,
-    /// Operations in flight without --rate [default: 256 for each worker of the cluster]
+    /// Operations in flight without --rate [default: 1,024 for each worker of the cluster, up to 65,536]
     #[arg(long, value_name = "N", conflicts_with = "rate", value_parser = parse_count(10_000_000))]
     pub in_flight: Option<usize>,
 }

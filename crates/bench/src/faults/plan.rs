@@ -128,7 +128,8 @@ fn read_text(path: &Path) -> Result<String> {
 
 fn parse_faults(text: &str, node_count: usize, issuer_count: u32, agent_count: u32) -> Result<Vec<Fault>> {
     // Every name in the format is lower-case, and it has no free text.
-    let mut faults: Vec<Fault> = serde_json::from_str(&text.to_ascii_lowercase())?;
+    let mut faults: Vec<Fault> =
+        serde_json::from_str(&text.to_ascii_lowercase()).context("expected a JSON list of faults")?;
     faults.sort_by(|left, right| left.at_s.total_cmp(&right.at_s));
     for (index, fault) in faults.iter().enumerate() {
         let result = fault.check(index == 0, node_count, issuer_count, agent_count);

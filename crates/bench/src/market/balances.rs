@@ -31,26 +31,35 @@ impl From<&Amount> for Balance {
 
 #[derive(Default)]
 pub struct Balances {
-    /// Each trader's purses, in order of their keys.
-    traders: HashMap<u32, Box<[(u32, Balance)]>>,
+    purses: HashMap<PurseName, Balance>,
+    trader_keys: HashMap<u32, Box<[u32]>>,
     /// The purses that an operation with an unknown outcome may have changed.
     uncertain_purses: HashSet<PurseName>,
 }
 
 impl Balances {
     pub fn insert_trader<'a>(&mut self, trader: u32, purses: impl Iterator<Item = (u32, &'a Amount)>) {
-        let mut purses = Box::from_iter(purses.map(|(key, amount)| (key, Balance::from(amount))));
-        purses.sort_unstable_by_key(|(key, _)| *key);
-        self.traders.insert(trader, purses);
+        let insert_purse = |(key, amount)| {
+            self.purses.insert(PurseName { trader, key }, Balance::from(amount));
+            key
+        };
+        self.trader_keys.insert(trader, purses.map(insert_purse).collect());
     }
 
-    pub fn list_purses(&self, trader: u32) -> &[(u32, Balance)] {
-        self.traders.get(&trader).map_or(&[], Box::as_ref)
+    pub fn list_keys(&self, trader: u32) -> &[u32] {
+        self.trader_keys.get(&trader).map_or(&[], Box::as_ref)
+    }
+
+    pub fn is_expected(&self, purse: PurseName, amount: &Amount) -> bool {
+        self.purses.get(&purse) == Some(&Balance::from(amount))
+    }
+
+    pub fn get_balance(&self, purse: PurseName) -> Option<&Balance> {
+        self.purses.get(&purse)
     }
 
     pub fn list_items(&self, purse: PurseName) -> impl Iterator<Item = u64> {
-        let purses = self.list_purses(purse.trader);
-        let counts = find_purse_index(purses, purse.key).and_then(|index| match &purses[index].1 {
+        let counts = self.purses.get(&purse).and_then(|balance| match balance {
             Balance::Items(counts) => Some(&counts.0),
             Balance::Units(_) => None,
         });
@@ -59,9 +68,8 @@ impl Balances {
 
     /// Adds `amount` if `sign` is 1, and removes it if `sign` is -1. Returns false if the purse does not exist.
     pub fn apply_change(&mut self, purse: PurseName, amount: &Amount, sign: i32) -> bool {
-        let Some(purses) = self.traders.get_mut(&purse.trader) else { return false };
-        let Some(index) = find_purse_index(purses, purse.key) else { return false };
-        match &mut purses[index].1 {
+        let Some(balance) = self.purses.get_mut(&purse) else { return false };
+        match balance {
             Balance::Units(unit_count) => {
                 *unit_count = unit_count.wrapping_add(amount.count().wrapping_mul(sign as u64))
             }
@@ -84,10 +92,6 @@ impl Balances {
     }
 }
 
-fn find_purse_index(purses: &[(u32, Balance)], key: u32) -> Option<usize> {
-    purses.binary_search_by_key(&key, |(key, _)| *key).ok()
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -102,7 +106,7 @@ mod tests {
             assert!(balances.apply_change(tickets, &Amount::from([7]), sign));
             assert_eq!(Vec::from_iter(balances.list_items(tickets)), [9]);
         }
-        assert_eq!(balances.list_purses(4), [(0, Balance::Units(20)), (1, Balance::from(&Amount::from([9])))]);
+        assert!(balances.is_expected(money, &Amount::Units(20)) && balances.is_expected(tickets, &Amount::from([9])));
         assert!(!balances.apply_change(PurseName { trader: 4, key: 2 }, &Amount::Units(1), 1));
     }
 
@@ -111,6 +115,6 @@ mod tests {
         let mut balances = Balances::default();
         balances.insert_trader(0, [(0, &Amount::from([7]))].into_iter());
         balances.apply_change(PurseName { trader: 0, key: 0 }, &Amount::from([7]), 1);
-        assert_ne!(balances.list_purses(0)[0].1, Balance::from(&Amount::from([7])));
+        assert!(!balances.is_expected(PurseName { trader: 0, key: 0 }, &Amount::from([7])));
     }
 }

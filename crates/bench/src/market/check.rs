@@ -8,7 +8,6 @@ use kenvat_client::{ClientError, Status};
 use kenvat_interface::Amount;
 use kenvat_protocol::HashMap;
 
-use super::balances::Balance;
 use super::history::HistoryLine;
 use super::setup::get_trader_concurrency;
 use super::{JsonAmount, Market, MarketShare, PurseName};
@@ -67,15 +66,16 @@ pub(super) async fn check_purses(
 ) -> Result<()> {
     let measurements = RefCell::new(measurements);
     let check_trader = async |trader: u32| {
-        let expected_purses = share.balances.list_purses(trader);
-        let keys = Vec::from_iter(expected_purses.iter().map(|(key, _)| *key));
-        let amounts = read_purses(&Trader(share.traders[&trader].reference.clone()), &keys).await;
+        let keys = share.balances.list_keys(trader);
+        let amounts = read_purses(&Trader(share.traders[&trader].reference.clone()), keys).await;
         let amounts = amounts.with_context(|| format!("cannot read the purses of trader {trader}"))?;
         let mut measurements = measurements.borrow_mut();
-        for (&(key, ref expected_balance), amount) in expected_purses.iter().zip(amounts) {
-            let is_uncertain = share.balances.is_uncertain(PurseName { trader, key });
+        for (&key, amount) in keys.iter().zip(amounts) {
+            let purse = PurseName { trader, key };
+            let is_uncertain = share.balances.is_uncertain(purse);
             measurements.add_count(if is_uncertain { "unchecked_purse_count" } else { "checked_purse_count" }, 1);
-            if !is_uncertain && *expected_balance != Balance::from(&amount) {
+            if !is_uncertain && !share.balances.is_expected(purse, &amount) {
+                let expected_balance = share.balances.get_balance(purse);
                 let text = format!("purse {key} of trader {trader} holds {amount:?}, expected {expected_balance:?}");
                 measurements.record_violation(text.chars().take(MAX_DESCRIPTION_CHARACTERS).collect());
             }
@@ -88,7 +88,7 @@ pub(super) async fn check_purses(
         Ok(())
     };
     let (traders, limit) = (share.traders.keys().copied(), get_trader_concurrency(generator));
-    let count_purses = |&trader: &u32| share.balances.list_purses(trader).len();
+    let count_purses = |&trader: &u32| share.balances.list_keys(trader).len();
     generator.run_phase("purses checked", traders, limit, count_purses, check_trader).await.map(drop)
 }
 

@@ -145,7 +145,7 @@ impl Market {
             balances.borrow_mut().insert_trader(trader, purses.iter().map(|purse| (purse.key, &purse.amount)));
         }
         if generator.run.is_reused {
-            let list_keys = |trader| Vec::from_iter(balances.borrow().list_purses(trader).iter().map(|(key, _)| *key));
+            let list_keys = |trader| balances.borrow().list_keys(trader).to_vec();
             let read_trader = async |(&trader, vat): (&u32, &LocalVat)| {
                 let keys = list_keys(trader);
                 let amounts = read_purses(&Trader(vat.reference.clone()), &keys).await?;

@@ -13,6 +13,7 @@ use crate::market::{InitialPurse, IssuerKind, IssuerPlan, JsonAmount, Operation,
 
 const VERSION: u64 = 1;
 const MAX_LINE_BYTES: u64 = 64 << 20;
+const MAX_EXCERPT_BYTES: usize = 120;
 const MAX_VAT_COUNT: u32 = 10_000_000;
 /// About 31 years, so that sums of times cannot overflow.
 const MAX_TIME_US: u64 = 1_000_000_000_000_000;
@@ -165,6 +166,13 @@ impl TraceSetup {
     }
 }
 
+fn describe_parse_error(error: &serde_json::Error, line: &[u8]) -> anyhow::Error {
+    let cause = error.to_string().replace(" at line 1 column", " at column");
+    let hint = if error.is_data() { "" } else { "; each line must be one JSON object and end with LF or CRLF" };
+    let excerpt = String::from_utf8_lossy(&line[..line.len().min(MAX_EXCERPT_BYTES)]);
+    anyhow!("{cause}{hint}; the line starts with: {}", excerpt.replace(char::is_control, " "))
+}
+
 fn check_time(name: &str, time_us: u64) -> Result<()> {
     ensure!(time_us <= MAX_TIME_US, "{name} {time_us} exceeds {MAX_TIME_US}");
     Ok(())
@@ -276,9 +284,7 @@ impl<R: Read> TraceReader<R> {
             self.buffer.make_ascii_lowercase();
             let text = self.buffer.trim_ascii_end();
             if !text.is_empty() {
-                let describe_error =
-                    |error: serde_json::Error| anyhow!(error.to_string().replace(" at line 1 column", " at column"));
-                return serde_json::from_slice(text).map(Some).map_err(describe_error);
+                return serde_json::from_slice(text).map(Some).map_err(|error| describe_parse_error(&error, text));
             }
         }
         Ok(self.unread_line.take())
