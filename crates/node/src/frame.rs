@@ -24,18 +24,20 @@ pub(crate) struct FrameHeader {
     pub map_version: u64,
     /// Whether the sender takes silence as a failure of the link.
     pub expects_answer: bool,
+    /// Whether the sender has received a frame that expected an answer. Only that proves both directions.
+    pub is_answer: bool,
 }
 
 impl FrameHeader {
     pub const BYTES: usize = 8;
 
     pub fn to_bytes(self) -> [u8; Self::BYTES] {
-        (self.map_version << 1 | u64::from(self.expects_answer)).to_le_bytes()
+        (self.map_version << 2 | u64::from(self.is_answer) << 1 | u64::from(self.expects_answer)).to_le_bytes()
     }
 
     pub fn read(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
         let word = u64::from_le_bytes(reader.read_value()?);
-        Ok(Self { map_version: word >> 1, expects_answer: word & 1 != 0 })
+        Ok(Self { map_version: word >> 2, is_answer: word & 2 != 0, expects_answer: word & 1 != 0 })
     }
 }
 

@@ -18,6 +18,8 @@ const ANSWER_TIMEOUT: Duration = Duration::from_millis(150);
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// The resolution of the three durations above.
 const CHECK_INTERVAL: Duration = Duration::from_millis(20);
+/// A link that has failed for this long is down. Overload makes links fail briefly, and detours would add to it.
+const DOWN_TIMEOUT: Duration = Duration::from_millis(750);
 /// The frame budget that may accumulate, so that a lightly loaded worker never delays a record.
 const BURST_DURATION: Duration = Duration::from_millis(4);
 /// A frame takes no further records above this size. Senders retransmit what is dropped.
@@ -31,7 +33,8 @@ struct Link {
     /// Whether the frame is exempt from pacing.
     is_urgent: bool,
     expects_answer: bool,
-    is_failed: bool,
+    failed_since: Option<Timestamp>,
+    is_down: bool,
     /// When the oldest unanswered frame was sent.
     unanswered_since: Option<Timestamp>,
     /// When the oldest frame arrived that this worker has not answered.
@@ -42,7 +45,7 @@ pub(crate) struct Links {
     links: HashMap<WorkerId, Link>,
     /// The peers with a non-empty frame.
     pending_peers: Vec<WorkerId>,
-    /// The peers whose `is_failed` changed since the last `take_changed_peers`.
+    /// The peers that failed, went down or recovered since the last `take_changed_peers`.
     changed_peers: Vec<WorkerId>,
     frame_interval: Duration,
     /// When paced frames may be sent again.
@@ -71,7 +74,11 @@ impl Links {
     }
 
     pub fn is_failed(&self, peer: WorkerId) -> bool {
-        self.links.get(&peer).is_some_and(|link| link.is_failed)
+        self.links.get(&peer).is_some_and(|link| link.failed_since.is_some())
+    }
+
+    pub fn is_down(&self, peer: WorkerId) -> bool {
+        self.links.get(&peer).is_some_and(|link| link.is_down)
     }
 
     pub fn take_changed_peers(&mut self) -> Vec<WorkerId> {
@@ -98,12 +105,16 @@ impl Links {
 
     pub fn handle_frame(&mut self, peer: WorkerId, header: FrameHeader, now: Timestamp) {
         let link = self.links.entry(peer).or_default();
-        link.unanswered_since = None;
         if header.expects_answer {
             link.answer_owed_since.get_or_insert(now);
             self.next_check_at = self.next_check_at.min(now + ANSWER_DELAY);
         }
-        if std::mem::take(&mut link.is_failed) {
+        if !header.is_answer {
+            return;
+        }
+        link.unanswered_since = None;
+        link.is_down = false;
+        if link.failed_since.take().is_some() {
             self.changed_peers.push(peer);
         }
     }
@@ -112,10 +123,15 @@ impl Links {
         let link = self.links.entry(peer).or_default();
         link.unanswered_since = Some(now);
         self.next_check_at = self.next_check_at.min(now + PROBE_INTERVAL);
-        if !std::mem::replace(&mut link.is_failed, true) {
-            self.changed_peers.push(peer);
-            self.failure_count += 1;
+        match link.failed_since {
+            None => {
+                link.failed_since = Some(now);
+                self.failure_count += 1;
+            }
+            Some(since) if !link.is_down && now - since >= DOWN_TIMEOUT => link.is_down = true,
+            Some(_) => return,
         }
+        self.changed_peers.push(peer);
     }
 
     /// Forgets the links of removed nodes, which would otherwise be probed for ever.
@@ -141,7 +157,8 @@ impl Links {
             if is_due(link.answer_owed_since, ANSWER_DELAY) {
                 owed_peers.push(peer);
             }
-            if is_due(link.unanswered_since, if link.is_failed { PROBE_INTERVAL } else { ANSWER_TIMEOUT }) {
+            if is_due(link.unanswered_since, if link.failed_since.is_some() { PROBE_INTERVAL } else { ANSWER_TIMEOUT })
+            {
                 silent_peers.push(peer);
             }
         }
@@ -169,12 +186,13 @@ impl Links {
                 return true;
             }
             paced_frame_count += u32::from(!std::mem::take(&mut link.is_urgent));
-            let header = FrameHeader { map_version, expects_answer: std::mem::take(&mut link.expects_answer) };
+            let is_answer = link.answer_owed_since.take().is_some();
+            let header =
+                FrameHeader { map_version, is_answer, expects_answer: std::mem::take(&mut link.expects_answer) };
             if header.expects_answer {
                 link.unanswered_since.get_or_insert(now);
                 self.next_check_at = self.next_check_at.min(now + ANSWER_TIMEOUT);
             }
-            link.answer_owed_since = None;
             link.frame[..FrameHeader::BYTES].copy_from_slice(&header.to_bytes());
             sink.send_peer_frame(*peer, &link.frame);
             self.sent_frame_count += 1;
@@ -192,7 +210,7 @@ impl Links {
         add_metric(metrics, "peer_bytes_sent_total", self.sent_bytes);
         add_metric(metrics, "peer_records_dropped_total", self.dropped_record_count);
         add_metric(metrics, "link_failures_total", self.failure_count);
-        add_metric(metrics, "failed_links", self.links.values().filter(|link| link.is_failed).count() as u64);
+        add_metric(metrics, "failed_links", self.links.keys().filter(|&&peer| self.is_failed(peer)).count() as u64);
     }
 
     fn open_frame(&mut self, peer: WorkerId) -> &mut Link {
@@ -252,17 +270,25 @@ mod tests {
         assert_eq!(count_sent_frames(&mut links, Timestamp::ZERO), 1);
         let now = links.next_deadline();
         assert_eq!(count_sent_frames(&mut links, now), 1, "a failed link is probed");
-        assert!(links.is_failed(PEER));
+        assert!(links.is_failed(PEER) && !links.is_down(PEER));
+        count_sent_frames(&mut links, now + DOWN_TIMEOUT);
+        assert!(links.is_down(PEER));
 
-        links.handle_frame(PEER, FrameHeader { map_version: 1, expects_answer: false }, now);
+        links.handle_frame(PEER, FrameHeader { map_version: 1, expects_answer: true, is_answer: false }, now);
+        assert!(links.is_failed(PEER), "a frame that is no answer proves one direction only");
+        links.handle_frame(PEER, FrameHeader { map_version: 1, expects_answer: false, is_answer: true }, now);
         assert!(!links.is_failed(PEER));
-        assert_eq!(links.take_changed_peers(), [PEER, PEER]);
+        assert_eq!(links.take_changed_peers(), [PEER; 3]);
     }
 
     #[test]
     fn answers_once_and_then_stays_idle() {
         let mut links = Links::new(&RoutingOptions::default());
-        links.handle_frame(PEER, FrameHeader { map_version: 1, expects_answer: true }, Timestamp::ZERO);
+        links.handle_frame(
+            PEER,
+            FrameHeader { map_version: 1, expects_answer: true, is_answer: false },
+            Timestamp::ZERO,
+        );
         assert_eq!(count_sent_frames(&mut links, Timestamp::ZERO), 0);
         assert_eq!(count_sent_frames(&mut links, Timestamp::ZERO + ANSWER_DELAY), 1);
         assert_eq!(links.next_deadline(), Timestamp::MAX);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use grid::Grid;
-use kenvat_protocol::cluster::ClusterMap;
+use kenvat_protocol::cluster::{ClusterMap, NodeState};
 use kenvat_protocol::codec::write_value;
 use kenvat_protocol::{NodeId, ShardId, Timestamp, WorkerId};
 use links::Links;
@@ -78,6 +78,7 @@ impl Router {
         for (known, placement) in self.leaders.iter_mut().zip(&map.placements) {
             known.leader.take_if(|leader| placement.members().all(|member| member != *leader));
         }
+        self.links.retain_peers(|peer| map.get_node(peer.node()).is_none_or(|node| node.state != NodeState::Removed));
         self.map = map;
         self.next_map_request_at = Timestamp::ZERO;
         for neighbour in self.grid.neighbours() {
@@ -200,6 +201,19 @@ impl Router {
         self.grid.get_next_hops(destination).into_iter().find(|&hop| !self.links.is_failed(hop))
     }
 
+    /// Returns the first hop towards a destination whose usual hops have failed. Once they are down, that is the direct
+    /// link in place of the relays, or a relay in place of the direct link.
+    fn choose_detour(&self, destination: WorkerId) -> WorkerId {
+        let hops = self.grid.get_next_hops(destination);
+        if !hops.iter().all(|&hop| self.links.is_down(hop)) {
+            return hops[0];
+        }
+        // The relay rotates with the probes, because its own link to the destination may be down too.
+        let relays = self.grid.get_shared_line(destination);
+        let mut rotation = (0..relays.len()).map(|offset| relays[(self.probe_count + offset) % relays.len()]);
+        rotation.find(|&relay| !self.links.is_failed(relay)).unwrap_or(destination)
+    }
+
     fn send_value(&mut self, destination: WorkerId, content: Content, value: &impl Serialize) {
         let mut body = std::mem::take(&mut self.body_buffer);
         body.clear();
@@ -212,7 +226,7 @@ impl Router {
         if destination == self.own_id {
             return frame::write_routed_record(&mut self.local_records, destination, record);
         }
-        let hop = self.find_working_hop(destination).unwrap_or_else(|| self.grid.get_next_hops(destination)[0]);
+        let hop = self.find_working_hop(destination).unwrap_or_else(|| self.choose_detour(destination));
         self.links.send_routed_record(hop, destination, record);
     }
 }

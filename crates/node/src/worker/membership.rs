@@ -76,7 +76,6 @@ impl Worker {
     fn fence_node(&mut self, node: NodeId) {
         if self.fenced_nodes.insert(node) {
             self.replicator.declare_lost(node, self.clock.now);
-            self.router.links.retain_peers(|peer| peer.node() != node);
         }
     }
 

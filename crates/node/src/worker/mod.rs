@@ -195,7 +195,11 @@ impl Worker {
 
     /// Returns whether the cluster is formed, and each of this worker's replicas is a voter that knows its leader.
     pub fn is_ready(&self) -> bool {
-        let replicas = self.replicator.get_status();
+        let mut replicas = self.replicator.get_status();
+        // An outgoing replica may already have been dropped by its group.
+        replicas.retain(|replica| {
+            self.cluster_map().get_placement(replica.shard).is_some_and(|shard| shard.replicas.contains(&self.id))
+        });
         !self.cluster_map().placements.is_empty()
             && !self.fenced_nodes.contains(&self.id.node())
             && replicas.iter().all(|replica| {
