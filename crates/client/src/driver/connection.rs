@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use bytes::{BufMut, BytesMut};
 use kenvat_protocol::client::{CLIENT_ALPN, ClientHello, SERVER_NAME, ServerHello};
@@ -18,6 +19,8 @@ use super::shared::Shared;
 use crate::ClientError;
 use crate::sans_io::LinkId;
 
+/// A new attempt finds a machine that has returned sooner than TCP's growing retransmission intervals would.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(1_500);
 const READ_BUFFER_BYTES: usize = 32 << 10;
 
 /// Returns a connector that trusts only the certificate authorities in `ca_certificate` (PEM).
@@ -40,6 +43,18 @@ pub(super) fn create_connector(ca_certificate: &str) -> Result<TlsConnector, Cli
     Ok(TlsConnector::from(Arc::new(config)))
 }
 
+async fn connect_socket(address: &str) -> io::Result<TcpStream> {
+    let mut result = Err(io::Error::other("the host has no address"));
+    for socket_address in tokio::net::lookup_host(address.trim()).await? {
+        let attempt = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(socket_address));
+        result = attempt.await.unwrap_or_else(|elapsed| Err(elapsed.into()));
+        if result.is_ok() {
+            break;
+        }
+    }
+    result
+}
+
 /// Runs until the connection fails, and then reports that to the endpoint.
 pub(super) async fn run_connection(
     shared: Weak<Shared>,
@@ -50,7 +65,7 @@ pub(super) async fn run_connection(
     output_ready: Arc<Notify>,
 ) {
     let result: io::Result<()> = async {
-        let socket = TcpStream::connect(address.trim()).await?;
+        let socket = connect_socket(&address).await?;
         socket.set_nodelay(true)?;
         let server_name = ServerName::try_from(SERVER_NAME).map_err(io::Error::other)?;
         let (read_half, mut write_half) = tokio::io::split(connector.connect(server_name, socket).await?);

@@ -16,8 +16,13 @@ const INITIAL_FRAME_CAPACITY_BYTES: usize = 1_000;
 const BUSY_PERIOD: Duration = Duration::from_secs(2);
 const BUSY_PING_INTERVAL: Duration = Duration::from_millis(100);
 const IDLE_PING_INTERVAL: Duration = Duration::from_millis(500);
-/// A connection that has been silent for this long is closed and dialed again.
-const CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A connection that has been silent for this long is dialed again. TCP's own retransmissions back off, so they would
+/// find a node that returns from a power loss only seconds later.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A ping waits behind large requests, so each full frame postpones the closing by what it takes on a slow uplink.
+const FULL_FRAME_DURATION: Duration = Duration::from_secs(5);
+const MAX_UPLOAD_DURATION: Duration = Duration::from_secs(180);
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(25);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(400);
 
@@ -48,6 +53,7 @@ pub(super) struct Link {
     last_receive_time: Timestamp,
     last_request_time: Timestamp,
     unanswered_ping_time: Option<Timestamp>,
+    upload_end_time: Timestamp,
     frames: VecDeque<Vec<u8>>,
 }
 
@@ -64,6 +70,7 @@ impl Link {
             last_receive_time: Timestamp::ZERO,
             last_request_time: Timestamp::ZERO,
             unanswered_ping_time: None,
+            upload_end_time: Timestamp::ZERO,
             frames: VecDeque::new(),
         }
     }
@@ -94,6 +101,7 @@ impl Link {
         self.generation = self.generation.wrapping_add(1);
         self.is_suspect = false;
         self.unanswered_ping_time = None;
+        self.upload_end_time = Timestamp::ZERO;
         self.frames.clear();
     }
 
@@ -125,7 +133,13 @@ impl Link {
     }
 
     pub fn poll_frame(&mut self) -> Option<Vec<u8>> {
-        self.frames.pop_front()
+        let frame = self.frames.pop_front()?;
+        let duration = FULL_FRAME_DURATION * (frame.len() / FULL_FRAME_BYTES) as u32;
+        let end_time = self.upload_end_time.max(self.last_request_time) + duration;
+        if !duration.is_zero() {
+            self.upload_end_time = end_time.min(self.last_request_time + MAX_UPLOAD_DURATION);
+        }
+        Some(frame)
     }
 
     pub fn is_busy(&self, now: Timestamp) -> bool {
@@ -139,13 +153,13 @@ impl Link {
 
     /// `local_stall` is time during which this process did not run, and which the worker is therefore not blamed for.
     pub fn check_health(&mut self, now: Timestamp, local_stall: Duration, ping_timeout: Duration) -> LinkHealth {
-        if matches!(self.state, LinkState::Connecting { start_time } if now - start_time > CLOSE_TIMEOUT) {
+        if matches!(self.state, LinkState::Connecting { start_time } if now - start_time > HANDSHAKE_TIMEOUT) {
             return LinkHealth::Dead;
         }
         let Some(ping_time) = &mut self.unanswered_ping_time else { return LinkHealth::Unchanged };
         *ping_time = *ping_time + local_stall;
         let silence = now - *ping_time;
-        if silence > CLOSE_TIMEOUT {
+        if silence > CLOSE_TIMEOUT + self.handshake_duration && now > self.upload_end_time {
             LinkHealth::Dead
         } else if !self.is_suspect && silence > ping_timeout + self.handshake_duration.min(ping_timeout) {
             self.is_suspect = true;

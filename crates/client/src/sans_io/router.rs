@@ -162,6 +162,7 @@ impl Router {
         link.handle_closed(now);
         self.active_links.retain(|&link_index| link_index != id.index);
         self.actions.push_back(LinkAction::Close { link: id });
+        self.expire_node_list(now);
         self.update_routes();
         self.connect_gateways(now);
     }
@@ -177,6 +178,9 @@ impl Router {
 
     /// Records that `leader` answered an authenticated session of `shard` through link `id`.
     pub fn handle_shard_response(&mut self, id: LinkId, shard: ShardId, leader: WorkerId, now: Timestamp) {
+        if !self.worker_links.contains_key(&leader) {
+            self.expire_node_list(now);
+        }
         if self.options.is_discovery_enabled && now >= self.node_list_time {
             self.node_list_time = now + NODE_LIST_RETRY_INTERVAL;
             self.send_on_link(id.index, &ClientRequest::ListNodes, now);
@@ -246,6 +250,11 @@ impl Router {
         self.connect_gateways(now);
         let is_busy = !self.is_connected() || self.active_links.iter().any(|&index| self.links[index].is_busy(now));
         self.tick_time = now + if is_busy { BUSY_TICK_INTERVAL } else { IDLE_TICK_INTERVAL };
+    }
+
+    /// Makes the next response refresh the node list, after a sign that nodes have left or joined.
+    fn expire_node_list(&mut self, now: Timestamp) {
+        self.node_list_time = self.node_list_time.min(now + NODE_LIST_RETRY_INTERVAL);
     }
 
     fn get_link_id(&self, index: usize) -> LinkId {

@@ -205,6 +205,7 @@ impl<T> SessionState<T> {
     /// Resumes after the shard's leader or the route to it has changed, when anything in flight may be lost.
     pub(super) fn recover(&mut self, context: &mut SessionContext<T>) {
         self.next_resend_time = Timestamp::ZERO;
+        self.resend_delay = context.options.retry_interval;
         self.resume_delay = context.options.resume_delay;
         self.probe = None;
         self.send_resume(context);

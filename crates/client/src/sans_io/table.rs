@@ -335,18 +335,20 @@ impl<T> SessionTable<T> {
 
     fn handle_shard_activity(&mut self, shard: ShardId, now: Timestamp) {
         let Some(waiters) = self.shards.get_mut(&shard) else { return };
+        let has_recovered = std::mem::take(&mut waiters.unanswered_probe_count) > 1;
         // Opens and closes have no timer of their own, so other sessions' traffic must not postpone their retry.
-        if !waiters.has_handshakes() {
+        if !waiters.has_handshakes() && !has_recovered {
             waiters.timer.deadline = now + waiters.probe_delay.max(self.context.options.probe_delay);
             self.timers.schedule_timer(TimerKey::Shard(shard), &mut waiters.timer);
         }
-        if std::mem::take(&mut waiters.unanswered_probe_count) > 1 {
+        if has_recovered {
             self.recover_waiters(shard, now);
         }
     }
 
     fn recover_waiters(&mut self, shard: ShardId, now: Timestamp) {
-        let Some(waiters) = self.shards.get(&shard) else { return };
+        let Some(waiters) = self.shards.get_mut(&shard) else { return };
+        waiters.probe_delay = self.context.options.probe_delay;
         self.context.requests.extend(waiters.list_handshakes().map(|request| (shard, request)));
         for session in Vec::from_iter(waiters.sessions.iter().copied()) {
             self.update_session(session, now, SessionState::recover);
