@@ -30,11 +30,23 @@ A call that adds to a counter and replies, from delivery to the written batch, s
 | 2,000 | 0.91, 1.41, 2.35 | 14.9 |
 | 40,000 | 2.65, 3.64, 4.70 | 15.9 |
 
-The profile is flat. Its largest kernel entries are the first accesses to the table, the vat's entry and its c-list. Prefetching them for a whole packet has not been tried.
+The profile is flat. Its largest kernel entries are the first accesses to the table, the vat's entry and its c-list.
 
 With 2 million timers in one escrow (two runs): setting took 1.6 s and 18 log bytes each, the vat held 0.8 MB, a failover with its first call took 2.4 and 3.0 ms, and firing them all took 1.4 and 1.8 s.
 
 The ledger with 4 million purses and 1,000 open holds was upgraded in 9.7 s (one run of `large_upgrade.rs` in `crates/modules`, on the interpreter, without a disk). Its messages wait for that time.
+
+## Cache optimizations that gained nothing measurable
+
+`kenvat bench swap --local-nodes 3 --workers-per-node 1 --scale 0.02 --shards-per-worker 16` under `perf`, three alternating runs each, with a load average of 45 to 70. No function of the vats module had more than 0.8% of the samples.
+
+| Version | Samples in the vats module, % | In the sandbox crate, % | Swaps per CPU-second |
+|---|---|---|---|
+| Unchanged | 8.9, 8.7, 8.3 | 6.3, 6.4, 6.4 | 1,840, 1,663, 1,704 |
+| Idle scheduler groups removed, first queued vat inline, quotas boxed | 8.3, 8.3, 8.7 | 6.3, 6.2, 6.6 | 1,672, 1,615, 1,649 |
+| Also prefetching the heap blocks and the free slot at delivery | 8.6, 8.6, 8.6 | 6.6, 6.5, 6.3 | 1,663, 1,745, 1,804 |
+
+The differences are within the noise, so neither change was kept. The workers were often preempted, which may have hidden the gain of prefetching; it is worth another try on a quiet machine at a larger scale.
 
 ## Checks of the tests
 

@@ -36,6 +36,21 @@ fn assert_equal_shares(code: VatCode) {
 }
 
 #[test]
+fn account_that_keeps_returning_from_idleness_starves_nobody() {
+    let mut harness = Harness::with_options(VatOptions { slice_fuel: 1, ..VatOptions::default() }, &[]);
+    let [intermittent_vat, busy_vat] = [ALICE, BOB].map(|account| harness.spawn_for_account(account));
+    (0..1000).for_each(|_| harness.deliver(create_report_message(busy_vat, 1)));
+    for _ in 0..500 {
+        if harness.vats.get_inbox_length(intermittent_vat) == 0 {
+            harness.deliver(create_report_message(intermittent_vat, 0));
+        }
+        harness.run_iteration();
+    }
+    let busy_turn_count: u64 = get_reports(&harness.output).iter().sum();
+    assert!(busy_turn_count > 200, "{busy_turn_count} of {} turns", harness.output.len());
+}
+
+#[test]
 fn timers_and_messages_do_not_starve_each_other() {
     let mut harness = Harness::with_options(VatOptions { slice_fuel: 1, ..VatOptions::default() }, &[]);
     let endless_timer = Program::new().report_word(Literal(7)).set_timer(Literal(7), 0);
