@@ -1,6 +1,7 @@
 //! What a worker reports to operators. Status commands, metrics and the console all derive from it.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +15,28 @@ pub fn add_metric(metrics: &mut Metrics, name: &str, value: u64) {
     *metrics.entry(name.to_owned()).or_default() += value;
 }
 
+/// Counts durations in buckets whose bounds double.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LatencyHistogram {
+    /// Not cumulative. The last bucket has no upper bound.
+    pub bucket_counts: [u64; 16],
+    pub sum_us: u64,
+}
+
+impl LatencyHistogram {
+    /// Returns the inclusive upper bound of a bucket.
+    pub const fn get_bucket_bound_us(bucket_index: usize) -> u64 {
+        250 << bucket_index
+    }
+
+    pub fn record_duration(&mut self, duration: Duration) {
+        let (duration_us, last_index) = (duration.as_micros() as u64, self.bucket_counts.len() - 1);
+        let bucket_index = (0..last_index).find(|&index| duration_us <= Self::get_bucket_bound_us(index));
+        self.bucket_counts[bucket_index.unwrap_or(last_index)] += 1;
+        self.sum_us += duration_us;
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct WorkerStatus {
     pub worker: WorkerId,
@@ -23,6 +46,8 @@ pub struct WorkerStatus {
     /// Includes `log_bytes_total` and `turns_total`, and for the whole process `process_cpu_microseconds_total` and
     /// `process_resident_bytes`.
     pub metrics: Metrics,
+    /// The time from the proposal of a batch to its commit, for the shards that this worker has led.
+    pub commit_latency: LatencyHistogram,
     pub replicas: Vec<ReplicaStatus>,
     /// The shards that this worker leads.
     pub shards: Vec<ShardStatus>,

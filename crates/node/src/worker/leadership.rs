@@ -1,10 +1,12 @@
 //! Runs the kernels of the shards that this worker leads, and connects them to replication.
 
+use std::collections::VecDeque;
+
 use kenvat_kernel::{Context, Output, Shard};
 use kenvat_protocol::client::{ClientAddress, ClientResponse};
 use kenvat_protocol::session::SessionResponse;
 use kenvat_protocol::state::StateError;
-use kenvat_protocol::{ShardId, Timestamp, WorkerId};
+use kenvat_protocol::{BatchId, ShardId, Timestamp, WorkerId};
 use kenvat_replication::Event;
 
 use super::Worker;
@@ -15,6 +17,8 @@ use crate::routing::Router;
 pub(super) struct LedShard {
     pub kernel: Box<Shard>,
     reported_turn_count: u64,
+    /// When each uncommitted batch was proposed.
+    proposal_times: VecDeque<(BatchId, Timestamp)>,
 }
 
 impl LedShard {
@@ -71,15 +75,23 @@ impl Worker {
                 Event::BecameLeader { shard, term } => self.start_leading(shard, term),
                 Event::LostLeadership { shard } => self.stop_leading(shard),
                 Event::Committed { shard: ShardId::CONTROL, .. } => self.handle_control_commit(),
-                Event::Committed { shard, batch } => self.call_kernel(shard, |kernel, context, output| {
-                    kernel.handle_commit(batch, context);
-                    kernel.drain_output(context, output)
-                }),
+                Event::Committed { shard, batch } => self.handle_shard_commit(shard, batch),
                 Event::LeaderChanged { shard, leader, term } => {
                     self.router.record_leader(LeaderHint { shard, leader, term });
                 }
             }
         }
+    }
+
+    fn handle_shard_commit(&mut self, shard: ShardId, batch: BatchId) {
+        let Some(led_shard) = self.led_shards.get_mut(&shard) else { return };
+        while let Some((_, proposed_at)) = led_shard.proposal_times.pop_front_if(|(proposed, _)| *proposed <= batch) {
+            self.commit_latency.record_duration(self.clock.now - proposed_at);
+        }
+        self.call_kernel(shard, |kernel, context, output| {
+            kernel.handle_commit(batch, context);
+            kernel.drain_output(context, output)
+        });
     }
 
     /// Gives each kernel one slice of turns, and proposes what it changed.
@@ -97,7 +109,8 @@ impl Worker {
                 }
                 Ok(())
             });
-            if let Some((batch, data)) = proposal {
+            if let Some(((batch, data), led_shard)) = proposal.zip(self.led_shards.get_mut(&shard)) {
+                led_shard.proposal_times.push_back((batch, self.clock.now));
                 self.replicator.propose(shard, batch, data);
             }
         }
@@ -163,7 +176,10 @@ impl Worker {
         let (clock, shard_count) = (self.clock, self.router.map().shard_count());
         let state = &mut self.storage.state_reader(shard);
         let kernel = Shard::open(shard, term, &mut Context { clock, state, runtime: &mut self.runtime, shard_count })?;
-        self.led_shards.insert(shard, LedShard { kernel: Box::new(kernel), reported_turn_count: 0 });
+        self.led_shards.insert(
+            shard,
+            LedShard { kernel: Box::new(kernel), reported_turn_count: 0, proposal_times: VecDeque::new() },
+        );
         Ok(())
     }
 

@@ -15,7 +15,7 @@ use kenvat_kernel::{Runtime, SystemModules};
 use kenvat_protocol::cluster::{ClusterMap, ClusterSettings};
 use kenvat_protocol::codec::DecodeError;
 use kenvat_protocol::replica_storage::{ReplicaStorage, WriteSequence};
-use kenvat_protocol::status::{Metrics, ReplicaRole};
+use kenvat_protocol::status::{LatencyHistogram, Metrics, ReplicaRole};
 use kenvat_protocol::{Clock, ConnectionId, HashSet, NodeId, ShardId, Timestamp, WorkerId};
 use kenvat_replication::Replicator;
 use kenvat_sandbox::Engine;
@@ -73,6 +73,7 @@ pub struct Worker {
     next_tick_at: Timestamp,
     last_report_at: Timestamp,
     process_metrics: Metrics,
+    commit_latency: LatencyHistogram,
 }
 
 impl Worker {
@@ -112,6 +113,7 @@ impl Worker {
             next_tick_at: clock.now,
             last_report_at: clock.now,
             process_metrics: Metrics::new(),
+            commit_latency: LatencyHistogram::default(),
             settings,
             options,
         };

@@ -24,6 +24,7 @@ impl Worker {
             incarnation: self.incarnation,
             map_version: self.cluster_map().version,
             metrics,
+            commit_latency: self.commit_latency.clone(),
             replicas: self.replicator.get_status(),
             shards: self.led_shards.values().map(|shard| shard.kernel.get_status()).collect(),
             alarms,
