@@ -38,11 +38,11 @@ bytes. `raft` 0.7's `RawNode` owns its storage, ticks each group and limits appe
 
 `kenvat bench swap --local-nodes 6 --workers-per-node 1 --scale 0.002 --rate 2000`, with a 3 s fault of the hot mint's
 leader. The 32-core host was shared, at a load average of 39 to 59, and seconds without any fault had a p99 of up to
-300 ms. These are single runs.
+about 700 ms, so the stalls include host noise. Each figure is one run.
 
 | Fault | `max_stall_ms` |
 |---|---|
-| kill | 296 (p99 in the second of the kill: 137) |
+| kill | 276 to 349 in four runs (p99 in the second of the kill: 115 to 242) |
 | wipe | 163 |
 | pause | 627, 635 |
 | one-way partition | 610, 798 |

@@ -56,3 +56,6 @@ Every run has one disk fault and one campaign unless stated. All passed.
 After a demotion, both remaining voters are needed. If one then fails, the returning third replica cannot help. An
 operator's declaration ends that wait: the survivor was in every quorum, so it elects itself and replaces the lost voter
 in one step, and still commits nothing without a second copy.
+
+The whole-cluster simulator showed a demotion 190 ms after the remaining follower had been cut off, which turned a brief
+outage into such a wait. A demotion to two voters now needs a response from that follower after the timeout.

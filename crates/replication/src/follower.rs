@@ -27,6 +27,7 @@ pub struct Follower {
     pub is_probe_due: bool,
     /// The ticks for which the leader has expected a response and received none.
     unanswered_ticks: u32,
+    pub has_responded_since_tick: bool,
     pub in_sync_ticks: u32,
     /// The ticks for which it is not chosen as a successor, after a hand-over to it failed.
     pub handover_backoff_ticks: u32,
@@ -42,6 +43,7 @@ impl Follower {
             is_reachable: true,
             is_probe_due: true,
             unanswered_ticks: 0,
+            has_responded_since_tick: false,
             in_sync_ticks: 0,
             handover_backoff_ticks: 0,
             placement_version: 0,
@@ -89,7 +91,7 @@ impl Follower {
 
     /// Completes the handling of a response of the current term, after the raft crate has updated `progress`.
     pub fn handle_response(&mut self, response: &RaftMessage, progress: &mut Progress, context: &mut Context) {
-        self.unanswered_ticks = 0;
+        (self.unanswered_ticks, self.has_responded_since_tick) = (0, true);
         // raft 0.7 lets a delayed rejection move `next_idx` to or below `matched`.
         progress.next_idx = progress.next_idx.max(progress.matched + 1);
         if let RaftMessage::AppendAccepted { index, placement_version, .. } = *response {
@@ -107,6 +109,7 @@ impl Follower {
         self.unanswered_ticks = if self.is_idle(progress, log) { 0 } else { self.unanswered_ticks.saturating_add(1) };
         let is_acknowledged = progress.state == ProgressState::Replicate && progress.matched == log.last().index;
         self.is_probe_due |= self.unanswered_ticks >= if is_acknowledged { COMMIT_FLUSH_TICKS } else { PROBE_TICKS };
+        self.has_responded_since_tick = false;
         self.handover_backoff_ticks = self.handover_backoff_ticks.saturating_sub(1);
         let is_in_sync = self.get_health(progress, log, context) == MemberHealth::InSync;
         self.in_sync_ticks = if is_in_sync { self.in_sync_ticks.saturating_add(1) } else { 0 };

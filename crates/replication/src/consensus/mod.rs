@@ -115,6 +115,12 @@ impl Consensus {
     /// The log must be durable, which `become_leader` asserts.
     pub fn start_campaign(&mut self, is_pre_vote: bool) {
         self.raft.campaign(if is_pre_vote { CAMPAIGN_PRE_ELECTION } else { CAMPAIGN_ELECTION });
+        // A learner's response is not counted, but the request tells it if its leader has resigned.
+        if let Some(request) = self.raft.msgs.last().filter(|_| is_pre_vote).cloned() {
+            self.raft
+                .msgs
+                .extend(self.membership.learners().map(|id| Message { to: encode_id(id), ..request.clone() }));
+        }
     }
 
     /// Becomes a follower without a leader, in the same term.

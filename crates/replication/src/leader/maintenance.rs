@@ -8,8 +8,9 @@ use kenvat_protocol::state::StateError;
 use super::Leader;
 use crate::consensus::Consensus;
 use crate::context::Context;
+use crate::follower::Follower;
 use crate::log::{MEMBERSHIP_KIND, ReplicaLog, encode_membership};
-use crate::membership::{MemberHealth, Membership, WorkerList};
+use crate::membership::{MIN_VOTER_COUNT, MemberHealth, Membership, WorkerList};
 use crate::message::Fitness;
 
 /// The ticks after which a leader abandons a hand-over and appends its proposals again.
@@ -25,6 +26,12 @@ impl Leader {
     pub fn handle_tick(&mut self, consensus: &mut Consensus, log: &ReplicaLog, context: &Context) {
         for follower in &mut self.followers {
             follower.handle_tick(consensus.get_progress(follower.id), log, context);
+        }
+        // A demotion may be due, which needs new responses.
+        let is_voter_behind =
+            |follower: &Follower| follower.in_sync_ticks == 0 && log.membership().voters.contains(&follower.id);
+        if self.followers.iter().any(is_voter_behind) {
+            self.followers.iter_mut().for_each(|follower| follower.is_probe_due = true);
         }
         if let Some(handover) = &mut self.handover {
             handover.elapsed_ticks += 1;
@@ -116,7 +123,12 @@ impl Leader {
         if !self.is_serving || !log.is_membership_applied() {
             return None;
         }
-        membership.adopt_placement(placement).or_else(|| membership.plan_change(id, get_health))
+        let next = membership.adopt_placement(placement).or_else(|| membership.plan_change(id, get_health))?;
+        // With two voters the group needs both, so the other must not have failed unnoticed.
+        let is_confirmed =
+            |voter| self.followers.iter().all(|follower| follower.id != voter || follower.has_responded_since_tick);
+        let loses_redundancy = next.voters.len() == MIN_VOTER_COUNT && membership.voters.len() > MIN_VOTER_COUNT;
+        (!loses_redundancy || next.has_quorum(is_confirmed)).then_some(next)
     }
 
     fn select_successor(&self, consensus: &Consensus, log: &ReplicaLog, context: &Context) -> Option<WorkerId> {

@@ -199,3 +199,27 @@ fn delayed_chunk_requests_do_not_mix_two_snapshots() {
     cluster.assert_recovery();
     assert_eq!(cluster.sum_metric("replication_repairs_total"), 0, "storage received keys out of order");
 }
+
+#[test]
+fn demotion_waits_for_a_response_from_the_remaining_follower() {
+    let mut cluster = Cluster::with_one_shard(3);
+    cluster.machines[2].is_paused = true;
+    cluster.run_for(milliseconds(4750));
+    cluster.cut_power(1);
+    cluster.run_for(milliseconds(350));
+    cluster.machines[2].is_paused = false;
+    assert!(cluster.measure_stall(seconds(3)) < seconds(1));
+}
+
+#[test]
+fn learner_of_an_idle_group_notices_that_its_leader_has_stepped_down() {
+    let mut cluster = Cluster::with_one_shard(3);
+    cluster.environment.proposal_interval = None;
+    cluster.machines[2].is_paused = true;
+    cluster.run_for(seconds(6));
+    assert_eq!(cluster.get_voters(0), [0, 1]);
+    cluster.cut_power(1);
+    cluster.machines[2].is_paused = false;
+    cluster.run_for(seconds(3));
+    assert_eq!(cluster.get_status(2).leader, None);
+}
