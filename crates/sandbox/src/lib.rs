@@ -4,6 +4,7 @@
 //! vat is only a [`Heap`]. Fuel, the call stack limit and the write barrier are compiled into the module, so a turn has
 //! the same outcome on the interpreter and in native code.
 
+mod cpu;
 mod engine;
 mod error;
 mod executor;

@@ -14,6 +14,7 @@ use kenvat_protocol::patch::PAGE_BYTES;
 use rustix::mm::{self, MapFlags, MprotectFlags, ProtFlags};
 
 use crate::TurnFailure;
+use crate::cpu::prefetch_line;
 use crate::layout::{BLOCK_MAP_OFFSET, Block, get_control_page_count};
 use crate::limits::MAX_PAGE_COUNT;
 
@@ -140,6 +141,21 @@ impl GuestMemory {
         });
         let (registers, block_states) = control.split_at_mut(BLOCK_MAP_OFFSET);
         MemoryView { registers: registers.as_chunks_mut().0, block_states, blocks: guest.as_chunks_mut().0 }
+    }
+
+    #[inline]
+    pub fn prefetch_registers(&self) {
+        prefetch_line(self.get_pointer::<u8>(CONTROL_OFFSET));
+    }
+
+    #[inline]
+    pub fn prefetch_block(&self, block_index: usize) {
+        prefetch_line(self.get_pointer::<u8>(block_index * size_of::<Block>()));
+    }
+
+    #[inline]
+    pub fn prefetch_block_state(&self, block_index: usize) {
+        prefetch_line(self.get_pointer::<u8>(CONTROL_OFFSET + BLOCK_MAP_OFFSET + block_index));
     }
 
     #[inline]

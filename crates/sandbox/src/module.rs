@@ -13,6 +13,8 @@ use crate::instrument::{Image, ParsedModule, find_custom_section};
 
 /// A module that is expected to take longer to compile stays on the interpreter, so that it cannot occupy the compiler.
 const MAX_COMPILE_NS: u64 = 10_000_000_000;
+/// Native code saves about a nanosecond for this much fuel (journal/engine-tiers.md).
+const FUEL_PER_SAVED_NS: u64 = 2;
 /// The uploaded code, the instrumented code and its translations, as a multiple of the first.
 const RESIDENT_BYTES_PER_CODE_BYTE: usize = 8;
 
@@ -32,7 +34,8 @@ struct ModuleData {
     max_page_count: u32,
     interpreted_code: InterpretedCode,
     compiled_code: OnceLock<CompiledCode>,
-    /// The fuel that the interpreter may still use before that has cost as much as compiling the module.
+    /// The fuel that the interpreter may still use before that has cost as much as compiling the module. Zero if
+    /// its compilation has been requested, or never will be.
     fuel_until_promotion: AtomicU64,
 }
 
@@ -40,6 +43,7 @@ impl Module {
     pub(crate) fn new(hash: CodeHash, code: &[u8]) -> Result<Self, ModuleError> {
         let parsed = ParsedModule::parse(code)?;
         let compile_ns = parsed.estimate_compile_ns();
+        let promotion_fuel = if compile_ns > MAX_COMPILE_NS { 0 } else { compile_ns * FUEL_PER_SAVED_NS };
         Ok(Self(Arc::new(ModuleData {
             id: NEXT_MODULE_ID.fetch_add(1, Ordering::Relaxed),
             hash,
@@ -49,7 +53,7 @@ impl Module {
             max_page_count: parsed.max_page_count,
             interpreted_code: InterpretedCode::new(&parsed)?,
             compiled_code: OnceLock::new(),
-            fuel_until_promotion: AtomicU64::new(if compile_ns > MAX_COMPILE_NS { 0 } else { compile_ns }),
+            fuel_until_promotion: AtomicU64::new(promotion_fuel),
         })))
     }
 

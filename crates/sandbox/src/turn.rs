@@ -97,7 +97,7 @@ impl Guest<'_> {
         Ok(address as usize..end.ok_or(Trap::MemoryOutOfBounds)? as usize)
     }
 
-    #[inline]
+    #[inline(always)]
     fn prepare_blocks(&mut self, blocks: Range<usize>) -> Result<(), TurnFailure> {
         let previous_count = self.undo_log.saved_block_count();
         self.undo_log.prepare_blocks(self.memory.view(), blocks);
@@ -191,27 +191,35 @@ impl Turn<'_> {
     /// Returns the function's result, or `None` if the engine must abort the turn.
     #[inline]
     pub fn call_host(&mut self, function: HostFunction, first: u32, second: u32) -> Option<i64> {
-        self.dispatch_host_call(function, first, second).map_err(|failure| self.host_failure = Some(failure)).ok()
+        match function {
+            HostFunction::Syscall => self.record_failure(move |guest, host| {
+                guest.charge_fuel(fuel::HOST_CALL)?;
+                host.handle_syscall(first, second, guest)
+            }),
+            // The barrier checks bounds before it charges, because the interpreter traps on the block map load already.
+            HostFunction::PrepareStore => self.record_failure(move |guest, _| {
+                let block = guest.check_bounds(first.wrapping_add(second).into(), 1)?.start / BLOCK_BYTES;
+                guest.prepare_blocks(block..block + 2).map(|()| 0)
+            }),
+            HostFunction::PrepareRange => self.record_failure(move |guest, _| {
+                guest.prepare_write(first.into(), second.into())?;
+                guest.charge_fuel(fuel::HOST_CALL).map(|()| 0)
+            }),
+            // Nothing may fail between the host's growth and the engine's, or their sizes would differ.
+            HostFunction::GrowMemory => self.record_failure(move |guest, _| {
+                guest.charge_fuel(fuel::HOST_CALL)?;
+                guest.grow_memory(first)
+            }),
+        }
     }
 
-    /// Bounds are checked before any fuel is charged, because the interpreter traps on the block map load already.
-    #[inline]
-    fn dispatch_host_call(&mut self, function: HostFunction, first: u32, second: u32) -> Result<i64, TurnFailure> {
-        let guest = &mut self.guest;
-        let result = match function {
-            HostFunction::Syscall => self.host.handle_syscall(first, second, guest)?,
-            HostFunction::PrepareStore => {
-                let block = guest.check_bounds(first.wrapping_add(second).into(), 1)?.start / BLOCK_BYTES;
-                guest.prepare_blocks(block..block + 2).map(|()| 0)?
-            }
-            HostFunction::PrepareRange => guest.prepare_write(first.into(), second.into()).map(|_| 0)?,
-            // Nothing may fail between the host's growth and the engine's, or their sizes would differ.
-            HostFunction::GrowMemory => {
-                return guest.charge_fuel(fuel::HOST_CALL).and_then(|()| guest.grow_memory(first));
-            }
-        };
-        guest.charge_fuel(fuel::HOST_CALL)?;
-        Ok(result)
+    /// Not inlined, so that each host function gets its own small stack frame.
+    #[inline(never)]
+    fn record_failure(
+        &mut self,
+        function: impl FnOnce(&mut Guest<'_>, &mut dyn Host) -> Result<i64, TurnFailure>,
+    ) -> Option<i64> {
+        function(&mut self.guest, self.host).map_err(|failure| self.host_failure = Some(failure)).ok()
     }
 
     /// Replaces the engine's result with the real cause: inserted code reports exhaustion as `unreachable`.

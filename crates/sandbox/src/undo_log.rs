@@ -2,15 +2,47 @@
 
 use std::ops::Range;
 
-use kenvat_protocol::patch::{BLOCK_BYTES, WORD_BYTES};
+use kenvat_protocol::patch::BLOCK_BYTES;
 
+use crate::cpu::compare_words;
 use crate::layout::{BLOCK_CLEAN, BLOCK_SAVED, BLOCK_WRITABLE, Block, SCRATCH_BLOCK_COUNT};
-use crate::memory::MemoryView;
+use crate::memory::{GuestMemory, MemoryView};
 
 /// Scratch memory becomes writable in chunks of this many blocks.
 pub const SCRATCH_CHUNK_BLOCKS: usize = SCRATCH_BLOCK_COUNT / u64::BITS as usize;
 /// The capacity that is kept after a large turn.
 const RETAINED_BLOCK_COUNT: usize = 16_384;
+
+/// Where a turn wrote. The next turn of the same vat usually starts in the same places.
+#[derive(Clone, Copy, Default)]
+pub struct WriteHistory {
+    scratch_chunks: u64,
+    /// The first saved blocks, padded with zeros.
+    block_indexes: [u32; 16],
+}
+
+impl WriteHistory {
+    #[inline]
+    pub fn prefetch_blocks(&self, memory: &GuestMemory) {
+        for first_block in iterate_bits(self.scratch_chunks).map(|chunk_index| chunk_index * SCRATCH_CHUNK_BLOCKS) {
+            memory.prefetch_block_state(first_block);
+            (0..SCRATCH_CHUNK_BLOCKS).for_each(|offset| memory.prefetch_block(first_block + offset));
+        }
+        for &index in self.block_indexes.iter().take_while(|&&index| index != 0) {
+            memory.prefetch_block_state(index as usize);
+            memory.prefetch_block(index as usize);
+        }
+    }
+}
+
+/// Returns the indexes of the set bits.
+fn iterate_bits(mut mask: u64) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let index = (mask != 0).then(|| mask.trailing_zeros() as usize)?;
+        mask &= mask - 1;
+        Some(index)
+    })
+}
 
 /// Between turns the log is empty, and every block of every memory is clean.
 #[derive(Default)]
@@ -18,32 +50,42 @@ pub struct UndoLog {
     saved_blocks: Vec<(u32, Block)>,
     /// One bit for each writable chunk of scratch memory. They are not saved, but zeroed when the turn ends.
     scratch_chunks: u64,
+    last_turn: WriteHistory,
 }
 
 impl UndoLog {
+    pub fn last_turn(&self) -> WriteHistory {
+        self.last_turn
+    }
+
     pub fn saved_block_count(&self) -> usize {
         self.saved_blocks.len()
     }
 
-    /// Permits writes to the non-empty range `blocks`. Its last block may lie beyond the accessible memory. It is
-    /// saved as zeros, because the turn may yet grow the memory and write to it.
-    #[inline]
-    pub fn prepare_blocks(&mut self, memory: MemoryView<'_>, blocks: Range<usize>) {
-        for index in blocks.clone() {
-            if memory.block_states[index] == BLOCK_CLEAN {
-                if index < SCRATCH_BLOCK_COUNT {
-                    self.open_scratch_chunk(memory.block_states, index / SCRATCH_CHUNK_BLOCKS);
-                } else {
-                    self.saved_blocks.push((index as u32, *memory.blocks.get(index).unwrap_or(&[0; BLOCK_BYTES])));
-                    memory.block_states[index] = BLOCK_SAVED;
-                }
-            }
-            if index + 1 < blocks.end {
-                memory.block_states[index] = BLOCK_WRITABLE;
-            }
+    /// Permits writes to the non-empty range `blocks`.
+    #[inline(always)]
+    pub fn prepare_blocks(&mut self, mut memory: MemoryView<'_>, blocks: Range<usize>) {
+        for index in blocks.start..blocks.end - 1 {
+            self.save_block(&mut memory, index);
+            memory.block_states[index] = BLOCK_WRITABLE;
         }
+        self.save_block(&mut memory, blocks.end - 1);
     }
 
+    /// The block after the accessible memory is saved as zeros, because the turn may yet grow the memory and write to it.
+    #[inline(always)]
+    fn save_block(&mut self, memory: &mut MemoryView<'_>, index: usize) {
+        if memory.block_states[index] != BLOCK_CLEAN {
+            return;
+        }
+        if index < SCRATCH_BLOCK_COUNT {
+            return self.open_scratch_chunk(memory.block_states, index / SCRATCH_CHUNK_BLOCKS);
+        }
+        memory.block_states[index] = BLOCK_SAVED;
+        self.saved_blocks.push((index as u32, *memory.blocks.get(index).unwrap_or(&[0; BLOCK_BYTES])));
+    }
+
+    #[inline(always)]
     fn open_scratch_chunk(&mut self, block_states: &mut [u8], chunk_index: usize) {
         let mut chunk_states = [BLOCK_WRITABLE; SCRATCH_CHUNK_BLOCKS];
         chunk_states[SCRATCH_CHUNK_BLOCKS - 1] = BLOCK_SAVED;
@@ -73,20 +115,14 @@ impl UndoLog {
                 visit(*index, saved_block, block);
             }
         }
+        let get_index = |position: usize| self.saved_blocks.get(position).map_or(0, |(index, _)| *index);
+        self.last_turn =
+            WriteHistory { scratch_chunks: self.scratch_chunks, block_indexes: std::array::from_fn(get_index) };
         self.saved_blocks.clear();
         self.saved_blocks.shrink_to(RETAINED_BLOCK_COUNT);
-        while self.scratch_chunks != 0 {
-            let chunk_index = self.scratch_chunks.trailing_zeros() as usize;
+        for chunk_index in iterate_bits(std::mem::take(&mut self.scratch_chunks)) {
             memory.block_states.as_chunks_mut().0[chunk_index] = [BLOCK_CLEAN; SCRATCH_CHUNK_BLOCKS];
             memory.blocks.as_chunks_mut().0[chunk_index] = [[0; BLOCK_BYTES]; SCRATCH_CHUNK_BLOCKS];
-            self.scratch_chunks &= self.scratch_chunks - 1;
         }
     }
-}
-
-/// Returns a mask of the words that differ.
-#[inline]
-fn compare_words(left: &Block, right: &Block) -> u16 {
-    let word_pairs = left.as_chunks::<WORD_BYTES>().0.iter().zip(right.as_chunks::<WORD_BYTES>().0);
-    word_pairs.enumerate().fold(0, |mask, (index, (left, right))| mask | u16::from(left != right) << index)
 }

@@ -1,6 +1,7 @@
 //! A small heap, stored as the blocks that have differed from the module's image. They are copied into a workspace for
 //! each turn: one sequential read, instead of a cache miss and a TLB miss for each pointer that the guest follows.
 
+use crate::cpu::prefetch_value;
 use crate::instrument::Image;
 use crate::layout::Block;
 
@@ -20,6 +21,11 @@ pub struct CompactHeap {
 impl CompactHeap {
     pub fn block_count(&self) -> usize {
         self.blocks.len()
+    }
+
+    #[inline]
+    pub fn prefetch_memory(&self) {
+        prefetch_value(self.blocks.as_slice());
     }
 
     pub fn resident_bytes(&self) -> usize {

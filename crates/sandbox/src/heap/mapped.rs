@@ -1,11 +1,13 @@
 //! A large heap, which has its own mapping and instance. It grows in place, and its turns copy only what they write.
 
-use kenvat_protocol::patch::PAGE_BYTES;
+use kenvat_protocol::patch::{BLOCK_BYTES, PAGE_BYTES};
 
 use super::compact::CompactHeap;
 use crate::instance::Instance;
+use crate::instrument::Image;
 use crate::layout::Block;
 use crate::memory::GuestMemory;
+use crate::undo_log::WriteHistory;
 use crate::{Module, TurnFailure};
 
 /// The instance, its page tables and the used part of the control memory.
@@ -17,6 +19,7 @@ pub struct MappedHeap {
     pub instance: Instance,
     pub memory: GuestMemory,
     pub changes: ChangeList,
+    pub history: WriteHistory,
 }
 
 /// Block indexes with masks of their changed words. An index may repeat.
@@ -34,7 +37,15 @@ impl MappedHeap {
         compact_heap.copy_to(memory.view().blocks);
         let mut changes = ChangeList::default();
         compact_heap.drain_changes(|index, word_mask, _| changes.record_change(index, word_mask));
-        Ok(Box::new(Self { instance, memory, changes }))
+        Ok(Box::new(Self { instance, memory, changes, history: WriteHistory::default() }))
+    }
+
+    #[inline]
+    pub fn prefetch_memory(&self, image: &Image) {
+        self.memory.prefetch_registers();
+        // One line in each 4 KiB page of the constants loads its TLB entry.
+        image.block_range().step_by(4_096 / BLOCK_BYTES).take(8).for_each(|index| self.memory.prefetch_block(index));
+        self.history.prefetch_blocks(&self.memory);
     }
 
     pub fn resident_bytes(&self) -> usize {

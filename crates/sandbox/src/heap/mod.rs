@@ -108,6 +108,7 @@ impl Heap {
         let (module, page_count) = (&self.module, self.header.page_count);
         let outcome = match &mut self.storage {
             Storage::Compact(heap) => {
+                heap.prefetch_memory();
                 let (instance, memory) = workspaces.acquire_instance(module, page_count)?;
                 heap.copy_to(memory.view().blocks);
                 let sorted_count = heap.block_count();
@@ -121,12 +122,15 @@ impl Heap {
                 outcome
             }
             Storage::Mapped(heap) => {
-                let MappedHeap { instance, memory, changes } = &mut **heap;
+                heap.prefetch_memory(module.image());
+                let MappedHeap { instance, memory, changes, history } = &mut **heap;
                 if instance.is_superseded(module) {
                     *instance = Instance::new(module, memory)?;
                 }
                 let record = |index, word_mask, _: &Block| changes.record_change(index, word_mask);
-                Turn::run(request, &mut self.header, instance, memory, undo_log, record)
+                let outcome = Turn::run(request, &mut self.header, instance, memory, undo_log, record);
+                *history = undo_log.last_turn();
+                outcome
             }
         };
         self.map_if_large();

@@ -1,0 +1,52 @@
+//! Processor-specific operations, with portable equivalents.
+#![allow(unsafe_code)]
+
+#[cfg(target_arch = "x86_64")]
+use std::arch::x86_64::*;
+
+use crate::layout::Block;
+
+/// Starts to load the cache line at `pointer`, so that the cache and TLB misses of a cold vat overlap.
+#[inline(always)]
+pub fn prefetch_line<T>(pointer: *const T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: every x86-64 processor has SSE, and a prefetch of any address is harmless.
+    unsafe {
+        _mm_prefetch::<_MM_HINT_T0>(pointer.cast())
+    };
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = pointer;
+}
+
+/// Prefetches the first 8 KiB of `value`.
+#[inline(always)]
+pub fn prefetch_value<T: ?Sized>(value: &T) {
+    for offset in (0..size_of_val(value).min(8 << 10)).step_by(64) {
+        prefetch_line(std::ptr::from_ref(value).cast::<u8>().wrapping_add(offset));
+    }
+}
+
+/// Returns a mask of the 4-byte words that differ.
+#[cfg(target_arch = "x86_64")]
+#[inline(always)]
+pub fn compare_words(left: &Block, right: &Block) -> u16 {
+    // SAFETY: every x86-64 processor has SSE2, and any 64 bytes are four valid vectors.
+    unsafe {
+        let [left, right] = [left, right].map(|block| std::mem::transmute::<Block, [__m128i; 4]>(*block));
+        let compare_half = |index: usize| {
+            _mm_packs_epi32(
+                _mm_cmpeq_epi32(left[index], right[index]),
+                _mm_cmpeq_epi32(left[index + 1], right[index + 1]),
+            )
+        };
+        !(_mm_movemask_epi8(_mm_packs_epi16(compare_half(0), compare_half(2))) as u16)
+    }
+}
+
+/// Returns a mask of the 4-byte words that differ.
+#[cfg(not(target_arch = "x86_64"))]
+#[inline(always)]
+pub fn compare_words(left: &Block, right: &Block) -> u16 {
+    let word_pairs = left.as_chunks::<4>().0.iter().zip(right.as_chunks::<4>().0);
+    word_pairs.enumerate().fold(0, |mask, (index, (left, right))| mask | u16::from(left != right) << index)
+}
