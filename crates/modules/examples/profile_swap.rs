@@ -15,7 +15,8 @@ use kenvat_sandbox::{
 };
 
 const SWAP_COUNT: u64 = 20_000;
-const LIMITS: TurnLimits = TurnLimits { max_fuel: 10_000_000, max_heap_bytes: 1 << 30, max_written_bytes: 1 << 20 };
+const LIMITS: TurnLimits =
+    TurnLimits { max_fuel: 10_000_000, is_fuel_scaled: false, max_heap_bytes: 1 << 30, max_written_bytes: 1 << 20 };
 const CLIENT: u64 = VatId::new(ShardId(1), Role::Session, 1).0;
 const ACCOUNT: u64 = VatId::new(ShardId(1), Role::Account, 1).0;
 

@@ -1,19 +1,18 @@
 //! The module cache of a process, and promotion from the interpreter to native code.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use kenvat_protocol::CodeHash;
 use kenvat_protocol::status::{Metrics, add_metric};
 
-use crate::instance::Compiler;
+use crate::instance::CompiledCode;
+use crate::instrument::Optimization;
 use crate::memory::get_mapping_count;
 use crate::{Module, ModuleError};
 
 /// Native code takes up to three memory mappings per module, of the 65,530 that Linux allows a process by default.
-const MAX_COMPILED_MODULE_COUNT: usize = 6_000;
-
-static COMPILER: LazyLock<wasmtime::Result<Compiler>> = LazyLock::new(Compiler::new);
+const MAX_COMPILED_MODULE_COUNT: usize = 5_000;
 
 /// Which engines run turns. The outcome of a turn does not depend on it. journal/engine-tiers.md compares the modes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -55,7 +54,7 @@ struct ModuleCache {
     modules: BTreeMap<CodeHash, (Module, u64)>,
     use_count: u64,
     bytes_since_eviction: usize,
-    compile_queue: VecDeque<CodeHash>,
+    compile_queue: VecDeque<(CodeHash, Optimization)>,
     compiled_count: usize,
     compile_failure_count: u64,
 }
@@ -77,16 +76,16 @@ impl Engine {
         }
         let module = Module::new(hash, code)?;
         if self.options.mode == ExecutionMode::Compiled {
-            self.compile_module(&module).map_err(ModuleError::Invalid)?;
+            self.compile_module(&module, module.safe_optimization().unwrap_or(Optimization::Disabled))?;
         }
         Ok(self.lock_cache().insert_module(module, self.options.module_cache_bytes))
     }
 
-    /// Loads a module that is known to be busy, and puts it at the front of the compile queue.
+    /// Loads a trusted module, and puts it at the front of the compile queue.
     pub fn load_system_module(&self, code: &[u8]) -> Result<Module, ModuleError> {
         let module = self.load_module(code)?;
         if self.options.mode == ExecutionMode::Tiered && module.record_interpreted_fuel(u64::MAX) {
-            self.lock_cache().compile_queue.push_front(module.hash());
+            self.lock_cache().compile_queue.push_front((module.hash(), Optimization::Enabled));
         }
         Ok(module)
     }
@@ -101,8 +100,8 @@ impl Engine {
         if cache.compiled_count >= MAX_COMPILED_MODULE_COUNT {
             return None;
         }
-        let hash = cache.compile_queue.pop_front()?;
-        Some(CompileJob { engine: self.clone(), module: cache.find_module(hash)? })
+        let (hash, optimization) = cache.compile_queue.pop_front()?;
+        Some(CompileJob { engine: self.clone(), module: cache.find_module(hash)?, optimization })
     }
 
     /// Adds the metrics of the whole process.
@@ -116,14 +115,17 @@ impl Engine {
     }
 
     pub(crate) fn record_interpreted_fuel(&self, module: &Module, fuel: u64) {
-        if self.options.mode == ExecutionMode::Tiered && module.record_interpreted_fuel(fuel) {
-            self.lock_cache().compile_queue.push_back(module.hash());
+        if self.options.mode == ExecutionMode::Tiered
+            && module.record_interpreted_fuel(fuel)
+            && let Some(optimization) = module.safe_optimization()
+        {
+            self.lock_cache().compile_queue.push_back((module.hash(), optimization));
         }
     }
 
-    fn compile_module(&self, module: &Module) -> Result<(), String> {
-        let compiler = COMPILER.as_ref().map_err(|error| format!("{error:#}"))?;
-        module.set_compiled_code(compiler.compile_module(module.code()).map_err(|error| format!("{error:#}"))?);
+    fn compile_module(&self, module: &Module, optimization: Optimization) -> Result<(), ModuleError> {
+        let code = CompiledCode::new(module.code(), optimization);
+        module.set_compiled_code(code.map_err(|error| ModuleError::Invalid(format!("{error:#}")))?);
         self.lock_cache().compiled_count += 1;
         Ok(())
     }
@@ -163,7 +165,7 @@ impl ModuleCache {
                 self.modules.remove(&hash);
             }
         }
-        self.compile_queue.retain(|hash| self.modules.contains_key(hash));
+        self.compile_queue.retain(|(hash, _)| self.modules.contains_key(hash));
         self.compiled_count = self.modules.values().filter(|(module, _)| module.is_compiled()).count();
         self.bytes_since_eviction = 0;
     }
@@ -173,12 +175,13 @@ impl ModuleCache {
 pub struct CompileJob {
     engine: Engine,
     module: Module,
+    optimization: Optimization,
 }
 
 impl CompileJob {
     /// Takes about 100 ms, so it belongs on a background thread. If it fails, the module stays on the interpreter.
     pub fn run(self) {
-        if self.engine.compile_module(&self.module).is_err() {
+        if self.engine.compile_module(&self.module, self.optimization).is_err() {
             self.engine.lock_cache().compile_failure_count += 1;
         }
     }

@@ -10,6 +10,12 @@ pub const MAX_UNMETERED_BULK_BYTES: u32 = 512;
 pub const VALUES_PER_UNIT: u32 = 4;
 /// The bytes that a bulk instruction or the host writes for one unit.
 pub const BYTES_PER_UNIT: u64 = 8;
+/// A path costs at least this for each load, which may miss the cache. Ordinary code already costs about that much.
+pub const MIN_PER_LOAD: u64 = 12;
+/// Covers the charge itself.
+pub const MIN_PER_ITERATION: u64 = 8;
+/// The signal and the unwinding of a trap.
+pub const FAILED_TURN: u64 = 10_000;
 pub const HOST_CALL: u64 = 40;
 /// Copying one block to the undo log, comparing it and encoding its changes.
 pub const SAVED_BLOCK: u64 = 64;
@@ -17,3 +23,12 @@ pub const SAVED_BLOCK: u64 = 64;
 pub const GROWTH: u64 = 32_768;
 /// The page faults of one new 64 KiB page.
 pub const GROWN_PAGE: u64 = 16_384;
+
+/// Returns the base-2 logarithm of the factor by which instructions cost more in a heap that exceeds the caches.
+pub fn get_cache_miss_shift(page_count: u32) -> u32 {
+    match page_count {
+        ..=32 => 0,
+        33..=256 => 1,
+        _ => 2,
+    }
+}

@@ -29,6 +29,10 @@ const MAPPING_FLAGS: MapFlags = MapFlags::PRIVATE.union(MapFlags::NORESERVE);
 /// From this size on, guest memory asks for huge pages.
 const MIN_HUGE_PAGE_COUNT: u32 = 64;
 
+/// Each mapping takes 3 of the 65,530 memory areas that Linux allows a process by default. Native code and the allocator
+/// need the rest.
+pub const MAX_MAPPING_COUNT: usize = 16_000;
+
 static MAPPING_COUNT: AtomicUsize = AtomicUsize::new(0);
 
 /// Returns the number of mappings in the process. The operating system limits them per process.
@@ -79,6 +83,11 @@ pub struct MemoryView<'a> {
 impl GuestMemory {
     /// Maps `page_count` pages of zeros.
     pub fn new(page_count: u32) -> Result<Self, TurnFailure> {
+        if get_mapping_count() >= MAX_MAPPING_COUNT {
+            return Err(TurnFailure::Internal(format!(
+                "the process has reached {MAX_MAPPING_COUNT} guest memory mappings"
+            )));
+        }
         // SAFETY: the kernel chooses an unused range.
         let pointer = unsafe { mm::mmap_anonymous(ptr::null_mut(), MAPPING_BYTES, ProtFlags::empty(), MAPPING_FLAGS) };
         let pointer = pointer.map_err(|error| describe_error("mmap", error))?.cast::<u8>();

@@ -9,10 +9,8 @@ use kenvat_protocol::CodeHash;
 use crate::ModuleError;
 use crate::heap::HeapHeader;
 use crate::instance::{CompiledCode, InterpretedCode};
-use crate::instrument::{Image, ParsedModule, find_custom_section};
+use crate::instrument::{Image, Optimization, ParsedModule, estimate_compile_cost, find_custom_section};
 
-/// A module that is expected to take longer to compile stays on the interpreter, so that it cannot occupy the compiler.
-const MAX_COMPILE_NS: u64 = 10_000_000_000;
 /// Native code saves about a nanosecond for this much fuel (journal/engine-tiers.md).
 const FUEL_PER_SAVED_NS: u64 = 2;
 /// The uploaded code, the instrumented code and its translations, as a multiple of the first.
@@ -35,15 +33,15 @@ struct ModuleData {
     interpreted_code: InterpretedCode,
     compiled_code: OnceLock<CompiledCode>,
     /// The fuel that the interpreter may still use before that has cost as much as compiling the module. Zero if
-    /// its compilation has been requested, or never will be.
+    /// its compilation has been requested.
     fuel_until_promotion: AtomicU64,
+    safe_optimization: Option<Optimization>,
 }
 
 impl Module {
     pub(crate) fn new(hash: CodeHash, code: &[u8]) -> Result<Self, ModuleError> {
         let parsed = ParsedModule::parse(code)?;
-        let compile_ns = parsed.estimate_compile_ns();
-        let promotion_fuel = if compile_ns > MAX_COMPILE_NS { 0 } else { compile_ns * FUEL_PER_SAVED_NS };
+        let compile_cost = estimate_compile_cost(&parsed);
         Ok(Self(Arc::new(ModuleData {
             id: NEXT_MODULE_ID.fetch_add(1, Ordering::Relaxed),
             hash,
@@ -53,7 +51,8 @@ impl Module {
             max_page_count: parsed.max_page_count,
             interpreted_code: InterpretedCode::new(&parsed)?,
             compiled_code: OnceLock::new(),
-            fuel_until_promotion: AtomicU64::new(promotion_fuel),
+            fuel_until_promotion: AtomicU64::new(compile_cost.duration_ns * FUEL_PER_SAVED_NS),
+            safe_optimization: compile_cost.safe_optimization,
         })))
     }
 
@@ -103,6 +102,11 @@ impl Module {
 
     pub(crate) fn compiled_code(&self) -> Option<&CompiledCode> {
         self.0.compiled_code.get()
+    }
+
+    /// `None` if compiling the module could exhaust the node's memory.
+    pub(crate) fn safe_optimization(&self) -> Option<Optimization> {
+        self.0.safe_optimization
     }
 
     pub(crate) fn set_compiled_code(&self, code: CompiledCode) {

@@ -19,6 +19,9 @@ const SAVE_STEP_BLOCKS: usize = 1_024;
 pub struct TurnLimits {
     /// One unit is about one Wasm instruction.
     pub max_fuel: u64,
+    /// Makes instructions cost 2 times as much in a heap above 2 MiB and 4 times above 16 MiB, so that `max_fuel` also
+    /// bounds the time of untrusted code whose loads all miss the cache.
+    pub is_fuel_scaled: bool,
     /// Bounds `memory.grow`. It includes the scratch memory.
     pub max_heap_bytes: u64,
     /// Bounds the undo log: the 64-byte blocks outside scratch memory that the turn writes, and their successors.
@@ -45,6 +48,8 @@ pub struct Guest<'a> {
     memory: &'a mut GuestMemory,
     undo_log: &'a mut UndoLog,
     limits: TurnLimits,
+    /// The fuel register counts in units of `1 << fuel_shift`, so the host's charges are not scaled.
+    fuel_shift: u32,
     /// The result of `memory.size`. More pages are accessible if an earlier turn's growth was undone.
     page_count: u32,
     /// The maximum that the module declares.
@@ -86,7 +91,7 @@ impl Guest<'_> {
 
     #[inline]
     pub fn charge_fuel(&mut self, fuel: u64) -> Result<(), TurnFailure> {
-        let remaining_fuel = self.memory.get_register(FUEL_REGISTER).saturating_sub_unsigned(fuel);
+        let remaining_fuel = self.memory.get_register(FUEL_REGISTER).saturating_sub_unsigned(fuel >> self.fuel_shift);
         self.memory.set_register(FUEL_REGISTER, remaining_fuel.max(-1));
         if remaining_fuel < 0 { Err(TurnFailure::OutOfFuel { limit: self.limits.max_fuel }) } else { Ok(()) }
     }
@@ -156,7 +161,8 @@ impl Turn<'_> {
         mut record_change: impl FnMut(u32, u16, &Block),
     ) -> TurnOutcome {
         let TurnRequest { input_length, limits, max_page_count, host } = request;
-        let initial_fuel = i64::try_from(limits.max_fuel).unwrap_or(i64::MAX);
+        let fuel_shift = if limits.is_fuel_scaled { fuel::get_cache_miss_shift(header.page_count) } else { 0 };
+        let initial_fuel = i64::try_from(limits.max_fuel >> fuel_shift).unwrap_or(i64::MAX);
         memory.set_register(FUEL_REGISTER, initial_fuel);
         memory.set_register(STACK_REGISTER, MAX_CALL_STACK_BYTES.into());
         memory.set_register(PAGE_COUNT_REGISTER, header.page_count.into());
@@ -164,12 +170,13 @@ impl Turn<'_> {
             memory.set_register(register, bits.cast_signed());
         }
 
-        let guest = Guest { memory, undo_log, limits, page_count: header.page_count, max_page_count };
+        let guest = Guest { memory, undo_log, limits, fuel_shift, page_count: header.page_count, max_page_count };
         let mut turn = Turn { guest, host, host_failure: None };
         let result = instance.call_entry(&mut turn, input_length);
         let result = turn.resolve_result(result);
 
         let Guest { memory, undo_log, page_count, .. } = turn.guest;
+        let mut fuel_used = (initial_fuel - memory.get_register(FUEL_REGISTER).max(0)).cast_unsigned() << fuel_shift;
         let mut written_bytes = 0;
         if result.is_ok() {
             header.update(page_count, |index| memory.get_register(FIRST_GLOBAL_REGISTER + index).cast_unsigned());
@@ -179,8 +186,8 @@ impl Turn<'_> {
             });
         } else {
             undo_log.undo_turn(memory.view());
+            fuel_used = fuel_used.saturating_add(fuel::FAILED_TURN).min(limits.max_fuel);
         }
-        let fuel_used = (initial_fuel - memory.get_register(FUEL_REGISTER).max(0)).cast_unsigned();
         TurnOutcome { fuel_used, written_bytes, result }
     }
 

@@ -23,10 +23,18 @@ const MIN_TIMED_RESIDENT_BYTES: usize = 512 << 10;
 const MAX_WRITTEN_BYTES: u64 = 32 << 20;
 
 /// For inputs that a system contract may refuse. They leave room for the guaranteed work that follows from them.
-const SYSTEM_LIMITS: TurnLimits =
-    TurnLimits { max_fuel: 250_000_000, max_heap_bytes: 3 << 30, max_written_bytes: MAX_WRITTEN_BYTES / 2 };
-const GUARANTEED_LIMITS: TurnLimits =
-    TurnLimits { max_fuel: 1_000_000_000, max_heap_bytes: MAX_HEAP_BYTES, max_written_bytes: MAX_WRITTEN_BYTES };
+const SYSTEM_LIMITS: TurnLimits = TurnLimits {
+    max_fuel: 250_000_000,
+    is_fuel_scaled: false,
+    max_heap_bytes: 3 << 30,
+    max_written_bytes: MAX_WRITTEN_BYTES / 2,
+};
+const GUARANTEED_LIMITS: TurnLimits = TurnLimits {
+    max_fuel: 1_000_000_000,
+    is_fuel_scaled: false,
+    max_heap_bytes: MAX_HEAP_BYTES,
+    max_written_bytes: MAX_WRITTEN_BYTES,
+};
 
 impl Dispatcher<'_, '_> {
     /// Runs a turn of the resident vat. After a failure, the heap, the c-list and the timers are as before.
@@ -69,6 +77,7 @@ impl Dispatcher<'_, '_> {
         let unused_bytes = quotas.max_shard_heap_bytes.saturating_sub(accounts.get_usage(record.account).heap_bytes);
         TurnLimits {
             max_fuel: quotas.max_turn_fuel.min(GUARANTEED_LIMITS.max_fuel),
+            is_fuel_scaled: true,
             // A heap that a lowered quota no longer covers keeps running, but cannot grow.
             max_heap_bytes: quotas
                 .max_heap_bytes

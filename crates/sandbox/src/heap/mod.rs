@@ -12,7 +12,7 @@ pub(crate) use self::header::HeapHeader;
 use self::mapped::MappedHeap;
 use crate::instance::Instance;
 use crate::layout::Block;
-use crate::memory::get_mapping_count;
+use crate::memory::{MAX_MAPPING_COUNT, get_mapping_count};
 use crate::turn::{Turn, TurnRequest};
 use crate::undo_log::UndoLog;
 use crate::workspace::WorkspaceCache;
@@ -20,10 +20,12 @@ use crate::{Module, TurnFailure, TurnOutcome};
 
 /// Above this, copying the blocks for each turn costs more than a mapping's cache misses (journal/heap-storage.md).
 const MAX_COMPACT_BLOCK_COUNT: usize = 256;
-/// Above this size a heap always gets a mapping.
+/// Above this size a heap gets a mapping however few blocks it has.
 const MAX_COMPACT_PAGE_COUNT: u32 = 32;
-/// With this many mappings in the process, smaller heaps stay compact. Each takes 3 of the 65,530 areas that Linux allows.
-const MAX_OPTIONAL_MAPPING_COUNT: usize = 10_000;
+/// With this many mappings in the process, heaps of up to `MAX_COMPACT_PAGE_COUNT` pages stay compact.
+const MAX_SMALL_MAPPING_COUNT: usize = MAX_MAPPING_COUNT * 5 / 8;
+/// With this many, all heaps stay compact. The rest is reserved for workspaces.
+const MAX_LARGE_MAPPING_COUNT: usize = MAX_MAPPING_COUNT * 7 / 8;
 
 /// A part of a checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -169,9 +171,10 @@ impl Heap {
     /// Gives a large heap its own mapping. If the operating system refuses, the heap stays compact, which is slower.
     #[inline]
     fn map_if_large(&mut self) {
+        let is_large = self.header.page_count > MAX_COMPACT_PAGE_COUNT;
         if let Storage::Compact(heap) = &mut self.storage
-            && (self.header.page_count > MAX_COMPACT_PAGE_COUNT
-                || heap.block_count() > MAX_COMPACT_BLOCK_COUNT && get_mapping_count() < MAX_OPTIONAL_MAPPING_COUNT)
+            && (is_large || heap.block_count() > MAX_COMPACT_BLOCK_COUNT)
+            && get_mapping_count() < if is_large { MAX_LARGE_MAPPING_COUNT } else { MAX_SMALL_MAPPING_COUNT }
             && let Ok(mapped_heap) = MappedHeap::new(&self.module, self.header.page_count, heap)
         {
             self.storage = Storage::Mapped(mapped_heap);

@@ -1,19 +1,24 @@
 //! Wasmtime with Cranelift, which runs the busy modules.
 
 use std::cell::RefCell;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use kenvat_protocol::patch::PAGE_BYTES;
-use wasmtime::{Caller, Config, InstancePre, LinearMemory, Linker, MemoryCreator, MemoryType, Store, TypedFunc};
+use wasmtime::{
+    Caller, Config, InstancePre, LinearMemory, Linker, MemoryCreator, MemoryType, OptLevel, Store, TypedFunc,
+};
 
 use super::TurnAddress;
-use crate::instrument::{MemoryLinkage, ParsedModule, instrument_module};
+use crate::instrument::{MemoryLinkage, Optimization, ParsedModule, instrument_module};
 use crate::layout::{ENTRY_EXPORT, HostFunction, get_control_page_count};
 use crate::limits::MAX_CALL_STACK_BYTES;
 use crate::memory::{ADDRESS_SPACE_BYTES, CONTROL_BYTES, GUARD_BYTES, GuestMemory};
 use crate::{Trap, TurnFailure};
 
-pub struct Compiler(Linker<TurnAddress>);
+static OPTIMIZING_COMPILER: LazyLock<wasmtime::Result<Compiler>> = LazyLock::new(|| Compiler::new(OptLevel::Speed));
+static PLAIN_COMPILER: LazyLock<wasmtime::Result<Compiler>> = LazyLock::new(|| Compiler::new(OptLevel::None));
+
+struct Compiler(Linker<TurnAddress>);
 
 pub struct CompiledCode(InstancePre<TurnAddress>);
 
@@ -23,12 +28,13 @@ pub(super) struct CompiledInstance {
 }
 
 impl Compiler {
-    pub fn new() -> wasmtime::Result<Self> {
+    fn new(opt_level: OptLevel) -> wasmtime::Result<Self> {
         let mut config = Config::new();
         config.with_host_memory(Arc::new(PendingMemories)).memory_init_cow(false).memory_may_move(false);
         config.memory_reservation(ADDRESS_SPACE_BYTES as u64).memory_guard_size(GUARD_BYTES as u64);
         // The instrumented stack limit is reached first.
         config.max_wasm_stack(4 * MAX_CALL_STACK_BYTES as usize);
+        config.cranelift_opt_level(opt_level);
         config.cranelift_nan_canonicalization(true).wasm_branch_hinting(true).table_lazy_init(false);
         config.wasm_backtrace_max_frames(None).native_unwind_info(false).generate_address_map(false);
         let mut linker = Linker::new(&wasmtime::Engine::new(&config)?);
@@ -42,15 +48,16 @@ impl Compiler {
         }
         Ok(Self(linker))
     }
-
-    pub fn compile_module(&self, code: &[u8]) -> wasmtime::Result<CompiledCode> {
-        let instrumented_code = instrument_module(&ParsedModule::parse(code)?, MemoryLinkage::Defined);
-        let module = wasmtime::Module::from_binary(self.0.engine(), &instrumented_code)?;
-        Ok(CompiledCode(self.0.instantiate_pre(&module)?))
-    }
 }
 
 impl CompiledCode {
+    pub fn new(code: &[u8], optimization: Optimization) -> wasmtime::Result<Self> {
+        let compiler = if optimization == Optimization::Enabled { &OPTIMIZING_COMPILER } else { &PLAIN_COMPILER };
+        let Compiler(linker) = compiler.as_ref().map_err(|error| wasmtime::format_err!("{error:#}"))?;
+        let instrumented_code = instrument_module(&ParsedModule::parse(code)?, MemoryLinkage::Defined);
+        Ok(Self(linker.instantiate_pre(&wasmtime::Module::from_binary(linker.engine(), &instrumented_code)?)?))
+    }
+
     pub(super) fn instantiate(&self, memory: &GuestMemory) -> wasmtime::Result<CompiledInstance> {
         let (mapping, page_count) = (memory.mapping(), memory.page_count());
         PENDING_MEMORIES.set(vec![

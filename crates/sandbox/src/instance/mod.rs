@@ -7,7 +7,7 @@ mod interpreter;
 
 use std::sync::Arc;
 
-pub use compiler::{CompiledCode, Compiler};
+pub use compiler::CompiledCode;
 pub use interpreter::InterpretedCode;
 
 use crate::layout::HostFunction;

@@ -51,6 +51,7 @@ pub enum Opcode {
     LocalTee(u32),
     I32Const(u32),
     I32Add,
+    Load,
     Store {
         offset: u32,
         width: u8,
@@ -90,26 +91,6 @@ impl Function {
     /// Returns what one call counts against `MAX_CALL_STACK_BYTES`.
     pub fn get_frame_bytes(&self) -> u32 {
         64 + 8 * (self.local_count + self.max_operand_count)
-    }
-
-    /// Cranelift is linear on ordinary code, but SSA construction and register allocation take time in proportion to
-    /// the basic blocks times the live values, and to the square of a function's length (journal/engine-tiers.md).
-    pub fn estimate_compile_ns(&self) -> u64 {
-        let starts_basic_block = |instruction: &&Instruction| {
-            !matches!(
-                instruction.opcode,
-                Opcode::Other
-                    | Opcode::I32Add
-                    | Opcode::I32Const(_)
-                    | Opcode::LocalGet(_)
-                    | Opcode::LocalSet(_)
-                    | Opcode::LocalTee(_)
-            )
-        };
-        let instruction_count = self.instructions.len() as u64;
-        let block_count = self.instructions.iter().filter(starts_basic_block).count() as u64;
-        let value_count = u64::from(self.local_count + self.max_operand_count);
-        50_000 + 1_000 * instruction_count + block_count * (8_000 + 100 * value_count) + instruction_count.pow(2) / 4
     }
 }
 
@@ -202,6 +183,20 @@ fn classify_operator(operator: &Operator<'_>) -> Opcode {
         Operator::LocalTee { local_index } => Opcode::LocalTee(local_index),
         Operator::I32Const { value } => Opcode::I32Const(value.cast_unsigned()),
         Operator::I32Add => Opcode::I32Add,
+        Operator::I32Load { .. }
+        | Operator::I64Load { .. }
+        | Operator::F32Load { .. }
+        | Operator::F64Load { .. }
+        | Operator::I32Load8S { .. }
+        | Operator::I32Load8U { .. }
+        | Operator::I32Load16S { .. }
+        | Operator::I32Load16U { .. }
+        | Operator::I64Load8S { .. }
+        | Operator::I64Load8U { .. }
+        | Operator::I64Load16S { .. }
+        | Operator::I64Load16U { .. }
+        | Operator::I64Load32S { .. }
+        | Operator::I64Load32U { .. } => Opcode::Load,
         Operator::I32Store8 { memarg } => store(memarg, 1, NumberType::I32),
         Operator::I32Store16 { memarg } => store(memarg, 2, NumberType::I32),
         Operator::I32Store { memarg } => store(memarg, 4, NumberType::I32),

@@ -3,7 +3,7 @@
 //! A function charges once on entry and once per loop iteration, each time for the costliest path to the next charge.
 //! That is an upper bound on the work, with far fewer charges than one per basic block.
 
-use super::decode::{Function, Opcode};
+use super::decode::{Function, Instruction, Opcode};
 use crate::fuel;
 
 #[derive(Clone, Default)]
@@ -33,6 +33,22 @@ struct ControlFrame {
 
 /// `get_callee_fuel` returns the fuel that the caller of a function index pays on its behalf.
 pub fn plan_fuel(function: &Function, get_callee_fuel: impl Fn(u32) -> u64) -> FuelPlan {
+    let plan_paths = |get_own_fuel: fn(&Instruction) -> u64| {
+        find_costliest_paths(function, |instruction| match instruction.opcode {
+            Opcode::Call(function_index) => get_own_fuel(instruction) + get_callee_fuel(function_index),
+            _ => get_own_fuel(instruction),
+        })
+    };
+    let mut plan = plan_paths(|instruction| instruction.fuel.into());
+    let load_plan = plan_paths(|instruction| if instruction.opcode == Opcode::Load { fuel::MIN_PER_LOAD } else { 0 });
+    plan.entry_fuel = plan.entry_fuel.max(load_plan.entry_fuel);
+    for ((_, fuel), (_, load_fuel)) in plan.loop_charges.iter_mut().zip(load_plan.loop_charges) {
+        *fuel = load_fuel.max(*fuel).max(fuel::MIN_PER_ITERATION);
+    }
+    plan
+}
+
+fn find_costliest_paths(function: &Function, get_fuel: impl Fn(&Instruction) -> u64) -> FuelPlan {
     let mut loop_charges = Vec::new();
     let locals_fuel = (function.local_count / fuel::VALUES_PER_UNIT).into();
     let mut regions = vec![Region { path_fuel: locals_fuel, ..Region::default() }];
@@ -40,10 +56,7 @@ pub fn plan_fuel(function: &Function, get_callee_fuel: impl Fn(u32) -> u64) -> F
     for instruction in &function.instructions {
         let (region_index, top) = (regions.len() - 1, frames.len() - 1);
         let region = &mut regions[region_index];
-        region.path_fuel += u64::from(instruction.fuel);
-        if let Opcode::Call(function_index) = instruction.opcode {
-            region.path_fuel += get_callee_fuel(function_index);
-        }
+        region.path_fuel += get_fuel(instruction);
         let path_fuel = region.path_fuel;
         region.max_fuel = region.max_fuel.max(path_fuel);
         match instruction.opcode {

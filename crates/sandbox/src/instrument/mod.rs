@@ -4,6 +4,7 @@ mod assemble;
 mod barrier;
 mod call_graph;
 mod code_writer;
+mod complexity;
 mod decode;
 mod helpers;
 mod image;
@@ -12,5 +13,6 @@ mod parse;
 mod rewrite;
 
 pub use assemble::{MemoryLinkage, instrument_module};
+pub use complexity::{Optimization, estimate_compile_cost};
 pub use image::Image;
 pub use parse::{ParsedModule, find_custom_section};

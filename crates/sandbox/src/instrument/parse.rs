@@ -84,11 +84,6 @@ impl<'a> ParsedModule<'a> {
         self.globals.iter().filter(|global| global.is_mutable).map(|global| global.initial_bits)
     }
 
-    /// Returns the expected time of native compilation in nanoseconds.
-    pub fn estimate_compile_ns(&self) -> u64 {
-        self.functions.iter().map(Function::estimate_compile_ns).sum()
-    }
-
     /// Returns the index into `functions` of `function_index`, or `None` for an import.
     pub(super) fn get_defined_index(&self, function_index: u32) -> Option<usize> {
         function_index.checked_sub(self.import_count).map(|index| index as usize)

@@ -1,9 +1,9 @@
 //! Promotion, and the bounds of the module and instance caches.
 
 use kenvat_protocol::CodeHash;
-use kenvat_sandbox::{Engine, EngineOptions, ExecutionMode, Executor};
+use kenvat_sandbox::{Engine, EngineOptions, ExecutionMode, Executor, Guest, Host, TurnFailure, TurnLimits};
 
-use crate::fixture::{MODES, TestVat, build_contract, create_executor};
+use crate::fixture::{DUMP_INPUT, LIMITS, MODES, TestVat, build_contract, create_executor};
 
 /// Returns a contract that adds `step` to a counter as often as its input says, and sends the counter.
 fn build_counter(step: u32) -> Vec<u8> {
@@ -14,6 +14,15 @@ fn build_counter(step: u32) -> Vec<u8> {
          (drop (call $syscall (i32.const 4) (i32.const 70000)))"
     );
     build_contract("(memory 2)", &body)
+}
+
+/// Makes one turn count as hours of work.
+struct CostlyHost;
+
+impl Host for CostlyHost {
+    fn handle_syscall(&mut self, _operation: u32, _arguments: u32, guest: &mut Guest<'_>) -> Result<i64, TurnFailure> {
+        guest.charge_fuel(1 << 44).map(|()| 0)
+    }
 }
 
 #[test]
@@ -46,18 +55,18 @@ fn system_module_is_compiled_before_busy_modules() {
 }
 
 #[test]
-fn module_built_to_compile_slowly_stays_on_the_interpreter() {
-    let assign_local = |index| format!("(if (local.get 0) (then (local.set {} (local.get 0))))", index % 2_000);
-    let definitions = format!(
-        "(memory 2) (func (local {}) {})",
-        "i32 ".repeat(2_000),
-        (0..25_000).map(assign_local).collect::<String>()
-    );
-    let mut executor = create_executor(ExecutionMode::Tiered);
-    let code = build_contract(&definitions, "(call 1)");
-    executor.engine().load_system_module(&code).unwrap();
-    assert_eq!(TestVat::new(&executor, &code).run_turn(&mut executor, 0).0.result, Ok(()));
-    assert!(executor.engine().poll_compile_job().is_none());
+fn busy_module_built_to_compile_slowly_stays_on_the_interpreter() {
+    let is_promoted = |body: &str| {
+        let code = build_contract(&format!("(memory 2) (func (local {}) {body})", "i32 ".repeat(1_000)), "");
+        let mut executor = create_executor(ExecutionMode::Tiered);
+        let (mut heap, limits) = (TestVat::new(&executor, &code).heap, TurnLimits { max_fuel: u64::MAX, ..LIMITS });
+        assert_eq!(executor.run_turn(&mut heap, DUMP_INPUT, limits, &mut CostlyHost).result, Ok(()));
+        executor.engine().poll_compile_job().is_some()
+    };
+    assert!(is_promoted(""));
+    assert!(!is_promoted(&format!("(br_table {} (local.get 0))", "0 ".repeat(20_000))));
+    assert!(!is_promoted(&"(br_if 0 (local.get 0))".repeat(4_000)));
+    assert!(!is_promoted(&["loop ", "(br_if 0 (local.get 0)) end "].map(|text| text.repeat(100)).concat()));
 }
 
 #[test]

@@ -8,7 +8,7 @@ use kenvat_sandbox::{
 
 pub const MODES: [ExecutionMode; 2] = [ExecutionMode::Interpreted, ExecutionMode::Compiled];
 pub const LIMITS: TurnLimits =
-    TurnLimits { max_fuel: 50_000_000, max_heap_bytes: 64 << 20, max_written_bytes: 16 << 20 };
+    TurnLimits { max_fuel: 50_000_000, is_fuel_scaled: true, max_heap_bytes: 64 << 20, max_written_bytes: 16 << 20 };
 /// The turn with this input length runs no test code, and sends the whole memory to the host.
 pub const DUMP_INPUT: u32 = u32::MAX;
 /// A syscall's operation is a length. With this flag the host writes that many bytes, and without it reads them.

@@ -75,6 +75,21 @@ fn fuel_covers_the_executed_path_whichever_branch_takes_it() {
 }
 
 #[test]
+fn pointer_chasing_costs_more_in_a_large_heap() {
+    let body = format!("i32.const 0 {} drop", "i32.load ".repeat(1_000));
+    let mut executor = create_executor(MODES[0]);
+    for (page_count, is_fuel_scaled, fuel_per_load) in
+        [(32, true, 12), (33, true, 24), (300, true, 48), (300, false, 12)]
+    {
+        let growth = format!("(drop (memory.grow (i32.sub (i32.const {page_count}) (memory.size))))");
+        let mut vat = TestVat::new(&executor, &build_contract("(memory 1)", &(growth + &body)));
+        vat.limits.is_fuel_scaled = is_fuel_scaled;
+        vat.run_turn(&mut executor, 0);
+        assert_eq!(vat.run_turn(&mut executor, 0).0.fuel_used / 1_000, fuel_per_load);
+    }
+}
+
+#[test]
 fn unbounded_recursion_overflows_at_the_same_depth() {
     let load_floats = (0..900).map(|index| format!("(f64.load (i32.const {}))", index * 8)).collect::<String>();
     let large_frame = format!("(func $f (result f64) {load_floats} (call $f) {})", "f64.add ".repeat(900));
