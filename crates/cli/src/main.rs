@@ -1,5 +1,6 @@
 //! The `kenvat` command line.
 
+mod allocator;
 mod call_arguments;
 mod commands;
 mod connection;
@@ -14,9 +15,6 @@ use clap::Parser;
 use crate::commands::Command;
 use crate::output::Output;
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// Runs untrusted WebAssembly contracts in persistent vats on a cluster.
 #[derive(Parser)]
 #[command(name = "kenvat", version)]
@@ -29,6 +27,7 @@ struct CommandLine {
 }
 
 fn main() -> ExitCode {
+    allocator::preserve_huge_pages();
     let command_line = CommandLine::parse();
     let output = Output::new(command_line.json);
     let result = kenvat_server::raise_file_limit().map_err(Into::into).and_then(|()| command_line.command.run(output));

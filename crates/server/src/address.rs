@@ -113,9 +113,9 @@ mod tests {
     #[test]
     fn parses_to_one_spelling() {
         for (text, expected) in [
-            (" Node1 ", "node1:7400"),
-            ("node1.example.com:9", "node1.example.com:9"),
-            ("10.0.0.1", "10.0.0.1:7400"),
+            (" Host-A ", "host-a:7400"),
+            ("host-a.example:9", "host-a.example:9"),
+            ("192.0.2.1", "192.0.2.1:7400"),
             ("::1", "[::1]:7400"),
             ("[::1]", "[::1]:7400"),
             ("[FD00:0::1]:80", "[fd00::1]:80"),
@@ -126,7 +126,7 @@ mod tests {
 
     #[test]
     fn names_an_invalid_address() {
-        for text in ["", "node1:", "node1:0", "node1:70000", "https://node1:7400", "a b", "0.0.0.0:7400"] {
+        for text in ["", "host-a:", "host-a:0", "host-a:70000", "https://host-a:7400", "a b", "0.0.0.0:7400"] {
             let message = text.parse::<Address>().unwrap_err().to_string();
             assert!(message.contains(&format!("{text:?}")), "{message}");
         }

@@ -10,6 +10,7 @@ use kenvat_node::WorkerOptions;
 use serde::Deserialize;
 
 use crate::Address;
+use crate::process::read_thread_cpu_time;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -45,6 +46,12 @@ pub struct NodeConfig {
     pub cores: Option<NonZeroUsize>,
     /// The shortest average iteration of a loaded worker. Zero turns pacing off.
     pub loop_period_us: u16,
+    /// Lets the period grow up to this value while the worker is more than half busy, which trades latency for CPU.
+    /// It is off by default because no gain has been measured above noise (`journal/loop-pacing.md`). Try 3000 where
+    /// packets are expensive and 50 ms more latency is acceptable.
+    pub max_loop_period_us: u16,
+    /// Per worker. Beyond it, the least recently used vats are evicted to disk.
+    pub vat_memory_mib: Option<NonZeroU32>,
     /// How long bytes to a peer may stay unacknowledged before the link is replaced.
     pub link_timeout_ms: NonZeroU32,
     /// Per worker.
@@ -68,6 +75,8 @@ impl Default for NodeConfig {
             workers: None,
             cores: None,
             loop_period_us: 1000,
+            max_loop_period_us: 0,
+            vat_memory_mib: None,
             link_timeout_ms: const { NonZeroU32::new(3000).unwrap() },
             max_client_connections: const { NonZeroUsize::new(10_000).unwrap() },
             shutdown_timeout_ms: 10_000,
@@ -99,6 +108,15 @@ impl NodeConfig {
 
     pub(crate) fn get_data_directory(&self) -> Result<&Path> {
         self.data_directory.as_deref().context("a data directory is required; set --data-directory")
+    }
+
+    pub(crate) fn build_worker_options(&self) -> WorkerOptions {
+        let mut options = self.worker.clone();
+        options.kernel.vats.read_cpu_time = Some(read_thread_cpu_time);
+        if let Some(vat_memory_mib) = self.vat_memory_mib {
+            options.kernel.vats.memory_budget_bytes = (vat_memory_mib.get() as usize) << 20;
+        }
+        options
     }
 
     /// Leaves a quarter of the cores, rounded up, to disk threads, compilation and the kernel's network processing.

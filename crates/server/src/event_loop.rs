@@ -1,7 +1,5 @@
 //! The loop of one worker thread: wait, feed all inputs to the worker, advance it once, and send all its outputs.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
 
@@ -10,12 +8,12 @@ use kenvat_node::Worker;
 use kenvat_protocol::status::{Metrics, add_metric};
 use kenvat_protocol::{Clock, Timestamp};
 use kenvat_sandbox::Engine;
-use tracing::info;
 
 use crate::mailbox::Input;
 use crate::network::{Network, NetworkEvent};
 use crate::pacer::Pacer;
 use crate::process::{collect_process_metrics, read_clock, read_monotonic_time};
+use crate::readiness::Readiness;
 use crate::threads::{DiskThreads, LifecycleEvent, Supervisor};
 
 /// How often readiness and the server's own metrics are refreshed.
@@ -29,7 +27,7 @@ pub(crate) struct EventLoop {
     pub supervisor: Supervisor,
     /// Only one worker reports the shared engine, so that a sum over workers is correct.
     pub reported_engine: Option<Engine>,
-    pub is_ready: Arc<AtomicBool>,
+    pub readiness: Readiness,
 }
 
 #[derive(Default)]
@@ -50,7 +48,8 @@ impl EventLoop {
             self.run_iteration(&mut inputs, clock)?;
             if next_report <= clock.now {
                 next_report = clock.now + REPORT_INTERVAL;
-                self.publish_report(&statistics);
+                self.publish_metrics(&statistics);
+                self.readiness.record_sample(self.worker.is_ready(), clock.now);
             }
             if !has_stopped && self.worker.is_shutdown_complete() {
                 has_stopped = true;
@@ -59,7 +58,7 @@ impl EventLoop {
             let now = read_monotonic_time();
             statistics.iteration_count += 1;
             statistics.busy_time += now - clock.now;
-            self.pacer.record_iteration(clock.now);
+            self.pacer.record_iteration(clock.now, now - clock.now);
             self.wait_for_work(now, self.worker.next_deadline().min(self.network.next_deadline()).min(next_report))?;
         }
     }
@@ -94,7 +93,10 @@ impl EventLoop {
             Input::LocalFrame { from, frame } => self.worker.handle_peer_frame(from, frame, clock),
             Input::DiskCompletion(completion) => self.worker.handle_disk_completion(completion)?,
             Input::GetStatus(reply) => _ = reply.send(self.worker.get_status()),
-            Input::BeginShutdown => self.worker.begin_shutdown(),
+            Input::BeginShutdown => {
+                self.readiness.begin_shutdown();
+                self.worker.begin_shutdown();
+            }
         }
         Ok(())
     }
@@ -107,7 +109,7 @@ impl EventLoop {
         Ok(self.network.wait_for_events(deadline - (now + delay))?)
     }
 
-    fn publish_report(&mut self, statistics: &LoopStatistics) {
+    fn publish_metrics(&mut self, statistics: &LoopStatistics) {
         let mut metrics = Metrics::new();
         collect_process_metrics(&mut metrics);
         if let Some(engine) = &self.reported_engine {
@@ -117,10 +119,5 @@ impl EventLoop {
         add_metric(&mut metrics, "loop_iterations_total", statistics.iteration_count);
         add_metric(&mut metrics, "loop_busy_microseconds_total", statistics.busy_time.as_micros() as u64);
         self.worker.set_process_metrics(metrics);
-
-        let is_ready = self.worker.is_ready();
-        if self.is_ready.swap(is_ready, Ordering::Relaxed) != is_ready {
-            info!(is_ready, "readiness changed");
-        }
     }
 }

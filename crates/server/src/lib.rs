@@ -16,6 +16,7 @@ mod network;
 mod node;
 mod pacer;
 mod process;
+mod readiness;
 mod threads;
 
 pub use address::{Address, DEFAULT_PORT};

@@ -1,6 +1,7 @@
 //! Starts the threads of a node, and waits for its end.
 
 use std::net::{SocketAddr, TcpListener};
+use std::num::NonZeroUsize;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
@@ -23,7 +24,8 @@ use crate::mailbox::{Input, Mailbox};
 use crate::membership::{check_descriptor, describe_node, join_cluster};
 use crate::network::{Acceptor, Network};
 use crate::pacer::Pacer;
-use crate::process::read_clock;
+use crate::process::{get_file_limit, read_clock};
+use crate::readiness::Readiness;
 use crate::threads::{DiskThreads, LifecycleEvent, Supervisor, run_compile_jobs};
 use crate::{Address, Faults, JoinToken, NodeConfig, TlsMaterial};
 
@@ -55,13 +57,14 @@ pub struct NodeHandle {
 
 impl Node {
     /// Joins the cluster if the data directory has no identity, which blocks until a seed answers, and starts serving.
-    pub fn start(config: NodeConfig, join_token: &JoinToken, faults: Option<Arc<Faults>>) -> Result<Self> {
+    pub fn start(mut config: NodeConfig, join_token: &JoinToken, faults: Option<Arc<Faults>>) -> Result<Self> {
         let data_directory = DataDirectory::open(config.get_data_directory()?, join_token.derive_cluster_id())?;
         let stored_identity = data_directory.load_identity()?;
         let descriptor = match &stored_identity {
             Some(identity) => check_descriptor(&identity.descriptor, &config).map(|()| identity.descriptor.clone())?,
             None => describe_node(&config)?,
         };
+        limit_client_connections(&mut config, descriptor.worker_count);
         let address: Address = descriptor.address.parse()?;
         let tls_material = Arc::new(join_token.issue_certificate(address.host())?);
         // Binding before the join reports a taken port before the cluster counts on this node. Listening only after it
@@ -146,20 +149,22 @@ impl Node {
             settings: self.identity.settings.clone(),
             initial_map: self.identity.initial_map.clone(),
             seed: rand::random(),
-            options: self.config.worker.clone(),
+            options: self.config.build_worker_options(),
         };
         let disk_threads = DiskThreads::spawn(&supervisor, &mailboxes, id.index())?;
         let tls_config = tls_material.build_dialer_config()?;
         let network = Network::new(id, poll, mailboxes, tls_config, self.faults.clone(), &self.config)?;
-        let pacer = Pacer::new(Duration::from_micros(self.config.loop_period_us.into()));
-        let is_ready = worker_readiness[usize::from(id.index())].clone();
+        let [min_period, max_period] = [self.config.loop_period_us, self.config.max_loop_period_us]
+            .map(|period_us| Duration::from_micros(period_us.into()));
+        let pacer = Pacer::new(min_period, max_period);
+        let readiness = Readiness::new(worker_readiness[usize::from(id.index())].clone());
         let engine = self.engine.clone();
         let reported_engine = (id.index() == 0).then(|| engine.clone());
         self.handle.supervisor.spawn_thread(&format!("worker-{}", id.index()), move || {
             let _span = error_span!("worker", %id).entered();
             // Each worker recovers its log on its own thread, in parallel with the others.
             let worker = Worker::new(worker_config, file_system, engine, read_clock())?;
-            EventLoop { worker, network, disk_threads, pacer, supervisor, reported_engine, is_ready }.run()
+            EventLoop { worker, network, disk_threads, pacer, supervisor, reported_engine, readiness }.run()
         })
     }
 }
@@ -200,6 +205,16 @@ impl NodeHandle {
     /// Hands over leadership, and then makes [`Node::wait_for_exit`] return. A second request ends the wait at once.
     pub fn request_shutdown(&self) {
         self.supervisor.report_event(LifecycleEvent::ShutdownRequested);
+    }
+}
+
+/// Keeps half of the file limit from clients, because a worker that cannot open a log segment stops the node.
+fn limit_client_connections(config: &mut NodeConfig, worker_count: u8) {
+    let file_limit = get_file_limit();
+    let connection_limit = NonZeroUsize::new(file_limit / 2 / usize::from(worker_count)).unwrap_or(NonZeroUsize::MIN);
+    if connection_limit < config.max_client_connections {
+        warn!(file_limit, connection_limit, "the limit on open files lowers max_client_connections");
+        config.max_client_connections = connection_limit;
     }
 }
 

@@ -21,14 +21,26 @@ pub(crate) fn read_clock() -> Clock {
     Clock { now: read_monotonic_time(), unix_time_us: unix_time.as_micros() as u64 }
 }
 
+pub(crate) fn read_thread_cpu_time() -> Duration {
+    read_cpu_time(ClockId::ThreadCPUTime)
+}
+
+fn read_cpu_time(clock: ClockId) -> Duration {
+    Duration::try_from(clock_gettime(clock)).unwrap_or_default()
+}
+
 /// Raises the soft limit on open files, often 1,024, to the hard limit.
 pub fn raise_file_limit() -> io::Result<()> {
     let maximum = getrlimit(Resource::Nofile).maximum;
     Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
 }
 
+pub(crate) fn get_file_limit() -> usize {
+    getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
+}
+
 pub(crate) fn collect_process_metrics(metrics: &mut Metrics) {
-    let cpu_time = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+    let cpu_time = read_cpu_time(ClockId::ProcessCPUTime);
     add_metric(metrics, "process_cpu_microseconds_total", cpu_time.as_micros() as u64);
     if let Ok(memory) = StatM::from_file("/proc/self/statm") {
         add_metric(metrics, "process_resident_bytes", memory.resident * procfs::page_size());

@@ -49,6 +49,7 @@ pub(crate) struct Acceptor {
     mailboxes: Arc<[Mailbox]>,
     /// Tokens only increase, so the first entry is the oldest.
     handshakes: BTreeMap<Token, Handshake>,
+    max_handshake_count: usize,
     last_token: Token,
     assigned_client_count: usize,
     read_buffer: Vec<u8>,
@@ -72,6 +73,7 @@ impl Acceptor {
             tls_config,
             mailboxes,
             handshakes: BTreeMap::new(),
+            max_handshake_count: MAX_HANDSHAKE_COUNT.min(get_file_limit() / 8),
             last_token: LISTENER_TOKEN,
             assigned_client_count: 0,
             read_buffer: vec![0; READ_BUFFER_BYTES],
@@ -118,7 +120,7 @@ impl Acceptor {
     fn evict_handshakes(&mut self) {
         let now = Instant::now();
         while let Some((_, oldest)) = self.handshakes.first_key_value()
-            && (oldest.deadline <= now || self.handshakes.len() > MAX_HANDSHAKE_COUNT)
+            && (oldest.deadline <= now || self.handshakes.len() > self.max_handshake_count)
         {
             self.handshakes.pop_first();
         }

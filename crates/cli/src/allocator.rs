@@ -1,0 +1,16 @@
+//! The global allocator. `journal/allocator.md` has the measurements behind its setting.
+#![allow(unsafe_code)]
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// `mi_option_minimal_purge_size` in `mimalloc.h`. The bindings omit it, which is why their version is pinned.
+const MINIMAL_PURGE_SIZE_OPTION: libmimalloc_sys::mi_option_t = 44;
+const HUGE_PAGE_KIB: std::ffi::c_long = 2048;
+
+/// Returns free memory to the kernel only in whole huge pages. The default of 64 KiB splits most of them.
+pub fn preserve_huge_pages() {
+    // SAFETY: the function only stores an integer in a table, after checking the index. It is not thread-safe, and
+    // `main` calls this before it starts any thread.
+    unsafe { libmimalloc_sys::mi_option_set_default(MINIMAL_PURGE_SIZE_OPTION, HUGE_PAGE_KIB) }
+}
