@@ -16,7 +16,8 @@ the hello also outlived the link, and "reopened" it to a dead peer. The number i
 Replication has its own heartbeats, so the link only has to recover after a partition. TCP alone backs off
 exponentially, and stays silent for about as long again as the partition lasted. Pings would add packets and a protocol.
 Instead `TCP_USER_TIMEOUT` (3 s) fails a connection with unacknowledged bytes, and a connect is abandoned after 1 s and
-retried within 0.5 s.
+retried within 0.5 s. With three nodes in network namespaces and one cut off for 58 s, its links failed 3.2 s after the
+cut and were restored 0.4 and 0.7 s after the heal (one run).
 
 ## TLS
 

@@ -272,9 +272,9 @@ fn build_command(subcommand: &[&str], options: &LocalClusterOptions, layout: &La
         command.arg("--seed").arg(seed.to_string());
     }
     let core_count = thread::available_parallelism().map_or(1, usize::from);
-    match options.workers_per_node {
-        Some(worker_count) => command.arg("--workers").arg(worker_count.to_string()),
-        None => command.arg("--cores").arg((core_count / options.node_count).max(1).to_string()),
-    };
+    command.arg("--cores").arg((core_count / options.node_count).max(1).to_string());
+    if let Some(worker_count) = options.workers_per_node {
+        command.arg("--workers").arg(worker_count.to_string());
+    }
     command
 }

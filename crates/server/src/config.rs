@@ -1,30 +1,36 @@
 //! A node's settings, as read from a TOML file. `docs/operations.md` lists them.
 
+use std::fs;
 use std::net::SocketAddr;
 use std::num::{NonZeroU8, NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
-use std::{fs, thread};
 
 use anyhow::{Context, Result, anyhow};
 use kenvat_node::WorkerOptions;
 use serde::Deserialize;
 
 use crate::Address;
-use crate::process::read_thread_cpu_time;
+use crate::process::{count_cores, read_memory_limit, read_thread_cpu_time};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum LogLevel {
+    #[serde(alias = "ERROR", alias = "Error")]
     Error,
+    #[serde(alias = "WARN", alias = "Warn")]
     Warn,
+    #[serde(alias = "INFO", alias = "Info")]
     Info,
+    #[serde(alias = "DEBUG", alias = "Debug")]
     Debug,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum LogFormat {
+    #[serde(alias = "TEXT", alias = "Text")]
     Text,
+    #[serde(alias = "JSON", alias = "Json")]
     Json,
 }
 
@@ -50,7 +56,8 @@ pub struct NodeConfig {
     /// It is off by default because no gain has been measured above noise (`journal/loop-pacing.md`). Try 3000 where
     /// packets are expensive and 50 ms more latency is acceptable.
     pub max_loop_period_us: u16,
-    /// Per worker. Beyond it, the least recently used vats are evicted to disk.
+    /// Per worker. Beyond it, the least recently used vats are evicted to disk. `None` divides half of the node's
+    /// memory among its workers, and leaves the rest to storage, buffers and the page cache.
     pub vat_memory_mib: Option<NonZeroU32>,
     /// How long bytes to a peer may stay unacknowledged before the link is replaced.
     pub link_timeout_ms: NonZeroU32,
@@ -110,18 +117,26 @@ impl NodeConfig {
         self.data_directory.as_deref().context("a data directory is required; set --data-directory")
     }
 
-    pub(crate) fn build_worker_options(&self) -> WorkerOptions {
+    pub(crate) fn build_worker_options(&self, worker_count: u8) -> Result<WorkerOptions> {
         let mut options = self.worker.clone();
         options.kernel.vats.read_cpu_time = Some(read_thread_cpu_time);
-        if let Some(vat_memory_mib) = self.vat_memory_mib {
-            options.kernel.vats.memory_budget_bytes = (vat_memory_mib.get() as usize) << 20;
-        }
-        options
+        options.kernel.vats.memory_budget_bytes = match self.vat_memory_mib {
+            Some(vat_memory_mib) => (vat_memory_mib.get() as usize) << 20,
+            None => {
+                let node_core_count = self.get_core_count().min(count_cores());
+                read_memory_limit()? / 2 / count_cores() * node_core_count / usize::from(worker_count)
+            }
+        };
+        Ok(options)
+    }
+
+    fn get_core_count(&self) -> usize {
+        self.cores.map_or_else(count_cores, NonZeroUsize::get)
     }
 
     /// Leaves a quarter of the cores, rounded up, to disk threads, compilation and the kernel's network processing.
     pub(crate) fn get_worker_count(&self) -> u8 {
-        let core_count = self.cores.or_else(|| thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get);
+        let core_count = self.get_core_count();
         let default_count = u8::try_from(core_count - core_count.div_ceil(4)).unwrap_or(u8::MAX).max(1);
         self.workers.map_or(default_count, NonZeroU8::get)
     }

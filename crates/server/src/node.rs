@@ -149,7 +149,7 @@ impl Node {
             settings: self.identity.settings.clone(),
             initial_map: self.identity.initial_map.clone(),
             seed: rand::random(),
-            options: self.config.build_worker_options(),
+            options: self.config.build_worker_options(self.identity.descriptor.worker_count)?,
         };
         let disk_threads = DiskThreads::spawn(&supervisor, &mailboxes, id.index())?;
         let tls_config = tls_material.build_dialer_config()?;

@@ -1,13 +1,13 @@
 //! Clocks, limits and resource usage of this process.
 
-use std::io;
 use std::sync::LazyLock;
 use std::time::{Duration, Instant, SystemTime};
+use std::{fs, io, thread};
 
 use kenvat_protocol::status::{Metrics, add_metric};
 use kenvat_protocol::{Clock, Timestamp};
-use procfs::FromRead;
 use procfs::process::StatM;
+use procfs::{Current, FromRead, Meminfo, ProcResult};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -33,6 +33,17 @@ fn read_cpu_time(clock: ClockId) -> Duration {
 pub fn raise_file_limit() -> io::Result<()> {
     let maximum = getrlimit(Resource::Nofile).maximum;
     Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
+}
+
+pub(crate) fn count_cores() -> usize {
+    thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// Returns the machine's memory in bytes, or in a container its limit.
+pub(crate) fn read_memory_limit() -> ProcResult<usize> {
+    let container_limit =
+        fs::read_to_string("/sys/fs/cgroup/memory.max").ok().and_then(|text| text.trim().parse().ok());
+    Ok(Meminfo::current()?.mem_total.min(container_limit.unwrap_or(u64::MAX)) as usize)
 }
 
 pub(crate) fn get_file_limit() -> usize {

@@ -24,6 +24,7 @@ use super::stream::{FrameStream, ReadOutcome};
 use super::{MAX_EVENTS_PER_POLL, NetworkInput, poll_events};
 use crate::credentials::PEER_ALPN;
 use crate::mailbox::Mailbox;
+use crate::process::get_file_limit;
 
 /// At this limit the oldest handshake is dropped, so silent connections cannot keep new ones out.
 const MAX_HANDSHAKE_COUNT: usize = 2048;
