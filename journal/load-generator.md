@@ -1,0 +1,56 @@
+# The load generator
+
+All figures here come from a 32-core host that was shared, at a load average of 40 to 50. They compare options and say
+little about the cluster's speed.
+
+## Which traders have which purses
+
+A swap draws two of 10,000 issuers and then two traders with purses of both, but a trader has only 54 purses. With holdings
+drawn by popularity, most pairs of rare issuers have no two common traders, and redrawing would bend the distribution.
+So issuers form blocks of 26, and a trader holds two blocks (a cell).
+
+- First attempt: cells of equal size, with a Zipf exponent inside them found by bisection. It failed its own test. Even
+  then the busiest 5% of traders made 57% of the offers at scale 0.1, against 49% for Zipf 0.8, because the cells alone
+  are too uneven.
+- Chosen: give traders true Zipf weights and pack them into cells greedily. The busiest 5% are within 3 points at scales
+  0.01, 0.1 and 1. The very busiest trader can get as little as 65% of its weight, since it takes one side of a swap only.
+
+Cells also divide the work. A thread owns whole cells, so it alone changes those purses and checks them exactly. That made
+two designs unnecessary that were considered first: exchanging per-purse changes between generators, and comparing linear
+fingerprints of them.
+
+## Sessions
+
+A session must be on its trader's shard, or each side pays two more messages. It must also hold the agent's reference. One
+session for each trader would need 370,000 × 20,000 slots. One session for each thread and shard, with the agents divided
+among the threads, needs shards × 20,000 slots however many generators run.
+
+## Coordination
+
+Processes meet through registry vats instead of sockets of their own. That reuses TLS and tokens, needs no listener, and
+is also where a set-up is kept for later runs.
+
+## The generator's own cost
+
+`swap --local-nodes 3 --workers-per-node 2 --scale 0.02 --threads 1`, three alternating runs of 5 s each:
+
+| Version | In flight per worker | Generator µs per settled swap | Settled/s | Settled per node CPU-second |
+|---|---|---|---|---|
+| Woken for each frame; binary search in a trader's purses | 256 | 38-44 | 13,400-14,600 | 2,540-2,720 |
+| Replies read in rounds; one hash table of purses | 256 | 26 | 11,500-14,600 | 2,480-2,560 |
+| The same | 1,024 | 21-23 | 18,000-25,100 | 3,500-3,930 |
+
+The two changes of the second row were timed together only. Before them, the profile had 37% in the kernel, much of it
+wake-ups, and 7% in the purse lookup. Rounds lengthen a closed loop, which costs throughput when too few swaps are in
+flight. The first default of 256 for each worker was a guess from an idle cluster's latency, and did not saturate.
+
+## Measuring stalls
+
+A late swap does not say which of its five to seven shards was silent, so stalls are measured by probes that involve one
+shard. They run only with faults, since they add load.
+
+## A wrong guess
+
+Opening 2 million offers first seemed to hang. The client's own limit of 1,048,576 unanswered calls was refusing the rest.
+With that raised, it took 242 s against 11 s for 600,000 offers. The profile showed the agent's worker in the page store's
+range scan, called from the refill of a durable inbox.
