@@ -28,7 +28,8 @@ pub const GROWN_PAGE: u64 = 16_384;
 pub fn get_cache_miss_shift(page_count: u32) -> u32 {
     match page_count {
         ..=32 => 0,
-        33..=256 => 1,
-        _ => 2,
+        33..=128 => 1,
+        129..=512 => 2,
+        _ => 3,
     }
 }

@@ -19,7 +19,7 @@ const SAVE_STEP_BLOCKS: usize = 1_024;
 pub struct TurnLimits {
     /// One unit is about one Wasm instruction.
     pub max_fuel: u64,
-    /// Makes instructions cost 2 times as much in a heap above 2 MiB and 4 times above 16 MiB, so that `max_fuel` also
+    /// Makes instructions cost up to 8 times as much in a heap above 2 MiB, so that `max_fuel` also
     /// bounds the time of untrusted code whose loads all miss the cache.
     pub is_fuel_scaled: bool,
     /// Bounds `memory.grow`. It includes the scratch memory.

@@ -79,7 +79,7 @@ fn pointer_chasing_costs_more_in_a_large_heap() {
     let body = format!("i32.const 0 {} drop", "i32.load ".repeat(1_000));
     let mut executor = create_executor(MODES[0]);
     for (page_count, is_fuel_scaled, fuel_per_load) in
-        [(32, true, 12), (33, true, 24), (300, true, 48), (300, false, 12)]
+        [(32, true, 12), (33, true, 24), (300, true, 48), (513, true, 96), (513, false, 12)]
     {
         let growth = format!("(drop (memory.grow (i32.sub (i32.const {page_count}) (memory.size))))");
         let mut vat = TestVat::new(&executor, &build_contract("(memory 1)", &(growth + &body)));
