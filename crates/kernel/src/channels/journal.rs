@@ -2,12 +2,12 @@
 //!
 //! A key per message and per counter would cost every replica four state operations per message. A journal record
 //! costs two per batch: it is written, and deleted about a second later, when its messages are normally acknowledged.
+//! In memory the records share ring buffers, so a message needs no allocation and no reference count.
 
 use std::collections::VecDeque;
 use std::ops::ControlFlow;
 use std::time::Duration;
 
-use bytes::Bytes;
 use kenvat_protocol::codec::{DecodeError, Reader, write_bytes, write_varint};
 use kenvat_protocol::message::Message;
 use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
@@ -17,117 +17,181 @@ use crate::tables::{CHANNEL_JOURNAL, create_key};
 
 const RETENTION: Duration = Duration::from_secs(1);
 /// Records are retired early above this size. It bounds the memory that unacknowledged messages take.
-const MAX_RETAINED_BYTES: usize = 4 << 20;
+const MAX_RETAINED_BYTES: usize = 3 << 20;
 
-pub struct Record {
-    pub index: u64,
-    pub encoded: Bytes,
-    batch: BatchId,
-    created_at: Timestamp,
+/// Where the journal holds an encoded message, until its record is retired.
+#[derive(Clone, Copy)]
+pub struct MessageLocation {
+    /// Counts all bytes since the journal was opened, and wraps.
+    offset: u32,
+    pub size_bytes: u32,
 }
 
-pub struct Entry<'a> {
+/// One item of a record.
+#[derive(Clone, Copy)]
+pub struct Entry {
     pub peer: ShardId,
     pub sequence: u64,
-    /// The message sent to `peer`. `None` means that the messages from `peer` were accepted through `sequence`.
-    pub message: Option<&'a [u8]>,
+    /// Whether message `sequence` was sent to `peer`. Otherwise those from `peer` were accepted through `sequence`.
+    pub is_message: bool,
 }
 
-impl Record {
-    pub fn visit_entries(&self, mut visit: impl FnMut(Entry<'_>)) -> Result<(), DecodeError> {
-        let mut reader = Reader::new(&self.encoded);
-        while !reader.is_empty() {
-            let (tag, sequence) = (reader.read_varint_u32()?, reader.read_varint()?);
-            let message = (tag & 1 != 0).then(|| reader.read_bytes()).transpose()?;
-            visit(Entry { peer: ShardId(tag >> 1 & ShardId::MAX.0), sequence, message });
-        }
-        Ok(())
-    }
+struct Record {
+    size_bytes: u32,
+    entry_count: u32,
+    batch: BatchId,
+    created_at: Timestamp,
 }
 
 #[derive(Default)]
 pub struct Journal {
     records: VecDeque<Record>,
-    retained_bytes: usize,
-    next_index: u64,
+    first_index: u64,
+    /// The encodings of `records`, from offset `first_offset` on.
+    encoded: VecDeque<u8>,
+    first_offset: u32,
+    /// The entries of `records`, then those of the open record.
+    entries: VecDeque<Entry>,
     open_record: Vec<u8>,
+    open_entry_count: u32,
     message_buffer: Vec<u8>,
 }
 
 impl Journal {
-    pub fn open(state: &mut dyn StateReader, now: Timestamp) -> Result<Self, StateError> {
-        let mut journal = Self::default();
+    /// Loads the committed records, and passes their entries to `restore_entry` in order.
+    pub fn open(
+        state: &mut dyn StateReader,
+        now: Timestamp,
+        mut restore_entry: impl FnMut(Entry, Option<MessageLocation>),
+    ) -> Result<Self, StateError> {
+        let (mut journal, mut result) = (Self::default(), Ok(()));
         state.scan_range(StateKey::get_prefix_range(CHANNEL_JOURNAL, &[]), &mut |key, value| {
-            journal.next_index = key.parts[0];
-            journal.retain_record(Bytes::copy_from_slice(value), BatchId(0), now);
-            ControlFlow::Continue(())
+            journal.first_index = key.parts[0] - journal.records.len() as u64;
+            result = journal.replay_entries(Reader::new(value), &mut restore_entry);
+            journal.retain_open_record(BatchId(0), now);
+            if result.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;
-        Ok(journal)
+        Ok(result.map(|()| journal)?)
     }
 
-    fn retain_record(&mut self, encoded: Bytes, batch: BatchId, created_at: Timestamp) {
-        self.retained_bytes += encoded.len();
-        self.records.push_back(Record { index: self.next_index, encoded, batch, created_at });
-        self.next_index += 1;
+    fn replay_entries(
+        &mut self,
+        mut reader: Reader<'_>,
+        mut restore_entry: impl FnMut(Entry, Option<MessageLocation>),
+    ) -> Result<(), DecodeError> {
+        while !reader.is_empty() {
+            let (tag, sequence) = (reader.read_varint_u32()?, reader.read_varint()?);
+            let entry = Entry { peer: ShardId(tag >> 1 & ShardId::MAX.0), sequence, is_message: tag & 1 != 0 };
+            self.append_entry(entry);
+            let location = entry.is_message.then(|| reader.read_bytes()).transpose()?.map(|message| {
+                write_bytes(&mut self.open_record, message);
+                self.locate_last_message(message.len())
+            });
+            restore_entry(entry, location);
+        }
+        Ok(())
     }
 
-    pub fn records(&self) -> impl Iterator<Item = &Record> {
-        self.records.iter()
+    pub fn first_index(&self) -> u64 {
+        self.first_index
     }
 
     pub fn next_index(&self) -> u64 {
-        self.next_index
+        self.first_index + self.records.len() as u64
     }
 
     pub fn retained_bytes(&self) -> usize {
-        self.retained_bytes
+        self.encoded.len() + self.entries.len() * size_of::<Entry>()
     }
 
     pub fn open_bytes(&self) -> usize {
         self.open_record.len()
     }
 
-    /// Returns the size of the encoded message.
-    pub fn append_message(&mut self, peer: ShardId, sequence: u64, message: &Message) -> usize {
+    #[inline]
+    fn append_entry(&mut self, entry: Entry) {
+        write_varint(&mut self.open_record, u64::from(entry.peer.0) << 1 | u64::from(entry.is_message));
+        write_varint(&mut self.open_record, entry.sequence);
+        self.entries.push_back(entry);
+        self.open_entry_count += 1;
+    }
+
+    fn locate_last_message(&self, size_bytes: usize) -> MessageLocation {
+        let distance = self.encoded.len() + self.open_record.len() - size_bytes;
+        MessageLocation { offset: self.first_offset.wrapping_add(distance as u32), size_bytes: size_bytes as u32 }
+    }
+
+    pub fn append_message(&mut self, peer: ShardId, sequence: u64, message: &Message) -> MessageLocation {
+        self.append_entry(Entry { peer, sequence, is_message: true });
         message.encode(&mut self.message_buffer);
-        write_varint(&mut self.open_record, u64::from(peer.0) << 1 | 1);
-        write_varint(&mut self.open_record, sequence);
         write_bytes(&mut self.open_record, &self.message_buffer);
-        let size_bytes = self.message_buffer.len();
+        let location = self.locate_last_message(self.message_buffer.len());
         super::reset_buffer(&mut self.message_buffer);
-        size_bytes
+        location
     }
 
     pub fn append_accepted_sequence(&mut self, peer: ShardId, sequence: u64) {
-        write_varint(&mut self.open_record, u64::from(peer.0) << 1);
-        write_varint(&mut self.open_record, sequence);
+        self.append_entry(Entry { peer, sequence, is_message: false });
     }
 
-    /// Writes the entries appended since the last call, if there are any, and returns their record.
-    pub fn seal_record(&mut self, batch: &mut WriteBatch, batch_id: BatchId, now: Timestamp) -> Option<&Record> {
-        if self.open_record.is_empty() {
-            return None;
+    /// Appends a message of a sealed record to `output`, after its length.
+    pub fn write_message(&self, location: MessageLocation, output: &mut Vec<u8>) {
+        write_varint(output, location.size_bytes.into());
+        let start = location.offset.wrapping_sub(self.first_offset) as usize;
+        let end = start + location.size_bytes as usize;
+        let (front, back) = self.encoded.as_slices();
+        if start < front.len() {
+            output.extend_from_slice(&front[start..end.min(front.len())]);
         }
-        batch.put(create_key(CHANNEL_JOURNAL, self.next_index), &self.open_record);
-        self.retain_record(Bytes::copy_from_slice(&self.open_record), batch_id, now);
-        super::reset_buffer(&mut self.open_record);
-        self.records.back()
+        if end > front.len() {
+            output.extend_from_slice(&back[start.saturating_sub(front.len())..end - front.len()]);
+        }
     }
 
-    /// Deletes and returns the oldest record if it is due. The caller saves what it still needs in the same batch.
-    pub fn retire_record(&mut self, batch: &mut WriteBatch, committed: BatchId, now: Timestamp) -> Option<Record> {
-        let is_full = self.retained_bytes > MAX_RETAINED_BYTES;
-        let is_due =
-            |record: &mut Record| record.batch <= committed && (is_full || record.created_at + RETENTION <= now);
-        let record = self.records.pop_front_if(is_due)?;
-        self.retained_bytes -= record.encoded.len();
-        batch.delete(create_key(CHANNEL_JOURNAL, record.index));
-        Some(record)
+    /// Writes the entries appended since the last call as one record, if there are any.
+    pub fn seal_record(&mut self, batch: &mut WriteBatch, batch_id: BatchId, now: Timestamp) {
+        if !self.open_record.is_empty() {
+            batch.put(create_key(CHANNEL_JOURNAL, self.next_index()), &self.open_record);
+            self.retain_open_record(batch_id, now);
+        }
+    }
+
+    fn retain_open_record(&mut self, batch: BatchId, created_at: Timestamp) {
+        let (size_bytes, entry_count) = (self.open_record.len() as u32, std::mem::take(&mut self.open_entry_count));
+        self.records.push_back(Record { size_bytes, entry_count, batch, created_at });
+        self.encoded.extend(&self.open_record);
+        super::reset_buffer(&mut self.open_record);
+    }
+
+    /// Returns the entries of the oldest record if that is due for retirement.
+    pub fn get_due_entries(&self, committed: BatchId, now: Timestamp) -> Option<impl Iterator<Item = &Entry>> {
+        let record = self.records.front().filter(|record| record.batch <= committed)?;
+        let is_due = self.retained_bytes() > MAX_RETAINED_BYTES || record.created_at + RETENTION <= now;
+        is_due.then(|| self.entries.range(..record.entry_count as usize))
+    }
+
+    /// Deletes the oldest record. The caller has saved what it still needs of that record in the same batch.
+    pub fn retire_record(&mut self, batch: &mut WriteBatch) {
+        let Some(record) = self.records.pop_front() else { return };
+        batch.delete(create_key(CHANNEL_JOURNAL, self.first_index));
+        self.first_index += 1;
+        self.first_offset = self.first_offset.wrapping_add(record.size_bytes);
+        discard_front(&mut self.encoded, record.size_bytes as usize);
+        discard_front(&mut self.entries, record.entry_count as usize);
     }
 
     /// Returns when retirement needs a batch of its own, because no other batch has carried it.
     pub fn next_deadline(&self, committed: BatchId) -> Timestamp {
         let oldest = self.records.front().filter(|record| record.batch <= committed);
         oldest.map_or(Timestamp::MAX, |record| record.created_at + 2 * RETENTION)
+    }
+}
+
+/// Removes the first `count` items, and frees the capacity that a burst has left.
+#[inline]
+pub fn discard_front<T: Copy>(queue: &mut VecDeque<T>, count: usize) {
+    queue.drain(..count);
+    if queue.capacity() > 8 * queue.len() + 256 {
+        queue.shrink_to(2 * queue.len() + 64);
     }
 }

@@ -23,7 +23,7 @@ use kenvat_protocol::{AccountId, BatchId, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 pub use self::credit::CreditBudget;
-use self::journal::{Journal, Record};
+use self::journal::Journal;
 use self::outbox::{Outbox, SavedOutbox};
 use self::packet::PacketHeader;
 use self::receiver::{Feedback, Receiver};
@@ -132,7 +132,7 @@ fn reset_buffer(buffer: &mut Vec<u8>) {
 
 impl Channels {
     pub fn open(state: &mut dyn StateReader, now: Timestamp) -> Result<Self, StateError> {
-        let mut this = Self { journal: Journal::open(state, now)?, ..Self::default() };
+        let mut this = Self::default();
         let range = StateKey::get_prefix_range(CHANNEL_COUNTERS, &[]);
         for (key, saved) in this.chunks.scan_records::<SavedChannel>(state, range, usize::MAX)? {
             let channel = get_channel(&mut this.channels, ShardId(key.parts[0] as u32));
@@ -140,15 +140,13 @@ impl Channels {
             channel.receiver.restore_sequence(saved.accepted_sequence);
             channel.is_stopped = saved.is_stopped;
         }
-        for record in this.journal.records() {
-            record.visit_entries(|entry| {
-                let Channel { sender, receiver, .. } = get_channel(&mut this.channels, entry.peer);
-                match entry.message {
-                    Some(message) => sender.outbox.restore_message(entry.sequence, record.encoded.slice_ref(message)),
-                    None => receiver.restore_sequence(entry.sequence),
-                }
-            })?;
-        }
+        this.journal = Journal::open(state, now, |entry, message| {
+            let Channel { sender, receiver, .. } = get_channel(&mut this.channels, entry.peer);
+            match message {
+                Some(location) => sender.outbox.restore_message(entry.sequence, location),
+                None => receiver.restore_sequence(entry.sequence),
+            }
+        })?;
         for (peer, channel) in (0..).map(ShardId).zip(&mut this.channels) {
             channel.sender.finish_restore();
             if channel.has_output() {
@@ -168,9 +166,10 @@ impl Channels {
     pub fn send_message(&mut self, message: &Message) {
         let peer = message.receiver().shard();
         let channel = get_channel(&mut self.channels, peer);
-        channel.sender.assigned_sequence += 1;
-        let size_bytes = self.journal.append_message(peer, channel.sender.assigned_sequence, message);
-        channel.sender.outbox.charge_account(message.account, size_bytes);
+        let outbox = &mut channel.sender.outbox;
+        let location = self.journal.append_message(peer, outbox.last_sequence() + 1, message);
+        outbox.push_message(location);
+        outbox.charge_account(message.account, location.size_bytes.into());
         insert_peer(&mut self.dirty_peers, &mut channel.is_dirty, peer);
         self.counters.sent_messages += 1;
     }
@@ -233,8 +232,8 @@ impl Channels {
 
     pub fn write_changes(&mut self, batch: &mut WriteBatch, batch_id: BatchId, now: Timestamp) {
         self.seal_journal_record(batch, batch_id, now);
-        while let Some(record) = self.journal.retire_record(batch, self.committed_batch, now) {
-            self.save_retired_entries(&record, batch);
+        while self.save_due_entries(batch, now) {
+            self.journal.retire_record(batch);
         }
         for peer in self.dirty_peers.drain(..) {
             let channel = &mut self.channels[peer.0 as usize];
@@ -245,7 +244,7 @@ impl Channels {
             self.gated_updates.push_back(GatedUpdate {
                 batch: batch_id,
                 peer,
-                last_sequence: channel.sender.assigned_sequence,
+                last_sequence: channel.sender.outbox.last_sequence(),
                 feedback: channel.receiver.take_feedback(),
                 is_regression_suspected: std::mem::take(&mut channel.is_regression_suspected),
             });
@@ -260,27 +259,23 @@ impl Channels {
                 self.journal.append_accepted_sequence(peer, receiver.accepted_sequence());
             }
         }
-        let Some(record) = self.journal.seal_record(batch, batch_id, now) else { return };
-        let result = record.visit_entries(|entry| {
-            if let Some(message) = entry.message {
-                self.channels[entry.peer.0 as usize].sender.outbox.push_message(record.encoded.slice_ref(message));
-            }
-        });
-        result.expect("the journal has just encoded this record");
+        self.journal.seal_record(batch, batch_id, now);
     }
 
-    fn save_retired_entries(&mut self, record: &Record, batch: &mut WriteBatch) {
-        let result = record.visit_entries(|entry| {
+    /// If the oldest journal record is due for retirement, saves what depends on it and returns true.
+    fn save_due_entries(&mut self, batch: &mut WriteBatch, now: Timestamp) -> bool {
+        let Some(entries) = self.journal.get_due_entries(self.committed_batch, now) else { return false };
+        for entry in entries {
             let channel = &mut self.channels[entry.peer.0 as usize];
-            let must_spill = entry.message.is_some() && channel.sender.outbox.depends_on_journal(entry.sequence);
+            let must_spill = entry.is_message && channel.sender.outbox.depends_on_journal(entry.sequence);
             if must_spill {
-                channel.sender.outbox.spill_messages(entry.peer, &mut self.chunks);
+                channel.sender.outbox.spill_messages(entry.peer, &self.journal, &mut self.chunks);
             }
-            if must_spill || channel.saved_record_index <= record.index {
+            if must_spill || channel.saved_record_index <= self.journal.first_index() {
                 channel.save_counters(entry.peer, self.journal.next_index(), batch, &mut self.buffer);
             }
-        });
-        result.expect("a retained record was decoded when it was sealed or restored");
+        }
+        true
     }
 
     pub fn handle_commit(&mut self, batch: BatchId) {
@@ -356,7 +351,8 @@ impl Channels {
         }
         channel.receiver.take_header(segment, credit.get_share_bytes()).encode(&mut self.buffer);
         if let Some(segment) = segment {
-            self.counters.transmitted_messages += channel.sender.write_messages(segment, &mut self.buffer);
+            self.counters.transmitted_messages +=
+                channel.sender.write_messages(segment, &self.journal, &mut self.buffer);
             insert_peer(&mut self.ticking_peers, &mut channel.is_ticking, peer);
         }
         send_packet(peer, is_retry, &self.buffer);

@@ -8,6 +8,7 @@ use kenvat_protocol::state::{StateError, StateKey, StateReader};
 use kenvat_protocol::{AccountId, HashMap, ShardId};
 use serde::{Deserialize, Serialize};
 
+use super::journal::{Journal, MessageLocation, discard_front};
 use crate::overlay::StateOverlay;
 use crate::tables::OUTBOX_CHUNKS;
 
@@ -50,8 +51,8 @@ struct Backlog {
 pub struct Outbox {
     acknowledged_sequence: u64,
     last_sequence: u64,
-    /// The messages that end with `last_sequence`. They share the buffers of journal records.
-    recent_messages: VecDeque<Bytes>,
+    /// The messages that end with `last_sequence`.
+    recent_messages: VecDeque<MessageLocation>,
     /// The unacknowledged messages before `recent_messages`, if there are any.
     backlog: Option<Box<Backlog>>,
 }
@@ -71,7 +72,7 @@ impl Outbox {
         }
     }
 
-    pub fn restore_message(&mut self, sequence: u64, message: Bytes) {
+    pub fn restore_message(&mut self, sequence: u64, message: MessageLocation) {
         if sequence > self.backlog.as_ref().map_or(self.acknowledged_sequence, |backlog| backlog.chunks.last_sequence) {
             self.recent_messages.push_back(message);
             self.last_sequence = sequence;
@@ -123,14 +124,14 @@ impl Outbox {
         sequence > self.get_last_older_sequence()
     }
 
-    pub fn push_message(&mut self, message: Bytes) {
+    pub fn push_message(&mut self, message: MessageLocation) {
         self.recent_messages.push_back(message);
         self.last_sequence += 1;
     }
 
-    pub fn charge_account(&mut self, account: AccountId, size_bytes: usize) {
+    pub fn charge_account(&mut self, account: AccountId, size_bytes: u64) {
         if let Some(backlog) = &mut self.backlog {
-            *backlog.bytes_by_account.entry(account).or_default() += size_bytes as u64;
+            *backlog.bytes_by_account.entry(account).or_default() += size_bytes;
         }
     }
 
@@ -143,24 +144,39 @@ impl Outbox {
         })
     }
 
-    /// Returns the unacknowledged message `sequence` if it is in memory.
-    pub fn get_message(&self, sequence: u64) -> Option<&Bytes> {
-        match sequence.checked_sub(self.get_last_older_sequence() + 1) {
-            Some(index) => self.recent_messages.get(index as usize),
-            None => self.backlog.as_ref()?.loaded_messages.get((sequence - self.acknowledged_sequence - 1) as usize),
+    fn get_recent_message(&self, sequence: u64) -> Option<MessageLocation> {
+        self.recent_messages.get(sequence.checked_sub(self.get_last_older_sequence() + 1)? as usize).copied()
+    }
+
+    fn get_loaded_message(&self, sequence: u64) -> Option<&Bytes> {
+        self.backlog.as_ref()?.loaded_messages.get((sequence - self.acknowledged_sequence - 1) as usize)
+    }
+
+    /// Returns the size of the unacknowledged message `sequence` if it is in memory.
+    #[inline]
+    pub fn get_message_size(&self, sequence: u64) -> Option<u32> {
+        let recent_size = self.get_recent_message(sequence).map(|location| location.size_bytes);
+        recent_size.or_else(|| Some(self.get_loaded_message(sequence)?.len() as u32))
+    }
+
+    /// Appends message `sequence`, which must be in memory, after its length.
+    pub fn write_message(&self, sequence: u64, journal: &Journal, output: &mut Vec<u8>) {
+        match self.get_recent_message(sequence) {
+            Some(location) => journal.write_message(location, output),
+            None => write_bytes(output, self.get_loaded_message(sequence).expect("the message has been loaded")),
         }
     }
 
-    /// Returns the unacknowledged message `sequence`. It stays in memory, with those before it, until acknowledged.
+    /// Returns the size of the unacknowledged message `sequence`. It stays in memory, with those before it, until acknowledged.
     pub fn load_message(
         &mut self,
         sequence: u64,
         peer: ShardId,
         overlay: &StateOverlay,
         state: &mut dyn StateReader,
-    ) -> Result<&Bytes, StateError> {
+    ) -> Result<u32, StateError> {
         let create_error = || StateError(format!("message {sequence} to shard {peer} is missing from the outbox"));
-        while self.get_message(sequence).is_none() {
+        while self.get_message_size(sequence).is_none() {
             let backlog = self.backlog.as_mut().ok_or_else(create_error)?;
             let key = create_chunk_key(peer, backlog.chunks.start_index + backlog.loaded_chunks.len() as u64);
             let chunk = overlay.read_bytes(state, key)?.ok_or_else(create_error)?;
@@ -176,11 +192,11 @@ impl Outbox {
             let loaded_chunk = LoadedChunk { last_sequence: next_sequence - 1, size_bytes: chunk.len() as u64 };
             backlog.loaded_chunks.push_back(loaded_chunk);
         }
-        self.get_message(sequence).ok_or_else(create_error)
+        self.get_message_size(sequence).ok_or_else(create_error)
     }
 
     /// Moves the recent messages into chunks. The outbox must be saved in the same batch.
-    pub fn spill_messages(&mut self, peer: ShardId, overlay: &mut StateOverlay) {
+    pub fn spill_messages(&mut self, peer: ShardId, journal: &Journal, overlay: &mut StateOverlay) {
         let mut next_sequence = self.get_last_older_sequence() + 1;
         let chunks = &mut self.backlog.get_or_insert_default().chunks;
         let mut messages = std::mem::take(&mut self.recent_messages);
@@ -188,7 +204,7 @@ impl Outbox {
             let mut chunk = Vec::new();
             write_varint(&mut chunk, next_sequence);
             while let Some(message) = messages.pop_front_if(|_| chunk.len() < CHUNK_BYTES) {
-                write_bytes(&mut chunk, &message);
+                journal.write_message(message, &mut chunk);
                 next_sequence += 1;
             }
             chunks.size_bytes += chunk.len() as u64;
@@ -202,10 +218,7 @@ impl Outbox {
     /// be saved in the same batch.
     pub fn discard_messages(&mut self, sequence: u64, peer: ShardId, overlay: &mut StateOverlay) -> bool {
         let recent_count = sequence.saturating_sub(self.get_last_older_sequence());
-        self.recent_messages.drain(..recent_count as usize);
-        if self.recent_messages.is_empty() {
-            self.recent_messages.shrink_to(64);
-        }
+        discard_front(&mut self.recent_messages, recent_count as usize);
         let discarded_count = sequence - std::mem::replace(&mut self.acknowledged_sequence, sequence);
         let Some(backlog) = &mut self.backlog else { return false };
         backlog.loaded_messages.drain(..backlog.loaded_messages.len().min(discarded_count as usize));

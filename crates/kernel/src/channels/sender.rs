@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use kenvat_protocol::codec::write_bytes;
 use kenvat_protocol::state::{StateError, StateReader};
 use kenvat_protocol::{ShardId, Timestamp};
 
 use super::credit::IMPLICIT_CREDIT_BYTES;
+use super::journal::Journal;
 use super::outbox::Outbox;
 use super::packet::{PacketHeader, Segment};
 use crate::overlay::StateOverlay;
@@ -25,8 +25,6 @@ pub enum ProbeCause {
 #[derive(Default)]
 pub struct Sender {
     pub outbox: Outbox,
-    /// Includes the messages of the open batch, which are not in the outbox yet.
-    pub assigned_sequence: u64,
     /// The output gate: later messages are not sent.
     pub committed_sequence: u64,
     pub due_probe: Option<ProbeCause>,
@@ -46,7 +44,6 @@ impl Sender {
     /// and waits for the receiver's position and credit.
     pub fn finish_restore(&mut self) {
         self.outbox.finish_restore();
-        self.assigned_sequence = self.outbox.last_sequence();
         self.committed_sequence = self.outbox.last_sequence();
         self.sent_sequence = self.outbox.acknowledged_sequence();
         if self.has_unsent_messages() {
@@ -97,8 +94,9 @@ impl Sender {
             if sequence >= self.sent_sequence {
                 (self.sent_sequence, self.in_flight_bytes) = (sequence, 0);
             } else {
-                let messages = (previous_sequence + 1..=sequence).filter_map(|number| self.outbox.get_message(number));
-                self.in_flight_bytes -= messages.map(|message| message.len() as u32).sum::<u32>();
+                let sizes =
+                    (previous_sequence + 1..=sequence).filter_map(|number| self.outbox.get_message_size(number));
+                self.in_flight_bytes -= sizes.sum::<u32>();
             }
             needs_save = self.outbox.discard_messages(sequence, peer, overlay);
             self.restart_probe_timer(now);
@@ -128,7 +126,7 @@ impl Sender {
             self.restart_probe_timer(now);
         }
         while self.has_unsent_messages() {
-            let size_bytes = self.outbox.load_message(self.sent_sequence + 1, peer, overlay, state)?.len() as u32;
+            let size_bytes = self.outbox.load_message(self.sent_sequence + 1, peer, overlay, state)?;
             if self.has_messages_in_flight() && self.in_flight_bytes.saturating_add(size_bytes) > credit_bytes {
                 break;
             }
@@ -146,9 +144,9 @@ impl Sender {
     }
 
     /// Appends the messages of the segment that [`Self::poll_segment`] has just returned, and returns their count.
-    pub fn write_messages(&self, segment: Segment, packet: &mut Vec<u8>) -> u64 {
+    pub fn write_messages(&self, segment: Segment, journal: &Journal, packet: &mut Vec<u8>) -> u64 {
         for sequence in segment.previous_sequence + 1..self.sent_sequence + 1 {
-            write_bytes(packet, self.outbox.get_message(sequence).expect("a message in flight is in memory"));
+            self.outbox.write_message(sequence, journal, packet);
         }
         self.sent_sequence - segment.previous_sequence
     }

@@ -342,29 +342,42 @@ fn measure_retransmission_storm() {
 
 #[test]
 #[ignore = "a measurement"]
-fn measure_cost_per_message() {
-    // The last case sends between 100 million distinct vat pairs.
-    for (endpoint_count, messages_per_step, step_count) in [(800, 2, 4000), (24, 40, 4000), (24, 420, 10_000)] {
-        let (mut mesh, mut rng) = (Mesh::new(endpoint_count), ChaCha8Rng::seed_from_u64(0));
-        let start = Instant::now();
-        for _ in 0..step_count {
-            for index in 0..endpoint_count * messages_per_step {
-                mesh.send_messages(index / messages_per_step, rng.random_range(0..endpoint_count), 1);
-            }
-            mesh.run_step();
+fn measure_small_cluster() {
+    measure_cost_per_message(48, 8, 6000);
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn measure_large_cluster() {
+    measure_cost_per_message(800, 2, 4000);
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn measure_100_million_vat_pairs() {
+    measure_cost_per_message(24, 420, 10_000);
+}
+
+fn measure_cost_per_message(endpoint_count: usize, messages_per_step: usize, step_count: usize) {
+    let (mut mesh, mut rng) = (Mesh::new(endpoint_count), ChaCha8Rng::seed_from_u64(0));
+    let start = Instant::now();
+    for _ in 0..step_count {
+        for index in 0..endpoint_count * messages_per_step {
+            mesh.send_messages(index / messages_per_step, rng.random_range(0..endpoint_count), 1);
         }
-        mesh.run_steps(3000);
-        let (elapsed, message_count) = (start.elapsed(), mesh.sum_metric("channel_sent_messages_total") as f64);
-        mesh.assert_drained();
-        let states = mesh.endpoints.iter().map(|endpoint| &endpoint.state.values);
-        println!(
-            "{endpoint_count} shards, {message_count} messages; each: {:.0} ns, {:.1} log bytes, {:.2} packets, {:.1} packet \
-             bytes; {} state records remain",
-            elapsed.as_nanos() as f64 / message_count,
-            mesh.endpoints.iter().map(|endpoint| endpoint.written_bytes).sum::<usize>() as f64 / message_count,
-            mesh.sum_metric("channel_packets_total") as f64 / message_count,
-            mesh.sum_metric("channel_packet_bytes_total") as f64 / message_count,
-            states.map(|values| values.len()).sum::<usize>(),
-        );
+        mesh.run_step();
     }
+    mesh.run_steps(3000);
+    let (elapsed, message_count) = (start.elapsed(), mesh.sum_metric("channel_sent_messages_total") as f64);
+    mesh.assert_drained();
+    let states = mesh.endpoints.iter().map(|endpoint| &endpoint.state.values);
+    println!(
+        "{endpoint_count} shards, {message_count} messages; each: {:.0} ns, {:.1} log bytes, {:.2} packets, {:.1} packet \
+             bytes; {} state records remain",
+        elapsed.as_nanos() as f64 / message_count,
+        mesh.endpoints.iter().map(|endpoint| endpoint.written_bytes).sum::<usize>() as f64 / message_count,
+        mesh.sum_metric("channel_packets_total") as f64 / message_count,
+        mesh.sum_metric("channel_packet_bytes_total") as f64 / message_count,
+        states.map(|values| values.len()).sum::<usize>(),
+    );
 }
