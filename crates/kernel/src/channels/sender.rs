@@ -11,9 +11,10 @@ use super::outbox::Outbox;
 use super::packet::{PacketHeader, Segment};
 use crate::overlay::StateOverlay;
 
-/// The time without an answer before the first probe. It doubles up to [`MAX_BACKOFF_EXPONENT`] times.
+/// The time without an answer before the first probe.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(200);
-const MAX_BACKOFF_EXPONENT: u8 = 2;
+/// The time between further probes. It stays short, because each hop of a swap can wait this long after an outage.
+const PROBE_INTERVAL: Duration = Duration::from_millis(400);
 const GRANT_LIFETIME: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,7 +35,6 @@ pub struct Sender {
     granted_bytes: u32,
     grant_expiry: Timestamp,
     probe_deadline: Timestamp,
-    backoff_exponent: u8,
     round: u8,
     is_credit_requested: bool,
 }
@@ -60,7 +60,6 @@ impl Sender {
     }
 
     fn restart_probe_timer(&mut self, now: Timestamp) {
-        self.backoff_exponent = 0;
         self.probe_deadline = now + PROBE_TIMEOUT;
     }
 
@@ -74,8 +73,7 @@ impl Sender {
     pub fn handle_tick(&mut self, now: Timestamp) {
         if self.has_messages_in_flight() && self.probe_deadline <= now {
             self.due_probe = Some(ProbeCause::Timeout);
-            self.probe_deadline = now + PROBE_TIMEOUT * (1 << self.backoff_exponent);
-            self.backoff_exponent = MAX_BACKOFF_EXPONENT.min(self.backoff_exponent + 1);
+            self.probe_deadline = now + PROBE_INTERVAL;
         }
     }
 

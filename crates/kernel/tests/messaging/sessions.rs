@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use kenvat_harness::interface::{ByteString, Encode, encode_payload};
-use kenvat_harness::{Cluster, Handle, Harness, HarnessOptions, NoArguments, ShardId, Status, VatId};
-use kenvat_protocol::Role;
-use kenvat_protocol::session::{
-    ClientHandle, Command, Event, EventKind, MAX_BUILT_IN_PAYLOAD_BYTES, ROOT_SLOT, SESSION_IDLE_TIMEOUT,
-    SessionCredential, SessionKey, SessionRequest, SessionResponse,
+use kenvat_harness::{
+    Cluster, Handle, Harness, HarnessOptions, NoArguments, ShardId, Status, VatId, create_own_handle,
 };
+use kenvat_protocol::session::{
+    ClientHandle, Command, Event, EventKind, MAX_BUILT_IN_PAYLOAD_BYTES, MAX_SAVED_EVENT_BYTES, ROOT_SLOT,
+    SESSION_IDLE_TIMEOUT, SessionCredential, SessionKey, SessionRequest, SessionResponse,
+};
+use kenvat_protocol::{Role, TokenHash};
 
 use crate::support::{assert_error, get_usage, measure_settled_state};
 
@@ -28,7 +30,10 @@ impl Client {
     }
 
     fn open_session(&mut self) -> VatId {
-        let token_secret = self.cluster.admin_token().secret;
+        self.open_session_with_secret(self.cluster.admin_token().secret)
+    }
+
+    fn open_session_with_secret(&mut self, token_secret: [u8; 32]) -> VatId {
         match self.send_request(SessionRequest::Open { request_id: 1, token_secret, key: KEY })[..] {
             [SessionResponse::Opened { session, .. }] => session,
             ref responses => panic!("expected Opened, got {responses:?}"),
@@ -255,4 +260,42 @@ fn evicted_sessions_continue_where_they_were() {
             (harness.cluster().sum_metric("resident_sessions") < 15).then_some(())
         });
     }
+}
+
+#[test]
+fn new_leader_loads_sessions_only_when_they_are_used() {
+    let mut client = Client::new();
+    let token_secret = client.cluster.admin_token().secret;
+    for request_id in 0..100_000 {
+        let key = SessionKey(u128::from(request_id).to_le_bytes());
+        client.cluster.send_request(ShardId::ROOT, SessionRequest::Open { request_id, token_secret, key });
+    }
+    let responses = client.collect_responses(Duration::from_secs(1));
+    assert_eq!(responses.iter().filter(|response| response.is_authenticated()).count(), 100_000);
+    client.cluster.crash_shard(ShardId::ROOT);
+    assert_eq!(client.resume_session(0), [client.create_position(9, [0, 0, 0])]);
+    assert_eq!(client.cluster.sum_metric("resident_sessions"), 1);
+}
+
+#[test]
+fn session_with_too_many_unconfirmed_events_waits_for_a_confirmation() {
+    let mut client = Client::new();
+    let (own_object, secret) = (create_own_handle(1), [3; 32]);
+    let payload = encode_payload(&(own_object, ByteString(TokenHash::from_secret(&secret).0.into()))).0.into();
+    let handles = vec![ClientHandle::Own(1)].into();
+    client.submit_command(1, Command::Call { target_slot: ROOT_SLOT, method: "export_token".into(), payload, handles });
+    let receiver = client.credential;
+    client.credential.session = client.open_session_with_secret(secret);
+
+    let command = create_call("notify", &(ByteString(vec![0; 1_000_000]),));
+    let accepted_count = MAX_SAVED_EVENT_BYTES.div_ceil(1_000_000);
+    (1..=accepted_count).for_each(|sequence| assert_eq!(client.submit_command(sequence, command.clone()).len(), 2));
+    client.cluster.crash_shard(ShardId::ROOT);
+    assert_eq!(get_reply_status(&client.submit_command(accepted_count + 1, command)), Status::Overloaded);
+
+    client.credential = receiver;
+    let position = client.create_position(0, [1, 0, accepted_count + 1]);
+    assert_eq!(client.submit_command(2, create_account_command()), [position]);
+    assert_eq!(client.resume_session(10).len(), 3, "two events fill the answer to one Resume");
+    assert_eq!(get_reply_status(&client.submit_command(2, create_account_command())), Status::Ok);
 }

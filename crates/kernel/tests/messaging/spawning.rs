@@ -1,6 +1,7 @@
 //! Creating, describing and controlling vats through built-in objects.
 
 use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
 use kenvat_harness::interface::{Amount, Audit, ByteString, Decode, LedgerOptions, OfferInfo, Page, Supply};
 use kenvat_harness::{Faults, Handle, Harness, HarnessOptions, NoArguments, SpawnOptions, SpawnedVat, Status};
@@ -144,4 +145,22 @@ fn account_recovers_its_own_purses_only() {
     let purses: Page<Handle> = harness.call(alice, "recover_purses", &(alice_treasury,)).unwrap();
     assert_eq!(purses.entries.len(), 1);
     assert_eq!(harness.call(purses.entries[0], "get_balance", &NoArguments), Ok(Amount::Units(7)));
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn measure_400_000_spawns() {
+    let mut options = HarnessOptions { shard_count: 24, ..HarnessOptions::default() };
+    options.kernel.vats.memory_budget_bytes = 16 << 20;
+    let mut harness = Harness::new(options);
+    let home = harness.create_account("alice");
+    let hash: String = harness.call(home, "upload", &(ByteString(SEQUENCE_CHECKER.into()),)).unwrap();
+    let (start, arguments) = (Instant::now(), (create_map([("code", &hash)]),));
+    for _ in 0..400 {
+        let calls: Vec<_> = (0..1000).map(|_| harness.start_call(home, "spawn", &arguments)).collect();
+        harness.advance_time(Duration::from_millis(15));
+        calls.into_iter().for_each(|call| _ = harness.wait_for_reply::<SpawnedVat>(call).unwrap());
+    }
+    println!("{:?}, {} log bytes each", start.elapsed(), harness.cluster().sum_metric("batch_bytes_total") / 400_000);
+    assert_eq!(get_usage(&mut harness, home)["vat_count"], 400_000);
 }
