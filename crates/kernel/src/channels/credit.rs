@@ -3,7 +3,10 @@
 use kenvat_protocol::Timestamp;
 
 /// What a channel may have in flight without a grant, so that an idle channel needs no handshake.
-pub const IMPLICIT_CREDIT_BYTES: u32 = 16 << 10;
+pub const IMPLICIT_CREDIT_BYTES: u32 = 32 << 10;
+/// What a message takes of the credit besides its encoding. The receiver's time and memory follow the number of
+/// messages more than their size.
+pub const MESSAGE_OVERHEAD_BYTES: u32 = 256;
 const MIN_GRANT_BYTES: u32 = 512;
 const PERIOD_US: u64 = 250_000;
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kenvat_protocol::state::{StateError, StateReader};
 use kenvat_protocol::{ShardId, Timestamp};
 
-use super::credit::IMPLICIT_CREDIT_BYTES;
+use super::credit::{IMPLICIT_CREDIT_BYTES, MESSAGE_OVERHEAD_BYTES};
 use super::journal::Journal;
 use super::outbox::Outbox;
 use super::packet::{PacketHeader, Segment};
@@ -30,7 +30,7 @@ pub struct Sender {
     pub committed_sequence: u64,
     pub due_probe: Option<ProbeCause>,
     sent_sequence: u64,
-    /// The size of the unacknowledged messages through `sent_sequence`.
+    /// The credit taken by the unacknowledged messages through `sent_sequence`.
     in_flight_bytes: u32,
     granted_bytes: u32,
     grant_expiry: Timestamp,
@@ -94,7 +94,7 @@ impl Sender {
             } else {
                 let sizes =
                     (previous_sequence + 1..=sequence).filter_map(|number| self.outbox.get_message_size(number));
-                self.in_flight_bytes -= sizes.sum::<u32>();
+                self.in_flight_bytes -= sizes.map(|size_bytes| size_bytes + MESSAGE_OVERHEAD_BYTES).sum::<u32>();
             }
             needs_save = self.outbox.discard_messages(sequence, peer, overlay);
             self.restart_probe_timer(now);
@@ -124,7 +124,8 @@ impl Sender {
             self.restart_probe_timer(now);
         }
         while self.has_unsent_messages() {
-            let size_bytes = self.outbox.load_message(self.sent_sequence + 1, peer, overlay, state)?;
+            let size_bytes =
+                self.outbox.load_message(self.sent_sequence + 1, peer, overlay, state)? + MESSAGE_OVERHEAD_BYTES;
             if self.has_messages_in_flight() && self.in_flight_bytes.saturating_add(size_bytes) > credit_bytes {
                 break;
             }
