@@ -11,7 +11,7 @@ use crate::offers::OfferEntry;
 use crate::purse_table::get_index;
 
 /// The work of one call, in purses.
-const STEP_BUDGET: usize = 4096;
+const STEP_BUDGET: usize = 2048;
 /// The work of visiting a hold, in purses.
 const HOLD_COST: usize = 8;
 

@@ -54,7 +54,7 @@ impl Amount {
     }
 }
 
-/// A heapsort, which adds a tenth of the code of the standard library's sort to a module.
+/// A heapsort, which adds under 1 KB of code to a module.
 fn sort_items(items: &mut Vec<u64>) {
     if !items.is_sorted() {
         *items = alloc::collections::BinaryHeap::from(core::mem::take(items)).into_sorted_vec();

@@ -63,7 +63,12 @@ fn check_large_market(purse_count: u64, offer_count: u64) -> Result {
     }
     market.call::<()>(ledger.treasury, "cancel_offer", &(1_u64 << 32,))?;
     market.run_until_idle();
-    let report = market.audit_ledger(ledger);
+    let read_counters =
+        |market: &mut Market| ["fuel_total", "turns_total"].map(|name| market.cluster().sum_metric(name));
+    let (before, report, after) = (read_counters(&mut market), market.audit_ledger(ledger), read_counters(&mut market));
+    let fuel_per_audit_call = (after[0] - before[0]) / (after[1] - before[1]);
+    println!("fuel per audit call: {fuel_per_audit_call}");
+    assert!(fuel_per_audit_call < 500_000);
     assert_eq!((report.purse_count, report.hold_count), (purse_count + 1, offer_count - 1));
     Ok(())
 }
@@ -74,7 +79,7 @@ fn cost_is_logarithmic_in_purses_and_offers() -> Result {
 }
 
 #[test]
-#[ignore = "takes minutes and about 5 GiB of memory"]
+#[ignore = "takes about 2 minutes and 2.5 GiB of memory"]
 fn ledger_with_four_million_purses_and_two_million_offers_is_upgraded() -> Result {
     check_large_market(4_000_000, 2_000_000)
 }
