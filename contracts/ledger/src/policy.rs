@@ -6,7 +6,7 @@
 use alloc::collections::BTreeSet;
 
 use kenvat::rights::{self, PolicyRequest, PurseId};
-use kenvat::system::get_sender_account;
+use kenvat::system::{get_sender_account, run_as_account};
 use kenvat::{Decode, Encode, Error, IdMap, Result, format_error, get_time_us};
 use system_common::truncate_reason;
 
@@ -131,7 +131,8 @@ impl LedgerState {
     fn execute_pending(&mut self, operation_id: u64) -> u32 {
         let Some(PendingOperation { account, operation, .. }) = self.remove_pending(operation_id) else { return 0 };
         let weight = operation.get_weight();
-        self.execute_approved(account, operation);
+        // This turn is usually the issuer's, and one account's flood must not congest the offers of all others.
+        run_as_account(account, || self.execute_approved(account, operation));
         weight
     }
 

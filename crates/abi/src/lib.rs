@@ -216,6 +216,8 @@ define_codes! {
         WriteState = 13,
         /// `[account, quota]`: returns the account's value of a [`Quota`]. For system contracts only.
         GetQuota = 14,
+        /// `[account]`: admits and charges the turn's later messages as those of `account`. For system contracts only.
+        SetAccount = 15,
     }
 }
 

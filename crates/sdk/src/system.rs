@@ -20,6 +20,13 @@ pub fn get_sender_account() -> u64 {
     get_header().sender_account
 }
 
+/// Calls `function`, whose messages are admitted and charged as those of `account` instead of this turn's account.
+pub fn run_as_account(account: u64, function: impl FnOnce()) {
+    invoke_syscall(Syscall::SetAccount, &[account]);
+    function();
+    invoke_syscall(Syscall::SetAccount, &[get_sender_account()]);
+}
+
 #[inline]
 pub fn get_quota(account: u64, quota: Quota) -> u64 {
     invoke_syscall(Syscall::GetQuota, &[account, quota as u64]).max(0) as u64

@@ -118,6 +118,7 @@ fn refused_syscall_has_no_effect() {
         (start().call_kernel(Syscall::Reply, &[&load_handle(REPLY_ADDRESS), &[Literal(99)]]), Status::InvalidArgument),
         (start().call_kernel(Syscall::GetVatId, &[&load_handle(REPLY_ADDRESS)]), Status::InvalidReference),
         (start().call_kernel(Syscall::GetQuota, &[&[Literal(BOB.0), Literal(1)]]), Status::Forbidden),
+        (start().call_kernel(Syscall::SetAccount, &[&[Literal(BOB.0)]]), Status::Forbidden),
         (start().call_kernel(Syscall::WriteState, &[]), Status::Forbidden),
         (start().push_instruction(99, &[]), Status::UnknownMethod),
     ];

@@ -1,3 +1,5 @@
+use std::collections::BTreeMap;
+
 use kenvat_harness::PendingCall;
 use kenvat_interface::{
     AccountUsage, Handle, NoArguments, OfferInfo, OfferState, Operation, PolicyRequest, Result, Status,
@@ -110,5 +112,24 @@ fn destination_that_closes_during_the_wait_receives_nothing() -> Result {
     answer_request(&mut market, policy, 1, None);
     assert_error(market.wait_for_reply::<()>(transfer), Status::Retired, "`destination`");
     market.assert_balance(ledger.treasury, 1000);
+    Ok(())
+}
+
+#[test]
+fn work_after_the_approval_is_charged_to_the_offering_account() -> Result {
+    let mut market = Market::default();
+    let (policy, agent) = (market.spawn_example(kenvat_modules::CURRENCY_ISSUER).root, market.spawn_fixture().root);
+    let mut turn_counts = Vec::new();
+    for (account_name, policy) in [("bob", None), ("carol", Some(policy))] {
+        let (treasury, home) =
+            (market.open_ledger_with_policy(UNITS, policy).treasury, market.create_account(account_name));
+        let (purse, agent) = (market.share_reference(treasury, home)?, market.share_reference(agent, home)?);
+        let offer = market.make_offer(purse, agent, purse, create_terms(1, 1));
+        assert_eq!(market.wait_for_receipt(offer)?, create_refund_receipt(1, "expired"));
+        let report: BTreeMap<String, BTreeMap<String, u64>> = market.query(home, "get_usage");
+        turn_counts.push(report["usage"]["turn_count"]);
+    }
+    // The offer at the ledger and at the escrow, the deadline and the refund.
+    assert_eq!(turn_counts, [4, 4]);
     Ok(())
 }

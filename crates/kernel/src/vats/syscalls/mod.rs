@@ -80,7 +80,7 @@ fn check_condition(condition: bool, status: Status) -> Result<(), Status> {
 /// The kernel during one turn.
 pub struct TurnHost<'a> {
     pub vat: VatId,
-    /// The account that is charged for the turn and its messages.
+    /// The account that is charged for the turn's next message.
     pub account: AccountId,
     pub time_us: u64,
     pub input: &'a Input<'a>,
@@ -134,6 +134,7 @@ impl TurnHost<'_> {
             Syscall::GetRandom => self.write_random_bytes(guest.read_words(arguments)?, guest),
             Syscall::WriteState => self.write_state(guest.read_words(arguments)?, guest),
             Syscall::GetQuota => self.get_quota(guest.read_words(arguments)?),
+            Syscall::SetAccount => self.set_account(guest.read_words(arguments)?),
         }
     }
 
@@ -175,6 +176,12 @@ impl TurnHost<'_> {
         check_condition(length <= MAX_PAYLOAD_BYTES as u64, Status::LimitExceeded)?;
         guest.charge_fuel(length)?;
         self.effects.state_chunk = Some((guest.read(pointer, length)?.to_vec(), is_last != 0));
+        Ok(0)
+    }
+
+    fn set_account(&mut self, [account]: [u64; 1]) -> SyscallResult {
+        check_condition(is_system_contract(self.vat), Status::Forbidden)?;
+        self.account = AccountId(account);
         Ok(0)
     }
 
