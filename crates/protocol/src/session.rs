@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::VatId;
+use crate::message::Reference;
+use crate::state::StateKey;
 
 /// The largest payload of a call to a built-in object, which may carry a module. The limits in [`crate::message`]
 /// apply to everything else.
@@ -69,6 +71,21 @@ pub enum Command {
     Attenuate { slot: u64, methods: Option<Vec<String>>, expiry_us: Option<u64> },
     /// Frees slots. It has no reply, unless it is refused for its length.
     Drop { slots: Vec<u64> },
+}
+
+impl Command {
+    /// Returns the memory that the command, or the message made from it, holds outside its own struct.
+    pub fn get_heap_bytes(&self) -> usize {
+        match self {
+            Self::Call { method, payload, handles, .. } => {
+                method.len() + payload.len() + handles.len() * size_of::<Reference>()
+            }
+            Self::Attenuate { methods, .. } => {
+                methods.iter().flatten().map(|name| size_of_val(name) + name.len()).sum()
+            }
+            Self::Drop { slots } => slots.len() * size_of::<StateKey>(),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -180,6 +180,16 @@ impl Session {
         self.update_table(|table, now| table.resume_session(self.id(), now));
     }
 
+    /// See [`SessionTable::set_listening`].
+    pub fn set_listening(&self, is_listening: bool) {
+        self.update_table(|table, now| table.set_listening(self.id(), is_listening, now));
+    }
+
+    /// See [`SessionState::measure_buffered_bytes`].
+    pub fn measure_buffered_bytes(&self) -> usize {
+        self.read_state(SessionState::measure_buffered_bytes)
+    }
+
     /// Returns the newest committed position that this client has heard of.
     pub fn position(&self) -> SessionPosition {
         self.read_state(|state| state.position().unwrap_or_default())
@@ -191,15 +201,20 @@ impl Session {
         self.wait_for_shard(|state| state.end_reason().is_some()).await
     }
 
-    /// Waits until the shard has accepted the key and sent its saved events.
-    pub(super) async fn synchronize(&self) -> Result<(), ClientError> {
+    /// Waits until the shard has accepted the key, reported its current position and sent its saved events. Another
+    /// client may have advanced the session since this one last heard of it.
+    pub async fn synchronize(&self) -> Result<(), ClientError> {
         if self.read_state(|state| state.position().is_some()) {
             self.request_position();
         }
-        self.wait_for_shard(|state| state.is_synchronized() && state.end_reason().is_none()).await
+        let probe_id = self.read_state(SessionState::sent_probe_id);
+        self.wait_for_shard(|state| {
+            state.answered_probe_id() >= probe_id && state.is_synchronized() && state.end_reason().is_none()
+        })
+        .await
     }
 
-    async fn wait_for_shard(&self, is_reached: fn(&SessionState<ReplySender>) -> bool) -> Result<(), ClientError> {
+    async fn wait_for_shard(&self, is_reached: impl Fn(&SessionState<ReplySender>) -> bool) -> Result<(), ClientError> {
         let shared = &self.0.shared;
         let future = self.wait_until(|state| is_reached(state).then_some(()));
         shared

@@ -93,6 +93,8 @@ pub struct SessionState<T> {
     /// Answers to lower probe ids belong to an earlier attachment, which may have had another key.
     first_probe_id: u64,
     probe: Option<Probe>,
+    sent_probe_id: u64,
+    answered_probe_id: u64,
     end_reason: Option<String>,
     last_sequence: u64,
     pending_commands: BTreeMap<u64, PendingCommand<T>>,
@@ -122,6 +124,8 @@ impl<T> SessionState<T> {
             position,
             first_probe_id: context.last_request_id + 1,
             probe: None,
+            sent_probe_id: 0,
+            answered_probe_id: 0,
             end_reason: None,
             last_sequence: 0,
             pending_commands: BTreeMap::new(),
@@ -171,6 +175,33 @@ impl<T> SessionState<T> {
         self.position.is_some_and(|position| self.received_event >= position.last_event)
     }
 
+    /// Returns the id of the newest request for the position.
+    pub fn sent_probe_id(&self) -> u64 {
+        self.sent_probe_id
+    }
+
+    /// [`Self::position`] includes all that had committed when the request with this id was sent.
+    pub fn answered_probe_id(&self) -> u64 {
+        self.answered_probe_id
+    }
+
+    /// Estimates the memory of the buffered commands and events, in time proportional to their count.
+    pub fn measure_buffered_bytes(&self) -> usize {
+        let event_sizes = self.inbox.iter().chain(self.reordered_events.values());
+        let event_sizes =
+            event_sizes.map(|event| size_of::<Event>() + event.payload.len() + size_of_val(&*event.references));
+        let command_sizes =
+            self.pending_commands.values().map(|pending| size_of_val(pending) + pending.command.get_heap_bytes());
+        event_sizes.chain(command_sizes).sum()
+    }
+
+    pub(super) fn set_listening(&mut self, is_listening: bool) {
+        self.is_listening = is_listening;
+        if !self.is_waiting() {
+            self.timer.deadline = Timestamp::MAX;
+        }
+    }
+
     pub(super) fn is_waiting(&self) -> bool {
         self.end_reason.is_none() && (self.is_listening || !self.pending_commands.is_empty() || !self.is_synchronized())
     }
@@ -213,6 +244,7 @@ impl<T> SessionState<T> {
 
     pub(super) fn send_resume(&mut self, context: &mut SessionContext<T>) {
         let probe_id = context.allocate_request_id();
+        self.sent_probe_id = probe_id;
         // Keeping the oldest probe lets an answer count however slow the round trip is.
         self.probe.get_or_insert(Probe { id: probe_id, last_sequence: 0 }).last_sequence = self.last_sequence;
         let request = SessionRequest::Resume {
@@ -245,7 +277,8 @@ impl<T> SessionState<T> {
         position.confirmed_event = position.confirmed_event.max(reported.confirmed_event);
         self.record_admission(reported.admitted_sequence, context);
         self.skip_confirmed_events(reported.confirmed_event, context);
-        if self.position != previous_position {
+        if self.position != previous_position || probe_id > self.answered_probe_id {
+            self.answered_probe_id = self.answered_probe_id.max(probe_id);
             context.events.push_back(SessionEvent::Changed { session: self.credential.session });
         }
 

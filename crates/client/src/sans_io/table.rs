@@ -179,6 +179,12 @@ impl<T> SessionTable<T> {
         self.update_session(session, now, |state, _| state.confirm_events(last_index));
     }
 
+    /// Sets whether the session keeps asking for events while no command is pending. Each request directs the events to
+    /// this client, so of several clients that share a session only the one in use should listen.
+    pub fn set_listening(&mut self, session: VatId, is_listening: bool, now: Timestamp) {
+        self.update_session(session, now, |state, _| state.set_listening(is_listening));
+    }
+
     /// Asks the shard to end the session, which then gets a [`SessionState::end_reason`].
     pub fn close_session(&mut self, session: VatId, now: Timestamp) {
         let Some(state) = self.get_session(session).filter(|state| state.end_reason().is_none()) else { return };

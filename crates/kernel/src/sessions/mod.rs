@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use kenvat_protocol::client::ClientAddress;
 use kenvat_protocol::codec::write_value;
-use kenvat_protocol::message::{Message, Reference};
+use kenvat_protocol::message::Message;
 use kenvat_protocol::session::{
     Command, MAX_RESUME_BYTES, SessionCredential, SessionKey, SessionRequest, SessionResponse,
 };
@@ -54,13 +54,7 @@ pub struct Sessions {
 /// Returns the memory that `request` and the message made from it hold outside their own structs.
 pub fn get_request_bytes(request: &SessionRequest) -> usize {
     let SessionRequest::Submit { command, .. } = request else { return 0 };
-    match command {
-        Command::Call { method, payload, handles, .. } => {
-            method.len() + payload.len() + handles.len() * size_of::<Reference>()
-        }
-        Command::Attenuate { methods, .. } => methods.iter().flatten().map(|name| size_of_val(name) + name.len()).sum(),
-        Command::Drop { slots } => slots.len() * size_of::<StateKey>(),
-    }
+    command.get_heap_bytes()
 }
 
 impl Sessions {
