@@ -5,12 +5,13 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use kenvat_client::{Client, Profile, Reference, Token};
+use kenvat_client::{Client, ClientOptions, Operator, Profile, Reference, Token};
 use kenvat_local_cluster::ADMIN_PROFILE_PATH;
 use kenvat_server::Address;
 
 /// Relative to the directory of `kenvat dev`.
 pub const DEVELOPER_PROFILE_PATH: &str = "profile.toml";
+const OPERATOR_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const SESSION_CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Selects which of the profiles of `kenvat dev` is the default.
@@ -48,6 +49,12 @@ impl ConnectionArguments {
         let token = self.token.as_deref().map(str::parse).transpose()?.or(profile.token);
         let token = token.with_context(|| format!("profile {} has no token; set --token", path.display()))?;
         Ok((profile.with_token(token), token))
+    }
+
+    pub fn connect_operator(&self) -> Result<Operator> {
+        let (profile, token) = self.load_profile(Authority::Administrator)?;
+        let options = ClientOptions { request_timeout: OPERATOR_REQUEST_TIMEOUT, ..ClientOptions::default() };
+        Ok(Operator { client: Client::connect_lazily(&profile, options)?, token })
     }
 
     /// Runs `body` with the token's target. Closes the session afterwards, since sessions count against a quota.

@@ -5,7 +5,6 @@ mod call_arguments;
 mod commands;
 mod connection;
 mod objects;
-mod operator;
 mod output;
 
 use std::process::ExitCode;

@@ -3,6 +3,7 @@
 //! A [`Client`] holds the connections, a [`Session`] numbers its calls so that each runs exactly once, and a
 //! [`Reference`] names an object that a session may call. [`sans_io`] has the same logic without sockets or clocks.
 
+pub mod audit;
 mod driver;
 mod error;
 pub mod json;
@@ -16,6 +17,7 @@ pub use driver::{Arguments, Client, ClientOptions, PendingReply, Reference, Repl
 pub use error::ClientError;
 pub use kenvat_interface as interface;
 pub use kenvat_protocol::{self as protocol, Status, Token};
+pub use operator::Operator;
 pub use profile::{Profile, ProfileError};
 pub use typed::OwnObject;
 

@@ -1,11 +1,63 @@
-//! Typed operator requests.
+//! Requests about the cluster itself. They need no session, so they work while shards are unavailable.
 
-use kenvat_protocol::cluster::ClusterMap;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use kenvat_protocol::cluster::{ClusterMap, ClusterSettings, NodeRecord};
 use kenvat_protocol::operator::{OperatorRequest, OperatorResponse};
 use kenvat_protocol::status::WorkerStatus;
 use kenvat_protocol::{Token, WorkerId};
 
 use crate::{Client, ClientError};
+
+/// A worker that is silent for this long counts as unreachable.
+const WORKER_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// A client with the administrator token.
+pub struct Operator {
+    pub client: Client,
+    pub token: Token,
+}
+
+impl Operator {
+    pub async fn send_request(&self, request: OperatorRequest) -> Result<OperatorResponse, ClientError> {
+        self.client.send_operator_request(self.token.secret, request).await
+    }
+
+    /// Sends all `requests` at once. An entry is `None` if its worker gave no successful answer in time.
+    pub async fn query_workers(
+        &self,
+        requests: impl Iterator<Item = OperatorRequest>,
+    ) -> Vec<Option<OperatorResponse>> {
+        let query_worker =
+            async |request| tokio::time::timeout(WORKER_TIMEOUT, self.send_request(request)).await.ok()?.ok();
+        join_all(requests.map(query_worker)).await
+    }
+
+    pub async fn get_cluster_map(&self) -> Result<(ClusterSettings, ClusterMap), ClientError> {
+        match self.send_request(OperatorRequest::GetClusterMap).await? {
+            OperatorResponse::ClusterMap { settings, map, .. } => Ok((settings, map)),
+            _ => Err(ClientError::UnexpectedReply { reason: "the response is not a cluster map".to_owned() }),
+        }
+    }
+
+    /// Omits the unreachable workers.
+    pub async fn get_worker_statuses(&self, workers: impl Iterator<Item = WorkerId>) -> Vec<WorkerStatus> {
+        let responses = self.query_workers(workers.map(|worker| OperatorRequest::GetWorkerStatus { worker })).await;
+        let statuses = responses.into_iter().filter_map(|response| match response? {
+            OperatorResponse::WorkerStatus(status) => Some(status),
+            _ => None,
+        });
+        statuses.collect()
+    }
+
+    /// Returns the settings, the map and the statuses of all reachable workers.
+    pub async fn get_cluster_status(&self) -> Result<(ClusterSettings, ClusterMap, Vec<WorkerStatus>), ClientError> {
+        let (settings, map) = self.get_cluster_map().await?;
+        let workers: Vec<WorkerId> = map.members().flat_map(NodeRecord::workers).collect();
+        Ok((settings, map, self.get_worker_statuses(workers.into_iter()).await))
+    }
+}
 
 impl Client {
     /// Returns one worker's cluster map, and the leaders that it has heard of, indexed by shard id.

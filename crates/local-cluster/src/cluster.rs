@@ -110,6 +110,10 @@ impl LocalCluster {
         &self.layout.addresses
     }
 
+    pub fn get_http_url(&self, node_index: usize) -> String {
+        format!("http://{}", self.layout.http_addresses[node_index])
+    }
+
     pub fn directory(&self) -> &Path {
         &self.layout.directory
     }
@@ -161,6 +165,7 @@ impl LocalCluster {
         }
         let mut command = build_command(&["node", "--supervised"], &self.options, &self.layout, node_index);
         command.arg("--config").arg(self.layout.configuration_path());
+        command.arg("--http-listen-address").arg(self.layout.http_addresses[node_index].to_string());
         command.arg("--join-token-file").arg(self.layout.credentials_directory().join("join-token"));
         command.stderr(File::options().create(true).append(true).open(self.get_log_path(node_index))?);
         slot.process = Some(NodeProcess::spawn(command, &fault_settings)?);

@@ -5,6 +5,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use kenvat_protocol::client::HTTP_PORT_OFFSET;
 use socket2::{Domain, Socket, Type};
 use tempfile::TempDir;
 
@@ -16,6 +17,7 @@ pub const ADMIN_PROFILE_PATH: &str = "credentials/admin.toml";
 pub(crate) struct Layout {
     pub directory: PathBuf,
     pub addresses: Vec<SocketAddr>,
+    pub http_addresses: Vec<SocketAddr>,
     /// Bound but not listening. The kernel gives these ports to nobody else, even while a node is down, and the node
     /// can still listen on its port because both sockets set `SO_REUSEADDR`.
     _port_reservations: Vec<Socket>,
@@ -33,18 +35,24 @@ impl Layout {
         fs::create_dir_all(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
 
         let ports_path = directory.join("ports.json");
+        let ports = choose_ports(&ports_path, options)?;
+        // Another cluster may have reserved the port above one that the kernel chose.
+        let http_ports =
+            ports.iter().map(|port| options.first_port.and(port.checked_add(HTTP_PORT_OFFSET)).unwrap_or(0));
         let port_reservations: Vec<Socket> =
-            choose_ports(&ports_path, options)?.into_iter().map(reserve_port).collect::<Result<_>>()?;
-        let addresses: Vec<SocketAddr> = port_reservations
+            ports.iter().copied().chain(http_ports).map(reserve_port).collect::<Result<_>>()?;
+        let mut addresses: Vec<SocketAddr> = port_reservations
             .iter()
             .map(|socket| socket.local_addr()?.as_socket().context("the socket has no IP address"))
             .collect::<Result<_>>()?;
+        let http_addresses = addresses.split_off(ports.len());
         if !ports_path.exists() {
             fs::write(&ports_path, serde_json::to_vec(&addresses.iter().map(SocketAddr::port).collect::<Vec<_>>())?)?;
         }
         Ok(Self {
             directory,
             addresses,
+            http_addresses,
             _port_reservations: port_reservations,
             _temporary_directory: temporary_directory,
         })

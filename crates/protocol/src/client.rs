@@ -14,6 +14,8 @@ use crate::{ConnectionId, NodeId, ShardId, WorkerId};
 pub const CLIENT_ALPN: &[u8] = b"kenvat-client";
 /// A name in every node's certificate. The cluster's own certificate authority is what identifies the cluster.
 pub const SERVER_NAME: &str = "node.kenvat.internal";
+/// A node's HTTP port is this far above its own port by default, so that nodes on one machine get different ones.
+pub const HTTP_PORT_OFFSET: u16 = 1000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClientHello {

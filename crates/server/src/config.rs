@@ -67,7 +67,29 @@ pub struct NodeConfig {
     pub shutdown_timeout_ms: u32,
     pub log_level: LogLevel,
     pub log_format: LogFormat,
+    pub http: HttpConfig,
     pub worker: WorkerOptions,
+}
+
+/// The listener for the HTTP API, the metrics and the console.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct HttpConfig {
+    /// `None` uses the node's listen address with its port raised by [`kenvat_protocol::client::HTTP_PORT_OFFSET`].
+    pub listen_address: Option<SocketAddr>,
+    /// A PEM file with a certificate chain and its private key. `None` uses the node's own certificate.
+    pub certificate_file: Option<PathBuf>,
+    /// `None` uses one thread for every three workers.
+    pub threads: Option<NonZeroU8>,
+    /// Limits connections and, separately, requests in progress.
+    pub max_connections: NonZeroU32,
+}
+
+impl Default for HttpConfig {
+    fn default() -> Self {
+        let max_connections = const { NonZeroU32::new(8192).unwrap() };
+        Self { listen_address: None, certificate_file: None, threads: None, max_connections }
+    }
 }
 
 impl Default for NodeConfig {
@@ -89,6 +111,7 @@ impl Default for NodeConfig {
             shutdown_timeout_ms: 10_000,
             log_level: LogLevel::Info,
             log_format: LogFormat::Text,
+            http: HttpConfig::default(),
             worker: WorkerOptions::default(),
         }
     }
@@ -99,7 +122,8 @@ impl NodeConfig {
     pub fn load(path: &Path) -> Result<Self> {
         let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
         let mut config = Self::parse(&text).with_context(|| format!("invalid configuration {}", path.display()))?;
-        for configured_path in [&mut config.data_directory, &mut config.join_token_file].into_iter().flatten() {
+        let paths = [&mut config.data_directory, &mut config.join_token_file, &mut config.http.certificate_file];
+        for configured_path in paths.into_iter().flatten() {
             *configured_path = path.with_file_name(&configured_path);
         }
         Ok(config)

@@ -20,7 +20,7 @@ mod readiness;
 mod threads;
 
 pub use address::{Address, DEFAULT_PORT};
-pub use config::{LogFormat, LogLevel, NodeConfig};
+pub use config::{HttpConfig, LogFormat, LogLevel, NodeConfig};
 pub use credentials::{JoinToken, PEER_ALPN, TlsMaterial, build_tls_provider};
 pub use faults::Faults;
 pub use membership::{ClusterCredentials, create_cluster};

@@ -52,6 +52,7 @@ pub struct NodeHandle {
     tls_material: Arc<TlsMaterial>,
     mailboxes: Arc<[Mailbox]>,
     worker_readiness: Arc<[Arc<AtomicBool>]>,
+    is_shutting_down: Arc<AtomicBool>,
     supervisor: Supervisor,
 }
 
@@ -87,6 +88,7 @@ impl Node {
             tls_material,
             mailboxes: polls.iter().map(Mailbox::new).collect::<io::Result<_>>()?,
             worker_readiness: polls.iter().map(|_| Arc::default()).collect(),
+            is_shutting_down: Arc::default(),
             supervisor,
         };
         let engine = Engine::new(EngineOptions::default());
@@ -186,9 +188,14 @@ impl NodeHandle {
         &self.tls_material
     }
 
-    /// Returns whether every worker is ready. It never blocks.
+    pub fn worker_count(&self) -> usize {
+        self.mailboxes.len()
+    }
+
+    /// Returns whether every worker is ready and no shutdown has been requested. It never blocks.
     pub fn is_ready(&self) -> bool {
-        self.worker_readiness.iter().all(|is_ready| is_ready.load(Ordering::Relaxed))
+        !self.is_shutting_down.load(Ordering::Relaxed)
+            && self.worker_readiness.iter().all(|is_ready| is_ready.load(Ordering::Relaxed))
     }
 
     /// Blocks for at most `timeout`, and omits the workers that have not answered by then.
@@ -204,6 +211,7 @@ impl NodeHandle {
 
     /// Hands over leadership, and then makes [`Node::wait_for_exit`] return. A second request ends the wait at once.
     pub fn request_shutdown(&self) {
+        self.is_shutting_down.store(true, Ordering::Relaxed);
         self.supervisor.report_event(LifecycleEvent::ShutdownRequested);
     }
 }

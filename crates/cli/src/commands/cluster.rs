@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use kenvat_client::Operator;
 use kenvat_protocol::cluster::{ClusterMap, NodeRecord, Placement};
 use kenvat_protocol::operator::{ControlRequest, OperatorRequest};
 use kenvat_protocol::{NodeId, WorkerId};
@@ -11,7 +12,6 @@ use serde_json::json;
 
 use super::node::NodeArguments;
 use crate::connection::ConnectionArguments;
-use crate::operator::Operator;
 use crate::output::Output;
 
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -105,7 +105,7 @@ fn create_cluster(arguments: &CreateArguments, output: Output) -> Result<()> {
 }
 
 async fn send_control_request(connection: &ConnectionArguments, request: ControlRequest) -> Result<Operator> {
-    let operator = Operator::connect(connection)?;
+    let operator = connection.connect_operator()?;
     operator.send_request(OperatorRequest::Control(request)).await?;
     Ok(operator)
 }
@@ -134,7 +134,7 @@ fn count_replicas(map: &ClusterMap, node: NodeId) -> u64 {
 /// Tells every other worker directly, because the control group may itself be waiting for the node.
 async fn declare_lost(member: &MemberArguments) -> Result<()> {
     let node = NodeId(member.node);
-    let operator = Operator::connect(&member.connection)?;
+    let operator = member.connection.connect_operator()?;
     let (_, map) = operator.get_cluster_map().await?;
     let record = map.get_node(node).with_context(|| format!("the cluster has no node {node}"))?;
     ensure!(

@@ -83,6 +83,7 @@ fn print_summary(cluster: &LocalCluster, output: Output) -> Result<()> {
         json!({
             "node": cluster.get_node_id(index),
             "address": cluster.addresses()[index],
+            "url": cluster.get_http_url(index),
             "process_id": cluster.get_process_id(index),
             "log": cluster.get_log_path(index),
         })
@@ -92,8 +93,9 @@ fn print_summary(cluster: &LocalCluster, output: Output) -> Result<()> {
     let text = format!(
         "{}\n\nAccount {ACCOUNT_NAME}: {}\nAdministrator: {}\n\n\
          The cluster is ready, and other kenvat commands use it by default.\n\
+         Each URL serves the HTTP API, and the web console for the administrator's token.\n\
          A killed node restarts. Ctrl-C stops the cluster and keeps its data.",
-        format_records(["node", "address", "process_id", "log"], &nodes),
+        format_records(["node", "address", "url", "process_id", "log"], &nodes),
         profile.display(),
         admin_profile.display(),
     );

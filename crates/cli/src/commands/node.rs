@@ -9,6 +9,7 @@ use std::time::Duration;
 use std::{fs, process, thread};
 
 use anyhow::{Context, Result};
+use kenvat_gateway::Gateway;
 use kenvat_local_cluster::control_pipe::{self, FaultSettings, NodeEvent};
 use kenvat_server::{Address, Faults, JoinToken, LogFormat, LogLevel, Node, NodeConfig, NodeHandle};
 use signal_hook::consts::{SIGINT, SIGTERM};
@@ -31,6 +32,9 @@ pub struct Arguments {
     /// Socket to listen on [default: the port of --address, on all interfaces unless that address is loopback]
     #[arg(long, value_name = "IP:PORT")]
     listen_address: Option<SocketAddr>,
+    /// Socket for the HTTP API, the metrics and the console [default: --listen-address, with a port 1000 higher]
+    #[arg(long, value_name = "IP:PORT")]
+    http_listen_address: Option<SocketAddr>,
     /// Take injected faults from standard input, report on standard output, and end with the parent process
     #[arg(long, hide = true)]
     supervised: bool,
@@ -81,11 +85,13 @@ pub fn run(arguments: Arguments, output: Output) -> Result<()> {
     let faults = arguments.supervised.then(receive_faults).transpose()?;
     let mut config = arguments.node.load_config()?;
     config.listen_address = arguments.listen_address.or(config.listen_address);
+    config.http.listen_address = arguments.http_listen_address.or(config.http.listen_address);
     config.join_token_file = arguments.join_token_file.or(config.join_token_file);
     let join_token = load_join_token(arguments.join_token, &config)?;
     initialize_logging(config.log_level, output.is_json() || config.log_format == LogFormat::Json);
 
-    let node = Node::start(config, &join_token, faults)?;
+    let node = Node::start(config.clone(), &join_token, faults)?;
+    let _gateway = Gateway::start(&config.http, node.handle().clone())?;
     let mut signals = Signals::new([SIGTERM, SIGINT])?;
     let handle = node.handle().clone();
     thread::spawn(move || signals.forever().for_each(|_| handle.request_shutdown()));

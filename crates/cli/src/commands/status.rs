@@ -4,12 +4,10 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use indicatif::HumanBytes;
-use kenvat_client::ClientError;
-use kenvat_protocol::cluster::NodeRecord;
+use kenvat_client::{ClientError, Operator};
 use kenvat_server::health::{ClusterHealth, Condition, format_ids};
 
 use crate::connection::ConnectionArguments;
-use crate::operator::Operator;
 use crate::output::{Output, escape_control_characters, format_table};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -27,7 +25,7 @@ pub struct Arguments {
 }
 
 pub async fn run(Arguments { shards, wait, connection }: Arguments, output: Output) -> Result<()> {
-    let operator = Operator::connect(&connection)?;
+    let operator = connection.connect_operator()?;
     let progress = output.start_progress("Asking the nodes", None);
     let mut last_result = None;
     let poll_health = async {
@@ -52,8 +50,7 @@ pub async fn run(Arguments { shards, wait, connection }: Arguments, output: Outp
 }
 
 async fn get_health(operator: &Operator) -> Result<ClusterHealth, ClientError> {
-    let (settings, map) = operator.get_cluster_map().await?;
-    let statuses = operator.get_worker_statuses(map.members().flat_map(NodeRecord::workers)).await;
+    let (settings, map, statuses) = operator.get_cluster_status().await?;
     Ok(ClusterHealth::diagnose(&settings, &map, &statuses))
 }
 

@@ -3,6 +3,7 @@
 mod bad_input;
 mod contract_commands;
 mod fixture;
+mod http;
 mod operations;
 mod promises;
 mod recovery;

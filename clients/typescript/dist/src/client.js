@@ -1,0 +1,27 @@
+import { NodePool } from "./nodes.js";
+import { Session } from "./session.js";
+import { refuseArgument } from "./values.js";
+const TOKEN_PATTERN = /^kv1_\d+_[0-9a-f]{64}$/i;
+/** The nodes of one cluster. It connects only when a session has something to send or to wait for. */
+export class Client {
+    #nodes;
+    #timeoutMs;
+    constructor(options) {
+        this.#nodes = new NodePool(options);
+        this.#timeoutMs = options.timeoutMs ?? 30_000;
+    }
+    /** Opens a session whose root is the token's target. */
+    async openSession(token, options = {}) {
+        if (!TOKEN_PATTERN.test(token.trim()))
+            refuseArgument("a token has the form kv1_<shard>_<64 hexadecimal digits>");
+        const request = { method: "POST", path: "/v1/sessions", secret: token.trim() };
+        const { secret } = await this.#nodes.sendWithRetries(request, this.#timeoutMs);
+        return new Session(secret, this.#nodes, { ...options, timeoutMs: this.#timeoutMs });
+    }
+    /** Takes over a session from a process that has crashed or detached. `secret` is from `Session.exposeSecret`. */
+    async resumeSession(secret, options = {}) {
+        const session = new Session(secret.trim(), this.#nodes, { ...options, timeoutMs: this.#timeoutMs });
+        await session.takeOver(options.sequences ?? []);
+        return session;
+    }
+}

@@ -1,0 +1,31 @@
+import type { Session } from "./session.js";
+import type { Value } from "./values.js";
+/** What `Session.restoreReference` needs. It is useless without the session's secret. */
+export interface SavedReference {
+    $ref: number;
+    vat: string;
+}
+/** An object that one session may call. It occupies a slot of the session until `release`. */
+export declare class Reference {
+    readonly session: Session;
+    readonly slot: number;
+    /** The vat that the reference points into, as attested by the kernel. */
+    readonly vat: bigint;
+    constructor(session: Session, slot: number, 
+    /** The vat that the reference points into, as attested by the kernel. */
+    vat: bigint);
+    /** Queues the call at once, behind the session's earlier calls. `Result` is not checked at run time. */
+    call<Result = Value>(method: string, ...callArguments: Value[]): Promise<Result>;
+    /** Returns a reference that permits only `methods`, until `expiryUs` (Unix time). */
+    attenuate({ methods, expiryUs }: {
+        methods?: string[];
+        expiryUs?: number;
+    }): Promise<Reference>;
+    release(): void;
+    toJSON(): SavedReference;
+}
+/** The base of typed wrappers. A wrapper may be passed wherever its reference may. */
+export declare class RemoteObject {
+    readonly reference: Reference;
+    constructor(reference: Reference);
+}

@@ -1,0 +1,98 @@
+//! The OpenAPI description as a whole, the administrator's views, metrics and readiness.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result};
+use kenvat_client::json::convert_bytes;
+use serde_json::json;
+
+use super::api::Api;
+use crate::fixture::{RunCommand, wait_until};
+
+/// Sums the samples of `name`, which must exist.
+fn sum_metric(api: &Api, node_index: usize, name: &str) -> Result<f64> {
+    let text = api.build_curl(node_index, "/metrics").capture_output(true)?;
+    let samples = text.lines().filter(|line| line.starts_with(&format!("kenvat_{name}{{")));
+    let values = samples.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap());
+    values.reduce(|sum, value| sum + value).with_context(|| format!("no metric {name} in:\n{text}"))
+}
+
+fn use_every_operation(api: &Api) -> Result<()> {
+    let session = api.open_session()?;
+    let options = json!([{ "name": "gold", "supply": { "units": u64::MAX } }]);
+    let ledger = session.call_method(0, 1, &json!(0), "create_ledger", options)?;
+    let treasury = session.call_method(0, 2, &ledger["root"], "get_treasury", json!([]))?;
+    let options = json!([{ "code": convert_bytes(kenvat_modules::SWAP_AGENT), "shard": 2 }]);
+    let agent = session.call_method(0, 3, &json!(0), "spawn", options)?;
+    let terms = json!({ "give": 5, "want": 6, "data": 1, "timeout_us": 600_000_000 });
+    let offer =
+        json!({ "target": treasury, "method": "make_offer", "arguments": [u64::MAX, agent["root"], treasury, terms] });
+    session.send_request(
+        0,
+        "POST /calls?confirm=3&wait_ms=0",
+        json!({ "first_sequence": 4, "commands": [offer] }),
+        200,
+    )?;
+    session.send_request(1, "GET /calls/4?wait_ms=0", "", 202)?;
+    let expected_offer = session.call_method(0, 5, &treasury, "inspect_offer", json!([u64::MAX]))?;
+    assert_eq!(expected_offer["waiting_for"], agent["vat"]);
+    for (request_line, expected_status) in [("GET /events", 200), ("GET", 200), ("DELETE", 204)] {
+        session.send_request(0, request_line, "", expected_status)?;
+    }
+
+    let administrator =
+        api.create_caller(api.fixture.cluster.admin_profile().token.context("no token")?.expose_secret());
+    let get_path = |path: &str| administrator.send_request(2, &format!("GET {path}"), "", 200);
+    assert_eq!(get_path(&format!("/v1/ledgers/{}/purses/0/offers/{}", ledger["vat"], u64::MAX))?, expected_offer);
+    assert_eq!(get_path("/v1/shards/2/offers")?["entries"], json!([expected_offer]));
+    administrator.send_request(2, &format!("GET /v1/ledgers/{}/purses/0/offers/1", ledger["vat"]), "", 404)?;
+    administrator.send_request(2, "GET /v1/shards/99/offers", "", 422)?;
+    let report = get_path("/v1/audits")?["entries"][0].take();
+    assert_eq!((&report["result"], &report["hold_total"]), (&json!("balanced"), &json!(5)));
+    assert_eq!(report["purse_total"]["$int"], (u64::MAX - 5).to_string());
+    ["/v1/cluster", "/v1/openapi.json", "/metrics", "/healthz", "/readyz"]
+        .into_iter()
+        .try_for_each(|path| get_path(path).map(drop))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn openapi_description_matches_every_operation() -> Result<()> {
+    let api = Api::start().await?;
+    api.fixture.wait_until_healthy()?;
+    use_every_operation(&api)?;
+    let (mut described_operations, mut routed_operations) = (BTreeSet::new(), BTreeSet::new());
+    for (path, operations) in api.description["paths"].as_object().context("no paths")? {
+        let described_methods = operations.as_object().context("no operations")?.keys();
+        described_operations.extend(described_methods.map(|method| (method.clone(), path.clone())));
+        let response = api.build_curl(0, path).args(["--include", "--request", "TRACE"]).capture_output(true)?;
+        let allow_header = response.lines().find_map(|line| line.strip_prefix("allow: ")).context("no Allow header")?;
+        let routed_methods = allow_header.split(',').filter(|&method| method != "HEAD");
+        routed_operations.extend(routed_methods.map(|method| (method.to_lowercase(), path.clone())));
+    }
+    assert_eq!(described_operations, routed_operations);
+    assert_eq!(described_operations, api.used_operations.take());
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn metrics_and_readiness_follow_the_node_and_an_idle_gateway_disconnects() -> Result<()> {
+    let api = Api::start().await?;
+    let root_leader = api.fixture.wait_until_healthy()?[1].leader;
+    assert_eq!(sum_metric(&api, 0, "http_cluster_clients")?, 0.0);
+    use_every_operation(&api)?;
+    assert_eq!(sum_metric(&api, 2, "http_cluster_clients")?, 1.0);
+    wait_until(async || {
+        Ok(sum_metric(&api, 0, "http_cluster_clients")? + sum_metric(&api, 2, "http_cluster_clients")? == 0.0)
+    })
+    .await?;
+    for name in ["commit_latency_seconds_count", "shard_batches_total", "log_syncs_total", "process_resident_bytes"] {
+        assert!(sum_metric(&api, root_leader, name)? > 0.0, "{name}");
+    }
+
+    (1..3).try_for_each(|node_index| api.fixture.cluster.kill_node(node_index))?;
+    wait_until(async || Ok(sum_metric(&api, 0, "ready")? == 0.0)).await?;
+    let caller = api.create_caller(String::new());
+    caller.send_request(0, "GET /readyz", "", 503)?;
+    caller.send_request(0, "GET /healthz", "", 200)?;
+    Ok(())
+}

@@ -1,0 +1,171 @@
+//! Sessions over HTTP: exactly-once calls, events, errors and secrets.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result};
+use kenvat_client::json::convert_bytes;
+use serde_json::{Value, json};
+
+use super::api::{Api, Caller};
+use crate::fixture::ProcessGuard;
+
+/// Uses sequence number 1.
+fn spawn_counter(session: &Caller<'_>) -> Result<Value> {
+    let arguments = json!([{ "code": convert_bytes(kenvat_modules::COUNTER) }]);
+    Ok(session.call_method(0, 1, &json!(0), "spawn", arguments)?["root"].take())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn swap_from_curl_survives_the_loss_of_its_node() -> Result<()> {
+    let api = Api::start().await?;
+    let session_leader = api.fixture.wait_until_healthy()?[api.fixture.token.shard.0 as usize].leader;
+    let mut script = Command::new("../../examples/curl/swap.sh");
+    script
+        .arg("../modules/wasm/swap-agent.wasm")
+        .args((0..3).map(|offset| api.get_tls_url((session_leader + offset) % 3)));
+    script.env("KENVAT_TOKEN", api.fixture.token.expose_secret()).env("CURL_CA_BUNDLE", api.get_ca_path());
+    let mut process = ProcessGuard(script.env("no_proxy", "*").stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?);
+    let mut lines = BufReader::new(process.0.stdout.take().context("no pipe")?).lines();
+
+    assert!(lines.next().context("the script ended before its offer")??.contains("Kill any node now"));
+    api.fixture.cluster.kill_node(session_leader)?;
+    drop(process.0.stdin.take());
+    let expected_lines = [
+        r#"Bob's receipt: {"amount":{"$int":"9007199254740993"},"outcome":"paid"}"#,
+        r#"Alice's receipt: {"amount":30,"outcome":"paid"}"#,
+        r#"Alice: {"$int":"18437736874454810622"} gold, 30 silver"#,
+        r#"Bob: {"$int":"9007199254740993"} gold, 970 silver"#,
+    ];
+    assert_eq!(lines.collect::<Result<Vec<_>, _>>()?, expected_lines);
+    assert!(process.0.wait()?.success());
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn call_that_is_repeated_through_every_node_runs_once() -> Result<()> {
+    let api = Api::start().await?;
+    let session = api.open_session()?;
+    let counter = spawn_counter(&session)?;
+    for sequence in 2..8 {
+        for node_index in (0..3).map(|offset| (sequence as usize + offset) % 3) {
+            assert_eq!(session.call_method(node_index, sequence, &counter, "add", json!([1]))?, sequence - 1);
+        }
+    }
+    session.call_method(0, 8, &counter, "add", json!([1]))?;
+    let expected_position = json!({ "admitted_sequence": 8, "confirmed_event": 8, "last_event": 8 });
+    assert_eq!(session.send_request(1, "GET ?confirm=8", "", 200)?, expected_position, "node 1 has a stale cache");
+    session.send_request(
+        1,
+        "PUT /calls/8?wait_ms=0",
+        json!({ "target": counter, "method": "add", "arguments": [1] }),
+        202,
+    )?;
+    assert_eq!(session.call_method(2, 9, &counter, "get_count", json!([]))?, 7);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn errors_state_the_outcome_and_the_cause() -> Result<()> {
+    let api = Api::start().await?;
+    let session = api.open_session()?;
+    let counter = spawn_counter(&session)?;
+    let format_call =
+        |method, amount: u64| json!({ "target": counter, "method": method, "arguments": [amount] }).to_string();
+    let nested_call = format!(r#"{{"method": "a", "arguments": {}}}"#, "[".repeat(100_000));
+    let wide_call = json!({ "method": "a", "arguments": vec![0; 1 << 21] }).to_string();
+    for (request_line, body, expected_status, expected_outcome, expected_text) in [
+        ("PUT /calls/2", "{", 400, "not_submitted", "line 1 column 1"),
+        ("PUT /calls/2", r#"{"metod": "a"}"#, 400, "not_submitted", "unknown field `metod`"),
+        ("PUT /calls/2", r#"{"method": "a", "drop": []}"#, 400, "not_submitted", "exactly one of"),
+        ("PUT /calls/2", r#"{"method": "a", "arguments": [{"$int": 1.5}]}"#, 400, "not_submitted", "$int"),
+        ("PUT /calls/2", &nested_call, 400, "not_submitted", "recursion limit"),
+        ("PUT /calls/2", &wide_call, 413, "not_submitted", "above 1048576"),
+        ("PUT /calls/2", &" ".repeat(17 << 20), 413, "not_submitted", "exceeds 16777216"),
+        ("PUT /calls/0", "", 400, "not_submitted", "sequence 0 is outside"),
+        (
+            "POST /calls",
+            r#"{"first_sequence": 2, "commands": [{"drop": []}, {}]}"#,
+            400,
+            "not_submitted",
+            "exactly one",
+        ),
+        ("GET /events?wait_ms=60001", "", 400, "not_submitted", "exceeds 60000"),
+        ("GET /events?token=1", "", 400, "not_submitted", "unknown field `token`"),
+        ("GET /calls/2", "", 404, "unknown", "not been admitted"),
+        ("PUT /calls/2", &format_call("ad", 1), 422, "rejected", "get_count"),
+        ("PUT /calls/4?wait_ms=0", &format_call("add", 5), 503, "unknown", "still waits for command 3"),
+        ("PUT /calls/3", r#"{"target": 99, "method": "a"}"#, 422, "rejected", "slot 99"),
+        ("PUT /calls/5", &format_call("add", u64::MAX), 422, "failed", "would overflow"),
+    ] {
+        let error = session.send_request(0, request_line, body, expected_status)?["error"].take();
+        assert!(error["outcome"] == expected_outcome && error.to_string().contains(expected_text), "{error}");
+    }
+    assert_eq!(session.send_request(1, "GET /calls/4", "", 200)?["result"], 5, "the call with an unknown outcome ran");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn secrets_are_checked_on_every_request_and_never_repeated() -> Result<()> {
+    let api = Api::start().await?;
+    let session = api.open_session()?;
+    spawn_counter(&session)?;
+    let change_secret = |secret: &str| format!("{}{}", &secret[..secret.len() - 32], "0".repeat(32));
+    let mut wrong_session = session.clone();
+    wrong_session.secret = change_secret(&session.secret);
+    // Only node 0 has the session in its cache.
+    for node_index in [0, 1] {
+        for request_line in ["GET /events", "GET /calls/1", "DELETE"] {
+            wrong_session.send_request(node_index, request_line, "", 410)?;
+        }
+        session.send_request(node_index, "GET /calls/1", "", 200)?;
+    }
+    let token = api.fixture.token.expose_secret();
+    wrong_session.secret = token.clone();
+    let mut texts = vec![
+        wrong_session.send_request(0, "GET", "", 401)?.to_string(),
+        api.create_caller(change_secret(&token)).send_request(0, "POST /v1/sessions", "", 401)?.to_string(),
+    ];
+    for path in ["cluster", "audits", "shards/1/offers", "ledgers/1/purses/0/offers/1"] {
+        texts.push(api.create_caller(token.clone()).send_request(0, &format!("GET /v1/{path}"), "", 401)?.to_string());
+    }
+    texts.push(api.create_caller(String::new()).send_request(0, "GET /metrics", "", 200)?.to_string());
+    texts.push(fs::read_to_string(api.fixture.cluster.get_log_path(0))?);
+    for secret in [&token, &session.secret] {
+        assert!(!texts.concat().contains(&secret[secret.len() - 32..]));
+    }
+
+    session.send_request(2, "DELETE", "", 204)?;
+    let response = session.send_request(0, "PUT /calls/2", json!({ "method": "get_account" }), 410)?;
+    assert_eq!(response["error"]["outcome"], "unknown");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn messages_arrive_by_long_poll_until_they_are_confirmed() -> Result<()> {
+    let api = Api::start().await?;
+    let session = api.open_session()?;
+    let ledger =
+        session.call_method(0, 1, &json!(0), "create_ledger", json!([{ "name": "a", "supply": { "units": 9 } }]))?;
+    let treasury = session.call_method(0, 2, &ledger["root"], "get_treasury", json!([]))?;
+    let purse = session.call_method(0, 3, &treasury, "withdraw", json!([0]))?;
+    let commands = json!([
+        { "target": purse, "method": "set_listener", "arguments": [{ "$own": 7 }] },
+        { "target": treasury, "method": "transfer", "arguments": [purse, 4, "rent"] },
+        { "target": purse, "attenuate": { "methods": ["get_balance"] } },
+    ]);
+    session.send_request(0, "POST /calls?after=3", json!({ "first_sequence": 4, "commands": commands }), 200)?;
+    session.send_request(0, "PUT /calls/7", json!({ "drop": [treasury] }), 204)?;
+
+    let mut events = Vec::new();
+    while events.len() < 7 {
+        let page = session.send_request(1, &format!("GET /events?after={}", events.len()), "", 200)?;
+        events.extend(page["events"].as_array().context("no events")?.clone());
+    }
+    let message = events.iter().find(|event| event["object"] == 7).context("no message")?;
+    assert_eq!((&message["method"], &message["arguments"][0]["memo"]), (&json!("handle_deposit"), &json!("rent")));
+    session.send_request(1, "GET /events?confirm=6", "", 200)?;
+    assert_eq!(session.send_request(2, "GET /events", "", 200)?["events"], json!(events[6..]));
+    Ok(())
+}

@@ -1,0 +1,141 @@
+// The cluster page: problems, totals, plots, nodes, hottest vats, backlogs and shards.
+
+import { MAX_WINDOW_S, drawPlot } from "./plot.js";
+import { computeRates, sumValues } from "./rates.js";
+import {
+  createBadge,
+  createDefinitions,
+  createElement,
+  createTable,
+  defineColumn,
+  defineCountColumn,
+  formatCount,
+  getElement,
+} from "./view.js";
+
+const RANKED_ROW_COUNT = 10;
+const CONDITIONS_WORST_FIRST = ["unavailable", "degraded", "healthy"];
+
+let rates;
+let points = [];
+
+const formatWorker = (id) => `${id >>> 8}.${id & 255}`;
+const countBacklog = (shard) => shard.inbox_messages + shard.outbox_messages;
+
+export function showCluster(cluster, timeS) {
+  rates = computeRates(cluster, timeS, rates);
+  points = [...points.filter((point) => timeS - point.timeS <= MAX_WINDOW_S), rates.point];
+  const { health } = cluster;
+  getElement("condition").replaceChildren(createBadge(health.condition));
+  getElement("problems").replaceChildren(...health.problems.map(createProblem));
+  getElement("totals").replaceChildren(...createTotals(health));
+  getElement("nodes").replaceChildren(createNodeTable(health));
+  getElement("hottest-vats").replaceChildren(createVatTable());
+  getElement("backlogs").replaceChildren(createBacklogTable());
+  getElement("shards").replaceChildren(createShardTable(health));
+  drawPlots();
+}
+
+export function drawPlots() {
+  if (points.length === 0) return;
+  drawPlot(getElement("throughput"), points, { turnRate: "Turns", failedRate: "Failed turns" });
+  drawPlot(getElement("latency"), points, { p50Ms: "p50", p99Ms: "p99" });
+}
+
+const markCommands = (text) =>
+  text.split("`").map((part, index) => (index % 2 ? createElement("code", {}, part) : part));
+
+function createProblem({ condition, summary, cause, remedy }) {
+  const paragraphs = [`Why: ${cause}`, `Fix: ${remedy}`].map((text) => createElement("p", {}, ...markCommands(text)));
+  return createElement(
+    "section",
+    { className: "card" },
+    createElement("h2", { className: condition }, summary),
+    ...paragraphs,
+  );
+}
+
+function createTotals({ nodes, shards }) {
+  const formatShare = (items, isCounted) =>
+    `${formatCount(items.filter(isCounted).length)} of ${formatCount(items.length)}`;
+  const sumShards = (getValue) => formatCount(sumValues(rates.shards.values(), getValue));
+  const totals = [
+    ["Nodes reachable", formatShare(nodes, (node) => node.is_reachable)],
+    ["Shards available", formatShare(shards.slice(1), (shard) => shard.condition !== "unavailable")],
+    ["Vats", sumShards((shard) => shard.vats)],
+    ["Turns/s", formatCount(rates.point.turnRate)],
+    ["Overloaded calls/s", sumShards((shard) => shard.overloadedRate)],
+    ["Queued messages", sumShards(countBacklog)],
+  ];
+  return createDefinitions(totals, "card");
+}
+
+function createNodeTable({ nodes }) {
+  const createState = ({ is_reachable: isReachable, state }) =>
+    isReachable
+      ? createBadge(state === "active" ? "healthy" : "degraded", state)
+      : createBadge("unavailable", "unreachable");
+  const defineMeasuredColumn = (title, getCount) =>
+    defineCountColumn(title, (node) => (node.is_reachable ? getCount(node) : undefined));
+  const columns = [
+    defineColumn("Node", (node) => node.node),
+    defineColumn("Address", (node) => node.address),
+    defineColumn("Machine", (node) => node.machine),
+    defineColumn("State", createState),
+    defineMeasuredColumn("Leaders", (node) => node.leader_count),
+    defineMeasuredColumn("Replicas", (node) => node.replica_count),
+    defineMeasuredColumn("Vats", (node) => node.vat_count),
+    defineMeasuredColumn("CPU (% of a core)", (node) => rates.nodeCpuPercents.get(node.node)),
+    defineMeasuredColumn("Memory (MiB)", (node) => node.resident_bytes / 2 ** 20),
+  ];
+  return createTable(
+    columns,
+    nodes.toSorted((first, second) => first.is_reachable - second.is_reachable),
+    "No node has joined.",
+  );
+}
+
+function createVatTable() {
+  const columns = [
+    defineColumn("Vat", (vat) => vat.vat),
+    defineColumn("Role", (vat) => vat.role),
+    defineColumn("Account", (vat) => vat.account || undefined),
+    defineColumn("Shard", (vat) => vat.shard),
+    defineCountColumn("Turns/s", (vat) => vat.turnRate),
+    defineCountColumn("Turns", (vat) => vat.turn_count),
+    defineCountColumn("Inbox", (vat) => vat.inbox_message_count),
+  ];
+  const compareVats = (first, second) =>
+    (second.turnRate ?? 0) - (first.turnRate ?? 0) || second.turn_count - first.turn_count;
+  return createTable(columns, rates.vats.toSorted(compareVats).slice(0, RANKED_ROW_COUNT), "No vat has run a turn.");
+}
+
+function createBacklogTable() {
+  const columns = [
+    defineColumn("Shard", (shard) => shard.shard),
+    defineCountColumn("Inbox", (shard) => shard.inbox_messages),
+    defineCountColumn("Outbox", (shard) => shard.outbox_messages),
+    defineCountColumn("Overloaded calls/s", (shard) => shard.overloadedRate),
+  ];
+  const rows = [...rates.shards.values()]
+    .filter(countBacklog)
+    .sort((first, second) => countBacklog(second) - countBacklog(first));
+  return createTable(columns, rows.slice(0, RANKED_ROW_COUNT), "No messages are queued.");
+}
+
+function createShardTable({ shards }) {
+  const columns = [
+    defineColumn("Shard", ({ shard }) => shard || "0 (control)"),
+    defineColumn("Condition", ({ condition }) => createBadge(condition)),
+    defineColumn("Leader (node.worker)", ({ leader }) => leader && formatWorker(leader)),
+    defineColumn("Replicas", ({ replicas }) => replicas.map(formatWorker).join(", ")),
+    defineCountColumn("Vats", ({ shard }) => rates.shards.get(shard)?.vats),
+    defineCountColumn("Turns/s", ({ shard }) => rates.shards.get(shard)?.turnRate),
+  ];
+  const getRank = (shard) => CONDITIONS_WORST_FIRST.indexOf(shard.condition);
+  return createTable(
+    columns,
+    shards.toSorted((first, second) => getRank(first) - getRank(second)),
+    "No shard is placed.",
+  );
+}

@@ -1,0 +1,93 @@
+// Signs in, switches pages and polls the cluster.
+
+import { drawPlots, showCluster } from "./cluster.js";
+import { showAudits, showOffer, showOpenOffers } from "./rights.js";
+import { createBadge, getElement } from "./view.js";
+
+const TOKEN_KEY = "kenvat-token";
+const ERROR_KEY = "kenvat-sign-in-error";
+const POLL_INTERVAL_MS = 1000;
+/** Every poll asks every worker, so a large cluster is polled less often. */
+const POLL_MS_PER_WORKER = 10;
+const POLL_TIMEOUT_MS = 15_000;
+const QUERY_TIMEOUT_MS = 60_000;
+
+async function fetchJson(path, timeoutMs = QUERY_TIMEOUT_MS) {
+  const headers = { authorization: `Bearer ${encodeURIComponent(sessionStorage.getItem(TOKEN_KEY))}` };
+  const response = await fetch(path, { headers, signal: AbortSignal.timeout(timeoutMs) });
+  const body = JSON.parse(await response.text(), (_, value) => (value?.$int ? BigInt(value.$int) : value));
+  if (response.status === 401) signOut(body.error.message);
+  if (!response.ok) throw new Error(body.error.message);
+  return body;
+}
+
+/** Reloads the page, so that nothing of the cluster stays in it. */
+function signOut(reason) {
+  sessionStorage.removeItem(TOKEN_KEY);
+  sessionStorage.setItem(ERROR_KEY, reason);
+  location.reload();
+}
+
+async function pollCluster() {
+  const startMs = performance.now();
+  let intervalMs = POLL_INTERVAL_MS;
+  try {
+    if (!document.hidden) {
+      const cluster = await fetchJson("v1/cluster", POLL_TIMEOUT_MS);
+      // Workers report at once, even when the answer then waits for an unreachable one.
+      showCluster(cluster, startMs / 1000);
+      getElement("connection-error").textContent = "";
+      intervalMs = Math.max(intervalMs, POLL_MS_PER_WORKER * cluster.workers.length);
+    }
+  } catch (error) {
+    getElement("condition").replaceChildren(createBadge("unavailable", "no answer"));
+    getElement("connection-error").textContent =
+      `This node gives no status (${error.message}). Retrying; every other node serves the console too.`;
+  }
+  setTimeout(pollCluster, startMs + intervalMs - performance.now());
+}
+
+const listOffers = () => showOpenOffers(fetchJson, getElement("escrow-form").elements.shard.valueAsNumber);
+const PAGE_LOADERS = new Map([
+  ["cluster", drawPlots],
+  ["audit", () => showAudits(fetchJson)],
+  ["offers", listOffers],
+]);
+
+function showPage() {
+  const name = PAGE_LOADERS.has(location.hash.slice(1)) ? location.hash.slice(1) : "cluster";
+  for (const page of document.querySelectorAll("main")) page.hidden = page.dataset.page !== name;
+  for (const link of document.querySelectorAll("nav a")) link.ariaCurrent = link.hash === `#${name}` ? "page" : null;
+  PAGE_LOADERS.get(name)();
+}
+
+function handleSubmit(id, handleForm) {
+  getElement(id).addEventListener("submit", (event) => {
+    event.preventDefault();
+    handleForm(event.target);
+  });
+}
+
+function startConsole() {
+  getElement("sign-in").remove();
+  getElement("console").hidden = false;
+  getElement("sign-out").addEventListener("click", () => signOut(""));
+  getElement("run-audit").addEventListener("click", () => showAudits(fetchJson));
+  handleSubmit("offer-form", () => showOffer(fetchJson));
+  handleSubmit("escrow-form", listOffers);
+  addEventListener("hashchange", showPage);
+  addEventListener("resize", drawPlots);
+  showPage();
+  pollCluster();
+}
+
+if (sessionStorage.getItem(TOKEN_KEY)) {
+  startConsole();
+} else {
+  getElement("sign-in").hidden = false;
+  getElement("sign-in-error").textContent = sessionStorage.getItem(ERROR_KEY);
+  handleSubmit("sign-in", (form) => {
+    sessionStorage.setItem(TOKEN_KEY, form.elements.token.value.trim());
+    startConsole();
+  });
+}

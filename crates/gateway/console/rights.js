@@ -1,0 +1,105 @@
+// The audit page and the offers page. `fetchJson` requests a path with the administrator token.
+
+import {
+  createBadge,
+  createDefinitions,
+  createElement,
+  createNote,
+  createTable,
+  defineColumn,
+  defineCountColumn,
+  formatCount,
+  getElement,
+} from "./view.js";
+
+const WAIT_DESCRIPTIONS = {
+  awaiting_policy: (vat) =>
+    `Waits for the issuer's policy, vat ${vat}, to approve it or an earlier operation of its purse.`,
+  open: (vat) => `Waits for its agent, vat ${vat}, to settle or reject it. At its deadline it is refunded.`,
+  awaiting_payout: (vat) => `The escrow has decided. Waits for the payout or refund to reach ledger ${vat}.`,
+};
+
+const formatAmount = (amount) => (Array.isArray(amount) ? `items [${amount.join(", ")}]` : formatCount(amount));
+const formatTime = (timeUs) =>
+  timeUs && `${new Date(Number(timeUs) / 1000).toISOString().slice(0, 19).replace("T", " ")} UTC`;
+
+/** Shows a note, then the rendered `answer` or its error, unless a later request has replaced the note. */
+async function showAnswer(id, answer, renderAnswer) {
+  const note = createNote("Waiting for the cluster…");
+  getElement(id).replaceChildren(note);
+  try {
+    const body = await answer;
+    if (note.isConnected) note.replaceWith(renderAnswer(body));
+  } catch (error) {
+    note.replaceWith(createElement("p", { className: "error" }, error.message));
+  }
+}
+
+function updateNextButton(id, cursor, showPage) {
+  Object.assign(getElement(id), { hidden: cursor == null, onclick: () => showPage(cursor) });
+}
+
+export function showAudits(fetchJson, cursor = 0) {
+  const columns = [
+    defineColumn("Ledger vat", (report) => report.vat),
+    defineColumn("Name", (report) => report.name),
+    defineColumn("Result", ({ result }) => createBadge(result === "balanced" ? "healthy" : "unavailable", result)),
+    defineCountColumn("Supply", (report) => report.supply_total),
+    defineCountColumn("In purses", (report) => report.purse_total),
+    defineCountColumn("In holds", (report) => report.hold_total),
+    defineCountColumn("Purses", (report) => report.purse_count),
+    defineCountColumn("Holds", (report) => report.hold_count),
+  ];
+  getElement("audit-summary").textContent = "";
+  showAnswer("audits", fetchJson(`v1/audits?cursor=${cursor}`), ({ entries, next, ledger_count: ledgerCount }) => {
+    const balancedCount = entries.filter((report) => report.result === "balanced").length;
+    const range = `Ledgers ${cursor + 1} to ${cursor + entries.length} of ${formatCount(ledgerCount)}`;
+    getElement("audit-summary").textContent =
+      entries.length > 0 ? `${range}: ${balancedCount} of ${entries.length} are balanced.` : "";
+    updateNextButton("next-audits", next, (nextCursor) => showAudits(fetchJson, nextCursor));
+    return createTable(columns, entries, "The cluster has no ledgers.");
+  });
+}
+
+export function showOffer(fetchJson) {
+  const fields = getElement("offer-form").elements;
+  const [ledger, purse, offerKey] = [fields.ledger, fields.purse, fields.offerKey].map((field) => field.value.trim());
+  showAnswer("offer", fetchJson(`v1/ledgers/${ledger}/purses/${purse}/offers/${offerKey}`), (offer) => {
+    const badge = createBadge(offer.state === "open" ? "healthy" : "degraded", offer.state.replace("_", " "));
+    const details = createDefinitions([
+      ["Gives", `${formatAmount(offer.give)} of ledger ${offer.give_ledger}`],
+      ["Wants", offer.want_ledger && `${formatAmount(offer.want)} of ledger ${offer.want_ledger}`],
+      ["Deadline", formatTime(offer.deadline_us)],
+      ["Id at the escrow", offer.id],
+    ]);
+    const summary = createElement("p", {}, badge, " ", WAIT_DESCRIPTIONS[offer.state](offer.waiting_for));
+    return createElement("div", {}, summary, createElement("dl", {}, ...details));
+  });
+}
+
+export function showOpenOffers(fetchJson, shard, cursor) {
+  const selectOffer = (offer) => {
+    const fields = getElement("offer-form").elements;
+    [fields.ledger.value, fields.purse.value, fields.offerKey.value] = [
+      offer.give_ledger,
+      offer.purse,
+      offer.offer_key,
+    ];
+    showOffer(fetchJson);
+  };
+  const columns = [
+    defineColumn("Ledger vat", (offer) => offer.give_ledger),
+    defineColumn("Purse id", (offer) => offer.purse),
+    defineColumn("Offer key", (offer) => offer.offer_key),
+    defineColumn("Gives", (offer) => formatAmount(offer.give)),
+    defineColumn("Wants", (offer) => formatAmount(offer.want)),
+    defineColumn("Agent vat", (offer) => offer.waiting_for),
+    defineColumn("Deadline", (offer) => formatTime(offer.deadline_us)),
+    defineColumn("", (offer) => createElement("button", { onclick: () => selectOffer(offer) }, "Inspect")),
+  ];
+  const query = cursor === undefined ? "" : `?cursor=${cursor}`;
+  showAnswer("open-offers", fetchJson(`v1/shards/${shard}/offers${query}`), ({ entries, next }) => {
+    updateNextButton("next-offers", next, (nextCursor) => showOpenOffers(fetchJson, shard, nextCursor));
+    return createTable(columns, entries, `No offer is open at the agents of shard ${shard}.`);
+  });
+}

@@ -1,0 +1,56 @@
+// Builds elements and formats values. Strings only ever become text nodes, so users' text cannot become markup.
+
+const MAX_TABLE_ROW_COUNT = 300;
+const COUNT_FORMAT = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
+const COMPACT_FORMAT = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
+
+export const getElement = (id) => document.getElementById(id);
+export const formatCount = (value) => (value == null ? "–" : COUNT_FORMAT.format(value));
+export const formatCompact = (value) => (value == null ? "–" : COMPACT_FORMAT.format(value));
+
+export function createElement(tag, properties, ...children) {
+  const element = Object.assign(document.createElement(tag), properties);
+  element.append(...children);
+  return element;
+}
+
+export const createBadge = (condition, text = condition) =>
+  createElement("span", { className: `badge ${condition}` }, text);
+export const createNote = (text) => createElement("p", { className: "note" }, text);
+
+export function createDefinitions(entries, className = "") {
+  return entries.map(([term, value]) =>
+    createElement("div", { className }, createElement("dt", {}, term), createElement("dd", {}, value ?? "–")),
+  );
+}
+
+export const defineColumn = (title, getCell) => ({ title, getCell, className: "" });
+export const defineCountColumn = (title, getCount) => ({
+  title,
+  getCell: (row) => formatCount(getCount(row)),
+  className: "numeric",
+});
+
+export function createTable(columns, rows, emptyText) {
+  if (rows.length === 0) return createNote(emptyText);
+  const createRow = (tag, getContent) =>
+    createElement(
+      "tr",
+      {},
+      ...columns.map((column) => {
+        const cell = createElement(tag, { className: column.className }, getContent(column) ?? "–");
+        return Object.assign(cell, { title: cell.textContent });
+      }),
+    );
+  const bodyRows = rows.slice(0, MAX_TABLE_ROW_COUNT).map((row) => createRow("td", (column) => column.getCell(row)));
+  const head = createElement(
+    "thead",
+    {},
+    createRow("th", (column) => column.title),
+  );
+  const notes =
+    rows.length > bodyRows.length
+      ? [createNote(`${formatCount(rows.length - bodyRows.length)} more rows are not shown.`)]
+      : [];
+  return createElement("div", {}, createElement("table", {}, head, createElement("tbody", {}, ...bodyRows)), ...notes);
+}

@@ -1,0 +1,140 @@
+//! The read-only views behind the console. The cluster checks the administrator token on every request.
+
+use axum::Json;
+use axum::extract::{FromRequestParts, Path, Query};
+use axum::http::request::Parts;
+use futures_util::StreamExt;
+use kenvat_client::audit::{build_reports, list_auditors};
+use kenvat_client::json::convert_integer;
+use kenvat_client::objects::Administration;
+use kenvat_client::{Operator, Token};
+use kenvat_protocol::ShardId;
+use kenvat_protocol::status::{ShardStatus, WorkerStatus};
+use kenvat_server::health::ClusterHealth;
+use serde::Deserialize;
+use serde_json::{Map, Value, json};
+use tokio::time::timeout;
+
+use crate::SharedState;
+use crate::cluster::CLUSTER_TIMEOUT;
+use crate::error::{ApiError, ApiResult};
+use crate::extract::{Bearer, Checked};
+use crate::monitoring::list_latency_bounds_us;
+
+const AUDIT_PAGE_LEDGER_COUNT: usize = 50;
+/// The console polls every shard of the cluster, so it gets only what it shows. `/metrics` has the rest.
+const SHARD_METRIC_NAMES: [&str; 6] =
+    ["turns_total", "failed_turns_total", "overloaded_calls_total", "vats", "inbox_messages", "outbox_messages"];
+
+/// A token that the cluster has just accepted as the administrator's.
+pub struct Administrator(Operator);
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PageQuery {
+    cursor: Option<u64>,
+}
+
+impl FromRequestParts<SharedState> for Administrator {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &SharedState) -> ApiResult<Self> {
+        let Bearer(Token { secret, .. }) = Bearer::from_request_parts(parts, state).await?;
+        let operator = Operator { client: state.cluster.get_client()?, token: Token { shard: ShardId::ROOT, secret } };
+        operator.get_cluster_map().await?;
+        Ok(Self(operator))
+    }
+}
+
+impl Administrator {
+    /// Runs `query` in a new session, which is closed even if the request is cancelled.
+    async fn run_query<Answer: Future<Output = ApiResult<Value>>>(
+        &self,
+        query: impl FnOnce(Administration) -> Answer,
+    ) -> ApiResult<Json<Value>> {
+        let session = self.0.client.open_session(&self.0.token).await?;
+        let session = scopeguard::guard(session, |session| drop(tokio::spawn(async move { session.close().await })));
+        let query_timeout = 3 * CLUSTER_TIMEOUT;
+        let answer = timeout(query_timeout, query(Administration(session.root()))).await;
+        answer
+            .map_err(|_| ApiError::new_unavailable(format!("a shard gave no answer within {query_timeout:?}")))?
+            .map(Json)
+    }
+}
+
+pub async fn get_cluster(Administrator(operator): Administrator) -> ApiResult<Json<Value>> {
+    let (settings, map, statuses) = operator.get_cluster_status().await?;
+    Ok(Json(json!({
+        "health": ClusterHealth::diagnose(&settings, &map, &statuses),
+        "latency_bounds_us": Value::from_iter(list_latency_bounds_us()),
+        "workers": Value::from_iter(statuses.iter().map(summarize_worker)),
+    })))
+}
+
+pub async fn audit_ledgers(
+    administrator: Administrator,
+    Checked(Query(PageQuery { cursor })): Checked<Query<PageQuery>>,
+) -> ApiResult<Json<Value>> {
+    let query = async |administration| {
+        let mut auditors = list_auditors(&administration).await?;
+        let ledger_count = auditors.len();
+        let start = (cursor.unwrap_or(0) as usize).min(ledger_count);
+        let end = (start + AUDIT_PAGE_LEDGER_COUNT).min(ledger_count);
+        let reports: Vec<Value> = build_reports(auditors.drain(start..end).collect()).collect().await;
+        Ok(json!({ "ledger_count": ledger_count, "entries": reports, "next": (end < ledger_count).then_some(end) }))
+    };
+    administrator.run_query(query).await
+}
+
+pub async fn list_offers(
+    administrator: Administrator,
+    Checked(Path(shard)): Checked<Path<u32>>,
+    Checked(Query(PageQuery { cursor })): Checked<Query<PageQuery>>,
+) -> ApiResult<Json<Value>> {
+    let query = async |administration: Administration| {
+        let escrow = administration.get_escrow(shard).await?;
+        Ok(escrow.inspection.0.call_json("list_offers", &json!([cursor])).await?.to_json()?)
+    };
+    administrator.run_query(query).await
+}
+
+pub async fn inspect_offer(
+    administrator: Administrator,
+    Checked(Path((ledger, purse, offer_key))): Checked<Path<(u64, u64, u64)>>,
+) -> ApiResult<Json<Value>> {
+    let query = async |administration| {
+        let auditor = list_auditors(&administration).await?.into_iter().find(|auditor| auditor.0.vat().0 == ledger);
+        let auditor = auditor.ok_or_else(|| ApiError::new_not_found(format!("vat {ledger} is not a ledger")))?;
+        match auditor.0.call_json("inspect_offer", &json!([purse, offer_key])).await?.to_json()? {
+            Value::Null => Err(ApiError::new_not_found(format!(
+                "purse {purse} has no offer with key {offer_key}: it has ended, or was never made"
+            ))),
+            offer => Ok(offer),
+        }
+    };
+    administrator.run_query(query).await
+}
+
+fn summarize_worker(status: &WorkerStatus) -> Value {
+    json!({
+        "node": status.worker.node(),
+        "incarnation": status.incarnation.to_string(),
+        "process_cpu_microseconds_total": status.metrics.get("process_cpu_microseconds_total").unwrap_or(&0),
+        "commit_latency_counts": status.commit_latency.bucket_counts,
+        "shards": Value::from_iter(status.shards.iter().map(summarize_shard)),
+    })
+}
+
+fn summarize_shard(status: &ShardStatus) -> Value {
+    let metrics = SHARD_METRIC_NAMES.map(|name| (name.to_owned(), json!(status.metrics.get(name).unwrap_or(&0))));
+    let hottest_vats = status.hottest_vats.iter().map(|activity| {
+        json!({
+            "vat": convert_integer(activity.vat.0),
+            "role": activity.vat.role().map(|role| format!("{role:?}").to_lowercase()),
+            "account": convert_integer(activity.account.0),
+            "turn_count": activity.turn_count,
+            "inbox_message_count": activity.inbox_message_count,
+        })
+    });
+    json!({ "shard": status.shard, "metrics": Map::from_iter(metrics), "hottest_vats": Value::from_iter(hottest_vats) })
+}

@@ -1,0 +1,196 @@
+//! The gateway's client of the cluster, and the sessions that recent requests used.
+//!
+//! All of it is a cache. It is created by a request and dropped when idle, together with its timers and connections.
+
+use std::cmp::Reverse;
+use std::collections::HashMap;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use kenvat_client::sans_io::{RoutingOptions, SessionOptions};
+use kenvat_client::{Client, ClientError, ClientOptions, Profile, SavedSession, Session};
+use kenvat_protocol::VatId;
+use kenvat_server::NodeHandle;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, OnceCell};
+use tokio_util::sync::CancellationToken;
+
+use crate::error::{ApiError, ApiResult};
+
+/// How long a request waits for a shard or a worker that does not answer.
+pub const CLUSTER_TIMEOUT: Duration = Duration::from_secs(10);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+const SWEEP_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_CACHED_BYTES: usize = 256 << 20;
+const SESSION_OVERHEAD_BYTES: usize = 4 << 10;
+
+pub struct ClusterAccess {
+    profile: Profile,
+    cache: Mutex<Cache>,
+}
+
+struct Cache {
+    /// The sweep task runs while this is present.
+    client: Option<Client>,
+    last_use_time: Instant,
+    sessions: HashMap<VatId, CacheEntry>,
+}
+
+struct CacheEntry {
+    attachment: Arc<Attachment>,
+    request_count: usize,
+    last_use_time: Instant,
+}
+
+#[derive(Default)]
+struct Attachment {
+    /// Requests try their keys one at a time, in order of arrival, so wrong keys cannot lock out the right one.
+    session: OnceCell<Session>,
+    batch_arrived: Notify,
+    eviction: CancellationToken,
+}
+
+/// One request's use of a session whose key it has proved.
+pub struct SessionLease {
+    pub session: Session,
+    /// Whether no other request was using the session here, so that its events may be going to another node.
+    pub was_idle: bool,
+    attachment: Arc<Attachment>,
+}
+
+impl SessionLease {
+    /// Ends the waits of the session's earlier batches, and returns a future that the next batch completes.
+    pub fn supersede_batches(&self) -> impl Future<Output = ()> {
+        self.attachment.batch_arrived.notify_waiters();
+        self.attachment.batch_arrived.notified()
+    }
+}
+
+impl ClusterAccess {
+    pub fn new(node: &NodeHandle) -> Self {
+        let mut address = node.listen_address();
+        match address.ip() {
+            IpAddr::V4(Ipv4Addr::UNSPECIFIED) => address.set_ip(Ipv4Addr::LOCALHOST.into()),
+            IpAddr::V6(Ipv6Addr::UNSPECIFIED) => address.set_ip(Ipv6Addr::LOCALHOST.into()),
+            _ => {}
+        }
+        let ca_certificate = node.tls_material().ca_certificate_pem.clone();
+        Self {
+            profile: Profile { addresses: vec![address.to_string()], token: None, ca_certificate },
+            cache: Mutex::new(Cache { client: None, last_use_time: Instant::now(), sessions: HashMap::new() }),
+        }
+    }
+
+    pub fn session_count(&self) -> usize {
+        self.cache.lock().sessions.len()
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.cache.lock().client.is_some()
+    }
+
+    pub fn get_client(self: &Arc<Self>) -> Result<Client, ClientError> {
+        let mut cache = self.cache.lock();
+        cache.last_use_time = Instant::now();
+        if let Some(client) = &cache.client {
+            return Ok(client.clone());
+        }
+        let client = Client::connect_lazily(&self.profile, create_client_options())?;
+        tokio::spawn(self.clone().sweep_until_idle());
+        Ok(cache.client.insert(client).clone())
+    }
+
+    /// Verifies the key of `saved`, and runs `serve_request` with its session.
+    pub async fn run_in_session<T, Served: Future<Output = ApiResult<T>>>(
+        self: &Arc<Self>,
+        saved: SavedSession,
+        serve_request: impl FnOnce(SessionLease) -> Served,
+    ) -> ApiResult<T> {
+        let id = saved.credential.session;
+        let (attachment, was_idle) = self.begin_request(id);
+        scopeguard::defer!(self.end_request(id));
+        let run_request = async {
+            let resume_session = async || self.get_client()?.resume_session(&saved).await;
+            let session = attachment.session.get_or_try_init(resume_session).await?.clone();
+            // An integer comparison takes the same time wherever the keys differ.
+            if u128::from_ne_bytes(session.save().credential.key.0) != u128::from_ne_bytes(saved.credential.key.0) {
+                return Err(ClientError::SessionEnded { reason: format!("no session {id} has this key") }.into());
+            }
+            session.set_listening(true);
+            serve_request(SessionLease { session, was_idle, attachment: attachment.clone() }).await
+        };
+        attachment.eviction.run_until_cancelled(run_request).await.unwrap_or_else(|| {
+            Err(ApiError::new_unavailable(format!(
+                "unconfirmed events and unadmitted commands on this node exceed {MAX_CACHED_BYTES} bytes"
+            )))
+        })
+    }
+
+    fn begin_request(&self, id: VatId) -> (Arc<Attachment>, bool) {
+        let create_entry =
+            || CacheEntry { attachment: Arc::default(), request_count: 0, last_use_time: Instant::now() };
+        let mut cache = self.cache.lock();
+        let entry = cache.sessions.entry(id).or_insert_with(create_entry);
+        entry.request_count += 1;
+        (entry.attachment.clone(), entry.request_count == 1)
+    }
+
+    fn end_request(&self, id: VatId) {
+        let mut cache = self.cache.lock();
+        let entry = cache.sessions.get_mut(&id).expect("an entry stays while it has requests");
+        entry.request_count -= 1;
+        entry.last_use_time = Instant::now();
+        match entry.attachment.session.get().filter(|_| !entry.attachment.eviction.is_cancelled()) {
+            _ if entry.request_count > 0 => {}
+            // The next request may go to another node, from which a listening session would take the events away.
+            Some(session) => session.set_listening(false),
+            None => drop(cache.sessions.remove(&id)),
+        }
+    }
+
+    async fn sweep_until_idle(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(SWEEP_INTERVAL).await;
+            let mut cache = self.cache.lock();
+            cache.evict_sessions();
+            if cache.sessions.is_empty() && cache.last_use_time.elapsed() >= IDLE_TIMEOUT {
+                (cache.client, cache.sessions) = (None, HashMap::new());
+                return;
+            }
+        }
+    }
+}
+
+impl Cache {
+    /// Drops expired sessions and, beyond [`MAX_CACHED_BYTES`], first unused sessions and then the largest ones.
+    fn evict_sessions(&mut self) {
+        let measure_entry = |entry: &CacheEntry| {
+            SESSION_OVERHEAD_BYTES + entry.attachment.session.get().map_or(0, Session::measure_buffered_bytes)
+        };
+        let mut entries: Vec<_> = self.sessions.values().map(|entry| (entry, measure_entry(entry))).collect();
+        entries.sort_unstable_by_key(|&(entry, size_bytes)| (Reverse(entry.request_count > 0), size_bytes));
+        let mut total_bytes = 0;
+        for (entry, size_bytes) in entries {
+            total_bytes += size_bytes;
+            let is_expired = entry.request_count == 0 && entry.last_use_time.elapsed() >= IDLE_TIMEOUT;
+            if is_expired || total_bytes > MAX_CACHED_BYTES {
+                entry.attachment.eviction.cancel();
+            }
+        }
+        self.sessions.retain(|_, entry| entry.request_count > 0 || !entry.attachment.eviction.is_cancelled());
+    }
+}
+
+/// A load balancer may send each request of a session to another node. Events then often go to the wrong node, so this
+/// client asks for missing ones sooner than one that has its sessions to itself.
+fn create_client_options() -> ClientOptions {
+    let session = SessionOptions {
+        probe_delay: Duration::from_millis(100),
+        max_resume_delay: Duration::from_secs(5),
+        reorder_delay: Duration::from_millis(1),
+        ..SessionOptions::default()
+    };
+    let routing = RoutingOptions { gateway_count: 1, ..RoutingOptions::default() };
+    ClientOptions { request_timeout: CLUSTER_TIMEOUT, session, routing, ..ClientOptions::default() }
+}

@@ -1,0 +1,110 @@
+//! Errors, each of which states what became of the request's commands.
+
+use axum::Json;
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use kenvat_client::ClientError;
+use kenvat_protocol::Status;
+use kenvat_protocol::operator::OperatorError;
+use serde::Serialize;
+use serde_json::json;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// This request submitted nothing, and used no sequence number.
+    NotSubmitted,
+    /// The command used its sequence number, and was refused before its method ran.
+    Rejected,
+    /// The method ran and gave no result.
+    Failed,
+    /// The command may have run, or may still run.
+    Unknown,
+}
+
+#[derive(Debug, Serialize)]
+pub struct ApiError {
+    #[serde(skip)]
+    status: StatusCode,
+    outcome: Outcome,
+    code: String,
+    message: String,
+    /// The command that made a batch invalid.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    sequence: Option<u64>,
+}
+
+pub type ApiResult<T> = Result<T, ApiError>;
+
+impl ApiError {
+    pub fn new_refusal(status: StatusCode, code: impl Into<String>, message: impl ToString) -> Self {
+        Self { status, outcome: Outcome::NotSubmitted, code: code.into(), message: message.to_string(), sequence: None }
+    }
+
+    pub fn new_invalid_request(message: impl ToString) -> Self {
+        Self::new_refusal(StatusCode::BAD_REQUEST, "InvalidRequest", message)
+    }
+
+    pub fn new_unauthorized(message: impl ToString) -> Self {
+        Self::new_refusal(StatusCode::UNAUTHORIZED, "Unauthorized", message)
+    }
+
+    pub fn new_not_found(message: impl ToString) -> Self {
+        Self::new_refusal(StatusCode::NOT_FOUND, "NotFound", message)
+    }
+
+    pub fn new_limit_exceeded(message: impl ToString) -> Self {
+        Self::new_refusal(StatusCode::PAYLOAD_TOO_LARGE, "LimitExceeded", message)
+    }
+
+    /// A repeat of the same request, through any node, is safe and may succeed.
+    pub fn new_unavailable(message: impl ToString) -> Self {
+        Self::new_refusal(StatusCode::SERVICE_UNAVAILABLE, "Unavailable", message).with_outcome(Outcome::Unknown)
+    }
+
+    pub fn with_outcome(self, outcome: Outcome) -> Self {
+        Self { outcome, ..self }
+    }
+
+    pub fn with_sequence(self, sequence: u64) -> Self {
+        Self { sequence: Some(sequence), ..self }
+    }
+
+    /// Converts the error of an attempt to open a session.
+    pub fn from_open_error(error: ClientError) -> Self {
+        match error {
+            ClientError::Rejected { status: Status::Forbidden, message } => Self::new_unauthorized(message),
+            error => error.into(),
+        }
+    }
+}
+
+impl From<ClientError> for ApiError {
+    fn from(error: ClientError) -> Self {
+        let convert_reply = |status: Status, message, outcome| {
+            Self::new_refusal(StatusCode::UNPROCESSABLE_ENTITY, format!("{status:?}"), message).with_outcome(outcome)
+        };
+        match error {
+            ClientError::Rejected { status, message } => convert_reply(status, message, Outcome::Rejected),
+            ClientError::Failed { status, message } => convert_reply(status, message, Outcome::Failed),
+            // An earlier attempt, or this one, may have been admitted before the end.
+            ClientError::SessionEnded { reason } => {
+                Self::new_refusal(StatusCode::GONE, "SessionEnded", reason).with_outcome(Outcome::Unknown)
+            }
+            ClientError::Operator(OperatorError::Unauthorized) => {
+                Self::new_unauthorized("this request needs the administrator token")
+            }
+            error => Self::new_unavailable(error),
+        }
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let mut response = (self.status, Json(json!({ "error": self }))).into_response();
+        if self.status == StatusCode::UNAUTHORIZED {
+            response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        }
+        response
+    }
+}

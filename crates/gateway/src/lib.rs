@@ -1,0 +1,69 @@
+//! The HTTP side of a node: the JSON API, the metrics and the web console. `docs/http-api.md` is its manual.
+//!
+//! The gateway is an ordinary client of the cluster. It has no authority and no durable state of its own, so any node
+//! can serve any request, and a request that is repeated through another node still runs once.
+
+mod administration;
+mod assets;
+mod body;
+mod cluster;
+mod error;
+mod extract;
+mod listener;
+mod monitoring;
+mod routes;
+mod sessions;
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use kenvat_server::{HttpConfig, NodeHandle};
+use rustix::process::{Resource, getrlimit};
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::Semaphore;
+
+use crate::body::BodyBudget;
+use crate::cluster::ClusterAccess;
+use crate::listener::Listener;
+use crate::monitoring::Monitor;
+
+/// A running gateway. Dropping it closes its connections.
+pub struct Gateway {
+    _runtime: Runtime,
+}
+
+/// What all requests share.
+struct GatewayState {
+    node: NodeHandle,
+    cluster: Arc<ClusterAccess>,
+    monitor: Monitor,
+    body_budget: BodyBudget,
+    max_connections: usize,
+    connection_permits: Arc<Semaphore>,
+    request_permits: Semaphore,
+}
+
+type SharedState = Arc<GatewayState>;
+
+impl Gateway {
+    /// Starts serving on threads of its own, which sleep until a connection arrives.
+    pub fn start(config: &HttpConfig, node: NodeHandle) -> Result<Self> {
+        let thread_count = config.threads.map_or(node.worker_count().div_ceil(3), |count| count.get().into());
+        let runtime =
+            Builder::new_multi_thread().worker_threads(thread_count).thread_name("http").enable_all().build()?;
+        let listener = runtime.block_on(async { Listener::bind(config, &node) })?;
+        // The replicas' files and the node's own connections need the other descriptors.
+        let descriptor_share = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).div_ceil(8);
+        let max_connections = descriptor_share.min(config.max_connections.get().into()) as usize;
+        runtime.spawn(listener.accept_connections(Arc::new(GatewayState {
+            cluster: Arc::new(ClusterAccess::new(&node)),
+            node,
+            monitor: Monitor::default(),
+            body_budget: BodyBudget::default(),
+            max_connections,
+            connection_permits: Arc::new(Semaphore::new(max_connections)),
+            request_permits: Semaphore::new(max_connections),
+        })));
+        Ok(Self { _runtime: runtime })
+    }
+}

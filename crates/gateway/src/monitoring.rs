@@ -1,0 +1,166 @@
+//! Liveness, readiness and Prometheus metrics. They concern this node alone and hold no user data, so they need no token.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::{Duration, Instant};
+
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use bytes::Bytes;
+use kenvat_protocol::status::{LatencyHistogram, ReplicaRole, WorkerStatus};
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::registry::Registry;
+
+use crate::error::{ApiError, ApiResult};
+use crate::{GatewayState, SharedState};
+
+const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const WORKER_TIMEOUT: Duration = Duration::from_secs(2);
+/// Scrapes within this time share one answer, so that no rate of scrapes can load the workers.
+const MAX_SCRAPE_AGE: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub struct Monitor {
+    response_counts: parking_lot::Mutex<BTreeMap<StatusCode, u64>>,
+    last_scrape: tokio::sync::Mutex<Option<(Instant, Bytes)>>,
+}
+
+impl Monitor {
+    pub fn count_response(&self, status: StatusCode) {
+        *self.response_counts.lock().entry(status).or_default() += 1;
+    }
+}
+
+/// Label values are numeric ids, which need no escaping.
+type Labels = Vec<(&'static str, String)>;
+
+/// One scrape, with its samples grouped by name as the format requires.
+#[derive(Debug, Default)]
+struct Samples {
+    families: BTreeMap<String, Vec<(Labels, u64)>>,
+    commit_latencies: Vec<(Labels, LatencyHistogram)>,
+}
+
+pub async fn check_liveness() -> &'static str {
+    "alive\n"
+}
+
+pub async fn check_readiness(State(state): State<SharedState>) -> (StatusCode, &'static str) {
+    if state.node.is_ready() { (StatusCode::OK, "ready\n") } else { (StatusCode::SERVICE_UNAVAILABLE, "not ready\n") }
+}
+
+pub async fn get_metrics(State(state): State<SharedState>) -> ApiResult<impl IntoResponse> {
+    // A task of its own stores the result even if the scraper disconnects.
+    let text = tokio::spawn(get_recent_scrape(state)).await.map_err(ApiError::new_unavailable)?;
+    Ok(([(header::CONTENT_TYPE, CONTENT_TYPE)], text.map_err(ApiError::new_unavailable)?))
+}
+
+async fn get_recent_scrape(state: SharedState) -> anyhow::Result<Bytes> {
+    let mut last_scrape = state.monitor.last_scrape.lock().await;
+    if let Some((_, text)) = last_scrape.as_ref().filter(|(time, _)| time.elapsed() < MAX_SCRAPE_AGE) {
+        return Ok(text.clone());
+    }
+    let node = state.node.clone();
+    let statuses = tokio::task::spawn_blocking(move || node.get_worker_statuses(WORKER_TIMEOUT)).await?;
+    let mut samples = Samples::default();
+    samples.add_node(&state, statuses.len());
+    statuses.into_iter().for_each(|status| samples.add_worker(status));
+
+    let (mut registry, mut text) = (Registry::with_prefix("kenvat"), String::new());
+    registry.register_collector(Box::new(samples));
+    text::encode(&mut text, &registry)?;
+    Ok(last_scrape.insert((Instant::now(), text.into())).1.clone())
+}
+
+impl Samples {
+    fn add_sample(&mut self, name: impl Into<String>, labels: &[(&'static str, String)], value: u64) {
+        self.families.entry(name.into()).or_default().push((labels.to_vec(), value));
+    }
+
+    fn add_node(&mut self, state: &GatewayState, responsive_worker_count: usize) {
+        let node_label = ("node", state.node.id().to_string());
+        for (name, value) in [
+            ("ready", state.node.is_ready().into()),
+            ("unresponsive_workers", state.node.worker_count() - responsive_worker_count),
+            // The listener holds one permit while it waits for a connection.
+            (
+                "http_connections",
+                (state.max_connections - state.connection_permits.available_permits()).saturating_sub(1),
+            ),
+            ("http_requests_in_progress", state.max_connections - state.request_permits.available_permits()),
+            ("http_cached_sessions", state.cluster.session_count()),
+            ("http_cluster_clients", state.cluster.is_connected().into()),
+        ] {
+            self.add_sample(name, std::slice::from_ref(&node_label), value as u64);
+        }
+        for (status, &count) in state.monitor.response_counts.lock().iter() {
+            self.add_sample("http_responses_total", &[node_label.clone(), ("code", status.as_str().into())], count);
+        }
+    }
+
+    fn add_worker(&mut self, status: WorkerStatus) {
+        let labels = vec![("node", status.worker.node().to_string()), ("worker", status.worker.index().to_string())];
+        let create_shard_labels = |shard: u32| [&labels[..], &[("shard", shard.to_string())]].concat();
+        let shard_alarm_count: usize = status.shards.iter().map(|shard| shard.alarms.len()).sum();
+        self.add_sample("alarms", &labels, (status.alarms.len() + shard_alarm_count) as u64);
+        for (name, value) in status.metrics {
+            // Every worker reports the figures of the process, which a sum must count once.
+            if !name.starts_with("process_") {
+                self.add_sample(name, &labels, value);
+            } else if !self.families.contains_key(&name) {
+                self.add_sample(name, &labels[..1], value);
+            }
+        }
+        for replica in status.replicas {
+            let labels = create_shard_labels(replica.shard.0);
+            let is_catching_up = matches!(replica.role, ReplicaRole::Rejoining | ReplicaRole::Learner);
+            self.add_sample("replica_is_leader", &labels, (replica.role == ReplicaRole::Leader).into());
+            self.add_sample("replica_has_leader", &labels, replica.leader.is_some().into());
+            self.add_sample("replica_is_catching_up", &labels, is_catching_up.into());
+            self.add_sample("replica_term", &labels, replica.term);
+            self.add_sample("replica_applied_index", &labels, replica.applied_index);
+        }
+        for shard in status.shards {
+            let labels = create_shard_labels(shard.shard.0);
+            shard
+                .metrics
+                .into_iter()
+                .for_each(|(name, value)| self.add_sample(format!("shard_{name}"), &labels, value));
+        }
+        self.commit_latencies.push((labels, status.commit_latency));
+    }
+}
+
+impl Collector for Samples {
+    fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
+        for (name, samples) in &self.families {
+            let counter_name = name.strip_suffix("_total");
+            let (name, metric_type) =
+                counter_name.map_or((&**name, MetricType::Gauge), |name| (name, MetricType::Counter));
+            let mut family = encoder.encode_descriptor(name, &name.replace('_', " "), None, metric_type)?;
+            for (labels, value) in samples {
+                match counter_name {
+                    Some(_) => family.encode_family(labels)?.encode_counter::<NoLabelSet, _, u64>(value, None)?,
+                    None => family.encode_family(labels)?.encode_gauge(&i64::try_from(*value).unwrap_or(i64::MAX))?,
+                }
+            }
+        }
+        let help = "time from the proposal of a batch to its commit";
+        let mut family = encoder.encode_descriptor("commit_latency_seconds", help, None, MetricType::Histogram)?;
+        for (labels, LatencyHistogram { bucket_counts, sum_us }) in &self.commit_latencies {
+            let bounds = list_latency_bounds_us().map(|bound_us| bound_us as f64 / 1e6).chain([f64::INFINITY]);
+            let buckets: Vec<(f64, u64)> = bounds.zip(*bucket_counts).collect();
+            let (sum, count) = (*sum_us as f64 / 1e6, bucket_counts.iter().sum());
+            family.encode_family(labels)?.encode_histogram::<NoLabelSet>(sum, count, &buckets, None)?;
+        }
+        Ok(())
+    }
+}
+
+/// Returns the upper bounds of all buckets but the last.
+pub fn list_latency_bounds_us() -> impl Iterator<Item = u64> {
+    (0..LatencyHistogram::default().bucket_counts.len() - 1).map(LatencyHistogram::get_bucket_bound_us)
+}

@@ -1,0 +1,110 @@
+//! Events and positions as JSON.
+
+use axum::http::StatusCode;
+use kenvat_client::json::{convert_bytes, convert_integer, decode_json};
+use kenvat_client::{ClientError, Session};
+use kenvat_protocol::Status;
+use kenvat_protocol::session::{Event, EventKind};
+use serde::Serialize;
+use serde_json::Value;
+
+use crate::error::{ApiError, Outcome};
+
+const MAX_PAGE_EVENT_COUNT: usize = 1024;
+/// A page takes no further event once its payloads have this size.
+const FULL_PAGE_BYTES: usize = 1 << 20;
+
+/// A reply has `sequence` and `result`, and a message has `object`, `method` and `arguments`. `error` replaces `result`
+/// or `arguments`.
+#[derive(Default, Serialize)]
+pub struct EventBody {
+    index: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    sequence: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    result: Option<Value>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    object: Option<Value>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    method: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    arguments: Option<Value>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    error: Option<ApiError>,
+    /// The bytes of a payload that has no JSON form.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    payload: Option<Value>,
+}
+
+#[derive(Serialize)]
+pub struct EventPage {
+    events: Vec<EventBody>,
+    admitted_sequence: u64,
+}
+
+impl EventBody {
+    pub fn new(Event { index, kind, payload, references }: Event) -> Self {
+        let mut body = Self { index, ..Self::default() };
+        let content = match kind {
+            EventKind::Reply { sequence, status } => {
+                body.sequence = Some(sequence);
+                if status != Status::Ok as u32 {
+                    body.error = Some(ClientError::from_status(status, &payload).into());
+                    return body;
+                }
+                &mut body.result
+            }
+            EventKind::Message { object_id, method } => {
+                (body.object, body.method) = (Some(convert_integer(object_id)), Some(method));
+                &mut body.arguments
+            }
+        };
+        // A contract can send any bytes, and they must not keep the client from reading the events behind them.
+        match decode_json(&payload, &references) {
+            Ok(value) => *content = Some(value),
+            Err(error) => {
+                let error = ApiError::new_refusal(StatusCode::UNPROCESSABLE_ENTITY, "UndecodablePayload", error);
+                (body.error, body.payload) = (Some(error.with_outcome(Outcome::Failed)), Some(convert_bytes(&payload)));
+            }
+        }
+        body
+    }
+
+    pub fn get_http_status(&self) -> StatusCode {
+        if self.error.is_some() { StatusCode::UNPROCESSABLE_ENTITY } else { StatusCode::OK }
+    }
+}
+
+impl EventPage {
+    /// Lists the first events after `after_index`.
+    pub fn new(session: &Session, after_index: u64) -> Self {
+        let mut size_bytes = 0;
+        let events = session.list_events(after_index, MAX_PAGE_EVENT_COUNT).into_iter().take_while(|event| {
+            let has_room = size_bytes < FULL_PAGE_BYTES;
+            size_bytes += event.payload.len();
+            has_room
+        });
+        Self { events: events.map(EventBody::new).collect(), admitted_sequence: session.position().admitted_sequence }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn malformed_payload_becomes_an_error_with_its_bytes() {
+        let kind = EventKind::Message { object_id: u64::MAX, method: "notify".into() };
+        let body = json!(EventBody::new(Event {
+            index: 3,
+            kind,
+            payload: vec![0x82].into(),
+            references: [].into_iter().collect()
+        }));
+        assert_eq!(body["object"], json!({"$int": "18446744073709551615"}));
+        assert_eq!(body["error"]["code"], "UndecodablePayload");
+        assert_eq!(body["payload"], json!({"$bytes": "gg=="}));
+    }
+}

@@ -1,0 +1,249 @@
+//! The handlers under `/v1/sessions`. The caller numbers its commands and confirms its events, and the session's shard
+//! removes duplicates, so every request but the opening one may be repeated through any node.
+
+mod commands;
+mod events;
+
+use std::time::Duration;
+
+use axum::extract::{FromRequestParts, Path, Query, State};
+use axum::http::StatusCode;
+use axum::http::request::Parts;
+use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
+use kenvat_client::json::convert_reference;
+use kenvat_client::{ClientError, SavedSession, Session, Token};
+use kenvat_protocol::ShardId;
+use kenvat_protocol::session::{Command, ROOT_SLOT, ReceivedReference};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tokio::time::timeout;
+
+use self::commands::{Sequence, parse_batch, parse_command};
+use self::events::{EventBody, EventPage};
+use crate::SharedState;
+use crate::body::RequestBody;
+use crate::cluster::{CLUSTER_TIMEOUT, SessionLease};
+use crate::error::{ApiError, ApiResult, Outcome};
+use crate::extract::{Bearer, Checked};
+
+const DEFAULT_WAIT_MS: u64 = 20_000;
+const MAX_WAIT_MS: u64 = 60_000;
+
+/// The session that a request names, and the parameters that all such requests take. The key is not yet verified.
+pub struct SessionRequest {
+    state: SharedState,
+    saved: SavedSession,
+    confirmed_index: u64,
+    after_index: u64,
+    wait_duration: Duration,
+}
+
+#[derive(Deserialize)]
+struct SessionPath {
+    id: u64,
+}
+
+#[derive(Deserialize)]
+pub struct CallPath {
+    sequence: Sequence,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct SessionQuery {
+    confirm: u64,
+    after: u64,
+    wait_ms: Option<u64>,
+}
+
+impl FromRequestParts<SharedState> for SessionRequest {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &SharedState) -> ApiResult<Self> {
+        let Bearer::<SavedSession>(saved) = Bearer::from_request_parts(parts, state).await?;
+        let Checked(Path(SessionPath { id })) = Checked::from_request_parts(parts, state).await?;
+        let Checked(Query(SessionQuery { confirm, after, wait_ms })) =
+            Checked::from_request_parts(parts, state).await?;
+        if saved.credential.session.0 != id {
+            return Err(ApiError::new_unauthorized(format!("the secret is not that of session {id}")));
+        }
+        let wait_ms = wait_ms.unwrap_or(DEFAULT_WAIT_MS);
+        if wait_ms > MAX_WAIT_MS {
+            return Err(ApiError::new_invalid_request(format!("wait_ms {wait_ms} exceeds {MAX_WAIT_MS}")));
+        }
+        let (state, wait_duration) = (state.clone(), Duration::from_millis(wait_ms));
+        Ok(Self { state, saved, confirmed_index: confirm, after_index: after.max(confirm), wait_duration })
+    }
+}
+
+impl SessionRequest {
+    /// Verifies the key, applies the confirmation and runs `serve_request`.
+    async fn run_handler<T, Served: Future<Output = ApiResult<T>>>(
+        &self,
+        serve_request: impl FnOnce(SessionLease) -> Served,
+    ) -> ApiResult<T> {
+        let confirm_and_serve = |lease: SessionLease| {
+            lease.session.confirm_events(self.confirmed_index);
+            serve_request(lease)
+        };
+        self.state.cluster.run_in_session(self.saved, confirm_and_serve).await
+    }
+
+    /// Brings this node's copy of the session up to date, and makes the confirmation durable.
+    async fn synchronize_session(&self, session: &Session) -> ApiResult<()> {
+        session.synchronize().await?;
+        let position = session.position();
+        // A client confirms only events that it has, and some may have reached this node only now.
+        if position.confirmed_event < self.confirmed_index.min(position.last_event) {
+            session.confirm_events(self.confirmed_index);
+            session.synchronize().await?;
+        }
+        Ok(())
+    }
+
+    /// Answers with the reply to command `sequence` or, if there is none in time, with its admission.
+    async fn wait_for_reply(&self, session: &Session, sequence: u64) -> ApiResult<Response> {
+        let Ok(event) = timeout(self.wait_duration, session.wait_for_reply(sequence)).await else {
+            wait_for_admission(session, sequence).await?;
+            return Ok((StatusCode::ACCEPTED, Json(json!({ "sequence": sequence }))).into_response());
+        };
+        let body = EventBody::new(event?);
+        self.state.body_budget.build_response(body.get_http_status(), &body)
+    }
+
+    fn build_event_page(&self, session: &Session, after_index: u64) -> ApiResult<Response> {
+        self.state.body_budget.build_response(StatusCode::OK, &EventPage::new(session, after_index))
+    }
+}
+
+pub async fn open_session(State(state): State<SharedState>, Bearer(token): Bearer<Token>) -> ApiResult<Response> {
+    if !(ShardId::ROOT..=ShardId::MAX).contains(&token.shard) {
+        return Err(ApiError::new_unauthorized(format!("the token names shard {}, which cannot exist", token.shard)));
+    }
+    let session = state.cluster.get_client()?.open_session(&token).await.map_err(ApiError::from_open_error)?;
+    let root = convert_reference(ReceivedReference { slot: ROOT_SLOT, vat: session.root().vat() });
+    let body = json!({ "id": session.id().to_string(), "secret": session.save().expose_secret(), "root": root });
+    Ok((StatusCode::CREATED, Json(body)).into_response())
+}
+
+pub async fn get_position(request: SessionRequest) -> ApiResult<Json<Value>> {
+    let serve_request = async |lease: SessionLease| {
+        request.synchronize_session(&lease.session).await?;
+        let position = lease.session.position();
+        Ok(Json(json!({
+            "admitted_sequence": position.admitted_sequence,
+            "confirmed_event": position.confirmed_event,
+            "last_event": position.last_event,
+        })))
+    };
+    request.run_handler(serve_request).await
+}
+
+pub async fn close_session(request: SessionRequest) -> ApiResult<StatusCode> {
+    request.run_handler(async |lease| Ok(lease.session.close().await?)).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+pub async fn submit_call(
+    request: SessionRequest,
+    Checked(Path(CallPath { sequence: Sequence(sequence) })): Checked<Path<CallPath>>,
+    Extension(body): Extension<RequestBody>,
+) -> ApiResult<Response> {
+    let serve_request = async |lease: SessionLease| {
+        let command = parse_command(&request.state.body_budget.read_request(&body).await?)?;
+        let has_reply = !matches!(command, Command::Drop { .. });
+        submit_commands(&lease, sequence, vec![command])?;
+        if has_reply {
+            return request.wait_for_reply(&lease.session, sequence).await;
+        }
+        wait_for_admission(&lease.session, sequence).await?;
+        Ok(StatusCode::NO_CONTENT.into_response())
+    };
+    request.run_handler(serve_request).await
+}
+
+pub async fn get_reply(
+    request: SessionRequest,
+    Checked(Path(CallPath { sequence: Sequence(sequence) })): Checked<Path<CallPath>>,
+) -> ApiResult<Response> {
+    let serve_request = async |lease: SessionLease| {
+        request.synchronize_session(&lease.session).await?;
+        if sequence > lease.session.position().admitted_sequence {
+            let error = ApiError::new_not_found(format!("command {sequence} has not been admitted so far"));
+            return Err(error.with_outcome(Outcome::Unknown));
+        }
+        request.wait_for_reply(&lease.session, sequence).await
+    };
+    request.run_handler(serve_request).await
+}
+
+/// Submits commands and polls for events in one round trip.
+pub async fn submit_batch(request: SessionRequest, Extension(body): Extension<RequestBody>) -> ApiResult<Response> {
+    let serve_request = async |lease: SessionLease| {
+        let (first_sequence, commands) = parse_batch(&request.state.body_budget.read_request(&body).await?)?;
+        let last_sequence = submit_commands(&lease, first_sequence, commands)?;
+        let session = &lease.session;
+        let wait_for_progress = async {
+            match timeout(request.wait_duration, session.wait_for_events(request.after_index, 1)).await {
+                Ok(events) => Ok(events.map(drop)?),
+                Err(_) => wait_for_admission(session, last_sequence).await,
+            }
+        };
+        let after_index = tokio::select! {
+            biased;
+            // The newer batch carries the events, so that a pipelining client does not download them twice.
+            () = lease.supersede_batches() => u64::MAX,
+            result = wait_for_progress => result.map(|()| request.after_index)?,
+        };
+        request.build_event_page(session, after_index)
+    };
+    request.run_handler(serve_request).await
+}
+
+pub async fn list_events(request: SessionRequest) -> ApiResult<Response> {
+    let serve_request = async |SessionLease { session, .. }| {
+        request.synchronize_session(&session).await?;
+        if let Ok(events) = timeout(request.wait_duration, session.wait_for_events(request.after_index, 1)).await {
+            events?;
+        }
+        request.build_event_page(&session, request.after_index)
+    };
+    request.run_handler(serve_request).await
+}
+
+/// Sends the commands that are not known to be admitted, directs the events here, and returns the last sequence number.
+fn submit_commands(lease: &SessionLease, first_sequence: u64, commands: Vec<Command>) -> ApiResult<u64> {
+    let last_sequence = first_sequence - 1 + commands.len() as u64;
+    if lease.was_idle && (commands.is_empty() || last_sequence <= lease.session.position().admitted_sequence) {
+        lease.session.request_position();
+    }
+    for (command, sequence) in commands.into_iter().zip(first_sequence..) {
+        // A refusal by this node's client is no reply, and earlier commands of the batch are already on their way.
+        lease.session.submit_numbered_command(sequence, command).map_err(|error| match error {
+            ClientError::Rejected { message, .. } => {
+                lease.session.request_position();
+                ApiError::new_unavailable(message)
+            }
+            error => error.into(),
+        })?;
+    }
+    Ok(last_sequence)
+}
+
+/// Always involves the shard, so that a node that is cut off reports an error and its callers move to another.
+async fn wait_for_admission(session: &Session, sequence: u64) -> ApiResult<()> {
+    if sequence <= session.position().admitted_sequence {
+        return Ok(session.synchronize().await?);
+    }
+    let result = timeout(CLUSTER_TIMEOUT, session.wait_for_admission(sequence)).await.map_err(|_| {
+        let next_sequence = session.position().admitted_sequence + 1;
+        let cause = if next_sequence < sequence {
+            format!("the session still waits for command {next_sequence}")
+        } else {
+            format!("shard {} is unavailable, or the session has too many unconfirmed events", session.id().shard())
+        };
+        ApiError::new_unavailable(format!("command {sequence} is not known to be admitted: {cause}"))
+    })?;
+    Ok(result?)
+}
