@@ -1,0 +1,41 @@
+import { type NodeOptions, NodePool } from "./nodes.js";
+import { Session, type SessionOptions } from "./session.js";
+import { refuseArgument } from "./values.js";
+
+export interface ClientOptions extends NodeOptions {
+  /** How long opening, resuming and closing a session try to reach its shard. The default is 30 s. */
+  timeoutMs?: number;
+}
+
+export interface ResumeOptions extends SessionOptions {
+  /** Calls whose replies are unconfirmed. `Session.getReply` returns them; other replies arrive as events. */
+  sequences?: readonly number[];
+}
+
+const TOKEN_PATTERN = /^kv1_\d+_[0-9a-f]{64}$/i;
+
+/** The nodes of one cluster. It connects only when a session has something to send or to wait for. */
+export class Client {
+  readonly #nodes: NodePool;
+  readonly #timeoutMs: number;
+
+  constructor(options: ClientOptions) {
+    this.#nodes = new NodePool(options);
+    this.#timeoutMs = options.timeoutMs ?? 30_000;
+  }
+
+  /** Opens a session whose root is the token's target. */
+  async openSession(token: string, options: SessionOptions = {}): Promise<Session> {
+    if (!TOKEN_PATTERN.test(token.trim())) refuseArgument("a token has the form kv1_<shard>_<64 hexadecimal digits>");
+    const request = { method: "POST", path: "/v1/sessions", secret: token.trim() };
+    const { secret } = await this.#nodes.sendWithRetries<{ secret: string }>(request, this.#timeoutMs);
+    return new Session(secret, this.#nodes, { ...options, timeoutMs: this.#timeoutMs });
+  }
+
+  /** Takes over a session from a process that has crashed or detached. `secret` is from `Session.exposeSecret`. */
+  async resumeSession(secret: string, options: ResumeOptions = {}): Promise<Session> {
+    const session = new Session(secret.trim(), this.#nodes, { ...options, timeoutMs: this.#timeoutMs });
+    await session.takeOver(options.sequences ?? []);
+    return session;
+  }
+}

@@ -1,0 +1,42 @@
+/**
+ * - `not_submitted`: nothing was sent to the session.
+ * - `rejected`: the call was refused before its method ran, so it had no effect.
+ * - `failed`: the method ran and gave no result. Turns that committed before the error keep their effects.
+ * - `unknown`: the call may have run, or may still run.
+ */
+export type Outcome = "not_submitted" | "rejected" | "failed" | "unknown";
+
+export interface ErrorBody {
+  outcome: Outcome;
+  code: string;
+  message: string;
+  sequence?: number;
+}
+
+export class KenvatError extends Error {
+  override readonly name = "KenvatError";
+  readonly outcome: Outcome;
+  /** The status of the reply, such as `Overloaded`, or a code of the HTTP API, such as `SessionEnded`. */
+  readonly code: string;
+  /** The command that made a batch invalid. */
+  readonly sequence?: number;
+
+  constructor(body: ErrorBody) {
+    super(body.message);
+    this.outcome = body.outcome;
+    this.code = body.code;
+    this.sequence = body.sequence;
+  }
+}
+
+/** Fails with the outcome `unknown` if `reply` takes longer than `timeoutMs`. It does not cancel the call. */
+export function withTimeout<T>(reply: Promise<T>, timeoutMs: number): Promise<T> {
+  return new Promise((resolve, reject) => {
+    const message = `no reply within ${timeoutMs} ms`;
+    const timer = setTimeout(
+      () => reject(new KenvatError({ outcome: "unknown", code: "Timeout", message })),
+      timeoutMs,
+    );
+    void reply.then(resolve, reject).finally(() => clearTimeout(timer));
+  });
+}

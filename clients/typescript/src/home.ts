@@ -1,0 +1,144 @@
+// Typed wrappers for an account's home and its vats. `docs/built-in-objects.md` describes the methods.
+
+import type { Reference, RemoteObject } from "./reference.js";
+import { type Amount, type ItemRange, type Ledger, Mint, Purse, type Supply, SystemObject } from "./rights.js";
+import type { Value } from "./values.js";
+
+type Target = Reference | RemoteObject;
+
+export type SpawnOptions = {
+  /** A module, or the hash that `upload` returned. */
+  code: Uint8Array | string;
+  arguments?: Value[];
+  upgradable?: boolean;
+  shard?: number;
+};
+
+export type LedgerOptions<S extends Supply> = { name: string; supply: S; policy?: Target; policy_timeout_us?: number };
+
+export interface VatDescription {
+  vat: bigint;
+  role: "kernel" | "account" | "session" | "contract" | "ledger" | "escrow";
+  code_hash?: string | null;
+  upgradable: boolean;
+  interface?: string | null;
+  methods?: string[] | null;
+  expiry_us?: bigint | null;
+}
+
+/** Draws a token's secret. `register` gets only its hash, and returns the shard that stores it. */
+export async function createToken(
+  register: (tokenHash: string) => Promise<{ shard: number | bigint }>,
+): Promise<string> {
+  const formatHex = (bytes: Uint8Array) => Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
+  const secret = crypto.getRandomValues(new Uint8Array(32));
+  const { shard } = await register(formatHex(new Uint8Array(await crypto.subtle.digest("SHA-256", secret))));
+  return `kv1_${shard}_${formatHex(secret)}`;
+}
+
+/** The target of an account's token. */
+export class Home extends SystemObject {
+  getAccount(): Promise<{ account: bigint; name: string; shard: bigint; shard_count: bigint }> {
+    return this.call("get_account");
+  }
+
+  getUsage(): Promise<{ usage: Record<string, bigint>; quotas: Record<string, bigint> }> {
+    return this.call("get_usage");
+  }
+
+  setReference(name: string, target: Target): Promise<null> {
+    return this.call("set_reference", name, target);
+  }
+
+  getReference(name: string): Promise<Reference> {
+    return this.call("get_reference", name);
+  }
+
+  removeReference(name: string): Promise<null> {
+    return this.call("remove_reference", name);
+  }
+
+  listReferences(): AsyncGenerator<{ name: string; vat: bigint }, void> {
+    return this.listPages("list_references");
+  }
+
+  /** Returns the module's hash. */
+  upload(module: Uint8Array): Promise<string> {
+    return this.call("upload", module);
+  }
+
+  removeUpload(codeHash: string): Promise<null> {
+    return this.call("remove_upload", codeHash);
+  }
+
+  listUploads(): AsyncGenerator<{ code_hash: string; size_bytes: bigint }, void> {
+    return this.listPages("list_uploads");
+  }
+
+  async spawn(options: SpawnOptions): Promise<{ root: Reference; control: VatControl }> {
+    const { root, control } = await this.call<{ root: Reference; control: Reference }>("spawn", options);
+    return { root, control: new VatControl(control) };
+  }
+
+  createLedger(options: LedgerOptions<{ units: bigint }>): Promise<Mint<bigint>>;
+  createLedger(options: LedgerOptions<{ items: ItemRange }>): Promise<Mint<bigint[]>>;
+  async createLedger(options: LedgerOptions<Supply>): Promise<Mint<Amount>> {
+    return new Mint((await this.call<{ root: Reference }>("create_ledger", options)).root);
+  }
+
+  async *recoverPurses<A extends Amount>(ledger: Ledger<A>): AsyncGenerator<Purse<A>, void> {
+    for await (const reference of this.listPages<Reference>("recover_purses", ledger)) yield new Purse(reference);
+  }
+
+  describe(target: Target): Promise<VatDescription> {
+    return this.call("describe", target);
+  }
+
+  /** Returns a new token for `target`. Its secret never leaves this process. */
+  exportToken(target: Target, label?: string): Promise<string> {
+    return createToken((tokenHash) => this.call("export_token", target, tokenHash, label));
+  }
+
+  revokeToken(tokenHash: string): Promise<null> {
+    return this.call("revoke_token", tokenHash);
+  }
+
+  listTokens(): AsyncGenerator<{ token_hash: string; label: string; vat: bigint }, void> {
+    return this.listPages("list_tokens");
+  }
+
+  /** Returns the path, `<account name>/<name>`. */
+  publish(name: string, target: Target): Promise<string> {
+    return this.call("publish", name, target);
+  }
+
+  unpublish(name: string): Promise<null> {
+    return this.call("unpublish", name);
+  }
+
+  lookup(path: string): Promise<Reference> {
+    return this.call("lookup", path);
+  }
+
+  listDirectory(): AsyncGenerator<{ path: string; vat: bigint }, void> {
+    return this.listPages("list_directory");
+  }
+}
+
+export class VatControl extends SystemObject {
+  describe(): Promise<VatDescription> {
+    return this.call("describe");
+  }
+
+  getLogs(afterIndex?: bigint): Promise<{ index: bigint; time_us: bigint; level: bigint; text: string }[]> {
+    return this.call("get_logs", afterIndex);
+  }
+
+  upgrade(options: Pick<SpawnOptions, "code" | "arguments">): Promise<null> {
+    return this.call("upgrade", options);
+  }
+
+  delete(): Promise<null> {
+    return this.call("delete");
+  }
+}

@@ -1,0 +1,134 @@
+// Sends requests to one node at a time, and moves to the next when it fails.
+
+import { type ErrorBody, KenvatError } from "./errors.js";
+
+export interface HttpRequest {
+  method: string;
+  headers: Record<string, string>;
+  body?: string;
+  signal: AbortSignal;
+}
+
+/** Performs one HTTP request, without retries. */
+export type Transport = (url: string, request: HttpRequest) => Promise<{ status: number; text: string }>;
+
+export const fetchTransport: Transport = async (url, request) => {
+  const response = await fetch(url, request);
+  return { status: response.status, text: await response.text() };
+};
+
+export interface NodeOptions {
+  /** The base URLs of some nodes, or of a load balancer. */
+  urls: readonly string[];
+  transport?: Transport;
+  /** Reports each failed attempt. Calls are retried without limit, so use it to log a lasting failure. */
+  onRetry?: (error: KenvatError) => void;
+}
+
+export interface ApiRequest {
+  method: string;
+  path: string;
+  secret: string;
+  body?: string;
+  /** How long the node may hold the request. */
+  waitMs?: number;
+}
+
+const LOOPBACK_HOST_PATTERN = /^(localhost|127(\.\d+){3}|\[::1\])$/;
+/** How much later than `waitMs` an answer may arrive. It doubles whenever every node has timed out. */
+const RESPONSE_TIMEOUT_MS = 3000;
+const MAX_RESPONSE_TIMEOUT_MS = 96_000;
+const MIN_RETRY_DELAY_MS = 20;
+const MAX_RETRY_DELAY_MS = 1000;
+
+export class NodePool {
+  readonly #options: NodeOptions;
+  readonly #urls: string[];
+  /** Selects the node. Requests that fail together advance it once. */
+  #rotationCount: number;
+  #failureCount = 0;
+  #timeoutCount = 0;
+
+  constructor(options: NodeOptions) {
+    if (options.urls.length === 0) throw new TypeError("urls is empty");
+    this.#options = options;
+    this.#urls = options.urls.map(normalizeUrl);
+    this.#rotationCount = Math.floor(Math.random() * this.#urls.length);
+  }
+
+  /** Makes one attempt. After an error with the code `Unavailable`, the request should be sent again at once. */
+  async sendRequest<Body>(request: ApiRequest, controller = new AbortController()): Promise<Body> {
+    const rotationCount = this.#rotationCount;
+    const url = this.#urls[rotationCount % this.#urls.length]!;
+    const graceMs = Math.min(RESPONSE_TIMEOUT_MS * 2 ** this.#countRounds(this.#timeoutCount), MAX_RESPONSE_TIMEOUT_MS);
+    const timeoutMs = (request.waitMs ?? 0) + graceMs;
+    let hasTimedOut = false;
+    const timer = setTimeout(() => {
+      hasTimedOut = true;
+      controller.abort();
+    }, timeoutMs);
+    try {
+      const body = await this.#exchange(url, request, controller.signal).finally(() => clearTimeout(timer));
+      this.#failureCount = this.#timeoutCount = 0;
+      return body as Body;
+    } catch (error) {
+      if (error instanceof KenvatError || (controller.signal.aborted && !hasTimedOut)) throw error;
+      if (rotationCount === this.#rotationCount) {
+        this.#rotationCount++;
+        this.#failureCount++;
+        this.#timeoutCount += Number(hasTimedOut);
+      }
+      throw await this.#delayRetry(`${url}: ${hasTimedOut ? `no answer within ${timeoutMs} ms` : String(error)}`);
+    }
+  }
+
+  /** Starts no further attempt after `timeoutMs`. */
+  async sendWithRetries<Body>(request: ApiRequest, timeoutMs: number): Promise<Body> {
+    const deadlineMs = performance.now() + timeoutMs;
+    for (;;) {
+      try {
+        return await this.sendRequest(request);
+      } catch (error) {
+        if ((error as KenvatError).code !== "Unavailable" || performance.now() >= deadlineMs) throw error;
+      }
+    }
+  }
+
+  /** Throws a `KenvatError` only for a final answer of the API. A proxy's error page is not one. */
+  async #exchange(url: string, { method, path, secret, body }: ApiRequest, signal: AbortSignal): Promise<unknown> {
+    const headers = { authorization: `Bearer ${secret}`, "content-type": "application/json" };
+    const { status, text } = await (this.#options.transport ?? fetchTransport)(url + path, {
+      method,
+      headers,
+      body,
+      signal,
+    });
+    if (status < 300) return status === 204 ? undefined : JSON.parse(text);
+    const error = text.startsWith("{") ? (JSON.parse(text) as { error?: ErrorBody }).error : undefined;
+    throw error?.outcome && status < 500
+      ? new KenvatError(error)
+      : new Error(error?.message ?? `HTTP status ${status}`);
+  }
+
+  /** Waits only once every node has failed. */
+  async #delayRetry(message: string): Promise<KenvatError> {
+    const error = new KenvatError({ outcome: "unknown", code: "Unavailable", message });
+    this.#options.onRetry?.(error);
+    const delayMs = Math.min(MIN_RETRY_DELAY_MS * (2 ** this.#countRounds(this.#failureCount) - 1), MAX_RETRY_DELAY_MS);
+    await new Promise((resolve) => setTimeout(resolve, delayMs * (0.5 + Math.random() / 2)));
+    return error;
+  }
+
+  #countRounds(attemptCount: number): number {
+    return Math.floor(attemptCount / this.#urls.length);
+  }
+}
+
+/** Refuses plain text beyond loopback here, before a token has crossed the network. */
+function normalizeUrl(text: string): string {
+  const url = URL.canParse(text) ? new URL(text) : undefined;
+  if (url?.protocol !== "https:" && !(url?.protocol === "http:" && LOOPBACK_HOST_PATTERN.test(url.hostname))) {
+    throw new TypeError(`URL ${JSON.stringify(text)} must start with https://, or with http:// for a loopback host`);
+  }
+  return url.origin + url.pathname.replace(/\/$/, "");
+}

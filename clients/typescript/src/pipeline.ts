@@ -1,0 +1,203 @@
+// Numbers a session's commands, sends them in batches until they are admitted, and polls for its events.
+
+import { KenvatError, type ErrorBody } from "./errors.js";
+import type { NodePool } from "./nodes.js";
+
+/** No command is sent further than this beyond the last admitted one. Resuming a session relies on this bound. */
+export const WINDOW_COMMAND_COUNT = 1024;
+/** Commands share a batch up to this length in UTF-16 units, which keeps the body within the node's limit. */
+export const MAX_BATCH_LENGTH = 1 << 20;
+const WINDOW_LENGTH = 8 << 20;
+/** A short wait finds a silent node soon while commands are unconfirmed. */
+const SUBMIT_WAIT_MS = 1000;
+const POLL_WAIT_MS = 10_000;
+/** While this many requests are younger than `BATCH_DELAY_MS`, new commands wait and share the next one. */
+const MAX_RECENT_REQUEST_COUNT = 2;
+const BATCH_DELAY_MS = 10;
+const MAX_REQUEST_COUNT = 32;
+
+export interface EventBody {
+  index: number;
+  sequence?: number;
+  result?: unknown;
+  object?: unknown;
+  method?: string;
+  arguments?: unknown;
+  error?: ErrorBody;
+}
+
+export interface PipelineOwner {
+  readonly id: string;
+  exposeSecret(): string;
+  expectsEvents(): boolean;
+  /** Returns the first event that the cluster must keep. */
+  getFirstRetainedIndex(): number;
+  handleEvent(event: EventBody): void;
+  handleInvalidCommand(sequence: number, error: KenvatError): void;
+  handleEnd(error: KenvatError): void;
+}
+
+interface ActiveRequest {
+  controller: AbortController;
+  waitMs: number;
+  isRecent: boolean;
+}
+
+export class Pipeline {
+  readonly #owner: PipelineOwner;
+  readonly #nodes: NodePool;
+  /** The JSON of each command after `#admittedSequence`. */
+  readonly #commands = new Map<number, string>();
+  readonly #requests = new Set<ActiveRequest>();
+  #admittedSequence: number;
+  /** Falls back to `#admittedSequence` after a failure. */
+  #sentSequence: number;
+  #highestSentSequence: number;
+  /** The length of the commands from `#admittedSequence` to `#sentSequence`. */
+  #sentLength = 0;
+  #receivedIndex = 0;
+  #isScheduled = false;
+  #isStopped = false;
+
+  constructor(owner: PipelineOwner, nodes: NodePool, admittedSequence: number) {
+    this.#owner = owner;
+    this.#nodes = nodes;
+    this.#admittedSequence = this.#sentSequence = this.#highestSentSequence = admittedSequence;
+  }
+
+  get nextSequence(): number {
+    return this.#admittedSequence + this.#commands.size + 1;
+  }
+
+  get confirmableIndex(): number {
+    return Math.min(this.#receivedIndex, this.#owner.getFirstRetainedIndex() - 1);
+  }
+
+  enqueueCommand(json: string): void {
+    this.#commands.set(this.nextSequence, json);
+    this.scheduleRequests();
+  }
+
+  /** Sends after the running code and the continuations that it has unblocked, so that their calls share a batch. */
+  scheduleRequests(): void {
+    if (this.#isScheduled) return;
+    this.#isScheduled = true;
+    scheduleTask(() => {
+      this.#isScheduled = false;
+      while (this.#needsRequest()) void this.#runRequest();
+    });
+  }
+
+  stop(): void {
+    this.#isStopped = true;
+    this.#abortRequests();
+  }
+
+  #isWindowFull(): boolean {
+    return this.#sentSequence - this.#admittedSequence >= WINDOW_COMMAND_COUNT || this.#sentLength >= WINDOW_LENGTH;
+  }
+
+  #needsRequest(): boolean {
+    const requests = [...this.#requests];
+    if (this.#isStopped || requests.length >= MAX_REQUEST_COUNT) return false;
+    if (requests.length === 0) return this.#commands.size > 0 || this.#owner.expectsEvents();
+    if (this.#isWindowFull()) return requests.every((request) => request.waitMs > 0);
+    const recentCount = requests.filter((request) => request.isRecent).length;
+    return this.#commands.has(this.#sentSequence + 1) && recentCount < MAX_RECENT_REQUEST_COUNT;
+  }
+
+  #takeBatch(): string {
+    const firstSequence = this.#sentSequence + 1;
+    let commands = "";
+    while (!this.#isWindowFull()) {
+      const command = this.#commands.get(this.#sentSequence + 1);
+      if (command === undefined || (commands && commands.length + command.length > MAX_BATCH_LENGTH)) break;
+      commands += commands ? `,${command}` : command;
+      this.#sentLength += command.length;
+      this.#highestSentSequence = Math.max(this.#highestSentSequence, ++this.#sentSequence);
+    }
+    return `{"first_sequence":${firstSequence},"commands":[${commands}]}`;
+  }
+
+  /** With a wait of zero, the node answers as soon as the commands are admitted. */
+  #chooseWaitMs(): number {
+    if (this.#isWindowFull() || !this.#owner.expectsEvents()) return 0;
+    return this.#commands.size > 0 ? SUBMIT_WAIT_MS : POLL_WAIT_MS;
+  }
+
+  async #runRequest(): Promise<void> {
+    const body = this.#takeBatch();
+    const waitMs = this.#chooseWaitMs();
+    const path = `/v1/sessions/${this.#owner.id}/calls?after=${this.#receivedIndex}&confirm=${this.confirmableIndex}&wait_ms=${waitMs}`;
+    const request = { controller: new AbortController(), waitMs, isRecent: true };
+    const timer = setTimeout(() => {
+      request.isRecent = false;
+      this.scheduleRequests();
+    }, BATCH_DELAY_MS);
+    this.#requests.add(request);
+    try {
+      const secret = this.#owner.exposeSecret();
+      const page = await this.#nodes.sendRequest<EventPage>(
+        { method: "POST", path, secret, body, waitMs },
+        request.controller,
+      );
+      if (this.#requests.delete(request)) this.#handlePage(page);
+    } catch (error) {
+      if (this.#requests.delete(request)) this.#handleFailure(error as KenvatError);
+    }
+    clearTimeout(timer);
+    this.scheduleRequests();
+  }
+
+  #handlePage({ events, admitted_sequence: admittedSequence }: EventPage): void {
+    if (admittedSequence > this.#highestSentSequence) {
+      const message = `another client has submitted command ${admittedSequence} in this session`;
+      return this.#owner.handleEnd(new KenvatError({ outcome: "unknown", code: "SessionTakenOver", message }));
+    }
+    while (this.#admittedSequence < admittedSequence) {
+      const sequence = ++this.#admittedSequence;
+      if (sequence <= this.#sentSequence) this.#sentLength -= this.#commands.get(sequence)!.length;
+      this.#commands.delete(sequence);
+    }
+    this.#sentSequence = Math.max(this.#sentSequence, this.#admittedSequence);
+    for (const event of events) {
+      if (event.index <= this.#receivedIndex) continue;
+      this.#receivedIndex = event.index;
+      this.#owner.handleEvent(event);
+    }
+  }
+
+  #handleFailure(error: KenvatError): void {
+    if (error.sequence !== undefined && this.#commands.has(error.sequence)) {
+      // No node accepts this command, so an empty one takes its number and lets the later ones run.
+      this.#commands.set(error.sequence, '{"drop":[]}');
+      this.#owner.handleInvalidCommand(error.sequence, error);
+    } else if (error.code !== "Unavailable") {
+      return this.#owner.handleEnd(error);
+    }
+    this.#abortRequests();
+    this.#sentSequence = this.#admittedSequence;
+    this.#sentLength = 0;
+  }
+
+  #abortRequests(): void {
+    for (const request of this.#requests) request.controller.abort();
+    this.#requests.clear();
+  }
+}
+
+interface EventPage {
+  events: EventBody[];
+  admitted_sequence: number;
+}
+
+/** Browsers have no `setImmediate`, and they delay timers by up to a second in a background tab. */
+function scheduleTask(task: () => void): void {
+  if (typeof setImmediate === "function") return void setImmediate(task);
+  const { port1, port2 } = new MessageChannel();
+  port1.onmessage = () => {
+    port1.close();
+    task();
+  };
+  port2.postMessage(null);
+}

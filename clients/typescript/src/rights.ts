@@ -1,0 +1,222 @@
+// Typed wrappers for ledgers, purses and offers. `docs/rights.md` describes the methods.
+
+import { type Reference, RemoteObject } from "./reference.js";
+import type { OwnObject, Value } from "./values.js";
+
+/** Units of a fungible right, or item ids. */
+export type Amount = bigint | bigint[];
+export type ItemRange = { first: bigint; last: bigint };
+export type Supply = { units: bigint } | { items: ItemRange };
+
+/** An offer needs `timeout_us`, `deadline_us` (Unix time) or both. */
+export type Terms<Give extends Amount = bigint, Want extends Amount = bigint> = {
+  give: Give;
+  want: Want;
+  /** A value without references, for the agent. */
+  data?: Value;
+  is_cancellable?: boolean;
+} & ({ timeout_us: number | bigint; deadline_us?: number | bigint } | { deadline_us: number | bigint });
+
+export type Receipt<Give extends Amount = bigint, Want extends Amount = bigint> =
+  | {
+      outcome: "paid";
+      amount: Want;
+      change?: Give;
+      reason?: string;
+      /** Holds the payout if the destination was unusable. */ purse?: Reference;
+    }
+  | { outcome: "refunded"; amount: Give; reason: string };
+
+export interface OfferInfo {
+  state: "awaiting_policy" | "open" | "awaiting_payout";
+  /** The vat that acts next. */
+  waiting_for: bigint;
+  give_ledger: bigint;
+  purse: bigint;
+  offer_key: bigint;
+  give: Amount;
+  id?: bigint;
+  want_ledger?: bigint;
+  want?: Amount;
+  deadline_us?: bigint;
+}
+
+export interface AuditReport {
+  is_balanced: boolean;
+  supply_total: bigint;
+  purse_total: bigint;
+  hold_total: bigint;
+  purse_count: bigint;
+  hold_count: bigint;
+}
+
+/** The argument of a listener's `handle_deposit`. */
+export interface Deposit<A extends Amount = bigint> {
+  source: bigint;
+  destination: bigint;
+  amount: A;
+  memo?: string;
+}
+
+/** Makes every integer in `value` a `bigint`, so that the type of an amount or id does not depend on its size. */
+export function widenIntegers<Result>(value: Value): Result {
+  if (Number.isSafeInteger(value)) return BigInt(value as number) as Result;
+  if (Array.isArray(value)) return value.map(widenIntegers) as Result;
+  if (!value || Object.getPrototypeOf(value) !== Object.prototype) return value as Result;
+  const fields = Object.entries(value as Record<string, Value>);
+  return Object.fromEntries(fields.map(([key, field]) => [key, widenIntegers(field)])) as Result;
+}
+
+/** A built-in object or a system contract. All integers in its results are `bigint`. */
+export class SystemObject extends RemoteObject {
+  protected async call<Result>(method: string, ...callArguments: Value[]): Promise<Result> {
+    return widenIntegers(await this.reference.call(method, ...callArguments));
+  }
+
+  /** Reads all pages of a list. Ledgers call a page's content `entries`, and built-in objects `items`. */
+  protected async *listPages<Item>(method: string, ...callArguments: Value[]): AsyncGenerator<Item, void> {
+    let cursor: Value;
+    do {
+      const page = await this.call<{ entries?: Item[]; items?: Item[]; next: Value }>(method, ...callArguments, cursor);
+      yield* page.entries ?? page.items ?? [];
+      cursor = page.next ?? undefined;
+    } while (cursor !== undefined);
+  }
+}
+
+/** The issuer's facet of a ledger. */
+export class Mint<A extends Amount = bigint> extends SystemObject {
+  async getLedger(): Promise<Ledger<A>> {
+    return new Ledger(await this.call("get_ledger"));
+  }
+
+  async getTreasury(): Promise<Purse<A>> {
+    return new Purse(await this.call("get_treasury"));
+  }
+
+  issue(destination: Purse<A>, amount: A, metadata?: string): Promise<null> {
+    return this.call("issue", destination, amount, metadata);
+  }
+
+  redeem(source: Purse<A>, amount: A): Promise<null> {
+    return this.call("redeem", source, amount);
+  }
+}
+
+/** The public facet of a ledger. */
+export class Ledger<A extends Amount = bigint> extends SystemObject {
+  getInfo(): Promise<{ name: string; supply: Supply; policy?: bigint }> {
+    return this.call("get_info");
+  }
+
+  async createPurse(): Promise<Purse<A>> {
+    return new Purse(await this.call("create_purse"));
+  }
+
+  getItemMetadata(item: bigint): Promise<string | null> {
+    return this.call("get_item_metadata", item);
+  }
+
+  /** Sums the actual purses and holds, in as many calls as that takes. */
+  async audit(): Promise<AuditReport> {
+    let progress: { run?: bigint; report?: AuditReport } = {};
+    while (!progress.report) progress = await this.call("audit", progress.run);
+    return progress.report;
+  }
+}
+
+/** Any facet of a purse. Every error reply means that nothing changed. */
+export class Purse<A extends Amount = bigint> extends SystemObject {
+  getId(): Promise<bigint> {
+    return this.call("get_id");
+  }
+
+  async getLedger(): Promise<Ledger<A>> {
+    return new Ledger(await this.call("get_ledger"));
+  }
+
+  getBalance(): Promise<A> {
+    return this.call("get_balance");
+  }
+
+  listItems(): AsyncGenerator<ItemRange, void> {
+    return this.listPages("list_items");
+  }
+
+  listHolds(): AsyncGenerator<{ offer_key: bigint; amount: A; escrow?: bigint }, void> {
+    return this.listPages("list_holds");
+  }
+
+  transfer(destination: Purse<A>, amount: A, memo?: string): Promise<null> {
+    return this.call("transfer", destination, amount, memo);
+  }
+
+  deposit(source: Purse<A>, amount: A, memo?: string): Promise<null> {
+    return this.call("deposit", source, amount, memo);
+  }
+
+  async withdraw(amount: A): Promise<Purse<A>> {
+    return new Purse(await this.call("withdraw", amount));
+  }
+
+  /** Offers `terms.give` to `agent`. `key` must differ from that of every other open offer of this purse. */
+  makeOffer<Want extends Amount>(
+    agent: Reference | RemoteObject,
+    destination: Purse<Want>,
+    terms: Terms<A, NoInfer<Want>>,
+    key = crypto.getRandomValues(new BigUint64Array(1))[0]!,
+  ): Offer<A, Want> {
+    return {
+      key,
+      sequence: this.reference.session.nextSequence,
+      receipt: this.call("make_offer", key, agent, destination, terms),
+      cancel: () => this.cancelOffer(key),
+      inspect: () => this.inspectOffer(key),
+    };
+  }
+
+  /** Succeeds also if the offer has ended. The receipt tells the outcome. */
+  cancelOffer(key: bigint): Promise<null> {
+    return this.call("cancel_offer", key);
+  }
+
+  /** Returns null if the offer has ended. */
+  inspectOffer(key: bigint): Promise<OfferInfo | null> {
+    return this.call("inspect_offer", key);
+  }
+
+  async getDepositFacet(): Promise<Purse<A>> {
+    return new Purse(await this.call("get_deposit_facet"));
+  }
+
+  async getReadOnlyFacet(): Promise<Purse<A>> {
+    return new Purse(await this.call("get_read_only_facet"));
+  }
+
+  async createSpendingFacet(limit: bigint): Promise<Purse<A>> {
+    return new Purse(await this.call("create_spending_facet", limit));
+  }
+
+  getSpendingLimit(): Promise<bigint> {
+    return this.call("get_spending_limit");
+  }
+
+  /** `listener` gets `handle_deposit` for each transfer or issue into this purse. */
+  setListener(listener: Reference | OwnObject | null): Promise<null> {
+    return this.call("set_listener", listener);
+  }
+
+  close(): Promise<null> {
+    return this.call("close");
+  }
+}
+
+export interface Offer<Give extends Amount = bigint, Want extends Amount = bigint> {
+  readonly key: bigint;
+  /** The number of the `make_offer` call, by which a resumed session finds the receipt. */
+  readonly sequence: number;
+  /** Resolves when the offer ends, after its purses were credited. */
+  readonly receipt: Promise<Receipt<Give, Want>>;
+  cancel(): Promise<null>;
+  inspect(): Promise<OfferInfo | null>;
+}
