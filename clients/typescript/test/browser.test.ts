@@ -13,6 +13,7 @@ import { type Page, chromium } from "playwright-core";
 
 import { BINARY, TEST_OPTIONS, createMarket, readModule, startCluster, stopProcess } from "./cluster.js";
 
+const BROWSER_TEST_OPTIONS = { ...TEST_OPTIONS, skip: Boolean(process.env.KENVAT_SKIP_BROWSER_TESTS) };
 const MARKUP = '<img src=x onerror="document.title=1"><b>gold</b>';
 
 async function openPage(context: TestContext): Promise<Page> {
@@ -30,7 +31,7 @@ async function saveScreenshot(page: Page, name: string): Promise<void> {
   if (directory) await page.screenshot({ path: path.join(directory, `${name}.png`), fullPage: true });
 }
 
-test("the client runs in a page of another origin", TEST_OPTIONS, async (context) => {
+test("the client runs in a page of another origin", BROWSER_TEST_OPTIONS, async (context) => {
   const cluster = await startCluster(context);
   const server = createServer((request, response) => {
     readFile(new URL(`../src/${path.basename(request.url!)}`, import.meta.url)).then(
@@ -63,74 +64,78 @@ test("the client runs in a page of another origin", TEST_OPTIONS, async (context
   assert.deepEqual(storedBytes, input.code);
 });
 
-test("the console shows a cluster under load, its audit, an offer and a failure", TEST_OPTIONS, async (context) => {
-  const cluster = await startCluster(context);
-  const { gold, agent, alice } = await createMarket(await cluster.openHome(), MARKUP);
-  const offer = alice.gold.makeOffer(agent, alice.tickets, {
-    give: 2n ** 53n + 1n,
-    want: [3n],
-    data: 1,
-    timeout_us: 600e6,
-  });
-  const loadArguments = "bench swap --scale 0.001 --rate 300 --duration-s 170 --threads 1 --profile".split(" ");
-  const load = spawn(BINARY, [...loadArguments, cluster.admin_profile], { env: {}, stdio: "ignore" });
-  context.after(() => stopProcess(load, "SIGKILL"));
-  const page = await openPage(context);
-  const [pageErrors, requestUrls]: [Error[], string[]] = [[], []];
-  page.on("pageerror", (error) => pageErrors.push(error)).on("request", (request) => requestUrls.push(request.url()));
-  const waitForText = (selector: string, text: string | RegExp) =>
-    page.locator(selector).getByText(text).first().waitFor();
-  const signIn = async (token: string) => {
-    await page.getByLabel("Administrator token").fill(token);
-    await page.getByRole("button", { name: "Sign in" }).click();
-  };
+test(
+  "the console shows a cluster under load, its audit, an offer and a failure",
+  BROWSER_TEST_OPTIONS,
+  async (context) => {
+    const cluster = await startCluster(context);
+    const { gold, agent, alice } = await createMarket(await cluster.openHome(), MARKUP);
+    const offer = alice.gold.makeOffer(agent, alice.tickets, {
+      give: 2n ** 53n + 1n,
+      want: [3n],
+      data: 1,
+      timeout_us: 600e6,
+    });
+    const loadArguments = "bench swap --scale 0.001 --rate 300 --duration-s 170 --threads 1 --profile".split(" ");
+    const load = spawn(BINARY, [...loadArguments, cluster.admin_profile], { env: {}, stdio: "ignore" });
+    context.after(() => stopProcess(load, "SIGKILL"));
+    const page = await openPage(context);
+    const [pageErrors, requestUrls]: [Error[], string[]] = [[], []];
+    page.on("pageerror", (error) => pageErrors.push(error)).on("request", (request) => requestUrls.push(request.url()));
+    const waitForText = (selector: string, text: string | RegExp) =>
+      page.locator(selector).getByText(text).first().waitFor();
+    const signIn = async (token: string) => {
+      await page.getByLabel("Administrator token").fill(token);
+      await page.getByRole("button", { name: "Sign in" }).click();
+    };
 
-  await page.goto(cluster.nodes[0]!.url);
-  await signIn(cluster.token);
-  await waitForText("#sign-in", "needs the administrator token");
-  await saveScreenshot(page, "sign-in");
-  await signIn(` ${cluster.adminToken} `);
-  await waitForText("#totals", "3 of 3");
-  await waitForText("#hottest-vats", "ledger");
-  await waitForText("#throughput", /^Turns: [\d.]+K$/);
-  await page.waitForFunction(
-    () => document.querySelector("#latency path")!.getAttribute("d")!.split(/[LM]/).length > 10,
-  );
-  await saveScreenshot(page, "cluster");
+    await page.goto(cluster.nodes[0]!.url);
+    await signIn(cluster.token);
+    await waitForText("#sign-in", "needs the administrator token");
+    await saveScreenshot(page, "sign-in");
+    await signIn(` ${cluster.adminToken} `);
+    await waitForText("#totals", "3 of 3");
+    await waitForText("#hottest-vats", "ledger");
+    await waitForText("#throughput", /^Turns: [\d.]+K$/);
+    await page.waitForFunction(
+      () => document.querySelector("#latency path")!.getAttribute("d")!.split(/[LM]/).length > 10,
+    );
+    await saveScreenshot(page, "cluster");
 
-  await page.getByRole("link", { name: "Audit" }).click();
-  await waitForText("main", /: (\d+) of \1 are balanced/);
-  assert.match(await page.locator("#audits tr", { hasText: MARKUP }).innerText(), /18,446,744,073,709,551,615/);
-  assert.equal(await page.locator("img, b").count(), 0);
-  await saveScreenshot(page, "audit");
+    await page.getByRole("link", { name: "Audit" }).click();
+    await waitForText("main", /: (\d+) of \1 are balanced/);
+    assert.match(await page.locator("#audits tr", { hasText: MARKUP }).innerText(), /18,446,744,073,709,551,615/);
+    assert.equal(await page.locator("img, b").count(), 0);
+    await saveScreenshot(page, "audit");
 
-  await page.getByRole("link", { name: "Offers" }).click();
-  await page
-    .locator("#open-offers tr", { hasText: String(offer.key) })
-    .getByRole("button")
-    .click();
-  await waitForText("#offer", `Waits for its agent, vat ${agent.vat}`);
-  await waitForText("#offer", `9,007,199,254,740,993 of ledger ${gold.reference.vat}`);
-  await saveScreenshot(page, "offers");
-  await Promise.all([offer.cancel(), offer.receipt]);
-  await page.getByRole("button", { name: "Find offer" }).click();
-  await waitForText("#offer", "it has ended");
+    await page.getByRole("link", { name: "Offers" }).click();
+    await page
+      .locator("#open-offers tr", { hasText: String(offer.key) })
+      .getByRole("button")
+      .click();
+    await waitForText("#offer", `Waits for its agent, vat ${agent.vat}`);
+    await waitForText("#offer", `9,007,199,254,740,993 of ledger ${gold.reference.vat}`);
+    await saveScreenshot(page, "offers");
+    await Promise.all([offer.cancel(), offer.receipt]);
+    await page.getByRole("button", { name: "Find offer" }).click();
+    await waitForText("#offer", "it has ended");
 
-  await page.getByRole("link", { name: "Cluster" }).click();
-  await page.emulateMedia({ colorScheme: "dark" });
-  process.kill(cluster.nodes[2]!.process_id, "SIGSTOP");
-  await waitForText("#problems", `Node ${cluster.nodes[2]!.node} is unreachable`);
-  await saveScreenshot(page, "failure");
-  await page.setViewportSize({ width: 400, height: 800 });
-  await page.waitForFunction(() => document.documentElement.scrollWidth <= innerWidth);
-  await saveScreenshot(page, "narrow");
-  process.kill(cluster.nodes[2]!.process_id, "SIGCONT");
+    await page.getByRole("link", { name: "Cluster" }).click();
+    await page.emulateMedia({ colorScheme: "dark" });
+    process.kill(cluster.nodes[2]!.process_id, "SIGSTOP");
+    await waitForText("#problems", `Node ${cluster.nodes[2]!.node} is unreachable`);
+    await saveScreenshot(page, "failure");
+    await page.setViewportSize({ width: 400, height: 800 });
+    await page.waitForFunction(() => document.documentElement.scrollWidth <= innerWidth);
+    await saveScreenshot(page, "narrow");
+    process.kill(cluster.nodes[2]!.process_id, "SIGCONT");
 
-  await page.getByRole("button", { name: "Sign out" }).click();
-  await page.getByLabel("Administrator token").waitFor();
-  assert.deepEqual(pageErrors, []);
-  assert.deepEqual(
-    requestUrls.filter((url) => !url.startsWith(cluster.nodes[0]!.url) || url.includes("kv1_")),
-    [],
-  );
-});
+    await page.getByRole("button", { name: "Sign out" }).click();
+    await page.getByLabel("Administrator token").waitFor();
+    assert.deepEqual(pageErrors, []);
+    assert.deepEqual(
+      requestUrls.filter((url) => !url.startsWith(cluster.nodes[0]!.url) || url.includes("kv1_")),
+      [],
+    );
+  },
+);

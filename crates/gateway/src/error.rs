@@ -73,7 +73,9 @@ impl ApiError {
     /// Converts the error of an attempt to open a session.
     pub fn from_open_error(error: ClientError) -> Self {
         match error {
-            ClientError::Rejected { status: Status::Forbidden, message } => Self::new_unauthorized(message),
+            ClientError::Rejected { status: Status::Forbidden | Status::InvalidReference, message } => {
+                Self::new_unauthorized(message)
+            }
             error => error.into(),
         }
     }

@@ -16,6 +16,9 @@ use super::link::{Link, LinkHealth, LinkState};
 
 const BUSY_TICK_INTERVAL: Duration = Duration::from_millis(25);
 const IDLE_TICK_INTERVAL: Duration = Duration::from_millis(125);
+/// A client that serves untrusted users sees tokens for shards that do not exist. At this count it forgets the routes
+/// that have no leader; the next probe restores those that are needed.
+const MAX_ROUTE_COUNT: usize = 1 << 15;
 const MAX_SPARE_GATEWAY_COUNT: usize = 3;
 const SPARE_GATEWAY_INTERVAL: Duration = Duration::from_secs(1);
 const NODE_LIST_RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -133,6 +136,9 @@ impl Router {
         let link_index = match self.routes.get(&shard) {
             Some(route) => route.link_index,
             None => {
+                if self.routes.len() >= MAX_ROUTE_COUNT {
+                    self.routes.retain(|_, route| route.leader.is_some());
+                }
                 let link_index = self.choose_link(shard, &Route::default());
                 self.routes.insert(shard, Route { link_index, ..Route::default() });
                 link_index
