@@ -34,6 +34,8 @@ pub struct Configuration {
     pub market_count: usize,
     /// The number of faults that can be active at once.
     pub concurrent_fault_count: usize,
+    pub max_fault_interval_us: u64,
+    pub max_fault_duration_us: u64,
     /// Whether faults start with the first node instead of after the workload's set-up.
     pub has_early_faults: bool,
     pub load_duration: Duration,
@@ -76,6 +78,8 @@ impl Configuration {
             max_disk_delay_us: random.choose_value(&[300, 2000, 10_000]),
             market_count: node_count.div_ceil(8),
             concurrent_fault_count: random.random_range(1..=3) + node_count / 100,
+            max_fault_interval_us: random.choose_value(&[200_000, 2_000_000]),
+            max_fault_duration_us: random.choose_value(&[1_500_000, 8_000_000]),
             has_early_faults: is_small && random.random_ratio(1, 8),
             load_duration: Duration::from_secs(if is_small { random.choose_value(&[3, 6, 12]) } else { 10 }),
             monitor_interval: Duration::from_millis(node_count.max(100) as u64),
@@ -107,6 +111,7 @@ fn reduce_limits(options: &mut WorkerOptions, random: &mut ChaCha8Rng) {
         kernel.vats.memory_budget_bytes => random.choose_value(&[1, 256 << 10]),
         kernel.vats.inbox_memory_bytes => 256,
         kernel.vats.slice_fuel => 1,
+        replication.tick_interval => Duration::from_millis(40),
         replication.demotion_timeout_ticks => 10,
         replication.handover_delay_ticks => 3,
         replication.catch_up_bytes_per_s => 1 << 20,

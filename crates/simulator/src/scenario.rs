@@ -20,6 +20,7 @@ use crate::{Check, Violation};
 
 /// How long each phase may take once no fault is injected.
 const PHASE_TIMEOUT: Duration = Duration::from_secs(120);
+const AVAILABILITY_TIMEOUT: Duration = Duration::from_secs(15);
 const EARLY_FAULT_DURATION: Duration = Duration::from_secs(3);
 
 pub async fn run_scenario(simulation: &Simulation) -> Result {
@@ -61,7 +62,19 @@ async fn run_phases(simulation: &Simulation) -> Result {
     }
     run_phase(simulation, "verification", run_concurrently(workloads.iter().map(Workload::verify_final_state))).await?;
     run_phase(simulation, "recovery", simulation.wait_until(Cluster::is_ready).map(Ok)).await?;
-    run_phase(simulation, "output gate", workloads[0].check_output_gate()).await
+    run_phase(simulation, "output gate", workloads[0].check_output_gate()).await?;
+    check_availability(simulation, &workloads).await
+}
+
+/// Requires swaps and messages to complete while one node stays faulty.
+async fn check_availability(simulation: &Simulation, workloads: &[Workload<'_>]) -> Result {
+    if faults::inject_single_fault(&mut simulation.cluster.borrow_mut(), Timestamp::MAX) {
+        let probes = run_concurrently(workloads.iter().map(Workload::run_probe));
+        let result = simulation.run_with_timeout(AVAILABILITY_TIMEOUT, probes).await;
+        result.unwrap_or_else(|| Err(Violation::new(Check::Availability, "one faulty node stalled the workload")))?;
+        simulation.record_coverage("availability checks", 1);
+    }
+    Ok(())
 }
 
 async fn run_phase<T>(simulation: &Simulation, name: &str, phase: impl Future<Output = Result<T>>) -> Result<T> {

@@ -14,6 +14,8 @@ pub enum Check {
     Authority,
     /// After the faults stop, every call is answered and every node is ready.
     Liveness,
+    /// While one node of a fully replicated cluster is faulty, every call is answered.
+    Availability,
     /// No error reply, alarm, process failure or replica repair occurs that the injected faults do not explain.
     NoUnexpectedError,
     NoPanic,

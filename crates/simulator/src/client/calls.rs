@@ -22,6 +22,11 @@ impl CallError {
     pub fn status(&self) -> Option<Status> {
         self.error.status()
     }
+
+    /// Returns whether the call had no effect, for a reason that the workload itself can cause.
+    pub fn is_temporary_refusal(&self) -> bool {
+        matches!(self.status(), Some(Status::Overloaded | Status::VatSuspended))
+    }
 }
 
 impl From<CallError> for Violation {
@@ -41,6 +46,8 @@ pub struct Session<'a> {
 pub struct Object<'a> {
     pub session: Session<'a>,
     pub slot: u64,
+    /// The vat that the reference points into.
+    pub vat: VatId,
 }
 
 impl Simulation {
@@ -53,8 +60,8 @@ impl Simulation {
             client.pending_opens.insert(request_id, sender);
         }
         let result = receiver.await.expect("the client outlives its tasks");
-        let id = result.map_err(|error| CallError { operation: "open_session", error })?;
-        Ok(Object { session: Session { simulation: self, id }, slot: ROOT_SLOT })
+        let (id, vat) = result.map_err(|error| CallError { operation: "open_session", error })?;
+        Ok(Object { session: Session { simulation: self, id }, slot: ROOT_SLOT, vat })
     }
 
     pub async fn send_operator_request(&self, secret: [u8; 32], request: OperatorRequest) -> OperatorResult {
@@ -71,7 +78,7 @@ impl Simulation {
 impl<'a> Session<'a> {
     /// Returns the object for a handle from one of this session's replies.
     pub fn get_object(self, handle: Handle) -> Object<'a> {
-        Object { session: self, slot: handle.value }
+        Object { session: self, slot: handle.value, vat: VatId(handle.kind) }
     }
 
     /// Submits `command` before it returns. Only a command that has a reply may be awaited.
@@ -98,8 +105,9 @@ fn decode_reply<T: for<'b> Decode<'b>>(event: &Event) -> Result<T, ClientError> 
     if let EventKind::Reply { status: status @ 1.., .. } = event.kind {
         return Err(ClientError::from_status(status, &event.payload));
     }
-    let slots = event.references.iter().map(|reference| reference.slot);
-    let mut handles: Vec<_> = slots.map(|value| Handle { kind: Handle::SLOT, value }).collect();
+    // The decoder does not interpret `kind`, so it carries the vat to `Session::get_object`.
+    let handles = event.references.iter().map(|reference| Handle { kind: reference.vat.0, value: reference.slot });
+    let mut handles: Vec<_> = handles.collect();
     decode_payload(&event.payload, &mut handles)
         .map_err(|error| ClientError::UnexpectedReply { reason: error.to_string() })
 }

@@ -18,13 +18,15 @@ use crate::cluster::{ClientInput, Cluster};
 use crate::violation::{Result, ensure};
 use crate::{Check, Violation};
 
+/// The session and its root vat.
+type OpenResult = std::result::Result<(VatId, VatId), ClientError>;
 type ReplySender = oneshot::Sender<Event>;
 
 pub struct Client {
     endpoint: Endpoint<ReplySender>,
     links: BTreeMap<ConnectionId, LinkId>,
     connections: BTreeMap<LinkId, ConnectionId>,
-    pending_opens: HashMap<u64, oneshot::Sender<std::result::Result<VatId, ClientError>>>,
+    pending_opens: HashMap<u64, oneshot::Sender<OpenResult>>,
     pending_operator_requests: HashMap<u64, oneshot::Sender<OperatorResult>>,
     /// Every event that any leader has sent, by session and index.
     received_events: HashMap<(VatId, u64), Event>,
@@ -109,8 +111,8 @@ impl Client {
 
     fn handle_session_event(&mut self, event: SessionEvent<ReplySender>) -> Result {
         match event {
-            SessionEvent::Opened { request_id, session, .. } => {
-                complete_request(&mut self.pending_opens, request_id, Ok(session));
+            SessionEvent::Opened { request_id, session, root_vat } => {
+                complete_request(&mut self.pending_opens, request_id, Ok((session, root_vat)));
             }
             SessionEvent::OpenRefused { request_id, error } => {
                 complete_request(&mut self.pending_opens, request_id, Err(error));

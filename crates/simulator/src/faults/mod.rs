@@ -6,7 +6,7 @@ mod membership;
 use std::cell::Cell;
 use std::collections::BTreeSet;
 
-use kenvat_protocol::Timestamp;
+use kenvat_protocol::{Timestamp, WorkerId};
 pub use membership::MAX_ADDED_NODE_COUNT;
 use rand::Rng;
 
@@ -31,6 +31,7 @@ enum TransientFault {
     CrashDuringRecovery,
     StopOfAllNodes,
     Pause,
+    Isolation,
     Partition,
     OneWayPartition,
     BrokenLink,
@@ -45,7 +46,7 @@ enum TransientFault {
 fn list_faults() -> impl Iterator<Item = Fault> {
     use TransientFault::*;
     let process_faults = [Crash, PowerLoss, CrashDuringRecovery, StopOfAllNodes, Pause, ClockJump];
-    let network_faults = [Partition, OneWayPartition, BrokenLink, ClosedConnections, UnreliableNetwork];
+    let network_faults = [Isolation, Partition, OneWayPartition, BrokenLink, ClosedConnections, UnreliableNetwork];
     let transient_faults = process_faults.into_iter().chain(network_faults).chain([SlowDisk, StalledDisk, FailedSync]);
     (transient_faults.map(Fault::Transient))
         .chain(data_loss::DataLoss::ALL.map(Fault::DataLoss))
@@ -73,7 +74,7 @@ impl<'a> FaultInjector<'a> {
     pub async fn inject_faults(&self) -> Result {
         let inject_sequence = async |_| {
             while self.simulation.is_load_running() {
-                self.simulation.sleep_randomly(20_000..2_000_000).await;
+                self.simulation.sleep_randomly(2000..self.simulation.configuration.max_fault_interval_us).await;
                 self.inject_random_fault().await?;
             }
             Ok(())
@@ -86,8 +87,9 @@ impl<'a> FaultInjector<'a> {
     async fn inject_random_fault(&self) -> Result {
         let simulation = self.simulation;
         let fault = simulation.random().choose_value(&self.enabled_faults);
+        let duration_us = 30_000..simulation.configuration.max_fault_duration_us;
         let duration =
-            (simulation.load_end.get() - simulation.now()).min(simulation.random().draw_duration(30_000..8_000_000));
+            (simulation.load_end.get() - simulation.now()).min(simulation.random().draw_duration(duration_us));
         let node_count = simulation.cluster.borrow().nodes.len();
         let node_index = simulation.random().random_range(0..node_count);
         let end = simulation.now() + duration;
@@ -132,8 +134,9 @@ fn inject_transient_fault(cluster: &mut Cluster, fault: TransientFault, node_ind
         }
         TransientFault::StopOfAllNodes => stop_all_nodes(cluster, is_first_variant),
         TransientFault::Pause => extend(&mut node.paused_until),
+        TransientFault::Isolation => isolate_nodes(cluster, [node_index].into(), end),
         TransientFault::Partition => {
-            let side = (0..node_count).filter(|&index| index == node_index || random.random_ratio(1, 8)).collect();
+            let side = (0..node_count).filter(|&index| index == node_index || random.random_ratio(1, 4)).collect();
             isolate_nodes(cluster, side, end);
         }
         TransientFault::OneWayPartition => {
@@ -158,6 +161,24 @@ fn inject_transient_fault(cluster: &mut Cluster, fault: TransientFault, node_ind
         TransientFault::StalledDisk => extend(&mut node.disk_stalled_until),
         TransientFault::FailedSync => random.choose_value(&node.disks).fail_next_sync(),
     }
+}
+
+/// Makes one node fail until `end`, if no shard or node is degraded already. Returns whether it did.
+pub fn inject_single_fault(cluster: &mut Cluster, end: Timestamp) -> bool {
+    use TransientFault::*;
+    let is_running =
+        |&worker: &WorkerId| cluster.find_node_index(worker).is_some_and(|index| cluster.nodes[index].is_running());
+    let replicas = cluster.iter_workers().flat_map(|(_, worker)| worker.get_status().replicas);
+    if replicas.map(|replica| replica.voters).any(|voters| voters.len() != 3 || !voters.iter().all(is_running)) {
+        return false;
+    }
+    // A faulty disk may hold damage that has not been found yet, which would be a second fault.
+    let faulty_index = cluster.nodes.iter().position(|node| node.has_faulty_disk && node.is_running());
+    let node_index = faulty_index.unwrap_or_else(|| cluster.random.random_range(0..cluster.nodes.len()));
+    let fault = cluster.random.choose_value(&[Crash, PowerLoss, Pause, Isolation, OneWayPartition, StalledDisk]);
+    tracing::info!(?fault, node = ?cluster.nodes[node_index].id, "injecting a single fault");
+    inject_transient_fault(cluster, fault, node_index, end);
+    true
 }
 
 pub fn stop_all_nodes(cluster: &mut Cluster, is_power_loss: bool) {

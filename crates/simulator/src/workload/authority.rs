@@ -5,7 +5,7 @@ use kenvat_protocol::{Status, Token};
 use rand::Rng;
 
 use super::market::Market;
-use crate::client::{CallError, Object};
+use crate::client::Object;
 use crate::configuration::ADMIN_TOKEN;
 use crate::violation::{Result, ensure};
 
@@ -39,8 +39,8 @@ pub async fn attempt_call(market: &Market<'_>, unprivileged_home: Object<'_>) ->
             ("a guessed token", Status::Forbidden, simulation.open_session(&token).await.err())
         }
     };
-    let status = error.as_ref().and_then(CallError::status);
-    let is_refused = status.is_some_and(|status| [expected_status, Status::Overloaded].contains(&status));
+    let is_refused =
+        error.as_ref().is_some_and(|error| error.status() == Some(expected_status) || error.is_temporary_refusal());
     ensure!(is_refused, Authority, "a call with {description} gave the error {error:?}, expected {expected_status:?}");
     simulation.record_coverage("refused calls", 1);
     Ok(())

@@ -15,7 +15,7 @@ use crate::violation::{Result, ensure};
 pub const LEDGER_COUNT: usize = 3;
 pub const TRADER_COUNT: usize = 3;
 pub const AGENT_COUNT: usize = 2;
-pub const POLICY_LEDGER: usize = 1;
+const POLICY_LEDGER: usize = 1;
 const NON_FUNGIBLE_LEDGER: usize = 2;
 /// The units or items in each purse at the start, which is more than all swaps of a run can give.
 const INITIAL_COUNT: u64 = 250;
@@ -29,7 +29,7 @@ pub struct Market<'a> {
     pub traders: Vec<SharedObject<'a>>,
     pub agents: Vec<SharedObject<'a>>,
     pub swap_count: Cell<u64>,
-    auditors: Vec<Object<'a>>,
+    pub auditors: Vec<Object<'a>>,
     /// By trader and ledger. A trader keeps its purse of a ledger under that ledger's index.
     expected_balances: RefCell<[[Amount; LEDGER_COUNT]; TRADER_COUNT]>,
 }

@@ -2,6 +2,7 @@
 
 mod account;
 mod authority;
+mod interventions;
 mod market;
 mod streams;
 mod swaps;
@@ -10,7 +11,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use account::Account;
-use futures::future::{try_join, try_join4};
+use futures::future::{try_join, try_join5};
 use market::Market;
 use rand::Rng;
 use streams::Streams;
@@ -22,6 +23,7 @@ use crate::violation::Result;
 /// Two accounts that trade with each other, and a set of message streams.
 pub struct Workload<'a> {
     simulation: &'a Simulation,
+    administration: Object<'a>,
     market: Market<'a>,
     streams: Streams<'a>,
     /// A session that is never given a reference besides this one, its account's home.
@@ -34,7 +36,13 @@ impl<'a> Workload<'a> {
         let (left, right) = try_join(create_account("left"), create_account("right")).await?;
         let (market, streams) =
             try_join(Market::set_up(simulation, &left, &right), Streams::set_up(simulation, &right)).await?;
-        Ok(Self { simulation, market, streams, unprivileged_home: simulation.open_session(&left.token).await? })
+        Ok(Self {
+            simulation,
+            administration,
+            market,
+            streams,
+            unprivileged_home: simulation.open_session(&left.token).await?,
+        })
     }
 
     /// Starts operations at random times of the load phase, and returns when all have ended.
@@ -43,9 +51,10 @@ impl<'a> Workload<'a> {
             let swap_count = self.simulation.random().random_range(1..=3);
             run_concurrently((0..swap_count).map(|_| swaps::run_swap(&self.market, open_offer_count))).await
         };
-        try_join4(
+        try_join5(
             self.repeat_at_random_times(24, swap_burst),
             self.repeat_at_random_times(30, async || self.streams.send_burst().await),
+            self.repeat_at_random_times(2, async || self.intervene().await),
             self.repeat_at_random_times(3, async || self.market.audit_ledgers().await.map(drop)),
             self.repeat_at_random_times(4, async || {
                 authority::attempt_call(&self.market, self.unprivileged_home).await
@@ -67,6 +76,12 @@ impl<'a> Workload<'a> {
 
     pub async fn verify_final_state(&self) -> Result {
         try_join(self.market.verify_purses(), self.streams.verify_delivery()).await.map(drop)
+    }
+
+    /// Runs one swap and one burst, and then calls every trader, ledger and checker.
+    pub async fn run_probe(&self) -> Result {
+        try_join(swaps::run_swap(&self.market, &Cell::new(0)), self.streams.send_burst()).await?;
+        self.verify_final_state().await
     }
 
     pub async fn check_output_gate(&self) -> Result {

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use kenvat_interface::Decode;
-use kenvat_protocol::Status;
 use rand::Rng;
 
 use super::account::Account;
@@ -47,7 +46,7 @@ impl<'a> Streams<'a> {
         let padding_bytes = self.simulation.random().choose_value(&[0_u64, 0, 0, 100, 100, 1000, 1000, 12_000]);
         let arguments = (self.checkers[stream % CHECKER_COUNT], stream, count, padding_bytes);
         let sent_count = match self.checkers[stream / CHECKER_COUNT].call("send_messages", &arguments).await {
-            Err(error) if error.status() == Some(Status::Overloaded) => 0,
+            Err(error) if error.is_temporary_refusal() => 0,
             result => result?,
         };
         self.sent_counts[stream].update(|total| total + sent_count);

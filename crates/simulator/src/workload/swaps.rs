@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use futures::future::try_join3;
 use kenvat_interface::{Amount, Outcome, Receipt, Terms};
-use kenvat_protocol::Status;
 use rand::Rng;
 
 use super::market::{AGENT_COUNT, LEDGER_COUNT, Market, TRADER_COUNT};
@@ -74,7 +73,7 @@ impl Swap<'_> {
         let result = market.traders[own.trader_index][side_index].call::<Receipt>(method, &arguments).await;
         self.open_offer_count.update(|count| count - 1);
         let receipt = match result {
-            Err(error) if error.status() == Some(Status::Overloaded) => {
+            Err(error) if error.is_temporary_refusal() => {
                 return Ok(self.record_outcome(side_index, Outcome::Refunded));
             }
             result => result?,
@@ -99,7 +98,7 @@ impl Swap<'_> {
     async fn cancel_first_offer(&self) -> Result {
         let Side { trader_index, ledger_index, .. } = self.sides[0];
         match self.market.traders[trader_index][0].call("cancel_offer", &(ledger_index, self.id)).await {
-            Err(error) if error.status() == Some(Status::Overloaded) => Ok(()),
+            Err(error) if error.is_temporary_refusal() => Ok(()),
             result => Ok(result?),
         }
     }

@@ -1,0 +1,69 @@
+//! Upgrades, suspensions, deletions and failed turns under load. None may change a balance or lose a message.
+
+use kenvat_client::objects::Code;
+use kenvat_interface::Encode;
+use kenvat_protocol::{Role, Status, VatId};
+use rand::Rng;
+
+use super::Workload;
+use crate::client::CallError;
+use crate::configuration::RandomChoices;
+use crate::violation::{Result, ensure};
+
+const UNUSED_PURSE_KEY: u64 = 99;
+
+#[derive(Encode)]
+#[value(crate = kenvat_interface)]
+struct UpgradeOptions<'a> {
+    code: Code<'a>,
+}
+
+impl Workload<'_> {
+    pub(super) async fn intervene(&self) -> Result {
+        let (simulation, market) = (self.simulation, &self.market);
+        let agent = simulation.random().choose_value(&market.agents)[0].vat;
+        let ledger = simulation.random().choose_value(&market.auditors).vat;
+        // The first trader stays available for the checks that expect a particular error.
+        let trader = simulation.random().choose_value(&market.traders[1..])[0].vat;
+        let escrow = VatId::new(agent.shard(), Role::Escrow, 0);
+        let choice = simulation.random().random_range(0..8);
+        let (name, result) = match choice {
+            0 => ("ledger upgrades", self.upgrade_system_contract(ledger, kenvat_modules::LEDGER).await),
+            1 => ("escrow upgrades", self.upgrade_system_contract(escrow, kenvat_modules::ESCROW).await),
+            2 => ("agent deletions", self.administration.call("delete_vat", &(agent.0,)).await),
+            3 | 4 => ("suspensions", self.suspend_briefly(trader).await),
+            5 => ("suspensions", self.suspend_briefly(agent).await),
+            _ => return self.fail_turn_after_send().await,
+        };
+        match result {
+            Ok(()) => simulation.record_coverage(name, 1),
+            Err(error) if error.is_temporary_refusal() || error.status() == Some(Status::VatDeleted) => {}
+            Err(error) => return Err(error.into()),
+        }
+        Ok(())
+    }
+
+    async fn upgrade_system_contract(&self, vat: VatId, module: &[u8]) -> std::result::Result<(), CallError> {
+        self.administration
+            .call("upgrade_system_contract", &(vat.0, UpgradeOptions { code: Code::Inline(module) }))
+            .await
+    }
+
+    /// Makes the vat's input pile up in its durable inbox.
+    async fn suspend_briefly(&self, vat: VatId) -> std::result::Result<(), CallError> {
+        self.administration.call::<()>("suspend_vat", &(vat.0,)).await?;
+        self.simulation.sleep_randomly(100_000..2_000_000).await;
+        self.administration.call("resume_vat", &(vat.0,)).await
+    }
+
+    /// The trader sends a withdrawal for the first entry, and then panics on the malformed second one.
+    async fn fail_turn_after_send(&self) -> Result {
+        let trader = self.market.traders[0][0];
+        let purse = trader.fetch_object("get_purse", &(0_u64,)).await?;
+        let entries = ((UNUSED_PURSE_KEY, purse, 1_u64), "malformed");
+        let error = trader.call::<()>("open_purses", &(entries,)).await.err();
+        let has_failed = error.as_ref().and_then(CallError::status) == Some(Status::TurnFailed);
+        ensure!(has_failed, NoUnexpectedError, "a panicking turn gave the error {error:?}");
+        Ok(())
+    }
+}
