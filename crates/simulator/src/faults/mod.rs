@@ -168,8 +168,11 @@ pub fn inject_single_fault(cluster: &mut Cluster, end: Timestamp) -> bool {
     use TransientFault::*;
     let is_running =
         |&worker: &WorkerId| cluster.find_node_index(worker).is_some_and(|index| cluster.nodes[index].is_running());
-    let replicas = cluster.iter_workers().flat_map(|(_, worker)| worker.get_status().replicas);
-    if replicas.map(|replica| replica.voters).any(|voters| voters.len() != 3 || !voters.iter().all(is_running)) {
+    let is_degraded = cluster.iter_workers().map(|(_, worker)| worker.get_status()).any(|status| {
+        status.replicas.iter().any(|replica| replica.voters.len() != 3 || !replica.voters.iter().all(is_running))
+            || status.alarms.iter().any(|alarm| alarm.contains("disk is full"))
+    });
+    if is_degraded {
         return false;
     }
     // A faulty disk may hold damage that has not been found yet, which would be a second fault.

@@ -94,7 +94,8 @@ impl Worker {
         while start.elapsed() < duration {
             let due_count = (start.elapsed() * swaps_per_second).as_secs() as u32;
             let shard_ids = (swap_count..due_count).map(|index| ShardId(index % SHARD_COUNT));
-            let batches: Vec<_> = shard_ids.map(|shard| (shard, shards[shard.0 as usize].create_swap_batch())).collect();
+            let batches: Vec<_> =
+                shard_ids.map(|shard| (shard, shards[shard.0 as usize].create_swap_batch())).collect();
             swap_count = due_count;
             batch_bytes += batches.iter().map(|(_, batch)| batch.len()).sum::<usize>();
             let start_cpu_time = read_thread_cpu_time();
@@ -106,7 +107,10 @@ impl Worker {
         let [log, background] = [0, 1].map(|index| (self.cpu_times[index] - start_cpu_times[index]) / swap_count);
         let worker = worker_cpu_time / swap_count;
         println!("{swap_count} swaps of {} bytes", batch_bytes / swap_count as usize);
-        println!("CPU per swap: {worker:?} worker + {log:?} log + {background:?} background = {:?}", worker + log + background);
+        println!(
+            "CPU per swap: {worker:?} worker + {log:?} log + {background:?} background = {:?}",
+            worker + log + background
+        );
     }
 
     fn time_vat_read(&mut self, shard: ShardId, vat_index: u64) -> Duration {

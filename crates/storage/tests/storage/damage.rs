@@ -1,9 +1,12 @@
 //! Bit flips, missing files, unknown versions and failed syncs.
 
+use kenvat_protocol::ShardId;
 use kenvat_protocol::replica_storage::{ReplicaStorage, StoredReplica};
 use kenvat_storage::{DiskImage, StorageError};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
-use crate::harness::{Harness, OTHER_SHARD, SHARD, apply_put, open_storage, run_jobs};
+use crate::harness::{Harness, OTHER_SHARD, SHARD, apply_put, get_metric, open_storage, run_jobs};
 
 const BLOCK_BYTES: usize = 4096;
 const FIRST_SEGMENT: &str = "0000000001.segment";
@@ -16,6 +19,38 @@ fn edit_image(harness: &Harness, edit: impl FnOnce(&mut DiskImage)) {
 
 fn flip_log_bit(harness: &Harness, offset: usize) {
     edit_image(harness, |image| image.get_mut(FIRST_SEGMENT).unwrap()[offset] ^= 2);
+}
+
+/// Changes one of the log's written blocks, and gives it a valid checksum.
+fn rewrite_block(harness: &Harness, block_index: usize, edit: impl FnOnce(&mut [u8])) {
+    edit_image(harness, |image| {
+        let segments = image.iter_mut().filter(|(name, _)| name.ends_with(".segment"));
+        let blocks = segments.flat_map(|(_, contents)| contents.chunks_mut(BLOCK_BYTES));
+        let block = blocks.filter(|block| **block != [0; BLOCK_BYTES]).nth(block_index).unwrap();
+        edit(block);
+        let checksum = crc32fast::hash(&block[4..]);
+        block[..4].copy_from_slice(&checksum.to_le_bytes());
+    });
+}
+
+#[test]
+fn opens_a_log_with_malformed_records_under_valid_checksums() {
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    for _ in 0..3000 {
+        let mut harness = Harness::new(0);
+        for (key_index, value_bytes) in [(0, 10), (1, 17_000), (2, 10)] {
+            apply_put(&mut harness.storage, SHARD, key_index, value_bytes);
+            harness.run_jobs();
+        }
+        let block_count = get_metric(&harness.storage, "log_disk_bytes_total") as usize / BLOCK_BYTES;
+        let (offset, length) = (random.random_range(6..64), random.random_range(1..10));
+        let byte = [0, 1, 0xff, random.random()][random.random_range(0..4)];
+        rewrite_block(&harness, random.random_range(0..block_count), |block| block[offset..offset + length].fill(byte));
+        harness.restart_after_power_loss();
+        let unused_shard = ShardId(1000);
+        harness.commit_puts(unused_shard, 0..2);
+        assert_eq!(harness.read_state(unused_shard).unwrap().len(), 2);
+    }
 }
 
 #[test]
@@ -48,12 +83,7 @@ fn reports_an_invalid_frame_before_a_valid_one_as_corruption() {
 fn refuses_an_unknown_version_and_changes_no_file() {
     let mut harness = Harness::new(0);
     harness.commit_puts(SHARD, 0..3);
-    edit_image(&harness, |image| {
-        let block = &mut image.get_mut(FIRST_SEGMENT).unwrap()[..BLOCK_BYTES];
-        block[4..6].copy_from_slice(&99_u16.to_le_bytes());
-        let checksum = crc32fast::hash(&block[4..]);
-        block[..4].copy_from_slice(&checksum.to_le_bytes());
-    });
+    rewrite_block(&harness, 0, |block| block[4..6].copy_from_slice(&99_u16.to_le_bytes()));
     let expected_image = harness.file_system.copy_image();
     assert!(matches!(open_storage(&harness.file_system), Err(StorageError::UnsupportedVersion { version: 99, .. })));
     assert!(harness.file_system.copy_image() == expected_image);
