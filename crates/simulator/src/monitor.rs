@@ -56,6 +56,11 @@ pub fn log_statuses(cluster: &Cluster) {
     }
 }
 
+/// Spilling has only a gauge, whose increases count.
+fn is_coverage_metric(name: &str) -> bool {
+    name.ends_with("_total") || name == "outbox_spilled_bytes"
+}
+
 fn check_alarms(status: &WorkerStatus, has_faulty_disk: bool) -> Result {
     let WorkerStatus { worker, alarms, .. } = status;
     for name in DAMAGE_METRICS {
@@ -93,7 +98,7 @@ impl Monitor {
         let shards = status.shards.into_iter().map(|shard| (Some(shard.shard), shard.metrics));
         for (shard, metrics) in shards.chain([(None, status.metrics)]) {
             let previous = self.metrics.entry((status.worker, shard)).or_default();
-            for (name, &value) in metrics.iter().filter(|&(name, &value)| value > 0 && name.ends_with("_total")) {
+            for (name, &value) in metrics.iter().filter(|&(name, &value)| value > 0 && is_coverage_metric(name)) {
                 // A smaller value means that the counter has restarted.
                 let increase = previous.get(name).and_then(|&previous| value.checked_sub(previous)).unwrap_or(value);
                 if increase > 0 {

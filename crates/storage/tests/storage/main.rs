@@ -1,3 +1,4 @@
+mod compatibility;
 mod damage;
 mod harness;
 mod limits;
