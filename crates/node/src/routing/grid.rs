@@ -44,11 +44,6 @@ impl Grid {
         if self.column.contains(&origin) { &self.row } else { &self.column }
     }
 
-    /// Returns the row or column that holds `peer`, or nothing if `peer` is not a neighbour.
-    pub fn get_shared_line(&self, peer: WorkerId) -> &[WorkerId] {
-        [&self.row[..], &self.column].into_iter().find(|line| line.contains(&peer)).unwrap_or_default()
-    }
-
     /// Returns the preferred and the alternative first hop towards `destination`.
     pub fn get_next_hops(&self, destination: WorkerId) -> [WorkerId; 2] {
         self.relays.get(&destination).copied().unwrap_or([destination; 2])

@@ -177,6 +177,18 @@ impl Router {
         }
     }
 
+    /// A relay whose link to `destination` is down returns the record, and its sender then uses a direct link.
+    pub fn relay_record(&mut self, from: WorkerId, destination: WorkerId, record: RoutedRecord<'_>) {
+        let hop = match self.find_working_hop(destination) {
+            None if record.origin == from && self.links.is_down(destination) => from,
+            Some(hop) if hop == from => destination,
+            _ => return self.forward_record(destination, record),
+        };
+        if record.hop_count < MAX_HOP_COUNT {
+            self.links.send_routed_record(hop, destination, RoutedRecord { hop_count: record.hop_count + 1, ..record });
+        }
+    }
+
     pub fn take_local_records(&mut self) -> Option<Bytes> {
         let capacity = self.local_records.len();
         (capacity > 0).then(|| std::mem::replace(&mut self.local_records, Vec::with_capacity(capacity)).into())
@@ -208,10 +220,13 @@ impl Router {
         if !hops.iter().all(|&hop| self.links.is_down(hop)) {
             return hops[0];
         }
-        // The relay rotates with the probes, because its own link to the destination may be down too.
-        let relays = self.grid.get_shared_line(destination);
-        let mut rotation = (0..relays.len()).map(|offset| relays[(self.probe_count + offset) % relays.len()]);
-        rotation.find(|&relay| !self.links.is_failed(relay)).unwrap_or(destination)
+        if !self.links.is_down(destination) {
+            return destination;
+        }
+        // The relay rotates with the probes, because its own route to the destination may be down too.
+        let mut relays = self.grid.neighbours().filter(|&relay| !self.links.is_failed(relay));
+        let index = self.probe_count % relays.clone().count().max(1);
+        relays.nth(index).unwrap_or(destination)
     }
 
     fn send_value(&mut self, destination: WorkerId, content: Content, value: &impl Serialize) {

@@ -61,7 +61,7 @@ impl Worker {
                 Record::Routed { destination, record } if destination == self.id => {
                     self.deliver_record(record, records)?
                 }
-                Record::Routed { destination, record } => self.router.forward_record(destination, record),
+                Record::Routed { destination, record } => self.relay_record(from, destination, record),
             }
         }
         Ok(())
@@ -101,10 +101,24 @@ impl Worker {
         Ok(())
     }
 
+    /// Only the relay sees that the destination has failed. The sender may have missed its successor's announcement,
+    /// and acknowledgments and reports are never retried, so they would not make it ask.
+    fn relay_record(&mut self, from: WorkerId, destination: WorkerId, record: RoutedRecord<'_>) {
+        if let Some(shard) = record.content.shard().filter(|_| self.router.links.is_failed(destination)) {
+            self.router.query_leader(shard, self.clock.now);
+            if self.router.get_leader_hint(shard).is_some_and(|hint| hint.leader != destination) {
+                return self.redirect_record(record);
+            }
+        }
+        self.router.relay_record(from, destination, record);
+    }
+
     /// Passes a record on to the leader of its shard, and corrects its sender.
     fn redirect_record(&mut self, record: RoutedRecord<'_>) {
         let Some(shard) = record.content.shard() else { return };
-        let Some(hint) = self.router.get_leader_hint(shard).filter(|hint| hint.leader != self.id) else {
+        let is_leading =
+            self.led_shards.contains_key(&shard) || shard == ShardId::CONTROL && self.control_leader.is_some();
+        let Some(hint) = self.router.get_leader_hint(shard).filter(|hint| is_leading || hint.leader != self.id) else {
             return self.router.query_leader(shard, self.clock.now);
         };
         self.router.forward_record(hint.leader, record);

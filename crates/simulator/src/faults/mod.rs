@@ -178,7 +178,8 @@ pub fn inject_single_fault(cluster: &mut Cluster, end: Timestamp) -> bool {
     // A faulty disk may hold damage that has not been found yet, which would be a second fault.
     let faulty_index = cluster.nodes.iter().position(|node| node.has_faulty_disk && node.is_running());
     let node_index = faulty_index.unwrap_or_else(|| cluster.random.random_range(0..cluster.nodes.len()));
-    let fault = cluster.random.choose_value(&[Crash, PowerLoss, Pause, Isolation, OneWayPartition, StalledDisk]);
+    let fault =
+        cluster.random.choose_value(&[Crash, PowerLoss, Pause, Isolation, OneWayPartition, BrokenLink, StalledDisk]);
     tracing::info!(?fault, node = ?cluster.nodes[node_index].id, "injecting a single fault");
     inject_transient_fault(cluster, fault, node_index, end);
     true
