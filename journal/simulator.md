@@ -29,15 +29,36 @@ Seeds of 60 that caught each defect in the first version:
 The first version stopped at a node's own alarm. All 53 skipped syncs were reported by storage itself, which proved nothing
 about the checks of the promises. An alarm now fails a run only at its end.
 
-It also checked liveness only after all faults had stopped, and 3 of 15,000 seeds failed. Two of those showed that routing
-had no fallback when both grid relays were dead. A final phase in which one node stays faulty found the same defect in 5% of
-the seeds, and then two more:
+It also checked liveness only after all faults had stopped, and only 3 of 15,000 seeds failed. A final phase in which one
+node or link stays faulty found far more.
 
-- A relay that could send but not receive was never abandoned, because any frame from it counted as an answer.
-- A client whose known nodes had been replaced within its 30 s refresh interval stayed on an isolated node.
+## What it found
 
-## Still open
+No seed has violated P1 to P5. All findings were stalls.
 
-A shard can wait for an isolated voter although the other two replicas are healthy, if the leader began to demote one of
-those two just after the isolation. It takes two overlapping faults, so the availability phase does not start while a disk
-is still reported as full.
+| Stall | Seeds | Fix |
+|---|---|---|
+| The founder reported the control group as led before it existed, so the group never formed | 20% | It reports the group only once it is placed. |
+| Both grid relays were on one dead node, or the incomplete last row left only one | 5% | The direct link is the fallback. |
+| A relay that could send but not receive was never abandoned | 24 of 800 | Only a frame marked as an answer proves a link. |
+| A worker that missed an announcement sent acknowledgments to the dead leader for good, through a healthy relay | About 3 of 8,000 | The relay redirects the record and corrects its sender. |
+| The link from a relay to a healthy destination was broken | 28 of 1,500 | See below. |
+| A client's known nodes were replaced within its 30 s refresh interval | 1 of 1,200 | It refreshes the list when nodes change. |
+| A leader demoted a stalled voter just after the other one was isolated | 1 of 8,000 | A demotion needs a fresh acknowledgment. |
+| A node with an outgoing replica never became ready | 1 of 15,000 | Readiness ignores such replicas. |
+
+## Routing around a broken link
+
+The sender sees only its first hop, so it kept choosing the relay whose second hop was broken. Each row adds to the one
+before:
+
+| Attempt | Failing seeds |
+|---|---|
+| The relay detours through its own row or column | 28 of 1,500 |
+| The relay returns the record, and the sender uses the direct link | 29 of 1,500 |
+| A detour may use any neighbour | 22 of 1,500 |
+| Or any worker of a third node | 5 of 1,000 |
+| The last hop of a detour is direct, instead of re-entering the grid | 0 of 2,000 |
+
+The price is extra links. While a worker stays unreachable and its shards have no new leader, each of its senders ends up
+dialing it directly.

@@ -71,7 +71,9 @@ async fn check_availability(simulation: &Simulation, workloads: &[Workload<'_>])
     if faults::inject_single_fault(&mut simulation.cluster.borrow_mut(), Timestamp::MAX) {
         let probes = run_concurrently(workloads.iter().map(Workload::run_probe));
         let result = simulation.run_with_timeout(AVAILABILITY_TIMEOUT, probes).await;
-        result.unwrap_or_else(|| Err(Violation::new(Check::Availability, "one faulty node stalled the workload")))?;
+        result.unwrap_or_else(|| {
+            Err(Violation::new(Check::Availability, "one faulty node or link stalled the workload"))
+        })?;
         simulation.record_coverage("availability checks", 1);
     }
     Ok(())

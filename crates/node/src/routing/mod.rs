@@ -177,15 +177,14 @@ impl Router {
         }
     }
 
-    /// A relay whose link to `destination` is down returns the record, and its sender then uses a direct link.
+    /// A relay whose link to `destination` is down returns the record, and its sender then bypasses the grid.
     pub fn relay_record(&mut self, from: WorkerId, destination: WorkerId, record: RoutedRecord<'_>) {
-        let hop = match self.find_working_hop(destination) {
-            None if record.origin == from && self.links.is_down(destination) => from,
-            Some(hop) if hop == from => destination,
-            _ => return self.forward_record(destination, record),
-        };
-        if record.hop_count < MAX_HOP_COUNT {
-            self.links.send_routed_record(hop, destination, RoutedRecord { hop_count: record.hop_count + 1, ..record });
+        match record.hop_count {
+            0 if self.links.is_down(destination) => {
+                self.links.send_routed_record(from, destination, RoutedRecord { hop_count: 1, ..record });
+            }
+            1 if self.find_working_hop(destination) == Some(from) => self.bypass_grid(destination, record),
+            _ => self.forward_record(destination, record),
         }
     }
 
@@ -213,20 +212,20 @@ impl Router {
         self.grid.get_next_hops(destination).into_iter().find(|&hop| !self.links.is_failed(hop))
     }
 
-    /// Returns the first hop towards a destination whose usual hops have failed. Once they are down, that is the direct
-    /// link in place of the relays, or a relay in place of the direct link.
-    fn choose_detour(&self, destination: WorkerId) -> WorkerId {
-        let hops = self.grid.get_next_hops(destination);
-        if !hops.iter().all(|&hop| self.links.is_down(hop)) {
-            return hops[0];
-        }
-        if !self.links.is_down(destination) {
-            return destination;
-        }
+    /// Uses the direct link or, if that is down, any relay, whose last hop is then direct.
+    fn bypass_grid(&mut self, destination: WorkerId, record: RoutedRecord<'_>) {
+        let hop = if self.links.is_down(destination) { self.choose_relay(destination) } else { destination };
+        self.links.send_routed_record(hop, destination, RoutedRecord { hop_count: MAX_HOP_COUNT - 1, ..record });
+    }
+
+    fn choose_relay(&self, destination: WorkerId) -> WorkerId {
         // The relay rotates with the probes, because its own route to the destination may be down too.
-        let mut relays = self.grid.neighbours().filter(|&relay| !self.links.is_failed(relay));
-        let index = self.probe_count % relays.clone().count().max(1);
-        relays.nth(index).unwrap_or(destination)
+        let is_usable = |relay: &WorkerId| {
+            ![self.own_id.node(), destination.node()].contains(&relay.node()) && !self.links.is_failed(*relay)
+        };
+        let mut relays = self.grid.neighbours().filter(is_usable);
+        let neighbour = relays.nth(self.probe_count % relays.clone().count().max(1));
+        neighbour.or_else(|| self.map.members().flat_map(|node| node.workers()).find(is_usable)).unwrap_or(destination)
     }
 
     fn send_value(&mut self, destination: WorkerId, content: Content, value: &impl Serialize) {
@@ -241,7 +240,16 @@ impl Router {
         if destination == self.own_id {
             return frame::write_routed_record(&mut self.local_records, destination, record);
         }
-        let hop = self.find_working_hop(destination).unwrap_or_else(|| self.choose_detour(destination));
-        self.links.send_routed_record(hop, destination, record);
+        if record.hop_count == MAX_HOP_COUNT {
+            return self.links.send_routed_record(destination, destination, record);
+        }
+        // A hop that has only just failed may be overloaded, and bypassing it would open a link to every worker.
+        let hop = self
+            .find_working_hop(destination)
+            .or_else(|| self.grid.get_next_hops(destination).into_iter().find(|&hop| !self.links.is_down(hop)));
+        match hop {
+            Some(hop) => self.links.send_routed_record(hop, destination, record),
+            None => self.bypass_grid(destination, record),
+        }
     }
 }

@@ -163,7 +163,7 @@ fn inject_transient_fault(cluster: &mut Cluster, fault: TransientFault, node_ind
     }
 }
 
-/// Makes one node fail until `end`, if no shard or node is degraded already. Returns whether it did.
+/// Makes one node or link fail until `end`, if no shard or node is degraded already. Returns whether it did.
 pub fn inject_single_fault(cluster: &mut Cluster, end: Timestamp) -> bool {
     use TransientFault::*;
     let is_running =
