@@ -38,7 +38,9 @@ impl Router {
         let is_admitted = if flow.is_ledger_cancel(method) {
             congestion < Congestion::All && has_capacity(self.max_backlog_bytes.saturating_mul(2))
         } else {
-            congestion == Congestion::None && has_capacity(self.max_backlog_bytes)
+            congestion == Congestion::None
+                && has_capacity(self.max_backlog_bytes)
+                && !self.channels.is_outpacing_receiver(flow.target.shard(), flow.account, self.now)
         };
         self.refused_call_count += u64::from(!is_admitted);
         if is_admitted { Ok(()) } else { Err(Overloaded) }

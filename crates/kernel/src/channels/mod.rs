@@ -156,10 +156,17 @@ impl Channels {
         Ok(this)
     }
 
-    /// Returns whether the channel to `peer` takes a new call of `account`.
+    /// An account may hold as much of a backlog as is still free, so the heaviest senders are refused first.
     pub fn has_capacity(&self, peer: ShardId, account: AccountId, max_backlog_bytes: u64) -> bool {
         let channel = self.channels.get(peer.0 as usize);
-        channel.is_none_or(|channel| channel.sender.outbox.has_capacity(account, max_backlog_bytes))
+        channel.is_none_or(|channel| {
+            let outbox = &channel.sender.outbox;
+            outbox.get_account_bytes(account).min(outbox.spilled_bytes()) + outbox.spilled_bytes() < max_backlog_bytes
+        })
+    }
+
+    pub fn is_outpacing_receiver(&self, peer: ShardId, account: AccountId, now: Timestamp) -> bool {
+        self.channels.get(peer.0 as usize).is_some_and(|channel| channel.sender.is_outpacing_receiver(account, now))
     }
 
     /// Saves `message` with the open batch, and transmits it once that has committed.
@@ -168,8 +175,7 @@ impl Channels {
         let channel = get_channel(&mut self.channels, peer);
         let outbox = &mut channel.sender.outbox;
         let location = self.journal.append_message(peer, outbox.last_sequence() + 1, message);
-        outbox.push_message(location);
-        outbox.charge_account(message.account, location.size_bytes.into());
+        outbox.push_message(location, message.account);
         insert_peer(&mut self.dirty_peers, &mut channel.is_dirty, peer);
         self.counters.sent_messages += 1;
     }

@@ -8,11 +8,14 @@ use kenvat_protocol::state::{StateError, StateKey, StateReader};
 use kenvat_protocol::{AccountId, HashMap, ShardId};
 use serde::{Deserialize, Serialize};
 
+use super::credit::MESSAGE_OVERHEAD_BYTES;
 use super::journal::{Journal, MessageLocation, discard_front};
 use crate::overlay::StateOverlay;
 use crate::tables::OUTBOX_CHUNKS;
 
 const CHUNK_BYTES: usize = 16 << 10;
+/// Shorter outboxes are not broken down by account, which keeps that work off the normal path.
+const MIN_ACCOUNTED_MESSAGE_COUNT: u64 = 256;
 
 /// The chunks of a channel. Each holds the sequence number of its first message, then messages after their lengths.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -43,8 +46,6 @@ struct Backlog {
     loaded_chunks: VecDeque<LoadedChunk>,
     /// The unacknowledged messages of `loaded_chunks`.
     loaded_messages: VecDeque<Bytes>,
-    /// What each account has sent during this backlog and this leadership.
-    bytes_by_account: HashMap<AccountId, u64>,
 }
 
 #[derive(Default)]
@@ -55,6 +56,8 @@ pub struct Outbox {
     recent_messages: VecDeque<MessageLocation>,
     /// The unacknowledged messages before `recent_messages`, if there are any.
     backlog: Option<Box<Backlog>>,
+    /// An estimate of each account's part of a long outbox, in units of credit. A new leader starts from zero.
+    bytes_by_account: HashMap<AccountId, u64>,
 }
 
 fn create_chunk_key(peer: ShardId, chunk_index: u64) -> StateKey {
@@ -67,8 +70,8 @@ impl Outbox {
         Self {
             acknowledged_sequence: saved.acknowledged_sequence,
             last_sequence: saved.acknowledged_sequence + saved.message_count,
-            recent_messages: VecDeque::new(),
             backlog: saved.chunks.map(|chunks| Box::new(Backlog { chunks, ..Backlog::default() })),
+            ..Self::default()
         }
     }
 
@@ -124,24 +127,17 @@ impl Outbox {
         sequence > self.get_last_older_sequence()
     }
 
-    pub fn push_message(&mut self, message: MessageLocation) {
+    pub fn push_message(&mut self, message: MessageLocation, account: AccountId) {
         self.recent_messages.push_back(message);
         self.last_sequence += 1;
-    }
-
-    pub fn charge_account(&mut self, account: AccountId, size_bytes: u64) {
-        if let Some(backlog) = &mut self.backlog {
-            *backlog.bytes_by_account.entry(account).or_default() += size_bytes;
+        if self.backlog.is_some() || self.message_count() >= MIN_ACCOUNTED_MESSAGE_COUNT {
+            *self.bytes_by_account.entry(account).or_default() +=
+                u64::from(message.size_bytes + MESSAGE_OVERHEAD_BYTES);
         }
     }
 
-    /// An account may hold as much of the backlog as is still free, so the heaviest senders are refused first.
-    pub fn has_capacity(&self, account: AccountId, max_backlog_bytes: u64) -> bool {
-        self.backlog.as_ref().is_none_or(|backlog| {
-            let total_bytes = backlog.chunks.size_bytes;
-            let account_bytes = backlog.bytes_by_account.get(&account).map_or(0, |&bytes| bytes.min(total_bytes));
-            account_bytes + total_bytes < max_backlog_bytes
-        })
+    pub fn get_account_bytes(&self, account: AccountId) -> u64 {
+        self.bytes_by_account.get(&account).copied().unwrap_or(0)
     }
 
     fn get_recent_message(&self, sequence: u64) -> Option<MessageLocation> {
@@ -220,6 +216,11 @@ impl Outbox {
         let recent_count = sequence.saturating_sub(self.get_last_older_sequence());
         discard_front(&mut self.recent_messages, recent_count as usize);
         let discarded_count = sequence - std::mem::replace(&mut self.acknowledged_sequence, sequence);
+        let remaining_count = self.message_count();
+        self.bytes_by_account.retain(|_, bytes| {
+            *bytes = bytes.saturating_mul(remaining_count) / (remaining_count + discarded_count);
+            *bytes > 0
+        });
         let Some(backlog) = &mut self.backlog else { return false };
         backlog.loaded_messages.drain(..backlog.loaded_messages.len().min(discarded_count as usize));
         let mut deleted_indexes = backlog.chunks.start_index..backlog.chunks.end_index;

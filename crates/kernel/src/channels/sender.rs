@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kenvat_protocol::state::{StateError, StateReader};
-use kenvat_protocol::{ShardId, Timestamp};
+use kenvat_protocol::{AccountId, ShardId, Timestamp};
 
 use super::credit::{IMPLICIT_CREDIT_BYTES, MESSAGE_OVERHEAD_BYTES};
 use super::journal::Journal;
@@ -15,6 +15,8 @@ use crate::overlay::StateOverlay;
 const PROBE_TIMEOUT: Duration = Duration::from_millis(200);
 /// The time between further probes. It stays short, because each hop of a swap can wait this long after an outage.
 const PROBE_INTERVAL: Duration = Duration::from_millis(400);
+/// An account may queue this many times a channel's credit.
+const MAX_QUEUED_ROUND_TRIPS: u64 = 16;
 const GRANT_LIFETIME: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,6 +59,13 @@ impl Sender {
 
     pub fn has_messages_in_flight(&self) -> bool {
         self.outbox.acknowledged_sequence() < self.sent_sequence
+    }
+
+    /// Returns whether `account` sends faster than the receiver takes. The backlog of a receiver that grants no credit,
+    /// because it is unavailable, is limited by its size instead.
+    pub fn is_outpacing_receiver(&self, account: AccountId, now: Timestamp) -> bool {
+        let max_bytes = MAX_QUEUED_ROUND_TRIPS * u64::from(self.granted_bytes.max(IMPLICIT_CREDIT_BYTES));
+        self.outbox.get_account_bytes(account) > max_bytes && self.granted_bytes > 0 && now < self.grant_expiry
     }
 
     fn restart_probe_timer(&mut self, now: Timestamp) {

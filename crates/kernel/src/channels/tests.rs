@@ -292,6 +292,25 @@ fn full_outbox_refuses_the_heaviest_account_first() {
 }
 
 #[test]
+fn account_that_outpaces_a_live_receiver_is_refused_without_starving_it() {
+    let mut mesh = Mesh::new(2);
+    let is_refused = |mesh: &Mesh, account| {
+        mesh.endpoints[0].channels.is_outpacing_receiver(ShardId(1), AccountId(account), mesh.now)
+    };
+    for step in 0..500 {
+        if !is_refused(&mesh, 2) {
+            mesh.send_messages(0, 1, 2000);
+        }
+        mesh.run_step();
+        let message_count = mesh.sum_metric("outbox_messages");
+        assert!(message_count < 20_000 && (step < 10 || message_count > 2000), "{message_count} at step {step}");
+        assert!(!is_refused(&mesh, 18));
+    }
+    mesh.run_steps(100);
+    assert!(!is_refused(&mesh, 2));
+}
+
+#[test]
 fn lost_state_on_either_side_stops_the_channel_for_good() {
     for reset_index in [0, 1] {
         let mut mesh = Mesh::new(2);
