@@ -24,6 +24,12 @@ The fault-free flood lost 15 to 32%, probably because senders now outrun their c
 fast and disturbs others less, so the overhead stays. Memory growth follows the worker count: with bytes only it was
 341 MB at two workers per node and 527 MB at three. How much of that is the storage caches was not measured.
 
+The spilling showed a gap. If credit is the bottleneck, no inbox is congested, so nothing was refused until the outbox
+reached its disk limit. An account is now refused once it has queued 16 times the credit of a live channel. With that,
+three runs drained 1,371k, 1,448k and 1,504k messages/s (1,009k, 1,266k and 900k without a fault), memory grew by 57, 54
+and 101 MB, and the unrelated p99 was 63, 67 and 37 ms (9 to 13 ms when idle). One run with three workers per node grew by
+275 MB.
+
 An idle channel has 32 KiB of credit without asking. A handshake would add a round trip to most messages of a large
 cluster.
 

@@ -1,6 +1,6 @@
 //! Ends, deletes and evicts sessions, in steps of bounded size.
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, RangeInclusive};
 use std::time::Duration;
 
 use kenvat_protocol::session::{SESSION_IDLE_TIMEOUT, SessionResponse};
@@ -28,6 +28,9 @@ pub struct Maintenance {
     cleanup_batch: Option<BatchId>,
     /// The last batch that ended a session or revoked a token.
     last_ending_batch: BatchId,
+    /// The last keys that the cleanup has deleted for a revoked token and for an ended session.
+    revocation_cursor: StateKey,
+    deletion_cursor: StateKey,
     next_sweep_step: Timestamp,
     /// The first session index that the current expiry sweep has not examined.
     sweep_cursor: u64,
@@ -41,6 +44,8 @@ impl Maintenance {
             last_ending_batch: BatchId(0),
             next_sweep_step: now + FIRST_SWEEP_DELAY,
             sweep_cursor: 0,
+            revocation_cursor: StateKey::default(),
+            deletion_cursor: StateKey::default(),
             next_eviction: now,
         }
     }
@@ -69,7 +74,8 @@ impl Sessions {
         if self.is_cleanup_due() {
             let uncommitted_batch =
                 Some(self.maintenance.last_ending_batch).filter(|&batch| batch > self.committed_batch);
-            let has_written = self.end_revoked_sessions(services, context)? | delete_ended_sessions(services, context)?;
+            let has_written =
+                self.end_revoked_sessions(services, context)? | self.delete_ended_sessions(services, context)?;
             self.maintenance.cleanup_batch = has_written.then_some(services.gate.open_batch()).or(uncommitted_batch);
         }
         if self.maintenance.next_sweep_step <= now {
@@ -115,8 +121,9 @@ impl Sessions {
     fn end_revoked_sessions(&mut self, services: &mut Services, context: &mut Context<'_>) -> Result<bool, StateError> {
         let mut key_budget = STEP_KEY_COUNT;
         while let Some(&serial) = self.revoked_tokens.first().filter(|_| key_budget > 0) {
-            let range = StateKey::get_prefix_range(TOKEN_SESSIONS, &[serial]);
-            for (_, index) in services.overlay.scan_records(context.state, range, key_budget)? {
+            let range = get_remaining_range(TOKEN_SESSIONS, serial, self.maintenance.revocation_cursor);
+            for (key, index) in services.overlay.scan_records(context.state, range, key_budget)? {
+                self.maintenance.revocation_cursor = key;
                 self.end_session(index, "the session's token was revoked", services, context)?;
                 key_budget -= 1;
             }
@@ -153,30 +160,50 @@ impl Sessions {
         let median_batch = *batches.select_nth_unstable(self.resident.len() / 2).1;
         self.resident.retain(|_, session| session.last_batch > median_batch.min(self.committed_batch));
     }
-}
 
-/// Deletes events and slots of ended sessions, and returns whether there were any. It reads committed state only, so
-/// the previous step must have committed.
-fn delete_ended_sessions(services: &mut Services, context: &mut Context<'_>) -> Result<bool, StateError> {
-    let mut key_budget = STEP_KEY_COUNT;
-    for marker in list_keys(ENDED_SESSIONS, &[], STEP_KEY_COUNT, context)? {
-        for table in [SESSION_EVENTS, SESSION_SLOTS, ENDED_SESSIONS] {
-            for key in list_keys(table, &marker.parts[..1], key_budget, context)? {
-                services.batch.delete(key);
-                key_budget -= 1;
-            }
-            if key_budget == 0 {
-                return Ok(true);
+    /// Deletes events and slots of ended sessions, and returns whether there were any. It reads committed state only,
+    /// so the previous step must have committed.
+    fn delete_ended_sessions(
+        &mut self,
+        services: &mut Services,
+        context: &mut Context<'_>,
+    ) -> Result<bool, StateError> {
+        let mut key_budget = STEP_KEY_COUNT;
+        for marker in list_keys(StateKey::get_prefix_range(ENDED_SESSIONS, &[]), STEP_KEY_COUNT, context)? {
+            for table in [SESSION_EVENTS, SESSION_SLOTS, ENDED_SESSIONS] {
+                let range = get_remaining_range(table, marker.parts[0], self.maintenance.deletion_cursor);
+                for key in list_keys(range, key_budget, context)? {
+                    services.batch.delete(key);
+                    self.maintenance.deletion_cursor = key;
+                    key_budget -= 1;
+                }
+                if key_budget == 0 {
+                    return Ok(true);
+                }
             }
         }
+        Ok(key_budget < STEP_KEY_COUNT)
     }
-    Ok(key_budget < STEP_KEY_COUNT)
 }
 
-/// Returns the first `limit` committed keys with `prefix`. `limit` is positive.
-fn list_keys(table: u8, prefix: &[u64], limit: usize, context: &mut Context<'_>) -> Result<Vec<StateKey>, StateError> {
+/// Returns the keys of `owner` in `table`, without those before `cursor` if that is a key of the same owner. A scan takes
+/// time for every deleted key that the store has not compacted yet.
+fn get_remaining_range(table: u8, owner: u64, cursor: StateKey) -> RangeInclusive<StateKey> {
+    let (start, end) = StateKey::get_prefix_range(table, &[owner]).into_inner();
+    if cursor.parts[0] == owner { start.max(cursor)..=end } else { start..=end }
+}
+
+/// Returns the first `limit` committed keys in `range`. `limit` is positive.
+fn list_keys(
+    range: RangeInclusive<StateKey>,
+    limit: usize,
+    context: &mut Context<'_>,
+) -> Result<Vec<StateKey>, StateError> {
     let mut keys = Vec::new();
-    context.state.scan_range(StateKey::get_prefix_range(table, prefix), &mut |key, _| {
+    if range.is_empty() {
+        return Ok(keys);
+    }
+    context.state.scan_range(range, &mut |key, _| {
         keys.push(key);
         if keys.len() < limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
     })?;

@@ -4,8 +4,8 @@
 //! and the tail. The tail holds messages that will be spilled once they commit. When the reader catches up with it,
 //! the tail moves into the queues, which ends the spilling even under constant input.
 
-use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
@@ -22,6 +22,10 @@ use super::keys::{TABLE_INBOX, TABLE_INBOX_COUNTERS};
 const MESSAGE_OVERHEAD_BYTES: u64 = 96;
 /// The most messages of one sender that a read takes before it moves on to the next sender.
 const READ_MESSAGES_PER_SENDER: usize = 64;
+/// The sender of one in this many spilled messages gets a read position. For a sender with fewer, a new scan costs more
+/// than passing its deleted keys.
+const READ_POSITION_SAMPLE_PERIOD: u64 = 61;
+const MAX_READ_POSITION_COUNT: usize = 4096;
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct InboxCounters {
@@ -97,6 +101,9 @@ pub struct Inbox {
     spilled_count: u64,
     /// The sender at which the next read of spilled messages starts.
     read_cursor: u64,
+    /// For busy senders, the sequence number before which no message is spilled. Reads start there, because a scan
+    /// takes time for every deleted key that the store has not compacted yet.
+    read_positions: BTreeMap<u64, u64>,
     tail: VecDeque<(Epoch, QueuedMessage)>,
     /// The newest messages by sequence number, or `None` for those that are already consumed.
     unwritten: Vec<Option<QueuedMessage>>,
@@ -233,27 +240,40 @@ impl Inbox {
         let first_tail_sequence = self.tail.front().map_or(u64::MAX, |(_, message)| message.sequence);
         let mut next_position = Some((std::mem::take(&mut self.read_cursor), 0));
         while let Some((sender, sequence)) = next_position.take().filter(|_| self.spilled_count > 0) {
-            let range = self.get_key(sender, sequence)..=self.get_key(u64::MAX, u64::MAX);
+            let sequence = self.read_positions.get(&sender).map_or(sequence, |&position| position.max(sequence));
+            let next_busy_sender = self.read_positions.range(sender + 1..).next().map(|(&sender, _)| sender);
+            let last_sender = next_busy_sender.map_or(u64::MAX, |sender| sender - 1);
+            next_position = next_busy_sender.map(|sender| (sender, 0));
+            let range = self.get_key(sender, sequence)..=self.get_key(last_sender, u64::MAX);
             state.scan_range(range, &mut |key, encoded| {
                 let [_, sender, sequence] = key.parts;
                 let tail_skip_position = (sequence >= first_tail_sequence).then_some((sender + 1, 0));
-                next_position = tail_skip_position.or_else(|| self.ready.find_skip_position(sender, sequence));
-                if next_position.is_some() {
+                if let Some(position) = tail_skip_position.or_else(|| self.ready.find_skip_position(sender, sequence)) {
+                    next_position = Some(position);
                     return ControlFlow::Break(());
                 }
                 if let Some(last_sender) = self.ready.rotation.back()
                     && self.ready.memory_bytes + get_memory_bytes(encoded) > limit_bytes
                 {
-                    self.read_cursor = last_sender.0 + 1;
+                    (self.read_cursor, next_position) = (last_sender.0 + 1, None);
                     return ControlFlow::Break(());
                 }
                 let encoded = Bytes::copy_from_slice(encoded);
                 self.ready.push_message(QueuedMessage { sender: VatId(sender), sequence, encoded });
+                self.record_read_position(sender, sequence + 1);
                 self.spilled_count -= 1;
                 if self.spilled_count == 0 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
             })?;
         }
         Ok(())
+    }
+
+    fn record_read_position(&mut self, sender: u64, position: u64) {
+        let is_sampled = self.spilled_count.is_multiple_of(READ_POSITION_SAMPLE_PERIOD)
+            && self.read_positions.len() < MAX_READ_POSITION_COUNT;
+        if is_sampled || self.read_positions.contains_key(&sender) {
+            self.read_positions.insert(sender, position);
+        }
     }
 
     /// Adds the net changes since the last call to `batch`.
@@ -282,6 +302,76 @@ impl Inbox {
         }
         if self.tail.is_empty() {
             self.tail = VecDeque::new();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+    use std::ops::RangeInclusive;
+
+    use kenvat_protocol::message::ReplyTarget;
+    use kenvat_protocol::state::{MemoryState, ScanVisitor};
+    use kenvat_protocol::{BatchId, Status};
+
+    use super::*;
+
+    /// A store that never compacts, so its scans pass every key that was ever written.
+    #[derive(Default)]
+    struct UncompactedState {
+        state: MemoryState,
+        written_keys: BTreeSet<StateKey>,
+        scanned_key_count: u64,
+    }
+
+    impl StateReader for UncompactedState {
+        fn read_value(&mut self, key: StateKey) -> Result<Option<Bytes>, StateError> {
+            self.state.read_value(key)
+        }
+
+        fn scan_range(&mut self, range: RangeInclusive<StateKey>, visit: &mut ScanVisitor) -> Result<(), StateError> {
+            _ = self.written_keys.range(range).try_for_each(|key| {
+                self.scanned_key_count += 1;
+                self.state.values.get(key).map_or(ControlFlow::Continue(()), |value| visit(*key, value))
+            });
+            Ok(())
+        }
+    }
+
+    #[test]
+    fn draining_scans_each_key_a_bounded_number_of_times() {
+        const MESSAGE_COUNT: u64 = 30_000;
+        for sender_count in [1, 3, 50] {
+            let (mut inbox, mut epochs, mut store) = (Inbox::default(), Epochs::default(), UncompactedState::default());
+            for call_id in 0..MESSAGE_COUNT {
+                let (sender, target) = (VatId(call_id % sender_count), ReplyTarget { vat: VatId(0), call_id });
+                let payload = Bytes::copy_from_slice(&(call_id / sender_count).to_le_bytes());
+                inbox.push_message(
+                    &Message::new_reply(sender, AccountId(0), target, Status::Ok, payload),
+                    true,
+                    &epochs,
+                );
+            }
+            let mut received_counts = vec![0u64; sender_count as usize];
+            for batch_id in (1..=MESSAGE_COUNT).map(BatchId) {
+                let mut batch = WriteBatch::default();
+                inbox.write_changes(&mut batch, &epochs);
+                store.state.apply_batch(&batch.into_bytes()).unwrap();
+                if store.written_keys.is_empty() {
+                    store.written_keys.extend(store.state.values.keys());
+                }
+                epochs.handle_batch(batch_id);
+                epochs.handle_commit(batch_id);
+                inbox.handle_commit(&epochs);
+
+                let message = inbox.peek_message(&mut store, 16 << 10).unwrap().unwrap();
+                let received_count = &mut received_counts[message.sender.0 as usize];
+                assert_eq!(message.payload[..], received_count.to_le_bytes());
+                *received_count += 1;
+                inbox.consume_message(message.account, &epochs);
+            }
+            assert!(store.scanned_key_count < 2 * MESSAGE_COUNT, "{} keys were scanned", store.scanned_key_count);
         }
     }
 }
