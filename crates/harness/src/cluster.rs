@@ -1,6 +1,7 @@
 //! Several shards on one virtual clock, at the level of the session protocol.
 
 use std::collections::VecDeque;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use kenvat_kernel::{Runtime, Shard};
@@ -22,6 +23,9 @@ const START_UNIX_TIME_US: u64 = 1_893_456_000_000_000;
 /// The virtual time that one iteration of the shards takes.
 const ITERATION_TIME: Duration = Duration::from_micros(500);
 
+/// Shared by all tests of a process, so that each module is translated once. Outcomes do not depend on its cache.
+static ENGINE: LazyLock<Engine> = LazyLock::new(|| Engine::new(EngineOptions::default()));
+
 /// The shards behind a [`crate::Harness`]. Each has its own runtime, as if it were on its own node.
 pub struct Cluster {
     hosts: Vec<ShardHost>,
@@ -37,10 +41,9 @@ impl Cluster {
         let HarnessOptions { shard_count, seed, faults, kernel, system_modules } = options;
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let admin_token = Token { shard: ShardId::ROOT, secret: rng.random() };
-        let engine = Engine::new(EngineOptions::default());
         let create_host = |id| {
             let runtime = Runtime::new(
-                engine.clone(),
+                ENGINE.clone(),
                 kernel.clone(),
                 system_modules.clone(),
                 admin_token.to_hash(),
