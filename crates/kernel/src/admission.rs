@@ -18,6 +18,9 @@ const NOTICE_LEASE: Duration = Duration::from_secs(1);
 /// Calls that were already in flight do not repeat a notice within this time.
 const NOTICE_INTERVAL: Duration = Duration::from_millis(50);
 const RECHECK_INTERVAL: Duration = Duration::from_millis(2);
+const RENEWAL_INTERVAL: Duration = Duration::from_millis(300);
+/// Bounds the leases that a shard keeps renewing although no call arrives under them.
+const MAX_IDLE_LEASES_PER_ACCOUNT: usize = 1024;
 
 /// The method that overload must not block.
 pub const CANCEL_METHOD: &[u8] = b"cancel_offer";
@@ -66,41 +69,67 @@ impl Notice {
     }
 }
 
-/// The receiving side: the congested flows, and when each peer was last told about them.
+/// A shard from which a congested flow has sent a call.
+#[derive(Default)]
+struct NotifiedPeer {
+    last_call: Timestamp,
+    last_notice: Option<Timestamp>,
+}
+
+impl NotifiedPeer {
+    /// Returns whether `interval` has passed since the last notice, and if so records a new one.
+    fn poll_notice(&mut self, interval: Duration, now: Timestamp) -> bool {
+        let is_due = self.last_notice.is_none_or(|last_notice| last_notice + interval <= now);
+        if is_due {
+            self.last_notice = Some(now);
+        }
+        is_due
+    }
+}
+
+/// The receiving side: the congested flows, and the peers that were told about them.
 #[derive(Default)]
 pub struct CongestionReporter {
-    flows: BTreeMap<Flow, HashMap<ShardId, Timestamp>>,
+    flows: BTreeMap<Flow, HashMap<ShardId, NotifiedPeer>>,
     next_recheck: Timestamp,
 }
 
 impl CongestionReporter {
     /// Records a call of the congested `flow` from `peer`, and returns whether `peer` needs a notice.
     pub fn record_call(&mut self, flow: Flow, peer: ShardId, now: Timestamp) -> bool {
-        let next_notice = self.flows.entry(flow).or_default().entry(peer).or_default();
-        let is_due = *next_notice <= now;
-        if is_due {
-            *next_notice = now + NOTICE_INTERVAL;
-        }
-        is_due
+        self.next_recheck = self.next_recheck.min(now + RECHECK_INTERVAL);
+        let notified_peer = self.flows.entry(flow).or_default().entry(peer).or_default();
+        notified_peer.last_call = now;
+        notified_peer.poll_notice(NOTICE_INTERVAL, now)
     }
 
-    /// Returns the notices for the flows that have recovered.
+    /// Returns the notices that lift the leases of recovered flows, and those that renew the others. Without renewal,
+    /// each expiry would admit another burst to a vat that is suspended or too slow to consume it.
     pub fn recheck_flows(
         &mut self,
         now: Timestamp,
         get_congestion: impl Fn(Flow) -> Congestion,
     ) -> Vec<(ShardId, Notice)> {
         let mut notices = Vec::new();
-        if self.next_deadline() <= now {
-            self.next_recheck = now + RECHECK_INTERVAL;
-            self.flows.retain(|&flow, peers| match get_congestion(flow) {
-                congestion @ Congestion::None => {
-                    notices.extend(peers.keys().map(|&peer| (peer, Notice { flow, congestion })));
-                    false
-                }
-                _ => peers.values().any(|&next_notice| now < next_notice + NOTICE_LEASE),
-            });
+        if now < self.next_deadline() {
+            return notices;
         }
+        let (mut idle_lease_counts, mut has_recent_call) = (HashMap::<AccountId, usize>::default(), false);
+        self.flows.retain(|&flow, peers| {
+            let congestion = get_congestion(flow);
+            let idle_lease_count = idle_lease_counts.entry(flow.account).or_default();
+            peers.retain(|&peer, notified_peer| {
+                if congestion == Congestion::None || notified_peer.poll_notice(RENEWAL_INTERVAL, now) {
+                    notices.push((peer, Notice { flow, congestion }));
+                }
+                let is_idle = notified_peer.last_call + NOTICE_LEASE <= now;
+                has_recent_call |= !is_idle;
+                *idle_lease_count += usize::from(is_idle);
+                congestion != Congestion::None && (!is_idle || *idle_lease_count <= MAX_IDLE_LEASES_PER_ACCOUNT)
+            });
+            !peers.is_empty()
+        });
+        self.next_recheck = now + if has_recent_call { RECHECK_INTERVAL } else { RENEWAL_INTERVAL };
         notices
     }
 
