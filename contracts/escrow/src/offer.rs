@@ -24,6 +24,8 @@ pub struct OpenOffer {
     pub deadline_us: u64,
     pub weight: u32,
     pub data: Data,
+    /// Whether the offer has used its one pre-admitted `handle_settlement_refused`.
+    pub is_refusal_sent: bool,
 }
 
 impl OpenOffer {
@@ -84,8 +86,20 @@ impl EscrowPeer for EscrowState {
         let Terms { give, want, data, deadline_us, timeout_us, is_cancellable } = terms;
         let timeout_deadline_us = get_time_us().saturating_add(timeout_us.unwrap_or(u64::MAX));
         let deadline_us = deadline_us.unwrap_or(u64::MAX).min(timeout_deadline_us);
-        let mut offer =
-            OpenOffer { ledger, hold, account, agent, destination, receipt, give, want, deadline_us, weight, data };
+        let mut offer = OpenOffer {
+            ledger,
+            hold,
+            account,
+            agent,
+            destination,
+            receipt,
+            give,
+            want,
+            deadline_us,
+            weight,
+            data,
+            is_refusal_sent: false,
+        };
         if deadline_us <= get_time_us() {
             return offer.send_refund("expired");
         }

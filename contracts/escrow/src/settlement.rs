@@ -154,15 +154,18 @@ impl EscrowState {
 
     /// Answers with `error`, or tells an agent that requested no reply which of `offer_ids` it still has to decide.
     #[cold]
-    fn refuse_settlement(&self, offer_ids: &[OfferId], error: Error, reply: &mut Reply) {
+    fn refuse_settlement(&mut self, offer_ids: &[OfferId], error: Error, reply: &mut Reply) {
         if reply.is_expected() {
             return reply.send_error(error);
         }
         let offer_ids = offer_ids.iter().copied().take(4 * MAX_SETTLEMENT_ENTRY_COUNT);
         let open_offer_ids = Vec::from_iter(offer_ids.filter(|&offer_id| self.get_open_offer(offer_id).is_ok()));
-        if let Some(offer) = open_offer_ids.first().and_then(|&offer_id| self.offers.get(offer_id)) {
+        if let Some(offer) = open_offer_ids.first().and_then(|&offer_id| self.offers.get_mut(offer_id)) {
             let arguments = (&open_offer_ids, error.message());
-            _ = offer.agent.create_request::<_, ()>("handle_settlement_refused", arguments).skip_admission().send();
+            let request = offer.agent.create_request::<_, ()>("handle_settlement_refused", arguments);
+            // Otherwise an agent could fill its own inbox without bound, by repeating a bad proposal.
+            let is_repeated = core::mem::replace(&mut offer.is_refusal_sent, true);
+            _ = if is_repeated { request } else { request.skip_admission() }.send();
         }
     }
 }

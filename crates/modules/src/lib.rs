@@ -19,3 +19,17 @@ pub const SEQUENCE_CHECKER: &[u8] = include_bytes!("../wasm/sequence-checker.was
 pub const REGISTRY: &[u8] = include_bytes!("../wasm/registry.wasm");
 /// The starter contract.
 pub const COUNTER: &[u8] = include_bytes!("../wasm/counter.wasm");
+/// Sells a currency from its treasury.
+pub const CURRENCY_SALE: &[u8] = include_bytes!("../wasm/currency-sale.wasm");
+/// Sells seats, and redeems each ticket once.
+pub const TICKET_ISSUER: &[u8] = include_bytes!("../wasm/ticket-issuer.wasm");
+/// Runs second-price auctions.
+pub const AUCTION: &[u8] = include_bytes!("../wasm/auction.wasm");
+/// Matches limit orders.
+pub const ORDER_BOOK: &[u8] = include_bytes!("../wasm/order-book.wasm");
+/// Money on bare references.
+pub const CLASSIC_MINT: &[u8] = include_bytes!("../wasm/classic-mint.wasm");
+/// An escrow exchange on bare references.
+pub const CLASSIC_EXCHANGE: &[u8] = include_bytes!("../wasm/classic-exchange.wasm");
+/// Misbehaves on request, for tests and benchmarks.
+pub const HOSTILE: &[u8] = include_bytes!("../wasm/hostile.wasm");

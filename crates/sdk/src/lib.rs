@@ -45,6 +45,7 @@ mod reference;
 mod reply;
 mod request;
 pub mod rights;
+mod sale;
 mod syscall;
 pub mod system;
 mod task;

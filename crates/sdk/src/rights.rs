@@ -9,6 +9,7 @@ pub use kenvat_interface::{
 };
 
 pub use crate::agent::{Agent, Offer, reject_offer, settle_offers, settle_swap};
+pub use crate::sale::fill_offer;
 use crate::{Page, Reference, Reply, Result};
 
 pub type Receipt = kenvat_interface::Receipt<PurseRef>;

@@ -2,8 +2,10 @@
 
 mod bad_input;
 mod contract_commands;
+mod examples;
 mod fixture;
 mod http;
 mod operations;
 mod promises;
 mod recovery;
+mod tutorial;

@@ -2,6 +2,7 @@
 
 mod escrow;
 mod examples;
+mod hostile;
 mod large_upgrade;
 mod ledger;
 mod market;

@@ -1,0 +1,207 @@
+//! Matches limit orders for a base currency that is priced in a quote currency. The root object is safe to publish.
+//!
+//! An order is an offer whose `data` is its limit price for one base unit. An offer is decided once, so an order fills
+//! completely or not at all: a new order trades with the best resting orders whose quantities add up to its own, at their
+//! prices. Buyers pay the fee, and get back what they did not spend.
+
+use std::collections::BTreeMap;
+
+use kenvat::rights::limits::MAX_SETTLEMENT_ENTRY_COUNT;
+use kenvat::rights::{Agent, Allocation, Amount, CloseReason, Fee, Offer, OfferId, PurseRef};
+use kenvat::rights::{reject_offer, settle_offers};
+use kenvat::{Contract, Decode, Reference, Result, Role, Shared, ensure, get_time_us};
+
+/// Bounds the fuel of one turn, whatever the size of the book.
+const MAX_SCANNED_ORDER_COUNT: usize = 256;
+const BASIS_POINTS_PER_UNIT: u64 = 10_000;
+/// Keeps all sums and fees within 64 bits.
+const MAX_ORDER_VALUE: u64 = 1 << 44;
+
+#[derive(Clone, Copy, PartialEq, Decode)]
+enum Side {
+    Buy,
+    Sell,
+}
+
+#[derive(Clone, Copy)]
+struct Order {
+    offer_id: OfferId,
+    side: Side,
+    price: u64,
+    quantity: u64,
+    /// The units that the offer gives.
+    funds: u64,
+    deadline_us: u64,
+    sequence: u64,
+}
+
+impl Order {
+    /// Sorts the best price first, and then the oldest order.
+    fn get_priority(&self) -> (u64, u64) {
+        (if self.side == Side::Buy { u64::MAX - self.price } else { self.price }, self.sequence)
+    }
+
+    fn accepts_price(&self, price: u64) -> bool {
+        if self.side == Side::Buy { price <= self.price } else { price >= self.price }
+    }
+}
+
+struct Book {
+    base_ledger: u64,
+    /// A purse of the quote currency.
+    fee_purse: PurseRef,
+    fee_basis_points: u64,
+    /// The resting orders, and those in a settlement that the escrow has not answered.
+    open_orders: BTreeMap<OfferId, Order>,
+    /// By side and priority.
+    resting_orders: [BTreeMap<(u64, u64), Order>; 2],
+    last_sequence: u64,
+}
+
+impl Book {
+    fn compute_fee(&self, value: u64) -> u64 {
+        value * self.fee_basis_points / BASIS_POINTS_PER_UNIT
+    }
+
+    fn register_order(&mut self, offer: &Offer, price: u64) -> Result<Order> {
+        let (&Amount::Units(funds), &Amount::Units(want)) = (&offer.give, &offer.want) else {
+            return Err("`give` and `want` must be numbers of units".into());
+        };
+        let (base, quote) = (self.base_ledger, self.fee_purse.get_vat());
+        let ledgers = (offer.give_ledger, offer.want_ledger);
+        ensure!(ledgers == (base, quote) || ledgers == (quote, base), "this book trades ledgers {base} and {quote}");
+        let (side, quantity) = if offer.give_ledger == base { (Side::Sell, funds) } else { (Side::Buy, want) };
+        let value = quantity.saturating_mul(price);
+        ensure!((1..=MAX_ORDER_VALUE).contains(&value), "the order's value {value} is not in 1..={MAX_ORDER_VALUE}");
+        let cost = value + self.compute_fee(value);
+        ensure!(side == Side::Sell || funds >= cost, "`give` must be at least {cost}, which includes the fee");
+        ensure!(side == Side::Buy || want <= value, "`want` must be at most {value}");
+
+        self.last_sequence += 1;
+        let (offer_id, deadline_us, sequence) = (offer.id, offer.deadline_us, self.last_sequence);
+        let order = Order { offer_id, side, price, quantity, funds, deadline_us, sequence };
+        self.open_orders.insert(offer_id, order);
+        Ok(order)
+    }
+
+    fn is_open(&self, order: &Order) -> bool {
+        get_time_us() < order.deadline_us && self.open_orders.contains_key(&order.offer_id)
+    }
+
+    /// Removes and returns the resting orders that fill `taker`, if there are any.
+    fn take_makers(&mut self, taker: &Order) -> Option<Vec<Order>> {
+        let resting_orders = &mut self.resting_orders[1 - taker.side as usize];
+        let (mut makers, mut unfilled_quantity) = (Vec::new(), taker.quantity);
+        for maker in resting_orders.values().take(MAX_SCANNED_ORDER_COUNT) {
+            if unfilled_quantity == 0 || !taker.accepts_price(maker.price) {
+                break;
+            }
+            if maker.quantity <= unfilled_quantity && makers.len() + 1 < MAX_SETTLEMENT_ENTRY_COUNT {
+                unfilled_quantity -= maker.quantity;
+                makers.push(*maker);
+            }
+        }
+        if unfilled_quantity > 0 {
+            return None;
+        }
+        for maker in &makers {
+            resting_orders.remove(&maker.get_priority());
+        }
+        Some(makers)
+    }
+
+    /// Returns each order's share of a trade, and the fee.
+    fn allocate_trade(&self, taker: &Order, makers: &[Order]) -> (Vec<Allocation>, Fee) {
+        let mut values = Vec::from_iter(makers.iter().map(|maker| (maker, maker.quantity * maker.price)));
+        values.push((taker, values.iter().map(|(_, value)| value).sum()));
+        let (mut allocations, mut total_fee) = (Vec::new(), 0);
+        for (order, value) in values {
+            let fee = if order.side == Side::Buy { self.compute_fee(value) } else { 0 };
+            let (payout, change) = match order.side {
+                Side::Buy => (order.quantity, order.funds - value - fee),
+                Side::Sell => (value, 0),
+            };
+            allocations.push(Allocation {
+                offer_id: order.offer_id,
+                payout: payout.into(),
+                change: Some(change.into()),
+            });
+            total_fee += fee;
+        }
+        (allocations, Fee { destination: self.fee_purse.clone(), amount: total_fee.into() })
+    }
+}
+
+/// Starts to settle `taker` against resting orders, or else makes it a resting order.
+fn match_order(book: &Shared<Book>, taker: Order) {
+    let makers = book.borrow_mut().take_makers(&taker);
+    match makers {
+        Some(makers) => kenvat::spawn(settle_trade(book.clone(), taker, makers)),
+        None => _ = book.borrow_mut().resting_orders[taker.side as usize].insert(taker.get_priority(), taker),
+    }
+}
+
+async fn settle_trade(book: Shared<Book>, taker: Order, makers: Vec<Order>) {
+    let (allocations, fee) = book.borrow().allocate_trade(&taker, &makers);
+    let result = async { settle_offers(&allocations, &[fee])?.await }.await;
+    let orders = Vec::from_iter(makers.into_iter().chain([taker]));
+    // The escrow reports a cancel before it answers the settlement that the cancel has beaten.
+    let is_retried = result.is_err() && !orders.iter().all(|order| book.borrow().is_open(order));
+    for order in orders {
+        if is_retried && book.borrow().is_open(&order) {
+            match_order(&book, order);
+            continue;
+        }
+        book.borrow_mut().open_orders.remove(&order.offer_id);
+        if let Err(error) = &result {
+            reject_offer(order.offer_id, error.message());
+        }
+    }
+}
+
+struct OrderBook(Shared<Book>);
+
+#[kenvat::object(Agent)]
+impl OrderBook {
+    /// Returns `[price, quantity]` of the best resting orders of the side `buy` or `sell`.
+    pub fn list_orders(&self, side: Side) -> Vec<(u64, u64)> {
+        let book = self.0.borrow();
+        let orders = book.resting_orders[side as usize].values().take(MAX_SCANNED_ORDER_COUNT);
+        orders.map(|order| (order.price, order.quantity)).collect()
+    }
+}
+
+impl Agent for OrderBook {
+    type Data = u64;
+
+    fn handle_offer(&mut self, offer: Offer, price: u64) {
+        let order = self.0.borrow_mut().register_order(&offer, price);
+        match order {
+            Ok(order) => match_order(&self.0, order),
+            Err(error) => offer.reject(error.message()),
+        }
+    }
+
+    fn handle_offer_closed(&mut self, offer_id: OfferId, _: CloseReason, _price: u64) {
+        let mut book = self.0.borrow_mut();
+        if let Some(order) = book.open_orders.remove(&offer_id) {
+            book.resting_orders[order.side as usize].remove(&order.get_priority());
+        }
+    }
+}
+
+impl Contract for OrderBook {
+    type Arguments = (Reference, PurseRef, u64);
+
+    fn start((base, fee_purse, fee_basis_points): Self::Arguments) -> Result<Self> {
+        ensure!(base.has_role(Role::Ledger) && fee_purse.has_role(Role::Ledger), "expected references into ledgers");
+        let base_ledger = base.get_vat();
+        ensure!(base_ledger != fee_purse.get_vat(), "`base` and `fee_purse` are both in ledger {base_ledger}");
+        ensure!(fee_basis_points <= BASIS_POINTS_PER_UNIT, "fee_basis_points {fee_basis_points} exceeds 100%");
+        let (open_orders, resting_orders, last_sequence) = Default::default();
+        let book = Book { base_ledger, fee_purse, fee_basis_points, open_orders, resting_orders, last_sequence };
+        Ok(Self(Shared::new(book.into())))
+    }
+}
+
+kenvat::export_contract!(OrderBook);
