@@ -37,6 +37,11 @@ define_object! {
         fn get_counts() -> MessageCounts;
     }
 
+    pub struct Hostile {
+        fn start_behavior(behavior: &str, duration_us: u64, peer: &Reference, purse: &Purse) -> ();
+        fn get_action_count() -> u64;
+    }
+
     pub struct Registry {
         fn put(key: &str, data: &ByteString, references: &[Reference]) -> ();
         fn get(key: &str) -> Option<(ByteString, Vec<Reference>)>;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use kenvat_client::objects::{Administration, Code, Home, SpawnOptions};
+use kenvat_client::objects::{Administration, Code, Home, SpawnOptions, SpawnedVat};
 use kenvat_client::{Client, Reference, Session};
 use kenvat_interface::ByteString;
 use kenvat_protocol::ShardId;
@@ -40,10 +40,19 @@ pub async fn spawn_vats(
     module: &[u8],
     shards: impl IntoIterator<Item = Option<ShardId>>,
 ) -> Result<Vec<Reference>> {
+    Ok(spawn_controlled_vats(home, module, shards).await?.into_iter().map(|vat| vat.root).collect())
+}
+
+/// As [`spawn_vats`], with each vat's control reference.
+pub async fn spawn_controlled_vats(
+    home: &Home,
+    module: &[u8],
+    shards: impl IntoIterator<Item = Option<ShardId>>,
+) -> Result<Vec<SpawnedVat>> {
     let code_hash = retry_overloaded(|| home.upload(&ByteString(module.to_vec()))).await?;
     map_concurrently(shards, 1_024, async |shard| {
         let options = SpawnOptions { shard: shard.map(|shard| shard.0), ..SpawnOptions::new(Code::Hash(&code_hash)) };
-        Ok(retry_overloaded(|| home.spawn(options)).await?.root)
+        retry_overloaded(|| home.spawn(options)).await
     })
     .await
 }

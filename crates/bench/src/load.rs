@@ -1,7 +1,7 @@
 //! The loop that submits calls on schedule and collects their replies.
 
 use std::iter::StepBy;
-use std::ops::RangeFrom;
+use std::ops::{Range, RangeFrom};
 use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant, SystemTime};
@@ -95,6 +95,8 @@ pub struct Pacer {
     end_us: u64,
     /// `None` in a closed loop.
     interval_us: Option<f64>,
+    burst_period_us: Range<u64>,
+    burst_interval_us: Option<f64>,
     next_time_us: f64,
     max_in_flight_count: usize,
     operation_numbers: StepBy<RangeFrom<u64>>,
@@ -105,10 +107,13 @@ impl Pacer {
     pub fn new(options: &LoadOptions, generator: &Generator, share: f64) -> Self {
         let default_count = MAX_DEFAULT_IN_FLIGHT_COUNT.min(IN_FLIGHT_COUNT_PER_WORKER * generator.run.worker_count);
         let in_flight_count = options.in_flight.unwrap_or(default_count);
-        let interval_us = options.rate.map(|rate| SECOND_US as f64 / (rate as f64 * share));
+        let convert_rate = |rate: usize| SECOND_US as f64 / (rate as f64 * share);
+        let interval_us = options.rate.map(convert_rate);
         Self {
             end_us: if share > 0.0 { (u64::from(options.warmup_s) + options.duration_s as u64) * SECOND_US } else { 0 },
             interval_us,
+            burst_period_us: options.get_disturbed_period_us(),
+            burst_interval_us: options.burst_rate.map(convert_rate),
             next_time_us: interval_us.unwrap_or_default() * generator.index as f64 / generator.count as f64,
             max_in_flight_count: (in_flight_count as f64 * share).ceil() as usize,
             operation_numbers: (generator.index as u64 + 1..).step_by(generator.count),
@@ -128,7 +133,8 @@ impl Pacer {
 
     /// Returns a number for the operation, from 1, that no other generator uses.
     pub fn consume_arrival(&mut self) -> u64 {
-        self.next_time_us += self.interval_us.unwrap_or_default();
+        let is_burst = self.burst_period_us.contains(&(self.next_time_us as u64));
+        self.next_time_us += self.burst_interval_us.filter(|_| is_burst).or(self.interval_us).unwrap_or_default();
         self.operation_numbers.next().unwrap_or_default()
     }
 }

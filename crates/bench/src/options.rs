@@ -1,9 +1,12 @@
 //! The options that all benchmarks share.
 
+use std::ops::Range;
 use std::path::PathBuf;
 
 use clap::builder::RangedU64ValueParser;
 use kenvat_client::Profile;
+
+use crate::load::SECOND_US;
 
 /// The cluster to measure.
 pub enum Target {
@@ -92,4 +95,21 @@ pub struct LoadOptions {
     /// Operations in flight without --rate [default: 1,024 for each worker of the cluster, up to 65,536]
     #[arg(long, value_name = "N", conflicts_with = "rate", value_parser = parse_count(10_000_000))]
     pub in_flight: Option<usize>,
+    /// Replaces --rate for the middle third of the measured load
+    #[arg(long, value_name = "N", requires = "rate", value_parser = parse_count(100_000_000))]
+    pub burst_rate: Option<usize>,
+}
+
+impl LoadOptions {
+    /// Returns the middle third of the measured load.
+    pub fn get_disturbed_seconds(&self) -> Range<usize> {
+        self.duration_s / 3..2 * self.duration_s / 3
+    }
+
+    /// Returns [`Self::get_disturbed_seconds`] on the run's clock.
+    pub fn get_disturbed_period_us(&self) -> Range<u64> {
+        let convert_second = |second: usize| (u64::from(self.warmup_s) + second as u64) * SECOND_US;
+        let seconds = self.get_disturbed_seconds();
+        convert_second(seconds.start)..convert_second(seconds.end)
+    }
 }

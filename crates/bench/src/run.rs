@@ -31,6 +31,11 @@ pub trait Workload: Send + Sync + 'static {
     /// Returns `None` if the workload is measured until its load ends, and not for a set time.
     fn get_load_options(&self) -> Option<&LoadOptions>;
 
+    /// Returns whether something disturbs the load during [`LoadOptions::get_disturbed_seconds`].
+    fn has_disturbance(&self) -> bool {
+        self.get_load_options().is_some_and(|options| options.burst_rate.is_some())
+    }
+
     /// Runs one generator's share: the set-up, [`Generator::wait_for_start`], the load, [`Generator::wait_for_end`],
     /// and the final check.
     async fn run_generator(&self, generator: &Generator) -> Result<Measurements>;
@@ -125,6 +130,9 @@ pub async fn run_workload(
     plan: FaultPlan,
 ) -> Result<Report> {
     check_options(&options, &target)?;
+    if let Some(LoadOptions { duration_s, .. }) = workload.get_load_options().filter(|_| workload.has_disturbance()) {
+        ensure!(*duration_s >= 3, "--burst-rate and --hostile need --duration-s 3 or more, not {duration_s}");
+    }
     for name in [&mut options.deployment, &mut options.run_name] {
         name.get_or_insert_with(|| format!("{:08x}", rand::random::<u32>()));
     }

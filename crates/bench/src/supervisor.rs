@@ -18,6 +18,7 @@ use crate::faults::{FaultInjector, FaultPlan, RECOVERY_PERIOD_US};
 use crate::generator::Generator;
 use crate::load::{RunClock, SECOND_US, get_unix_time_us};
 use crate::market::History;
+use crate::measure::disturbance::measure_disturbance;
 use crate::measure::observer::Observer;
 use crate::measure::report::{Observations, Report};
 use crate::measure::stalls::StallProbes;
@@ -139,7 +140,10 @@ impl Supervisor {
             tokio::try_join!(generators, self.supervise_load(workload.get_load_options()))?;
         run.history.as_ref().map_or(Ok(()), History::flush)?;
         let merge_all = |parts: Vec<Measurements>| parts.into_iter().fold(Measurements::default(), Measurements::merge);
-        let measurements = merge_all(self.gather_values("measurements", merge_all(measurements)).await?);
+        let mut measurements = merge_all(self.gather_values("measurements", merge_all(measurements)).await?);
+        if let Some(options) = workload.get_load_options().filter(|_| workload.has_disturbance()) {
+            measure_disturbance(&mut measurements, options.get_disturbed_seconds());
+        }
         Ok(Report::new(measurements, observations, setup_s))
     }
 

@@ -110,8 +110,12 @@ impl Market {
         Ok(market)
     }
 
+    pub fn get_treasury(&self, issuer: u32) -> &Purse {
+        &self.issuers[issuer as usize].treasury
+    }
+
     pub fn get_ledger_shard(&self, issuer: u32) -> ShardId {
-        self.issuers[issuer as usize].treasury.0.vat().shard()
+        self.get_treasury(issuer).0.vat().shard()
     }
 
     pub(super) fn get_purse_issuer(&self, key: u32) -> u32 {
@@ -166,7 +170,7 @@ impl Market {
 
     async fn fund_trader(&self, trader_index: u32, purses: Vec<InitialPurse>) -> Result<()> {
         let trader = self.get_trader(trader_index);
-        let get_treasury = |purse: &InitialPurse| &self.issuers[self.get_purse_issuer(purse.key) as usize].treasury;
+        let get_treasury = |purse: &InitialPurse| self.get_treasury(self.get_purse_issuer(purse.key));
         let is_large = |purse: &InitialPurse| purse.amount.items().len() > MAX_INLINE_ITEM_COUNT;
         for chunk in purses.chunks(PURSES_PER_CALL) {
             let get_amount =

@@ -1,5 +1,6 @@
 //! What a run measures, in its generators and on its nodes, and how it is reported.
 
+pub mod disturbance;
 pub mod observer;
 mod recorder;
 pub mod report;

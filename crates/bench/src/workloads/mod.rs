@@ -1,6 +1,7 @@
 //! The benchmarks and the demonstration.
 
 mod backlog;
+mod hostile;
 mod hot_mint;
 mod messages;
 mod operations;
@@ -90,8 +91,8 @@ fn require_single_generator(options: &mut RunOptions, benchmark_name: &str) -> R
 /// Settles swaps on three processes of the `kenvat` executable `binary`, and kills the busiest one midway.
 pub async fn run_demo(binary: PathBuf) -> Result<Report> {
     let options = RunOptions { workers_per_node: Some(1), threads: Some(1), ..RunOptions::try_parse_from(["demo"])? };
-    let load = LoadOptions { rate: Some(500), duration_s: 10, warmup_s: 0, in_flight: None };
-    let workload = swap::SwapWorkload::new(swap::SwapOptions { scale: 0.001, load }, options.seed)?;
+    let load = LoadOptions { rate: Some(500), duration_s: 10, warmup_s: 0, in_flight: None, burst_rate: None };
+    let workload = swap::SwapWorkload::new(swap::SwapOptions { scale: 0.001, hostile: None, load }, options.seed)?;
     let fault = Fault {
         at_s: 4.0,
         action: Action::Kill,

@@ -11,13 +11,14 @@ use rand::rngs::SmallRng;
 use rand_distr::Distribution;
 use rand_distr::weighted::WeightedAliasIndex;
 
+use super::hostile;
 use super::hot_mint::find_hot_node;
 use super::standard_population::{StandardPopulation, ZIPF_EXPONENT, compute_zipf_weights};
 use crate::generator::Generator;
 use crate::load::{Arrival, Pacer, SECOND_US};
 use crate::market::{
     Balances, IssuerKind, JsonAmount, Market, Operation, OperationSource, Population, PurseName, Side, Swap,
-    run_market_load,
+    run_market_load_beside,
 };
 use crate::measure::Measurements;
 use crate::options::LoadOptions;
@@ -35,6 +36,10 @@ pub struct SwapOptions {
     /// Size of the market. At 1 it has 370,000 traders, 10,000 issuers, 20,000 agents and 20 million purses
     #[arg(long, value_name = "F", default_value_t = 0.01)]
     pub scale: f64,
+    /// Run hostile contracts on every shard for the middle third of the load, in one account for each behavior [default: all]
+    #[arg(long, value_name = "BEHAVIOR", num_args = 0.., value_delimiter = ',')]
+    #[arg(value_parser = hostile::BEHAVIORS, default_missing_values = hostile::BEHAVIORS)]
+    pub hostile: Option<Vec<String>>,
     #[command(flatten)]
     pub load: LoadOptions,
 }
@@ -95,6 +100,10 @@ impl Workload for SwapWorkload {
         Some(&self.options.load)
     }
 
+    fn has_disturbance(&self) -> bool {
+        self.options.hostile.is_some() || self.options.load.burst_rate.is_some()
+    }
+
     async fn run_generator(&self, generator: &Generator) -> Result<Measurements> {
         let population = &self.population;
         let agent_weights = compute_zipf_weights(population.agent_count(), ZIPF_EXPONENT);
@@ -120,7 +129,10 @@ impl Workload for SwapWorkload {
             offered_items: HashSet::default(),
             in_flight_count: 0,
         };
-        run_market_load(generator, &market, share, source).await
+        let behaviors = self.options.hostile.as_deref().filter(|_| generator.index == 0).unwrap_or_default();
+        let hostile_accounts = hostile::deploy_accounts(generator, &market, behaviors).await?;
+        let hostile_load = hostile::run_accounts(generator, &hostile_accounts, &self.options.load);
+        run_market_load_beside(generator, &market, share, source, hostile_load).await
     }
 }
 

@@ -177,3 +177,17 @@ fn every_other_operation_gives_its_expected_result() {
         run_benchmark("operations --local-nodes 3 --large-count 5000 --open-offers 3000 --cold-vats 10 --period-ms 1");
     assert!(report["open_offer_count"] == 3_000 && report["restart_and_call_all_cold_vats_s"].is_number(), "{report}");
 }
+
+#[test]
+fn swaps_complete_beside_every_hostile_behavior() {
+    let report = run_benchmark("swap --local-nodes 3 --scale 0.001 --rate 100 --duration-s 6 --hostile");
+    assert!(report["rejected_count"] == 0 && report["hostile_cheating_agent_count"].as_u64() > Some(0), "{report}");
+    assert!(report["node_counters"]["failed_turns_total"].as_u64() > Some(0), "{report}");
+}
+
+#[test]
+fn burst_replaces_the_rate_for_a_third_of_the_load() {
+    let report =
+        run_benchmark("hot-mint --local-nodes 3 --purses 2000 --rate 100 --burst-rate 1000 --duration-s 3 --threads 1");
+    assert_eq!(report["settled_count"], 100 + 1000 + 100, "{report}");
+}
