@@ -1,0 +1,99 @@
+//! Pairs each request of a history with its response.
+
+use std::collections::BTreeMap;
+
+use serde_json::Value;
+
+use super::{Guarantee, Report, Violation};
+use crate::history::{Entry, Line, Operation, Response};
+
+pub struct Call<'a> {
+    pub operation: &'a Operation,
+    pub response: Option<&'a Response>,
+    pub request_line: usize,
+    /// `usize::MAX` if there is no response.
+    pub response_line: usize,
+    pub latency_us: u64,
+}
+
+impl Call<'_> {
+    pub fn get_result(&self) -> Option<&Value> {
+        match self.response {
+            Some(Response::Ok(value)) => Some(value),
+            _ => None,
+        }
+    }
+
+    /// Returns the integer at the JSON `pointer` of a successful result, and reports a result that has none.
+    pub fn read_integer(&self, pointer: &str, report: &mut Report) -> Option<u64> {
+        let integer = self.get_result()?.pointer(pointer).and_then(Value::as_u64);
+        if integer.is_none() {
+            report.add_violation(Guarantee::Liveness, self, format!("the result has no integer at \"{pointer}\""));
+        }
+        integer
+    }
+
+    pub fn is_rejected(&self) -> bool {
+        matches!(self.response, Some(Response::Rejected { .. }))
+    }
+
+    pub fn is_rejected_with(&self, expected_status: &str) -> bool {
+        matches!(self.response, Some(Response::Rejected { status, .. }) if status == expected_status)
+    }
+}
+
+/// Returns the calls in the order of their requests.
+pub fn pair_calls<'a>(lines: &'a [Line], report: &mut Report) -> Vec<Call<'a>> {
+    let mut calls: Vec<Call> = Vec::new();
+    let mut failures = Vec::new();
+    for (line_number, line) in (1..).zip(lines) {
+        match &line.entry {
+            Entry::Request(call_id, operation) if *call_id == calls.len() => {
+                calls.push(Call {
+                    operation,
+                    response: None,
+                    request_line: line_number,
+                    response_line: usize::MAX,
+                    latency_us: 0,
+                });
+            }
+            Entry::Response(call_id, response) if calls.get(*call_id).is_some_and(|call| call.response.is_none()) => {
+                let call = &mut calls[*call_id];
+                (call.response, call.response_line) = (Some(response), line_number);
+                call.latency_us = line.time_us.saturating_sub(lines[call.request_line - 1].time_us);
+                report.max_latency_us = report.max_latency_us.max(call.latency_us);
+            }
+            Entry::Request(call_id, _) | Entry::Response(call_id, _) => {
+                failures.push((line_number, format!("call id {call_id} is out of sequence")));
+            }
+            Entry::FaultInjected(fault) => {
+                report.add_count("faults", 1);
+                report.add_count(format!("faults: {}", fault.split([' ', '(']).next().unwrap_or_default()), 1);
+            }
+            Entry::Failure(description) => failures.push((line_number, description.clone())),
+            Entry::FaultEnded(_) | Entry::End => {}
+        }
+    }
+    if lines.last().is_none_or(|line| line.entry != Entry::End) {
+        failures.push((lines.len(), "the history is incomplete".to_owned()));
+    }
+    let create_violation =
+        |(line_number, description)| Violation { guarantee: Guarantee::Liveness, line_number, description };
+    report.violations.extend(failures.into_iter().map(create_violation));
+    report.add_count("calls", calls.len() as u64);
+    calls
+}
+
+/// Groups the calls for which `find_key` has a key, and keeps their order.
+pub fn group_calls<'a, K: Ord>(
+    calls: &'a [Call<'a>],
+    find_key: impl Fn(&Operation) -> Option<K>,
+) -> BTreeMap<K, Vec<&'a Call<'a>>> {
+    let mut groups = BTreeMap::<K, Vec<_>>::new();
+    for call in calls {
+        if let Some(key) = find_key(call.operation) {
+            groups.entry(key).or_default().push(call);
+        }
+    }
+    groups
+}

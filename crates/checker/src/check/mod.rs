@@ -1,0 +1,25 @@
+//! The offline check of a history. It never contacts a cluster.
+
+mod balances;
+mod calls;
+mod counters;
+mod monotonic;
+mod report;
+mod responses;
+mod streams;
+mod swaps;
+
+pub use self::report::{Guarantee, Report, Violation};
+use crate::history::Line;
+
+pub fn check_history(lines: &[Line]) -> Report {
+    let mut report = Report::default();
+    let calls = calls::pair_calls(lines, &mut report);
+    responses::check_responses(&calls, &mut report);
+    counters::check_counters(&calls, &mut report);
+    streams::check_streams(&calls, &mut report);
+    balances::check_balances(&calls, &mut report);
+    swaps::check_swaps(&calls, &mut report);
+    report.violations.sort_by_key(|violation| violation.line_number);
+    report
+}

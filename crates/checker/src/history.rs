@@ -1,0 +1,178 @@
+//! The record of a run: one JSON [`Line`] for each request, response and fault.
+//!
+//! A request is written before it is sent, and a response after it is received. So if one call's response is on an
+//! earlier line than another call's request, the first call ended before the second began.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Line {
+    /// Unix time, advanced by the monotonic clock.
+    pub time_us: u64,
+    pub entry: Entry,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Entry {
+    /// Call ids count from 0.
+    Request(usize, Operation),
+    Response(usize, Response),
+    FaultInjected(String),
+    FaultEnded(String),
+    /// A node crashed, the cluster did not recover, or a workload could not continue.
+    Failure(String),
+    /// The last line of a complete record.
+    End,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Operation {
+    /// Any call that only has to succeed, such as a spawn.
+    Prepare {
+        method: String,
+    },
+    /// Adds 1 and returns the new count. The adds of one `writer` must run in the order of their requests.
+    Add {
+        counter: u64,
+        writer: Option<u64>,
+    },
+    /// Adds 1 as numbered command `sequence` of the counter's only session. It is repeated after client crashes.
+    NumberedAdd {
+        counter: u64,
+        sequence: u64,
+    },
+    ReadCount {
+        counter: u64,
+    },
+    /// Makes one vat send `count` numbered messages to another, and returns how many it sent.
+    SendMessages {
+        stream: u64,
+        count: u64,
+    },
+    ReadSender {
+        stream: u64,
+    },
+    ReadReceiver {
+        stream: u64,
+    },
+    CreateLedger {
+        treasury: PurseName,
+        supply: Amount,
+    },
+    Transfer {
+        source: PurseName,
+        destination: PurseName,
+        amount: Amount,
+    },
+    Offer(Offer),
+    Cancel {
+        swap: u64,
+        source: PurseName,
+    },
+    /// An agent's proposal that breaks offer safety or conservation.
+    ProposeUnsafeSettlement {
+        swap: u64,
+    },
+    ReadBalance {
+        purse: PurseName,
+    },
+    Audit {
+        ledger: usize,
+    },
+    /// A read through a reference that is about to expire.
+    PollExpiry,
+    Unauthorized(DenialReason),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PurseName {
+    pub ledger: usize,
+    /// The vat that holds the purse, or 0 for the treasury.
+    pub owner: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum Amount {
+    Units(u64),
+    Items(Vec<u64>),
+}
+
+impl Amount {
+    pub fn count(&self) -> u64 {
+        match self {
+            Self::Units(unit_count) => *unit_count,
+            Self::Items(items) => items.len() as u64,
+        }
+    }
+}
+
+/// One side of a two-party swap.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Offer {
+    pub swap: u64,
+    pub source: PurseName,
+    pub destination: PurseName,
+    pub give: Amount,
+    pub want: Amount,
+    pub timeout_us: u64,
+    pub is_cancellable: bool,
+    /// Whether the policy of the source's ledger blocks the agent.
+    pub is_vetoed: bool,
+}
+
+/// Why a request has no authority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DenialReason {
+    NeverGivenTarget,
+    NeverGivenArgument,
+    Dropped,
+    Narrowed,
+    /// A narrowed reference that was attenuated again with more methods.
+    Widened,
+    /// A narrowed reference that a contract stored and returned.
+    NarrowedAndRelayed,
+    NarrowedArgument,
+    Expired,
+    ReadOnlyFacet,
+    RevokedFacet,
+    ExceededSpendingLimit,
+    UnknownToken,
+    RevokedToken,
+    RevokedSession,
+    ClosedSession,
+    WrongSessionKey,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Response {
+    Ok(Value),
+    /// The cluster claims that the call had no effect.
+    Rejected {
+        status: String,
+        message: String,
+    },
+    SessionEnded(String),
+    OutcomeUnknown(String),
+    /// A request that is safe to repeat timed out.
+    Unavailable(String),
+    Failed(String),
+}
+
+pub fn read_history(path: &Path) -> Result<Vec<Line>> {
+    let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
+    let parse_line = |(index, text): (usize, std::io::Result<String>)| {
+        serde_json::from_str(&text?).with_context(|| format!("{}, line {}", path.display(), index + 1))
+    };
+    BufReader::new(file).lines().enumerate().map(parse_line).collect()
+}

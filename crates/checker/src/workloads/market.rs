@@ -1,0 +1,156 @@
+//! Ledgers, the traders that hold their purses, and audits.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use futures_util::future::try_join_all;
+use kenvat_client::Reference;
+use kenvat_client::json::convert_integer;
+use serde_json::{Value, json};
+
+use super::agents::Agents;
+use super::context::{Context, encode_reference};
+use super::swaps::TraderPair;
+use crate::history::{Amount, Operation, PurseName};
+
+/// Every combination of fungible or not, and with or without a policy.
+pub const LEDGER_COUNT: usize = 4;
+const UNITS_PER_TRADER: u64 = 1_000_000;
+const ITEMS_PER_TRADER: u64 = 4;
+const AUDIT_INTERVAL: Duration = Duration::from_millis(100);
+
+pub struct Market {
+    ledgers: Vec<Ledger>,
+    pairs: Vec<TraderPair>,
+}
+
+pub struct Ledger {
+    index: usize,
+    policy: Option<Reference>,
+    treasury: Purse,
+    auditor: Reference,
+}
+
+pub struct Purse {
+    pub name: PurseName,
+    pub reference: Reference,
+}
+
+/// A trader vat. Its key for a purse is the index of the ledger.
+pub struct Trader {
+    pub vat: Reference,
+    pub purses: Vec<Purse>,
+}
+
+pub fn has_policy(ledger_index: usize) -> bool {
+    ledger_index >= LEDGER_COUNT / 2
+}
+
+/// Returns what the traders with these indexes start with.
+fn get_allocation(ledger_index: usize, trader_indexes: std::ops::Range<u64>) -> Amount {
+    match ledger_index % 2 {
+        0 => Amount::Units((trader_indexes.end - trader_indexes.start) * UNITS_PER_TRADER),
+        _ => Amount::Items((trader_indexes.start * ITEMS_PER_TRADER..trader_indexes.end * ITEMS_PER_TRADER).collect()),
+    }
+}
+
+impl Market {
+    pub async fn deploy(context: &Context, pair_count: usize) -> Result<Self> {
+        let trader_count = 2 * pair_count as u64;
+        let ledgers = try_join_all((0..LEDGER_COUNT).map(|index| Ledger::deploy(context, index, trader_count))).await?;
+        let deploy_pair = async |pair_index: u64| {
+            let home = context.create_home().await?;
+            let (first, second, agents) = tokio::try_join!(
+                Trader::deploy(context, &home, &ledgers, 2 * pair_index),
+                Trader::deploy(context, &home, &ledgers, 2 * pair_index + 1),
+                Agents::deploy(context, &home),
+            )?;
+            for policy in ledgers.iter().filter_map(|ledger| ledger.policy.as_ref()) {
+                context
+                    .call_method(policy, "set_blocked", json!([convert_integer(agents.blocked.vat().0), true]))
+                    .await?;
+            }
+            anyhow::Ok(TraderPair { traders: [first, second], agents })
+        };
+        let pairs = try_join_all((0..pair_count as u64).map(deploy_pair)).await?;
+        Ok(Self { ledgers, pairs })
+    }
+
+    pub async fn run_until_stopped(&self, context: &Context) -> Result<()> {
+        let audit_ledgers = || try_join_all(self.ledgers.iter().map(|ledger| ledger.run_audit(context)));
+        let repeat_audits = async {
+            while context.wait_for_next_round().await {
+                audit_ledgers().await?;
+                tokio::time::sleep(AUDIT_INTERVAL).await;
+            }
+            Ok(())
+        };
+        tokio::try_join!(try_join_all(self.pairs.iter().map(|pair| pair.run_until_stopped(context))), repeat_audits)?;
+
+        let trader_purses = self.pairs.iter().flat_map(|pair| &pair.traders).flat_map(|trader| &trader.purses);
+        let purses = trader_purses.chain(self.ledgers.iter().map(|ledger| &ledger.treasury));
+        try_join_all(purses.map(|purse| purse.read_balance(context))).await?;
+        audit_ledgers().await.map(drop)
+    }
+}
+
+impl Ledger {
+    async fn deploy(context: &Context, index: usize, trader_count: u64) -> Result<Self> {
+        let home = context.create_home().await?;
+        let mut policy = None;
+        if has_policy(index) {
+            policy = Some(context.spawn_vat(&home, kenvat_modules::CURRENCY_ISSUER).await?.root);
+        }
+        let (name, supply) = (PurseName { ledger: index, owner: 0 }, get_allocation(index, 0..trader_count));
+        let options = json!([{
+            "name": format!("ledger-{index}"),
+            "supply": match &supply {
+                Amount::Units(unit_count) => json!({"units": unit_count}),
+                Amount::Items(items) => json!({"items": {"first": items.first(), "last": items.last()}}),
+            },
+            "policy": policy.as_ref().map(encode_reference),
+            // Longer than any outage, so that every `Forbidden` is a veto.
+            "policy_timeout_us": 3_600_000_000_u64,
+        }]);
+        let operation = Operation::CreateLedger { treasury: name, supply };
+        let mint = context.require_call(operation, &home, "create_ledger", options).await?.get_reference(0)?;
+        let treasury = Purse { name, reference: context.fetch_reference(&mint, "get_treasury", json!([])).await? };
+        Ok(Self { index, policy, treasury, auditor: context.fetch_reference(&mint, "get_auditor", json!([])).await? })
+    }
+
+    async fn run_audit(&self, context: &Context) -> Result<()> {
+        let mut progress = Value::Null;
+        while progress["report"].is_null() {
+            let (operation, arguments) = (Operation::Audit { ledger: self.index }, json!([progress["run"]]));
+            progress = context.require_call(operation, &self.auditor, "audit", arguments).await?.to_json()?;
+        }
+        Ok(())
+    }
+}
+
+impl Trader {
+    async fn deploy(context: &Context, home: &Reference, ledgers: &[Ledger], trader_index: u64) -> Result<Self> {
+        let vat = context.spawn_vat(home, kenvat_modules::TRADER).await?.root;
+        let open_purse = async |ledger: &Ledger| {
+            let name = PurseName { ledger: ledger.index, owner: vat.vat().0 };
+            let amount = get_allocation(ledger.index, trader_index..trader_index + 1);
+            let treasury = context.share_reference(&ledger.treasury.reference, home).await?;
+            let arguments = json!([amount]);
+            let operation = Operation::Transfer { source: ledger.treasury.name, destination: name, amount };
+            let reference =
+                context.require_call(operation, &treasury, "withdraw", arguments).await?.get_reference(0)?;
+            context.call_method(&vat, "add_purse", json!([ledger.index, encode_reference(&reference)])).await?;
+            anyhow::Ok(Purse { name, reference })
+        };
+        let purses = try_join_all(ledgers.iter().map(open_purse)).await?;
+        Ok(Self { vat, purses })
+    }
+}
+
+impl Purse {
+    pub async fn read_balance(&self, context: &Context) -> Result<Amount> {
+        let operation = Operation::ReadBalance { purse: self.name };
+        let reply = context.require_call(operation, &self.reference, "get_balance", json!([])).await?;
+        Ok(serde_json::from_value(reply.to_json()?)?)
+    }
+}

@@ -1,0 +1,249 @@
+//! The check accepts a correct history, and finds each kind of violation in a doctored copy.
+
+use kenvat_checker::check::{Guarantee, check_history};
+use kenvat_checker::history::{Amount, DenialReason, Entry, Line, Offer, Operation, PurseName, Response, read_history};
+use serde_json::{Value, json};
+
+const MONEY: usize = 0;
+const TICKETS: usize = 1;
+/// The owner of both treasuries.
+const SELLER: u64 = 0;
+const BUYER: u64 = 1;
+
+/// Sequential calls, each with a label by which a test replaces its response.
+type Script = Vec<(&'static str, Operation, Response)>;
+
+fn create_result(value: impl Into<Value>) -> Response {
+    Response::Ok(value.into())
+}
+
+fn create_rejection(status: &str) -> Response {
+    Response::Rejected { status: status.to_owned(), message: String::new() }
+}
+
+fn create_counts(sent_count: u64, received_count: u64, violation_count: u64) -> Response {
+    create_result(
+        json!({"sent_count": sent_count, "received_count": received_count, "violation_count": violation_count}),
+    )
+}
+
+fn create_payout(amount: Value) -> Response {
+    create_result(json!({"outcome": "paid", "amount": amount}))
+}
+
+fn create_refund(amount: Value, reason: &str) -> Response {
+    create_result(json!({"outcome": "refunded", "amount": amount, "reason": reason}))
+}
+
+fn create_audit(purse_total: u64, hold_total: u64) -> Response {
+    create_result(
+        json!({"report": {"purse_total": purse_total, "hold_total": hold_total, "hold_count": hold_total.min(1)}}),
+    )
+}
+
+/// Returns one side of a swap of 10 units for ticket 7.
+fn create_offer(swap: u64, owner: u64) -> Offer {
+    let mut legs = [(MONEY, Amount::Units(10)), (TICKETS, Amount::Items(vec![7]))];
+    legs.rotate_left(usize::from(owner == SELLER));
+    let [(source, give), (destination, want)] = legs.map(|(ledger, amount)| (PurseName { ledger, owner }, amount));
+    Offer { swap, source, destination, give, want, timeout_us: 60_000_000, is_cancellable: true, is_vetoed: false }
+}
+
+fn create_messaging_script() -> Script {
+    let add = Operation::Add { counter: 1, writer: Some(1) };
+    let numbered_add = Operation::NumberedAdd { counter: 2, sequence: 1 };
+    vec![
+        ("first add", add.clone(), create_result(1)),
+        ("second add", add.clone(), create_result(2)),
+        ("rejected add", add, create_rejection("Overloaded")),
+        ("count", Operation::ReadCount { counter: 1 }, create_result(2)),
+        ("interrupted add", numbered_add.clone(), Response::OutcomeUnknown("client crash".to_owned())),
+        ("repeated add", numbered_add, create_result(1)),
+        ("count after crash", Operation::ReadCount { counter: 2 }, create_result(1)),
+        ("send", Operation::SendMessages { stream: 1, count: 5 }, create_result(5)),
+        ("early receiver", Operation::ReadReceiver { stream: 1 }, create_counts(0, 3, 0)),
+        ("sender", Operation::ReadSender { stream: 1 }, create_counts(5, 0, 0)),
+        ("final receiver", Operation::ReadReceiver { stream: 1 }, create_counts(0, 5, 0)),
+        ("never given", Operation::Unauthorized(DenialReason::NeverGivenTarget), create_rejection("InvalidReference")),
+        ("dropped", Operation::Unauthorized(DenialReason::Dropped), create_rejection("InvalidReference")),
+        ("narrowed", Operation::Unauthorized(DenialReason::Narrowed), create_rejection("Forbidden")),
+        ("expired", Operation::Unauthorized(DenialReason::Expired), create_rejection("Forbidden")),
+        ("revoked", Operation::Unauthorized(DenialReason::RevokedSession), Response::OutcomeUnknown(String::new())),
+        ("guarded count", Operation::ReadCount { counter: 3 }, create_result(0)),
+    ]
+}
+
+fn create_market_script() -> Script {
+    let (bid, ask) = (create_offer(1, BUYER), create_offer(1, SELLER));
+    let create_transfer = |unit_count| Operation::Transfer {
+        source: ask.destination,
+        destination: bid.source,
+        amount: Amount::Units(unit_count),
+    };
+    let null = create_result(());
+    vec![
+        ("money", Operation::CreateLedger { treasury: ask.destination, supply: Amount::Units(100) }, null.clone()),
+        ("tickets", Operation::CreateLedger { treasury: ask.source, supply: Amount::Items(vec![7, 8]) }, null.clone()),
+        ("funding", create_transfer(30), null.clone()),
+        ("overdraft", create_transfer(71), create_rejection("InvalidArgument")),
+        ("cancel", Operation::Cancel { swap: 2, source: bid.source }, null),
+        ("cancelled bid", Operation::Offer(create_offer(2, BUYER)), create_refund(json!(10), "cancelled")),
+        ("rejected ask", Operation::Offer(create_offer(2, SELLER)), create_refund(json!([7]), "rejected: cancelled")),
+        (
+            "vetoed bid",
+            Operation::Offer(Offer { is_vetoed: true, ..create_offer(3, BUYER) }),
+            create_rejection("Forbidden"),
+        ),
+        ("proposal", Operation::ProposeUnsafeSettlement { swap: 1 }, create_rejection("InvalidArgument")),
+        ("early audit", Operation::Audit { ledger: MONEY }, create_audit(90, 10)),
+        ("bid", Operation::Offer(bid.clone()), create_payout(json!([7]))),
+        ("ask", Operation::Offer(ask.clone()), create_payout(json!(10))),
+        ("buyer money", Operation::ReadBalance { purse: bid.source }, create_result(20)),
+        ("seller money", Operation::ReadBalance { purse: ask.destination }, create_result(80)),
+        ("buyer tickets", Operation::ReadBalance { purse: bid.destination }, create_result([7])),
+        ("seller tickets", Operation::ReadBalance { purse: ask.source }, create_result([8])),
+        ("final audit", Operation::Audit { ledger: MONEY }, create_audit(100, 0)),
+    ]
+}
+
+fn create_history(replacements: &[(&str, Response)]) -> Vec<Line> {
+    let mut script = [create_messaging_script(), create_market_script()].concat();
+    for (label, response) in replacements {
+        script.iter_mut().find(|call| call.0 == *label).expect("the label names a call").2 = response.clone();
+    }
+    let entries = script.into_iter().enumerate().flat_map(|(call_id, (_, operation, response))| {
+        [Entry::Request(call_id, operation), Entry::Response(call_id, response)]
+    });
+    entries.chain([Entry::End]).map(|entry| Line { time_us: 0, entry }).collect()
+}
+
+#[track_caller]
+fn assert_violation(history: &[Line], expected_guarantee: Guarantee, expected_text: &str) {
+    let report = check_history(history);
+    let mut violations = report.violations.iter().filter(|violation| violation.guarantee == expected_guarantee);
+    assert!(violations.any(|violation| violation.description.contains(expected_text)), "{report}");
+}
+
+#[track_caller]
+fn assert_detected(label: &str, response: Response, expected_guarantee: Guarantee, expected_text: &str) {
+    assert_violation(&create_history(&[(label, response)]), expected_guarantee, expected_text);
+}
+
+#[test]
+fn accepts_a_correct_history_from_a_file() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let lines: Vec<String> = create_history(&[]).iter().map(|line| serde_json::to_string(line).unwrap()).collect();
+    std::fs::write(&file, lines.join("\n")).unwrap();
+    let report = check_history(&read_history(file.path()).unwrap());
+    assert!(report.violations.is_empty(), "{report}");
+    assert_eq!(report.counts["offers: paid"], 2);
+}
+
+#[test]
+fn detects_a_lost_confirmed_effect() {
+    assert_detected("count", create_result(1), Guarantee::Durability, "count 2 was reported before");
+    assert_detected("second add", create_result(1), Guarantee::Durability, "the same count");
+    assert_detected("sender", create_counts(4, 0, 0), Guarantee::Durability, "5 messages were reported before");
+}
+
+#[test]
+fn detects_a_read_that_goes_back() {
+    assert_detected("final receiver", create_counts(0, 2, 0), Guarantee::Durability, "3 messages were reported");
+}
+
+#[test]
+fn detects_output_of_a_turn_that_was_not_saved() {
+    let history = create_history(&[("send", create_result(2)), ("sender", create_counts(2, 0, 0))]);
+    assert_violation(&history, Guarantee::Durability, "3 messages were reported before");
+}
+
+#[test]
+fn detects_lost_duplicated_and_reordered_messages() {
+    assert_detected("final receiver", create_counts(0, 4, 0), Guarantee::ExactlyOnce, "and 4 received");
+    assert_detected("final receiver", create_counts(0, 6, 0), Guarantee::ExactlyOnce, "and 6 received");
+    assert_detected("final receiver", create_counts(0, 5, 2), Guarantee::ExactlyOnce, "out of sequence");
+}
+
+#[test]
+fn detects_reordered_pipelined_calls() {
+    let mut history = create_history(&[("first add", create_result(2)), ("second add", create_result(1))]);
+    // With both requests before both responses, only the order within the session is violated.
+    history.swap(1, 2);
+    assert_eq!(check_history(&history).violations.len(), 1);
+    assert_violation(&history, Guarantee::ExactlyOnce, "before an earlier one");
+}
+
+#[test]
+fn detects_an_effect_of_a_rejected_call() {
+    assert_detected("count", create_result(3), Guarantee::ExactlyOnce, "only 2 adds");
+    assert_detected("guarded count", create_result(1), Guarantee::ExactlyOnce, "only 0 adds");
+    assert_detected("funding", create_rejection("Overloaded"), Guarantee::Conservation, "receipts give");
+}
+
+#[test]
+fn detects_a_command_that_ran_again_after_a_client_crash() {
+    assert_detected("repeated add", create_result(2), Guarantee::ExactlyOnce, "the number of commands");
+    assert_detected("count after crash", create_result(2), Guarantee::ExactlyOnce, "only 1 adds");
+}
+
+#[test]
+fn detects_created_and_destroyed_units() {
+    assert_detected("buyer money", create_result(21), Guarantee::Conservation, "differ from the supply");
+    assert_detected("buyer money", create_result(19), Guarantee::Conservation, "differ from the supply");
+    assert_detected("overdraft", create_result(()), Guarantee::Conservation, "exceeds the balance");
+    assert_detected("early audit", create_audit(90, 9), Guarantee::Conservation, "the supply is");
+}
+
+#[test]
+fn detects_an_item_with_two_owners_or_none() {
+    assert_detected("seller tickets", create_result([7, 8]), Guarantee::Conservation, "Some(7): 1");
+    assert_detected("seller tickets", create_result(json!([])), Guarantee::Conservation, "Some(8): -1");
+}
+
+#[test]
+fn detects_a_receipt_whose_payout_never_arrived() {
+    let history = create_history(&[("buyer money", create_result(30)), ("seller money", create_result(70))]);
+    assert_violation(&history, Guarantee::Conservation, "receipts give");
+}
+
+#[test]
+fn detects_a_swap_that_paid_one_side() {
+    assert_detected("ask", create_refund(json!([7]), "rejected: no"), Guarantee::Atomicity, "only one side");
+    assert_detected("rejected ask", create_payout(json!(10)), Guarantee::Atomicity, "only one side");
+    assert_detected("proposal", create_result(()), Guarantee::Atomicity, "unsafe settlement");
+}
+
+#[test]
+fn detects_incorrect_receipts() {
+    assert_detected("ask", create_payout(json!(9)), Guarantee::Atomicity, "the payout differs");
+    assert_detected("cancelled bid", create_refund(json!(9), "cancelled"), Guarantee::Atomicity, "the refund differs");
+    assert_detected("rejected ask", create_refund(json!([7]), "cancelled"), Guarantee::Atomicity, "refund's reason");
+    assert_detected("rejected ask", create_refund(json!([7]), "expired"), Guarantee::Atomicity, "refund's reason");
+    assert_detected("vetoed bid", create_payout(json!([7])), Guarantee::Atomicity, "the policy vetoes");
+}
+
+#[test]
+fn detects_a_hold_that_is_never_released() {
+    assert_detected("final audit", create_audit(90, 10), Guarantee::Atomicity, "a hold remains");
+    assert_detected("cancel", create_rejection("Forbidden"), Guarantee::Atomicity, "was forbidden");
+}
+
+#[test]
+fn detects_an_accepted_request_without_authority() {
+    for label in ["never given", "dropped", "narrowed", "expired", "revoked"] {
+        assert_detected(label, create_result(1), Guarantee::Authority, "not refused");
+        // This status means that the call reached the object.
+        assert_detected(label, create_rejection("UnknownMethod"), Guarantee::Authority, "not refused");
+    }
+}
+
+#[test]
+fn detects_an_unanswered_call_a_failure_and_an_incomplete_history() {
+    let mut history = create_history(&[]);
+    history[1].entry = Entry::Failure("the node at index 2 ended".to_owned());
+    history.pop();
+    for expected_text in ["never answered", "the node at index 2 ended", "incomplete"] {
+        assert_violation(&history, Guarantee::Liveness, expected_text);
+    }
+    assert_detected("second add", Response::SessionEnded(String::new()), Guarantee::Liveness, "a valid call failed");
+}

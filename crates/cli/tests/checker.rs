@@ -1,0 +1,31 @@
+//! A short run of the history checker against real node processes.
+
+use std::sync::Arc;
+
+use kenvat_checker::check::check_history;
+use kenvat_checker::faults::{FaultKind, FaultOptions};
+use kenvat_checker::history::read_history;
+use kenvat_checker::run::record_local_run;
+use kenvat_checker::workloads::LoadOptions;
+use kenvat_local_cluster::{LocalCluster, LocalClusterOptions};
+
+#[test]
+fn history_under_faults_has_no_violation() -> anyhow::Result<()> {
+    let cluster = Arc::new(LocalCluster::start(LocalClusterOptions {
+        workers_per_node: Some(1),
+        shards_per_worker: Some(2),
+        ..LocalClusterOptions::new(env!("CARGO_BIN_EXE_kenvat"), 3)
+    })?);
+    let history_path = cluster.directory().join("history.jsonl");
+    let kinds =
+        vec![FaultKind::KillAll, FaultKind::Pause, FaultKind::Partition, FaultKind::Rollback, FaultKind::FlipBits];
+    let faults = FaultOptions { fault_count: kinds.len(), kinds, seed: 1 };
+    record_local_run(&cluster, LoadOptions { scale: 2, delay_ms: 20 }, faults, &history_path)?;
+
+    let report = check_history(&read_history(&history_path)?);
+    assert!(report.violations.is_empty(), "{report}");
+    for name in ["faults", "counter adds", "messages between vats", "offers", "refusals", "audits"] {
+        assert!(report.counts.iter().any(|(key, &count)| key.starts_with(name) && count > 0), "no {name}:\n{report}");
+    }
+    Ok(())
+}
