@@ -1,4 +1,4 @@
-// The entry point for Node. `node:http` is faster than `fetch`, and accepts the cluster's certificate authority.
+// The entry point for Node. `node:http` needs less CPU than `fetch`, and accepts a certificate authority.
 
 import http from "node:http";
 import https from "node:https";

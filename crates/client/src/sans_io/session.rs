@@ -97,6 +97,8 @@ pub struct SessionState<T> {
     answered_probe_id: u64,
     end_reason: Option<String>,
     last_sequence: u64,
+    /// Pending commands after this one wait for a predecessor.
+    sent_sequence: u64,
     pending_commands: BTreeMap<u64, PendingCommand<T>>,
     received_event: u64,
     reordered_events: BTreeMap<u64, Event>,
@@ -128,6 +130,7 @@ impl<T> SessionState<T> {
             answered_probe_id: 0,
             end_reason: None,
             last_sequence: 0,
+            sent_sequence: 0,
             pending_commands: BTreeMap::new(),
             received_event: 0,
             reordered_events: BTreeMap::new(),
@@ -221,8 +224,31 @@ impl<T> SessionState<T> {
         }
         self.last_sequence = self.last_sequence.max(sequence);
         self.resume_delay = context.options.resume_delay;
-        let confirmed_event = self.take_confirmation();
+        // The shard discards a command that follows a gap, and a resend takes `retry_interval`. So a command that has
+        // overtaken its predecessor waits for it, unless it is alone: then another client probably sent the predecessor.
+        let is_due = sequence <= self.sent_sequence + 1 || self.pending_commands.is_empty();
+        let pending_count = self.pending_commands.len();
         let command = self.pending_commands.entry(sequence).or_insert(PendingCommand { command, tag }).command.clone();
+        if self.pending_commands.len() == pending_count {
+            self.send_command(sequence, command, context);
+        } else if is_due {
+            self.send_command(sequence, command, context);
+            self.sent_sequence = sequence;
+            self.send_successors(context);
+        }
+    }
+
+    fn send_successors(&mut self, context: &mut SessionContext<T>) {
+        while self.sent_sequence < self.last_sequence
+            && let Some(pending) = self.pending_commands.get(&(self.sent_sequence + 1))
+        {
+            self.sent_sequence += 1;
+            self.send_command(self.sent_sequence, pending.command.clone(), context);
+        }
+    }
+
+    fn send_command(&mut self, sequence: u64, command: Command, context: &mut SessionContext<T>) {
+        let confirmed_event = self.take_confirmation();
         let request = SessionRequest::Submit { credential: self.credential, sequence, confirmed_event, command };
         context.requests.push_back((self.credential.session.shard(), request));
     }
@@ -368,6 +394,7 @@ impl<T> SessionState<T> {
         }
         self.next_resend_time = now + self.resend_delay;
         self.resend_delay = (self.resend_delay * 2).min(context.options.max_resume_delay);
+        self.sent_sequence = self.last_sequence;
         let (credential, confirmed_event) = (self.credential, self.take_confirmation());
         for (&sequence, pending) in self.pending_commands.range(reported_sequence.saturating_add(1)..) {
             let request =

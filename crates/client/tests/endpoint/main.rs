@@ -6,9 +6,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kenvat_client::ClientError;
-use kenvat_client::protocol::VatId;
-use kenvat_client::protocol::session::{EventKind, SessionCredential, SessionKey};
-use kenvat_client::sans_io::{RoutingOptions, SessionEvent};
+use kenvat_client::protocol::session::{
+    Command, EventKind, SessionCredential, SessionKey, SessionRequest, SessionResponse,
+};
+use kenvat_client::protocol::{Timestamp, VatId};
+use kenvat_client::sans_io::{RoutingOptions, SessionEvent, SessionOptions, SessionTable};
 use model::{Model, NODE_COUNT, create_call};
 
 /// Returns a model whose client has made a call and learned the cluster's nodes.
@@ -186,4 +188,22 @@ fn end_of_a_session_makes_sent_calls_unknown_and_refuses_new_ones() {
     model.run_until(|model| matches!(model.client_events.last(), Some(SessionEvent::Unanswered { tag: 1, .. })));
     let result = model.client.sessions_mut().submit_command(session, create_call(2), Some(2), model.now);
     assert!(matches!(result, Err(ClientError::SessionEnded { .. })));
+}
+
+/// Parallel HTTP requests reach the client in any order.
+#[test]
+fn numbered_commands_are_sent_in_order_without_a_resend() {
+    let (mut table, now, session) = (SessionTable::<()>::new(SessionOptions::default()), Timestamp::ZERO, VatId(19));
+    table.restore_session(SessionCredential { session, key: SessionKey([0; 16]) }, now);
+    let resumed =
+        SessionResponse::Resumed { session, probe_id: 1, admitted_sequence: 0, confirmed_event: 0, last_event: 0 };
+    table.handle_response(resumed, now);
+    for sequence in [1, 4, 3, 6, 2, 5] {
+        table.submit_numbered_command(session, sequence, Command::Drop { slots: Vec::new() }, now).unwrap();
+    }
+    let sent_sequences = std::iter::from_fn(|| table.poll_request()).filter_map(|(_, request)| match request {
+        SessionRequest::Submit { sequence, .. } => Some(sequence),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(sent_sequences), [1, 2, 3, 4, 5, 6]);
 }

@@ -1,0 +1,54 @@
+# The HTTP gateway and the TypeScript client
+
+All figures are from a shared 32-core machine with a load average of 30 to 45.
+
+## The gateway keeps no state of its own
+
+A retry through another node must run once. The session's shard already removes duplicates, so the caller numbers its
+commands and the gateway is an ordinary client with a cache. Sharing a session between clients needed two changes:
+
+- `resume_session` returned a cached position, which is stale once another node has served the session. It now waits for
+  the answer to its own probe.
+- A listening session takes the events back with each periodic `Resume`. A cached session now stops listening between
+  requests. Dropping it instead would download all unconfirmed events on every request; that was not measured.
+
+The client pings its connections, so the gateway creates it on demand and drops it after 20 s. After that the HTTP thread
+had no voluntary context switch in a sample of 3 s.
+
+## Parallel requests waited for a resend
+
+With 200 `PUT`s in flight, curl reached 1,900 calls/s, a twelfth of the batching client. That is 200 calls per 100 ms, the
+resend interval. Handlers run out of order, the shard discards a command after a gap, and resends are rate-limited. The
+client now holds a numbered command until its predecessor has been sent. Debug builds, alternating; the later one also
+has a few unrelated commits:
+
+| curl, calls/s | Before | After |
+|---|---|---|
+| Small, 200 in flight | 1,874 / 1,849 / 1,961 | 5,487 / 5,096 / 5,870 |
+| 64 KiB argument, 16 in flight | 239 / 219 / 217 | 344 / 639 / 800 |
+| 64 KiB result, 16 in flight | 210 / 232 / 208 | 245 / 343 / 487 |
+
+The next suspect was that every reply wakes all 200 waiting requests. It is not the limit: in a release build curl used
+95% of a core, 113 µs a request, and the gateway 77 µs. It was left as it is.
+
+## Pipelining without a stream
+
+A batch both submits and polls, so a lone call takes one round trip. A second batch ends the wait of the first, or both
+would carry the same events. A WebSocket would have been a second protocol; batches reach 70 to 85% of the Rust client's
+rate for small calls, so it was not built.
+
+In Node, `fetch` cost 3.3 to 4.2 ms of client CPU for a lone call, and `node:http` 1.8 to 2.2 ms (500 calls a round, so
+mostly before the JIT compiler). The latency difference was within the noise. `node:http` also takes a certificate
+authority, so Node uses it.
+
+## Resuming must fence the earlier process
+
+After a crash, command N + 1 may still be in a gateway while the shard reports N. A new call with that number would be
+ignored and get the old call's reply. An epoch in the session would solve this but changes the wire and disk formats.
+Instead the client never sends beyond 1,024 unadmitted commands, and a resume first fills those numbers with calls that
+are always rejected. This costs two batches, and turns a lost call into the definite answer `NeverArrived`.
+
+## An early error was lost
+
+A 413 that was sent before the body had been read reset the HTTP/2 stream, and curl printed a framing error instead of
+the message. The gateway now discards the rest of the body, for up to 10 s, before it answers.
