@@ -105,16 +105,19 @@ async fn request_join(
     profile: &Profile,
     join_token: &JoinToken,
     descriptor: &NodeDescriptor,
-) -> Result<OperatorResponse, ClientError> {
+) -> Result<OperatorResponse> {
     let options = ClientOptions { request_timeout: JOIN_WARNING_INTERVAL, ..ClientOptions::default() };
     let client = Client::connect_lazily(profile, options)?;
     loop {
         let request = OperatorRequest::Control(ControlRequest::Join(descriptor.clone()));
         match client.send_operator_request(join_token.derive_request_secret(), request).await {
-            Err(ClientError::Unavailable { reason }) => {
-                warn!(reason, "still joining; check that a seed is running and that the join token is its cluster's");
-            }
-            result => return result,
+            Err(ClientError::Unavailable { reason }) => warn!(reason, "still joining; check that a seed is running"),
+            // The profile's certificate authority is derived from the join token.
+            Err(ClientError::InvalidProfile { .. }) => bail!(
+                "the join token does not belong to the cluster at {}; use that cluster's join-token file",
+                profile.addresses.join(", ")
+            ),
+            result => return Ok(result?),
         }
     }
 }

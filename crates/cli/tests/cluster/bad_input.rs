@@ -15,7 +15,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 use serde_json::json;
 
-use crate::fixture::{Fixture, ProcessGuard, RunCommand, TEST_TIMEOUT, build_command, call_method, wait_until};
+use crate::fixture::{Fixture, RunCommand, TEST_TIMEOUT, build_command, call_method};
 
 fn encode_frame(body: &[u8]) -> Vec<u8> {
     [&(body.len() as u32).to_le_bytes(), body].concat()
@@ -45,16 +45,23 @@ async fn malformed_frames_and_modules_harm_no_node() -> Result<()> {
     let response = exchange_bytes(&fixture, CLIENT_ALPN, &encode_frame(&[0xff; 8]))?;
     assert!(String::from_utf8_lossy(&response).contains("malformed record"));
 
-    let hello = encode_frame(&encode_value(&ClientHello { wire_version: WIRE_VERSION, worker_index: None }));
-    let response = exchange_bytes(&fixture, CLIENT_ALPN, &[hello, encode_frame(&[0xff; 64])].concat())?;
+    let encode_hello = |wire_version| encode_frame(&encode_value(&ClientHello { wire_version, worker_index: None }));
+    let response = exchange_bytes(&fixture, CLIENT_ALPN, &encode_hello(99))?;
+    assert!(response.ends_with(format!("wire version 99 is not supported; this node uses {WIRE_VERSION}").as_bytes()));
+    let response =
+        exchange_bytes(&fixture, CLIENT_ALPN, &[encode_hello(WIRE_VERSION), encode_frame(&[0xff; 64])].concat())?;
     let second_frame = &response[4 + usize::from(response[0]) + 4..];
     assert!(matches!(decode_value(second_frame)?, ClientResponse::ProtocolError { .. }));
 
     let wasi_module = wat::parse_str(r#"(module (import "wasi_snapshot_preview1" "fd_write" (func)))"#)?;
+    let future_module =
+        wat::parse_str(r#"(module (import "kenvat_v99" "syscall" (func (param i32 i32) (result i64))))"#)?;
     for (module, expected_text) in [
         (&b"not a module"[..], "header of a binary core module"),
         (&COUNTER[..COUNTER.len() / 2], "end"),
         (&wasi_module, "wasi_snapshot_preview1"),
+        (&future_module, "kenvat_v99.syscall"),
+        (&future_module, "kenvat_v1.syscall"),
     ] {
         let message = fixture.spawn_vat(module, None).await.unwrap_err().to_string();
         assert!(message.starts_with("rejected with no effect") && message.contains(expected_text), "{message}");
@@ -73,11 +80,9 @@ async fn peers_and_operators_without_credentials_get_nothing() -> Result<()> {
 
     let (directory, seed) = (fixture.cluster.directory(), fixture.cluster.addresses()[0]);
     let arguments = format!("node --seed {seed} --address 127.0.0.2:{} --data-directory foreign", seed.port());
-    let log_path = directory.join("foreign.log");
-    let mut foreign_node = build_command(directory, &arguments);
-    foreign_node.env("KENVAT_JOIN_TOKEN", JoinToken::generate().expose_secret()).stderr(fs::File::create(&log_path)?);
-    let _process = ProcessGuard(foreign_node.spawn()?);
-    wait_until(async || Ok(fs::read_to_string(&log_path)?.contains("invalid peer certificate"))).await?;
+    build_command(directory, &arguments)
+        .env("KENVAT_JOIN_TOKEN", JoinToken::generate().expose_secret())
+        .assert_fails_with(&format!("the join token does not belong to the cluster at {seed}"));
     fixture.build_admin_command("status --wait").assert_prints("3 of 3 nodes");
     Ok(())
 }

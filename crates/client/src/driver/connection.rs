@@ -81,6 +81,9 @@ pub(super) async fn run_connection(
         tracing::debug!(address, %error, "connection failed");
         shared.update_state(|state, now| {
             state.last_connection_error = Some(format!("connection to {address} failed: {error}"));
+            if let Ok(rustls::Error::InvalidCertificate(_)) = error.downcast() {
+                state.untrusted_address = Some(address);
+            }
             state.endpoint.handle_link_closed(link, now);
         });
     }
@@ -107,7 +110,10 @@ async fn receive_frames(shared: &Weak<Shared>, link: LinkId, mut stream: impl As
                 ServerHello::Refused { reason } => return Err(io::Error::other(reason)),
             };
             is_accepted = true;
-            shared.update_state(|state, now| state.endpoint.handle_link_opened(link, worker, now));
+            shared.update_state(|state, now| {
+                state.has_connected = true;
+                state.endpoint.handle_link_opened(link, worker, now);
+            });
             shared.connected.notify_one();
         }
     }

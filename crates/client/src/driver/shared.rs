@@ -51,6 +51,10 @@ pub(super) struct State {
     pub operator_waiters: HashMap<u64, oneshot::Sender<OperatorResult>>,
     pub session_users: HashMap<VatId, SessionUsers>,
     pub last_connection_error: Option<String>,
+    /// The address of a node whose certificate was refused.
+    pub untrusted_address: Option<String>,
+    /// Once a connection has succeeded, a refused certificate no longer means that the profile is wrong.
+    pub has_connected: bool,
     connections: HashMap<LinkId, ConnectionTask>,
     /// When the timer task wakes next.
     timer_deadline: Timestamp,
@@ -77,6 +81,8 @@ impl Shared {
             operator_waiters: HashMap::default(),
             session_users: HashMap::default(),
             last_connection_error: None,
+            untrusted_address: None,
+            has_connected: false,
             connections: HashMap::default(),
             timer_deadline: Timestamp::ZERO,
             timer_guard: None,
@@ -131,8 +137,12 @@ impl Shared {
         future: impl Future<Output = R>,
     ) -> Result<R, ClientError> {
         tokio::time::timeout(timeout, future).await.map_err(|_| {
-            let mut reason = format!("no answer from {} within {timeout:?}", subject());
             let state = self.state.lock();
+            if let Some(address) = state.untrusted_address.as_ref().filter(|_| !state.has_connected) {
+                let reason = format!("ca_certificate does not verify the certificate of {address}");
+                return ClientError::InvalidProfile { reason };
+            }
+            let mut reason = format!("no answer from {} within {timeout:?}", subject());
             if let Some(error) = state.last_connection_error.as_ref().filter(|_| !state.endpoint.is_connected()) {
                 reason = format!("{reason}; {error}");
             }
