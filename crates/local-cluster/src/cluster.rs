@@ -1,7 +1,7 @@
 //! Starting, inspecting and stopping a local cluster.
 
 use std::fs::{self, File};
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus};
 use std::thread;
@@ -28,6 +28,8 @@ pub struct LocalClusterOptions {
     pub node_count: usize,
     /// Keeps the cluster's files, and resumes the cluster that they hold. `None` uses a temporary directory.
     pub directory: Option<PathBuf>,
+    /// The loopback address of all nodes.
+    pub ip_address: Ipv4Addr,
     /// The first of consecutive ports for a new cluster. `None` lets the kernel choose free ports.
     pub first_port: Option<u16>,
     /// `None` divides this machine's cores among the nodes.
@@ -36,6 +38,8 @@ pub struct LocalClusterOptions {
     pub shards_per_worker: Option<u32>,
     /// The text of every node's TOML configuration file.
     pub node_configuration: String,
+    /// Is added to every node's wall clock.
+    pub clock_offset_us: i64,
     /// How long nodes may take to become ready, or to shut down.
     pub timeout: Duration,
 }
@@ -46,10 +50,12 @@ impl LocalClusterOptions {
             binary: binary.into(),
             node_count,
             directory: None,
+            ip_address: Ipv4Addr::LOCALHOST,
             first_port: None,
             workers_per_node: None,
             shards_per_worker: None,
             node_configuration: String::new(),
+            clock_offset_us: 0,
             timeout: Duration::from_secs(120),
         }
     }
@@ -80,7 +86,7 @@ pub struct LocalCluster {
     /// Is locked before any node.
     pub(crate) faults: Mutex<FaultState>,
     pub(crate) layout: Layout,
-    options: LocalClusterOptions,
+    pub(crate) options: LocalClusterOptions,
     admin_profile: Profile,
 }
 

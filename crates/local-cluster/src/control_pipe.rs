@@ -17,6 +17,8 @@ pub struct FaultSettings {
     pub blocked_nodes: Vec<NodeId>,
     /// Is added to every sync of a file or directory.
     pub sync_delay: Duration,
+    /// Is added to the wall clock.
+    pub clock_offset_us: i64,
 }
 
 /// From the node.

@@ -115,6 +115,7 @@ impl LocalCluster {
         FaultSettings {
             blocked_nodes: blocked_indexes.filter_map(|peer_index| self.get_node_id(peer_index)).collect(),
             sync_delay: faults.sync_delays.get(&node_index).copied().unwrap_or_default(),
+            clock_offset_us: self.options.clock_offset_us,
         }
     }
 

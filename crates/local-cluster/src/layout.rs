@@ -1,7 +1,7 @@
 //! The files and ports of a local cluster.
 
 use std::fs;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -39,6 +39,7 @@ impl Layout {
         // Another cluster may have reserved the port above one that the kernel chose.
         let http_ports =
             ports.iter().map(|port| options.first_port.and(port.checked_add(HTTP_PORT_OFFSET)).unwrap_or(0));
+        let reserve_port = |port| reserve_address((options.ip_address, port).into());
         let port_reservations: Vec<Socket> =
             ports.iter().copied().chain(http_ports).map(reserve_port).collect::<Result<_>>()?;
         let mut addresses: Vec<SocketAddr> = port_reservations
@@ -91,10 +92,9 @@ fn choose_ports(ports_path: &Path, options: &LocalClusterOptions) -> Result<Vec<
     Ok(ports)
 }
 
-fn reserve_port(port: u16) -> Result<Socket> {
+fn reserve_address(address: SocketAddr) -> Result<Socket> {
     let socket = Socket::new(Domain::IPV4, Type::STREAM, None)?;
     socket.set_reuse_address(true)?;
-    let address = SocketAddr::from((Ipv4Addr::LOCALHOST, port));
     socket.bind(&address.into()).with_context(|| format!("cannot reserve {address}"))?;
     Ok(socket)
 }

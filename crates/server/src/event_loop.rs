@@ -1,5 +1,6 @@
 //! The loop of one worker thread: wait, feed all inputs to the worker, advance it once, and send all its outputs.
 
+use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use kenvat_protocol::status::{Metrics, add_metric};
 use kenvat_protocol::{Clock, Timestamp};
 use kenvat_sandbox::Engine;
 
+use crate::Faults;
 use crate::mailbox::Input;
 use crate::network::{Network, NetworkEvent};
 use crate::pacer::Pacer;
@@ -28,6 +30,7 @@ pub(crate) struct EventLoop {
     /// Only one worker reports the shared engine, so that a sum over workers is correct.
     pub reported_engine: Option<Engine>,
     pub readiness: Readiness,
+    pub faults: Option<Arc<Faults>>,
 }
 
 #[derive(Default)]
@@ -44,7 +47,7 @@ impl EventLoop {
         let mut next_report = Timestamp::ZERO;
         let mut has_stopped = false;
         loop {
-            let clock = read_clock();
+            let clock = read_clock(self.faults.as_deref());
             self.run_iteration(&mut inputs, clock)?;
             if next_report <= clock.now {
                 next_report = clock.now + REPORT_INTERVAL;

@@ -1,6 +1,7 @@
 //! Faults that the code which starts a node can inject. No request from the network reaches them.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 use std::{io, thread};
 
@@ -12,6 +13,7 @@ use parking_lot::RwLock;
 pub struct Faults {
     blocked_nodes: RwLock<Vec<NodeId>>,
     sync_delay: RwLock<Duration>,
+    clock_offset_us: AtomicI64,
 }
 
 impl Faults {
@@ -22,6 +24,15 @@ impl Faults {
 
     pub fn set_sync_delay(&self, sync_delay: Duration) {
         *self.sync_delay.write() = sync_delay;
+    }
+
+    /// Shifts the wall clock that the workers see.
+    pub fn set_clock_offset_us(&self, clock_offset_us: i64) {
+        self.clock_offset_us.store(clock_offset_us, Ordering::Relaxed);
+    }
+
+    pub(crate) fn clock_offset_us(&self) -> i64 {
+        self.clock_offset_us.load(Ordering::Relaxed)
     }
 
     pub(crate) fn is_node_blocked(&self, node: NodeId) -> bool {

@@ -160,13 +160,13 @@ impl Node {
             .map(|period_us| Duration::from_micros(period_us.into()));
         let pacer = Pacer::new(min_period, max_period);
         let readiness = Readiness::new(worker_readiness[usize::from(id.index())].clone());
-        let engine = self.engine.clone();
+        let (engine, faults) = (self.engine.clone(), self.faults.clone());
         let reported_engine = (id.index() == 0).then(|| engine.clone());
         self.handle.supervisor.spawn_thread(&format!("worker-{}", id.index()), move || {
             let _span = error_span!("worker", %id).entered();
             // Each worker recovers its log on its own thread, in parallel with the others.
-            let worker = Worker::new(worker_config, file_system, engine, read_clock())?;
-            EventLoop { worker, network, disk_threads, pacer, supervisor, reported_engine, readiness }.run()
+            let worker = Worker::new(worker_config, file_system, engine, read_clock(faults.as_deref()))?;
+            EventLoop { worker, network, disk_threads, pacer, supervisor, reported_engine, readiness, faults }.run()
         })
     }
 }

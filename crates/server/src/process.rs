@@ -11,14 +11,17 @@ use procfs::{Current, FromRead, Meminfo, ProcResult};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
 
+use crate::Faults;
+
 pub(crate) fn read_monotonic_time() -> Timestamp {
     static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
     Timestamp::ZERO + ORIGIN.elapsed()
 }
 
-pub(crate) fn read_clock() -> Clock {
+pub(crate) fn read_clock(faults: Option<&Faults>) -> Clock {
     let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    Clock { now: read_monotonic_time(), unix_time_us: unix_time.as_micros() as u64 }
+    let unix_time_us = (unix_time.as_micros() as u64).saturating_add_signed(faults.map_or(0, Faults::clock_offset_us));
+    Clock { now: read_monotonic_time(), unix_time_us }
 }
 
 pub(crate) fn read_thread_cpu_time() -> Duration {

@@ -146,6 +146,7 @@ fn apply_next_faults(faults: &Faults) -> Result<()> {
         control_pipe::read_records(io::stdin().lock()).next().context("the parent process closed the control pipe")?;
     faults.set_blocked_nodes(settings.blocked_nodes);
     faults.set_sync_delay(settings.sync_delay);
+    faults.set_clock_offset_us(settings.clock_offset_us);
     Ok(control_pipe::write_record(io::stdout(), &NodeEvent::FaultsApplied)?)
 }
 

@@ -130,14 +130,7 @@ fn processes_share_a_deployment_and_a_later_run_reuses_it() {
     }
 }
 
-#[tokio::test]
-async fn transfer_that_no_generator_made_is_a_violation() -> anyhow::Result<()> {
-    let cluster = start_cluster();
-    let mut process =
-        start_remote_benchmark(&cluster, "hot-mint --purses 40 --rate 50 --duration-s 15 --deployment audit");
-    let mut progress = std::io::BufRead::lines(std::io::BufReader::new(process.stderr.take().unwrap()));
-    assert!(progress.any(|line| line.unwrap().contains("settled")), "the load never started");
-
+async fn transfer_between_benchmark_purses(cluster: &LocalCluster) -> anyhow::Result<()> {
     let profile = cluster.admin_profile();
     let client = Client::connect(&profile).await?;
     let administration = Administration(client.open_session(&profile.token.unwrap()).await?.root());
@@ -146,8 +139,20 @@ async fn transfer_that_no_generator_made_is_a_violation() -> anyhow::Result<()> 
     let ledger = home.lookup("bench-audit-issuers-0/issuer-0").await?;
     let purses = home.recover_purses(&ledger, None).await?.entries;
     purses[0].transfer(&purses[1], &Amount::Units(1), None).await?;
+    Ok(())
+}
 
+#[tokio::test]
+async fn transfer_that_no_generator_made_is_a_violation() -> anyhow::Result<()> {
+    let cluster = start_cluster();
+    let mut process =
+        start_remote_benchmark(&cluster, "hot-mint --purses 40 --rate 50 --duration-s 15 --deployment audit");
+    let mut progress = std::io::BufRead::lines(std::io::BufReader::new(process.stderr.take().unwrap()));
+    assert!(progress.any(|line| line.unwrap().contains("settled")), "the load never started");
+
+    let transfer_result = transfer_between_benchmark_purses(&cluster).await;
     let output = process.wait_with_output()?;
+    transfer_result?;
     let report: Value = serde_json::from_slice(&output.stdout)?;
     assert!(!output.status.success() && report["violation_count"] == 2, "{report}");
     Ok(())

@@ -8,9 +8,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use kenvat_client::objects::{Administration, Code, Home, SpawnOptions};
-use kenvat_client::{Client, Reference, Token};
+use kenvat_client::{Client, ClientOptions, Reference, Token};
 use kenvat_local_cluster::{LocalCluster, LocalClusterOptions};
 use kenvat_protocol::{NodeId, ShardId, WorkerId};
+use serde::Deserialize;
 use serde_json::Value;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_kenvat");
@@ -29,24 +30,44 @@ pub struct ShardNodes {
     pub followers: Vec<usize>,
 }
 
+/// One shard in the output of `kenvat status --json`.
+#[derive(Debug, Deserialize)]
+pub struct ShardHealth {
+    pub condition: String,
+    pub leader: Option<WorkerId>,
+    pub replicas: Vec<WorkerId>,
+}
+
+#[derive(Deserialize)]
+struct ClusterHealth {
+    shards: Vec<ShardHealth>,
+}
+
+impl ShardNodes {
+    pub fn list_nodes(&self) -> Vec<usize> {
+        [&[self.leader], &self.followers[..]].concat()
+    }
+}
+
 impl Fixture {
     pub async fn start(node_count: usize) -> Result<Self> {
         Self::start_with_workers(node_count, 1).await
     }
 
     pub async fn start_with_workers(node_count: usize, worker_count: u8) -> Result<Self> {
-        let cluster = LocalCluster::start(LocalClusterOptions {
+        Self::start_with_options(LocalClusterOptions {
             workers_per_node: Some(worker_count),
             shards_per_worker: Some(2),
             timeout: TEST_TIMEOUT,
             ..LocalClusterOptions::new(BINARY, node_count)
-        })?;
-        let profile = cluster.admin_profile();
-        let client = Client::connect(&profile).await?;
-        let administration = Administration(client.open_session(&profile.token.context("no token")?).await?.root());
-        let (_, token) = with_timeout(administration.create_account_with_token("tester")).await??;
-        profile.with_token(token).save(&cluster.directory().join("tester.toml"))?;
-        let home = Home(client.open_session(&token).await?.root());
+        })
+        .await
+    }
+
+    pub async fn start_with_options(options: LocalClusterOptions) -> Result<Self> {
+        let cluster = LocalCluster::start(options)?;
+        let client = connect_client(&cluster)?;
+        let (home, token) = create_account(&cluster, &client, "tester").await?;
         Ok(Self { cluster, client, home, token })
     }
 
@@ -70,14 +91,29 @@ impl Fixture {
     /// Returns each shard's nodes, indexed by shard id.
     pub fn wait_until_healthy(&self) -> Result<Vec<ShardNodes>> {
         self.cluster.wait_until_ready()?;
-        let status = self.build_admin_command("status --wait").get_json()?;
-        let find_index = |worker: &Value| self.find_node(WorkerId(worker.as_u64().unwrap() as u32).node());
-        let shards = status["shards"].as_array().context("no shards")?.iter().map(|shard| {
-            let leader = find_index(&shard["leader"]);
-            let replicas = shard["replicas"].as_array().unwrap().iter().map(find_index);
+        let health: ClusterHealth = serde_json::from_value(self.build_admin_command("status --wait").get_json()?)?;
+        let find_index = |worker: WorkerId| self.find_node(worker.node());
+        let shards = health.shards.into_iter().map(|shard| {
+            let leader = find_index(shard.leader.expect("a healthy shard has a leader"));
+            let replicas = shard.replicas.into_iter().map(find_index);
             ShardNodes { leader, followers: replicas.filter(|&index| index != leader).collect() }
         });
         Ok(shards.collect())
+    }
+
+    /// Returns each shard's current health, indexed by shard id, also while `kenvat status` fails for an outage.
+    pub fn get_shard_health(&self) -> Result<Vec<ShardHealth>> {
+        let output = self.build_admin_command("status --json").output()?;
+        Ok(serde_json::from_slice::<ClusterHealth>(&output.stdout).with_context(|| format!("{output:?}"))?.shards)
+    }
+
+    pub async fn wait_for_status_text(&self, expected_text: &str) -> Result<()> {
+        let mut text = String::new();
+        let result = wait_until(async || {
+            text = String::from_utf8(self.build_admin_command("status").output()?.stdout)?;
+            Ok(text.contains(expected_text))
+        });
+        result.await.with_context(|| format!("expected {expected_text:?} in:\n{text}"))
     }
 
     pub fn find_node(&self, node: NodeId) -> usize {
@@ -106,6 +142,23 @@ impl Fixture {
         self.cluster.check_processes()?;
         results
     }
+}
+
+pub fn connect_client(cluster: &LocalCluster) -> Result<Client> {
+    let options = ClientOptions { request_timeout: TEST_TIMEOUT, ..ClientOptions::default() };
+    Ok(Client::connect_lazily(&cluster.admin_profile(), options)?)
+}
+
+pub async fn open_administration(cluster: &LocalCluster, client: &Client) -> Result<Administration> {
+    Ok(Administration(client.open_session(&cluster.admin_profile().token.context("no token")?).await?.root()))
+}
+
+/// Also writes the account's profile to `NAME.toml` in the cluster's directory.
+pub async fn create_account(cluster: &LocalCluster, client: &Client, name: &str) -> Result<(Home, Token)> {
+    let (_, token) =
+        with_timeout(open_administration(cluster, client).await?.create_account_with_token(name)).await??;
+    cluster.admin_profile().with_token(token).save(&cluster.directory().join(format!("{name}.toml")))?;
+    Ok((Home(client.open_session(&token).await?.root()), token))
 }
 
 /// Splits `arguments` at spaces. The user's own profile and development cluster are out of the command's reach.

@@ -1,11 +1,14 @@
 //! Tests of real `kenvat` processes on loopback, through the public client and the command line.
 
 mod bad_input;
+mod compatibility;
 mod contract_commands;
 mod examples;
 mod fixture;
 mod http;
+mod membership;
 mod operations;
 mod promises;
 mod recovery;
+mod swaps;
 mod tutorial;

@@ -1,22 +1,13 @@
 //! The operator's commands.
 
-use std::process::Stdio;
-
-use anyhow::{Context, Result};
-use kenvat_modules::COUNTER;
-use kenvat_protocol::{NodeId, ShardId};
+use anyhow::Result;
+use kenvat_client::interface::Outcome;
+use kenvat_modules::{COUNTER, ESCROW, LEDGER};
+use kenvat_protocol::NodeId;
 use serde_json::json;
 
-use crate::fixture::{Fixture, ProcessGuard, RunCommand, build_command, call_method, wait_until};
-
-async fn wait_for_status_text(fixture: &Fixture, expected_text: &str) -> Result<()> {
-    let mut text = String::new();
-    let result = wait_until(async || {
-        text = String::from_utf8(fixture.build_admin_command("status").output()?.stdout)?;
-        Ok(text.contains(expected_text))
-    });
-    result.await.with_context(|| format!("expected {expected_text:?} in:\n{text}"))
-}
+use crate::fixture::{Fixture, RunCommand, call_method, open_administration};
+use crate::swaps::{LONG_OFFER_TIMEOUT, Market};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn status_names_the_command_that_ends_an_outage() -> Result<()> {
@@ -28,39 +19,50 @@ async fn status_names_the_command_that_ends_an_outage() -> Result<()> {
     let (returning_node, lost_node) = (fixture.find_node(NodeId(2)), fixture.find_node(NodeId(3)));
     fixture.cluster.kill_node(returning_node)?;
     fixture.cluster.wipe_node(lost_node)?;
-    wait_for_status_text(&fixture, "a commit needs 2 of 3 replicas, and nodes 2, 3 are unreachable").await?;
+    fixture.wait_for_status_text("a commit needs 2 of 3 replicas, and nodes 2, 3 are unreachable").await?;
     fixture.cluster.restart_node(returning_node)?;
-    wait_for_status_text(&fixture, "`kenvat cluster declare-lost 3 --yes`").await?;
+    fixture.wait_for_status_text("`kenvat cluster declare-lost 3 --yes`").await?;
     fixture.build_admin_command("cluster declare-lost 3 --yes").assert_prints("Node 3 is fenced");
     assert_eq!(call_method(&counter, "add", json!([1])).await?, 6);
     Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn replaces_the_founder_and_adds_shards() -> Result<()> {
+async fn upgrades_ledgers_and_an_escrow_under_load() -> Result<()> {
+    /// An empty custom section named "2", which changes a module's hash and nothing else.
+    const CUSTOM_SECTION: &[u8] = &[0, 2, 1, b'2'];
     let fixture = Fixture::start(3).await?;
-    let counter = fixture.spawn_vat(COUNTER, None).await?;
-    assert_eq!(call_method(&counter, "add", json!([5])).await?, 5);
-    fixture.build_admin_command("cluster drain 1").assert_fails_with("add a node first");
-    fixture.build_admin_command("cluster remove 1").assert_fails_with("drain it first");
+    let market = Market::create(&fixture).await?;
+    let administration = open_administration(&fixture.cluster, &fixture.client).await?;
+    let escrow = administration.get_escrow(market.agent.vat().shard().0).await?.vat;
+    let ledgers = [0, 1].map(|side| market.treasuries[side].0.vat().0);
+    for (name, module) in [("ledger.wasm", LEDGER), ("escrow.wasm", ESCROW), ("counter.wasm", COUNTER)] {
+        std::fs::write(fixture.cluster.directory().join(name), [module, CUSTOM_SECTION].concat())?;
+    }
+    let swap_id = market.allocate_swap_id();
+    let open_offer = market.make_offer(0, swap_id, LONG_OFFER_TIMEOUT);
 
-    // The port is reserved on 127.0.0.1, so no other test uses it on another loopback address.
-    let seed = fixture.cluster.addresses()[1];
-    let arguments = format!(
-        "node --seed {seed} --address 127.0.0.2:{} --workers 1 --data-directory added --join-token-file credentials/join-token",
-        seed.port()
-    );
-    let _process = ProcessGuard(build_command(fixture.cluster.directory(), &arguments).stderr(Stdio::null()).spawn()?);
-    wait_for_status_text(&fixture, "4 of 4 nodes are reachable").await?;
-    fixture.build_admin_command("cluster drain 1").assert_prints("Node 1 is drained");
-    fixture.build_admin_command("cluster remove 1").assert_prints("Node 1 is removed");
-    fixture.cluster.wipe_node(fixture.find_node(NodeId::FOUNDER))?;
+    let upgrade_each_contract = async {
+        for (vat, module, wrong_module) in
+            [(ledgers[0], "ledger", "escrow"), (escrow, "escrow", "ledger"), (ledgers[1], "ledger", "counter")]
+        {
+            let old_code_hash = administration.describe_vat(vat).await?.code_hash;
+            let arguments = format!("vat upgrade {vat} {module}.wasm");
+            fixture.build_account_command(&arguments).assert_fails_with("needs the administrator token");
+            fixture.build_admin_command(&format!("vat upgrade {vat} {wrong_module}.wasm")).capture_output(false)?;
+            assert_eq!(administration.describe_vat(vat).await?.code_hash, old_code_hash);
+            fixture.build_admin_command(&arguments).assert_prints("upgraded");
+            assert_ne!(administration.describe_vat(vat).await?.code_hash, old_code_hash);
+            market.assert_swap_is_paid().await?;
+        }
+        Ok(())
+    };
+    market.run_swaps_during(&fixture, upgrade_each_contract).await?;
 
-    fixture.build_admin_command("cluster add-shards --total 9").assert_prints("9 shards");
-    wait_for_status_text(&fixture, "healthy; 3 of 3 nodes are reachable, 9 of 9 shards are available").await?;
-    assert_eq!(call_method(&counter, "add", json!([1])).await?, 6);
-    assert_eq!(call_method(&fixture.spawn_vat(COUNTER, Some(ShardId(9))).await?, "add", json!([1])).await?, 1);
-    Ok(())
+    let outcomes = tokio::try_join!(open_offer, market.make_offer(1, swap_id, LONG_OFFER_TIMEOUT))?;
+    assert_eq!(outcomes, (Outcome::Paid, Outcome::Paid), "an offer stays open through the upgrades");
+    assert_eq!(fixture.build_admin_command("audit").get_json()?["balanced_count"], 2);
+    market.assert_balances_match_receipts().await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]

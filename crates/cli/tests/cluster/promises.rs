@@ -6,20 +6,18 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use futures_util::FutureExt;
 use futures_util::future::try_join_all;
-use kenvat_client::interface::{Amount, LedgerOptions, Outcome, Supply, Terms};
-use kenvat_client::objects::{Home, Purse, audit_ledger};
+use kenvat_client::interface::{Amount, Outcome};
+use kenvat_client::objects::{Home, Purse};
 use kenvat_client::{Reference, Status, Token};
-use kenvat_modules::{SEQUENCE_CHECKER, SWAP_AGENT};
+use kenvat_modules::SEQUENCE_CHECKER;
 use kenvat_protocol::ShardId;
 use kenvat_protocol::session::ReceivedReference;
 use serde_json::{Value, json};
 
 use crate::fixture::{Fixture, RunCommand, ShardNodes, call_method, wait_until};
+use crate::swaps::{Market, SUPPLY};
 
 const FAULT_DURATION: Duration = Duration::from_millis(1200);
-const SUPPLY: u64 = 1_000_000_000;
-/// What each side of a swap gives.
-const GIVEN_UNITS: [u64; 2] = [3, 7];
 
 fn build_send_arguments(receiver: &Reference, stream: usize, count: u64) -> Value {
     json!([{ "$ref": receiver.slot() }, stream, count])
@@ -136,62 +134,13 @@ async fn p2_messages_arrive_once_and_in_order_through_every_fault() -> Result<()
     Ok(())
 }
 
-/// Two ledgers and an agent. Side `i` pays from treasury `i` into the other side's purse of that ledger.
-#[derive(Clone)]
-struct Market {
-    agent: Reference,
-    treasuries: Vec<Purse>,
-    payee_purses: Vec<Purse>,
-}
-
-impl Market {
-    async fn create(fixture: &Fixture) -> Result<Self> {
-        let agent = fixture.spawn_vat(SWAP_AGENT, None).await?;
-        let mut market = Self { agent, treasuries: Vec::new(), payee_purses: Vec::new() };
-        for name in ["first", "second"] {
-            let mint = fixture.home.create_ledger(&LedgerOptions::new(name, Supply::Units(SUPPLY))).await?.root;
-            market.treasuries.push(mint.get_treasury().await?);
-            market.payee_purses.push(mint.get_ledger().await?.create_purse().await?);
-        }
-        Ok(market)
-    }
-
-    /// A third of the swaps race a cancel against the second offer, and a third race their deadline.
-    async fn run_swap(&self, swap_id: u64) -> Result<[Outcome; 2]> {
-        let timeout =
-            if swap_id % 3 == 2 { Duration::from_millis(swap_id % 20 + 1) } else { Duration::from_millis(300) };
-        let make_offer = |side: usize| {
-            let terms = Terms::new(GIVEN_UNITS[side], GIVEN_UNITS[1 - side]).with_data(&swap_id).with_timeout(timeout);
-            self.treasuries[side].make_offer(swap_id, &self.agent, &self.payee_purses[1 - side], &terms)
-        };
-        let receipts = (make_offer(0), make_offer(1));
-        if swap_id % 3 == 1 {
-            tokio::time::sleep(Duration::from_millis(swap_id % 10)).await;
-            self.treasuries[0].cancel_offer(swap_id).await?;
-        }
-        Ok([receipts.0.await?.outcome, receipts.1.await?.outcome])
-    }
-
-    async fn run_round(&self, round: u64) -> Result<Vec<[Outcome; 2]>> {
-        try_join_all((round * 30..(round + 1) * 30).map(|swap_id| self.run_swap(swap_id))).await
-    }
-
-    async fn assert_conserved(&self) -> Result<()> {
-        for treasury in &self.treasuries {
-            let report = audit_ledger(&treasury.get_ledger().await?.0).await?;
-            assert_eq!(report.purse_total + report.hold_total, SUPPLY, "{report:?}");
-        }
-        Ok(())
-    }
-}
-
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn p3_totals_never_change_through_every_fault() -> Result<()> {
     let fixture = Fixture::start(3).await?;
     let market = Market::create(&fixture).await?;
-    let audit_during_swaps = move |round| {
+    let audit_during_swaps = move |_| {
         let market = market.clone();
-        async move { tokio::try_join!(market.run_round(round), market.assert_conserved()) }
+        async move { tokio::try_join!(market.run_round(), market.assert_conserved()) }
     };
     fixture.run_under_load(audit_during_swaps, inject_every_fault).await?;
 
@@ -207,22 +156,10 @@ async fn p3_totals_never_change_through_every_fault() -> Result<()> {
 async fn p4_both_sides_are_paid_or_both_refunded_through_every_fault() -> Result<()> {
     let fixture = Fixture::start(4).await?;
     let market = Market::create(&fixture).await?;
-    let load_market = market.clone();
-    let run_round = move |round| {
-        let market = load_market.clone();
-        async move { market.run_round(round).await }
-    };
-    let outcomes = fixture.run_under_load(run_round, inject_every_fault).await?.concat();
-
-    assert_eq!(outcomes.iter().position(|[left, right]| left != right), None, "a swap paid one side");
-    let paid_count = outcomes.iter().filter(|[outcome, _]| *outcome == Outcome::Paid).count();
-    assert!(0 < paid_count && paid_count < outcomes.len(), "{paid_count} of {} swaps were paid", outcomes.len());
-    for (side, given_units) in GIVEN_UNITS.into_iter().enumerate() {
-        let paid_units = paid_count as u64 * given_units;
-        assert_eq!(market.payee_purses[side].get_balance().await?, Amount::Units(paid_units));
-        assert_eq!(market.treasuries[side].get_balance().await?, Amount::Units(SUPPLY - paid_units));
-    }
-    Ok(())
+    let outcomes = market.run_swaps_during(&fixture, async { inject_every_fault(&fixture) }).await?;
+    assert!(outcomes.contains(&[Outcome::Paid; 2]), "none of {} swaps was paid", outcomes.len());
+    assert!(outcomes.contains(&[Outcome::Refunded; 2]), "none of {} swaps was refunded", outcomes.len());
+    market.assert_balances_match_receipts().await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]

@@ -1,0 +1,174 @@
+//! Every version opens the data directories of every earlier release. `docs/compatibility.md` has the rules.
+//!
+//! An archive fixes its nodes' addresses and its deadlines. The nodes therefore have a loopback address of their own,
+//! and a wall clock that starts at a fixed date.
+
+use std::fs;
+use std::net::{Ipv4Addr, UdpSocket};
+use std::path::Path;
+use std::process::Command;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result};
+use kenvat_client::interface::{Amount, ItemRange, LedgerOptions, Outcome, Receipt, Supply, Terms};
+use kenvat_client::objects::{Home, Purse};
+use kenvat_client::{Profile, Reply};
+use kenvat_local_cluster::{LocalCluster, LocalClusterOptions};
+use kenvat_modules::{COUNTER, ESCROW, LEDGER, SWAP_AGENT, TRADER};
+use serde_json::json;
+
+use crate::fixture::{
+    BINARY, Fixture, RunCommand, TEST_TIMEOUT, call_method, connect_client, open_administration, wait_until,
+    with_timeout,
+};
+
+const ARCHIVE_DIRECTORY: &str = "tests/data-directories";
+const SESSION_FILE: &str = "session";
+const IP_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 107, 118, 1);
+/// Below the range from which Linux chooses free ports.
+const FIRST_PORT: u16 = 29_171;
+const DAY: Duration = Duration::from_secs(86_400);
+/// Since the Unix epoch.
+const CREATION_TIME: Duration = Duration::from_secs(1_700_000_000);
+const SUPPLY: u64 = 1000;
+const TRADER_UNITS: u64 = 100;
+const PRICE: u64 = 30;
+const SEAT: u64 = 7;
+
+fn build_options(directory: &Path, start_time: Duration) -> Result<LocalClusterOptions> {
+    Ok(LocalClusterOptions {
+        directory: Some(directory.to_owned()),
+        ip_address: IP_ADDRESS,
+        first_port: Some(FIRST_PORT),
+        workers_per_node: Some(1),
+        shards_per_worker: Some(1),
+        clock_offset_us: start_time.as_micros() as i64 - SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as i64,
+        timeout: TEST_TIMEOUT,
+        ..LocalClusterOptions::new(BINARY, 3)
+    })
+}
+
+/// Waits until no other run of this test uses the nodes' addresses. The returned socket is the lock.
+async fn lock_addresses() -> Result<UdpSocket> {
+    let mut lock = None;
+    wait_until(async || {
+        lock = UdpSocket::bind((IP_ADDRESS, FIRST_PORT)).ok();
+        Ok(lock.is_some())
+    })
+    .await?;
+    lock.context("no lock")
+}
+
+/// Creates a counter, two ledgers, and a trader that awaits the receipt of an open offer for the account's session.
+async fn populate_cluster(fixture: &Fixture) -> Result<()> {
+    let counter = fixture.spawn_vat(COUNTER, None).await?;
+    let (trader, agent) = (fixture.spawn_vat(TRADER, None).await?, fixture.spawn_vat(SWAP_AGENT, None).await?);
+    call_method(&counter, "add", json!([5])).await?;
+    let create_treasury = async |name, supply| {
+        fixture.home.create_ledger(&LedgerOptions::new(name, supply)).await?.root.get_treasury().await
+    };
+    let money = create_treasury("money", Supply::Units(SUPPLY)).await?;
+    let seats = create_treasury("seats", Supply::Items(ItemRange { first: 1, last: 10 })).await?;
+    let trader_money = money.withdraw(&Amount::Units(TRADER_UNITS)).await?;
+    trader.call_typed::<()>("add_purse", &(0u64, &trader_money)).await?;
+    trader.call_typed::<()>("add_purse", &(1u64, seats.get_ledger().await?.create_purse().await?)).await?;
+    for (name, reference) in
+        [("counter", &counter), ("trader", &trader), ("agent", &agent), ("money", &money.0), ("seats", &seats.0)]
+    {
+        fixture.home.set_reference(name, reference).await?;
+    }
+
+    let terms = Terms::new(PRICE, [SEAT]).with_data(&SEAT).with_timeout(30 * DAY);
+    drop(trader.call_typed::<Receipt<Purse>>("trade", &(SEAT, &agent, 0u64, 1u64, &terms)));
+    let escrow =
+        open_administration(&fixture.cluster, &fixture.client).await?.get_escrow(agent.vat().shard().0).await?;
+    wait_until(async || Ok(escrow.inspection.list_offers(None).await?.entries.len() == 1)).await
+}
+
+/// Archives the directory of a populated cluster whose nodes were killed.
+async fn create_archive(archive_path: &Path) -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let fixture = Fixture::start_with_options(build_options(directory.path(), CREATION_TIME)?).await?;
+    with_timeout(populate_cluster(&fixture)).await??;
+    fs::write(directory.path().join(SESSION_FILE), fixture.home.0.session().save().expose_secret())?;
+    drop(fixture);
+    let mut tar = Command::new("tar");
+    tar.args(["--create", "--xz", "--owner=0", "--group=0", "--exclude=node-?.log", "--file"]).arg(archive_path);
+    tar.arg(".").current_dir(&directory).capture_output(true).map(drop)
+}
+
+/// Starts the cluster in `directory` a day after its creation, and resumes the account's session.
+async fn resume_cluster(directory: &Path) -> Result<Fixture> {
+    let cluster = LocalCluster::start(build_options(directory, CREATION_TIME + DAY)?)?;
+    let client = connect_client(&cluster)?;
+    let saved_session = fs::read_to_string(directory.join(SESSION_FILE))?.parse().map_err(anyhow::Error::msg)?;
+    let home = Home(client.resume_session(&saved_session).await?.root());
+    let token = Profile::load(&directory.join("tester.toml"))?.token.context("no token")?;
+    Ok(Fixture { cluster, client, home, token })
+}
+
+/// Settles the open offer, which resumes the trader's task and answers the session's old call.
+async fn assert_open_offer_settles(home: &Home) -> Result<()> {
+    let (trader, agent) = (home.get_reference("trader").await?, home.get_reference("agent").await?);
+    let (money, seats) = (Purse(home.get_reference("money").await?), Purse(home.get_reference("seats").await?));
+    let terms = Terms::new([SEAT], PRICE).with_data(&SEAT).with_timeout(DAY);
+    assert_eq!(seats.make_offer(SEAT, &agent, &money, &terms).await?.outcome, Outcome::Paid);
+    assert_eq!(money.get_balance().await?, Amount::Units(SUPPLY - TRADER_UNITS + PRICE));
+
+    let session = home.0.session();
+    let is_paid_receipt = |event| {
+        let receipt = Reply::from_event(session.clone(), event).and_then(|reply| reply.decode::<Receipt<Purse>>());
+        receipt.is_ok_and(|receipt| receipt.outcome == Outcome::Paid)
+    };
+    wait_until(async || Ok(session.list_events(0, usize::MAX).into_iter().any(is_paid_receipt))).await?;
+    assert_eq!(call_method(&trader, "get_paid_count", json!([])).await?, 1, "the code after the await ran once");
+    assert_eq!(call_method(&trader, "get_balance", json!([0])).await?, TRADER_UNITS - PRICE);
+    assert_eq!(call_method(&trader, "get_balance", json!([1])).await?, json!([SEAT]));
+    Ok(())
+}
+
+/// The current system contracts must import the state that the archived ones export.
+async fn upgrade_system_contracts(fixture: &Fixture) -> Result<()> {
+    let agent_shard = fixture.home.get_reference("agent").await?.vat().shard();
+    let escrow = open_administration(&fixture.cluster, &fixture.client).await?.get_escrow(agent_shard.0).await?.vat;
+    // The ledger of the seats keeps its code, so that old and new contracts settle together.
+    for (vat, module) in [(fixture.home.get_reference("money").await?.vat().0, LEDGER), (escrow, ESCROW)] {
+        fs::write(fixture.cluster.directory().join("current.wasm"), module)?;
+        fixture.build_admin_command(&format!("vat upgrade {vat} current.wasm")).assert_prints("upgraded");
+    }
+    Ok(())
+}
+
+async fn check_archive(archive_path: &Path) -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let mut tar = Command::new("tar");
+    tar.args(["--extract", "--file"])
+        .arg(archive_path)
+        .arg("--directory")
+        .arg(directory.path())
+        .capture_output(true)?;
+    let fixture = resume_cluster(directory.path()).await?;
+    // A node would also recover by discarding an unreadable replica, but it would then report an alarm.
+    fixture.wait_until_healthy()?;
+    fixture.build_account_command("call counter add 1").assert_prints("6");
+    with_timeout(upgrade_system_contracts(&fixture)).await??;
+    with_timeout(assert_open_offer_settles(&fixture.home)).await??;
+    assert_eq!(fixture.build_admin_command("audit").get_json()?["balanced_count"], 2);
+    fixture.cluster.check_processes()
+}
+
+/// `scripts/save-data-fixture` commits the archive that this test creates.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn opens_the_data_directories_of_this_and_every_released_version() -> Result<()> {
+    let _lock = lock_addresses().await?;
+    let current_path = Path::new(env!("CARGO_TARGET_TMPDIR")).join("data-directories.tar.xz");
+    create_archive(&current_path).await?;
+    check_archive(&current_path).await.context("this version cannot open its own data directories")?;
+    for entry in fs::read_dir(ARCHIVE_DIRECTORY)? {
+        let path = entry?.path();
+        check_archive(&path)
+            .await
+            .with_context(|| format!("cannot open {}; see docs/compatibility.md", path.display()))?;
+    }
+    Ok(())
+}
