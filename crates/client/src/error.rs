@@ -48,11 +48,6 @@ impl ClientError {
         Self::UnexpectedReply { reason: reason.to_string() }
     }
 
-    /// Returns whether the call may have had effects that no reply reported.
-    pub fn is_outcome_unknown(&self) -> bool {
-        matches!(self, Self::OutcomeUnknown { .. })
-    }
-
     /// Returns the status of an error reply.
     pub fn status(&self) -> Option<Status> {
         match self {

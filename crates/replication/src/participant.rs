@@ -145,7 +145,7 @@ impl Participant {
         if let Some(leader) = &mut self.leader {
             leader.report_applied(log, context);
             leader.append_proposals(&mut self.consensus, log, context)?;
-            leader.converge(placement, &mut self.consensus, log, context)?;
+            leader.converge_to_placement(placement, &mut self.consensus, log, context)?;
             leader.send_appends(&mut self.consensus, &self.incarnations, log, context)?;
             self.record_pending_position(log, context);
             self.hold_messages(None, placement, log, context);

@@ -59,7 +59,7 @@ impl Leader {
     }
 
     /// Starts the next membership change or a hand-over, if one is needed and the previous one is complete.
-    pub fn converge(
+    pub fn converge_to_placement(
         &mut self,
         placement: &Placement,
         consensus: &mut Consensus,
