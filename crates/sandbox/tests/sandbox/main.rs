@@ -1,5 +1,6 @@
 //! Tests of the sandbox through its public interface.
 
+mod barrier;
 mod caches;
 mod fixture;
 mod generator;

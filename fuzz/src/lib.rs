@@ -1,0 +1,9 @@
+//! Set-up that the fuzz targets share. The sandbox's parts are those of its property tests.
+
+#[path = "../../crates/sandbox/tests/sandbox/fixture.rs"]
+pub mod fixture;
+#[path = "../../crates/sandbox/tests/sandbox/generator.rs"]
+mod generator;
+pub mod market;
+#[path = "../../crates/sandbox/tests/sandbox/oracle.rs"]
+pub mod oracle;
