@@ -37,7 +37,7 @@ With one unit per instruction, 10 million fuel took 3.5 ms in an empty native lo
 128 MiB (`measure_time_of_a_whole_fuel_limit`). A higher price for every load would charge honest code too. Instead, a path
 costs at least 12 units per load, which moved the real modules' fuel by about 2%, and third-party instructions are scaled
 by the heap's size. With a factor of 4 that turn took 72 to 79 ms on the loaded host. The factor for that size is now 8,
-with which it takes @@.
+with which it takes 24 to 39 ms in four runs, and 60 ms in a fifth.
 
 ## Testing the tests
 

@@ -29,8 +29,8 @@ const MAPPING_FLAGS: MapFlags = MapFlags::PRIVATE.union(MapFlags::NORESERVE);
 /// From this size on, guest memory asks for huge pages.
 const MIN_HUGE_PAGE_COUNT: u32 = 64;
 
-/// Each mapping takes 3 of the 65,530 memory areas that Linux allows a process by default. Native code and the allocator
-/// need the rest.
+/// Each mapping takes 3 of the 65,530 memory areas that Linux allows a process by default. Native code and the
+/// allocator need the rest.
 pub const MAX_MAPPING_COUNT: usize = 16_000;
 
 static MAPPING_COUNT: AtomicUsize = AtomicUsize::new(0);

@@ -72,7 +72,7 @@ impl UndoLog {
         self.save_block(&mut memory, blocks.end - 1);
     }
 
-    /// The block after the accessible memory is saved as zeros, because the turn may yet grow the memory and write to it.
+    /// The block after the accessible memory is saved as zeros, because the turn may yet grow and write to it.
     #[inline(always)]
     fn save_block(&mut self, memory: &mut MemoryView<'_>, index: usize) {
         if memory.block_states[index] != BLOCK_CLEAN {
@@ -93,7 +93,7 @@ impl UndoLog {
         self.scratch_chunks |= 1 << chunk_index;
     }
 
-    /// Ends the turn, and calls `visit` with the index, the mask of changed words and the content of each changed block.
+    /// Ends the turn, and calls `visit` with the index, the changed words and the content of each changed block.
     #[inline]
     pub fn commit_turn(&mut self, memory: MemoryView<'_>, mut visit: impl FnMut(u32, u16, &Block)) {
         self.end_turn(memory, |index, saved_block, block| match compare_words(saved_block, block) {

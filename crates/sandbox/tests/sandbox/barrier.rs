@@ -36,7 +36,8 @@ fn check_that_control_flow_can_skip_or_invalidate_covers_no_later_write() {
         format!("(block (br_if 0 (i32.const 1)) {STORE}) {STORE}"),
         format!("(block (block (br_table 1 0 (i32.const 0))) {STORE}) {STORE}"),
         format!("(block (loop (br 1)) {STORE}) {STORE}"),
-        "(i64.store (block (result i32) (drop (br_if 0 (i32.const 90000) (i32.const 1))) (local.get $input)) (i64.const -1))"
+        "(i64.store (block (result i32) (drop (br_if 0 (i32.const 90000) (i32.const 1))) (local.get $input))
+            (i64.const -1))"
             .into(),
     ] {
         assert_writes_are_undone(&body, [70_000]);

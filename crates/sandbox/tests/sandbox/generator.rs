@@ -26,7 +26,7 @@ const MAX_DEPTH: u32 = 4;
 pub fn generate_contract(entropy: &mut Unstructured<'_>) -> Result<Vec<u8>> {
     let page_count = *entropy.choose(&[2, 2, 2, 3, 32, 33])?;
     let mut definitions = format!(
-        r#"(memory {page_count} {}) (data (i32.const 65540) "initial content that spans more than one block of 64 bytes....")
+        r#"(memory {page_count} {}) (data (i32.const 65580) "initial content that spans two blocks")
            (table {FUNCTION_COUNT} funcref) (type $unary (func (param i32)))"#,
         page_count + 3
     );

@@ -66,8 +66,8 @@ fn handle_reference_syscall(
     Ok(0)
 }
 
-/// Runs interleaved turns of two vats on the interpreter, in native code, and with a promotion halfway. After each turn,
-/// all three must agree on the outcome and the checkpoint, and with the reference on the messages and the memory.
+/// Runs interleaved turns of two vats on the interpreter, in native code, and with a promotion halfway. After each
+/// turn, all must agree on the outcome and the checkpoint, and with the reference on the messages and the memory.
 pub fn check_generated_contract(entropy: &[u8]) -> arbitrary::Result<()> {
     let mut entropy = Unstructured::new(entropy);
     let turns: [(u16, u8); TURN_COUNT] = entropy.arbitrary()?;
