@@ -140,6 +140,7 @@ async fn upgrade_system_contracts(fixture: &Fixture) -> Result<()> {
 }
 
 async fn check_archive(archive_path: &Path) -> Result<()> {
+    println!("Opening {}. After a failure, see \"Changing a format\" in docs/compatibility.md.", archive_path.display());
     let directory = tempfile::tempdir()?;
     let mut tar = Command::new("tar");
     tar.args(["--extract", "--file"])
@@ -163,12 +164,9 @@ async fn opens_the_data_directories_of_this_and_every_released_version() -> Resu
     let _lock = lock_addresses().await?;
     let current_path = Path::new(env!("CARGO_TARGET_TMPDIR")).join("data-directories.tar.xz");
     create_archive(&current_path).await?;
-    check_archive(&current_path).await.context("this version cannot open its own data directories")?;
+    check_archive(&current_path).await?;
     for entry in fs::read_dir(ARCHIVE_DIRECTORY)? {
-        let path = entry?.path();
-        check_archive(&path)
-            .await
-            .with_context(|| format!("cannot open {}; see docs/compatibility.md", path.display()))?;
+        check_archive(&entry?.path()).await?;
     }
     Ok(())
 }
