@@ -164,6 +164,8 @@ pub enum Response {
     },
     SessionEnded(String),
     OutcomeUnknown(String),
+    /// The workload crashed its own client before the reply was read.
+    Interrupted,
     /// A request that is safe to repeat timed out.
     Unavailable(String),
     Failed(String),

@@ -57,7 +57,7 @@ fn create_messaging_script() -> Script {
         ("second add", add.clone(), create_result(2)),
         ("rejected add", add, create_rejection("Overloaded")),
         ("count", Operation::ReadCount { counter: 1 }, create_result(2)),
-        ("interrupted add", numbered_add.clone(), Response::OutcomeUnknown("client crash".to_owned())),
+        ("interrupted add", numbered_add.clone(), Response::Interrupted),
         ("repeated add", numbered_add, create_result(1)),
         ("count after crash", Operation::ReadCount { counter: 2 }, create_result(1)),
         ("send", Operation::SendMessages { stream: 1, count: 5 }, create_result(5)),

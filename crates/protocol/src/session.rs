@@ -22,6 +22,8 @@ pub const MAX_SAVED_EVENT_BYTES: u64 = 64 << 20;
 pub const MAX_SLOT_COUNT: u64 = 1 << 22;
 /// The most slots that one [`Command::Drop`] lists.
 pub const MAX_DROPPED_SLOT_COUNT: usize = 1 << 16;
+/// The most numbers that one [`Command::Fence`] skips.
+pub const MAX_FENCED_SEQUENCE_COUNT: u64 = 1 << 22;
 /// One `Resume` sends saved events until they take this many bytes. The client resumes again for the rest.
 pub const MAX_RESUME_BYTES: usize = 1 << 20;
 /// A session expires after this time without a request.
@@ -71,6 +73,9 @@ pub enum Command {
     Attenuate { slot: u64, methods: Option<Vec<String>>, expiry_us: Option<u64> },
     /// Frees slots. It has no reply, unless it is refused for its length.
     Drop { slots: Vec<u64> },
+    /// Skips the unused numbers before its own, so that delayed commands of an earlier process count as duplicates. It
+    /// has no reply.
+    Fence,
 }
 
 impl Command {
@@ -84,6 +89,7 @@ impl Command {
                 methods.iter().flatten().map(|name| size_of_val(name) + name.len()).sum()
             }
             Self::Drop { slots } => slots.len() * size_of::<StateKey>(),
+            Self::Fence => 0,
         }
     }
 }

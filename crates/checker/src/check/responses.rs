@@ -22,8 +22,8 @@ pub fn check_responses(calls: &[Call<'_>], report: &mut Report) {
             (Operation::ProposeUnsafeSettlement { .. }, Some(Response::Rejected { .. } | Response::Failed(_))) => {
                 report.add_count("unsafe settlements refused", 1);
             }
-            (Operation::NumberedAdd { .. }, Some(Response::OutcomeUnknown(_))) => {
-                report.add_count("numbered calls interrupted by a client crash", 1);
+            (_, Some(Response::Interrupted)) => {
+                report.add_count("calls interrupted by a client crash", 1);
             }
             (Operation::PollExpiry | Operation::Cancel { .. }, _) if call.is_rejected_with("Forbidden") => {}
             // The check of balances decides whether the ledger had a reason.

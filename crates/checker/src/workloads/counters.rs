@@ -3,7 +3,7 @@
 use anyhow::Result;
 use futures_util::future::join_all;
 use kenvat_client::Reference;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::Context;
 use crate::history::Operation;
@@ -42,11 +42,16 @@ pub async fn read_count(context: &Context, counter: &Reference) -> Result<()> {
 }
 
 fn send_random_call(context: &Context, reference: &Reference) -> impl Future {
+    let (operation, method, arguments) = choose_call(reference);
+    context.recorder.send_call(operation, reference, method, &arguments)
+}
+
+/// Returns a random operation on a counter, with its method and arguments.
+pub fn choose_call(reference: &Reference) -> (Operation, &'static str, Value) {
     let (counter, writer) = (reference.vat().0, Some(reference.session().id().0));
-    let (operation, method, arguments) = match rand::random_range(0..10) {
+    match rand::random_range(0..10) {
         0 => (Operation::Add { counter, writer: None }, "add_later", json!([1, rand::random_range(0..100)])),
         1..5 => (Operation::Add { counter, writer }, "add", json!([1])),
         _ => (Operation::ReadCount { counter }, "get_count", json!([])),
-    };
-    context.recorder.send_call(operation, reference, method, &arguments)
+    }
 }

@@ -1,4 +1,4 @@
-//! A client that submits numbered commands, crashes at a random time, and resumes its session.
+//! A client that calls a counter, crashes at a random time, and resumes its session.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,12 +6,12 @@ use std::time::Duration;
 use anyhow::Result;
 use kenvat_client::json::encode_json;
 use kenvat_client::protocol::session::{Command, ROOT_SLOT};
-use kenvat_client::{Arguments, Client, ClientOptions, Profile, Reference, Reply, SavedSession};
+use kenvat_client::{Arguments, Client, ClientOptions, Profile, Reference, Reply, SavedSession, Session};
 use serde_json::json;
 
 use super::Context;
 use super::context::retry_request;
-use super::counters::read_count;
+use super::counters::{choose_call, read_count};
 use crate::history::{Entry, Operation, Response};
 use crate::recorder::Recorder;
 
@@ -23,6 +23,8 @@ const REPLY_PROCESSING_DELAY: Duration = Duration::from_millis(20);
 pub struct CrashingClient {
     counter: Reference,
     saved_session: SavedSession,
+    /// Whether it submits numbered commands instead of ordinary calls.
+    is_numbered: bool,
 }
 
 /// What an application keeps on its own disk.
@@ -37,6 +39,7 @@ struct Incarnation {
     recorder: Arc<Recorder>,
     profile: Profile,
     saved_session: SavedSession,
+    is_numbered: bool,
     progress: Progress,
     /// `None` only collects the outstanding replies.
     lifetime: Option<Duration>,
@@ -44,10 +47,10 @@ struct Incarnation {
 }
 
 impl CrashingClient {
-    pub async fn deploy(context: &Context) -> Result<Self> {
+    pub async fn deploy(context: &Context, is_numbered: bool) -> Result<Self> {
         let counter = context.spawn_vat(&context.create_home().await?, kenvat_modules::COUNTER).await?.root;
         let saved_session = context.open_session(&context.export_token(&counter).await?).await?.save();
-        Ok(Self { counter, saved_session })
+        Ok(Self { counter, saved_session, is_numbered })
     }
 
     pub async fn run_until_stopped(&self, context: &Context) -> Result<()> {
@@ -58,6 +61,7 @@ impl CrashingClient {
                 recorder: context.recorder.clone(),
                 profile: context.profile.clone(),
                 saved_session: self.saved_session,
+                is_numbered: self.is_numbered,
                 progress,
                 lifetime: is_running.then(|| Duration::from_millis(rand::random_range(1..MAX_LIFETIME_MS))),
                 unanswered_call_ids: Vec::new(),
@@ -75,16 +79,41 @@ impl Incarnation {
     fn run_until_crash(mut self) -> Result<Progress> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let lifetime = self.lifetime.unwrap_or(Duration::MAX);
-        runtime.block_on(async { tokio::time::timeout(lifetime, self.submit_commands()).await.unwrap_or(Ok(())) })?;
+        runtime.block_on(async { tokio::time::timeout(lifetime, self.resume_session()).await.unwrap_or(Ok(())) })?;
         for call_id in self.unanswered_call_ids {
-            self.recorder.write_entry(Entry::Response(call_id, Response::OutcomeUnknown("client crash".to_owned())));
+            self.recorder.write_entry(Entry::Response(call_id, Response::Interrupted));
         }
         Ok(self.progress)
     }
 
-    async fn submit_commands(&mut self) -> Result<()> {
+    async fn resume_session(&mut self) -> Result<()> {
         let client = Client::connect_lazily(&self.profile, ClientOptions::default())?;
         let session = retry_request(async || client.resume_session(&self.saved_session).await).await?;
+        if self.is_numbered {
+            return self.submit_numbered_commands(session).await;
+        }
+        while self.lifetime.is_some() {
+            self.send_ordinary_calls(&session).await;
+        }
+        Ok(())
+    }
+
+    async fn send_ordinary_calls(&mut self, session: &Session) {
+        // These are the replies to calls of earlier incarnations.
+        session.confirm_events(u64::MAX);
+        let pending_replies = Vec::from_iter((0..PIPELINE_DEPTH).map(|_| {
+            let (operation, method, arguments) = choose_call(&session.root());
+            self.unanswered_call_ids.push(self.recorder.write_request(operation));
+            session.root().call_json(method, &arguments)
+        }));
+        tokio::time::sleep(REPLY_PROCESSING_DELAY).await;
+        for pending_reply in pending_replies {
+            let result = pending_reply.await;
+            self.recorder.write_reply(self.unanswered_call_ids.remove(0), &result);
+        }
+    }
+
+    async fn submit_numbered_commands(&mut self, session: Session) -> Result<()> {
         let Arguments { payload, handles } = encode_json(&json!([1]))?;
         let command = Command::Call { target_slot: ROOT_SLOT, method: "add".to_owned(), payload, handles };
         let (counter, progress) = (self.saved_session.root_vat.0, &mut self.progress);

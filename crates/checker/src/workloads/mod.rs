@@ -44,7 +44,9 @@ impl Workloads {
         let scale = usize::from(context.options.scale);
         let (counters, crashing_clients, probes, streams, market) = tokio::try_join!(
             try_join_all((0..scale).map(|_| SharedCounter::deploy(context))),
-            try_join_all((0..scale.min(MAX_CRASHING_CLIENT_COUNT)).map(|_| CrashingClient::deploy(context))),
+            try_join_all(
+                (0..scale.min(MAX_CRASHING_CLIENT_COUNT)).map(|index| CrashingClient::deploy(context, index % 2 == 0))
+            ),
             try_join_all((0..scale).map(|_| AuthorityProbes::deploy(context))),
             Streams::deploy(context, 2 * scale),
             Market::deploy(context, 2 * scale),

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use kenvat_protocol::session::{
-    ClientHandle, Command, Event, EventKind, SESSION_IDLE_TIMEOUT, SessionCredential, SessionRequest,
+    ClientHandle, Command, Event, EventKind, MAX_FENCED_SEQUENCE_COUNT, SESSION_IDLE_TIMEOUT, SessionCredential,
+    SessionRequest,
 };
 use kenvat_protocol::{ShardId, Timestamp};
 
@@ -99,6 +100,11 @@ pub struct SessionState<T> {
     last_sequence: u64,
     /// Pending commands after this one wait for a predecessor.
     sent_sequence: u64,
+    /// Whether commands that an earlier process numbered may still reach the shard.
+    needs_fence: bool,
+    /// The [`Command::Fence`] that awaits its admission. No later command is sent meanwhile, because a successor of
+    /// this process would choose the same fence and the same numbers after it.
+    fence_sequence: Option<u64>,
     pending_commands: BTreeMap<u64, PendingCommand<T>>,
     received_event: u64,
     reordered_events: BTreeMap<u64, Event>,
@@ -131,6 +137,8 @@ impl<T> SessionState<T> {
             end_reason: None,
             last_sequence: 0,
             sent_sequence: 0,
+            needs_fence: position.is_none(),
+            fence_sequence: None,
             pending_commands: BTreeMap::new(),
             received_event: 0,
             reordered_events: BTreeMap::new(),
@@ -209,6 +217,25 @@ impl<T> SessionState<T> {
         self.end_reason.is_none() && (self.is_listening || !self.pending_commands.is_empty() || !self.is_synchronized())
     }
 
+    /// Numbers and submits `command`. A restored session first skips every number that an earlier process may have used:
+    /// a delayed command with the same number would run instead of this one, and its reply would be taken for this one's.
+    pub(super) fn submit_next_command(
+        &mut self,
+        command: Command,
+        tag: Option<T>,
+        context: &mut SessionContext<T>,
+    ) -> u64 {
+        if self.needs_fence {
+            let fence_sequence = self.next_sequence() + MAX_FENCED_SEQUENCE_COUNT;
+            self.submit_command(fence_sequence, Command::Fence, None, context);
+            self.fence_sequence = Some(fence_sequence);
+            self.send_resume(context);
+        }
+        let sequence = self.next_sequence();
+        self.submit_command(sequence, command, tag, context);
+        sequence
+    }
+
     pub(super) fn submit_command(
         &mut self,
         sequence: u64,
@@ -222,6 +249,7 @@ impl<T> SessionState<T> {
         if let Command::Call { handles, .. } = &command {
             self.is_listening |= handles.iter().any(|handle| matches!(handle, ClientHandle::Own(_)));
         }
+        self.needs_fence = false;
         self.last_sequence = self.last_sequence.max(sequence);
         self.resume_delay = context.options.resume_delay;
         // The shard discards a command that follows a gap, and a resend takes `retry_interval`. So a command that has
@@ -248,6 +276,9 @@ impl<T> SessionState<T> {
     }
 
     fn send_command(&mut self, sequence: u64, command: Command, context: &mut SessionContext<T>) {
+        if self.fence_sequence.is_some() {
+            return;
+        }
         let confirmed_event = self.take_confirmation();
         let request = SessionRequest::Submit { credential: self.credential, sequence, confirmed_event, command };
         context.requests.push_back((self.credential.session.shard(), request));
@@ -313,7 +344,10 @@ impl<T> SessionState<T> {
             self.sent_confirmation = reported.confirmed_event;
         }
         let is_gap_report = probe_id == 0;
-        if is_gap_report || answered_probe.is_some_and(|probe| reported.admitted_sequence < probe.last_sequence) {
+        if self.fence_sequence.take_if(|sequence| *sequence <= reported.admitted_sequence).is_some() {
+            self.send_pending_commands(reported.admitted_sequence, context);
+        } else if is_gap_report || answered_probe.is_some_and(|probe| reported.admitted_sequence < probe.last_sequence)
+        {
             self.resend_commands(reported.admitted_sequence, now, context);
         }
     }
@@ -380,7 +414,7 @@ impl<T> SessionState<T> {
         self.last_sequence = self.last_sequence.max(sequence);
         self.resend_delay = context.options.retry_interval;
         for (_, pending) in self.pending_commands.extract_if(admitted_range, |_, pending| pending.tag.is_none()) {
-            self.is_listening |= !matches!(pending.command, Command::Drop { .. });
+            self.is_listening |= !matches!(pending.command, Command::Drop { .. } | Command::Fence);
         }
     }
 
@@ -394,9 +428,15 @@ impl<T> SessionState<T> {
         }
         self.next_resend_time = now + self.resend_delay;
         self.resend_delay = (self.resend_delay * 2).min(context.options.max_resume_delay);
+        self.send_pending_commands(reported_sequence, context);
+    }
+
+    fn send_pending_commands(&mut self, admitted_sequence: u64, context: &mut SessionContext<T>) {
         self.sent_sequence = self.last_sequence;
         let (credential, confirmed_event) = (self.credential, self.take_confirmation());
-        for (&sequence, pending) in self.pending_commands.range(reported_sequence.saturating_add(1)..) {
+        let commands = self.pending_commands.range(admitted_sequence.saturating_add(1)..);
+        let max_sequence = self.fence_sequence.unwrap_or(u64::MAX);
+        for (&sequence, pending) in commands.take_while(|&(&sequence, _)| sequence <= max_sequence) {
             let request =
                 SessionRequest::Submit { credential, sequence, confirmed_event, command: pending.command.clone() };
             context.requests.push_back((credential.session.shard(), request));

@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kenvat_protocol::session::{
-    Command, Event, MAX_BUILT_IN_PAYLOAD_BYTES, SessionCredential, SessionKey, SessionRequest, SessionResponse,
+    Command, Event, MAX_BUILT_IN_PAYLOAD_BYTES, MAX_FENCED_SEQUENCE_COUNT, SessionCredential, SessionKey,
+    SessionRequest, SessionResponse,
 };
 use kenvat_protocol::{HashMap, ShardId, Status, Timestamp, Token, VatId};
 
@@ -16,7 +17,8 @@ use super::timers::{Timer, TimerQueue};
 use crate::ClientError;
 
 /// The most unanswered commands of one session.
-const MAX_PENDING_COMMAND_COUNT: usize = 1 << 22;
+/// A fence must be able to skip all of them.
+const MAX_PENDING_COMMAND_COUNT: usize = MAX_FENCED_SEQUENCE_COUNT as usize;
 
 /// Output for the application.
 #[derive(Debug, PartialEq, Eq)]
@@ -149,9 +151,9 @@ impl<T> SessionTable<T> {
         tag: Option<T>,
         now: Timestamp,
     ) -> Result<u64, ClientError> {
-        let sequence = self.check_submission(session, &command)?;
+        let mut sequence = self.check_submission(session, &command)?;
         let tag = tag.filter(|_| !matches!(command, Command::Drop { .. }));
-        self.update_session(session, now, |state, context| state.submit_command(sequence, command, tag, context));
+        self.update_session(session, now, |state, context| sequence = state.submit_next_command(command, tag, context));
         self.expect_response(session.shard(), now);
         Ok(sequence)
     }

@@ -171,6 +171,27 @@ fn numbered_command_runs_once_across_a_client_crash() {
 }
 
 #[test]
+fn delayed_calls_of_crashed_processes_never_replace_a_later_call() {
+    let (mut model, session) = start_model(RoutingOptions::default());
+    let credential = model.get_state(session).credential();
+    let mut delayed_commands = Vec::new();
+    for numbers in [1..3, 3..5] {
+        numbers.for_each(|number| model.submit_call(session, number));
+        delayed_commands.extend(model.intercept_commands());
+        model.restart_client();
+        model.client.sessions_mut().restore_session(credential, model.now);
+        model.run_for_ms(100);
+    }
+    model.fault_probability = 0.3;
+    for number in 5..8 {
+        delayed_commands.iter().for_each(|(link, request)| model.handle_session_request(*link, request.clone()));
+        complete_call(&mut model, session, number);
+    }
+    let executed_numbers = Vec::from_iter(model.sessions[&session].executed.iter().map(|payload| payload[0]));
+    assert_eq!(executed_numbers, [0, 1, 2, 5, 6, 7]);
+}
+
+#[test]
 fn wrong_key_gets_no_event_that_was_directed_to_the_same_connection() {
     let (mut model, session) = start_model(RoutingOptions::default());
     model.client.sessions_mut().remove_session(session);

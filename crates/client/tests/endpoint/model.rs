@@ -28,7 +28,8 @@ pub fn create_call(number: u64) -> Command {
 pub struct ShardSession {
     key: SessionKey,
     link: LinkId,
-    /// The payload of each admitted command.
+    admitted_sequence: u64,
+    /// The payload of each admitted call.
     pub executed: Vec<Bytes>,
     events: Vec<Event>,
     pub confirmed_event: u64,
@@ -88,6 +89,18 @@ impl Model {
         self.client = create_client(RoutingOptions::default(), 0, self.now);
         self.links.clear();
         self.packets.clear();
+    }
+
+    /// Removes the commands that the client has just sent from the network, as a paused node would hold them.
+    pub fn intercept_commands(&mut self) -> Vec<(LinkId, SessionRequest)> {
+        self.drain_client();
+        let commands = std::mem::take(&mut self.packets).into_values().filter_map(|packet| match packet {
+            Packet::Request(link, ClientRequest::Session { request: request @ SessionRequest::Submit { .. }, .. }) => {
+                Some((link, request))
+            }
+            _ => None,
+        });
+        commands.collect()
     }
 
     pub fn open_sessions(&mut self, count: usize) -> Vec<VatId> {
@@ -231,19 +244,32 @@ impl Model {
         self.schedule_packet(Packet::Response(link, response), 1);
     }
 
-    fn handle_session_request(&mut self, link: LinkId, request: SessionRequest) {
+    pub fn handle_session_request(&mut self, link: LinkId, request: SessionRequest) {
         match request {
             SessionRequest::Open { request_id, key, .. } => {
                 let session = VatId::new(SHARD, Role::Session, request_id);
-                let state = ShardSession { key, link, executed: Vec::new(), events: Vec::new(), confirmed_event: 0 };
+                let state = ShardSession {
+                    key,
+                    link,
+                    admitted_sequence: 0,
+                    executed: Vec::new(),
+                    events: Vec::new(),
+                    confirmed_event: 0,
+                };
                 self.sessions.entry(session).or_insert(state);
                 self.respond(link, SessionResponse::Opened { request_id, session, root_vat: session });
+            }
+            SessionRequest::Submit { credential, sequence, confirmed_event, command: Command::Fence } => {
+                if let Some(state) = self.authenticate(link, credential, confirmed_event) {
+                    state.admitted_sequence = state.admitted_sequence.max(sequence);
+                }
             }
             SessionRequest::Submit { credential, sequence, confirmed_event, command } => {
                 if let Some(state) = self.authenticate(link, credential, confirmed_event)
                     && let Command::Call { payload, .. } = command
-                    && sequence == state.executed.len() as u64 + 1
+                    && sequence == state.admitted_sequence + 1
                 {
+                    state.admitted_sequence = sequence;
                     state.executed.push(payload.clone());
                     self.add_event(credential.session, EventKind::Reply { sequence, status: 0 }, payload);
                 }
@@ -251,7 +277,7 @@ impl Model {
             SessionRequest::Resume { credential, probe_id, confirmed_event, received_event } => {
                 let Some(state) = self.authenticate(link, credential, confirmed_event) else { return };
                 let (session, confirmed_event) = (credential.session, state.confirmed_event);
-                let (admitted_sequence, last_event) = (state.executed.len() as u64, state.events.len() as u64);
+                let (admitted_sequence, last_event) = (state.admitted_sequence, state.events.len() as u64);
                 let saved_events = state.events.iter().skip(received_event.max(confirmed_event) as usize).take(8);
                 for event in Vec::from_iter(saved_events.cloned()) {
                     self.respond(link, SessionResponse::Event { session, event });

@@ -61,16 +61,16 @@ impl ActiveSession<'_, '_> {
     }
 
     /// Admits `command` as the next in sequence. A refusal is saved like any reply, so a repeat cannot succeed later.
-    pub fn execute_command(&mut self, command: Command) -> Result<(), StateError> {
+    pub fn execute_command(&mut self, sequence: u64, command: Command) -> Result<(), StateError> {
         self.mark_dirty();
-        self.session.progress.admitted_sequence += 1;
-        let sequence = self.session.progress.admitted_sequence;
+        self.session.progress.admitted_sequence = sequence;
         let result = match command {
             Command::Call { target_slot, method, payload, handles } => {
                 self.send_call(sequence, target_slot, method, payload, &handles)
             }
             Command::Attenuate { slot, methods, expiry_us } => self.attenuate_slot(sequence, slot, methods, expiry_us),
             Command::Drop { slots } => self.drop_slots(&slots),
+            Command::Fence => Ok(()),
         };
         if let Err(failure) = result {
             let Refusal { status, reason } = failure.into_refusal()?;

@@ -14,7 +14,8 @@ use kenvat_protocol::client::ClientAddress;
 use kenvat_protocol::codec::write_value;
 use kenvat_protocol::message::Message;
 use kenvat_protocol::session::{
-    Command, MAX_RESUME_BYTES, SessionCredential, SessionKey, SessionRequest, SessionResponse,
+    Command, MAX_FENCED_SEQUENCE_COUNT, MAX_RESUME_BYTES, SessionCredential, SessionKey, SessionRequest,
+    SessionResponse,
 };
 use kenvat_protocol::state::{StateError, StateKey, WriteBatch};
 use kenvat_protocol::{BatchId, HashMap, Role, Status, Timestamp, TokenHash, VatId};
@@ -243,9 +244,11 @@ impl ActiveSession<'_, '_> {
 
     fn submit_command(&mut self, from: ClientAddress, sequence: u64, command: Command) -> Result<(), StateError> {
         let (next_sequence, now) = (self.session.progress.admitted_sequence + 1, self.context.clock.now);
-        if sequence == next_sequence && !self.session.is_full() && self.has_budget() {
+        let max_skipped_count = if matches!(command, Command::Fence) { MAX_FENCED_SEQUENCE_COUNT } else { 0 };
+        let is_next = sequence.checked_sub(next_sequence).is_some_and(|count| count <= max_skipped_count);
+        if is_next && !self.session.is_full() && self.has_budget() {
             self.session.next_gap_report = Timestamp::ZERO;
-            self.execute_command(command)?;
+            self.execute_command(sequence, command)?;
         } else if sequence >= next_sequence && self.session.next_gap_report <= now {
             self.session.next_gap_report = now + GAP_REPORT_INTERVAL;
             self.services.gate.push_response(from, self.session.report_position(0));

@@ -7,8 +7,9 @@ use kenvat_harness::{
     Cluster, Handle, Harness, HarnessOptions, NoArguments, ShardId, Status, VatId, create_own_handle,
 };
 use kenvat_protocol::session::{
-    ClientHandle, Command, Event, EventKind, MAX_BUILT_IN_PAYLOAD_BYTES, MAX_SAVED_EVENT_BYTES, ROOT_SLOT,
-    SESSION_IDLE_TIMEOUT, SessionCredential, SessionKey, SessionRequest, SessionResponse,
+    ClientHandle, Command, Event, EventKind, MAX_BUILT_IN_PAYLOAD_BYTES, MAX_FENCED_SEQUENCE_COUNT,
+    MAX_SAVED_EVENT_BYTES, ROOT_SLOT, SESSION_IDLE_TIMEOUT, SessionCredential, SessionKey, SessionRequest,
+    SessionResponse,
 };
 use kenvat_protocol::{Role, TokenHash};
 
@@ -113,6 +114,20 @@ fn command_after_a_gap_is_reported_and_not_run() {
     let mut client = Client::new();
     assert_eq!(client.submit_command(2, create_account_command()), [client.create_position(0, [0, 0, 0])]);
     assert_eq!(get_reply_status(&client.submit_command(1, create_account_command())), Status::Ok);
+}
+
+#[test]
+fn fence_makes_skipped_commands_duplicates_across_a_failover() {
+    let (mut client, fence_sequence) = (Client::new(), 1 + MAX_FENCED_SEQUENCE_COUNT);
+    for sequence in [fence_sequence + 1, u64::MAX] {
+        assert_eq!(client.submit_command(sequence, Command::Fence), [client.create_position(0, [0, 0, 0])]);
+    }
+    assert_eq!(client.submit_command(fence_sequence, Command::Fence), []);
+    client.cluster.crash_shard(ShardId::ROOT);
+    for delayed_command in [create_account_command(), Command::Fence] {
+        assert_eq!(client.submit_command(1, delayed_command), []);
+    }
+    assert_eq!(get_reply_status(&client.submit_command(fence_sequence + 1, create_account_command())), Status::Ok);
 }
 
 #[test]
