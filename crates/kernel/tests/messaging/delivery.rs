@@ -100,3 +100,24 @@ fn backlog_for_a_stopped_shard_blocks_no_other_and_leaves_no_state() {
     );
     assert_eq!(measure_settled_state(&mut harness).0, expected_record_count);
 }
+
+#[test]
+fn new_pairs_of_vats_add_no_state_records() {
+    const VAT_COUNT: u32 = 40;
+    let mut harness = Harness::new(HarnessOptions { shard_count: 2, ..HarnessOptions::default() });
+    let home = harness.create_account("alice");
+    let vats = Vec::from_iter((0..VAT_COUNT).map(|index| spawn_checker(&mut harness, home, 1 + index % 2).root));
+    let mut connect_senders_to = |receiver_count: usize| {
+        let pairs =
+            vats[..receiver_count].iter().flat_map(|receiver| vats.iter().map(move |sender| (sender, receiver)));
+        for (stream, (&sender, &receiver)) in (0_u64..).zip(pairs) {
+            assert_eq!(harness.call::<u64>(sender, "send_messages", &(receiver, stream, 1_u64)).unwrap(), 1);
+        }
+        measure_settled_state(&mut harness).0
+    };
+    // The first two receivers already use every channel.
+    let initial_record_count = connect_senders_to(2);
+    assert_eq!(connect_senders_to(vats.len()), initial_record_count);
+    let counts = get_counts(&mut harness, vats[2]);
+    assert_eq!((counts.received_count, counts.violation_count), (VAT_COUNT.into(), 0));
+}

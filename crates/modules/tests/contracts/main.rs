@@ -2,6 +2,7 @@
 
 mod escrow;
 mod examples;
+mod exchange_flaws;
 mod hostile;
 mod large_upgrade;
 mod ledger;

@@ -2,20 +2,21 @@
 
 use std::time::Instant;
 
-use kenvat_interface::{Handle, Result};
+use kenvat_interface::{Amount, Handle, Result};
 use kenvat_modules::{ESCROW, LEDGER, SWAP_AGENT};
 
-use crate::market::{Market, create_payout_receipt, create_refund_receipt, create_terms};
+use crate::market::{ITEMS, Market, create_payout_receipt, create_refund_receipt, create_terms};
 use crate::upgrade::upgrade_system_contract;
 
 const CALLS_PER_TURN: u64 = 200;
 
+fn read_fuel(market: &mut Market) -> u64 {
+    market.run_until_idle();
+    market.cluster().sum_metric("fuel_total")
+}
+
 /// Returns the fuel of all turns of one settled swap and of one cancelled offer.
 fn measure_fuel(market: &mut Market, purse: Handle, agent: Handle) -> Result<[u64; 2]> {
-    let read_fuel = |market: &mut Market| {
-        market.run_until_idle();
-        market.cluster().sum_metric("fuel_total")
-    };
     let mut lowest_fuel = [u64::MAX; 2];
     // The minimum excludes the turns that grow a heap.
     for _ in 0..3 {
@@ -82,4 +83,24 @@ fn cost_is_logarithmic_in_purses_and_offers() -> Result {
 #[ignore = "takes about 2 minutes and 2.5 GiB of memory"]
 fn ledger_with_four_million_purses_and_two_million_offers_is_upgraded() -> Result {
     check_large_market(4_000_000, 2_000_000)
+}
+
+#[test]
+fn cost_is_logarithmic_in_the_items_of_a_purse() {
+    let mut market = Market::default();
+    let ledger = market.open_ledger(ITEMS);
+    let purse = market.open_purse(ledger, [0]);
+    let measure_transfers = |market: &mut Market| {
+        let start_fuel = read_fuel(market);
+        market.transfer(purse, ledger.treasury, [0]).unwrap();
+        market.transfer(ledger.treasury, purse, [0]).unwrap();
+        read_fuel(market) - start_fuel
+    };
+    let small_fuel = measure_transfers(&mut market);
+    // No two ids are adjacent, so the ledger cannot merge them into ranges.
+    for items in Vec::from_iter((1..=100_000).map(|index| 2 * index)).chunks(1000) {
+        market.transfer(ledger.treasury, purse, Amount::Items(items.to_vec())).unwrap();
+    }
+    let large_fuel = measure_transfers(&mut market);
+    assert!(large_fuel < 2 * small_fuel, "fuel {small_fuel} with 1 item, {large_fuel} with 100,001 items");
 }
