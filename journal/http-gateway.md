@@ -52,3 +52,11 @@ are always rejected. This costs two batches, and turns a lost call into the defi
 
 A 413 that was sent before the body had been read reset the HTTP/2 stream, and curl printed a framing error instead of
 the message. The gateway now discards the rest of the body, for up to 10 s, before it answers.
+
+## Memory of a parsed command
+
+A limit on the number of separators assumed that all JSON values cost about the same. A counting allocator showed 320 MB
+for a 3 MB body of nested objects, since each object allocates a B-tree node. A batch took 201 MB before its commands were
+counted, or 208 MB in lists of empty method names. The limit now weighs each separator and skips strings, a large batch is
+counted first, and method lists are checked as they are parsed. The same bodies now stay below 80 MiB. Converting JSON to
+CBOR as a stream would need no tree, but was not built. Replies still become a tree, bounded only by their payload size.

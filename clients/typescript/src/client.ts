@@ -27,7 +27,8 @@ export class Client {
   /** Opens a session whose root is the token's target. */
   async openSession(token: string, options: SessionOptions = {}): Promise<Session> {
     if (!TOKEN_PATTERN.test(token.trim())) refuseArgument("a token has the form kv1_<shard>_<64 hexadecimal digits>");
-    const request = { method: "POST", path: "/v1/sessions", secret: token.trim() };
+    const idempotencyKey = crypto.getRandomValues(new Uint8Array(24)).join("-");
+    const request = { method: "POST", path: "/v1/sessions", secret: token.trim(), idempotencyKey };
     const { secret } = await this.#nodes.sendWithRetries<{ secret: string }>(request, this.#timeoutMs);
     return new Session(secret, this.#nodes, { ...options, timeoutMs: this.#timeoutMs });
   }

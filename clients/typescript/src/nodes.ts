@@ -29,6 +29,7 @@ export interface ApiRequest {
   method: string;
   path: string;
   secret: string;
+  idempotencyKey?: string;
   body?: string;
   /** How long the node may hold the request. */
   waitMs?: number;
@@ -95,8 +96,10 @@ export class NodePool {
   }
 
   /** Throws a `KenvatError` only for a final answer of the API. A proxy's error page is not one. */
-  async #exchange(url: string, { method, path, secret, body }: ApiRequest, signal: AbortSignal): Promise<unknown> {
-    const headers = { authorization: `Bearer ${secret}`, "content-type": "application/json" };
+  async #exchange(url: string, request: ApiRequest, signal: AbortSignal): Promise<unknown> {
+    const { method, path, secret, idempotencyKey, body } = request;
+    const headers: HttpRequest["headers"] = { authorization: `Bearer ${secret}`, "content-type": "application/json" };
+    if (idempotencyKey) headers["idempotency-key"] = idempotencyKey;
     const { status, text } = await (this.#options.transport ?? fetchTransport)(url + path, {
       method,
       headers,

@@ -40,7 +40,7 @@ pub fn build_router(state: SharedState) -> Router {
     let cors = CorsLayer::new()
         .allow_origin(Any)
         .allow_methods(Any)
-        .allow_headers([header::AUTHORIZATION, header::CONTENT_TYPE])
+        .allow_headers([header::AUTHORIZATION, header::CONTENT_TYPE, sessions::IDEMPOTENCY_KEY])
         .max_age(PREFLIGHT_MAX_AGE);
     let add_route = |router: Router<SharedState>, (path, handlers): (&str, MethodRouter<SharedState>)| {
         let handlers = handlers.fallback(refuse_method);

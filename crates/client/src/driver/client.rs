@@ -69,7 +69,16 @@ impl Client {
 
     /// Opens a session whose root is the token's target.
     pub async fn open_session(&self, token: &Token) -> Result<Session, ClientError> {
-        let key = SessionKey(rand::random());
+        self.open_session_with_key(token, SessionKey(rand::random())).await
+    }
+
+    /// Creates a session for [`Self::resume_session`]. While it exists, a repeat with the same `token` and `key` returns
+    /// it again, in any process. `key` must be unpredictable.
+    pub async fn create_session(&self, token: &Token, key: SessionKey) -> Result<SavedSession, ClientError> {
+        Ok(self.open_session_with_key(token, key).await?.save())
+    }
+
+    async fn open_session_with_key(&self, token: &Token, key: SessionKey) -> Result<Session, ClientError> {
         let (sender, receiver) = tokio::sync::oneshot::channel();
         let request_id = self.shared.update_state(|state, now| {
             let request_id = state.endpoint.sessions_mut().open_session(token, key, now);
@@ -80,7 +89,9 @@ impl Client {
             self.shared.update_state(|state, _| {
                 state.open_waiters.remove(&request_id);
                 state.endpoint.sessions_mut().cancel_open(token.shard, request_id);
-                if let Ok(Ok((unclaimed_session, _))) = receiver.try_recv() {
+                if let Ok(Ok((unclaimed_session, _))) = receiver.try_recv()
+                    && !state.session_users.contains_key(&unclaimed_session)
+                {
                     state.endpoint.sessions_mut().remove_session(unclaimed_session);
                 }
             });

@@ -2,17 +2,22 @@
 
 use kenvat_client::Arguments;
 use kenvat_client::json::{encode_json, parse_integer};
-use kenvat_protocol::message::{MAX_METHOD_BYTES, MAX_PAYLOAD_BYTES};
+use kenvat_protocol::message::{MAX_METHOD_BYTES, MAX_RESTRICTION_METHOD_COUNT};
 use kenvat_protocol::session::{Command, MAX_BUILT_IN_PAYLOAD_BYTES, MAX_DROPPED_SLOT_COUNT, ROOT_SLOT};
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 use serde_json::Value;
 use serde_json::value::RawValue;
 
 use crate::error::{ApiError, ApiResult};
 
 const MAX_BATCH_COMMAND_COUNT: usize = 4096;
-/// Bounds the memory of a parsed command. Only a module may exceed [`MAX_PAYLOAD_BYTES`], and it is a single value.
-const MAX_SEPARATOR_COUNT: usize = MAX_PAYLOAD_BYTES;
+/// Bounds the memory of one parsed command, without its text.
+const MAX_TREE_BYTES: usize = 64 << 20;
+/// The first B-tree node of a [`Value::Object`], which is the most that one byte of JSON allocates.
+const OBJECT_BYTES: usize = 640;
+/// A body up to this size cannot exceed [`MAX_TREE_BYTES`].
+const MAX_UNCHECKED_BODY_BYTES: usize = MAX_TREE_BYTES / OBJECT_BYTES;
 /// The largest integer that every JSON implementation keeps exact.
 const MAX_SEQUENCE: u64 = (1 << 53) - 1;
 
@@ -45,10 +50,9 @@ struct Restriction {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields, expecting = "an object with `first_sequence` and `commands`")]
-struct BatchBody<'a> {
+struct BatchBody<T> {
     first_sequence: Sequence,
-    #[serde(borrow)]
-    commands: Vec<&'a RawValue>,
+    commands: Vec<T>,
 }
 
 impl TryFrom<u64> for Sequence {
@@ -75,10 +79,26 @@ impl TryFrom<Value> for Slot {
     }
 }
 
+/// Estimates the memory of `json` as a [`Value`], without its text and with the spare capacity of its containers.
+fn estimate_tree_bytes(json: &[u8]) -> usize {
+    let (mut size_bytes, mut is_in_string, mut bytes) = (0, false, json.iter());
+    while let Some(byte) = bytes.next() {
+        match byte {
+            b'"' => is_in_string = !is_in_string,
+            b'\\' => _ = bytes.next(),
+            _ if is_in_string => {}
+            b'{' => size_bytes += OBJECT_BYTES,
+            b'[' => size_bytes += 4 * size_of::<Value>(),
+            b',' | b':' => size_bytes += 2 * size_of::<Value>(),
+            _ => {}
+        }
+    }
+    size_bytes
+}
+
 pub fn parse_command(body: &[u8]) -> ApiResult<Command> {
-    if body.len() > MAX_SEPARATOR_COUNT {
-        let separator_count = body.iter().filter(|byte| matches!(byte, b',' | b':' | b'[' | b'{')).count();
-        check_limit("count of the characters , : [ and {", separator_count, MAX_SEPARATOR_COUNT)?;
+    if body.len() > MAX_UNCHECKED_BODY_BYTES {
+        check_limit("size in bytes of the parsed objects and arrays", estimate_tree_bytes(body), MAX_TREE_BYTES)?;
     }
     let CommandBody { target: Slot(slot), method, arguments, attenuate, drop } = parse_body(body)?;
     match (method, arguments, attenuate, drop) {
@@ -90,6 +110,7 @@ pub fn parse_command(body: &[u8]) -> ApiResult<Command> {
             Ok(Command::Call { target_slot: slot, method, payload, handles })
         }
         (None, None, Some(Restriction { methods, expiry_us }), None) => {
+            check_limit("method count", methods.as_ref().map_or(0, Vec::len), MAX_RESTRICTION_METHOD_COUNT)?;
             Ok(Command::Attenuate { slot, methods, expiry_us })
         }
         (None, None, None, Some(slots)) => {
@@ -104,12 +125,21 @@ pub fn parse_command(body: &[u8]) -> ApiResult<Command> {
 
 /// Returns the first sequence number and the commands. One invalid command makes the whole batch invalid.
 pub fn parse_batch(body: &[u8]) -> ApiResult<(u64, Vec<Command>)> {
-    let BatchBody { first_sequence: Sequence(first_sequence), commands } = parse_body(body)?;
-    check_limit("command count", commands.len(), MAX_BATCH_COMMAND_COUNT)?;
+    if body.len() > MAX_UNCHECKED_BODY_BYTES {
+        // Counts the commands without allocating.
+        split_batch::<IgnoredAny>(body)?;
+    }
+    let BatchBody { first_sequence: Sequence(first_sequence), commands } = split_batch::<&RawValue>(body)?;
     let commands = commands.into_iter().zip(first_sequence..).map(|(command, sequence)| {
         parse_command(command.get().as_bytes()).map_err(|error| error.with_sequence(sequence))
     });
     Ok((first_sequence, commands.collect::<ApiResult<_>>()?))
+}
+
+fn split_batch<'a, T: Deserialize<'a>>(body: &'a [u8]) -> ApiResult<BatchBody<T>> {
+    let batch: BatchBody<T> = parse_body(body)?;
+    check_limit("command count", batch.commands.len(), MAX_BATCH_COMMAND_COUNT)?;
+    Ok(batch)
 }
 
 fn parse_body<'a, T: Deserialize<'a>>(body: &'a [u8]) -> ApiResult<T> {
@@ -118,4 +148,50 @@ fn parse_body<'a, T: Deserialize<'a>>(body: &'a [u8]) -> ApiResult<T> {
 
 fn check_limit(name: &str, value: usize, limit: usize) -> ApiResult<()> {
     if value > limit { Err(ApiError::new_limit_exceeded(format!("{name} is {value}, above {limit}"))) } else { Ok(()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MAX_PEAK_BYTES: u64 = 80 << 20;
+
+    fn repeat_item(item: &str, count: usize) -> String {
+        format!("[{}{item}]", format!("{item},").repeat(count - 1))
+    }
+
+    fn create_call(item: &str, count: usize) -> String {
+        format!(r#"{{"method":"m","arguments":{}}}"#, repeat_item(item, count))
+    }
+
+    #[test]
+    fn parsing_a_command_takes_bounded_memory() {
+        let nested_objects = format!("{}0{}", r#"{"a":"#.repeat(50), "}".repeat(50));
+        let nested_arrays = format!("{}0{}", "[".repeat(99), "]".repeat(99));
+        for item in [nested_objects, nested_arrays, repeat_item(r#""a""#, 100)] {
+            for count in [10_000, 5_000, 1_900] {
+                let body = create_call(&item, count);
+                let peak_bytes = allocation_counter::measure(|| _ = parse_command(body.as_bytes())).bytes_max;
+                assert!(peak_bytes < MAX_PEAK_BYTES, "{peak_bytes} bytes for a body of {} bytes", body.len());
+            }
+        }
+    }
+
+    #[test]
+    fn parsing_a_batch_takes_bounded_memory() {
+        let attenuation = format!(r#"{{"attenuate":{{"methods":{}}}}}"#, repeat_item(r#""""#, 300_000));
+        let peak_sizes = [repeat_item("0", 5_000_000), repeat_item(&attenuation, 16)].map(|commands| {
+            let body = format!(r#"{{"first_sequence":1,"commands":{commands}}}"#);
+            allocation_counter::measure(|| _ = parse_batch(body.as_bytes())).bytes_max
+        });
+        assert!(peak_sizes.iter().all(|&peak_bytes| peak_bytes < MAX_PEAK_BYTES), "{peak_sizes:?}");
+    }
+
+    #[test]
+    fn accepts_the_largest_ordinary_payloads() {
+        let text = format!(r#""\\\"{}""#, "{".repeat(1_000_000));
+        for (item, count) in [("0", 1_000_000), (r#"{"seat":1,"price":2}"#, 70_000), (&text, 1)] {
+            assert!(parse_command(create_call(item, count).as_bytes()).is_ok(), "{count} items");
+        }
+    }
 }

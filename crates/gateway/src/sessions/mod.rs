@@ -1,20 +1,21 @@
 //! The handlers under `/v1/sessions`. The caller numbers its commands and confirms its events, and the session's shard
-//! removes duplicates, so every request but the opening one may be repeated through any node.
+//! removes duplicates, so every request may be repeated through any node.
 
 mod commands;
 mod events;
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use axum::extract::{FromRequestParts, Path, Query, State};
-use axum::http::StatusCode;
 use axum::http::request::Parts;
+use axum::http::{HeaderMap, HeaderName, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use kenvat_client::json::convert_reference;
 use kenvat_client::{ClientError, SavedSession, Session, Token};
-use kenvat_protocol::ShardId;
-use kenvat_protocol::session::{Command, ROOT_SLOT, ReceivedReference};
+use kenvat_protocol::session::{Command, ROOT_SLOT, ReceivedReference, SessionKey};
+use kenvat_protocol::{ShardId, TokenHash};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::timeout;
@@ -27,6 +28,8 @@ use crate::cluster::{CLUSTER_TIMEOUT, SessionLease};
 use crate::error::{ApiError, ApiResult, Outcome};
 use crate::extract::{Bearer, Checked};
 
+pub const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
+const IDEMPOTENCY_KEY_LENGTHS: RangeInclusive<usize> = 32..=255;
 const DEFAULT_WAIT_MS: u64 = 20_000;
 const MAX_WAIT_MS: u64 = 60_000;
 
@@ -117,13 +120,33 @@ impl SessionRequest {
     }
 }
 
-pub async fn open_session(State(state): State<SharedState>, Bearer(token): Bearer<Token>) -> ApiResult<Response> {
+/// Every node derives the same key, by which the shard recognizes a repeated request.
+fn derive_session_key(token: &Token, idempotency_key: &[u8]) -> ApiResult<SessionKey> {
+    let length = idempotency_key.len();
+    if !IDEMPOTENCY_KEY_LENGTHS.contains(&length) {
+        let message = format!("Idempotency-Key length {length} is outside {IDEMPOTENCY_KEY_LENGTHS:?}");
+        return Err(ApiError::new_invalid_request(message));
+    }
+    let hash = TokenHash::from_secret(&[&token.secret[..], idempotency_key].concat());
+    Ok(SessionKey(hash.0.as_chunks().0[0]))
+}
+
+pub async fn open_session(
+    State(state): State<SharedState>,
+    Bearer(token): Bearer<Token>,
+    headers: HeaderMap,
+) -> ApiResult<Response> {
     if !(ShardId::ROOT..=ShardId::MAX).contains(&token.shard) {
         return Err(ApiError::new_unauthorized(format!("the token names shard {}, which cannot exist", token.shard)));
     }
-    let session = state.cluster.get_client()?.open_session(&token).await.map_err(ApiError::from_open_error)?;
-    let root = convert_reference(ReceivedReference { slot: ROOT_SLOT, vat: session.root().vat() });
-    let body = json!({ "id": session.id().to_string(), "secret": session.save().expose_secret(), "root": root });
+    let client = state.cluster.get_client()?;
+    let result = match headers.get(IDEMPOTENCY_KEY) {
+        Some(value) => client.create_session(&token, derive_session_key(&token, value.as_bytes())?).await,
+        None => client.open_session(&token).await.map(|session| session.save()),
+    };
+    let saved = result.map_err(ApiError::from_open_error)?;
+    let root = convert_reference(ReceivedReference { slot: ROOT_SLOT, vat: saved.root_vat });
+    let body = json!({ "id": saved.credential.session.to_string(), "secret": saved.expose_secret(), "root": root });
     Ok((StatusCode::CREATED, Json(body)).into_response())
 }
 

@@ -24,6 +24,7 @@ pub struct Caller<'a> {
     api: &'a Api,
     pub path_prefix: String,
     pub secret: String,
+    pub idempotency_key: Option<String>,
 }
 
 impl Api {
@@ -50,14 +51,17 @@ impl Api {
     }
 
     pub fn create_caller(&self, secret: String) -> Caller<'_> {
-        Caller { api: self, path_prefix: String::new(), secret }
+        Caller { api: self, path_prefix: String::new(), secret, idempotency_key: None }
     }
 
     pub fn open_session(&self) -> Result<Caller<'_>> {
         let opened =
             self.create_caller(self.fixture.token.expose_secret()).send_request(0, "POST /v1/sessions", "", 201)?;
         let get_text = |name: &str| opened[name].as_str().map(str::to_owned).context("a field is not text");
-        Ok(Caller { api: self, path_prefix: format!("/v1/sessions/{}", get_text("id")?), secret: get_text("secret")? })
+        Ok(Caller {
+            path_prefix: format!("/v1/sessions/{}", get_text("id")?),
+            ..self.create_caller(get_text("secret")?)
+        })
     }
 
     fn check_exchange(&self, method: &str, path: &str, request: &str, status: u16, response: &Value) -> Result<()> {
@@ -113,6 +117,9 @@ impl Caller<'_> {
         let mut command = self.api.build_curl(node_index, &path);
         command.args(["--request", method, "--write-out", "\n%{http_code}"]);
         command.args(["--header", &format!("Authorization: Bearer {}", self.secret)]);
+        if let Some(key) = &self.idempotency_key {
+            command.args(["--header", &format!("Idempotency-Key: {key}")]);
+        }
         if !body.is_empty() {
             fs::write(&body_file, &body)?;
             command.args(["--data-binary", &format!("@{}", body_file.path().display())]);

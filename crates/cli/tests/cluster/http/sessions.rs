@@ -169,3 +169,20 @@ async fn messages_arrive_by_long_poll_until_they_are_confirmed() -> Result<()> {
     assert_eq!(session.send_request(2, "GET /events", "", 200)?["events"], json!(events[6..]));
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn open_request_that_is_repeated_through_every_node_opens_one_session() -> Result<()> {
+    let api = Api::start().await?;
+    let mut caller = api.create_caller(api.fixture.token.expose_secret());
+    let mut open_session = |node_index, key: String, expected_status| {
+        caller.idempotency_key = Some(key);
+        caller.send_request(node_index, "POST /v1/sessions", "", expected_status)
+    };
+    let expected_session = open_session(0, "a".repeat(32), 201)?;
+    for node_index in 0..3 {
+        assert_eq!(open_session(node_index, "a".repeat(32), 201)?, expected_session);
+    }
+    assert_ne!(open_session(0, "b".repeat(32), 201)?["id"], expected_session["id"]);
+    assert!(open_session(0, "1".into(), 400)?.to_string().contains("Idempotency-Key length 1"));
+    Ok(())
+}
