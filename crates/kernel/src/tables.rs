@@ -53,7 +53,7 @@ pub const DIRECTORY: u8 = 58;
 pub const LEDGERS: u8 = 59;
 /// `[account, name hash; 2]`: the home's copy of a directory entry.
 pub const PUBLISHED_REFERENCES: u8 = 60;
-/// On the root shard, `[]`: the number of accounts.
+/// On the root shard, `[]`: the index of the newest account.
 pub const ACCOUNT_COUNT: u8 = 61;
 
 pub const fn create_key(table: u8, first_part: u64) -> StateKey {

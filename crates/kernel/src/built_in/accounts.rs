@@ -8,9 +8,11 @@ use minicbor::decode::Error;
 use serde::{Deserialize, Serialize};
 
 use super::arguments::{Argument, ArgumentReader, Name};
+use super::exported_tokens::create_duplicate_error;
 use super::{BuiltInObjects, Call, Caller, MethodResult, Outcome, PeerRequest, data_map};
 use crate::failure::Failure;
 use crate::object_ids::OPERATOR_ACCOUNT;
+use crate::sessions::find_token;
 use crate::tables::{ACCOUNT_COUNT, ACCOUNT_NAMES, ACCOUNTS, create_key, create_name_key};
 use crate::value::Value;
 
@@ -91,9 +93,18 @@ impl BuiltInObjects<'_, '_> {
         name: String,
         hash: TokenHash,
     ) -> MethodResult {
-        // The root shard has committed the name, so the account exists even if its first token is refused.
+        if find_token(hash, self.services, self.context)?.is_some() {
+            return self.forward_call(call, ShardId::ROOT, &PeerRequest::CancelAccount { name, token_hash: hash });
+        }
         self.save_account(account, &AccountRecord { name, ..AccountRecord::default() });
         self.replace_home_tokens(call, account, hash)
+    }
+
+    /// Frees the name of an account whose home refused its token. The error is sent from here, so that a retry finds
+    /// the name unused.
+    pub(super) fn cancel_account(&mut self, name: &str, hash: TokenHash) -> MethodResult {
+        self.services.overlay.delete(create_name_key(ACCOUNT_NAMES, 0, name));
+        Err(create_duplicate_error(hash))
     }
 
     pub(super) fn replace_home_tokens(&mut self, call: &Call<'_>, account: AccountId, hash: TokenHash) -> MethodResult {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use kenvat_protocol::state::{StateError, StateKey};
-use kenvat_protocol::{AccountId, CodeHash, ShardId, VatId};
+use kenvat_protocol::{AccountId, CodeHash, Role, ShardId, VatId};
 use minicbor::data::Type;
 use minicbor::decode::Error;
 use serde::{Deserialize, Serialize};
@@ -11,7 +11,8 @@ use super::arguments::{Argument, ArgumentReader};
 use super::spawn::VatParameters;
 use super::{BuiltInObjects, Call, MethodResult, Outcome, PeerRequest, REPLY_NULL, data_map};
 use crate::failure::Failure;
-use crate::quotas::MAX_UPLOADED_BYTES;
+use crate::object_ids::OPERATOR_ACCOUNT;
+use crate::quotas::{MAX_SHARD_MODULE_BYTES, MAX_UPLOADED_BYTES};
 use crate::tables::{UPLOADS, create_hash_key};
 use crate::value::Value;
 use crate::vats::VatCode;
@@ -138,14 +139,63 @@ impl BuiltInObjects<'_, '_> {
         Ok(CodeTransfer::Upload(code.ok_or_else(|| StateError(format!("uploaded module {hash} is missing")))?))
     }
 
+    fn store_module(&mut self, call: &Call<'_>, code: Bytes) -> Result<CodeHash, Failure> {
+        self.charge_work(call, VALIDATED_BYTE_COST * code.len() as u32);
+        Ok(self.services.vats.store_module(code, &mut self.context.as_vat_context())??)
+    }
+
+    /// Stores the module, and charges the vat's account if this is the module's first use on the shard. An upload is
+    /// stored even if its use is refused, because its home has counted it and will release it.
+    fn accept_module(
+        &mut self,
+        call: &Call<'_>,
+        transfer: CodeTransfer,
+        code_use: &CodeUse,
+    ) -> Result<CodeHash, Failure> {
+        let (hash, inline_code) = match transfer {
+            CodeTransfer::Stored(hash) => (hash, None),
+            CodeTransfer::Upload(code) => (self.store_module(call, code)?, None),
+            CodeTransfer::Inline(code) => (CodeHash::from_code(&code), Some(code)),
+        };
+        let charge = self.check_module_quota(hash, inline_code.as_ref(), code_use)?;
+        if let Some(code) = inline_code {
+            self.store_module(call, code)?;
+        }
+        if let Some((account, size_bytes)) = charge {
+            self.services.vats.charge_module(hash, account, size_bytes, &mut self.context.as_vat_context())?;
+        }
+        Ok(hash)
+    }
+
+    /// Returns the account and the size to charge, unless the module is charged already or missing.
+    fn check_module_quota(
+        &mut self,
+        hash: CodeHash,
+        inline_code: Option<&Bytes>,
+        code_use: &CodeUse,
+    ) -> Result<Option<(AccountId, u64)>, Failure> {
+        let (vats, context) = (&self.services.vats, &mut self.context.as_vat_context());
+        let code = match inline_code {
+            _ if vats.is_module_charged(hash, context)? => None,
+            Some(code) => Some(code.clone()),
+            None => vats.read_module(hash, context)?,
+        };
+        let Some(size_bytes) = code.map(|code| code.len() as u64) else { return Ok(None) };
+        let account = match code_use {
+            CodeUse::Spawn(parameters) => parameters.account,
+            CodeUse::Upgrade(vat) if vat.role() == Some(Role::Contract) => self.get_vat_description(*vat)?.account,
+            CodeUse::Upgrade(_) => OPERATOR_ACCOUNT,
+        };
+        let used_bytes = self.services.vats.read_module_bytes(account, &mut self.context.as_vat_context())?;
+        self.read_quotas(account)?.check_usage(MAX_SHARD_MODULE_BYTES, used_bytes + size_bytes)?;
+        Ok(Some((account, size_bytes)))
+    }
+
     pub(super) fn use_code(&mut self, call: &Call<'_>, transfer: CodeTransfer, code_use: CodeUse) -> MethodResult {
         let is_inline = matches!(transfer, CodeTransfer::Inline(_));
-        let hash = match transfer {
-            CodeTransfer::Stored(hash) => Ok(hash),
-            CodeTransfer::Upload(code) | CodeTransfer::Inline(code) => {
-                self.charge_work(call, VALIDATED_BYTE_COST * code.len() as u32);
-                self.services.vats.store_module(code, &mut self.context.as_vat_context())?
-            }
+        let hash = match self.accept_module(call, transfer, &code_use) {
+            Ok(hash) => Ok(hash),
+            Err(failure) => Err(failure.into_refusal()?),
         };
         let inline_hash = hash.as_ref().ok().copied().filter(|_| is_inline);
         let result = match (code_use, hash) {
@@ -170,8 +220,7 @@ pub fn upload_module(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> M
         let mut record = objects.read_account(account)?;
         record.uploaded_bytes += size_bytes + UPLOAD_OVERHEAD_BYTES;
         objects.read_quotas(account)?.check_usage(MAX_UPLOADED_BYTES, record.uploaded_bytes)?;
-        objects.charge_work(call, VALIDATED_BYTE_COST * size_bytes as u32);
-        objects.services.vats.store_module(code, &mut objects.context.as_vat_context())??;
+        objects.store_module(call, code)?;
         let mut upload = UploadRecord { hash, size_bytes, shard_bitmap: Vec::new() };
         upload.insert_shard(objects.services.shard);
         objects.services.overlay.put_record(key, &upload);

@@ -101,7 +101,7 @@ impl BuiltInObjects<'_, '_> {
         }
     }
 
-    fn get_vat_description(&mut self, vat: VatId) -> Result<VatDescription, Failure> {
+    pub(super) fn get_vat_description(&mut self, vat: VatId) -> Result<VatDescription, Failure> {
         let description = self.services.vats.describe(vat, &mut self.context.as_vat_context())?;
         description.ok_or_else(|| Failure::new_refusal(Status::VatDeleted, format!("vat {vat} is deleted or unknown")))
     }

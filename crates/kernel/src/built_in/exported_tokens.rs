@@ -25,7 +25,7 @@ struct ExportedToken {
     serial: u64,
 }
 
-fn create_duplicate_error(hash: TokenHash) -> Failure {
+pub(super) fn create_duplicate_error(hash: TokenHash) -> Failure {
     Failure::new_invalid_argument(format!("token hash {} is already in use", hex::encode(hash.0)))
 }
 

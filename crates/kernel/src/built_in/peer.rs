@@ -45,6 +45,7 @@ pub enum PeerRequest {
     RegisterLedger { vat: VatId, account: AccountId },
     ReleaseVat(AccountId),
     OperateOnVat(VatId, VatOperation),
+    CancelAccount { name: String, token_hash: TokenHash },
 }
 
 /// Who waits for the result of a built-in method.
@@ -161,6 +162,7 @@ impl BuiltInObjects<'_, '_> {
             PeerRequest::RegisterLedger { vat, account } => self.register_ledger(vat, account),
             PeerRequest::ReleaseVat(account) => self.release_vat(account),
             PeerRequest::OperateOnVat(vat, operation) => self.run_operation(vat, operation),
+            PeerRequest::CancelAccount { name, token_hash } => self.cancel_account(&name, token_hash),
         }
     }
 

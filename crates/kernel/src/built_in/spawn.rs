@@ -22,7 +22,7 @@ use crate::vats::{MessageSink, Refusal, SpawnRequest, VatCode};
 
 #[derive(Serialize, Deserialize)]
 pub struct VatParameters {
-    account: AccountId,
+    pub account: AccountId,
     is_upgradable: bool,
     arguments: Bytes,
 }

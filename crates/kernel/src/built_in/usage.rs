@@ -53,6 +53,8 @@ impl BuiltInObjects<'_, '_> {
         let vat_usage = self.services.vats.get_usage(account, &mut self.context.as_vat_context())?;
         let mut usage: NamedValues = convert_fields(&vat_usage);
         usage.insert("session_count".into(), self.read_record(create_key(SESSION_COUNTS, account.0))?.unwrap_or(0));
+        let module_bytes = self.services.vats.read_module_bytes(account, &mut self.context.as_vat_context())?;
+        usage.insert("module_bytes".into(), module_bytes);
         Ok(Outcome::Reply(Value::from_data(usage)))
     }
 

@@ -21,6 +21,7 @@ use super::slots::{Slots, insert_reference};
 use crate::Context;
 use crate::admission::{CANCEL_METHOD, Congestion, Flow};
 use crate::failure::{Failure, check_size};
+use crate::quotas::{MAX_SESSION_EVENT_BYTES, QuotaOverrides};
 use crate::services::Services;
 use crate::value::Value;
 use crate::vats::{MessageSink, Refusal};
@@ -31,6 +32,9 @@ const EMPTY_SLOT: u64 = (1 << 53) - 1;
 
 /// The slots of an ordinary call, which is charged as a turn instead.
 const FREE_LOOKUP_COUNT: usize = 8;
+
+/// A reply up to this size, such as a receipt, is always saved. The quotas on pending calls bound their number.
+const MAX_EXEMPT_REPLY_BYTES: usize = 4096;
 
 /// A session with all that its commands and events touch.
 pub struct ActiveSession<'a, 'context> {
@@ -172,15 +176,23 @@ impl ActiveSession<'_, '_> {
         Ok(())
     }
 
-    /// Saves `message` as an event. A reply is never refused. A call is answered with null once it is saved.
-    pub fn receive_message(&mut self, message: Message) {
+    /// Saves `message` as an event. A call is answered with null once it is saved.
+    pub fn receive_message(&mut self, message: Message) -> Result<(), StateError> {
         let kind = match &message.kind {
             MessageKind::Reply { target, status } => {
+                if let Err(failure) = self.check_received_reply(&message) {
+                    // `QuotaExceeded` would tell the client that the call had no effect.
+                    let kind = EventKind::Reply { sequence: target.call_id, status: Status::Abandoned as u32 };
+                    let cause = failure.into_refusal()?.reason;
+                    self.emit_event(kind, format!("a reply with status {status:?} was discarded: {cause}").into(), &[]);
+                    return Ok(());
+                }
                 EventKind::Reply { sequence: target.call_id, status: *status as u32 }
             }
             MessageKind::Call { target, method, reply, .. } => {
                 if let Err(refusal) = self.check_received_call(target, method) {
-                    return self.services.router.refuse_message(message, &refusal);
+                    self.services.router.refuse_message(message, &refusal);
+                    return Ok(());
                 }
                 if let Some(reply) = *reply {
                     self.services.router.send(Value::Null.to_reply(self.session.id, message.account, reply));
@@ -189,6 +201,17 @@ impl ActiveSession<'_, '_> {
             }
         };
         self.emit_event(kind, message.payload, &message.references);
+        Ok(())
+    }
+
+    /// A full session admits no call, but the size of the replies to earlier calls is unknown until they arrive.
+    fn check_received_reply(&mut self, reply: &Message) -> Result<(), Failure> {
+        let size_bytes = reply.payload.len() + reply.references.len() * size_of::<ReceivedReference>();
+        if size_bytes > MAX_EXEMPT_REPLY_BYTES {
+            QuotaOverrides::read(self.session.record.token.account, &self.services.overlay, self.context.state)?
+                .check_usage(MAX_SESSION_EVENT_BYTES, self.session.saved_event_bytes() + size_bytes as u64)?;
+        }
+        Ok(())
     }
 
     fn check_received_call(&mut self, target: &ObjectReference, method: &[u8]) -> Result<(), Refusal> {

@@ -208,7 +208,7 @@ impl Sessions {
         context: &mut Context<'_>,
     ) -> Result<(), StateError> {
         match self.find_session(message.receiver(), services, context)? {
-            Some(mut active) => active.receive_message(message),
+            Some(mut active) => active.receive_message(message)?,
             None => services.router.refuse_message(message, &Refusal::new(Status::VatDeleted, UNKNOWN_SESSION_REASON)),
         }
         Ok(())

@@ -28,6 +28,10 @@ pub const TABLE_UPGRADE: u8 = 10;
 /// `[table, vat, section]`: a key range that is being deleted.
 pub const TABLE_RECLAMATION: u8 = 11;
 const TABLE_SHARD: u8 = 12;
+/// `[hash]`: the account that is charged for a module, and the module's size.
+pub const TABLE_MODULE_CHARGE: u8 = 20;
+/// `[account]`: the total size of the modules for which the account is charged.
+pub const TABLE_MODULE_BYTES: u8 = 21;
 
 /// An upper bound of every time that the shard has revealed.
 pub const TIME_LIMIT_KEY: StateKey = StateKey::new(TABLE_SHARD, [0; 3]);

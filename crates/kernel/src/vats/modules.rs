@@ -1,13 +1,17 @@
 //! The shard's modules, stored by hash with a reference count, so that a failover needs nothing from elsewhere.
 
 use bytes::Bytes;
-use kenvat_protocol::state::StateError;
-use kenvat_protocol::{CodeHash, Status};
+use kenvat_protocol::state::{StateError, StateKey};
+use kenvat_protocol::{AccountId, CodeHash, Status};
 use kenvat_sandbox::ModuleError;
 
-use super::keys::{TABLE_MODULE_CODE, TABLE_MODULE_COUNT, get_module_key};
+use super::keys::{TABLE_MODULE_BYTES, TABLE_MODULE_CHARGE, TABLE_MODULE_CODE, TABLE_MODULE_COUNT, get_module_key};
 use super::runtime::HashedCode;
 use super::{Refusal, Shared, VatContext, Vats};
+
+fn get_module_bytes_key(account: AccountId) -> StateKey {
+    StateKey::new(TABLE_MODULE_BYTES, [account.0, 0, 0])
+}
 
 impl Vats {
     /// Validates and stores `code`, and holds it until a matching [`Self::release_module`].
@@ -39,9 +43,46 @@ impl Vats {
     pub fn read_module(&self, hash: CodeHash, context: &mut VatContext) -> Result<Option<Bytes>, StateError> {
         self.shared.read_module(hash, context)
     }
+
+    pub fn is_module_charged(&self, hash: CodeHash, context: &mut VatContext) -> Result<bool, StateError> {
+        Ok(self.shared.overlay.read_bytes(context.state, get_module_key(TABLE_MODULE_CHARGE, hash))?.is_some())
+    }
+
+    /// Charges `account` for a stored, uncharged module until that is deleted.
+    pub fn charge_module(
+        &mut self,
+        hash: CodeHash,
+        account: AccountId,
+        size_bytes: u64,
+        context: &mut VatContext,
+    ) -> Result<(), StateError> {
+        let total_bytes = self.read_module_bytes(account, context)? + size_bytes;
+        self.shared.overlay.put_record(get_module_bytes_key(account), &total_bytes);
+        self.shared.overlay.put_record(get_module_key(TABLE_MODULE_CHARGE, hash), &(account, size_bytes));
+        Ok(())
+    }
+
+    /// Returns the total size of the modules for which `account` is charged.
+    pub fn read_module_bytes(&self, account: AccountId, context: &mut VatContext) -> Result<u64, StateError> {
+        self.shared.read_module_bytes(account, context)
+    }
 }
 
 impl Shared {
+    fn read_module_bytes(&self, account: AccountId, context: &mut VatContext) -> Result<u64, StateError> {
+        Ok(self.overlay.read_record(context.state, get_module_bytes_key(account))?.unwrap_or(0))
+    }
+
+    fn remove_module_charge(&mut self, hash: CodeHash, context: &mut VatContext) -> Result<(), StateError> {
+        let key = get_module_key(TABLE_MODULE_CHARGE, hash);
+        if let Some((account, size_bytes)) = self.overlay.read_record::<(AccountId, u64)>(context.state, key)? {
+            let total_bytes = self.read_module_bytes(account, context)? - size_bytes;
+            self.overlay.put_record(get_module_bytes_key(account), &total_bytes);
+            self.overlay.delete(key);
+        }
+        Ok(())
+    }
+
     fn read_reference_count(&self, hash: CodeHash, context: &mut VatContext) -> Result<u64, StateError> {
         Ok(self.overlay.read_record(context.state, get_module_key(TABLE_MODULE_COUNT, hash))?.unwrap_or(0))
     }
@@ -79,6 +120,7 @@ impl Shared {
         match self.read_reference_count(hash, context)? {
             0 => {}
             1 => {
+                self.remove_module_charge(hash, context)?;
                 self.overlay.delete(count_key);
                 self.overlay.delete(get_module_key(TABLE_MODULE_CODE, hash));
             }

@@ -2,11 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use kenvat_harness::interface::{ByteString, Decode};
-use kenvat_harness::{Handle, Harness, NoArguments, Status};
+use kenvat_harness::interface::{ByteString, Decode, Encode};
+use kenvat_harness::{Handle, Harness, NoArguments, SpawnedVat, Status};
 use kenvat_modules::{REGISTRY, SEQUENCE_CHECKER};
 
-use crate::support::{NamedValues, UsageReport, assert_error, get_counts, get_usage, list_items, spawn_checker};
+use crate::support::{
+    NamedValues, Page, UsageReport, assert_error, create_map, get_counts, get_usage, list_items, spawn_checker,
+};
 
 #[derive(Debug, Decode)]
 #[value(crate = kenvat_harness::interface, extensible)]
@@ -20,6 +22,12 @@ struct Account {
 #[value(crate = kenvat_harness::interface, extensible)]
 struct ListedToken {
     token_hash: String,
+}
+
+#[derive(Debug, Decode)]
+#[value(crate = kenvat_harness::interface, extensible)]
+struct ListedReference {
+    name: String,
 }
 
 fn set_quota(harness: &mut Harness, name: &str, limit: u64) {
@@ -145,4 +153,68 @@ fn quotas_refuse_growth_until_something_is_freed() {
     let changes = NamedValues::from([("max_vat".into(), 1)]);
     let result = harness.call::<()>(harness.administration(), "set_quotas", &("alice", changes));
     assert_error(result, Status::InvalidArgument, "max_vats");
+}
+
+#[test]
+fn used_token_hash_creates_no_account() {
+    let mut harness = Harness::default();
+    let (administration, hash) = (harness.administration(), ByteString(vec![1; 32]));
+    // A hash is unique per shard, so three accounts use it on all shards.
+    for name in ["a", "b", "c"] {
+        harness.call::<Account>(administration, "create_account", &(name, &hash)).unwrap();
+    }
+    for _ in 0..3 {
+        let result = harness.call::<Account>(administration, "create_account", &("d", &hash));
+        assert_error(result, Status::InvalidArgument, "in use");
+        assert!(harness.call::<Option<Account>>(administration, "find_account", &("d",)).unwrap().is_none());
+    }
+    harness.create_account("d");
+}
+
+#[test]
+fn modules_of_vats_count_towards_a_quota_until_they_are_deleted() {
+    let mut harness = Harness::default();
+    let home = harness.create_account("alice");
+    set_quota(&mut harness, "max_shard_module_bytes", REGISTRY.len() as u64 * 3 / 2);
+    let [first_code, second_code] = [b'a', b'b'].map(|name| ByteString([REGISTRY, &[0, 2, 1, name]].concat()));
+    let spawn_vat = |harness: &mut Harness, code: &dyn Encode| {
+        let options = create_map([("code", code), ("shard", &1_u32), ("upgradable", &true)]);
+        harness.call::<SpawnedVat>(home, "spawn", &(options,))
+    };
+    let vats = [(); 2].map(|()| spawn_vat(&mut harness, &first_code).unwrap());
+    harness.crash_all_shards();
+    assert_error(spawn_vat(&mut harness, &second_code), Status::QuotaExceeded, "max_shard_module_bytes");
+    let result = harness.call::<()>(vats[0].control, "upgrade", &(create_map([("code", &second_code)]),));
+    assert_error(result, Status::QuotaExceeded, "max_shard_module_bytes");
+    let hash: String = harness.call(home, "upload", &(&second_code,)).unwrap();
+    assert_error(spawn_vat(&mut harness, &hash), Status::QuotaExceeded, "max_shard_module_bytes");
+    assert_eq!(get_usage(&mut harness, home)["module_bytes"], first_code.0.len() as u64);
+
+    vats.iter().for_each(|vat| harness.call(vat.control, "delete", &NoArguments).unwrap());
+    assert_eq!(get_usage(&mut harness, home)["module_bytes"], 0);
+    spawn_vat(&mut harness, &hash).unwrap();
+    harness.call::<()>(home, "remove_upload", &(&hash,)).unwrap();
+    assert_error(spawn_vat(&mut harness, &first_code), Status::QuotaExceeded, "max_shard_module_bytes");
+}
+
+#[test]
+fn large_replies_beyond_the_event_quota_are_not_saved() {
+    let mut harness = Harness::default();
+    let home = harness.create_account("alice");
+    for index in 0..50 {
+        harness.call::<()>(home, "set_reference", &(format!("{index:0128}"), home)).unwrap();
+    }
+    // One listing takes about 7,200 bytes.
+    set_quota(&mut harness, "max_session_event_bytes", 18_000);
+    let calls = [(); 5].map(|()| harness.start_call(home, "list_references", &NoArguments));
+    let small_calls = [(); 100].map(|()| harness.start_call(home, "get_account", &NoArguments));
+    for (index, call) in calls.into_iter().enumerate() {
+        let result = harness.wait_for_reply::<Page<ListedReference>>(call);
+        match index {
+            0..2 => assert_eq!(result.unwrap().items[49].name.len(), 128),
+            _ => assert_error(result, Status::Abandoned, "max_session_event_bytes"),
+        }
+    }
+    small_calls.into_iter().for_each(|call| _ = harness.wait_for_reply::<Account>(call).unwrap());
+    assert_eq!(list_items::<ListedReference>(&mut harness, home, "list_references").len(), 50);
 }
