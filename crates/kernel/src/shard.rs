@@ -54,7 +54,7 @@ pub struct Shard {
 
 impl Shard {
     /// Opens the shard from its committed state, which must include every entry of earlier terms.
-    pub fn open(id: ShardId, _term: u64, context: &mut Context<'_>) -> Result<Self, StateError> {
+    pub fn open(id: ShardId, context: &mut Context<'_>) -> Result<Self, StateError> {
         let services = Services::open(id, context)?;
         let sessions = Sessions::open(&services, context)?;
         let options = &context.runtime.options;

@@ -401,7 +401,9 @@ impl Channels {
         }
         for (peer, _) in self.channels.iter().enumerate().filter(|(_, channel)| channel.is_stopped) {
             status.alarms.push(format!(
-                "the channel with shard {peer} is stopped: its sequence numbers show that shard {} lost committed state",
+                "the channel with shard {peer} is stopped: its sequence numbers show that shard {} lost committed state. \
+                 Messages between the two shards are kept but not delivered, also after a restart. Keep every data \
+                 directory, run `kenvat audit`, and see \"A stopped channel\" in docs/operations.md",
                 status.shard
             ));
         }

@@ -320,7 +320,8 @@ fn lost_state_on_either_side_stops_the_channel_for_good() {
         mesh.send_messages(0, 1, 1);
         mesh.run_steps(2000);
         mesh.endpoints[reset_index].reopen_channels(mesh.now);
-        assert_eq!(mesh.endpoints[reset_index].get_status().alarms.len(), 1);
+        let alarms = mesh.endpoints[reset_index].get_status().alarms;
+        assert!(matches!(&alarms[..], [alarm] if alarm.contains("docs/operations.md")), "{alarms:?}");
         assert_eq!(mesh.endpoints[0].get_status().metrics["outbox_messages"], 1, "the message is not discarded");
     }
 }

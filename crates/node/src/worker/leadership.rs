@@ -162,7 +162,7 @@ impl Worker {
     }
 
     fn start_leading(&mut self, shard: ShardId, term: u64) {
-        let result = if shard == ShardId::CONTROL { self.open_control_leader() } else { self.open_kernel(shard, term) };
+        let result = if shard == ShardId::CONTROL { self.open_control_leader() } else { self.open_kernel(shard) };
         if let Err(error) = result {
             return self.handle_state_error(shard, &error);
         }
@@ -172,10 +172,10 @@ impl Worker {
         self.router.broadcast_leader(hint);
     }
 
-    fn open_kernel(&mut self, shard: ShardId, term: u64) -> Result<(), StateError> {
+    fn open_kernel(&mut self, shard: ShardId) -> Result<(), StateError> {
         let (clock, shard_count) = (self.clock, self.router.map().shard_count());
         let state = &mut self.storage.state_reader(shard);
-        let kernel = Shard::open(shard, term, &mut Context { clock, state, runtime: &mut self.runtime, shard_count })?;
+        let kernel = Shard::open(shard, &mut Context { clock, state, runtime: &mut self.runtime, shard_count })?;
         self.led_shards.insert(
             shard,
             LedShard { kernel: Box::new(kernel), reported_turn_count: 0, proposal_times: VecDeque::new() },
