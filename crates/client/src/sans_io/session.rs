@@ -217,6 +217,11 @@ impl<T> SessionState<T> {
         self.end_reason.is_none() && (self.is_listening || !self.pending_commands.is_empty() || !self.is_synchronized())
     }
 
+    /// Returns whether the fence that is due would skip numbered commands of this process.
+    pub(super) fn is_fence_blocked(&self) -> bool {
+        self.needs_fence && !self.pending_commands.is_empty()
+    }
+
     /// Numbers and submits `command`. A restored session first skips every number that an earlier process may have used:
     /// a delayed command with the same number would run instead of this one, and its reply would be taken for this one's.
     pub(super) fn submit_next_command(
@@ -225,7 +230,7 @@ impl<T> SessionState<T> {
         tag: Option<T>,
         context: &mut SessionContext<T>,
     ) -> u64 {
-        if self.needs_fence {
+        if std::mem::take(&mut self.needs_fence) {
             let fence_sequence = self.next_sequence() + MAX_FENCED_SEQUENCE_COUNT;
             self.submit_command(fence_sequence, Command::Fence, None, context);
             self.fence_sequence = Some(fence_sequence);
@@ -249,7 +254,6 @@ impl<T> SessionState<T> {
         if let Command::Call { handles, .. } = &command {
             self.is_listening |= handles.iter().any(|handle| matches!(handle, ClientHandle::Own(_)));
         }
-        self.needs_fence = false;
         self.last_sequence = self.last_sequence.max(sequence);
         self.resume_delay = context.options.resume_delay;
         // The shard discards a command that follows a gap, and a resend takes `retry_interval`. So a command that has

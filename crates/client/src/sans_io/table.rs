@@ -152,6 +152,10 @@ impl<T> SessionTable<T> {
         now: Timestamp,
     ) -> Result<u64, ClientError> {
         let mut sequence = self.check_submission(session, &command)?;
+        if self.get_session(session).is_some_and(SessionState::is_fence_blocked) {
+            let message = format!("resumed session {session} has numbered commands that are not admitted yet");
+            return Err(ClientError::Rejected { status: Status::InvalidArgument, message });
+        }
         let tag = tag.filter(|_| !matches!(command, Command::Drop { .. }));
         self.update_session(session, now, |state, context| sequence = state.submit_next_command(command, tag, context));
         self.expect_response(session.shard(), now);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kenvat_client::ClientError;
 use kenvat_client::protocol::session::{
-    Command, EventKind, SessionCredential, SessionKey, SessionRequest, SessionResponse,
+    Command, EventKind, MAX_FENCED_SEQUENCE_COUNT, SessionCredential, SessionKey, SessionRequest, SessionResponse,
 };
 use kenvat_client::protocol::{Timestamp, VatId};
 use kenvat_client::sans_io::{RoutingOptions, SessionEvent, SessionOptions, SessionTable};
@@ -189,6 +189,22 @@ fn delayed_calls_of_crashed_processes_never_replace_a_later_call() {
     }
     let executed_numbers = Vec::from_iter(model.sessions[&session].executed.iter().map(|payload| payload[0]));
     assert_eq!(executed_numbers, [0, 1, 2, 5, 6, 7]);
+}
+
+#[test]
+fn fence_follows_numbered_commands_and_skips_none() {
+    let (mut model, session) = start_model(RoutingOptions::default());
+    let credential = model.get_state(session).credential();
+    model.restart_client();
+    model.client.sessions_mut().restore_session(credential, model.now);
+    model.run_for_ms(100);
+    model.client.sessions_mut().submit_numbered_command(session, 2, create_call(1), model.now).unwrap();
+    let result = model.client.sessions_mut().submit_command(session, create_call(2), Some(2), model.now);
+    assert!(matches!(result, Err(ClientError::Rejected { .. })));
+    model.run_for_ms(100);
+    complete_call(&mut model, session, 3);
+    assert_eq!(model.sessions[&session].executed.len(), 3);
+    assert!(model.get_state(session).next_sequence() > MAX_FENCED_SEQUENCE_COUNT);
 }
 
 #[test]
