@@ -140,7 +140,10 @@ async fn upgrade_system_contracts(fixture: &Fixture) -> Result<()> {
 }
 
 async fn check_archive(archive_path: &Path) -> Result<()> {
-    println!("Opening {}. After a failure, see \"Changing a format\" in docs/compatibility.md.", archive_path.display());
+    println!(
+        "Opening {}. After a failure, see \"Changing a format\" in docs/compatibility.md.",
+        archive_path.display()
+    );
     let directory = tempfile::tempdir()?;
     let mut tar = Command::new("tar");
     tar.args(["--extract", "--file"])
