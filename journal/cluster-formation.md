@@ -23,3 +23,15 @@ Two faults of the first draft were found by reading it against the rejoin rule:
   the control group to tell it its id. Any worker therefore answers the join of a known address from its stored map.
 - A leader's report that a placement is reached was matched to the map's version. It is now matched to a version of
   that placement, which replication also uses to ignore placements older than the one that it has carried out.
+
+## A node that joins through a rolled-back founder
+
+Until it hears from a peer, such a founder admits nodes again, and gives the first one id 2. That node would later adopt
+the real map and act as a second node 2. A worker now stops when a newer map has another descriptor for its id.
+
+The first run of the test for this hung for 90 s. The join had raised the founder's map to version 2, which a cluster
+that is a second old can have too, so the founder had no newer map to fetch. Maps with shards now start above version
+10,000, and the test takes 3 s.
+
+Not covered: if `--nodes` minus one new nodes join such a founder while it is cut off from every real node, they form a
+second cluster with the same credentials.

@@ -18,6 +18,9 @@ const BASE_SHARD_WEIGHT: f64 = 500.0;
 const LOAD_SMOOTHING: f64 = 0.15;
 /// A node or leader counts as responsive for this many report intervals after its last report.
 const RESPONSIVE_INTERVAL_COUNT: u32 = 5;
+/// Every map with shards has a higher version than this, and so replaces any map that a founder builds anew after its
+/// disk was rolled back. Joins alone cannot reach it, because there are fewer node ids.
+const MAX_FOUNDING_MAP_VERSION: u64 = 10_000;
 
 #[derive(Clone, Debug)]
 pub struct ControlOptions {
@@ -175,6 +178,7 @@ impl Controller {
             let shard_count = self.settings.shards_per_worker.saturating_mul(occupancy.workers.len() as u32);
             self.grow_shards(&occupancy, shard_count.clamp(1, placement::MAX_SHARD_COUNT))
                 .expect("the machine count and shard_count are in range");
+            self.map.version = self.map.version.max(MAX_FOUNDING_MAP_VERSION);
         }
     }
 

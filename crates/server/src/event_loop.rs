@@ -80,6 +80,7 @@ impl EventLoop {
                 NetworkEvent::ClientClosed(connection) => self.worker.handle_client_closed(connection),
             }
         }
+        self.worker.check_identity()?;
         self.worker.advance(clock);
         // The local sync starts first, so that it overlaps the sends.
         while let Some(job) = self.worker.poll_disk_job() {

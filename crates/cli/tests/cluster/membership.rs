@@ -1,7 +1,6 @@
 //! Nodes that join, leave, are lost or forget the cluster, and a control group without a quorum, all under load.
 
 use std::fs;
-use std::process::Stdio;
 
 use anyhow::{Result, bail};
 use kenvat_modules::COUNTER;
@@ -21,6 +20,20 @@ fn has_replica_on(shard: &ShardHealth, node: NodeId) -> bool {
     shard.replicas.iter().any(|replica| replica.node() == node)
 }
 
+/// Starts a further node, which joins through the node at `seed_index` and logs to `added.log`.
+fn start_added_node(fixture: &Fixture, seed_index: usize) -> Result<ProcessGuard> {
+    let (directory, seed) = (fixture.cluster.directory(), fixture.cluster.addresses()[seed_index]);
+    // The port is reserved on 127.0.0.1, so no other test uses it on another loopback address.
+    let arguments = format!(
+        "node --seed {seed} --address 127.0.0.2:{} --workers 1 --data-directory added \
+         --join-token-file credentials/join-token --http-listen-address 127.0.0.1:0",
+        seed.port()
+    );
+    Ok(ProcessGuard(
+        build_command(directory, &arguments).stderr(fs::File::create(directory.join("added.log"))?).spawn()?,
+    ))
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn adds_a_node_drains_the_founder_and_adds_shards() -> Result<()> {
     let fixture = Fixture::start(3).await?;
@@ -30,17 +43,9 @@ async fn adds_a_node_drains_the_founder_and_adds_shards() -> Result<()> {
     fixture.build_admin_command("cluster drain 1").assert_fails_with("add a node first");
     fixture.build_admin_command("cluster remove 1").assert_fails_with("drain it first");
 
-    // The port is reserved on 127.0.0.1, so no other test uses it on another loopback address.
-    let seed = fixture.cluster.addresses()[1];
-    let arguments = format!(
-        "node --seed {seed} --address 127.0.0.2:{} --workers 1 --data-directory added \
-         --join-token-file credentials/join-token --http-listen-address 127.0.0.1:0",
-        seed.port()
-    );
     let mut added_node = None;
     let change_membership = async {
-        let mut command = build_command(fixture.cluster.directory(), &arguments);
-        added_node = Some(ProcessGuard(command.stderr(Stdio::null()).spawn()?));
+        added_node = Some(start_added_node(&fixture, 1)?);
         fixture.wait_for_status_text("4 of 4 nodes are reachable").await?;
         wait_until(async || Ok(fixture.get_shard_health()?.iter().any(|shard| has_replica_on(shard, NodeId(4)))))
             .await?;
@@ -148,4 +153,26 @@ async fn founder_with_its_pristine_directory_rejoins_and_founds_no_second_cluste
     };
     market.run_swaps_during(&fixture, roll_back_founder).await?;
     market.assert_balances_match_receipts().await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn node_that_got_a_taken_id_from_a_pristine_founder_exits() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let market = Market::create(&fixture).await?;
+    let (cluster, founder) = (&fixture.cluster, fixture.find_node(NodeId::FOUNDER));
+    (0..3).try_for_each(|node_index| cluster.kill_node(node_index))?;
+    restore_pristine_directory(&fixture, founder)?;
+    cluster.restart_node(founder)?;
+    let mut added_node = start_added_node(&fixture, founder)?;
+    fixture.wait_for_status_text("2 of 2 nodes are reachable").await?;
+
+    (0..3).try_for_each(|node_index| cluster.restart_node(node_index))?;
+    wait_until(async || Ok(added_node.0.try_wait()?.is_some())).await?;
+    let log = fs::read_to_string(cluster.directory().join("added.log"))?;
+    assert!(log.contains("node id 2 belongs to another node"), "{log}");
+    market.assert_swap_is_paid().await?;
+
+    fs::remove_dir_all(cluster.directory().join("added"))?;
+    let _added_node = start_added_node(&fixture, founder)?;
+    fixture.wait_for_status_text("healthy; 4 of 4 nodes are reachable").await
 }

@@ -31,6 +31,14 @@ impl Worker {
         if map.version <= self.cluster_map().version {
             return None;
         }
+        // A founder whose disk was rolled back assigns ids again until it hears from a peer. Two nodes with one id could
+        // both vote as the same replica.
+        let [known_descriptor, new_descriptor] =
+            [self.cluster_map(), &map].map(|map| map.get_node(self.id.node()).map(|node| &node.descriptor));
+        if known_descriptor != new_descriptor {
+            self.has_conflicting_id = true;
+            return None;
+        }
         if self.cluster_map().placements.is_empty() && !map.placements.is_empty() {
             // The control group takes over from the founding worker.
             self.control_leader = None;

@@ -49,6 +49,11 @@ pub enum WorkerError {
     Storage(#[from] StorageError),
     #[error("the stored cluster map is unreadable: {0}")]
     StoredMap(#[from] DecodeError),
+    #[error(
+        "node id {0} belongs to another node, because this one joined through a founder that had lost its data; \
+         erase this node's data directory and start it again"
+    )]
+    ConflictingNodeId(NodeId),
 }
 
 pub struct Worker {
@@ -66,6 +71,8 @@ pub struct Worker {
     control_leader: Option<ControlLeader>,
     /// The nodes that are removed or declared lost. Their frames are ignored.
     fenced_nodes: BTreeSet<NodeId>,
+    /// Whether a newer map has contradicted this node's identity. No frame leaves afterwards.
+    has_conflicting_id: bool,
     /// No frame leaves until this write is durable. It covers the decisions that no Raft group commits.
     output_barrier: WriteSequence,
     /// The workers that were told a shard's leader during this tick.
@@ -108,6 +115,7 @@ impl Worker {
             led_shards: BTreeMap::new(),
             control_leader: None,
             fenced_nodes: BTreeSet::new(),
+            has_conflicting_id: false,
             output_barrier: WriteSequence::default(),
             corrected_senders: HashSet::default(),
             next_tick_at: clock.now,
@@ -151,6 +159,11 @@ impl Worker {
 
     pub fn handle_disk_completion(&mut self, completion: DiskCompletion) -> Result<(), WorkerError> {
         Ok(self.storage.handle_completion(completion)?)
+    }
+
+    /// Fails once the worker has learned that its node id is another node's.
+    pub fn check_identity(&self) -> Result<(), WorkerError> {
+        if self.has_conflicting_id { Err(WorkerError::ConflictingNodeId(self.id.node())) } else { Ok(()) }
     }
 
     /// Does the work that the inputs since the last call have made possible. Then drain the disk jobs and frames.
@@ -219,7 +232,7 @@ impl Worker {
     }
 
     fn is_output_blocked(&self) -> bool {
-        self.storage.get_durable_sequence() < self.output_barrier
+        self.has_conflicting_id || self.storage.get_durable_sequence() < self.output_barrier
     }
 
     fn handle_tick(&mut self) {
