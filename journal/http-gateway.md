@@ -59,4 +59,6 @@ A limit on the number of separators assumed that all JSON values cost about the 
 for a 3 MB body of nested objects, since each object allocates a B-tree node. A batch took 201 MB before its commands were
 counted, or 208 MB in lists of empty method names. The limit now weighs each separator and skips strings, a large batch is
 counted first, and method lists are checked as they are parsed. The same bodies now stay below 80 MiB. Converting JSON to
-CBOR as a stream would need no tree, but was not built. Replies still become a tree, bounded only by their payload size.
+CBOR as a stream would need no tree, but was not built.
+
+Replies had the same cost. Each decoded value now becomes text at once, which keeps a 1 MB reply below 64 MiB.

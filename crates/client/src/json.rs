@@ -12,6 +12,7 @@
 //! | `{"$map": [[key, value], ..]}` | A map with a key that is not text, is repeated or starts with `$`. |
 //! | `{"$tag": [tag, value]}` | Any other tagged value. |
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -19,6 +20,7 @@ use kenvat_protocol::abi::REFERENCE_TAG;
 use kenvat_protocol::session::{ClientHandle, ReceivedReference};
 use minicbor::data::{Int, Tag, Type};
 use minicbor::{Decoder, Encoder};
+use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Map, Value, json};
 use smallvec::SmallVec;
 
@@ -53,8 +55,17 @@ pub fn encode_json(value: &Value) -> Result<Arguments, JsonError> {
 
 /// Decodes a payload that came with `references`. An empty payload is null.
 pub fn decode_json(payload: &[u8], references: &[ReceivedReference]) -> Result<Value, JsonError> {
+    decode_payload(payload, references)
+}
+
+/// As [`decode_json`], but returns text. A [`Value`] can take over 600 bytes for one byte of `payload`.
+pub fn decode_json_text(payload: &[u8], references: &[ReceivedReference]) -> Result<Box<RawValue>, JsonError> {
+    decode_payload(payload, references)
+}
+
+fn decode_payload<T: JsonNode>(payload: &[u8], references: &[ReceivedReference]) -> Result<T, JsonError> {
     if payload.is_empty() {
-        return Ok(Value::Null);
+        return Ok(T::from_value(Value::Null));
     }
     let mut reader = CborReader { decoder: Decoder::new(payload), references };
     let value = reader.read_value(0)?;
@@ -176,17 +187,62 @@ fn get_pair(value: &Value) -> Option<&[Value; 2]> {
     value.as_array()?.as_slice().try_into().ok()
 }
 
+/// A representation of decoded JSON.
+trait JsonNode: Sized {
+    fn from_value(value: Value) -> Self;
+    fn from_items(items: Vec<Self>) -> Self;
+    fn from_fields(fields: impl IntoIterator<Item = (String, Self)>) -> Self;
+    /// Returns the content of a JSON string.
+    fn to_key(&self) -> Option<String>;
+}
+
+impl JsonNode for Value {
+    fn from_value(value: Value) -> Self {
+        value
+    }
+
+    fn from_items(items: Vec<Self>) -> Self {
+        Self::Array(items)
+    }
+
+    fn from_fields(fields: impl IntoIterator<Item = (String, Self)>) -> Self {
+        Self::from_iter(fields)
+    }
+
+    fn to_key(&self) -> Option<String> {
+        self.as_str().map(str::to_owned)
+    }
+}
+
+impl JsonNode for Box<RawValue> {
+    fn from_value(value: Value) -> Self {
+        to_raw_value(&value).expect("a Value serializes")
+    }
+
+    fn from_items(items: Vec<Self>) -> Self {
+        to_raw_value(&items).expect("JSON items serialize")
+    }
+
+    fn from_fields(fields: impl IntoIterator<Item = (String, Self)>) -> Self {
+        to_raw_value(&BTreeMap::from_iter(fields)).expect("JSON fields with text keys serialize")
+    }
+
+    fn to_key(&self) -> Option<String> {
+        serde_json::from_str(self.get()).ok()
+    }
+}
+
 struct CborReader<'a> {
     decoder: Decoder<'a>,
     references: &'a [ReceivedReference],
 }
 
 impl CborReader<'_> {
-    fn read_value(&mut self, depth: usize) -> Result<Value, JsonError> {
+    fn read_value<T: JsonNode>(&mut self, depth: usize) -> Result<T, JsonError> {
         if depth > MAX_NESTING_DEPTH {
             return Err(JsonError::TooDeep);
         }
-        Ok(match self.decoder.datatype()? {
+        Ok(T::from_value(match self.decoder.datatype()? {
             Type::Null | Type::Undefined => self.decoder.skip().map(|()| Value::Null)?,
             Type::Bool => self.decoder.bool()?.into(),
             Type::F16 | Type::F32 | Type::F64 => match self.decoder.f64()? {
@@ -199,16 +255,16 @@ impl CborReader<'_> {
             Type::String | Type::StringIndef => self.decoder.str_iter()?.collect::<Result<String, _>>()?.into(),
             Type::Array | Type::ArrayIndef => {
                 let length = self.decoder.array()?;
-                Value::Array(self.read_items(length, |reader| reader.read_value(depth + 1))?)
+                return self.read_items(length, |reader| reader.read_value(depth + 1)).map(T::from_items);
             }
             Type::Map | Type::MapIndef => {
                 let length = self.decoder.map()?;
                 let read_entry = |reader: &mut Self| Ok([reader.read_value(depth + 1)?, reader.read_value(depth + 1)?]);
-                convert_map(self.read_items(length, read_entry)?)
+                return self.read_items(length, read_entry).map(convert_map);
             }
-            Type::Tag => self.read_tagged(depth)?,
+            Type::Tag => return self.read_tagged(depth),
             _ => convert_integer(self.decoder.int()?),
-        })
+        }))
     }
 
     /// Reads `length` items or, for an indefinite length, the items before the break code.
@@ -228,30 +284,29 @@ impl CborReader<'_> {
         Ok(items)
     }
 
-    fn read_tagged(&mut self, depth: usize) -> Result<Value, JsonError> {
+    fn read_tagged<T: JsonNode>(&mut self, depth: usize) -> Result<T, JsonError> {
         let tag = self.decoder.tag()?.as_u64();
         if tag != REFERENCE_TAG {
-            return Ok(wrap_reserved("$tag", vec![convert_integer(tag), self.read_value(depth + 1)?]));
+            return Ok(wrap_reserved("$tag", vec![T::from_value(convert_integer(tag)), self.read_value(depth + 1)?]));
         }
         let index = self.decoder.u64()?;
         match usize::try_from(index).ok().and_then(|index| self.references.get(index)) {
-            Some(&reference) => Ok(convert_reference(reference)),
+            Some(&reference) => Ok(T::from_value(convert_reference(reference))),
             None => Err(JsonError::MissingReference { index, reference_count: self.references.len() }),
         }
     }
 }
 
-fn convert_map(entries: Vec<[Value; 2]>) -> Value {
+fn convert_map<T: JsonNode>(entries: Vec<[T; 2]>) -> T {
     let mut keys = std::collections::BTreeSet::new();
-    if !entries.iter().all(|[key, _]| key.as_str().is_some_and(|key| !key.starts_with('$') && keys.insert(key))) {
-        return wrap_reserved("$map", entries.into_iter().map(Value::from).collect());
+    if !entries.iter().all(|[key, _]| key.to_key().is_some_and(|key| !key.starts_with('$') && keys.insert(key))) {
+        return wrap_reserved("$map", entries.into_iter().map(|entry| T::from_items(entry.into())).collect());
     }
-    Value::Object(entries.into_iter().filter_map(|[key, value]| Some((key.as_str()?.to_owned(), value))).collect())
+    T::from_fields(entries.into_iter().filter_map(|[key, value]| Some((key.to_key()?, value))))
 }
 
-/// Moves `items` under `key`. The `json!` macro would copy them at every level of nesting.
-fn wrap_reserved(key: &str, items: Vec<Value>) -> Value {
-    Value::from_iter([(key, items)])
+fn wrap_reserved<T: JsonNode>(key: &str, items: Vec<T>) -> T {
+    T::from_fields([(key.to_owned(), T::from_items(items))])
 }
 
 #[cfg(test)]
@@ -262,7 +317,10 @@ mod tests {
     use super::*;
 
     fn convert_both_ways(value: &Value) -> Value {
-        decode_json(&encode_json(value).unwrap().payload, &[]).unwrap()
+        let payload = encode_json(value).unwrap().payload;
+        let decoded = decode_json(&payload, &[]).unwrap();
+        assert_eq!(decode_json_text(&payload, &[]).unwrap().get(), decoded.to_string());
+        decoded
     }
 
     #[test]

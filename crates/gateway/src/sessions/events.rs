@@ -1,12 +1,13 @@
 //! Events and positions as JSON.
 
 use axum::http::StatusCode;
-use kenvat_client::json::{convert_bytes, convert_integer, decode_json};
+use kenvat_client::json::{convert_bytes, convert_integer, decode_json_text};
 use kenvat_client::{ClientError, Session};
 use kenvat_protocol::Status;
 use kenvat_protocol::session::{Event, EventKind};
 use serde::Serialize;
 use serde_json::Value;
+use serde_json::value::RawValue;
 
 use crate::error::{ApiError, Outcome};
 
@@ -22,13 +23,13 @@ pub struct EventBody {
     #[serde(skip_serializing_if = "Option::is_none")]
     sequence: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    result: Option<Value>,
+    result: Option<Box<RawValue>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     object: Option<Value>,
     #[serde(skip_serializing_if = "Option::is_none")]
     method: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    arguments: Option<Value>,
+    arguments: Option<Box<RawValue>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     error: Option<ApiError>,
     /// The bytes of a payload that has no JSON form.
@@ -60,7 +61,7 @@ impl EventBody {
             }
         };
         // A contract can send any bytes, and they must not keep the client from reading the events behind them.
-        match decode_json(&payload, &references) {
+        match decode_json_text(&payload, &references) {
             Ok(value) => *content = Some(value),
             Err(error) => {
                 let error = ApiError::new_refusal(StatusCode::UNPROCESSABLE_ENTITY, "UndecodablePayload", error);
@@ -93,6 +94,18 @@ mod tests {
     use serde_json::json;
 
     use super::*;
+
+    #[test]
+    fn converting_a_reply_takes_bounded_memory() {
+        let nested_maps = [[0xa1, 0x60].repeat(50), vec![0]].concat();
+        for item in [nested_maps, vec![0x40], vec![0]] {
+            let payload = [vec![0x9f], item.repeat(1_000_000 / item.len()), vec![0xff]].concat().into();
+            let kind = EventKind::Reply { sequence: 1, status: Status::Ok as u32 };
+            let event = Event { index: 1, kind, payload, references: [].into_iter().collect() };
+            let peak_bytes = allocation_counter::measure(|| assert!(EventBody::new(event).result.is_some())).bytes_max;
+            assert!(peak_bytes < 64 << 20, "{peak_bytes} bytes for items of {} bytes", item.len());
+        }
+    }
 
     #[test]
     fn malformed_payload_becomes_an_error_with_its_bytes() {

@@ -81,7 +81,7 @@ async fn errors_state_the_outcome_and_the_cause() -> Result<()> {
         ("PUT /calls/2", r#"{"method": "a", "drop": []}"#, 400, "not_submitted", "exactly one of"),
         ("PUT /calls/2", r#"{"method": "a", "arguments": [{"$int": 1.5}]}"#, 400, "not_submitted", "$int"),
         ("PUT /calls/2", &nested_call, 400, "not_submitted", "recursion limit"),
-        ("PUT /calls/2", &wide_call, 413, "not_submitted", "above 1048576"),
+        ("PUT /calls/2", &wide_call, 413, "not_submitted", "above 67108864"),
         ("PUT /calls/2", &" ".repeat(17 << 20), 413, "not_submitted", "exceeds 16777216"),
         ("PUT /calls/0", "", 400, "not_submitted", "sequence 0 is outside"),
         (
