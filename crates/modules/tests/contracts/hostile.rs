@@ -147,16 +147,20 @@ fn cheating_agent_takes_nothing_and_cannot_decide_a_neighboring_offer() -> Resul
 #[test]
 fn agent_cannot_multiply_the_refusals_of_one_offer() -> Result {
     let mut market = Market::default();
-    let purse = market.open_ledger(UNITS).treasury;
-    let cheater = spawn_hostile(&mut market, purse)?;
+    let (purse, neighbor) = (market.open_ledger(UNITS).treasury, market.spawn_example(TRADER).root);
+    let cheater = spawn_hostile(&mut market, neighbor)?;
+    market.set_quota("mallory", "max_queued_messages", 100);
+    market.set_quota("mallory", "fuel_per_second", 100_000_000);
     let offer = market.make_offer(purse, cheater, purse, create_terms(4, 5));
     let mut max_message_count = 0;
     for _ in 0..30 {
+        // An account is held to its rate only while another one uses the worker.
+        market.query::<u64>(neighbor, "get_paid_count");
         market.advance_time(Duration::from_millis(100));
         max_message_count = max_message_count.max(market.cluster().sum_metric("inbox_messages"));
-        assert!(max_message_count < 30_000, "{max_message_count} messages wait");
+        assert!(max_message_count < 300, "{max_message_count} messages wait");
     }
-    assert!(max_message_count > 1_000, "the agent provoked no backlog");
+    assert!(max_message_count > 50, "the agent provoked no backlog");
     market.cancel_offer(offer)?;
     assert_eq!(market.wait_for_receipt(offer)?, create_refund_receipt(4, "cancelled"));
     Ok(())
