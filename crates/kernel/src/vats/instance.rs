@@ -98,7 +98,7 @@ impl Dispatcher<'_, '_> {
         self.fuel_used += fuel;
         // Loads after a failover are not the owner's doing, but cycling through large heaps to evict others is.
         if self.shared.resident_set.is_over_budget() {
-            self.pace_account(self.vat.get_charged_account(), get_long_turn_penalty(fuel));
+            self.pace_account(self.vat.get_charged_account(), get_long_turn_penalty(fuel), 0);
         }
         Ok(())
     }

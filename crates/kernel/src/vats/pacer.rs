@@ -5,16 +5,24 @@
 
 use std::time::Duration;
 
-use kenvat_protocol::{AccountId, HashMap, Timestamp};
+use kenvat_protocol::{AccountId, HashMap, HashSet, Timestamp};
 
 /// A turn of this much fuel counts twice.
 const LONG_TURN_FUEL: u64 = 500_000;
+/// What a turn can send and write before [`get_output_penalty`] applies. The turns of a swap stay within these.
+const FREE_EFFECT_COUNT: u64 = 2;
+const FREE_OUTPUT_BYTES: u64 = 2048;
+const EFFECT_PENALTY_FUEL: u64 = 50_000;
+const BYTE_PENALTY_FUEL: u64 = 100;
+/// Unwinding, undoing and logging a failed turn take longer than its fuel shows.
+pub const FAILURE_PENALTY_FUEL: u64 = 500_000;
 /// An idle account saves up its rate for at most this long.
 const BURST_NS: u64 = 50_000_000;
 /// The longest pause for one turn.
 const MAX_PAUSE_NS: u64 = 10_000_000_000;
 /// An account is paced only if another one ran a turn on the worker this recently.
 const CONTENTION_WINDOW: Duration = Duration::from_secs(1);
+const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Returns what a turn counts in addition to its `fuel`. It cannot be preempted, so the delay that it causes others
 /// grows with the square of its length.
@@ -22,10 +30,20 @@ pub fn get_long_turn_penalty(fuel: u64) -> u64 {
     fuel.saturating_mul(fuel) / LONG_TURN_FUEL
 }
 
+/// Returns what a turn counts for its `effect_count` messages and timers, and for the bytes that it sent and wrote. They
+/// occupy the log, the followers and the receivers for far longer than the turn occupies its worker.
+pub fn get_output_penalty(effect_count: u64, output_bytes: u64) -> u64 {
+    effect_count.saturating_sub(FREE_EFFECT_COUNT) * EFFECT_PENALTY_FUEL
+        + output_bytes.saturating_sub(FREE_OUTPUT_BYTES) * BYTE_PENALTY_FUEL
+}
+
 #[derive(Default)]
 pub struct Pacer {
     /// The monotonic time at which each account has paid for its past turns.
     paid_until_ns: HashMap<AccountId, u64>,
+    /// The accounts that have exceeded their rate, and have not saved up a whole burst since.
+    throttled_accounts: HashSet<AccountId>,
+    next_expiry_check: Timestamp,
     last_turn: Option<(AccountId, Timestamp)>,
     /// When an account other than that of `last_turn` last ran a turn.
     other_turn_at: Option<Timestamp>,
@@ -37,7 +55,9 @@ impl Pacer {
         Timestamp(self.paid_until_ns.get(&account).map_or(0, |paid_until_ns| paid_until_ns / 1000))
     }
 
-    pub fn charge_turn(&mut self, account: AccountId, fuel: u64, fuel_per_second: u64, now: Timestamp) {
+    /// A throttled account pays `penalty` once for each throttled account. Together, any number of them therefore get
+    /// about as many penalized turns as one would.
+    pub fn charge_turn(&mut self, account: AccountId, fuel: u64, penalty: u64, fuel_per_second: u64, now: Timestamp) {
         if let Some((last_account, last_turn_at)) = self.last_turn.replace((account, now))
             && last_account != account
         {
@@ -46,9 +66,20 @@ impl Pacer {
         if self.other_turn_at.is_none_or(|other_turn_at| now - other_turn_at > CONTENTION_WINDOW) {
             return;
         }
+        let now_ns = now.0.saturating_mul(1000);
+        let burst_start_ns = now_ns.saturating_sub(BURST_NS);
+        if self.next_expiry_check <= now {
+            self.throttled_accounts.retain(|account| self.paid_until_ns[account] > burst_start_ns);
+            self.next_expiry_check = now + EXPIRY_CHECK_INTERVAL;
+        }
+        let is_throttled = self.throttled_accounts.contains(&account);
+        let penalty_factor = if is_throttled { self.throttled_accounts.len() as u64 } else { 1 };
+        let fuel = fuel.saturating_add(penalty.saturating_mul(penalty_factor));
         let pause_ns = (fuel.saturating_mul(1_000_000_000) / fuel_per_second.max(1)).min(MAX_PAUSE_NS);
         let paid_until_ns = self.paid_until_ns.entry(account).or_default();
-        let burst_start_ns = now.0.saturating_mul(1000).saturating_sub(BURST_NS);
         *paid_until_ns = burst_start_ns.max(*paid_until_ns).saturating_add(pause_ns);
+        if *paid_until_ns > now_ns {
+            self.throttled_accounts.insert(account);
+        }
     }
 }

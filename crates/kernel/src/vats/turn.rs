@@ -9,8 +9,8 @@ use kenvat_sandbox::{TurnFailure, TurnLimits, TurnOutcome};
 use super::accounts::SYSTEM_ACCOUNT;
 use super::dispatch::Dispatcher;
 use super::input::Input;
-use super::pacer::get_long_turn_penalty;
-use super::syscalls::TurnHost;
+use super::pacer::{FAILURE_PENALTY_FUEL, get_long_turn_penalty, get_output_penalty};
+use super::syscalls::{TurnEffects, TurnHost};
 use super::vat::is_system_contract;
 
 /// What the kernel's own work for one input takes from the slice and from the account's share.
@@ -143,24 +143,29 @@ impl Dispatcher<'_, '_> {
         let penalty = get_long_turn_penalty(fuel);
         if !is_system_contract(self.vat.id) {
             // System contracts are never paced, so the sender pays in advance for their turns.
-            let messages = self.context.runtime.effects.messages.iter();
-            let system_turn_count = messages.filter(|message| is_system_contract(message.receiver())).count() as u64;
-            self.pace_account(account, fuel + penalty + system_turn_count * TURN_OVERHEAD_FUEL);
+            let TurnEffects { messages, timers, .. } = &self.context.runtime.effects;
+            let system_turn_count = messages.iter().filter(|message| is_system_contract(message.receiver())).count();
+            let sent_bytes: u64 = messages.iter().map(|message| message.payload.len() as u64).sum();
+            let effect_count = (messages.len() + timers.len()) as u64;
+            let penalty = penalty
+                + get_output_penalty(effect_count, sent_bytes + outcome.written_bytes)
+                + if outcome.result.is_err() { FAILURE_PENALTY_FUEL } else { 0 };
+            self.pace_account(account, fuel + system_turn_count as u64 * TURN_OVERHEAD_FUEL, penalty);
         } else if !input.is_guaranteed {
             // The size of guaranteed work can be another party's choice.
-            self.pace_account(account, penalty);
+            self.pace_account(account, penalty, 0);
         }
         self.vat.turn_count += 1;
         self.vat.mean_turn_fuel = (self.vat.mean_turn_fuel * 15 + outcome.fuel_used) / 16;
         self.shared.counters.record_turn(self.vat, outcome.fuel_used);
     }
 
-    pub fn pace_account(&mut self, account: AccountId, fuel: u64) {
+    pub fn pace_account(&mut self, account: AccountId, fuel: u64, shared_penalty: u64) {
         if account != SYSTEM_ACCOUNT {
             let fuel_per_second = self.shared.accounts.get_quotas(account).fuel_per_second;
             let is_system = is_system_contract(self.vat.id);
             let pacer = if is_system { &mut self.shared.system_pacer } else { &mut self.context.runtime.pacer };
-            pacer.charge_turn(account, fuel, fuel_per_second, self.context.clock.now);
+            pacer.charge_turn(account, fuel, shared_penalty, fuel_per_second, self.context.clock.now);
         }
     }
 

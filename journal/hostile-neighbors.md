@@ -1,0 +1,28 @@
+# Hostile neighbors on real nodes
+
+Single runs of `bench swap --hostile` on three one-worker nodes, on a heavily shared host.
+
+## Fuel underpriced output, and accounts added up
+
+The model in `vat-scheduling.md` had one hostile account that only computed. With eleven accounts on real nodes (debug
+build, `--scale 0.003`), honest swaps fell from 3,570 to 81 per second. Alone, endless loops barely mattered (p99 from 88
+to 114 ms). Large messages cut throughput to 270 per second and heap writes raised p99 from 73 to 502 ms, each by adding
+700 to 900 MB of log in a 6 s run: at 1 or 2 fuel per byte, one account's rate buys hundreds of megabytes per second.
+
+Raising the fuel of bytes and messages would also shrink what one turn can do, and lowering `fuel_per_second` would cap
+honest hot contracts. The pacer instead adds a penalty for output beyond what the turns of a swap produce, and accounts at
+their rate share one budget of penalties. With both (release build, `--scale 0.02`, data on tmpfs), throughput went from
+6,520 to 6,250 per second and p99 from 268 to 369 ms; the quiet seconds before had 52 to 122 ms, and the hostile ones 108 to
+453. On the shared disk, where the honest load alone was near saturation, throughput still fell to under a third. The two
+changes were not measured separately. Stack overflows ran twenty times as often as any other behavior in the tmpfs run, so
+a failed turn now has a penalty too.
+
+## Two unbounded inboxes
+
+- A congestion notice expired after a second without calls, and each expiry admitted another burst. Thirty rounds of 1,000
+  offers left 60,000 messages for a suspended agent. Notices are now renewed.
+- Every `handle_settlement_refused` was pre-admitted, so an agent could answer each with several bad proposals. Only an
+  offer's first is now. Dropping pre-admission altogether would leave an honest swap open until its deadline.
+
+The first test of the second fix assumed a bound of 30,000 waiting messages. The backlog levels off near 15,000, but an
+unpaced agent first has 76,000 in flight. The test now uses a small quota and a paced agent.
