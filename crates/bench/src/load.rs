@@ -106,7 +106,8 @@ impl Pacer {
     /// `share` is the generator's fraction of the load.
     pub fn new(options: &LoadOptions, generator: &Generator, share: f64) -> Self {
         let default_count = MAX_DEFAULT_IN_FLIGHT_COUNT.min(IN_FLIGHT_COUNT_PER_WORKER * generator.run.worker_count);
-        let in_flight_count = options.in_flight.unwrap_or(default_count);
+        let in_flight_count =
+            options.in_flight.unwrap_or(if options.rate.is_some() { usize::MAX } else { default_count });
         let convert_rate = |rate: usize| SECOND_US as f64 / (rate as f64 * share);
         let interval_us = options.rate.map(convert_rate);
         Self {
@@ -120,7 +121,11 @@ impl Pacer {
         }
     }
 
-    pub fn peek_arrival(&self, now_us: u64, in_flight_count: usize) -> Arrival {
+    pub fn peek_arrival(&mut self, now_us: u64, in_flight_count: usize) -> Arrival {
+        let is_skipping = self.interval_us.is_some() && in_flight_count >= self.max_in_flight_count;
+        while is_skipping && self.next_time_us.round() <= now_us as f64 {
+            self.consume_arrival();
+        }
         let time_us = if self.interval_us.is_some() { self.next_time_us.round() as u64 } else { now_us };
         if time_us >= self.end_us {
             Arrival::Never

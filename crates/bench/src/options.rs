@@ -92,8 +92,8 @@ pub struct LoadOptions {
     /// Length of the load before the measurement starts
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub warmup_s: u16,
-    /// Operations in flight without --rate [default: 1,024 for each worker of the cluster, up to 65,536]
-    #[arg(long, value_name = "N", conflicts_with = "rate", value_parser = parse_count(10_000_000))]
+    /// Operations in flight. With --rate, those beyond it are skipped [default without --rate: 1,024 per worker, up to 65,536]
+    #[arg(long, value_name = "N", value_parser = parse_count(10_000_000))]
     pub in_flight: Option<usize>,
     /// Replaces --rate for the middle third of the measured load
     #[arg(long, value_name = "N", requires = "rate", value_parser = parse_count(100_000_000))]

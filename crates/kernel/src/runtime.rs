@@ -7,6 +7,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 
 use crate::channels::CreditBudget;
+use crate::load_shedding::LoadShedder;
 use crate::vats::{SystemModules, VatContext, VatOptions, VatRuntime};
 
 /// The kernel's limits and budgets.
@@ -49,6 +50,7 @@ pub struct Runtime {
     pub(crate) options: KernelOptions,
     pub(crate) admin_token_hash: TokenHash,
     pub(crate) credit: CreditBudget,
+    pub(crate) load_shedder: LoadShedder,
     pub(crate) rng: ChaCha12Rng,
     vats: VatRuntime,
 }
@@ -64,7 +66,8 @@ impl Runtime {
     ) -> Self {
         let mut rng = ChaCha12Rng::from_seed(seed);
         let vats = VatRuntime::new(engine, options.vats.clone(), system_modules, rng.random());
-        Self { credit: CreditBudget::new(options.receive_credit_bytes), options, admin_token_hash, rng, vats }
+        let (credit, load_shedder) = (CreditBudget::new(options.receive_credit_bytes), LoadShedder::default());
+        Self { credit, load_shedder, options, admin_token_hash, rng, vats }
     }
 }
 

@@ -165,6 +165,12 @@ impl Channels {
         })
     }
 
+    /// Returns the unacknowledged messages for the peers that are available. It visits every channel.
+    pub fn count_moving_messages(&self, now: Timestamp) -> u64 {
+        let senders = self.channels.iter().map(|channel| &channel.sender);
+        senders.filter(|sender| sender.has_recent_progress(now)).map(|sender| sender.outbox.message_count()).sum()
+    }
+
     pub fn is_outpacing_receiver(&self, peer: ShardId, account: AccountId, now: Timestamp) -> bool {
         self.channels.get(peer.0 as usize).is_some_and(|channel| channel.sender.is_outpacing_receiver(account, now))
     }

@@ -58,6 +58,8 @@ pub struct Outbox {
     backlog: Option<Box<Backlog>>,
     /// An estimate of each account's part of a long outbox, in units of credit. A new leader starts from zero.
     bytes_by_account: HashMap<AccountId, u64>,
+    /// The sum of `bytes_by_account`.
+    accounted_bytes: u64,
 }
 
 fn create_chunk_key(peer: ShardId, chunk_index: u64) -> StateKey {
@@ -131,9 +133,17 @@ impl Outbox {
         self.recent_messages.push_back(message);
         self.last_sequence += 1;
         if self.backlog.is_some() || self.message_count() >= MIN_ACCOUNTED_MESSAGE_COUNT {
-            *self.bytes_by_account.entry(account).or_default() +=
-                u64::from(message.size_bytes + MESSAGE_OVERHEAD_BYTES);
+            let size_bytes = u64::from(message.size_bytes + MESSAGE_OVERHEAD_BYTES);
+            *self.bytes_by_account.entry(account).or_default() += size_bytes;
+            self.accounted_bytes += size_bytes;
         }
+    }
+
+    /// Returns whether the accounts together hold more than `max_bytes`, and `account` at least half the mean share. With
+    /// a threshold of the whole mean, the accounts below it would keep raising it.
+    pub fn is_congested_by(&self, account: AccountId, max_bytes: u64) -> bool {
+        self.accounted_bytes > max_bytes
+            && 2 * self.get_account_bytes(account) * self.bytes_by_account.len() as u64 >= self.accounted_bytes
     }
 
     pub fn get_account_bytes(&self, account: AccountId) -> u64 {
@@ -217,8 +227,10 @@ impl Outbox {
         discard_front(&mut self.recent_messages, recent_count as usize);
         let discarded_count = sequence - std::mem::replace(&mut self.acknowledged_sequence, sequence);
         let remaining_count = self.message_count();
+        self.accounted_bytes = 0;
         self.bytes_by_account.retain(|_, bytes| {
             *bytes = bytes.saturating_mul(remaining_count) / (remaining_count + discarded_count);
+            self.accounted_bytes += *bytes;
             *bytes > 0
         });
         let Some(backlog) = &mut self.backlog else { return false };

@@ -15,7 +15,7 @@ use crate::overlay::StateOverlay;
 const PROBE_TIMEOUT: Duration = Duration::from_millis(200);
 /// The time between further probes. It stays short, because each hop of a swap can wait this long after an outage.
 const PROBE_INTERVAL: Duration = Duration::from_millis(400);
-/// An account may queue this many times a channel's credit.
+/// A channel queues this many times its credit before it refuses its heaviest senders.
 const MAX_QUEUED_ROUND_TRIPS: u64 = 16;
 const GRANT_LIFETIME: Duration = Duration::from_secs(1);
 
@@ -37,6 +37,7 @@ pub struct Sender {
     granted_bytes: u32,
     grant_expiry: Timestamp,
     probe_deadline: Timestamp,
+    last_progress: Timestamp,
     round: u8,
     is_credit_requested: bool,
 }
@@ -65,7 +66,11 @@ impl Sender {
     /// because it is unavailable, is limited by its size instead.
     pub fn is_outpacing_receiver(&self, account: AccountId, now: Timestamp) -> bool {
         let max_bytes = MAX_QUEUED_ROUND_TRIPS * u64::from(self.granted_bytes.max(IMPLICIT_CREDIT_BYTES));
-        self.outbox.get_account_bytes(account) > max_bytes && self.granted_bytes > 0 && now < self.grant_expiry
+        self.outbox.is_congested_by(account, max_bytes) && self.granted_bytes > 0 && now < self.grant_expiry
+    }
+
+    pub fn has_recent_progress(&self, now: Timestamp) -> bool {
+        now < self.last_progress + PROBE_INTERVAL
     }
 
     fn restart_probe_timer(&mut self, now: Timestamp) {
@@ -106,6 +111,7 @@ impl Sender {
                 self.in_flight_bytes -= sizes.map(|size_bytes| size_bytes + MESSAGE_OVERHEAD_BYTES).sum::<u32>();
             }
             needs_save = self.outbox.discard_messages(sequence, peer, overlay);
+            self.last_progress = now;
             self.restart_probe_timer(now);
         }
         if let Some(credit_bytes) = header.credit_bytes {

@@ -137,8 +137,13 @@ impl ActiveSession<'_, '_> {
     }
 
     /// Clients are where work enters, so their calls are also refused when their account has filled the shard's inboxes
-    /// without congesting any single vat. A cancel is exempt from that, also on its way through a contract.
+    /// without congesting any single vat, or the worker is overloaded. A cancel is exempt, also on its way to a contract.
     fn get_local_congestion(&mut self, flow: Flow, method: &[u8]) -> Result<Congestion, StateError> {
+        let (shedder, clock) = (&mut self.context.runtime.load_shedder, self.context.clock);
+        let count_backlog = || self.services.router.channels.count_moving_messages(clock.now);
+        if method != CANCEL_METHOD && !shedder.admit_call(self.services.shard, flow.account, clock, count_backlog) {
+            return Ok(Congestion::All);
+        }
         let (vats, limit) = (&mut self.services.vats, self.context.runtime.options.max_client_backlog);
         if method != CANCEL_METHOD
             && vats.get_backlog() > limit
