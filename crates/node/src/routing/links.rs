@@ -176,16 +176,19 @@ impl Links {
         if self.pending_peers.is_empty() { self.next_check_at } else { self.next_check_at.min(self.next_flush_at) }
     }
 
-    /// Sends the urgent frames, and all others too if the frame budget permits.
+    /// Sends the urgent frames, and of the others the oldest that the frame budget permits. A burst to all peers
+    /// would queue in the network, and delay the urgent frames behind it.
     pub fn drain_frames(&mut self, map_version: u64, now: Timestamp, sink: &mut dyn FrameSink) {
-        let has_budget = now >= self.next_flush_at;
-        let mut paced_frame_count = 0;
+        let earliest = Timestamp(now.0.saturating_sub(BURST_DURATION.as_micros() as u64));
+        self.next_flush_at = self.next_flush_at.max(earliest);
         self.pending_peers.retain(|peer| {
             let link = self.links.get_mut(peer).expect("a pending peer has a link");
-            if !link.is_urgent && !has_budget {
-                return true;
+            if !std::mem::take(&mut link.is_urgent) {
+                if now < self.next_flush_at {
+                    return true;
+                }
+                self.next_flush_at = self.next_flush_at + self.frame_interval;
             }
-            paced_frame_count += u32::from(!std::mem::take(&mut link.is_urgent));
             let is_answer = link.answer_owed_since.take().is_some();
             let header =
                 FrameHeader { map_version, is_answer, expects_answer: std::mem::take(&mut link.expects_answer) };
@@ -201,8 +204,6 @@ impl Links {
             link.frame.shrink_to(RETAINED_BUFFER_BYTES);
             false
         });
-        let earliest = Timestamp(now.0.saturating_sub(BURST_DURATION.as_micros() as u64));
-        self.next_flush_at = self.next_flush_at.max(earliest) + self.frame_interval * paced_frame_count;
     }
 
     pub fn collect_metrics(&self, metrics: &mut Metrics) {
