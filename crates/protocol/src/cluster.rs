@@ -4,6 +4,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{NodeId, ShardId, TokenHash, WorkerId};
 
+/// Returns the number of columns of the routing grid, which the workers of all members fill row by row in id order.
+pub fn get_grid_width(worker_count: usize) -> usize {
+    worker_count.saturating_sub(1).isqrt() + 1
+}
+
 /// What is fixed when a cluster is created. Every node stores it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterSettings {

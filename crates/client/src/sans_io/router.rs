@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use kenvat_protocol::client::{ClientRequest, NodeEndpoint};
+use kenvat_protocol::cluster::get_grid_width;
 use kenvat_protocol::{HashMap, ShardId, Timestamp, WorkerId};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -90,6 +91,11 @@ pub(super) struct Router {
     /// The healthy links or, if there is none, the open ones.
     gateways: Vec<usize>,
     worker_links: HashMap<WorkerId, usize>,
+    /// In a large cluster, the gateway for each leader: the worker of one grid row that shares the leader's column, and
+    /// so reaches it without a relay.
+    column_gateways: HashMap<WorkerId, WorkerId>,
+    /// Selects that row.
+    row_selector: u64,
     routes: HashMap<ShardId, Route>,
     tick_time: Timestamp,
     node_list_time: Timestamp,
@@ -110,6 +116,8 @@ impl Router {
             active_links: Vec::new(),
             gateways: Vec::new(),
             worker_links: HashMap::default(),
+            column_gateways: HashMap::default(),
+            row_selector: seed,
             routes: HashMap::default(),
             tick_time: now + BUSY_TICK_INTERVAL,
             node_list_time: Timestamp::ZERO,
@@ -232,6 +240,14 @@ impl Router {
                 self.worker_links.insert(worker, link_index);
             }
         }
+        self.column_gateways.clear();
+        if !self.is_small_cluster() {
+            let mut workers: Vec<_> = self.worker_links.keys().copied().collect();
+            workers.sort_unstable();
+            let rows: Vec<_> = workers.chunks_exact(get_grid_width(workers.len())).collect();
+            let row = rows[(self.row_selector % rows.len() as u64) as usize];
+            self.column_gateways.extend(workers.iter().copied().zip(row.iter().copied().cycle()));
+        }
     }
 
     pub fn next_deadline(&self) -> Timestamp {
@@ -308,10 +324,10 @@ impl Router {
     }
 
     fn connect_to_leader(&mut self, leader: WorkerId, now: Timestamp) {
-        if self.is_small_cluster()
-            && let Some(&link_index) = self.worker_links.get(&leader)
+        let worker = self.column_gateways.get(&leader).copied().unwrap_or(leader);
+        if let Some(&link_index) = self.worker_links.get(&worker)
             && self.links[link_index].can_connect(now)
-            && self.find_healthy_link(leader).is_none()
+            && self.find_healthy_link(worker).is_none()
         {
             self.connect_link(link_index, now);
         }
@@ -329,7 +345,9 @@ impl Router {
     fn choose_link(&self, shard: ShardId, route: &Route) -> Option<usize> {
         route
             .leader
-            .and_then(|leader| self.find_healthy_link(leader))
+            .and_then(|leader| {
+                self.find_healthy_link(leader).or_else(|| self.find_healthy_link(*self.column_gateways.get(&leader)?))
+            })
             .or_else(|| self.choose_gateway(shard.0 as usize + route.rotation_count))
     }
 

@@ -2,6 +2,7 @@
 //!
 //! A worker has links to its row and its column, and reaches any other worker through either of two corners.
 
+use kenvat_protocol::cluster::get_grid_width;
 use kenvat_protocol::{HashMap, WorkerId};
 
 /// One worker's view of the grid. A small cluster is a single row.
@@ -17,7 +18,7 @@ impl Grid {
     pub fn new(own_id: WorkerId, workers: &[WorkerId], max_direct_workers: usize) -> Self {
         let mut grid = Self::default();
         let Some(own_index) = workers.iter().position(|&worker| worker == own_id) else { return grid };
-        let width = if workers.len() <= max_direct_workers { workers.len() } else { (workers.len() - 1).isqrt() + 1 };
+        let width = if workers.len() <= max_direct_workers { workers.len() } else { get_grid_width(workers.len()) };
         let (own_row, own_column) = (own_index / width, own_index % width);
         for (index, &worker) in workers.iter().enumerate().filter(|&(index, _)| index != own_index) {
             let (row, column) = (index / width, index % width);
