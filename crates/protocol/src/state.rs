@@ -143,7 +143,7 @@ pub fn read_operation<'a>(reader: &mut Reader<'a>) -> Result<(StateKey, Operatio
     Ok((key, operation))
 }
 
-/// This replica's copy of a shard cannot be used. The replica stops serving and is repaired from its peers.
+/// A shard's state cannot be read, so it stops serving. If storage found damage, the replica is repaired.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("replica state is unreadable: {0}")]
 pub struct StateError(pub String);

@@ -60,7 +60,8 @@ impl Output for KernelOutput<'_> {
 impl Worker {
     pub(super) fn advance_replication(&mut self) {
         while let Some(shard) = self.storage.poll_damaged_replica() {
-            self.repair_replica(shard);
+            self.stop_leading(shard);
+            self.replicator.repair_replica(shard, self.clock.now, &mut self.storage);
         }
         self.replicator.advance(self.clock.now, &mut self.storage, &mut self.router.links);
         let events: Vec<_> = std::iter::from_fn(|| self.replicator.poll_event()).collect();
@@ -116,7 +117,7 @@ impl Worker {
         }
     }
 
-    /// Runs `operation` if this worker leads `shard`. A state error ends the leadership and repairs the replica.
+    /// Runs `operation` if this worker leads `shard`. A state error stops the kernel.
     pub(super) fn call_kernel(
         &mut self,
         shard: ShardId,
@@ -134,7 +135,7 @@ impl Worker {
             clients: &mut self.clients,
         };
         if let Err(error) = operation(&mut led_shard.kernel, &mut context, &mut output) {
-            self.handle_state_error(shard, &error);
+            self.handle_state_error(shard, error);
         }
     }
 
@@ -159,12 +160,13 @@ impl Worker {
             self.control_leader = None;
         }
         self.led_shards.remove(&shard);
+        self.stopped_shards.remove(&shard);
     }
 
     fn start_leading(&mut self, shard: ShardId, term: u64) {
         let result = if shard == ShardId::CONTROL { self.open_control_leader() } else { self.open_kernel(shard) };
         if let Err(error) = result {
-            return self.handle_state_error(shard, &error);
+            return self.handle_state_error(shard, error);
         }
         tracing::debug!(worker = %self.id, %shard, term, "serving as leader");
         let hint = LeaderHint { shard, leader: self.id, term };
@@ -183,13 +185,22 @@ impl Worker {
         Ok(())
     }
 
-    fn handle_state_error(&mut self, shard: ShardId, error: &StateError) {
-        tracing::error!(worker = %self.id, %shard, %error, "discarding the replica to copy it from its peers");
-        self.repair_replica(shard);
+    /// Stops the shard's kernel until a later retry. Only storage decides that a replica is damaged: state that passes
+    /// its checksums is the same on every replica, so erasing it would make each successive leader erase its copy.
+    fn handle_state_error(&mut self, shard: ShardId, error: StateError) {
+        tracing::error!(worker = %self.id, %shard, %error, "stopping the shard");
+        self.stop_leading(shard);
+        self.stopped_shards.insert(shard, error);
     }
 
-    fn repair_replica(&mut self, shard: ShardId) {
-        self.stop_leading(shard);
-        self.replicator.repair_replica(shard, self.clock.now, &mut self.storage);
+    pub(super) fn retry_stopped_shards(&mut self) {
+        for replica in self.replicator.get_status() {
+            // A new kernel must see every batch that its predecessor proposed.
+            if self.replicator.get_uncommitted(replica.shard).0 == 0
+                && self.stopped_shards.remove(&replica.shard).is_some()
+            {
+                self.start_leading(replica.shard, replica.term);
+            }
+        }
     }
 }

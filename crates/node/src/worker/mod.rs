@@ -15,6 +15,7 @@ use kenvat_kernel::{Runtime, SystemModules};
 use kenvat_protocol::cluster::{ClusterMap, ClusterSettings};
 use kenvat_protocol::codec::DecodeError;
 use kenvat_protocol::replica_storage::{ReplicaStorage, WriteSequence};
+use kenvat_protocol::state::StateError;
 use kenvat_protocol::status::{LatencyHistogram, Metrics, ReplicaRole};
 use kenvat_protocol::{Clock, ConnectionId, HashSet, NodeId, ShardId, Timestamp, WorkerId};
 use kenvat_replication::Replicator;
@@ -68,6 +69,8 @@ pub struct Worker {
     clients: Clients,
     runtime: Runtime,
     led_shards: BTreeMap<ShardId, LedShard>,
+    /// Shards that this worker leads, but whose state the kernel could not read.
+    stopped_shards: BTreeMap<ShardId, StateError>,
     control_leader: Option<ControlLeader>,
     /// The nodes that are removed or declared lost. Their frames are ignored.
     fenced_nodes: BTreeSet<NodeId>,
@@ -113,6 +116,7 @@ impl Worker {
                 rng.random(),
             ),
             led_shards: BTreeMap::new(),
+            stopped_shards: BTreeMap::new(),
             control_leader: None,
             fenced_nodes: BTreeSet::new(),
             has_conflicting_id: false,
@@ -241,6 +245,7 @@ impl Worker {
         self.corrected_senders.clear();
         self.storage.handle_tick(now);
         if now - self.last_report_at >= self.options.control.report_interval {
+            self.retry_stopped_shards();
             self.send_report();
             self.router.probe_next_neighbour();
         }

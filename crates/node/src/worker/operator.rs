@@ -16,6 +16,9 @@ impl Worker {
         self.router.links.collect_metrics(&mut metrics);
         add_metric(&mut metrics, "led_shards", self.led_shards.len() as u64);
         let mut alarms = self.storage.alarms();
+        alarms.extend(self.stopped_shards.iter().map(|(shard, error)| {
+            format!("shard {shard} is stopped and its data is kept: {error}; run the release that wrote it")
+        }));
         if self.fenced_nodes.contains(&self.id.node()) {
             alarms.push(format!("node {} is removed from the cluster; stop it", self.id.node()));
         }
