@@ -5,6 +5,7 @@
 
 mod endpoint;
 mod link;
+mod round_trip;
 mod router;
 mod session;
 mod table;

@@ -12,6 +12,7 @@ use kenvat_protocol::session::{
 };
 use kenvat_protocol::{HashMap, ShardId, Status, Timestamp, Token, VatId};
 
+use super::round_trip::RoundTripEstimator;
 use super::session::{SessionContext, SessionOptions, SessionPosition, SessionState};
 use super::timers::{Timer, TimerQueue};
 use crate::ClientError;
@@ -61,6 +62,7 @@ struct ShardWaiters {
     opens: BTreeMap<u64, PendingOpen>,
     closes: BTreeMap<VatId, SessionKey>,
     unanswered_probe_count: u32,
+    first_probe_time: Option<Timestamp>,
     /// Grows while the shard answers probes and nothing new is submitted.
     probe_delay: Duration,
     timer: Timer,
@@ -94,6 +96,7 @@ pub struct SessionTable<T> {
     shards: HashMap<ShardId, ShardWaiters>,
     timers: TimerQueue<TimerKey>,
     silent_shards: BTreeSet<ShardId>,
+    round_trip: RoundTripEstimator,
 }
 
 impl<T> SessionTable<T> {
@@ -106,6 +109,7 @@ impl<T> SessionTable<T> {
             shards: HashMap::default(),
             timers: TimerQueue::new(),
             silent_shards: BTreeSet::new(),
+            round_trip: RoundTripEstimator::default(),
         }
     }
 
@@ -249,7 +253,7 @@ impl<T> SessionTable<T> {
         self.recover_waiters(shard, now);
         if let Some(waiters) = self.shards.get_mut(&shard) {
             waiters.unanswered_probe_count = 1;
-            waiters.timer.deadline = now + self.context.options.retry_interval;
+            waiters.timer.deadline = now + self.round_trip.get_timeout(self.context.options.retry_interval);
             self.timers.schedule_timer(TimerKey::Shard(shard), &mut waiters.timer);
         }
     }
@@ -347,6 +351,9 @@ impl<T> SessionTable<T> {
 
     fn handle_shard_activity(&mut self, shard: ShardId, now: Timestamp) {
         let Some(waiters) = self.shards.get_mut(&shard) else { return };
+        if let Some(probe_time) = waiters.first_probe_time.take() {
+            self.round_trip.record_sample(now - probe_time);
+        }
         let has_recovered = std::mem::take(&mut waiters.unanswered_probe_count) > 1;
         // Opens and closes have no timer of their own, so other sessions' traffic must not postpone their retry.
         if !waiters.has_handshakes() && !has_recovered {
@@ -384,7 +391,8 @@ impl<T> SessionTable<T> {
             self.silent_shards.insert(shard);
         }
         waiters.probe_delay = (waiters.probe_delay * 2).min(options.max_resume_delay);
-        waiters.timer.deadline = now + options.retry_interval;
+        waiters.first_probe_time.get_or_insert(now);
+        waiters.timer.deadline = now + self.round_trip.get_timeout(options.retry_interval);
         self.timers.schedule_timer(TimerKey::Shard(shard), &mut waiters.timer);
         if let Some(&session) = waiters.sessions.first() {
             self.update_session(session, now, SessionState::send_resume);
