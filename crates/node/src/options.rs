@@ -43,10 +43,16 @@ pub struct RoutingOptions {
     pub max_direct_workers: usize,
     /// The rate at which a worker sends frames for routed traffic alone. Above it, records wait and frames grow.
     pub max_frames_per_s: std::num::NonZeroU32,
+    /// Replaces `max_frames_per_s` on a grid, where every link is always busy. See `journal/grid-routing.md`.
+    pub max_grid_frames_per_s: std::num::NonZeroU32,
 }
 
 impl Default for RoutingOptions {
     fn default() -> Self {
-        Self { max_direct_workers: 40, max_frames_per_s: const { std::num::NonZeroU32::new(6_000).unwrap() } }
+        Self {
+            max_direct_workers: 40,
+            max_frames_per_s: const { std::num::NonZeroU32::new(6_000).unwrap() },
+            max_grid_frames_per_s: const { std::num::NonZeroU32::new(1_700).unwrap() },
+        }
     }
 }

@@ -3,6 +3,7 @@
 //! A frame with routed records expects some frame in return, so failure detection costs nothing on a busy link and an
 //! idle link needs no heartbeat.
 
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use kenvat_protocol::status::{Metrics, add_metric};
@@ -20,8 +21,9 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// A link that has failed for this long is down. Overload makes links fail briefly, and detours would add to it.
 const DOWN_TIMEOUT: Duration = Duration::from_millis(750);
-/// The frame budget that may accumulate, so that a lightly loaded worker never delays a record.
-const BURST_DURATION: Duration = Duration::from_millis(4);
+/// The frame budget that may accumulate, so that a lightly loaded worker never delays a record, and one with
+/// long iterations still reaches the frame rate.
+const BURST_DURATION: Duration = Duration::from_millis(20);
 /// A frame takes no further records above this size. Senders retransmit what is dropped.
 const FULL_FRAME_BYTES: usize = 24 << 20;
 const RETAINED_BUFFER_BYTES: usize = 1 << 20;
@@ -47,7 +49,7 @@ pub(crate) struct Links {
     pending_peers: Vec<WorkerId>,
     /// The peers that failed, went down or recovered since the last `take_changed_peers`.
     changed_peers: Vec<WorkerId>,
-    frame_interval: Duration,
+    pub max_frames_per_s: NonZeroU32,
     /// When paced frames may be sent again.
     next_flush_at: Timestamp,
     next_check_at: Timestamp,
@@ -63,7 +65,7 @@ impl Links {
             links: HashMap::default(),
             pending_peers: Vec::new(),
             changed_peers: Vec::new(),
-            frame_interval: Duration::from_secs(1) / options.max_frames_per_s.get(),
+            max_frames_per_s: options.max_frames_per_s,
             next_flush_at: Timestamp::ZERO,
             next_check_at: Timestamp::MAX,
             sent_frame_count: 0,
@@ -187,7 +189,7 @@ impl Links {
                 if now < self.next_flush_at {
                     return true;
                 }
-                self.next_flush_at = self.next_flush_at + self.frame_interval;
+                self.next_flush_at = self.next_flush_at + Duration::from_secs(1) / self.max_frames_per_s.get();
             }
             let is_answer = link.answer_owed_since.take().is_some();
             let header =
