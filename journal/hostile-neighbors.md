@@ -17,6 +17,10 @@ their rate share one budget of penalties. With both (release build, `--scale 0.0
 changes were not measured separately. Stack overflows ran twenty times as often as any other behavior in the tmpfs run, so
 a failed turn now has a penalty too.
 
+With that, at 5,000 swaps/s on a calmer host, nothing was rejected and throughput was unchanged, but p99 went from 37 to
+305 ms. By second it was 389, 41, 125, 39 and 39. **Not solved:** the first second, probably because every account starts
+with a saved burst and a module that is still interpreted.
+
 ## Two unbounded inboxes
 
 - A congestion notice expired after a second without calls, and each expiry admitted another burst. Thirty rounds of 1,000

@@ -29,6 +29,13 @@ Shedding by unacknowledged messages, and a limit on the channel's total at 16 ti
 admitted independently with probability *p*, only *p* of the admitted work settles, so all workers admit in the same part
 of each period of the wall clock. That alignment was not measured by itself.
 
-**Not solved:** clients that do not back off get about a fifth of the peak, not 90%. Refunds outnumber settlements in the
+Transfers have one side, and fare better. A burst of 400,000 per second on one ledger completed 243,000 per second and
+recovered in 1 s, beside a closed loop that reached 146,000. Before the change (debug build), it completed 27,000, refused
+nothing and was still 10 s behind at the end.
+
+An agent's decision can be refused like any call, and the SDK used to drop it, which left both offers open until their
+deadlines. The SDK now retries with backoff. Exempting calls to the escrow would let any agent flood it.
+
+**Not solved:** swapping clients that do not back off get about a fifth of the peak, not 90%. Refunds outnumber settlements in the
 burst. The likely causes are that workers choose different windows, that an iteration is long compared with a window, and
 that each refusal is saved and replicated. None of these was isolated.

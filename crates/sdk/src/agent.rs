@@ -1,5 +1,6 @@
 //! The agent's side of the escrow protocol.
 
+use alloc::boxed::Box;
 use alloc::vec::Vec;
 use core::cell::OnceCell;
 use core::ops::Deref;
@@ -9,7 +10,10 @@ use kenvat_interface::{Allocation, CloseReason, OfferId, OfferView};
 use crate::local::VatLocal;
 use crate::object::run_method;
 use crate::rights::{EscrowRef, Fee};
-use crate::{Call, Decode, DecodeOwned, Encode, Error, Result, Role, Shared, ensure, format_error, is_sent_by};
+use crate::{Call, Decode, DecodeOwned, Encode, Error, Result, Role, Shared, Status, ensure, format_error, is_sent_by};
+
+const MIN_RETRY_DELAY_US: u64 = 10_000;
+const MAX_RETRY_DELAY_US: u64 = 500_000;
 
 /// The escrow of this vat's shard, from the first offer that it sent.
 pub(crate) static ESCROW: VatLocal<OnceCell<EscrowRef>> = VatLocal::new(OnceCell::new());
@@ -128,22 +132,54 @@ fn get_escrow() -> Result<&'static EscrowRef> {
     ESCROW.get().ok_or_else(|| format_error!("this vat has received no offer"))
 }
 
-/// Asks the escrow to refund an offer. If that message is refused, the refusal is logged and the offer stays open until
-/// its cancel or deadline.
+/// Sends a decision, and repeats it with backoff while it is refused as overloaded. A lost decision would leave its offers
+/// open until their deadlines.
+#[inline(always)]
+fn send_decision(send: impl Fn(&EscrowRef) -> Result + 'static) -> Result {
+    let escrow = get_escrow()?;
+    match send(escrow) {
+        Err(error) if error.status() == Status::Overloaded => retry_decision(Box::new(move || send(escrow))),
+        result => return result,
+    }
+    Ok(())
+}
+
+#[cold]
+#[inline(never)]
+fn retry_decision(send: Box<dyn Fn() -> Result>) {
+    crate::spawn(async move {
+        let mut delay_us = MIN_RETRY_DELAY_US;
+        while let Err(error) = crate::sleep_until(crate::get_time_us() + delay_us).await.and_then(|()| send()) {
+            if error.status() != Status::Overloaded {
+                return crate::log!(Warn, "a decision did not reach the escrow: {error}");
+            }
+            delay_us = MAX_RETRY_DELAY_US.min(2 * delay_us);
+        }
+    });
+}
+
+/// Asks the escrow to refund an offer, and retries under overload.
 #[inline(never)]
 pub fn reject_offer(offer_id: OfferId, reason: &str) {
     let log_error = |error: Error| crate::log!(Warn, "offer {offer_id} was not rejected: {error}");
-    get_escrow().and_then(|escrow| escrow.reject(offer_id, reason).send()).unwrap_or_else(log_error);
+    let reason = Box::<str>::from(reason);
+    send_decision(move |escrow| escrow.reject(offer_id, &*reason).send()).unwrap_or_else(log_error);
 }
 
-/// Proposes that each offer receives all that the other gives. See [`Agent::handle_settlement_refused`].
+/// Proposes that each offer receives all that the other gives, and retries under overload. See
+/// [`Agent::handle_settlement_refused`].
 #[inline]
 pub fn settle_swap(left: &Offer, right: &Offer) -> Result {
-    get_escrow()?.swap(left.id, right.id).send()
+    let (left_id, right_id) = (left.id, right.id);
+    send_decision(move |escrow| escrow.swap(left_id, right_id).send())
 }
 
-/// Proposes a settlement, whose outcome the returned request can await. If it is sent with `.send()` instead, a refusal
-/// goes to [`Agent::handle_settlement_refused`].
+/// As [`settle_swap`], for any settlement.
+pub fn propose_settlement(allocations: Vec<Allocation>, fees: Vec<Fee>) -> Result {
+    send_decision(move |escrow| escrow.settle(&allocations[..], &fees[..]).send())
+}
+
+/// Proposes a settlement, whose outcome the returned request can await. The caller handles `Overloaded`.
 pub fn settle_offers<'a>(
     allocations: &'a [Allocation],
     fees: &'a [Fee],

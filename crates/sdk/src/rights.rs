@@ -8,7 +8,7 @@ pub use kenvat_interface::{
     OfferId, OfferInfo, OfferState, OfferView, Operation, Outcome, PolicyRequest, PurseId, Supply, Terms, limits,
 };
 
-pub use crate::agent::{Agent, Offer, reject_offer, settle_offers, settle_swap};
+pub use crate::agent::{Agent, Offer, propose_settlement, reject_offer, settle_offers, settle_swap};
 pub use crate::sale::fill_offer;
 use crate::{Page, Reference, Reply, Result};
 

@@ -1,8 +1,11 @@
 //! Lets an agent be the counterparty of an offer that it received.
 
+use alloc::vec::Vec;
 use core::time::Duration;
 
-use crate::rights::{Agent, Allocation, Amount, CloseReason, Offer, OfferId, Outcome, PurseRef, Terms, settle_offers};
+use crate::rights::{
+    Agent, Allocation, Amount, CloseReason, Offer, OfferId, Outcome, PurseRef, Terms, propose_settlement,
+};
 use crate::{Call, Exported, Object, Result, Shared, ensure};
 
 /// Bounds the time for which an overloaded escrow holds the seller's goods.
@@ -41,7 +44,7 @@ impl Agent for CounterofferAgent {
 
     fn handle_offer(&mut self, offer: Offer, (): ()) {
         let allocations = [self.0.clone(), Allocation { offer_id: offer.id, payout: offer.want.clone(), change: None }];
-        if let Err(error) = settle_offers(&allocations, &[]).and_then(|request| request.send()) {
+        if let Err(error) = propose_settlement(allocations.into(), Vec::new()) {
             offer.reject(error.message());
         }
     }

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use kenvat::rights::{Agent, Allocation, Amount, CloseReason, Offer, OfferId, reject_offer, settle_offers};
+use kenvat::rights::{Agent, Allocation, Amount, CloseReason, Offer, OfferId, propose_settlement, reject_offer};
 use kenvat::{Contract, Decode, Encode, Result, ensure, format_error, get_time_us};
 
 /// How long offers must stay open after the closing time, so that a failover does not void the auction.
@@ -125,7 +125,7 @@ impl Contract for Auctioneer {
                 change: Some((bid.give.count() - price).into()),
             },
         ];
-        if let Err(error) = settle_offers(&allocations, &[]).and_then(|request| request.send()) {
+        if let Err(error) = propose_settlement(allocations.into(), Vec::new()) {
             kenvat::log!(Warn, "auction {auction_id} is void, and its offers will expire: {error}");
         }
     }

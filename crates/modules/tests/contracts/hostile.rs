@@ -242,3 +242,26 @@ fn order_book_loses_no_order_when_cancels_race_its_settlements() -> Result {
     assert_eq!(market.wait_for_receipt(second)?, create_payout_receipt(102));
     Ok(())
 }
+
+#[test]
+fn agent_retries_the_decisions_that_a_congested_escrow_refuses() -> Result {
+    let mut options = HarnessOptions { shard_count: 1, ..HarnessOptions::default() };
+    // With little credit, the agent's proposals outpace the shard's channel to itself.
+    options.kernel.receive_credit_bytes = 32 << 10;
+    let mut market = Market::new(options);
+    let (purse, agent) = (market.open_ledger(Supply::Units(10_000)).treasury, market.spawn_example(SWAP_AGENT).root);
+    let (administration, agent_vat) = (market.administration(), market.get_vat_id(agent).0);
+    market.call::<()>(administration, "suspend_vat", &(agent_vat,))?;
+    let mut offers = Vec::new();
+    for index in 0..8_000 {
+        offers.push(market.make_offer(purse, agent, purse, create_terms(1, 1).with_data(&(index / 2))));
+        if index % 200 == 199 {
+            market.run_until_idle();
+        }
+    }
+    assert_eq!(market.cluster().sum_metric("overloaded_calls_total"), 0);
+    market.call::<()>(administration, "resume_vat", &(agent_vat,))?;
+    offers.into_iter().for_each(|offer| assert_eq!(market.wait_for_receipt(offer), Ok(create_payout_receipt(1))));
+    assert!(market.cluster().sum_metric("overloaded_calls_total") > 0, "no proposal was refused");
+    Ok(())
+}
