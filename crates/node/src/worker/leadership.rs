@@ -194,6 +194,11 @@ impl Worker {
     }
 
     pub(super) fn retry_stopped_shards(&mut self) {
+        if self.stopped_shards.is_empty() {
+            return;
+        }
+        // A pending `LostLeadership` must cancel the retry, or this worker would announce itself in its successor's term.
+        self.advance_replication();
         for replica in self.replicator.get_status() {
             // A new kernel must see every batch that its predecessor proposed.
             if self.replicator.get_uncommitted(replica.shard).0 == 0

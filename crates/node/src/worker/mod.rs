@@ -5,6 +5,8 @@ mod dispatch;
 mod leadership;
 mod membership;
 mod operator;
+#[cfg(test)]
+mod stopped_shard_tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -1,0 +1,145 @@
+//! Shard state that passes its checksums, but that the kernel cannot decode. All durations are virtual time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kenvat_protocol::cluster::{ClusterMap, NodeDescriptor, NodeRecord, NodeState, Placement};
+use kenvat_protocol::replica_storage::ReplicaStorage;
+use kenvat_protocol::state::{Operation, StateError, StateKey, WriteBatch};
+use kenvat_protocol::{BatchId, Clock, ConnectionId, NodeId, ShardId, Timestamp, WorkerId};
+use kenvat_sandbox::{Engine, EngineOptions};
+use kenvat_storage::SimulatedFileSystem;
+
+use crate::{FrameSink, Worker, WorkerConfig};
+
+const SHARD: ShardId = ShardId(1);
+/// The first record of the channel journal, which a kernel decodes when it opens.
+const JOURNAL_KEY: StateKey = StateKey::new(32, [0; 3]);
+const TRUNCATED_VARINT: &[u8] = &[0xff];
+
+#[derive(Default)]
+struct PeerFrames(Vec<(WorkerId, Bytes)>);
+
+impl FrameSink for PeerFrames {
+    fn send_peer_frame(&mut self, to: WorkerId, frame: &[u8]) {
+        self.0.push((to, Bytes::copy_from_slice(frame)));
+    }
+
+    fn send_client_frame(&mut self, _: ConnectionId, _: &[u8]) {}
+
+    fn close_client(&mut self, _: ConnectionId) {}
+}
+
+struct Cluster {
+    workers: Vec<Worker>,
+    clock: Clock,
+}
+
+impl Cluster {
+    /// Starts three workers, of which the first leads `SHARD` and has failed to open it.
+    fn start_with_stopped_shard() -> Self {
+        let nodes = Vec::from_iter((1..=3).map(|id| NodeRecord {
+            id: NodeId(id),
+            descriptor: NodeDescriptor { address: id.to_string(), machine: id.to_string(), worker_count: 1 },
+            state: NodeState::Active,
+        }));
+        let ids = Vec::from_iter(nodes.iter().flat_map(NodeRecord::workers));
+        let placement = Placement { replicas: ids.clone(), version: 1, ..Placement::default() };
+        let map = ClusterMap { version: 1, nodes, placements: vec![placement; 2] };
+        let (engine, clock) = (Engine::new(EngineOptions::default()), Clock { now: Timestamp::ZERO, unix_time_us: 0 });
+        let workers = ids.into_iter().map(|id| {
+            let (settings, options) = Default::default();
+            let config =
+                WorkerConfig { id, settings, initial_map: map.clone(), seed: [id.node().0 as u8; 32], options };
+            Worker::new(config, Arc::new(SimulatedFileSystem::new(0)), engine.clone(), clock).unwrap()
+        });
+        let mut cluster = Self { workers: workers.collect(), clock };
+        cluster.run_for_ms(5_000);
+        assert!(cluster.workers[0].led_shards.contains_key(&SHARD));
+        // The write is uncommitted when the kernel stops, so a retry that does not wait for it would succeed.
+        cluster.workers[0].call_kernel(SHARD, |_, _, _| Err(StateError("injected".into())));
+        cluster.propose_journal_write(0, Operation::Put(TRUNCATED_VARINT));
+        cluster.workers[0].retry_stopped_shards();
+        cluster.run_for_ms(5_000);
+        cluster
+    }
+
+    fn propose_journal_write(&mut self, leader_index: usize, operation: Operation<'_>) {
+        let mut batch = WriteBatch::default();
+        batch.push(JOURNAL_KEY, operation);
+        self.workers[leader_index].replicator.propose(SHARD, BatchId(1), batch.into_bytes());
+    }
+
+    fn run_for_ms(&mut self, duration_ms: u64) {
+        for _ in 0..duration_ms {
+            self.clock.now = self.clock.now + Duration::from_millis(1);
+            (0..self.workers.len()).for_each(|index| self.run_worker(index));
+        }
+    }
+
+    fn run_worker(&mut self, index: usize) {
+        let worker = &mut self.workers[index];
+        worker.advance(self.clock);
+        while let Some(job) = worker.poll_disk_job() {
+            worker.handle_disk_completion(job.run()).unwrap();
+        }
+        let (from, mut frames) = (worker.id, PeerFrames::default());
+        worker.drain_frames(&mut frames);
+        for (to, frame) in frames.0 {
+            self.workers[to.node().0 as usize - 1].handle_peer_frame(from, frame, self.clock);
+        }
+    }
+
+    fn count_alarms(&self) -> Vec<usize> {
+        self.workers.iter().map(|worker| worker.get_status().alarms.len()).collect()
+    }
+}
+
+#[test]
+fn undecodable_state_raises_an_alarm_on_each_leader_and_discards_no_replica() {
+    let mut cluster = Cluster::start_with_stopped_shard();
+    assert_eq!(cluster.count_alarms(), [1, 0, 0]);
+    let alarm = &cluster.workers[0].get_status().alarms[0];
+    assert!(alarm.contains("is stopped and its data is kept") && !alarm.contains("injected"), "{alarm}");
+
+    cluster.workers[0].begin_shutdown();
+    cluster.run_for_ms(5_000);
+    assert!(matches!(cluster.count_alarms()[..], [0, 1, 0] | [0, 0, 1]));
+    for worker in &mut cluster.workers {
+        assert!(worker.led_shards.is_empty());
+        assert_eq!(worker.get_status().metrics["replication_repairs_total"], 0);
+        assert_eq!(worker.storage.read_state(SHARD, JOURNAL_KEY).unwrap().as_deref(), Some(TRUNCATED_VARINT));
+    }
+}
+
+#[test]
+fn stopped_shard_resumes_once_its_state_is_decodable() {
+    let mut cluster = Cluster::start_with_stopped_shard();
+    cluster.propose_journal_write(0, Operation::Delete);
+    cluster.run_for_ms(5_000);
+    assert_eq!(cluster.count_alarms(), [0, 0, 0]);
+    assert!(cluster.workers[0].led_shards.contains_key(&SHARD));
+}
+
+#[test]
+fn deposed_leader_does_not_retry_a_stopped_shard() {
+    let mut cluster = Cluster::start_with_stopped_shard();
+    cluster.workers[0].options.control.report_interval = Duration::MAX;
+    cluster.propose_journal_write(0, Operation::Delete);
+    cluster.run_for_ms(100);
+    let expected_hint = cluster.workers[0].router.get_leader_hint(SHARD).unwrap();
+
+    // A frame deposes the first worker, and a retry is due before the worker handles the resulting event.
+    cluster.workers[0].begin_shutdown();
+    let is_deposed = (0..5_000).any(|_| {
+        cluster.run_for_ms(1);
+        let replicas = cluster.workers[0].replicator.get_status();
+        replicas.iter().any(|replica| replica.shard == SHARD && replica.term > expected_hint.term)
+    });
+    let worker = &mut cluster.workers[0];
+    assert!(is_deposed && worker.stopped_shards.contains_key(&SHARD));
+    worker.retry_stopped_shards();
+    assert!(worker.led_shards.is_empty());
+    assert!(worker.router.get_leader_hint(SHARD).is_none_or(|hint| hint == expected_hint || hint.leader != worker.id));
+}
