@@ -1,6 +1,7 @@
 //! Reads all stored data back at a low rate, so that damage is repaired before a second replica has some.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use kenvat_protocol::Timestamp;
 
@@ -11,6 +12,8 @@ use crate::log::BLOCK_BYTES;
 
 /// One step runs per tick, which gives about 5 MB/s.
 const STEP_BYTES: usize = 512 << 10;
+/// Shorter than `scrub_interval`, so that a node that restarts often still scrubs.
+const MAX_FIRST_PASS_DELAY: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Scrubber {
@@ -42,9 +45,12 @@ impl Storage {
             }
             self.scrubber.finish_file();
         }
-        if *self.scrubber.next_pass_time.get_or_insert(self.now + self.options.scrub_interval) <= self.now {
+        let interval = self.options.scrub_interval;
+        let delay = if self.scrubber.pass_count == 0 { interval.min(MAX_FIRST_PASS_DELAY) } else { interval };
+        if *self.scrubber.next_pass_time.get_or_insert(self.now + delay) <= self.now {
             let tables = self.replicas.values().flat_map(|replica| &replica.store.tables).map(|table| table.name());
-            self.scrubber.files = self.log.segment_numbers().map(FileName::Segment).chain(tables).collect();
+            // Tables come first, because a restart may end the pass, and recovery reads the segments anyway.
+            self.scrubber.files = tables.chain(self.log.segment_numbers().map(FileName::Segment)).collect();
             self.scrubber.next_pass_time = None;
             self.scrubber.pass_count += 1;
         }

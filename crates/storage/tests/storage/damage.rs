@@ -1,8 +1,10 @@
 //! Bit flips, missing files, unknown versions and failed syncs.
 
-use kenvat_protocol::ShardId;
+use std::sync::Arc;
+
 use kenvat_protocol::replica_storage::{ReplicaStorage, StoredReplica};
-use kenvat_storage::{DiskImage, StorageError};
+use kenvat_protocol::{ShardId, Timestamp};
+use kenvat_storage::{DiskImage, SimulatedFileSystem, Storage, StorageError, StorageOptions};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -149,6 +151,18 @@ fn scrubbing_reports_a_damaged_table_and_heals_a_damaged_log() {
         assert!(result.is_ok(), "seed {seed}: {result:?}");
         harness.restart_after_power_loss();
         assert!(harness.read_state(SHARD).unwrap() == expected_state, "seed {seed}: {name}");
+    }
+}
+
+#[test]
+fn only_the_first_scrubbing_pass_starts_before_the_interval() {
+    let mut storage = Storage::open(Arc::new(SimulatedFileSystem::new(0)), StorageOptions::default()).unwrap();
+    for (times_s, expected_pass_count) in [(0..9, 0), (9..15, 1), (15..600, 1), (600..630, 2)] {
+        for time_s in times_s {
+            storage.handle_tick(Timestamp(time_s * 1_000_000));
+            run_jobs(&mut storage).unwrap();
+        }
+        assert_eq!(get_metric(&storage, "storage_scrub_passes_total"), expected_pass_count);
     }
 }
 
