@@ -1,7 +1,8 @@
 //! Chooses the connection for each shard, and which connections to open.
 //!
 //! Any worker forwards requests, so a few gateway connections reach every shard. In a small cluster the router also
-//! connects to each shard's leader, which saves a hop. In a large one that would send one packet for each call.
+//! connects to each shard's leader, which saves a hop. In a large one that would send one packet for each call,
+//! so it connects to one row of the routing grid instead, and uses the worker in the leader's column.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -22,6 +23,7 @@ const IDLE_TICK_INTERVAL: Duration = Duration::from_millis(125);
 const MAX_ROUTE_COUNT: usize = 1 << 15;
 const MAX_SPARE_GATEWAY_COUNT: usize = 3;
 const SPARE_GATEWAY_INTERVAL: Duration = Duration::from_secs(1);
+const COLUMN_RETRY_DELAY: Duration = Duration::from_secs(10);
 const NODE_LIST_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const NODE_LIST_REFRESH_INTERVAL: Duration = Duration::from_secs(30);
 
@@ -80,6 +82,8 @@ struct Route {
     term: u64,
     /// Selects the gateway, together with the shard id.
     rotation_count: usize,
+    /// Set while the shard avoids its column gateway, which may answer pings although it cannot reach the leader.
+    column_retry_time: Option<Timestamp>,
 }
 
 pub(super) struct Router {
@@ -201,7 +205,10 @@ impl Router {
         }
         let Some(route) = self.routes.get_mut(&shard) else { return };
         let previous_leader = route.leader.replace(leader);
-        if previous_leader != Some(leader) && (self.update_route(shard) || previous_leader.is_some()) {
+        let is_column_retry_due = route.column_retry_time.take_if(|retry_time| *retry_time <= now).is_some();
+        if (previous_leader != Some(leader) || is_column_retry_due)
+            && (self.update_route(shard) || previous_leader.is_some())
+        {
             self.changed_shards.push_back(shard);
         }
         if self.links[id.index].worker() != Some(leader) {
@@ -211,7 +218,7 @@ impl Router {
 
     pub fn handle_leader_change(&mut self, shard: ShardId, leader: WorkerId, term: u64) {
         let Some(route) = self.routes.get_mut(&shard).filter(|route| term > route.term) else { return };
-        (route.leader, route.term) = (Some(leader), term);
+        (route.leader, route.term, route.column_retry_time) = (Some(leader), term, None);
         self.update_route(shard);
         self.changed_shards.push_back(shard);
     }
@@ -220,6 +227,7 @@ impl Router {
     pub fn rotate_route(&mut self, shard: ShardId, now: Timestamp) {
         let route = self.routes.entry(shard).or_default();
         (route.leader, route.rotation_count) = (None, route.rotation_count + 1);
+        route.column_retry_time = (!self.column_gateways.is_empty()).then_some(now + COLUMN_RETRY_DELAY);
         self.update_route(shard);
         // All the present gateways may be on the wrong side of a partition.
         if now >= self.spare_gateway_time && self.spare_gateway_count < MAX_SPARE_GATEWAY_COUNT {
@@ -247,6 +255,7 @@ impl Router {
             let rows: Vec<_> = workers.chunks_exact(get_grid_width(workers.len())).collect();
             let row = rows[(self.row_selector % rows.len() as u64) as usize];
             self.column_gateways.extend(workers.iter().copied().zip(row.iter().copied().cycle()));
+            self.update_routes();
         }
     }
 
@@ -346,7 +355,8 @@ impl Router {
         route
             .leader
             .and_then(|leader| {
-                self.find_healthy_link(leader).or_else(|| self.find_healthy_link(*self.column_gateways.get(&leader)?))
+                let gateway = self.column_gateways.get(&leader).filter(|_| route.column_retry_time.is_none());
+                self.find_healthy_link(leader).or_else(|| self.find_healthy_link(*gateway?))
             })
             .or_else(|| self.choose_gateway(shard.0 as usize + route.rotation_count))
     }

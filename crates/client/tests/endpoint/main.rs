@@ -2,6 +2,7 @@
 
 mod model;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,9 +14,21 @@ use kenvat_client::protocol::{Timestamp, VatId};
 use kenvat_client::sans_io::{RoutingOptions, SessionEvent, SessionOptions, SessionTable};
 use model::{Model, NODE_COUNT, create_call};
 
+const GRID_WIDTH: u32 = 5;
+
 /// Returns a model whose client has made a call and learned the cluster's nodes.
 fn start_model(options: RoutingOptions) -> (Model, VatId) {
-    let mut model = Model::new(options, 1);
+    discover_nodes(Model::new(options, 1))
+}
+
+/// Like `start_model`, with a grid whose last row is incomplete.
+fn start_grid_model(seed: u64) -> (Model, VatId) {
+    let mut model = Model::new(create_gateway_options(), seed);
+    model.node_count = GRID_WIDTH * GRID_WIDTH - 2;
+    discover_nodes(model)
+}
+
+fn discover_nodes(mut model: Model) -> (Model, VatId) {
     let session = model.open_sessions(1)[0];
     model.run_for_ms(100);
     complete_call(&mut model, session, 0);
@@ -65,18 +78,48 @@ fn each_call_runs_once_and_in_order_through_loss_and_failover() {
 }
 
 #[test]
-fn connects_to_the_leader_only_in_a_small_cluster() {
+fn connects_to_the_leader_in_a_small_cluster() {
     let (mut model, session) = start_model(RoutingOptions::default());
     complete_call(&mut model, session, 1);
     assert_eq!(model.request_nodes.last(), model.leader.as_ref());
+}
 
-    let (mut model, session) = start_model(create_gateway_options());
-    let expected_links = model.links.clone();
-    for node in 1..=NODE_COUNT {
-        model.elect_leader(node, true);
-        complete_call(&mut model, session, node.into());
+#[test]
+fn enters_a_large_cluster_in_the_leaders_column_through_one_row() {
+    for seed in 0..8 {
+        let (mut model, session) = start_grid_model(seed);
+        let initial_links = model.links.clone();
+        for leader in 1..=model.node_count {
+            model.elect_leader(leader, true);
+            // The first reply opens the connection that the second call uses.
+            for number in [2 * leader, 2 * leader + 1] {
+                complete_call(&mut model, session, number.into());
+            }
+            assert_eq!(model.request_nodes.last().unwrap() % GRID_WIDTH, leader % GRID_WIDTH, "seed {seed}");
+        }
+        model.links.retain(|link, _| !initial_links.contains_key(link));
+        let rows = BTreeSet::from_iter(model.links.values().map(|node| (node - 1) / GRID_WIDTH));
+        assert_eq!(rows.len(), 1, "seed {seed}: {:?}", model.links);
     }
-    assert_eq!(model.links, expected_links);
+}
+
+#[test]
+fn avoids_an_isolated_column_gateway_and_returns_after_the_partition() {
+    for seed in 0..8 {
+        let (mut model, session) = start_grid_model(seed);
+        // A worker of the incomplete row is never a column gateway.
+        model.elect_leader(model.node_count, true);
+        (1..=2).for_each(|number| _ = complete_call(&mut model, session, number));
+        let gateway = *model.request_nodes.last().unwrap();
+        model.isolated_nodes.extend(Some(gateway).filter(|&node| node != model.node_count));
+        for number in 3..6 {
+            assert!(complete_call(&mut model, session, number) < Duration::from_secs(1), "seed {seed}");
+        }
+        model.isolated_nodes.clear();
+        model.run_for_ms(10_000);
+        (6..=7).for_each(|number| _ = complete_call(&mut model, session, number));
+        assert_eq!(model.request_nodes.last(), Some(&gateway), "seed {seed}");
+    }
 }
 
 #[test]

@@ -45,6 +45,7 @@ pub struct Model {
     pub client: Endpoint<u64>,
     pub client_events: Vec<SessionEvent<u64>>,
     pub sessions: BTreeMap<VatId, ShardSession>,
+    pub node_count: u32,
     pub leader: Option<u32>,
     /// These nodes answer nothing.
     pub paused_nodes: BTreeSet<u32>,
@@ -72,6 +73,7 @@ impl Model {
             client: create_client(options, seed, Timestamp::ZERO),
             client_events: Vec::new(),
             sessions: BTreeMap::new(),
+            node_count: NODE_COUNT,
             leader: Some(NODE_COUNT),
             paused_nodes: BTreeSet::new(),
             isolated_nodes: BTreeSet::new(),
@@ -233,7 +235,7 @@ impl Model {
         let create_node = |node: u32| NodeEndpoint { node: NodeId(node), address: node.to_string(), worker_count: 1 };
         let response = match request {
             ClientRequest::Ping => ClientResponse::Pong,
-            ClientRequest::ListNodes => ClientResponse::Nodes((1..=NODE_COUNT).map(create_node).collect()),
+            ClientRequest::ListNodes => ClientResponse::Nodes((1..=self.node_count).map(create_node).collect()),
             ClientRequest::Session { request, .. }
                 if self.leader.is_some() && !self.isolated_nodes.contains(&self.links[&link]) =>
             {
