@@ -163,7 +163,7 @@ fn retry_decision(send: Box<dyn Fn() -> Result>) {
 pub fn reject_offer(offer_id: OfferId, reason: &str) {
     let log_error = |error: Error| crate::log!(Warn, "offer {offer_id} was not rejected: {error}");
     let reason = Box::<str>::from(reason);
-    send_decision(move |escrow| escrow.reject(offer_id, &*reason).send()).unwrap_or_else(log_error);
+    send_decision(move |escrow| escrow.reject(offer_id, &reason).send()).unwrap_or_else(log_error);
 }
 
 /// Proposes that each offer receives all that the other gives, and retries under overload. See
