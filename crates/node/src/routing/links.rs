@@ -16,8 +16,10 @@ use crate::{FrameSink, RoutingOptions};
 /// How long a worker waits for a frame that it would send anyway before it answers with an empty one.
 const ANSWER_DELAY: Duration = Duration::from_millis(40);
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(150);
+/// At a low frame rate, the answer delay grows to the time in which this many paced frames leave.
+const FRAMES_PER_ANSWER_DELAY: u32 = 64;
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
-/// The resolution of the three durations above.
+/// The resolution of the durations above.
 const CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// A link that has failed for this long is down. Overload makes links fail briefly, and detours would add to it.
 const DOWN_TIMEOUT: Duration = Duration::from_millis(750);
@@ -146,6 +148,7 @@ impl Links {
         if now < self.next_check_at {
             return;
         }
+        let extra_delay = (self.get_frame_interval() * FRAMES_PER_ANSWER_DELAY).saturating_sub(ANSWER_DELAY);
         let mut next_deadline = Timestamp::MAX;
         let mut is_due = |since: Option<Timestamp>, delay: Duration| {
             let deadline = since.map_or(Timestamp::MAX, |since| since + delay);
@@ -156,11 +159,13 @@ impl Links {
         };
         let (mut owed_peers, mut silent_peers) = (Vec::new(), Vec::new());
         for (&peer, link) in &self.links {
-            if is_due(link.answer_owed_since, ANSWER_DELAY) {
+            if is_due(link.answer_owed_since, ANSWER_DELAY + extra_delay) {
                 owed_peers.push(peer);
             }
-            if is_due(link.unanswered_since, if link.failed_since.is_some() { PROBE_INTERVAL } else { ANSWER_TIMEOUT })
-            {
+            if is_due(
+                link.unanswered_since,
+                if link.failed_since.is_some() { PROBE_INTERVAL } else { ANSWER_TIMEOUT + extra_delay * 2 },
+            ) {
                 silent_peers.push(peer);
             }
         }
@@ -183,13 +188,14 @@ impl Links {
     pub fn drain_frames(&mut self, map_version: u64, now: Timestamp, sink: &mut dyn FrameSink) {
         let earliest = Timestamp(now.0.saturating_sub(BURST_DURATION.as_micros() as u64));
         self.next_flush_at = self.next_flush_at.max(earliest);
+        let frame_interval = self.get_frame_interval();
         self.pending_peers.retain(|peer| {
             let link = self.links.get_mut(peer).expect("a pending peer has a link");
             if !std::mem::take(&mut link.is_urgent) {
                 if now < self.next_flush_at {
                     return true;
                 }
-                self.next_flush_at = self.next_flush_at + Duration::from_secs(1) / self.max_frames_per_s.get();
+                self.next_flush_at = self.next_flush_at + frame_interval;
             }
             let is_answer = link.answer_owed_since.take().is_some();
             let header =
@@ -214,6 +220,10 @@ impl Links {
         add_metric(metrics, "peer_records_dropped_total", self.dropped_record_count);
         add_metric(metrics, "link_failures_total", self.failure_count);
         add_metric(metrics, "failed_links", self.links.keys().filter(|&&peer| self.is_failed(peer)).count() as u64);
+    }
+
+    fn get_frame_interval(&self) -> Duration {
+        Duration::from_secs(1) / self.max_frames_per_s.get()
     }
 
     fn open_frame(&mut self, peer: WorkerId) -> &mut Link {
