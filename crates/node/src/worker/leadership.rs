@@ -8,7 +8,6 @@ use kenvat_protocol::session::SessionResponse;
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{BatchId, ShardId, Timestamp, WorkerId};
 use kenvat_replication::Event;
-use kenvat_storage::compress_batch;
 
 use super::Worker;
 use crate::clients::Clients;
@@ -113,7 +112,7 @@ impl Worker {
             });
             if let Some(((batch, data), led_shard)) = proposal.zip(self.led_shards.get_mut(&shard)) {
                 led_shard.proposal_times.push_back((batch, self.clock.now));
-                self.replicator.propose(shard, batch, compress_batch(data));
+                self.replicator.propose(shard, batch, data);
             }
         }
     }

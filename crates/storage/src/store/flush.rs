@@ -8,7 +8,6 @@ use kenvat_protocol::codec::{DecodeError, Reader};
 use kenvat_protocol::state::{Operation, StateKey, read_operation};
 
 use super::combiner::{Combiner, wrap_value};
-use super::compression::decompress_batch;
 use super::filter::Probe;
 use super::table::Table;
 use super::table_writer::TableWriter;
@@ -42,10 +41,8 @@ struct GroupedOperations<'a> {
 impl Flush {
     /// Returns `None` if the batches change nothing.
     pub fn run(&self, disk: &Disk) -> Result<Option<Arc<Table>>, StorageError> {
-        let batches: Result<Vec<_>, _> = self.batches.iter().map(decompress_batch).collect();
-        let batches = batches.map_err(super::describe_malformed_batch)?;
-        let batch_bytes: usize = batches.iter().map(Bytes::len).sum();
-        let mut grouped = self.group_by_key(&batches, batch_bytes).map_err(super::describe_malformed_batch)?;
+        let batch_bytes: usize = self.batches.iter().map(Bytes::len).sum();
+        let mut grouped = self.group_by_key(batch_bytes).map_err(super::describe_malformed_batch)?;
         let concatenated = grouped.concatenate_patches();
         let mut remaining = concatenated.as_slice();
         let (mut writer, mut combiner) = (TableWriter::new(self.table_number, batch_bytes / 2), Combiner::new());
@@ -62,11 +59,11 @@ impl Flush {
     }
 
     /// A key that is deleted and in no older table is dropped at once, so short-lived keys are never sorted or written.
-    fn group_by_key<'a>(&self, batches: &'a [Bytes], batch_bytes: usize) -> Result<GroupedOperations<'a>, DecodeError> {
+    fn group_by_key(&self, batch_bytes: usize) -> Result<GroupedOperations<'_>, DecodeError> {
         let mut group_indexes = HashMap::with_capacity_and_hasher(batch_bytes / 1024, Default::default());
         let mut groups = Vec::<Group<'_>>::with_capacity(batch_bytes / 128);
         let mut patches = Vec::with_capacity(batch_bytes / 128);
-        for batch in batches {
+        for batch in &self.batches {
             super::load_into_cache(batch);
             let mut reader = Reader::new(batch);
             while !reader.is_empty() {

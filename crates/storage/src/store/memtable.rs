@@ -13,7 +13,6 @@ use kenvat_protocol::codec::{DecodeError, Reader};
 use kenvat_protocol::state::{Operation, StateKey, read_operation, write_operation};
 
 use super::combiner::concatenate_versions;
-use super::compression::{decompress_batch, get_batch_length};
 use super::run_merger::Run;
 use crate::StorageError;
 
@@ -67,7 +66,7 @@ impl Memtable {
 
     /// Returns the increase of `size_bytes`.
     pub fn push_batch(&mut self, batch: Bytes) -> usize {
-        let added_bytes = get_batch_length(&batch) + BATCH_OVERHEAD_BYTES;
+        let added_bytes = batch.len() + BATCH_OVERHEAD_BYTES;
         self.batches.push(batch);
         self.size_bytes += added_bytes;
         added_bytes
@@ -75,15 +74,14 @@ impl Memtable {
 
     /// Drops the oldest batches, and returns the decrease of `size_bytes`.
     pub fn remove_batches(&mut self, batch_count: usize) -> usize {
-        let removed_bytes =
-            self.batches.drain(..batch_count).map(|batch| get_batch_length(&batch) + BATCH_OVERHEAD_BYTES).sum();
+        let removed_bytes = self.batches.drain(..batch_count).map(|batch| batch.len() + BATCH_OVERHEAD_BYTES).sum();
         self.size_bytes -= removed_bytes;
         self.index = Index::default();
         removed_bytes
     }
 
     pub(super) fn open_run(&mut self, range: RangeInclusive<StateKey>) -> Result<impl Run, StorageError> {
-        self.index.link_batches(&mut self.batches).map_err(super::describe_malformed_batch)?;
+        self.index.link_batches(&self.batches).map_err(super::describe_malformed_batch)?;
         for newest_node in self.index.take_unsorted_prefixes(&range) {
             self.index.sort_prefix(&self.batches, newest_node);
         }
@@ -92,9 +90,8 @@ impl Memtable {
 }
 
 impl Index {
-    fn link_batches(&mut self, batches: &mut [Bytes]) -> Result<(), DecodeError> {
-        for batch in &mut batches[self.batch_count..] {
-            *batch = decompress_batch(batch)?;
+    fn link_batches(&mut self, batches: &[Bytes]) -> Result<(), DecodeError> {
+        for batch in &batches[self.batch_count..] {
             super::load_into_cache(batch);
             let mut reader = Reader::new(batch);
             while !reader.is_empty() {

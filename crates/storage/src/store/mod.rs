@@ -1,7 +1,6 @@
 //! A replica's page store: a memtable of applied batches over immutable sorted tables.
 
 mod combiner;
-mod compression;
 mod filter;
 mod flush;
 mod install;
@@ -15,7 +14,6 @@ mod table_writer;
 use std::ops::{ControlFlow, RangeInclusive};
 use std::sync::Arc;
 
-pub use compression::compress_batch;
 pub use flush::Flush;
 pub use install::{Install, Installer};
 use kenvat_protocol::state::{Operation, ScanVisitor, StateKey};

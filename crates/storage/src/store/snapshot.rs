@@ -7,9 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kenvat_protocol::codec::DecodeError;
 
-use super::compression::{decompress_batch, get_batch_length};
 use super::{PageStore, Table};
 use crate::StorageError;
 use crate::disk::FileCache;
@@ -31,9 +29,7 @@ impl Snapshot {
     }
 
     pub fn read_chunk(&mut self, files: &mut FileCache, max_bytes: usize) -> Result<Option<Bytes>, StorageError> {
-        let Some(table) = self.tables.front() else {
-            return self.take_batches(max_bytes).map_err(super::describe_malformed_batch);
-        };
+        let Some(table) = self.tables.front() else { return Ok(self.take_batches(max_bytes)) };
         let file = files.open_file(table.name())?;
         let mut block_indexes = self.next_block..table.block_count();
         let mut chunk = Vec::with_capacity(max_bytes.min(table.descriptor.data_bytes as usize) + 1);
@@ -49,13 +45,12 @@ impl Snapshot {
         Ok(Some(chunk.into()))
     }
 
-    fn take_batches(&mut self, max_bytes: usize) -> Result<Option<Bytes>, DecodeError> {
-        let Some(first_batch) = self.batches.pop_front() else { return Ok(None) };
-        let mut chunk = Vec::from(decompress_batch(&first_batch)?);
-        while let Some(batch) = self.batches.pop_front_if(|batch| chunk.len() + get_batch_length(batch) <= max_bytes) {
-            chunk.extend_from_slice(&decompress_batch(&batch)?);
+    fn take_batches(&mut self, max_bytes: usize) -> Option<Bytes> {
+        let mut chunk = self.batches.pop_front()?.to_vec();
+        while let Some(batch) = self.batches.pop_front_if(|batch| chunk.len() + batch.len() <= max_bytes) {
+            chunk.extend_from_slice(&batch);
         }
         chunk.push(CHUNK_HOLDS_BATCHES);
-        Ok(Some(chunk.into()))
+        Some(chunk.into())
     }
 }
