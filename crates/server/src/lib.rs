@@ -4,6 +4,7 @@
 //! thread that accepts connections and one that compiles busy modules.
 
 mod address;
+mod affinity;
 mod config;
 mod credentials;
 mod data_directory;

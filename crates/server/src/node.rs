@@ -17,6 +17,7 @@ use mio::Poll;
 use socket2::{Domain, Socket, Type};
 use tracing::{error_span, info, warn};
 
+use crate::affinity::avoid_disk_interrupt_core;
 use crate::data_directory::{DataDirectory, Identity};
 use crate::event_loop::EventLoop;
 use crate::faults::SlowDisk;
@@ -164,6 +165,9 @@ impl Node {
         let reported_engine = (id.index() == 0).then(|| engine.clone());
         self.handle.supervisor.spawn_thread(&format!("worker-{}", id.index()), move || {
             let _span = error_span!("worker", %id).entered();
+            if let Err(error) = avoid_disk_interrupt_core() {
+                warn!(%error, "cannot set the worker's core affinity");
+            }
             // Each worker recovers its log on its own thread, in parallel with the others.
             let worker = Worker::new(worker_config, file_system, engine, read_clock(faults.as_deref()))?;
             EventLoop { worker, network, disk_threads, pacer, supervisor, reported_engine, readiness, faults }.run()
