@@ -52,10 +52,6 @@ pub struct NodeConfig {
     pub cores: Option<NonZeroUsize>,
     /// The shortest average iteration of a loaded worker. Zero turns pacing off.
     pub loop_period_us: u16,
-    /// Lets the period grow up to this value while the worker is more than half busy, which trades latency for CPU.
-    /// It is off by default because no gain has been measured above noise (`journal/loop-pacing.md`). Try 3000 where
-    /// packets are expensive and 50 ms more latency is acceptable.
-    pub max_loop_period_us: u16,
     /// Per worker. Beyond it, the least recently used vats are evicted to disk. `None` divides half of the node's
     /// memory among its workers, and leaves the rest to storage, buffers and the page cache.
     pub vat_memory_mib: Option<NonZeroU32>,
@@ -104,7 +100,6 @@ impl Default for NodeConfig {
             workers: None,
             cores: None,
             loop_period_us: 1000,
-            max_loop_period_us: 0,
             vat_memory_mib: None,
             link_timeout_ms: const { NonZeroU32::new(3000).unwrap() },
             max_client_connections: const { NonZeroUsize::new(10_000).unwrap() },

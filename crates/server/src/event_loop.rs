@@ -61,7 +61,7 @@ impl EventLoop {
             let now = read_monotonic_time();
             statistics.iteration_count += 1;
             statistics.busy_time += now - clock.now;
-            self.pacer.record_iteration(clock.now, now - clock.now);
+            self.pacer.record_iteration(clock.now);
             self.wait_for_work(now, self.worker.next_deadline().min(self.network.next_deadline()).min(next_report))?;
         }
     }

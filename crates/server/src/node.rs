@@ -157,9 +157,7 @@ impl Node {
         let disk_threads = DiskThreads::spawn(&supervisor, &mailboxes, id.index())?;
         let tls_config = tls_material.build_dialer_config()?;
         let network = Network::new(id, poll, mailboxes, tls_config, self.faults.clone(), &self.config)?;
-        let [min_period, max_period] = [self.config.loop_period_us, self.config.max_loop_period_us]
-            .map(|period_us| Duration::from_micros(period_us.into()));
-        let pacer = Pacer::new(min_period, max_period);
+        let pacer = Pacer::new(Duration::from_micros(self.config.loop_period_us.into()));
         let readiness = Readiness::new(worker_readiness[usize::from(id.index())].clone());
         let (engine, faults) = (self.engine.clone(), self.faults.clone());
         let reported_engine = (id.index() == 0).then(|| engine.clone());
