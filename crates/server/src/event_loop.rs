@@ -1,8 +1,8 @@
 //! The loop of one worker thread: wait, feed all inputs to the worker, advance it once, and send all its outputs.
 
 use std::sync::Arc;
-use std::thread;
 use std::time::Duration;
+use std::{iter, thread};
 
 use anyhow::Result;
 use kenvat_node::Worker;
@@ -81,14 +81,25 @@ impl EventLoop {
             }
         }
         self.worker.check_identity()?;
+        // The sync of the received entries overlaps the turns, and is usually complete by the next iteration.
+        self.submit_disk_jobs()?;
+        if self.worker.release_output_early(clock) {
+            self.send_frames();
+        }
         self.worker.advance(clock);
         // The local sync starts first, so that it overlaps the sends.
-        while let Some(job) = self.worker.poll_disk_job() {
-            self.disk_threads.submit_job(job)?;
-        }
+        self.submit_disk_jobs()?;
+        self.send_frames();
+        Ok(())
+    }
+
+    fn submit_disk_jobs(&mut self) -> Result<()> {
+        iter::from_fn(|| self.worker.poll_disk_job()).try_for_each(|job| self.disk_threads.submit_job(job))
+    }
+
+    fn send_frames(&mut self) {
         self.worker.drain_frames(&mut self.network);
         self.network.flush(self.worker.cluster_map(), |connection| self.worker.is_client_authenticated(connection));
-        Ok(())
     }
 
     fn handle_input(&mut self, input: Input, clock: Clock) -> Result<()> {

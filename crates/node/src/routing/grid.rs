@@ -36,6 +36,10 @@ impl Grid {
         grid
     }
 
+    pub fn has_relays(&self) -> bool {
+        !self.relays.is_empty()
+    }
+
     pub fn neighbours(&self) -> impl Iterator<Item = WorkerId> + Clone {
         self.row.iter().chain(&self.column).copied()
     }

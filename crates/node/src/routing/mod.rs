@@ -67,6 +67,10 @@ impl Router {
         &self.map
     }
 
+    pub fn uses_relays(&self) -> bool {
+        self.grid.has_relays()
+    }
+
     /// Routes by `map` from now on, and lets the neighbours know its version.
     pub fn set_map(&mut self, map: ClusterMap) {
         // Every join reshapes the grid, so none is built while the initial nodes are joining.

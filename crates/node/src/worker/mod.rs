@@ -172,6 +172,17 @@ impl Worker {
         if self.has_conflicting_id { Err(WorkerError::ConflictingNodeId(self.id.node())) } else { Ok(()) }
     }
 
+    /// Prepares the acknowledgments and the committed output that need not wait for the turns of [`Self::advance`], and
+    /// returns whether to drain the frames now. A grid's workers decline, because their frames cost more than the wait.
+    pub fn release_output_early(&mut self, clock: Clock) -> bool {
+        if self.router.uses_relays() {
+            return false;
+        }
+        self.clock = clock;
+        self.advance_replication();
+        true
+    }
+
     /// Does the work that the inputs since the last call have made possible. Then drain the disk jobs and frames.
     pub fn advance(&mut self, clock: Clock) {
         self.clock = clock;

@@ -98,9 +98,13 @@ impl WorkerThread {
                 WorkerInput::DiskCompletion(completion) => worker.handle_disk_completion(*completion)?,
             }
         }
-        worker.advance(clock);
-        let jobs = std::iter::from_fn(|| worker.poll_disk_job()).collect();
+        let mut jobs: Vec<_> = std::iter::from_fn(|| worker.poll_disk_job()).collect();
         let mut output = WorkerOutput::default();
+        if worker.release_output_early(clock) {
+            worker.drain_frames(&mut output);
+        }
+        worker.advance(clock);
+        jobs.extend(std::iter::from_fn(|| worker.poll_disk_job()));
         worker.drain_frames(&mut output);
         Ok((jobs, output))
     }
