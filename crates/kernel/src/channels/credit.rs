@@ -10,34 +10,79 @@ pub const MESSAGE_OVERHEAD_BYTES: u32 = 256;
 const MIN_GRANT_BYTES: u32 = 512;
 const PERIOD_US: u64 = 250_000;
 
-/// Counts the channels that asked for credit in the last two periods. Demand expires by itself, so a shard that is
-/// dropped has nothing to give back.
+/// The use of credit by one channel, or by all channels of a worker, in one period.
+#[derive(Clone, Copy, Debug, Default)]
+struct Usage {
+    channel_count: u32,
+    message_count: u32,
+}
+
+/// The usage in the last two periods. It expires by itself, so a shard that is dropped has nothing to give back.
+#[derive(Debug, Default)]
+pub struct Demand {
+    period: u32,
+    current: Usage,
+    previous: Usage,
+}
+
+impl Demand {
+    fn enter_period(&mut self, now: Timestamp) {
+        let period = (now.0 / PERIOD_US) as u32;
+        if period != self.period {
+            let previous = if period == self.period.wrapping_add(1) { self.current } else { Usage::default() };
+            *self = Self { period, current: Usage::default(), previous };
+        }
+    }
+}
+
 #[derive(Debug)]
 pub struct CreditBudget {
     budget_bytes: u32,
-    period: u32,
-    channel_count: u32,
-    previous_channel_count: u32,
+    total: Demand,
 }
 
 impl CreditBudget {
     pub fn new(budget_bytes: u32) -> Self {
-        Self { budget_bytes, period: 0, channel_count: 0, previous_channel_count: 0 }
+        Self { budget_bytes, total: Demand::default() }
     }
 
-    /// Counts a channel once per period. The channel keeps `counted_period`, which starts at zero.
-    pub(super) fn record_request(&mut self, counted_period: &mut u32, now: Timestamp) {
-        let period = ((now.0 / PERIOD_US) as u32).wrapping_add(1);
-        if period != self.period {
-            self.previous_channel_count = if period == self.period.wrapping_add(1) { self.channel_count } else { 0 };
-            (self.period, self.channel_count) = (period, 0);
-        }
-        if std::mem::replace(counted_period, period) != period {
-            self.channel_count += 1;
+    /// Records that the channel with `demand` has delivered `message_count` messages and awaits credit.
+    pub(super) fn record_request(&mut self, demand: &mut Demand, message_count: u32, now: Timestamp) {
+        self.total.enter_period(now);
+        demand.enter_period(now);
+        let added_channel_count = 1 - demand.current.channel_count;
+        for usage in [&mut self.total.current, &mut demand.current] {
+            usage.channel_count += added_channel_count;
+            usage.message_count = usage.message_count.saturating_add(message_count);
         }
     }
 
-    pub(super) fn get_share_bytes(&self) -> u32 {
-        (self.budget_bytes / self.channel_count.max(self.previous_channel_count).max(1)).max(MIN_GRANT_BYTES)
+    /// Returns an equal share of the budget or, if that is more, half the channel's share of the last period's messages.
+    /// Equal shares alone throttle the busiest channel while the others leave theirs unused.
+    pub(super) fn get_share_bytes(&self, demand: &Demand) -> u32 {
+        let Demand { period, current, previous } = self.total;
+        let equal_bytes = self.budget_bytes / current.channel_count.max(previous.channel_count).max(1);
+        let message_count = if demand.period == period { demand.previous.message_count } else { 0 };
+        let weighted_bytes =
+            u64::from(self.budget_bytes / 2) * u64::from(message_count) / u64::from(previous.message_count.max(1));
+        equal_bytes.max(weighted_bytes as u32).max(MIN_GRANT_BYTES)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn busiest_channel_gets_more_than_an_equal_share_until_its_demand_expires() {
+        let mut budget = CreditBudget::new(1_000_000);
+        let mut demands: [Demand; 10] = Default::default();
+        for (period, expected_bytes) in [(0, 100_000), (1, 455_000), (3, 100_000)] {
+            for (index, demand) in demands.iter_mut().enumerate() {
+                budget.record_request(demand, if index == 0 { 91 } else { 1 }, Timestamp(period * PERIOD_US));
+            }
+            assert_eq!(budget.get_share_bytes(&demands[0]), expected_bytes);
+            assert_eq!(budget.get_share_bytes(&demands[1]), 100_000);
+        }
     }
 }

@@ -210,10 +210,11 @@ impl Channels {
             insert_peer(&mut self.dirty_peers, &mut channel.is_dirty, peer);
             return Ok(());
         }
+        let initial_count = messages.len();
         if let Some(segment) = header.segment
             && channel.receiver.handle_segment(segment, packet, reader, messages)?
         {
-            credit.record_request(&mut channel.receiver.counted_period, now);
+            credit.record_request(&mut channel.receiver.demand, (messages.len() - initial_count) as u32, now);
         }
         channel.needs_save |= channel.sender.handle_acknowledgment(&header, peer, &mut self.chunks, now);
         if header.segment.is_some() || channel.needs_save {
@@ -361,7 +362,8 @@ impl Channels {
         if segment.is_none() && !channel.receiver.owes_credit() && !channel.receiver.owes_acknowledgment() {
             return Ok(());
         }
-        channel.receiver.take_header(segment, credit.get_share_bytes()).encode(&mut self.buffer);
+        let credit_bytes = credit.get_share_bytes(&channel.receiver.demand);
+        channel.receiver.take_header(segment, credit_bytes).encode(&mut self.buffer);
         if let Some(segment) = segment {
             self.counters.transmitted_messages +=
                 channel.sender.write_messages(segment, &self.journal, &mut self.buffer);

@@ -5,6 +5,7 @@ use kenvat_protocol::codec::{DecodeError, Reader};
 use kenvat_protocol::defect::{Defect, is_injected};
 use kenvat_protocol::message::Message;
 
+use super::credit::Demand;
 use super::packet::{PacketHeader, Segment};
 
 /// What a receiver tells the sender. It is collected in the open batch and sent after that batch has committed.
@@ -19,8 +20,7 @@ pub struct Feedback {
 pub struct Receiver {
     speculative: Feedback,
     committed: Feedback,
-    /// See [`super::CreditBudget::record_request`].
-    pub counted_period: u32,
+    pub demand: Demand,
     /// Whether `accepted_sequence` has changed in the open batch.
     pub has_accepted: bool,
     owes_acknowledgment: bool,
