@@ -23,7 +23,7 @@ const TICK_US: u64 = 1_000;
 const SATURATED_TICK_US: u64 = 4_000;
 /// With this many calls in flight, replies are read once in each round instead of as they arrive.
 const BUSY_CALL_COUNT: usize = 256;
-const IN_FLIGHT_COUNT_PER_WORKER: usize = 1_024;
+const IN_FLIGHT_COUNT_PER_WORKER: usize = 768;
 /// Keeps the queue of the hot mint, which has a fifth of the swaps, below what admission control refuses.
 const MAX_DEFAULT_IN_FLIGHT_COUNT: usize = 65_536;
 /// Bounds the memory of an open-loop generator whose cluster does not keep up. Latency still runs from the schedule.

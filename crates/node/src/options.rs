@@ -26,7 +26,7 @@ pub struct WorkerOptions {
 impl Default for WorkerOptions {
     fn default() -> Self {
         Self {
-            max_uncommitted_batches: const { std::num::NonZeroUsize::new(4).unwrap() },
+            max_uncommitted_batches: const { std::num::NonZeroUsize::new(2).unwrap() },
             routing: RoutingOptions::default(),
             control: ControlOptions::default(),
             kernel: KernelOptions::default(),

@@ -153,10 +153,10 @@ impl NodeConfig {
         self.cores.map_or_else(count_cores, NonZeroUsize::get)
     }
 
-    /// Leaves a quarter of the cores, rounded up, to disk threads, compilation and the kernel's network processing.
+    /// Leaves a quarter of the cores, at least one, to disk threads, compilation and the kernel's network processing.
     pub(crate) fn get_worker_count(&self) -> u8 {
         let core_count = self.get_core_count();
-        let default_count = u8::try_from(core_count - core_count.div_ceil(4)).unwrap_or(u8::MAX).max(1);
+        let default_count = u8::try_from(core_count - (core_count / 4).max(1)).unwrap_or(u8::MAX).max(1);
         self.workers.map_or(default_count, NonZeroU8::get)
     }
 }
@@ -192,7 +192,7 @@ mod tests {
 
     #[test]
     fn worker_count_leaves_cores_for_other_threads() {
-        for (core_count, expected_count) in [(1, 1), (2, 1), (3, 2), (4, 3), (8, 6), (32, 24), (1000, 255)] {
+        for (core_count, expected_count) in [(1, 1), (2, 1), (3, 2), (4, 3), (5, 4), (8, 6), (32, 24), (1000, 255)] {
             let config = NodeConfig { cores: NonZeroUsize::new(core_count), ..NodeConfig::default() };
             assert_eq!(config.get_worker_count(), expected_count);
         }

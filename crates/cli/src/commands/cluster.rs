@@ -50,7 +50,7 @@ pub struct CreateArguments {
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(3..=4096))]
     nodes: u32,
     /// Shards that each worker of those nodes leads
-    #[arg(long, value_name = "COUNT", default_value_t = 4, value_parser = clap::value_parser!(u32).range(1..=64))]
+    #[arg(long, value_name = "COUNT", default_value_t = 2, value_parser = clap::value_parser!(u32).range(1..=64))]
     shards_per_worker: u32,
     /// Directory for admin.toml, join-token and ca.pem
     #[arg(long, value_name = "DIRECTORY", default_value = ".")]
