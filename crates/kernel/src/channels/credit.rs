@@ -8,6 +8,9 @@ pub const IMPLICIT_CREDIT_BYTES: u32 = 32 << 10;
 /// messages more than their size.
 pub const MESSAGE_OVERHEAD_BYTES: u32 = 256;
 const MIN_GRANT_BYTES: u32 = 512;
+/// Beyond this many channels the budget grows with them, as the round trip grows with the cluster. A fixed budget would
+/// limit a hot shard to one budget per round trip. See `journal/grid-routing.md`.
+const MAX_SHARE_COUNT: u32 = 128;
 const PERIOD_US: u64 = 250_000;
 
 /// The use of credit by one channel, or by all channels of a worker, in one period.
@@ -61,7 +64,7 @@ impl CreditBudget {
     /// Equal shares alone throttle the busiest channel while the others leave theirs unused.
     pub(super) fn get_share_bytes(&self, demand: &Demand) -> u32 {
         let Demand { period, current, previous } = self.total;
-        let equal_bytes = self.budget_bytes / current.channel_count.max(previous.channel_count).max(1);
+        let equal_bytes = self.budget_bytes / current.channel_count.max(previous.channel_count).clamp(1, MAX_SHARE_COUNT);
         let message_count = if demand.period == period { demand.previous.message_count } else { 0 };
         let weighted_bytes =
             u64::from(self.budget_bytes / 2) * u64::from(message_count) / u64::from(previous.message_count.max(1));
@@ -72,6 +75,15 @@ impl CreditBudget {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn equal_share_stops_shrinking_in_a_large_cluster() {
+        let mut budget = CreditBudget::new(2 << 20);
+        for _ in 0..1_000 {
+            budget.record_request(&mut Demand::default(), 1, Timestamp::ZERO);
+        }
+        assert_eq!(budget.get_share_bytes(&Demand::default()), IMPLICIT_CREDIT_BYTES / 2);
+    }
 
     #[test]
     fn busiest_channel_gets_more_than_an_equal_share_until_its_demand_expires() {
