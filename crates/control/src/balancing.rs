@@ -54,7 +54,11 @@ impl Balancer<'_> {
             let candidates = self.occupancy.workers.iter();
             let target = candidates
                 .filter(|(id, _)| !self.occupancy.shares_machine(**id, &remaining) && (is_moving || !is_saturated(id)))
-                .min_by_key(|(id, worker)| worker.shards.len() + self.count_new_partners(**id, &remaining));
+                .min_by_key(|(id, worker)| {
+                    // The source's machine is the last resort, for a node that is replaced in a cluster of three machines.
+                    let is_on_source_machine = self.occupancy.shares_machine(**id, &[source]);
+                    (is_on_source_machine, worker.shards.len() + self.count_new_partners(**id, &remaining))
+                });
             if let Some((&target, _)) = target {
                 self.move_replica(shard, source, target);
             }
@@ -91,7 +95,8 @@ impl Balancer<'_> {
             }
             let remaining = self.list_remaining_replicas(shard, source);
             let score = workers[&source].shards.len() - self.count_new_partners(target, &remaining);
-            (!self.occupancy.shares_machine(target, &remaining)).then_some((score, shard, source))
+            // The source counts too: during the move both vote, and one machine must not hold half of the voters.
+            (!self.occupancy.shares_machine(target, replicas)).then_some((score, shard, source))
         });
         candidates.max().map(|(_, shard, source)| (shard, source))
     }

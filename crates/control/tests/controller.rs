@@ -165,6 +165,18 @@ fn gives_replicas_and_leaders_to_new_node() {
 }
 
 #[test]
+fn never_balances_a_replica_within_its_machine() {
+    let mut cluster = TestCluster::new(3, 1, 1);
+    cluster.send_request(ControlRequest::Join(describe_node(3, 0, 1))).unwrap();
+    cluster.run_seconds(60);
+    assert_eq!(cluster.count_replicas(NodeId(4)), 0);
+
+    cluster.send_request(ControlRequest::Drain(NodeId(1))).unwrap();
+    cluster.run_seconds(60);
+    assert_eq!(cluster.count_replicas(NodeId(1)), 0, "a drain uses the same machine if there is no other");
+}
+
+#[test]
 fn places_added_shards_on_workers_that_lead_fewest() {
     let mut cluster = TestCluster::new(3, 1, 1);
     cluster.send_request(ControlRequest::Join(describe_node(3, 3, 1))).unwrap();
