@@ -85,7 +85,10 @@ impl FaultInjector<'_> {
                 return;
             }
         }
-        self.decommission_node(node_index);
+        // A machine that was wiped meanwhile may have joined as a new member, which the operator has not drained.
+        if self.simulation.cluster.borrow().nodes[node_index].id == Some(node) {
+            self.decommission_node(node_index);
+        }
     }
 
     fn decommission_node(&self, node_index: usize) {
