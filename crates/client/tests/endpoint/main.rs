@@ -97,7 +97,13 @@ fn enters_a_large_cluster_in_the_leaders_column_through_one_row() {
             }
             assert_eq!(model.request_nodes.last().unwrap() % GRID_WIDTH, leader % GRID_WIDTH, "seed {seed}");
         }
+        // The gateways from before and after discovery, and the first column gateway.
+        assert!(
+            initial_links.len() <= 2 * create_gateway_options().gateway_count + 1,
+            "seed {seed}: {initial_links:?}"
+        );
         model.links.retain(|link, _| !initial_links.contains_key(link));
+        assert!(model.links.len() <= GRID_WIDTH as usize, "seed {seed}: {:?}", model.links);
         let rows = BTreeSet::from_iter(model.links.values().map(|node| (node - 1) / GRID_WIDTH));
         assert_eq!(rows.len(), 1, "seed {seed}: {:?}", model.links);
     }
@@ -105,6 +111,7 @@ fn enters_a_large_cluster_in_the_leaders_column_through_one_row() {
 
 #[test]
 fn avoids_an_isolated_column_gateway_and_returns_after_the_partition() {
+    let mut isolated_gateway_count = 0;
     for seed in 0..8 {
         let (mut model, session) = start_grid_model(seed);
         // A worker of the incomplete row is never a column gateway.
@@ -112,6 +119,7 @@ fn avoids_an_isolated_column_gateway_and_returns_after_the_partition() {
         (1..=2).for_each(|number| _ = complete_call(&mut model, session, number));
         let gateway = *model.request_nodes.last().unwrap();
         model.isolated_nodes.extend(Some(gateway).filter(|&node| node != model.node_count));
+        isolated_gateway_count += model.isolated_nodes.len();
         for number in 3..6 {
             assert!(complete_call(&mut model, session, number) < Duration::from_secs(1), "seed {seed}");
         }
@@ -120,6 +128,7 @@ fn avoids_an_isolated_column_gateway_and_returns_after_the_partition() {
         (6..=7).for_each(|number| _ = complete_call(&mut model, session, number));
         assert_eq!(model.request_nodes.last(), Some(&gateway), "seed {seed}");
     }
+    assert!(isolated_gateway_count >= 4, "only {isolated_gateway_count} seeds isolated a gateway");
 }
 
 #[test]
