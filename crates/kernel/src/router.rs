@@ -22,13 +22,24 @@ pub struct Router {
     pub immediate_messages: VecDeque<Message>,
     /// The time of the current operation.
     pub now: Timestamp,
+    /// Whether the worker has recently refused client calls because of its backlog.
+    pub is_shedding: bool,
     pub refused_call_count: u64,
 }
 
 impl Router {
     pub fn new(shard: ShardId, channels: Channels, max_backlog_bytes: u64, now: Timestamp) -> Self {
         let (admission, immediate_messages) = Default::default();
-        Self { shard, max_backlog_bytes, channels, admission, immediate_messages, now, refused_call_count: 0 }
+        Self {
+            shard,
+            max_backlog_bytes,
+            channels,
+            admission,
+            immediate_messages,
+            now,
+            is_shedding: false,
+            refused_call_count: 0,
+        }
     }
 
     /// Decides on a new call. `local_congestion` is what the caller knows about this shard's vats.
@@ -40,7 +51,7 @@ impl Router {
         } else {
             congestion == Congestion::None
                 && has_capacity(self.max_backlog_bytes)
-                && !self.channels.is_outpacing_receiver(flow.target.shard(), flow.account, self.now)
+                && !self.channels.is_outpacing_receiver(flow.target.shard(), flow.account, self.is_shedding, self.now)
         };
         self.refused_call_count += u64::from(!is_admitted);
         if is_admitted { Ok(()) } else { Err(Overloaded) }

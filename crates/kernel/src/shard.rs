@@ -17,6 +17,7 @@ use crate::admission::{Congestion, CongestionReporter, Flow, Notice};
 use crate::built_in::BuiltInObjects;
 use crate::gate::GatedOutput;
 use crate::input_queue::InputQueue;
+use crate::load_shedding::BacklogReport;
 use crate::services::Services;
 use crate::sessions::{Sessions, get_request_bytes, send_saved_events};
 
@@ -111,6 +112,7 @@ impl Shard {
         let now = context.clock.now;
         let Services { shard, router, .. } = &mut self.services;
         router.now = now;
+        router.is_shedding = context.runtime.load_shedder.is_shedding(now);
         router.channels.drain_packet(*shard, context.state, &context.runtime.credit, now, |to, _, packet| {
             self.queued_packets.push_input(packet.len(), (to, Bytes::copy_from_slice(packet)));
         })?;
@@ -185,6 +187,10 @@ impl Shard {
             router.admission.handle_notice(notice, now);
             return Ok(());
         }
+        if let Some(report) = BacklogReport::decode(packet)? {
+            context.runtime.load_shedder.handle_report(report, now);
+            return Ok(());
+        }
         router.channels.handle_packet(from, packet, &mut context.runtime.credit, now, &mut self.received_messages)
     }
 
@@ -253,13 +259,16 @@ impl Shard {
     pub fn drain_output(&mut self, context: &mut Context<'_>, output: &mut dyn Output) -> Result<(), StateError> {
         let Services { shard, router, gate, .. } = &mut self.services;
         let (credit, now) = (&context.runtime.credit, context.clock.now);
-        router.channels.drain_packets(context.state, credit, now, |to, is_retry, packet| {
+        let mut send_packet = |to, is_retry, packet: &[u8]| {
             if to == *shard {
                 self.queued_packets.push_input(packet.len(), (to, Bytes::copy_from_slice(packet)));
             } else {
                 output.send_packet(to, is_retry, packet);
             }
-        })?;
+        };
+        router.channels.drain_packets(context.state, credit, now, &mut send_packet)?;
+        let shedder = &mut context.runtime.load_shedder;
+        shedder.drain_reports(*shard, context.shard_count, |to, packet| send_packet(to, false, packet));
         while let Some(gated_output) = gate.poll_output() {
             match gated_output {
                 GatedOutput::Response(to, response) => output.send_response(to, response),

@@ -171,8 +171,10 @@ impl Channels {
         senders.filter(|sender| sender.has_recent_progress(now)).map(|sender| sender.outbox.message_count()).sum()
     }
 
-    pub fn is_outpacing_receiver(&self, peer: ShardId, account: AccountId, now: Timestamp) -> bool {
-        self.channels.get(peer.0 as usize).is_some_and(|channel| channel.sender.is_outpacing_receiver(account, now))
+    pub fn is_outpacing_receiver(&self, peer: ShardId, account: AccountId, is_shedding: bool, now: Timestamp) -> bool {
+        self.channels
+            .get(peer.0 as usize)
+            .is_some_and(|channel| channel.sender.is_outpacing_receiver(account, is_shedding, now))
     }
 
     /// Saves `message` with the open batch, and transmits it once that has committed.

@@ -17,6 +17,8 @@ const PROBE_TIMEOUT: Duration = Duration::from_millis(200);
 const PROBE_INTERVAL: Duration = Duration::from_millis(400);
 /// A channel queues this many times its credit before it refuses its heaviest senders.
 const MAX_QUEUED_ROUND_TRIPS: u64 = 16;
+/// Multiplies that limit while the worker sheds client calls, except for a single account's part.
+const SHEDDING_QUEUE_FACTOR: u64 = 16;
 const GRANT_LIFETIME: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,9 +66,17 @@ impl Sender {
 
     /// Returns whether `account` sends faster than the receiver takes. The backlog of a receiver that grants no credit,
     /// because it is unavailable, is limited by its size instead.
-    pub fn is_outpacing_receiver(&self, account: AccountId, now: Timestamp) -> bool {
+    ///
+    /// If `is_shedding`, new work is already limited where it enters, and a refusal here would waste admitted work.
+    pub fn is_outpacing_receiver(&self, account: AccountId, is_shedding: bool, now: Timestamp) -> bool {
         let max_bytes = MAX_QUEUED_ROUND_TRIPS * u64::from(self.granted_bytes.max(IMPLICIT_CREDIT_BYTES));
-        self.outbox.is_congested_by(account, max_bytes) && self.granted_bytes > 0 && now < self.grant_expiry
+        let is_congested = if is_shedding {
+            self.outbox.get_account_bytes(account) > max_bytes
+                || self.outbox.is_congested_by(account, SHEDDING_QUEUE_FACTOR * max_bytes)
+        } else {
+            self.outbox.is_congested_by(account, max_bytes)
+        };
+        is_congested && self.granted_bytes > 0 && now < self.grant_expiry
     }
 
     pub fn has_recent_progress(&self, now: Timestamp) -> bool {

@@ -292,10 +292,35 @@ fn full_outbox_refuses_the_heaviest_account_first() {
 }
 
 #[test]
+fn shedding_raises_a_channels_total_limit_but_not_that_of_one_account() {
+    let count_admitted_messages = |account_count: u64, is_shedding| {
+        let mut mesh = Mesh::new(2);
+        mesh.send_messages(0, 1, 2000);
+        mesh.run_steps(100);
+        let (channels, vat) = (&mut mesh.endpoints[0].channels, VatId::new(ShardId(1), Role::Contract, 1));
+        (0..2_000_000u64)
+            .find(|&call_id| {
+                let (account, target) = (AccountId(2 + call_id % account_count), ReplyTarget { vat, call_id: 0 });
+                channels.send_message(&Message::new_reply(
+                    vat,
+                    account,
+                    target,
+                    Status::Ok,
+                    Bytes::from_static(PAYLOAD),
+                ));
+                channels.is_outpacing_receiver(ShardId(1), account, is_shedding, mesh.now)
+            })
+            .expect("the channel has no limit")
+    };
+    assert_eq!(count_admitted_messages(1, true), count_admitted_messages(1, false));
+    assert!((15..=16).contains(&(count_admitted_messages(64, true) / count_admitted_messages(64, false))));
+}
+
+#[test]
 fn account_that_outpaces_a_live_receiver_is_refused_without_starving_it() {
     let mut mesh = Mesh::new(2);
     let is_refused = |mesh: &Mesh, account| {
-        mesh.endpoints[0].channels.is_outpacing_receiver(ShardId(1), AccountId(account), mesh.now)
+        mesh.endpoints[0].channels.is_outpacing_receiver(ShardId(1), AccountId(account), false, mesh.now)
     };
     for step in 0..500 {
         if !is_refused(&mesh, 2) {
