@@ -21,6 +21,20 @@ With that, at 5,000 swaps/s on a calmer host, nothing was rejected and throughpu
 305 ms. By second it was 389, 41, 125, 39 and 39. **Not solved:** the first second, probably because every account starts
 with a saved burst and a module that is still interpreted.
 
+## The first second has long interpreted turns
+
+With the command in `overload.md` and `--rate 22400 --hostile`, half of capacity, no swap was rejected and p99 went from 57 to
+253 ms. By second it was 297, 60, 93, 65 and 82. In a second run, which overlapped another benchmark and rejected 48 swaps, a
+temporary log of turns over 2 ms showed two accounts that exhausted 10,000,000 fuel: 11 turns of 8 to 13 ms and 9 of 28 to
+43 ms. All fell in the first 300 ms, which fits a module that is not yet compiled. A swap visits several workers, and can wait for
+such a turn on each.
+
+Runs with only `endless_loop` and `memory_exhaustion`, with only the other nine behaviors, and with fourfold penalties were too
+noisy to compare. At a load average of 50, p99 went from 179 to 1,245 ms at 13,900 swaps/s, and 955 swaps were rejected.
+
+**Not solved.** Pacing acts after a turn, so it cannot remove each worker's first stall. That needs interpreted turns that can be
+preempted, or postponed until their module is compiled. Neither was tried.
+
 ## Two unbounded inboxes
 
 - A congestion notice expired after a second without calls, and each expiry admitted another burst. Thirty rounds of 1,000

@@ -36,6 +36,40 @@ nothing and was still 10 s behind at the end.
 An agent's decision can be refused like any call, and the SDK used to drop it, which left both offers open until their
 deadlines. The SDK now retries with backoff. Exempting calls to the escrow would let any agent flood it.
 
-**Not solved:** swapping clients that do not back off get about a fifth of the peak, not 90%. Refunds outnumber settlements in the
-burst. The likely causes are that workers choose different windows, that an iteration is long compared with a window, and
-that each refusal is saved and replicated. None of these was isolated.
+## Why swaps still got a fifth of the peak
+
+These are single runs on a shared host, of `kenvat bench swap --scale 0.03 --local-nodes 3 --workers-per-node 2 --warmup-s 10
+--duration-s 15 --threads 6`. It saturated at 44,786 swaps/s. With `--rate 22400 --burst-rate 179000`, generator threads were
+40% busy and workers 89 to 99%. Temporary counters of refusals by cause showed:
+
+1. The channel limit, which ignores the window, often refused nearly as many calls as the shedder had admitted.
+2. Without that limit, the workers' backlogs diverged from 9,000 to 44,000, and the calls that they admitted twelvefold.
+
+The rows between the first and the last two had a 5 s warm-up. The load average of 10 to 37 makes small differences meaningless.
+
+| Design | Settled/s in the burst | Notes |
+|---|---|---|
+| Before | 7,356 | |
+| Channel limit 16 times higher | 23,143 | |
+| The same, with a smoothed backlog and no reopening within a period | 20,585 | 24,034 with a threshold of 4,000 |
+| Higher limit only while shedding, and not for one account's part | 10,054 | Busy host |
+| The same, and shedding by the mean of reported backlogs | 18,713 | Busy host, tmpfs. Windows now agreed. |
+| The same, with 4 or 16 times the credit | 27,480; 35,402 | tmpfs. With 4 times and no reopening, 33,896. |
+| 8 times the credit, and twice the channel limit | 47,343 | Quiet host, tmpfs; no peak was measured beside it. |
+| 8 times the credit, and a window exponent of 4 | 41,102 | Likewise. The window oscillated. |
+| **Chosen:** limit while shedding, mean backlog, normal credit weighted by use | 24,390 | Recovery in 2 s |
+| The same, with 8 times the credit while shedding | 24,701 | Recovery in 3 s. Dropped. |
+
+The last two rows include other changes of the same hour, such as two shards per worker. A limit that is always higher would
+let floods queue 16 times as much before honest messages. A lower threshold would refuse calls below capacity where
+acknowledgments are slow.
+
+The final build saturated at 29,781 swaps/s at a load average of 25. At about 22, with `--rate 14900 --burst-rate 119000
+--drain-timeout-s 3`, the new, old and new builds settled 25,575, 4,426 and 21,998 per second. The new one recovered in 2 and 3 s.
+At a load average of 40 to 52, it settled 10,070 and 14,940 of a burst of 111,200, and had not recovered 5 s later.
+
+`bench hot-mint` saturated at 179,031 transfers/s. With `--rate 83000 --burst-rate 664000` it completed 263,338 per second and
+recovered in 1 s, so its closed loop understates the peak.
+
+**Not solved:** swaps reach 74 to 86% of the peak measured at a similar host load, not 90%. Most of the loss is in the first
+second, while queues fill. A worker with under 10,000 client calls per second never sheds, so it gains nothing from these changes.
