@@ -62,3 +62,19 @@ before:
 
 The price is extra links. While a worker stays unreachable and its shards have no new leader, each of its senders ends up
 dialing it directly.
+
+## A detour through a follower that crossed the broken link again
+
+Later, about 0.05% of the seeds failed the availability check. The last 4,000 seeds had passed at 6f2d0b1, so the first
+suspects were the changes since: client timeouts, column gateways, staggered frames, earlier syncs and credit weights. The
+fix touches none of them. At this rate, 4,000 seeds pass by chance about one time in seven.
+
+All 20 seeds had a broken link between two nodes, in a cluster of 5 to 9 workers with two on one node. A sender with no
+working hop to a leader addressed a follower instead, always the same one. In the grid `1.0 1.1 2.0 / 2.1 3.0 3.1` with nodes
+1 and 2 cut apart, a record from 2.0 for 1.0 then goes to relay 3.1, follower 3.0 and relay 2.1. Its last hop must be direct,
+and is the broken link. This path was derived from the code and the topologies, not from a packet trace.
+
+A sender now addresses a follower only until its links towards the leader are down. Then it bypasses the grid through a
+third node, which also redirects the record if the leader has changed. All 20 seeds pass. Eleven of them still reach the
+same final fault at the same microsecond; the other nine diverge earlier and prove nothing.
+Seeds 0 to 5,999, of which four failed before, pass too.

@@ -204,11 +204,13 @@ impl Router {
         !self.local_records.is_empty()
     }
 
-    /// Returns the presumed leader or, if no link towards it works, a replica that can pass the record on.
+    /// Returns the presumed leader or, if the links towards it have just failed, a replica that can pass the record on.
+    /// Once they are down, the record bypasses the grid instead: the replica's own route may cross the same broken
+    /// link, and the record would reach it with no hop left for a detour.
     fn choose_replica(&self, content: Content) -> Option<WorkerId> {
         let shard = content.shard()?;
         let leader = self.get_presumed_leader(shard)?;
-        if self.find_working_hop(leader).is_some() {
+        if self.find_working_hop(leader).is_some() || self.choose_hop(leader).is_none() {
             return Some(leader);
         }
         let mut replicas = self.map.get_placement(shard).into_iter().flat_map(|placement| placement.members());
@@ -217,6 +219,13 @@ impl Router {
 
     fn find_working_hop(&self, destination: WorkerId) -> Option<WorkerId> {
         self.grid.get_next_hops(destination).into_iter().find(|&hop| !self.links.is_failed(hop))
+    }
+
+    /// Returns `None` only if both hops are down. A hop that has only just failed may be overloaded, and bypassing it
+    /// would open a link to every worker.
+    fn choose_hop(&self, destination: WorkerId) -> Option<WorkerId> {
+        self.find_working_hop(destination)
+            .or_else(|| self.grid.get_next_hops(destination).into_iter().find(|&hop| !self.links.is_down(hop)))
     }
 
     /// Uses the direct link or, if that is down, any relay, whose last hop is then direct.
@@ -250,13 +259,31 @@ impl Router {
         if record.hop_count == MAX_HOP_COUNT {
             return self.links.send_routed_record(destination, destination, record);
         }
-        // A hop that has only just failed may be overloaded, and bypassing it would open a link to every worker.
-        let hop = self
-            .find_working_hop(destination)
-            .or_else(|| self.grid.get_next_hops(destination).into_iter().find(|&hop| !self.links.is_down(hop)));
-        match hop {
+        match self.choose_hop(destination) {
             Some(hop) => self.links.send_routed_record(hop, destination, record),
             None => self.bypass_grid(destination, record),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kenvat_protocol::cluster::Placement;
+
+    use super::*;
+
+    #[test]
+    fn addresses_a_follower_only_until_the_link_to_the_leader_is_down() {
+        let [own_id, leader, follower] = [1, 2, 3].map(|node| WorkerId::new(NodeId(node), 0));
+        let mut router = Router::new(own_id, RoutingOptions::default());
+        let placement = Placement { replicas: vec![leader, follower], ..Placement::default() };
+        router.set_map(ClusterMap { placements: vec![placement], ..ClusterMap::default() });
+        assert_eq!(router.choose_replica(Content::Control), Some(leader));
+
+        router.links.handle_failure(leader, Timestamp::ZERO);
+        assert_eq!(router.choose_replica(Content::Control), Some(follower));
+
+        router.links.handle_failure(leader, Timestamp::ZERO + Duration::from_secs(60));
+        assert_eq!(router.choose_replica(Content::Control), Some(leader));
     }
 }
