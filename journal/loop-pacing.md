@@ -43,3 +43,5 @@ The bucket, at 1,000 µs. The growing period stays off until a quiet host shows 
 costs a swap about 20 ms, so 3 ms cannot meet a p99 of 50 ms; it can only suit the fleet's limit of 250 ms.
 
 An idle node with 13 replicas used 0.8% of a core, with 36 wake-ups of its worker per second.
+
+The growing period was later removed; see `one-host-speed.md`.

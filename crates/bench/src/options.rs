@@ -92,7 +92,7 @@ pub struct LoadOptions {
     /// Length of the load before the measurement starts
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub warmup_s: u16,
-    /// Operations in flight. With --rate, those beyond it are skipped [default without --rate: 1,024 per worker, up to 65,536]
+    /// Operations in flight. With --rate, those beyond it are skipped [default without --rate: 768 per worker, up to 65,536]
     #[arg(long, value_name = "N", value_parser = parse_count(10_000_000))]
     pub in_flight: Option<usize>,
     /// Replaces --rate for the middle third of the measured load

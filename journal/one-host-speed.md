@@ -1,0 +1,68 @@
+# Latency and CPU on one host
+
+## Problem and roofline
+
+At 60,000 swaps/s, p50 was 44 to 52 ms, and p99 jumped between 80 and 1,200 ms from one second to the next. The targets
+are a p99 of 50 ms, an idle p50 of 5 ms, and 120,000 swaps/s at 6,000 per CPU-second. **The final runs miss all four**
+(`docs/performance.md`).
+
+A swap is 7 commits in sequence. With a sync of 0.18 ms and four wake-ups of 50 µs each, the idle floor is 2.7 ms. Under
+load a commit waits for about four iterations of 1 ms, so the paced floor is near 28 ms. The CPU estimate was 120 µs per
+swap. We measure 190 µs at saturation and 260 to 310 µs at 60,000/s, for 14.8 turns with the refunds' share.
+
+## Profile
+
+At 60,000/s with 18 workers: workers take 10.2 cores in user mode and 3.2 in the kernel, log threads 1.1, flushes and merges
+1.0, and compilation 0.2. Each second has 47,000 batches of 19 turns, 190,000 frames and 8,900 syncs. No function
+dominates: `memmove` has 5% of the busy samples, `Executor::run_turn` 4%, wake-ups and context switches 6%, allocation 3%.
+The remaining cost is per batch and per frame, so CPU and latency trade against each other.
+
+## Experiments
+
+Temporary switches changed every 3 s within one run at 60,000/s. Most figures come from one or two such phases, and equal
+phases differed by up to 13 ms in p50, so small differences mean little. The machine was otherwise idle, but its host was
+shared. The last three rows compare whole runs, one each.
+
+| Change | p50, ms | Swaps per CPU-second | Kept |
+|---|---|---|---|
+| No `fdatasync` (a diagnostic) | 49 to 40 | -4% | No |
+| LZ4 on the leader, 18% fewer log bytes (commit `6c55b21`) | No gain | -2% to -6% | No |
+| Table writes in synced pieces of 256 KiB | No gain; fewer syncs above 8 ms | -3% | No |
+| No merges, or no file removals (diagnostics) | 0 to 9 less | | No |
+| Appends to the second follower every 10 ms | 49 to 60; idle, 6.6 to 6.0 | Equal | No |
+| Syncs on the worker's thread | 49 to 63; idle, 6.6 to 6.3 | +11% | No |
+| 30,000 routed frames/s instead of 6,000 | Equal | Equal | No |
+| Loop period of 500 µs | 2 to 7 less | -10% | No |
+| Loop period of 2,000 µs | 49 to 68 | +13% | No |
+| A second read of the sockets before the flush | 49 to 38; no gain on top of the next two rows | -7% | No |
+| Start the sync before the turns | 50 to 45, and 48 to 42 | 0% to -2% | Yes |
+| Also send acknowledgments and committed output before the turns | 45 to 38, and 42 to 40 | -2% to -8% | With direct links |
+| Two batches in flight instead of four | 0 to 7 more | +4% to +8% | Yes |
+| Two shards per worker instead of four | Equal | +4% to +8% | Yes |
+| Four workers per node instead of three | Equal; saturated, 110,000 to 132,000/s together with two shards | -14% | Yes |
+| No worker on the core of the disk's interrupts | Equal; p99 234 to 78 | Equal | Yes |
+| Credit weighted by demand, saturated | 136 to 197; p99 1,253 to 322; rejections 5,424 to 21; 120,000 to 110,000/s | -3% | Yes |
+
+`O_DSYNC` was not tried: the disk has no forced unit access, so it would need the same two requests. `max_loop_period_us` is
+removed: a period of 3 ms at saturation gained 8 to 16% per CPU-second, which `loop_period_us` also gives.
+
+## Wrong guesses
+
+**The disk as the bottleneck.** It accounts for a fifth of the median. Most of a sync's apparent 2 ms was the loop: the job
+started after the turns, was seen two iterations later, and was acknowledged after that iteration's turns.
+
+**Spikes from merges, the fuel slice or account pacing.** A profile restricted to iterations above 8 ms showed 46% of the
+worst worker's samples in `_raw_spin_unlock_irqrestore` and `handle_softirqs`, against 5% otherwise. The disk has one
+queue, all its completions run on one core, and the scheduler leaves a worker there.
+
+## Open
+
+- The final runs had a p99 of 101 to 160 ms at 60,000/s, and the same settings 78 ms on another host. The final host was
+  contended: its cores waited 375 s for 8,048 s of CPU. Three workers with four batches in flight gave p50 41 and p99 79 ms,
+  beside 50 and 78 ms for the defaults, which favour throughput and small machines.
+- Scale 1 at 60,000/s collapsed twice, to under 5,000 settled swaps/s, and did not recover within the run: once with a kill,
+  and once before any fault on a contended host. With the final defaults and data in memory, a kill stalled a shard for
+  4.1 s and caused 51,829 rejections over 16 s, on a shared machine. The cause is not isolated. The fixed credit budget is
+  one candidate.
+- Scale 1 makes 60,000 state reads per second in its first 16 s, against 200 at scale 0.1 after a warm-up.
+- A node's rejoin raises the p99 of unaffected swaps about fivefold for one or two seconds. It was not profiled.
