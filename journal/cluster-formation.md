@@ -33,5 +33,18 @@ The first run of the test for this hung for 90 s. The join had raised the founde
 that is a second old can have too, so the founder had no newer map to fetch. Maps with shards now start above version
 10,000, and the test takes 3 s.
 
-Not covered: if `--nodes` minus one new nodes join such a founder while it is cut off from every real node, they form a
-second cluster with the same credentials.
+## Formation is an operator's request
+
+At first, the join that completed `--nodes` formed the cluster. That left a known gap, which simulator seed 42547 (at
+e9b30f4) reached: the founder's disk was rolled back to its pristine state, two new nodes joined through it, and it
+formed a second cluster with the same credentials.
+
+No flag on the founder's disk can prevent this, because the rollback restores the flag too. Formation is therefore
+`ControlRequest::Form`, which needs the administrator token. Nodes store only that token's hash, so no disk can replay
+it. The cost is one more command, `kenvat cluster form`. No stored format changed.
+
+The first draft counted only current members. In seed 86 an operator removed one of four nodes before formation, which
+was then refused forever. Every node that has joined now counts; three active machines are still required.
+
+Not covered: an operator who runs that command again, against a rolled-back founder that is cut off from every real node
+and has admitted `--nodes` minus one new ones, forms a second cluster.

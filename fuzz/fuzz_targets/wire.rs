@@ -87,6 +87,10 @@ impl Cluster {
             });
             cluster.start_worker(cluster.workers[0].cluster_map().clone());
         }
+        let request = OperatorRequest::Control(ControlRequest::Form);
+        cluster.repeat_until(&ClientRequest::Operator { request_id: 0, secret: SECRET, request }, |cluster| {
+            !cluster.workers[0].cluster_map().placements.is_empty()
+        });
         let request = SessionRequest::Open { request_id: 0, token_secret: SECRET, key: KEY };
         let request = ClientRequest::Session { shard: ShardId::ROOT, request };
         cluster.repeat_until(&request, |cluster| cluster.network.opened_session.is_some());

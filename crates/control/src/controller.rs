@@ -101,19 +101,16 @@ impl Controller {
             ControlRequest::Join(ref descriptor) => {
                 let node = membership::join_node(&mut self.map, descriptor)?;
                 self.last_report_times.insert(node, now);
-                self.form_cluster_if_complete();
                 return Ok(Some(node));
             }
             ControlRequest::Drain(node) => membership::drain_node(&mut self.map, node)?,
             ControlRequest::Activate(node) => membership::set_node_state(&mut self.map, node, NodeState::Active)?,
             ControlRequest::Remove(node) => membership::remove_node(&mut self.map, node)?,
             ControlRequest::GrowShards { .. } if self.map.placements.is_empty() => {
-                return Err(format!(
-                    "fewer than initial_node_count {} nodes have joined",
-                    self.settings.initial_node_count
-                ));
+                return Err("the cluster is not formed; run `kenvat cluster form` first".to_owned());
             }
             ControlRequest::GrowShards { shard_count } => self.grow_shards(&self.build_occupancy(now), shard_count)?,
+            ControlRequest::Form => self.form_cluster()?,
         }
         Ok(None)
     }
@@ -169,17 +166,24 @@ impl Controller {
         })
     }
 
-    fn form_cluster_if_complete(&mut self) {
-        let is_complete = self.map.placements.is_empty()
-            && self.map.members().count() >= self.settings.initial_node_count as usize
-            && membership::count_active_machines(&self.map, None) >= REPLICA_COUNT;
-        if is_complete {
-            let occupancy = Occupancy::new(&self.map, |_| true);
-            let shard_count = self.settings.shards_per_worker.saturating_mul(occupancy.workers.len() as u32);
-            self.grow_shards(&occupancy, shard_count.clamp(1, placement::MAX_SHARD_COUNT))
-                .expect("the machine count and shard_count are in range");
-            self.map.version = self.map.version.max(MAX_FOUNDING_MAP_VERSION);
+    fn form_cluster(&mut self) -> Result<(), String> {
+        if !self.map.placements.is_empty() {
+            return Ok(());
         }
+        // Removed nodes count, so that removing one before formation does not block it.
+        let (node_count, initial_node_count) = (self.map.nodes.len(), self.settings.initial_node_count as usize);
+        let machine_count = membership::count_active_machines(&self.map, None);
+        if node_count < initial_node_count || machine_count < REPLICA_COUNT {
+            return Err(format!(
+                "{node_count} of {initial_node_count} nodes have joined, \
+                 on {machine_count} of at least {REPLICA_COUNT} machines"
+            ));
+        }
+        let occupancy = Occupancy::new(&self.map, |_| true);
+        let shard_count = self.settings.shards_per_worker.saturating_mul(occupancy.workers.len() as u32);
+        self.grow_shards(&occupancy, shard_count.clamp(1, placement::MAX_SHARD_COUNT))?;
+        self.map.version = self.map.version.max(MAX_FOUNDING_MAP_VERSION);
+        Ok(())
     }
 
     fn grow_shards(&mut self, occupancy: &Occupancy, shard_count: u32) -> Result<(), String> {

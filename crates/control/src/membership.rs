@@ -62,7 +62,7 @@ pub(crate) fn drain_node(map: &mut ClusterMap, node: NodeId) -> Result<(), Strin
 
 pub(crate) fn remove_node(map: &mut ClusterMap, node: NodeId) -> Result<(), String> {
     if map.placements.is_empty() && node == NodeId::FOUNDER {
-        return Err(format!("node {node} holds the cluster map until the initial nodes have joined"));
+        return Err(format!("node {node} holds the cluster map until the cluster is formed"));
     }
     let members = map.placements.iter().flat_map(|placement| placement.members());
     match members.filter(|worker| worker.node() == node).count() {

@@ -21,15 +21,21 @@ fn describe_node(node_index: u32, machine_index: u32, worker_count: u8) -> NodeD
 
 impl TestCluster {
     fn new(node_count: u32, nodes_per_machine: u32, worker_count: u8) -> Self {
+        let mut cluster = Self::join_nodes(node_count, nodes_per_machine, worker_count);
+        cluster.send_request(ControlRequest::Form).unwrap();
+        cluster
+    }
+
+    fn join_nodes(node_count: u32, nodes_per_machine: u32, worker_count: u8) -> Self {
         let settings = ClusterSettings { initial_node_count: node_count, shards_per_worker: 4, ..Default::default() };
         let map = create_founding_map(describe_node(0, 0, worker_count));
         let now = Timestamp::ZERO;
         let controller = Controller::new(map.clone(), settings, ControlOptions::default(), now);
         let mut cluster = Self { controller, map, now, silent_nodes: BTreeSet::new(), loads: BTreeMap::new() };
         for index in 1..node_count {
-            assert!(cluster.map.placements.is_empty(), "shards were placed before all initial nodes joined");
             let descriptor = describe_node(index, index / nodes_per_machine, worker_count);
             cluster.send_request(ControlRequest::Join(descriptor)).unwrap();
+            assert!(cluster.map.placements.is_empty(), "a join formed the cluster");
         }
         cluster
     }
@@ -108,8 +114,33 @@ fn places_shards_in_small_copysets_across_machines() {
 }
 
 #[test]
-fn waits_for_three_machines() {
-    assert!(TestCluster::new(4, 2, 1).map.placements.is_empty());
+fn refuses_formation_without_initial_nodes_on_three_machines() {
+    let reason = TestCluster::join_nodes(4, 2, 1).send_request(ControlRequest::Form).unwrap_err();
+    assert!(reason.contains("2 of at least 3 machines"), "{reason}");
+
+    let settings = ClusterSettings { initial_node_count: 4, ..Default::default() };
+    let TestCluster { map, now, .. } = TestCluster::join_nodes(3, 1, 1);
+    let mut controller = Controller::new(map, settings, ControlOptions::default(), now);
+    let reason = controller.handle_request(&ControlRequest::Form, now).unwrap_err();
+    assert!(reason.contains("3 of 4 nodes"), "{reason}");
+}
+
+#[test]
+fn forms_cluster_after_removal_of_initial_node() {
+    let mut cluster = TestCluster::join_nodes(4, 1, 1);
+    cluster.send_request(ControlRequest::Drain(NodeId(4))).unwrap();
+    cluster.send_request(ControlRequest::Remove(NodeId(4))).unwrap();
+    cluster.send_request(ControlRequest::Form).unwrap();
+    assert_eq!((cluster.map.shard_count(), cluster.count_replicas(NodeId(4))), (12, 0));
+}
+
+#[test]
+fn repeated_formation_changes_nothing() {
+    let mut cluster = TestCluster::new(3, 1, 1);
+    cluster.send_request(ControlRequest::Join(describe_node(3, 3, 1))).unwrap();
+    let expected_map = cluster.map.clone();
+    assert_eq!(cluster.send_request(ControlRequest::Form), Ok(None));
+    assert_eq!(cluster.map, expected_map);
 }
 
 #[test]

@@ -19,6 +19,8 @@ use crate::node_process::NodeProcess;
 
 const SEED_COUNT: usize = 3;
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// Bounds one run of `kenvat cluster form`, so that a node's exit is detected between runs.
+const FORMATION_ATTEMPT_TIMEOUT_S: u32 = 5;
 const LOG_TAIL_LINE_COUNT: usize = 15;
 
 #[derive(Clone, Debug)]
@@ -97,15 +99,39 @@ impl LocalCluster {
         ensure!(node_count >= 3, "node count {node_count} is too small: a shard has 3 replicas on different nodes");
         let layout = Layout::open(&options)?;
         fs::write(layout.configuration_path(), &options.node_configuration)?;
+        // The marker lets a later start complete an interrupted creation.
+        let unformed_marker_path = layout.directory.join("unformed");
         if !layout.admin_profile_path().exists() {
+            File::create(&unformed_marker_path)?;
             create_cluster(&options, &layout)?;
         }
         let admin_profile = Profile::load(&layout.admin_profile_path())?;
         let nodes = (0..node_count).map(|_| Mutex::default()).collect();
         let cluster = Self { nodes, faults: Mutex::default(), layout, options, admin_profile };
         (0..node_count).try_for_each(|node_index| cluster.restart_node(node_index))?;
+        if unformed_marker_path.exists() {
+            cluster.form_cluster()?;
+            fs::remove_file(unformed_marker_path)?;
+        }
         cluster.wait_until_ready()?;
         Ok(cluster)
+    }
+
+    fn form_cluster(&self) -> Result<()> {
+        let mut command = Command::new(&self.options.binary);
+        command.args(["cluster", "form", "--profile"]).arg(self.admin_profile_path()).env_remove("KENVAT_TOKEN");
+        command.arg("--timeout-s").arg(FORMATION_ATTEMPT_TIMEOUT_S.to_string());
+        let deadline = Instant::now() + self.options.timeout;
+        loop {
+            let output = command.output()?;
+            if output.status.success() {
+                return Ok(());
+            }
+            self.check_processes()?;
+            let reason = String::from_utf8_lossy(&output.stderr);
+            ensure!(Instant::now() < deadline, "cluster formation failed: {}", reason.trim());
+            thread::sleep(POLL_INTERVAL);
+        }
     }
 
     pub fn node_count(&self) -> usize {

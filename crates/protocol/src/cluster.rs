@@ -14,7 +14,7 @@ pub fn get_grid_width(worker_count: usize) -> usize {
 pub struct ClusterSettings {
     pub admin_token_hash: TokenHash,
     pub join_token_hash: TokenHash,
-    /// Shards are placed once this many nodes, on at least three machines, have joined.
+    /// Formation is refused until this many nodes, on at least three machines, have joined.
     pub initial_node_count: u32,
     pub shards_per_worker: u32,
 }

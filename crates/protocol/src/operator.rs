@@ -31,6 +31,9 @@ pub enum ControlRequest {
     GrowShards {
         shard_count: u32,
     },
+    /// Places the control group and the first shards, unless they exist. Is refused until the initial nodes have
+    /// joined. Only an operator sends it, so a founder whose disk was rolled back cannot repeat the formation.
+    Form,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -213,7 +213,9 @@ fn explain_formation(settings: &ClusterSettings, nodes: &[NodeHealth]) -> Proble
             nodes.len(),
             settings.initial_node_count
         ),
-        remedy: "run `kenvat node` on the remaining machines".to_owned(),
+        remedy: "for a new cluster, start all nodes and run `kenvat cluster form`; \
+                 if it was formed before, only start its other nodes"
+            .to_owned(),
     }
 }
 

@@ -21,6 +21,7 @@ use crate::{Check, Violation};
 /// How long each phase may take once no fault is injected.
 const PHASE_TIMEOUT: Duration = Duration::from_secs(120);
 const AVAILABILITY_TIMEOUT: Duration = Duration::from_secs(15);
+const FORMATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const EARLY_FAULT_DURATION: Duration = Duration::from_secs(3);
 
 pub async fn run_scenario(simulation: &Simulation) -> Result {
@@ -86,6 +87,10 @@ async fn run_phase<T>(simulation: &Simulation, name: &str, phase: impl Future<Ou
 }
 
 async fn set_up_workloads(simulation: &Simulation) -> Result<Vec<Workload<'_>>> {
+    let request = OperatorRequest::Control(ControlRequest::Form);
+    while simulation.send_operator_request(ADMIN_TOKEN.secret, request.clone()).await.is_err() {
+        simulation.sleep(FORMATION_POLL_INTERVAL).await;
+    }
     if !simulation.configuration.has_early_faults {
         simulation.wait_until(Cluster::is_ready).await;
         simulation.record_coverage("formation_ms", simulation.now().0 / 1000);

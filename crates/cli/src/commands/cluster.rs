@@ -4,9 +4,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use kenvat_client::Operator;
+use kenvat_client::{ClientError, Operator};
 use kenvat_protocol::cluster::{ClusterMap, NodeRecord, Placement};
-use kenvat_protocol::operator::{ControlRequest, OperatorRequest};
+use kenvat_protocol::operator::{ControlRequest, OperatorError, OperatorRequest};
 use kenvat_protocol::{NodeId, WorkerId};
 use serde_json::json;
 
@@ -15,11 +15,14 @@ use crate::connection::ConnectionArguments;
 use crate::output::Output;
 
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(250);
+const FORMATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Create a cluster's credentials and its founding node's data directory
     Create(CreateArguments),
+    /// Wait until a new cluster's nodes have joined, then place its shards
+    Form(ConnectionArguments),
     /// Move a node's replicas to other nodes, and wait until it holds none
     Drain(MemberArguments),
     /// Cancel a drain
@@ -46,7 +49,7 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct CreateArguments {
-    /// Shards are placed once this many nodes, on at least 3 machines, have joined
+    /// `kenvat cluster form` waits until this many nodes, on at least 3 machines, have joined
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(3..=4096))]
     nodes: u32,
     /// Shards that each worker of those nodes leads
@@ -70,6 +73,7 @@ pub struct MemberArguments {
 pub async fn run(command: Command, output: Output) -> Result<()> {
     let (member, state) = match &command {
         Command::Create(arguments) => return create_cluster(arguments, output),
+        Command::Form(connection) => return form_cluster(connection, output).await,
         Command::AddShards { total, connection } => {
             send_control_request(connection, ControlRequest::GrowShards { shard_count: *total }).await?;
             return output.print_result(&json!({ "shard_count": total }), format!("The cluster has {total} shards."));
@@ -97,11 +101,31 @@ fn create_cluster(arguments: &CreateArguments, output: Output) -> Result<()> {
         "Created the cluster. Keep {profile} and {token_file} secret.\n\
          Copy the join token to all {nodes} machines, and run on each, this one included:\n  \
          kenvat node --seed {} --join-token-file {token_file} --data-directory {}\n\
-         Then:\n  kenvat status --wait --profile {profile}",
+         Then, once:\n  kenvat cluster form --profile {profile}\n  kenvat status --wait --profile {profile}",
         credentials.seeds.join(","),
         config.data_directory.unwrap_or_default().display(),
     );
     output.print_result(&credentials, text)
+}
+
+async fn form_cluster(connection: &ConnectionArguments, output: Output) -> Result<()> {
+    let operator = connection.connect_operator()?;
+    let progress = output.start_progress("Waiting for the founding node", None);
+    let request_formation = async {
+        loop {
+            match operator.send_request(OperatorRequest::Control(ControlRequest::Form)).await {
+                Ok(_) => return Ok(()),
+                Err(ClientError::Operator(OperatorError::Refused(reason))) => progress.set_message(reason),
+                Err(error @ ClientError::Unavailable { .. }) => progress.set_message(error.to_string()),
+                Err(error) => return Err(error.into()),
+            }
+            tokio::time::sleep(FORMATION_POLL_INTERVAL).await;
+        }
+    };
+    let result = connection.limit_duration(request_formation, "the cluster is not known to be formed").await;
+    result.with_context(|| progress.message())?;
+    drop(progress);
+    output.print_result(&json!({ "state": "formed" }), "The cluster is formed.")
 }
 
 async fn send_control_request(connection: &ConnectionArguments, request: ControlRequest) -> Result<Operator> {

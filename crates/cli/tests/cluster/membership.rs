@@ -156,6 +156,23 @@ async fn founder_with_its_pristine_directory_rejoins_and_founds_no_second_cluste
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn empty_nodes_that_join_a_pristine_founder_form_no_cluster_without_an_operator() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let (cluster, founder) = (&fixture.cluster, fixture.find_node(NodeId::FOUNDER));
+    (0..3).filter(|&node_index| node_index != founder).try_for_each(|node_index| cluster.wipe_node(node_index))?;
+    restore_pristine_directory(&fixture, founder)?;
+    (0..3).try_for_each(|node_index| cluster.restart_node(node_index))?;
+    fixture.wait_for_status_text("3 of 3 nodes are reachable, 0 of 0 shards").await?;
+    fixture.build_account_command("cluster form").assert_fails_with("the token does not permit this request");
+    fixture.wait_for_status_text("kenvat cluster form").await?;
+
+    for _ in 0..2 {
+        fixture.build_admin_command("cluster form").assert_prints("The cluster is formed");
+    }
+    fixture.wait_for_status_text("healthy; 3 of 3 nodes are reachable").await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn node_that_got_a_taken_id_from_a_pristine_founder_exits() -> Result<()> {
     let fixture = Fixture::start(3).await?;
     let market = Market::create(&fixture).await?;
