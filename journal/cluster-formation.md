@@ -17,6 +17,10 @@ Nodes get their ids from the control group, and the control group needs three no
 
 The third. A rolled-back founder has no group to form, and adopts the newer map from the first frame that it receives.
 
+One gap remains. A founder that is rolled back to its first state can give a new node an id that is in use. That node stops
+when it sees the real map. The simulator routes frames by id, not by address, so there such a node also takes the real one's
+traffic, which is the probable cause of a rare liveness failure (seed 42284 at 573fd02).
+
 Two faults of the first draft were found by reading it against the rejoin rule:
 
 - If all three nodes restart and one is wiped, the other two wait for it (rejoin needs every voter), while it waits for

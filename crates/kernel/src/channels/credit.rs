@@ -64,7 +64,8 @@ impl CreditBudget {
     /// Equal shares alone throttle the busiest channel while the others leave theirs unused.
     pub(super) fn get_share_bytes(&self, demand: &Demand) -> u32 {
         let Demand { period, current, previous } = self.total;
-        let equal_bytes = self.budget_bytes / current.channel_count.max(previous.channel_count).clamp(1, MAX_SHARE_COUNT);
+        let equal_bytes =
+            self.budget_bytes / current.channel_count.max(previous.channel_count).clamp(1, MAX_SHARE_COUNT);
         let message_count = if demand.period == period { demand.previous.message_count } else { 0 };
         let weighted_bytes =
             u64::from(self.budget_bytes / 2) * u64::from(message_count) / u64::from(previous.message_count.max(1));
