@@ -78,3 +78,18 @@ A sender now addresses a follower only until its links towards the leader are do
 third node, which also redirects the record if the leader has changed. All 20 seeds pass. Eleven of them still reach the
 same final fault at the same microsecond; the other nine diverge earlier and prove nothing.
 Seeds 0 to 5,999, of which four failed before, pass too.
+
+## Two runs of 100,000 seeds
+
+The first, at e9b30f4, had 44 failures: 39 of the availability check above, and these five.
+
+| Seed | Cause | Change |
+|---|---|---|
+| 70 | The balancer moved a replica between two workers of one machine, which then held two of four voters and was destroyed. | Balancing never moves a replica within a machine. |
+| 37015 | The simulated operator switched off a machine that had meanwhile joined as a new member. | The scenario was wrong, and now keeps that machine. |
+| 42547 | A founder rolled back to its first state formed a second cluster with two new nodes. This was the only safety failure. | Formation is an operator's request (`cluster-formation.md`). |
+| 56599 | Such a founder gave a new node an id that was in use. | None. The first guess, a deadlock in the log's backpressure, was wrong: a change there left the failure as it was. |
+| 71438 | A new shard was placed on a node that joined and then did not run. | None. Placing shards only on nodes that have reported would avoid it. |
+
+The second, at 573fd02, had four liveness failures, all of the last two kinds. A change shifts the schedule of a seed, so a
+seed that passes afterwards proves little. The fixes for 70 and 42547 have directed tests.
