@@ -113,6 +113,17 @@ impl Content {
     }
 }
 
+/// What a relay does with a record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Route {
+    /// It passes the record on by its own view of the grid.
+    Grid,
+    /// It sent the record to a relay whose link to the destination is down, and now bypasses the grid.
+    Returned,
+    /// It uses its direct link to the destination, because the grid would lead back to a link that is down.
+    Detour,
+}
+
 /// A record that may pass through other workers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct RoutedRecord<'a> {
@@ -120,7 +131,14 @@ pub(crate) struct RoutedRecord<'a> {
     pub origin: WorkerId,
     /// The number of workers that have passed the record on. It ends loops between workers with different views.
     pub hop_count: u8,
+    pub route: Route,
     pub body: &'a [u8],
+}
+
+impl<'a> RoutedRecord<'a> {
+    pub fn new(content: Content, origin: WorkerId, body: &'a [u8]) -> Self {
+        Self { content, origin, hop_count: 0, route: Route::Grid, body }
+    }
 }
 
 #[derive(Debug, PartialEq)]
@@ -156,7 +174,7 @@ pub(crate) fn write_routed_record(frame: &mut Vec<u8>, destination: WorkerId, re
     }
     write_varint(frame, destination.0.into());
     write_varint(frame, record.origin.0.into());
-    frame.push(record.hop_count);
+    frame.push(record.hop_count << 2 | record.route as u8);
     write_bytes(frame, record.body);
 }
 
@@ -173,7 +191,14 @@ pub(crate) fn read_record<'a>(reader: &mut Reader<'a>) -> Result<Record<'a>, Dec
     };
     let destination = WorkerId(reader.read_varint_u32()?);
     let origin = WorkerId(reader.read_varint_u32()?);
-    let record = RoutedRecord { content, origin, hop_count: reader.read_u8()?, body: reader.read_bytes()? };
+    let hop_byte = reader.read_u8()?;
+    let route = match hop_byte & 3 {
+        0 => Route::Grid,
+        1 => Route::Returned,
+        2 => Route::Detour,
+        value => return Err(DecodeError::InvalidValue { field: "route", value: value.into() }),
+    };
+    let record = RoutedRecord { content, origin, hop_count: hop_byte >> 2, route, body: reader.read_bytes()? };
     Ok(Record::Routed { destination, record })
 }
 
@@ -194,7 +219,7 @@ mod tests {
             ];
             for content in contents {
                 let destination = WorkerId(ids[2]);
-                let record = RoutedRecord { content, origin: WorkerId(ids[3]), hop_count: 2, body: &body };
+                let record = RoutedRecord { content, origin: WorkerId(ids[3]), hop_count: 2, route: Route::Returned, body: &body };
                 let mut frame = Vec::new();
                 write_routed_record(&mut frame, destination, record);
                 assert_eq!(read_record(&mut Reader::new(&frame)), Ok(Record::Routed { destination, record }));

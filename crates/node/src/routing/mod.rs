@@ -2,6 +2,8 @@
 
 mod grid;
 mod links;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 
@@ -14,12 +16,12 @@ use links::Links;
 use serde::Serialize;
 
 use crate::RoutingOptions;
-use crate::frame::{self, Content, FrameHeader, LeaderHint, LinkMessage, RoutedRecord, WorkerMessage};
+use crate::frame::{self, Content, FrameHeader, LeaderHint, LinkMessage, Route, RoutedRecord, WorkerMessage};
 
 /// The worker that admits nodes until the control group exists.
 pub(crate) const FOUNDING_WORKER: WorkerId = WorkerId::new(NodeId::FOUNDER, 0);
-/// A relay, a follower that knows the leader, and one more relay.
-const MAX_HOP_COUNT: u8 = 3;
+/// A relay, a follower that knows the leader, and then a relay that returns the record, its sender, and a detour.
+const MAX_HOP_COUNT: u8 = 5;
 const MAP_REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
 const LEADER_QUERY_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -166,32 +168,34 @@ impl Router {
 
     /// Sends `value` to the leader of the shard that `content` names.
     pub fn send_to_leader(&mut self, content: Content, value: &impl Serialize) {
-        if let Some(destination) = self.choose_replica(content) {
-            self.send_value(destination, content, value);
+        if let Some(leader) = content.shard().and_then(|shard| self.get_presumed_leader(shard)) {
+            self.send_value(leader, content, value);
         }
     }
 
     pub fn send_packet(&mut self, from: ShardId, to: ShardId, packet: &[u8]) {
-        let content = Content::Packet { from, to };
-        if let Some(destination) = self.choose_replica(content) {
-            self.send_record(destination, RoutedRecord { content, origin: self.own_id, hop_count: 0, body: packet });
+        if let Some(leader) = self.get_presumed_leader(to) {
+            self.send_record(leader, RoutedRecord::new(Content::Packet { from, to }, self.own_id, packet));
         }
     }
 
-    pub fn forward_record(&mut self, destination: WorkerId, record: RoutedRecord<'_>) {
-        if record.hop_count < MAX_HOP_COUNT {
-            self.send_record(destination, RoutedRecord { hop_count: record.hop_count + 1, ..record });
-        }
-    }
-
-    /// A relay whose link to `destination` is down returns the record, and its sender then bypasses the grid.
+    /// Passes on a record that peer `from` addressed to `destination`.
     pub fn relay_record(&mut self, from: WorkerId, destination: WorkerId, record: RoutedRecord<'_>) {
-        match record.hop_count {
-            0 if self.links.is_down(destination) => {
-                self.links.send_routed_record(from, destination, RoutedRecord { hop_count: 1, ..record });
+        let Some(record) = count_hop(record) else { return };
+        match record.route {
+            Route::Grid if self.links.is_down(destination) => {
+                self.send_through(from, Route::Returned, destination, record)
             }
-            1 if self.find_working_hop(destination) == Some(from) => self.bypass_grid(destination, record),
-            _ => self.forward_record(destination, record),
+            Route::Grid => self.send_record(destination, record),
+            Route::Returned => self.bypass_grid(destination, record),
+            Route::Detour => self.links.send_routed_record(destination, destination, record),
+        }
+    }
+
+    /// Gives a record that was addressed to a former leader the destination `leader`.
+    pub fn redirect_record(&mut self, leader: WorkerId, record: RoutedRecord<'_>) {
+        if let Some(record) = count_hop(record) {
+            self.send_record(leader, record);
         }
     }
 
@@ -204,34 +208,19 @@ impl Router {
         !self.local_records.is_empty()
     }
 
-    /// Returns the presumed leader or, if the links towards it have just failed, a replica that can pass the record on.
-    /// Once they are down, the record bypasses the grid instead: the replica's own route may cross the same broken
-    /// link, and the record would reach it with no hop left for a detour.
-    fn choose_replica(&self, content: Content) -> Option<WorkerId> {
-        let shard = content.shard()?;
-        let leader = self.get_presumed_leader(shard)?;
-        if self.find_working_hop(leader).is_some() || self.choose_hop(leader).is_none() {
-            return Some(leader);
-        }
-        let mut replicas = self.map.get_placement(shard).into_iter().flat_map(|placement| placement.members());
-        Some(replicas.find(|&other| other != self.own_id && self.find_working_hop(other).is_some()).unwrap_or(leader))
-    }
-
-    fn find_working_hop(&self, destination: WorkerId) -> Option<WorkerId> {
-        self.grid.get_next_hops(destination).into_iter().find(|&hop| !self.links.is_failed(hop))
-    }
-
     /// Returns `None` only if both hops are down. A hop that has only just failed may be overloaded, and bypassing it
     /// would open a link to every worker.
     fn choose_hop(&self, destination: WorkerId) -> Option<WorkerId> {
-        self.find_working_hop(destination)
-            .or_else(|| self.grid.get_next_hops(destination).into_iter().find(|&hop| !self.links.is_down(hop)))
+        let hops = self.grid.get_next_hops(destination).into_iter();
+        hops.clone()
+            .find(|&hop| !self.links.is_failed(hop))
+            .or_else(|| hops.clone().find(|&hop| !self.links.is_down(hop)))
     }
 
-    /// Uses the direct link or, if that is down, any relay, whose last hop is then direct.
+    /// Uses the direct link or, if that is down, any relay.
     fn bypass_grid(&mut self, destination: WorkerId, record: RoutedRecord<'_>) {
         let hop = if self.links.is_down(destination) { self.choose_relay(destination) } else { destination };
-        self.links.send_routed_record(hop, destination, RoutedRecord { hop_count: MAX_HOP_COUNT - 1, ..record });
+        self.send_through(hop, Route::Detour, destination, record);
     }
 
     fn choose_relay(&self, destination: WorkerId) -> WorkerId {
@@ -248,7 +237,7 @@ impl Router {
         let mut body = std::mem::take(&mut self.body_buffer);
         body.clear();
         write_value(&mut body, value);
-        self.send_record(destination, RoutedRecord { content, origin: self.own_id, hop_count: 0, body: &body });
+        self.send_record(destination, RoutedRecord::new(content, self.own_id, &body));
         self.body_buffer = body;
     }
 
@@ -256,34 +245,17 @@ impl Router {
         if destination == self.own_id {
             return frame::write_routed_record(&mut self.local_records, destination, record);
         }
-        if record.hop_count == MAX_HOP_COUNT {
-            return self.links.send_routed_record(destination, destination, record);
-        }
         match self.choose_hop(destination) {
-            Some(hop) => self.links.send_routed_record(hop, destination, record),
+            Some(hop) => self.send_through(hop, Route::Grid, destination, record),
             None => self.bypass_grid(destination, record),
         }
     }
+
+    fn send_through(&mut self, hop: WorkerId, route: Route, destination: WorkerId, record: RoutedRecord<'_>) {
+        self.links.send_routed_record(hop, destination, RoutedRecord { route, ..record });
+    }
 }
 
-#[cfg(test)]
-mod tests {
-    use kenvat_protocol::cluster::Placement;
-
-    use super::*;
-
-    #[test]
-    fn addresses_a_follower_only_until_the_link_to_the_leader_is_down() {
-        let [own_id, leader, follower] = [1, 2, 3].map(|node| WorkerId::new(NodeId(node), 0));
-        let mut router = Router::new(own_id, RoutingOptions::default());
-        let placement = Placement { replicas: vec![leader, follower], ..Placement::default() };
-        router.set_map(ClusterMap { placements: vec![placement], ..ClusterMap::default() });
-        assert_eq!(router.choose_replica(Content::Control), Some(leader));
-
-        router.links.handle_failure(leader, Timestamp::ZERO);
-        assert_eq!(router.choose_replica(Content::Control), Some(follower));
-
-        router.links.handle_failure(leader, Timestamp::ZERO + Duration::from_secs(60));
-        assert_eq!(router.choose_replica(Content::Control), Some(leader));
-    }
+fn count_hop(record: RoutedRecord<'_>) -> Option<RoutedRecord<'_>> {
+    (record.hop_count < MAX_HOP_COUNT).then(|| RoutedRecord { hop_count: record.hop_count + 1, ..record })
 }

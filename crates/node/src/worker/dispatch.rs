@@ -121,7 +121,7 @@ impl Worker {
         let Some(hint) = self.router.get_leader_hint(shard).filter(|hint| is_leading || hint.leader != self.id) else {
             return self.router.query_leader(shard, self.clock.now);
         };
-        self.router.forward_record(hint.leader, record);
+        self.router.redirect_record(hint.leader, record);
         if self.corrected_senders.insert((record.origin, shard)) {
             self.router.send_to_worker(record.origin, &WorkerMessage::LeaderHint(hint));
         }

@@ -1,0 +1,87 @@
+//! Follows one record through the routers of a grid with three rows.
+
+use kenvat_protocol::ConnectionId;
+use kenvat_protocol::cluster::{NodeDescriptor, NodeRecord, Placement};
+use kenvat_protocol::codec::Reader;
+
+use super::*;
+use crate::FrameSink;
+use crate::frame::Record;
+
+const NODE_COUNT: u32 = 9;
+
+impl FrameSink for Option<(WorkerId, Vec<u8>)> {
+    fn send_peer_frame(&mut self, to: WorkerId, frame: &[u8]) {
+        if frame.len() > FrameHeader::BYTES {
+            *self = Some((to, frame[FrameHeader::BYTES..].to_vec()));
+        }
+    }
+    fn send_client_frame(&mut self, _: ConnectionId, _: &[u8]) {}
+    fn close_client(&mut self, _: ConnectionId) {}
+}
+
+fn get_worker(node: u32) -> WorkerId {
+    WorkerId::new(NodeId(node), 0)
+}
+
+fn create_router(own_node: u32, down_links: &[[u32; 2]]) -> Router {
+    let describe_node = |node: u32| NodeRecord {
+        id: NodeId(node),
+        descriptor: NodeDescriptor { address: node.to_string(), machine: node.to_string(), worker_count: 1 },
+        state: NodeState::Active,
+    };
+    let mut router = Router::new(get_worker(own_node), RoutingOptions { max_direct_workers: 4, ..Default::default() });
+    let nodes = (1..=NODE_COUNT).map(describe_node).collect();
+    router.set_map(ClusterMap { nodes, placements: vec![Placement::default()], ..ClusterMap::default() });
+    for link in down_links.iter().filter(|link| link.contains(&own_node)) {
+        for now in [Timestamp::ZERO, Timestamp::ZERO + Duration::from_secs(1)] {
+            router.links.handle_failure(get_worker(link[0] + link[1] - own_node), now);
+        }
+    }
+    router
+}
+
+/// Returns the nodes that a record visits, from `source` to `destination` or to the node that drops it.
+fn trace_record(source: u32, destination: u32, down_links: &[[u32; 2]]) -> Vec<u32> {
+    let mut path = vec![source];
+    let mut router = create_router(source, down_links);
+    router.send_value(get_worker(destination), Content::Worker, &"body");
+    loop {
+        let (sender, mut sent_frame) = (router.own_id, None);
+        router.links.drain_frames(0, Timestamp::ZERO + Duration::from_secs(1), &mut sent_frame);
+        let Some((receiver, records)) = sent_frame else { return path };
+        path.push(receiver.node().0);
+        router = create_router(receiver.node().0, down_links);
+        match frame::read_record(&mut Reader::new(&records)).unwrap() {
+            Record::Routed { destination, record } if destination != receiver => {
+                router.relay_record(sender, destination, record);
+            }
+            _ => return path,
+        }
+    }
+}
+
+#[test]
+fn takes_the_row_first_and_otherwise_the_column() {
+    assert_eq!(trace_record(1, 9, &[]), [1, 3, 9]);
+    assert_eq!(trace_record(1, 9, &[[1, 3]]), [1, 7, 9]);
+}
+
+#[test]
+fn takes_the_direct_link_if_the_relays_cannot_deliver() {
+    assert_eq!(trace_record(1, 9, &[[1, 3], [1, 7]]), [1, 9]);
+    assert_eq!(trace_record(1, 9, &[[3, 9]]), [1, 3, 1, 9]);
+}
+
+#[test]
+fn avoids_any_single_link_that_is_down() {
+    let pairs = (1..=NODE_COUNT).flat_map(|first| (1..=NODE_COUNT).map(move |second| [first, second]));
+    let pairs: Vec<_> = pairs.filter(|[first, second]| first != second).collect();
+    for &down_link in &pairs {
+        for &[source, destination] in &pairs {
+            let path = trace_record(source, destination, &[down_link]);
+            let is_delivered = path.last() == Some(&destination) && path.windows(2).all(|link| link != down_link);
+            assert!(is_delivered, "path {path:?} to {destination}, down_link {down_link:?}");
+        }
+    }
+}
