@@ -100,11 +100,11 @@ pub(super) async fn audit_ledgers(
     measurements: &mut Measurements,
 ) -> Result<()> {
     let audit_issuer = async |issuer: usize| {
-        let ledger = retry_overloaded(|| market.issuers[issuer].treasury.get_ledger()).await?;
+        let ledger = retry_overloaded(|| market.treasuries[issuer].get_ledger()).await?;
         let report = retry_overloaded(|| audit_ledger(&ledger.0)).await;
         Ok((issuer, report.with_context(|| format!("cannot audit issuer {issuer}"))?))
     };
-    let issuers = generator.select_share(0..market.issuers.len());
+    let issuers = generator.select_share(0..market.treasuries.len());
     for (issuer, report) in map_concurrently(issuers, CONCURRENT_AUDIT_COUNT, audit_issuer).await? {
         measurements.add_count("audited_ledger_count", 1);
         if !report.is_balanced || (has_every_offer_ended && report.hold_count > 0) {

@@ -305,7 +305,6 @@ fn list_shards(market: &Market, share: &MarketShare, operation: &Operation) -> S
     let mut shards = SmallVec::new();
     let mut add_party = |trader: u32, issuer: u32| {
         shards.extend([share.traders[&trader].reference.vat().shard(), market.get_ledger_shard(issuer)]);
-        shards.extend(market.issuers[issuer as usize].policy_shard);
     };
     match *operation {
         Operation::Swap(ref swap) => {

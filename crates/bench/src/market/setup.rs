@@ -64,14 +64,9 @@ pub struct MarketLayout {
     pub agent_shards: Vec<ShardId>,
 }
 
-pub(super) struct DeployedIssuer {
-    pub treasury: Purse,
-    pub policy_shard: Option<ShardId>,
-}
-
 /// All vats of a market, in a generator's main session.
 pub struct Market {
-    pub(super) issuers: Vec<DeployedIssuer>,
+    pub(super) treasuries: Vec<Purse>,
     agents: Vec<Reference>,
     pub traders: Vec<Reference>,
 }
@@ -90,7 +85,7 @@ pub(super) fn get_trader_concurrency(generator: &Generator) -> usize {
 impl Market {
     pub async fn deploy(generator: &Generator, population: &impl Population) -> Result<Self> {
         let market = Self {
-            issuers: deploy_issuers(generator, population).await?,
+            treasuries: deploy_issuers(generator, population).await?,
             agents: deploy_agents(generator, population.agent_count()).await?,
             traders: deploy_traders(generator, population).await?,
         };
@@ -111,7 +106,7 @@ impl Market {
     }
 
     pub fn get_treasury(&self, issuer: u32) -> &Purse {
-        &self.issuers[issuer as usize].treasury
+        &self.treasuries[issuer as usize]
     }
 
     pub fn get_ledger_shard(&self, issuer: u32) -> ShardId {
@@ -119,7 +114,7 @@ impl Market {
     }
 
     pub(super) fn get_purse_issuer(&self, key: u32) -> u32 {
-        if self.issuers.len() == 1 { 0 } else { key }
+        if self.treasuries.len() == 1 { 0 } else { key }
     }
 
     /// Gives trader `payer` a deposit facet of another trader's `purse`, under [`PurseName::get_key_for`].
@@ -202,8 +197,8 @@ async fn open_purses(trader: &Trader, mut entries: Vec<(u32, &Purse, Amount)>) -
     .await
 }
 
-/// Creates an issuer and publishes its ledger. Returns the issuer's contract and its treasury.
-pub async fn create_issuer(home: &Home, issuer_index: u32, plan: IssuerPlan) -> Result<[Reference; 2]> {
+/// Creates an issuer and publishes its ledger. Returns its treasury.
+pub async fn create_issuer(home: &Home, issuer_index: u32, plan: IssuerPlan) -> Result<Reference> {
     let issuer = Issuer(spawn_variant(home, kenvat_modules::CURRENCY_ISSUER, issuer_index).await?);
     let supply = match plan.kind {
         IssuerKind::Fungible => Supply::Units(u64::MAX),
@@ -215,10 +210,11 @@ pub async fn create_issuer(home: &Home, issuer_index: u32, plan: IssuerPlan) -> 
     let treasury = retry_overloaded(|| issuer.set_mint(&mint)).await?;
     let ledger = retry_overloaded(|| mint.get_ledger()).await?;
     retry_overloaded(|| home.publish(&options.name, &ledger.0)).await?;
-    Ok([issuer.0, treasury.0])
+    Ok(treasury.0)
 }
 
-async fn deploy_issuers(generator: &Generator, population: &impl Population) -> Result<Vec<DeployedIssuer>> {
+/// Returns their treasuries.
+async fn deploy_issuers(generator: &Generator, population: &impl Population) -> Result<Vec<Purse>> {
     let vat_count = population.issuer_count();
     let group = VatGroup {
         name: "issuers",
@@ -228,14 +224,10 @@ async fn deploy_issuers(generator: &Generator, population: &impl Population) -> 
     };
     let create_issuers = async |store: &Store, indexes: Range<u32>| {
         let create = async |index| create_issuer(&store.home, index, population.get_issuer(index)).await;
-        Ok(map_concurrently(indexes, CONTRACTS_PER_ACCOUNT as usize, create).await?.into_flattened())
+        map_concurrently(indexes, CONTRACTS_PER_ACCOUNT as usize, create).await
     };
     let references = generator.deploy_group(group, create_issuers).await?;
-    let describe_issuer = |([issuer, treasury], index): (&[Reference; 2], u32)| DeployedIssuer {
-        treasury: Purse(treasury.clone()),
-        policy_shard: population.get_issuer(index).has_policy.then(|| issuer.vat().shard()),
-    };
-    Ok(references.as_chunks().0.iter().zip(0..).map(describe_issuer).collect())
+    Ok(references.into_iter().map(Purse).collect())
 }
 
 async fn deploy_agents(generator: &Generator, vat_count: u32) -> Result<Vec<Reference>> {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use kenvat_protocol::abi::ROOT_OBJECT;
-use kenvat_protocol::message::{MAX_PAYLOAD_BYTES, Message, ObjectReference};
+use kenvat_protocol::message::{MAX_PAYLOAD_BYTES, Message, ObjectReference, Reference};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{AccountId, Role, ShardId, Status};
 use minicbor::data::Type;
@@ -156,7 +156,11 @@ pub fn create_ledger(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> M
     let account = call.owner_account();
     let parameters = VatParameters { account, is_upgradable: false, arguments: call.payload.clone() };
     let record = objects.reserve_vat(&parameters)?;
-    let shard = objects.choose_shard();
+    // The only reference among the options is the policy, to which every operation makes a round trip.
+    let shard = match call.references.first() {
+        Some(Reference::Object(policy)) => policy.vat.shard(),
+        _ => objects.choose_shard(),
+    };
     objects.admit_request(call, shard)?;
     objects.share_quotas(account, shard)?;
     objects.save_account(account, &record);

@@ -41,6 +41,18 @@ fn spawns_are_even_and_ship_the_module_once_per_shard() {
 }
 
 #[test]
+fn ledger_is_placed_on_the_shard_of_its_policy() {
+    let mut harness = Harness::default();
+    let home = harness.create_account("alice");
+    for shard in [2, 2, 1, 3] {
+        let policy = Some(spawn_checker(&mut harness, home, shard).root);
+        let options = LedgerOptions { policy, ..LedgerOptions::new("coin", Supply::Units(500)) };
+        let mint = harness.create_ledger(home, &options).unwrap();
+        assert_eq!(harness.get_vat_id(mint).shard().0, shard);
+    }
+}
+
+#[test]
 fn each_spawn_creates_one_vat_despite_faults() {
     for seed in 0..20 {
         let mut harness = Harness::new(HarnessOptions { seed, faults: Faults::FREQUENT, ..HarnessOptions::default() });

@@ -21,7 +21,7 @@ const BULK_CALL_COUNT: usize = 2_048;
 const OPEN_OFFER_TIMEOUT: Duration = Duration::from_secs(3_600);
 
 async fn create_treasury(suite: &Suite<'_>, kind: IssuerKind, has_policy: bool) -> Result<Purse> {
-    let [_, treasury] = create_issuer(
+    let treasury = create_issuer(
         suite.home,
         suite.issuer_count.replace(suite.issuer_count.get() + 1),
         IssuerPlan { kind, has_policy },
