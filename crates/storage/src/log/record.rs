@@ -24,6 +24,8 @@ pub enum Record {
     },
     Worker,
     Replica(ShardId, ReplicaRecord),
+    /// The data says where scrubbing continues after a restart.
+    ScrubProgress,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -118,7 +118,7 @@ impl Storage {
             installs: BTreeMap::new(),
             merges: Vec::new(),
             obsolete_tables: Vec::new(),
-            scrubber: Scrubber::default(),
+            scrubber: Scrubber::new(recovered.scrub_record),
             is_background_job_running: false,
             is_planning_due: true,
             now: Timestamp::ZERO,

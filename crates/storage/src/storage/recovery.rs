@@ -17,6 +17,7 @@ use crate::{Caching, StorageError, StorageOptions};
 #[derive(Default)]
 pub struct RecoveredState {
     pub worker_record: Option<SavedRecord>,
+    pub scrub_record: Option<SavedRecord>,
     pub replicas: HashMap<ShardId, Replica>,
     pub last_table_number: u64,
 }
@@ -129,8 +130,10 @@ fn load_replica(disk: &Disk, replica: &mut Replica, first_segment: u64) -> Resul
 impl RecordVisitor for RecoveredState {
     fn visit_record(&mut self, record: Record, data: &[u8], address: LogAddress) -> Result<(), DecodeError> {
         let copy_record = || Some(SavedRecord { record, data: Bytes::copy_from_slice(data), segment: address.segment });
-        if record == Record::Worker {
-            self.worker_record = copy_record();
+        match record {
+            Record::Worker => self.worker_record = copy_record(),
+            Record::ScrubProgress => self.scrub_record = copy_record(),
+            _ => {}
         }
         let Record::Replica(shard, change) = record else { return Ok(()) };
         let replica = self.replicas.entry(shard).or_default();

@@ -22,7 +22,7 @@ impl Storage {
                 self.rewrite_unapplied_entries(shard).ok()?;
             }
             let records = self.replicas.values_mut().flat_map(|replica| [&mut replica.metadata, &mut replica.manifest]);
-            for record in records.chain([&mut self.worker_record]).flatten() {
+            for record in records.chain([&mut self.worker_record, &mut self.scrubber.record]).flatten() {
                 record.move_out_of_first_segment(&mut self.log);
             }
             self.log.truncate_first_segment();

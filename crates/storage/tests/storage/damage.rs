@@ -167,6 +167,32 @@ fn only_the_first_scrubbing_pass_starts_before_the_interval() {
 }
 
 #[test]
+fn scrubbing_reaches_the_end_of_the_tables_across_frequent_restarts() {
+    let mut harness = Harness::new(0);
+    for key_index in 0..600 {
+        apply_put(&mut harness.storage, SHARD, key_index, 32 << 10);
+        harness.run_jobs();
+    }
+    harness.restart_after_power_loss();
+    harness.run_jobs();
+    let mut image = harness.file_system.copy_image();
+    let large_tables =
+        image.iter_mut().filter(|(name, contents)| name.ends_with(".table") && contents.len() > 64 << 10);
+    let (_, contents) = large_tables.max_by_key(|(name, _)| (*name).clone()).unwrap();
+    let offset = contents.len() - (32 << 10);
+    contents[offset] ^= 1;
+    harness.file_system.restore_image(&image);
+
+    // A pass takes about 40 steps, and each process runs 15 of them after its delay of 30 ticks.
+    let restart_count = (0..10).position(|_| {
+        harness.restart_after_power_loss();
+        harness.run_ticks(46);
+        harness.storage.poll_damaged_replica() == Some(SHARD)
+    });
+    assert!(matches!(restart_count, Some(2..)), "restart_count {restart_count:?}");
+}
+
+#[test]
 fn writes_nothing_after_a_failed_sync() {
     let mut harness = Harness::new(0);
     harness.commit_puts(SHARD, 0..3);
