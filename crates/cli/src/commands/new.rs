@@ -11,6 +11,8 @@ use crate::output::Output;
 /// Relative paths and contents, from `build.rs`.
 const SDK_FILES: &[(&str, &[u8])] = include!(concat!(env!("OUT_DIR"), "/sdk_files.rs"));
 const MANIFEST_TEMPLATE: &str = include_str!("../../template/Cargo.toml.in");
+/// Pins the SDK's dependencies to the tested versions. On the first build, Cargo adds the project and drops unused entries.
+const LOCK_FILE: &str = include_str!("../../../../Cargo.lock");
 const STARTER_TEST: &str = include_str!("../../template/contract_test.rs");
 const STARTER_CONTRACT: &str = include_str!("../../../../examples/counter/src/lib.rs");
 
@@ -32,6 +34,7 @@ pub fn run(Arguments { directory }: Arguments, output: Output) -> Result<()> {
     ensure!(!is_occupied, "directory {} is not empty", directory.display());
 
     write_file(&directory.join("Cargo.toml"), MANIFEST_TEMPLATE.replace("PACKAGE_NAME", &name))?;
+    write_file(&directory.join("Cargo.lock"), LOCK_FILE)?;
     write_file(&directory.join(".gitignore"), "/target\n")?;
     write_file(&directory.join("src/lib.rs"), STARTER_CONTRACT)?;
     write_file(&directory.join("tests/contract.rs"), STARTER_TEST)?;

@@ -60,8 +60,15 @@ async fn new_project_builds_outside_the_checkout_and_reports_its_panics() -> Res
     let source = fs::read_to_string(&source_path)?.replace("impl Counter {", panicking_method);
     fs::write(source_path, &source)?;
 
+    let lock_path = directory.join("my-counter/Cargo.lock");
+    let initial_lock = fs::read_to_string(&lock_path)?;
     let mut build = build_command(directory, "build my-counter");
     let built = build.env("CARGO_TARGET_DIR", Path::new(env!("CARGO_TARGET_TMPDIR")).join("new-project")).get_json()?;
+    let final_lock = fs::read_to_string(&lock_path)?;
+    assert!(final_lock.contains("name = \"my-counter\""));
+    for checksum_line in final_lock.lines().filter(|line| line.starts_with("checksum")) {
+        assert!(initial_lock.contains(checksum_line), "the build chose an unpinned dependency with {checksum_line}");
+    }
     let module_path = built["module"].as_str().context("no module")?;
     let deployed = fixture.build_account_command("deploy counter").arg(module_path).get_json()?;
     assert_eq!(deployed["code_hash"], built["code_hash"]);
