@@ -14,6 +14,9 @@ const MAX_REPAIRS_PER_WORKER: usize = 3;
 /// stalls the shard briefly and empties its caches, so small imbalances stay.
 const HIGH_LOAD_RATIO: f64 = 1.3;
 const LOW_LOAD_RATIO: f64 = 0.6;
+/// After a move, its target has at most this fraction of the load that its source had. The loads must therefore change by
+/// more than half before the move is reversed, however light the shard is.
+const MAX_TARGET_LOAD_RATIO: f64 = 0.8;
 
 /// What the controller has observed of one shard.
 #[derive(Clone, Copy)]
@@ -114,7 +117,10 @@ impl Balancer<'_> {
         for source in sources {
             let Some((shard, replica_index)) = self.find_leader_move(source, &loads, mean_load) else { continue };
             let (index, weight) = (shard.0 as usize, self.conditions[shard.0 as usize].weight);
-            self.map.placements[index].replicas.swap(0, replica_index);
+            // The source becomes the last in line, so that a failover does not return the shard to it.
+            let replicas = &mut self.map.placements[index].replicas;
+            replicas.swap(1, replica_index);
+            replicas.rotate_left(1);
             self.map.placements[index].version += 1;
             self.conditions[index].is_settled = false;
             let target = self.map.placements[index].replicas[0];
@@ -124,7 +130,8 @@ impl Balancer<'_> {
         }
     }
 
-    /// Returns a shard that `source` leads and the index of the least loaded follower that should lead it instead.
+    /// Returns a shard that `source` leads and the index of a follower that should lead it instead. Of all such moves it
+    /// leaves its target least loaded, so light shards go first.
     fn find_leader_move(
         &self,
         source: WorkerId,
@@ -141,8 +148,9 @@ impl Balancer<'_> {
             for (replica_index, follower) in replicas.iter().enumerate().skip(1) {
                 let Some(&load) = loads.get(follower) else { continue };
                 let is_imbalanced = loads[&source] > HIGH_LOAD_RATIO * mean_load || load < LOW_LOAD_RATIO * mean_load;
-                if is_imbalanced && load + 2.0 * condition.weight <= loads[&source] {
-                    candidates.push((load as u64, shard, replica_index));
+                let target_load = load + condition.weight;
+                if is_imbalanced && target_load <= MAX_TARGET_LOAD_RATIO * loads[&source] {
+                    candidates.push((target_load as u64, shard, replica_index));
                 }
             }
         }
