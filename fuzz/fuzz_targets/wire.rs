@@ -79,18 +79,20 @@ impl Cluster {
     fn form() -> Self {
         let clock = Clock { now: Timestamp::ZERO, unix_time_us: 1 << 50 };
         let mut cluster = Self { workers: Vec::new(), network: Network::default(), clock };
-        cluster.start_worker(create_founding_map(describe_node(0)));
+        cluster.start_worker(create_founding_map(describe_node(0), TokenHash::from_secret(&SECRET)));
         for index in 1..NODE_COUNT {
             let request = OperatorRequest::Control(ControlRequest::Join(describe_node(index)));
             cluster.repeat_until(&ClientRequest::Operator { request_id: 0, secret: SECRET, request }, |cluster| {
                 cluster.workers[0].cluster_map().nodes.len() > index
             });
-            cluster.start_worker(cluster.workers[0].cluster_map().clone());
         }
         let request = OperatorRequest::Control(ControlRequest::Form);
         cluster.repeat_until(&ClientRequest::Operator { request_id: 0, secret: SECRET, request }, |cluster| {
-            !cluster.workers[0].cluster_map().placements.is_empty()
+            cluster.workers[0].cluster_map().is_formed()
         });
+        for _ in 1..NODE_COUNT {
+            cluster.start_worker(cluster.workers[0].cluster_map().clone());
+        }
         let request = SessionRequest::Open { request_id: 0, token_secret: SECRET, key: KEY };
         let request = ClientRequest::Session { shard: ShardId::ROOT, request };
         cluster.repeat_until(&request, |cluster| cluster.network.opened_session.is_some());
@@ -98,15 +100,11 @@ impl Cluster {
     }
 
     fn start_worker(&mut self, initial_map: ClusterMap) {
-        let (index, hash) = (self.workers.len(), TokenHash::from_secret(&SECRET));
-        let settings = ClusterSettings {
-            admin_token_hash: hash,
-            join_token_hash: hash,
-            initial_node_count: NODE_COUNT as u32,
-            shards_per_worker: 1,
-        };
+        let (index, join_token_hashes) = (self.workers.len(), vec![TokenHash::from_secret(&SECRET)]);
+        let settings = ClusterSettings { initial_node_count: NODE_COUNT as u32, shards_per_worker: 1 };
         let options = WorkerOptions { storage: StorageOptions::for_simulation(), ..WorkerOptions::default() };
-        let config = WorkerConfig { id: get_worker_id(index), settings, initial_map, seed: [index as u8; 32], options };
+        let (id, seed) = (get_worker_id(index), [index as u8; 32]);
+        let config = WorkerConfig { id, settings, join_token_hashes, initial_map, seed, options };
         let file_system = Arc::new(SimulatedFileSystem::new(0));
         self.workers.push(Worker::new(config, file_system, ENGINE.clone(), self.clock).unwrap());
     }

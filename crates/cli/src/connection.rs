@@ -53,8 +53,7 @@ impl ConnectionArguments {
 
     pub fn connect_operator(&self) -> Result<Operator> {
         let (profile, token) = self.load_profile(Authority::Administrator)?;
-        let options = ClientOptions { request_timeout: OPERATOR_REQUEST_TIMEOUT, ..ClientOptions::default() };
-        Ok(Operator { client: Client::connect_lazily(&profile, options)?, token })
+        create_operator(&profile, token)
     }
 
     /// Runs `body` with the token's target. Closes the session afterwards, since sessions count against a quota.
@@ -92,6 +91,11 @@ impl ConnectionArguments {
             _ = tokio::signal::ctrl_c() => Err(anyhow!("interrupted; {consequence}")),
         }
     }
+}
+
+pub fn create_operator(profile: &Profile, token: Token) -> Result<Operator> {
+    let options = ClientOptions { request_timeout: OPERATOR_REQUEST_TIMEOUT, ..ClientOptions::default() };
+    Ok(Operator { client: Client::connect_lazily(profile, options)?, token })
 }
 
 /// Returns the directory of `kenvat dev`: `$KENVAT_HOME/dev`, by default `~/.kenvat/dev`.

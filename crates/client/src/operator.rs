@@ -54,7 +54,7 @@ impl Operator {
     /// Returns the settings, the map and the statuses of all reachable workers.
     pub async fn get_cluster_status(&self) -> Result<(ClusterSettings, ClusterMap, Vec<WorkerStatus>), ClientError> {
         let (settings, map) = self.get_cluster_map().await?;
-        let workers: Vec<WorkerId> = map.members().flat_map(NodeRecord::workers).collect();
+        let workers: Vec<WorkerId> = map.list_started_members().flat_map(NodeRecord::workers).collect();
         Ok((settings, map, self.get_worker_statuses(workers.into_iter()).await))
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kenvat_protocol::cluster::{ClusterMap, ClusterSettings, NodeState};
+use kenvat_protocol::cluster::{ClusterMap, ClusterSettings, NodeRecord, NodeState};
 use kenvat_protocol::operator::ControlRequest;
 use kenvat_protocol::{NodeId, ShardId, Timestamp, WorkerId};
 use serde::{Deserialize, Serialize};
@@ -46,6 +46,8 @@ impl Default for ControlOptions {
 /// What every worker sends to the control leader once per report interval.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WorkerReport {
+    /// Changes on every start of the worker.
+    pub incarnation: u64,
     pub led_shards: Vec<LeaderReport>,
     /// Nodes that an operator declared lost and that the map does not show as removed yet.
     pub lost_nodes: Vec<NodeId>,
@@ -77,7 +79,10 @@ pub struct Controller {
     proposed_map: ClusterMap,
     started_at: Timestamp,
     next_balancing_at: Timestamp,
-    last_report_times: BTreeMap<NodeId, Timestamp>,
+    /// When each node last sent a report or a join request.
+    last_contact_times: BTreeMap<NodeId, Timestamp>,
+    /// The workers that have reported to this controller.
+    incarnations: BTreeMap<WorkerId, u64>,
     shards: Vec<ShardObservation>,
 }
 
@@ -91,8 +96,23 @@ impl Controller {
             proposed_map: map.clone(),
             map,
             started_at: now,
-            last_report_times: BTreeMap::new(),
+            last_contact_times: BTreeMap::new(),
+            incarnations: BTreeMap::new(),
         }
+    }
+
+    /// Includes a rotation that has not committed yet.
+    pub fn admin_token_generation(&self) -> u64 {
+        self.map.admin_token.generation
+    }
+
+    /// Returns whether `request` must wait, because it would leave out nodes that have had no time to report yet. The
+    /// caller drops such a request, and its client repeats it.
+    pub fn is_premature(&self, request: &ControlRequest, now: Timestamp) -> bool {
+        let is_awaited = |node: &NodeRecord| self.is_responsive(node, now) && !self.has_reported(node);
+        matches!(request, ControlRequest::GrowShards { .. })
+            && self.map.is_formed()
+            && self.map.members().any(is_awaited)
     }
 
     /// Applies `request`. Returns the node's id for a join, or the reason for a refusal.
@@ -100,23 +120,25 @@ impl Controller {
         match *request {
             ControlRequest::Join(ref descriptor) => {
                 let node = membership::join_node(&mut self.map, descriptor)?;
-                self.last_report_times.insert(node, now);
+                self.last_contact_times.insert(node, now);
                 return Ok(Some(node));
             }
             ControlRequest::Drain(node) => membership::drain_node(&mut self.map, node)?,
             ControlRequest::Activate(node) => membership::set_node_state(&mut self.map, node, NodeState::Active)?,
             ControlRequest::Remove(node) => membership::remove_node(&mut self.map, node)?,
-            ControlRequest::GrowShards { .. } if self.map.placements.is_empty() => {
+            ControlRequest::GrowShards { .. } | ControlRequest::RotateAdminToken(_) if !self.map.is_formed() => {
                 return Err("the cluster is not formed; run `kenvat cluster form` first".to_owned());
             }
-            ControlRequest::GrowShards { shard_count } => self.grow_shards(&self.build_occupancy(now), shard_count)?,
-            ControlRequest::Form => self.form_cluster()?,
+            ControlRequest::GrowShards { shard_count } => self.add_shards(shard_count, now)?,
+            ControlRequest::Form => self.form_cluster(now)?,
+            ControlRequest::RotateAdminToken(token) => membership::rotate_admin_token(&mut self.map, token)?,
         }
         Ok(None)
     }
 
     pub fn handle_report(&mut self, worker: WorkerId, report: &WorkerReport, now: Timestamp) {
-        self.last_report_times.insert(worker.node(), now);
+        self.last_contact_times.insert(worker.node(), now);
+        self.incarnations.insert(worker, report.incarnation);
         for &node in &report.lost_nodes {
             if let Err(reason) = membership::set_node_state(&mut self.map, node, NodeState::Removed) {
                 tracing::warn!(%worker, reason, "ignoring a lost node");
@@ -129,6 +151,7 @@ impl Controller {
             let placement = &mut self.map.placements[led_shard.shard.0 as usize];
             shard.is_placement_reached = led_shard.reached_version == Some(placement.version);
             placement.is_initialized = true;
+            placement.founding_incarnations.clear();
             if shard.is_placement_reached {
                 placement.reached_version = placement.version;
                 placement.outgoing.clear();
@@ -166,23 +189,43 @@ impl Controller {
         })
     }
 
-    fn form_cluster(&mut self) -> Result<(), String> {
-        if !self.map.placements.is_empty() {
+    fn form_cluster(&mut self, now: Timestamp) -> Result<(), String> {
+        if self.map.is_formed() {
             return Ok(());
         }
+        // A waiting node repeats its join. One that has stopped gets no replicas, because its groups would wait for it.
+        let is_running = |node: NodeId| {
+            node == NodeId::FOUNDER || self.last_contact_times.get(&node).is_some_and(|&time| self.is_recent(time, now))
+        };
         // Removed nodes count, so that removing one before formation does not block it.
-        let (node_count, initial_node_count) = (self.map.nodes.len(), self.settings.initial_node_count as usize);
-        let machine_count = membership::count_active_machines(&self.map, None);
+        let is_counted = |node: &&NodeRecord| is_running(node.id) || node.state == NodeState::Removed;
+        let node_count = self.map.nodes.iter().filter(is_counted).count();
+        let initial_node_count = self.settings.initial_node_count as usize;
+        let machine_count = membership::count_active_machines(&self.map, is_running);
         if node_count < initial_node_count || machine_count < REPLICA_COUNT {
+            let stopped_node = self.map.members().find(|node| !is_running(node.id));
+            let remedy = stopped_node.map(|NodeRecord { id, descriptor, .. }| {
+                format!("; start node {id} at {} again, or run `kenvat cluster remove {id}`", descriptor.address)
+            });
             return Err(format!(
-                "{node_count} of {initial_node_count} nodes have joined, \
-                 on {machine_count} of at least {REPLICA_COUNT} machines"
+                "{node_count} of {initial_node_count} nodes are running, \
+                 on {machine_count} of at least {REPLICA_COUNT} machines{}",
+                remedy.unwrap_or_default()
             ));
         }
-        let occupancy = Occupancy::new(&self.map, |_| true);
+        let occupancy = Occupancy::new(&self.map, |node| is_running(node.id));
         let shard_count = self.settings.shards_per_worker.saturating_mul(occupancy.workers.len() as u32);
         self.grow_shards(&occupancy, shard_count.clamp(1, placement::MAX_SHARD_COUNT))?;
         self.map.version = self.map.version.max(MAX_FOUNDING_MAP_VERSION);
+        Ok(())
+    }
+
+    fn add_shards(&mut self, shard_count: u32, now: Timestamp) -> Result<(), String> {
+        let first_index = self.map.placements.len();
+        self.grow_shards(&self.build_occupancy(now), shard_count)?;
+        for placement in &mut self.map.placements[first_index..] {
+            placement.founding_incarnations = placement.replicas.iter().map(|id| self.incarnations[id]).collect();
+        }
         Ok(())
     }
 
@@ -196,8 +239,17 @@ impl Controller {
         now - time <= self.options.report_interval * RESPONSIVE_INTERVAL_COUNT
     }
 
-    fn get_last_report_time(&self, node: NodeId) -> Timestamp {
-        self.last_report_times.get(&node).map_or(self.started_at, |&time| time.max(self.started_at))
+    /// Returns the start of the node's current silence.
+    fn get_last_contact_time(&self, node: NodeId) -> Timestamp {
+        self.last_contact_times.get(&node).map_or(self.started_at, |&time| time.max(self.started_at))
+    }
+
+    fn is_responsive(&self, node: &NodeRecord, now: Timestamp) -> bool {
+        self.is_recent(self.get_last_contact_time(node.id), now)
+    }
+
+    fn has_reported(&self, node: &NodeRecord) -> bool {
+        node.workers().all(|worker| self.incarnations.contains_key(&worker))
     }
 
     fn get_leader(&self, shard: &ShardObservation, now: Timestamp) -> Option<WorkerId> {
@@ -205,11 +257,11 @@ impl Controller {
     }
 
     fn build_occupancy(&self, now: Timestamp) -> Occupancy {
-        Occupancy::new(&self.map, |node| self.is_recent(self.get_last_report_time(node), now))
+        Occupancy::new(&self.map, |node| self.is_responsive(node, now) && self.has_reported(node))
     }
 
     fn list_evacuated_nodes(&self, now: Timestamp) -> BTreeSet<NodeId> {
-        let is_silent = |node: &NodeId| now - self.get_last_report_time(*node) > self.options.replacement_timeout;
+        let is_silent = |node: &NodeId| now - self.get_last_contact_time(*node) > self.options.replacement_timeout;
         let occupied_nodes: BTreeSet<_> =
             self.map.placements.iter().flat_map(|placement| &placement.replicas).map(|worker| worker.node()).collect();
         let mut nodes: BTreeSet<_> = occupied_nodes.iter().copied().filter(is_silent).collect();

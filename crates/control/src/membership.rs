@@ -1,9 +1,10 @@
-//! Changes to the set of nodes. Each function is idempotent, and leaves the map unchanged when it returns an error.
+//! Changes to the set of nodes and to the administrator token. Each function is idempotent, and leaves the map unchanged
+//! when it returns an error.
 
 use std::collections::BTreeSet;
 
-use kenvat_protocol::NodeId;
-use kenvat_protocol::cluster::{ClusterMap, NodeDescriptor, NodeRecord, NodeState};
+use kenvat_protocol::cluster::{AdminToken, ClusterMap, NodeDescriptor, NodeRecord, NodeState};
+use kenvat_protocol::{NodeId, TokenHash};
 
 use crate::REPLICA_COUNT;
 
@@ -12,13 +13,14 @@ const MAX_NODE_COUNT: usize = 4096;
 const MAX_NAME_BYTES: usize = 255;
 
 /// Returns the map of a new cluster, which has one node and no shards.
-pub fn create_founding_map(descriptor: NodeDescriptor) -> ClusterMap {
+pub fn create_founding_map(descriptor: NodeDescriptor, admin_token_hash: TokenHash) -> ClusterMap {
     let founder = NodeRecord { id: NodeId::FOUNDER, descriptor, state: NodeState::Active };
-    ClusterMap { version: 1, nodes: vec![founder], placements: Vec::new() }
+    let admin_token = AdminToken { generation: 0, hash: admin_token_hash };
+    ClusterMap { version: 1, nodes: vec![founder], placements: Vec::new(), admin_token }
 }
 
-pub(crate) fn count_active_machines(map: &ClusterMap, excluded_node: Option<NodeId>) -> usize {
-    let nodes = map.nodes.iter().filter(|node| node.state == NodeState::Active && Some(node.id) != excluded_node);
+pub(crate) fn count_active_machines(map: &ClusterMap, is_counted: impl Fn(NodeId) -> bool) -> usize {
+    let nodes = map.nodes.iter().filter(|node| node.state == NodeState::Active && is_counted(node.id));
     nodes.map(|node| &node.descriptor.machine).collect::<BTreeSet<_>>().len()
 }
 
@@ -51,7 +53,7 @@ pub(crate) fn join_node(map: &mut ClusterMap, descriptor: &NodeDescriptor) -> Re
 }
 
 pub(crate) fn drain_node(map: &mut ClusterMap, node: NodeId) -> Result<(), String> {
-    let machine_count = count_active_machines(map, Some(node));
+    let machine_count = count_active_machines(map, |other| other != node);
     if machine_count < REPLICA_COUNT {
         return Err(format!(
             "draining node {node} would leave {machine_count} machines for {REPLICA_COUNT} replicas; add a node first"
@@ -61,7 +63,7 @@ pub(crate) fn drain_node(map: &mut ClusterMap, node: NodeId) -> Result<(), Strin
 }
 
 pub(crate) fn remove_node(map: &mut ClusterMap, node: NodeId) -> Result<(), String> {
-    if map.placements.is_empty() && node == NodeId::FOUNDER {
+    if !map.is_formed() && node == NodeId::FOUNDER {
         return Err(format!("node {node} holds the cluster map until the cluster is formed"));
     }
     let members = map.placements.iter().flat_map(|placement| placement.members());
@@ -78,5 +80,17 @@ pub(crate) fn set_node_state(map: &mut ClusterMap, node: NodeId, state: NodeStat
         return Err(format!("node {node} is removed; erase its data directory and join it as a new node"));
     }
     record.state = state;
+    Ok(())
+}
+
+pub(crate) fn rotate_admin_token(map: &mut ClusterMap, token: AdminToken) -> Result<(), String> {
+    let expected_generation = map.admin_token.generation + 1;
+    if token != map.admin_token && token.generation != expected_generation {
+        return Err(format!(
+            "token generation {} is not the next one, {expected_generation}; another rotation has taken place",
+            token.generation
+        ));
+    }
+    map.admin_token = token;
     Ok(())
 }

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kenvat_protocol::cluster::{ClusterMap, NodeState};
-use kenvat_protocol::{NodeId, ShardId, WorkerId};
+use kenvat_protocol::cluster::{ClusterMap, NodeRecord, NodeState};
+use kenvat_protocol::{ShardId, WorkerId};
 
 #[derive(Default)]
 pub(crate) struct WorkerOccupancy {
@@ -23,8 +23,8 @@ pub(crate) struct Occupancy {
 }
 
 impl Occupancy {
-    pub fn new(map: &ClusterMap, is_responsive: impl Fn(NodeId) -> bool) -> Self {
-        let nodes = map.nodes.iter().filter(|node| node.state == NodeState::Active && is_responsive(node.id));
+    pub fn new(map: &ClusterMap, is_responsive: impl Fn(&NodeRecord) -> bool) -> Self {
+        let nodes = map.nodes.iter().filter(|node| node.state == NodeState::Active && is_responsive(node));
         let mut workers: BTreeMap<_, _> =
             nodes.flat_map(|node| node.workers()).map(|worker| (worker, WorkerOccupancy::default())).collect();
         for (shard, placement) in map.shards() {

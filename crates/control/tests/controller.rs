@@ -2,9 +2,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kenvat_control::{ControlOptions, Controller, LeaderReport, WorkerReport, create_founding_map};
-use kenvat_protocol::cluster::{ClusterMap, ClusterSettings, NodeDescriptor, NodeState};
+use kenvat_protocol::cluster::{AdminToken, ClusterMap, ClusterSettings, NodeDescriptor, NodeState};
 use kenvat_protocol::operator::ControlRequest;
-use kenvat_protocol::{NodeId, ShardId, Timestamp, WorkerId};
+use kenvat_protocol::{NodeId, ShardId, Timestamp, TokenHash, WorkerId};
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 /// A controller with workers that carry out every placement within one second.
 struct TestCluster {
@@ -27,8 +30,8 @@ impl TestCluster {
     }
 
     fn join_nodes(node_count: u32, nodes_per_machine: u32, worker_count: u8) -> Self {
-        let settings = ClusterSettings { initial_node_count: node_count, shards_per_worker: 4, ..Default::default() };
-        let map = create_founding_map(describe_node(0, 0, worker_count));
+        let settings = ClusterSettings { initial_node_count: node_count, shards_per_worker: 4 };
+        let map = create_founding_map(describe_node(0, 0, worker_count), TokenHash::default());
         let now = Timestamp::ZERO;
         let controller = Controller::new(map.clone(), settings, ControlOptions::default(), now);
         let mut cluster = Self { controller, map, now, silent_nodes: BTreeSet::new(), loads: BTreeMap::new() };
@@ -75,7 +78,7 @@ impl TestCluster {
                 }
             }
             for (worker, led_shards) in reports {
-                let report = WorkerReport { led_shards, lost_nodes: Vec::new() };
+                let report = WorkerReport { incarnation: worker.0.into(), led_shards, lost_nodes: Vec::new() };
                 self.controller.handle_report(worker, &report, self.now);
             }
             self.controller.handle_tick(self.now);
@@ -121,6 +124,9 @@ fn refuses_formation_without_initial_nodes_on_three_machines() {
     let settings = ClusterSettings { initial_node_count: 4, ..Default::default() };
     let TestCluster { map, now, .. } = TestCluster::join_nodes(3, 1, 1);
     let mut controller = Controller::new(map, settings, ControlOptions::default(), now);
+    for index in 1..3 {
+        controller.handle_request(&ControlRequest::Join(describe_node(index, index, 1)), now).unwrap();
+    }
     let reason = controller.handle_request(&ControlRequest::Form, now).unwrap_err();
     assert!(reason.contains("3 of 4 nodes"), "{reason}");
 }
@@ -211,6 +217,7 @@ fn never_balances_a_replica_within_its_machine() {
 fn places_added_shards_on_workers_that_lead_fewest() {
     let mut cluster = TestCluster::new(3, 1, 1);
     cluster.send_request(ControlRequest::Join(describe_node(3, 3, 1))).unwrap();
+    cluster.run_seconds(1);
     cluster.send_request(ControlRequest::GrowShards { shard_count: 16 }).unwrap();
     assert_eq!(cluster.count_led_shards(NodeId(4)), 4);
     assert!(cluster.send_request(ControlRequest::GrowShards { shard_count: 15 }).is_err());
@@ -228,4 +235,80 @@ fn isolates_hot_shard_without_moving_it() {
     cluster.assert_stable();
     cluster.loads.clear();
     cluster.assert_stable();
+}
+
+#[test]
+fn separates_two_hot_shards_of_one_worker() {
+    let mut cluster = TestCluster::new(20, 1, 1);
+    cluster.loads = (1..=80).map(|shard| (ShardId(shard), 2_000)).collect();
+    cluster.loads.extend([(ShardId(7), 40_000), (ShardId(27), 40_000)]);
+    assert_eq!(cluster.map.placements[7].replicas[0], cluster.map.placements[27].replicas[0]);
+    cluster.run_seconds(60);
+    for shard_index in [7, 27] {
+        assert_eq!(cluster.count_led_shards(cluster.map.placements[shard_index].replicas[0].node()), 1);
+    }
+    cluster.assert_stable();
+}
+
+#[test]
+fn hot_worker_is_the_last_successor_of_the_shards_that_left_it() {
+    let mut cluster = TestCluster::new(20, 1, 1);
+    cluster.loads.insert(ShardId(7), 48_000);
+    cluster.run_seconds(60);
+    for shard_index in [27, 47, 67] {
+        assert_eq!(cluster.map.placements[shard_index].replicas[2], cluster.map.placements[7].replicas[0]);
+    }
+}
+
+#[test]
+fn noisy_skewed_load_moves_no_leadership_back_and_forth() {
+    for (seed, node_count) in (0..40).zip([6, 20, 50, 200].into_iter().cycle()) {
+        let (mut random, mut cluster) = (ChaCha8Rng::seed_from_u64(seed), TestCluster::new(node_count, 1, 1));
+        let mut shards: Vec<_> = (1..=node_count * 4).map(ShardId).collect();
+        shards.shuffle(&mut random);
+        for _ in 0..300 {
+            let mut draw_load = |rank: u32| 48_000.0 / f64::from(rank).powf(0.8) * random.random_range(0.7..1.3);
+            cluster.loads = (1..).zip(&shards).map(|(rank, &shard)| (shard, draw_load(rank) as u64)).collect();
+            cluster.run_seconds(1);
+        }
+        let max_move_count = cluster.map.placements.iter().map(|placement| placement.version).max();
+        assert!(matches!(max_move_count, Some(1..=2)), "seed {seed}: a shard moved {max_move_count:?} times");
+    }
+}
+
+#[test]
+fn formation_waits_for_a_node_that_has_stopped_repeating_its_join() {
+    let mut cluster = TestCluster::join_nodes(4, 1, 1);
+    cluster.now = cluster.now + Duration::from_secs(10);
+    for index in 1..3 {
+        cluster.send_request(ControlRequest::Join(describe_node(index, index, 1))).unwrap();
+    }
+    let reason = cluster.send_request(ControlRequest::Form).unwrap_err();
+    assert!(reason.contains("3 of 4 nodes") && reason.contains("`kenvat cluster remove 4`"), "{reason}");
+    cluster.send_request(ControlRequest::Remove(NodeId(4))).unwrap();
+    cluster.send_request(ControlRequest::Form).unwrap();
+}
+
+#[test]
+fn added_shards_wait_briefly_for_a_joined_node_and_then_avoid_it() {
+    let (mut cluster, request) = (TestCluster::new(3, 1, 1), ControlRequest::GrowShards { shard_count: 16 });
+    cluster.silent_nodes.insert(NodeId(4));
+    cluster.send_request(ControlRequest::Join(describe_node(3, 3, 1))).unwrap();
+    cluster.run_seconds(1);
+    assert!(cluster.controller.is_premature(&request, cluster.now));
+    cluster.run_seconds(5);
+    assert!(!cluster.controller.is_premature(&request, cluster.now));
+    cluster.send_request(request).unwrap();
+    assert_eq!(cluster.count_replicas(NodeId(4)), 0);
+}
+
+#[test]
+fn delayed_duplicate_does_not_undo_a_later_token_rotation() {
+    let mut cluster = TestCluster::new(3, 1, 1);
+    let tokens = [1, 2].map(|generation| AdminToken { generation, hash: TokenHash([generation as u8; 32]) });
+    for token in [tokens[0], tokens[0], tokens[1]] {
+        cluster.send_request(ControlRequest::RotateAdminToken(token)).unwrap();
+    }
+    cluster.send_request(ControlRequest::RotateAdminToken(tokens[0])).unwrap_err();
+    assert_eq!(cluster.map.admin_token, tokens[1]);
 }

@@ -104,7 +104,7 @@ fn build_tls_config(config: &HttpConfig, node: &NodeHandle) -> Result<ServerConf
         .with_no_client_auth();
     let material = node.tls_material();
     let mut tls_config = match &config.certificate_file {
-        None => builder.with_single_cert(vec![material.certificate.clone()], material.private_key.clone_key())?,
+        None => builder.with_single_cert(material.certificate_chain.clone(), material.private_key.clone_key())?,
         Some(path) => {
             let load_file = || {
                 let chain = CertificateDer::pem_file_iter(path)?.collect::<Result<_, _>>()?;

@@ -104,7 +104,8 @@ impl Samples {
     fn add_worker(&mut self, status: WorkerStatus) {
         let labels = vec![("node", status.worker.node().to_string()), ("worker", status.worker.index().to_string())];
         let create_shard_labels = |shard: u32| [&labels[..], &[("shard", shard.to_string())]].concat();
-        let shard_alarm_count: usize = status.shards.iter().map(|shard| shard.alarms.len()).sum();
+        let shard_alarm_count: usize =
+            status.shards.iter().map(|shard| shard.alarms.len() + shard.stopped_channels.len()).sum();
         self.add_sample("alarms", &labels, (status.alarms.len() + shard_alarm_count) as u64);
         for (name, value) in status.metrics {
             // Every worker reports the figures of the process, which a sum must count once.

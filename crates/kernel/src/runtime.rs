@@ -1,5 +1,6 @@
 //! What the shards of one worker share, and the inputs of every kernel operation.
 
+use kenvat_protocol::cluster::AdminToken;
 use kenvat_protocol::state::StateReader;
 use kenvat_protocol::{Clock, TokenHash};
 use kenvat_sandbox::Engine;
@@ -48,7 +49,7 @@ impl Default for KernelOptions {
 /// The state that all shards of one worker share. None of it is durable.
 pub struct Runtime {
     pub(crate) options: KernelOptions,
-    pub(crate) admin_token_hash: TokenHash,
+    pub(crate) admin_token: AdminToken,
     pub(crate) credit: CreditBudget,
     pub(crate) load_shedder: LoadShedder,
     pub(crate) rng: ChaCha12Rng,
@@ -67,7 +68,13 @@ impl Runtime {
         let mut rng = ChaCha12Rng::from_seed(seed);
         let vats = VatRuntime::new(engine, options.vats.clone(), system_modules, rng.random());
         let (credit, load_shedder) = (CreditBudget::new(options.receive_credit_bytes), LoadShedder::default());
-        Self { credit, load_shedder, options, admin_token_hash, rng, vats }
+        let admin_token = AdminToken { generation: 0, hash: admin_token_hash };
+        Self { credit, load_shedder, options, admin_token, rng, vats }
+    }
+
+    /// The root shard adopts `token` before its next session request, unless it has adopted a later generation.
+    pub fn set_admin_token(&mut self, token: AdminToken) {
+        self.admin_token = token;
     }
 }
 

@@ -7,6 +7,7 @@ use kenvat_protocol::client::ClientAddress;
 use kenvat_protocol::codec::DecodeError;
 use kenvat_protocol::defect::{Defect, is_injected};
 use kenvat_protocol::message::{Message, MessageKind};
+use kenvat_protocol::operator::{ChannelPosition, ChannelRequest};
 use kenvat_protocol::session::{SessionRequest, SessionResponse};
 use kenvat_protocol::state::{StateError, WriteBatch};
 use kenvat_protocol::status::{ShardStatus, add_metric};
@@ -102,6 +103,16 @@ impl Shard {
         Ok(())
     }
 
+    /// Carries out an operator's request, and returns this shard's side of the channel with `peer`.
+    pub fn handle_channel_request(
+        &mut self,
+        peer: ShardId,
+        request: ChannelRequest,
+        context: &mut Context<'_>,
+    ) -> Result<ChannelPosition, StateError> {
+        self.services.router.channels.handle_operator_request(peer, request, context.state)
+    }
+
     /// Probes `peer` at once, because it has a new leader or route.
     pub fn handle_leader_change(&mut self, peer: ShardId, now: Timestamp) {
         self.services.router.channels.handle_leader_change(peer, now);
@@ -156,6 +167,10 @@ impl Shard {
         context: &mut Context<'_>,
     ) -> Result<(), StateError> {
         self.services.router.now = context.clock.now;
+        if self.services.shard == ShardId::ROOT {
+            BuiltInObjects { services: &mut self.services, sessions: &mut self.sessions, context }
+                .adopt_admin_token()?;
+        }
         self.sessions.handle_request(from, request, &mut self.services, context)?;
         self.deliver_immediate_messages(context)
     }

@@ -11,6 +11,8 @@ pub const CHANNEL_COUNTERS: u8 = 33;
 pub const OUTBOX_CHUNKS: u8 = 34;
 /// `[]`: the last serial number given to a session, token or pending call.
 pub const LAST_SERIAL: u8 = 35;
+/// On the root shard, `[]`: the administrator token that it has adopted.
+pub const ADMIN_TOKEN: u8 = 39;
 
 /// `[token hash; 3]`: a token's target.
 pub const TOKENS: u8 = 40;

@@ -45,8 +45,11 @@ impl ControlLeader {
     pub fn handle_message(&mut self, origin: WorkerId, message: ControlMessage, now: Timestamp) {
         match message {
             ControlMessage::Report(report) => self.controller.handle_report(origin, &report, now),
-            ControlMessage::Request { .. } if self.answers.len() >= MAX_PENDING_ANSWER_COUNT => {}
-            ControlMessage::Request { connection, request_id, request } => {
+            ControlMessage::Request { token_generation, ref request, .. }
+                if self.answers.len() >= MAX_PENDING_ANSWER_COUNT
+                    || token_generation < self.controller.admin_token_generation()
+                    || self.controller.is_premature(request, now) => {}
+            ControlMessage::Request { connection, request_id, request, .. } => {
                 let (client, result) =
                     (ClientAddress { worker: origin, connection }, self.controller.handle_request(&request, now));
                 self.answers.push(ControlAnswer { client, request_id, result });

@@ -68,6 +68,9 @@ pub(crate) enum WorkerMessage {
     OperatorRequest {
         connection: ConnectionId,
         request_id: u64,
+        /// The generation of the administrator token on the worker that authorized the request. A receiver that knows a
+        /// later one drops the request, so a worker with an old map lends no authority to a replaced token.
+        token_generation: u64,
         request: OperatorRequest,
     },
     /// Asks a replica for a hint, if it knows a term after `known_term`.
@@ -82,7 +85,13 @@ pub(crate) enum WorkerMessage {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum ControlMessage {
     Report(WorkerReport),
-    Request { connection: ConnectionId, request_id: u64, request: ControlRequest },
+    /// The fields are those of [`WorkerMessage::OperatorRequest`].
+    Request {
+        connection: ConnectionId,
+        request_id: u64,
+        token_generation: u64,
+        request: ControlRequest,
+    },
 }
 
 /// What the body of a routed record is.

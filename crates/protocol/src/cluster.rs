@@ -12,11 +12,17 @@ pub fn get_grid_width(worker_count: usize) -> usize {
 /// What is fixed when a cluster is created. Every node stores it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterSettings {
-    pub admin_token_hash: TokenHash,
-    pub join_token_hash: TokenHash,
     /// Formation is refused until this many nodes, on at least three machines, have joined.
     pub initial_node_count: u32,
     pub shards_per_worker: u32,
+}
+
+/// The administrator token that the cluster accepts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AdminToken {
+    /// Increases by one with each rotation.
+    pub generation: u64,
+    pub hash: TokenHash,
 }
 
 /// How a node describes itself when it joins. A node that joins again with the same `address` keeps its id.
@@ -62,6 +68,10 @@ pub struct Placement {
     /// Whether the shard has had a leader. From then on, empty replicas never form a new group.
     /// Until then `replicas` never changes, so there is only one founding configuration.
     pub is_initialized: bool,
+    /// The incarnation that each of `replicas` had reported when the shard was created. No earlier process of that worker
+    /// can have been in the group, so this one starts its replica without waiting for its peers. It is empty for the
+    /// shards of the formation, and once `is_initialized`.
+    pub founding_incarnations: Vec<u64>,
     /// Increases with every change of `replicas`.
     pub version: u64,
     /// The last `version` that the Raft group is known to have reached.
@@ -72,6 +82,10 @@ impl Placement {
     pub fn members(&self) -> impl Iterator<Item = WorkerId> {
         self.replicas.iter().chain(&self.outgoing).copied()
     }
+
+    pub fn is_founding_incarnation(&self, worker: WorkerId, incarnation: u64) -> bool {
+        self.replicas.iter().zip(&self.founding_incarnations).any(|founder| founder == (&worker, &incarnation))
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,9 +95,15 @@ pub struct ClusterMap {
     pub nodes: Vec<NodeRecord>,
     /// Indexed by shard id, starting with the control group.
     pub placements: Vec<Placement>,
+    pub admin_token: AdminToken,
 }
 
 impl ClusterMap {
+    /// Returns whether the control group exists. Until then the map is only on the founder's disk, so its ids are tentative.
+    pub fn is_formed(&self) -> bool {
+        !self.placements.is_empty()
+    }
+
     pub fn get_node(&self, node: NodeId) -> Option<&NodeRecord> {
         self.nodes.get((node.0 as usize).checked_sub(1)?)
     }
@@ -104,5 +124,10 @@ impl ClusterMap {
     /// Returns the nodes that are not removed.
     pub fn members(&self) -> impl Iterator<Item = &NodeRecord> {
         self.nodes.iter().filter(|node| node.state != NodeState::Removed)
+    }
+
+    /// Returns the members that should run workers. Until the formation, all but the founder wait for their ids.
+    pub fn list_started_members(&self) -> impl Iterator<Item = &NodeRecord> {
+        self.members().filter(|node| self.is_formed() || node.id == NodeId::FOUNDER)
     }
 }

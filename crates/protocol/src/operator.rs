@@ -2,9 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::cluster::{ClusterMap, ClusterSettings, NodeDescriptor};
+use crate::cluster::{AdminToken, ClusterMap, ClusterSettings, NodeDescriptor};
 use crate::status::WorkerStatus;
-use crate::{NodeId, WorkerId};
+use crate::{NodeId, ShardId, WorkerId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OperatorRequest {
@@ -14,8 +14,44 @@ pub enum OperatorRequest {
     GetWorkerStatus { worker: WorkerId },
     /// Makes `worker` fence `node` for good and stop waiting for it. It needs no control group.
     DeclareLost { worker: WorkerId, node: NodeId },
+    /// Is answered by `worker`, if it leads `shard`, with that shard's side of its channel with `peer`.
+    Channel { worker: WorkerId, shard: ShardId, peer: ShardId, request: ChannelRequest },
     /// Is answered by the control group.
     Control(ControlRequest),
+}
+
+impl OperatorRequest {
+    /// Returns the worker that must answer, if the request names one.
+    pub fn target_worker(&self) -> Option<WorkerId> {
+        match *self {
+            Self::GetWorkerStatus { worker } | Self::DeclareLost { worker, .. } | Self::Channel { worker, .. } => {
+                Some(worker)
+            }
+            Self::GetClusterMap | Self::Control(_) => None,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ChannelRequest {
+    GetPosition,
+    /// Advances a stopped channel's counters to those of its peer, which loses the messages in between, and resumes it.
+    /// It takes two commits, so the client repeats it until the returned position is not stopped.
+    Reopen {
+        peer_position: ChannelPosition,
+    },
+}
+
+/// One shard's sequence numbers for a channel.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChannelPosition {
+    /// The last message that the shard has received from its peer.
+    pub accepted_sequence: u64,
+    /// The last message to the peer that the shard has discarded, because it was acknowledged.
+    pub discarded_sequence: u64,
+    /// The last message that the shard has saved for its peer.
+    pub last_sequence: u64,
+    pub is_stopped: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,11 +70,15 @@ pub enum ControlRequest {
     /// Places the control group and the first shards, unless they exist. Is refused until the initial nodes have
     /// joined. Only an operator sends it, so a founder whose disk was rolled back cannot repeat the formation.
     Form,
+    /// Is refused unless the token's generation is the next one, so a delayed duplicate cannot undo a later rotation.
+    RotateAdminToken(AdminToken),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum OperatorResponse {
     Done,
+    /// The founder has recorded a join, but ids are final only in a formed cluster. The node repeats its request.
+    AwaitingFormation,
     Joined {
         node: NodeId,
         settings: ClusterSettings,
@@ -51,6 +91,7 @@ pub enum OperatorResponse {
         leaders: Vec<Option<WorkerId>>,
     },
     WorkerStatus(WorkerStatus),
+    ChannelPosition(ChannelPosition),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

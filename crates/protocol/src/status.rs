@@ -43,6 +43,8 @@ pub struct WorkerStatus {
     /// Changes on every start, which also resets the counters.
     pub incarnation: u64,
     pub map_version: u64,
+    /// Whether the node was started with a new join token and the one that it replaces.
+    pub is_rotating_join_token: bool,
     /// Includes `log_bytes_total` and `turns_total`, and for the whole process `process_cpu_microseconds_total` and
     /// `process_resident_bytes`.
     pub metrics: Metrics,
@@ -85,6 +87,8 @@ pub struct ShardStatus {
     /// Includes `turns_total`, `vats`, `resident_vats`, `inbox_messages` and `outbox_messages`.
     pub metrics: Metrics,
     pub hottest_vats: Vec<VatActivity>,
+    /// The peers whose channels are stopped, because this shard has lost committed state.
+    pub stopped_channels: Vec<ShardId>,
     pub alarms: Vec<String>,
 }
 

@@ -54,6 +54,13 @@ impl Rejoin {
         }
     }
 
+    /// Records the reports that the peers would have given when the shard was created, when all were empty. This is valid
+    /// only for the first rejoin of a process that is older than the shard.
+    pub fn assume_empty_peers(&mut self, placement: &Placement, id: WorkerId) {
+        let peers = placement.replicas.iter().filter(|&&peer| peer != id);
+        self.reports = peers.map(|&peer| (peer, Report::default())).collect();
+    }
+
     /// Queries `peer` unless that was done before. A stale disk and a stale placement may not name the current members.
     pub fn add_peer(&mut self, peer: WorkerId, context: &mut Context) {
         if peer != context.worker.id && self.queried_peers.insert(peer) {

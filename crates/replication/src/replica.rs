@@ -29,9 +29,13 @@ enum Phase {
 }
 
 impl Replica {
-    /// Returns an empty replica, on which [`Self::load_log`] is due.
-    pub fn new(placement: Placement, context: &mut Context) -> Self {
-        let phase = Phase::Rejoining(Box::new(Rejoin::new(context)));
+    /// Returns an empty replica, on which [`Self::load_log`] is due. `incarnation` is that of the worker.
+    pub fn new(placement: Placement, incarnation: u64, context: &mut Context) -> Self {
+        let mut rejoin = Rejoin::new(context);
+        if placement.is_founding_incarnation(context.worker.id, incarnation) {
+            rejoin.assume_empty_peers(&placement, context.worker.id);
+        }
+        let phase = Phase::Rejoining(Box::new(rejoin));
         Self { placement, log: ReplicaLog::default(), phase, source: Source::default(), download: None }
     }
 

@@ -21,6 +21,7 @@ use crate::{Event, ReplicationOptions, Transport};
 /// After any input, including a disk completion, call [`Self::advance`]. Drain [`Self::poll_event`] before proposing.
 pub struct Replicator {
     worker: WorkerState,
+    incarnation: u64,
     replicas: HashMap<ShardId, Replica>,
     /// The replicas that the next `advance` runs.
     ready_shards: ShardQueue,
@@ -57,6 +58,7 @@ impl Replicator {
         Self {
             next_tick: now + options.tick_interval,
             worker: WorkerState::new(id, incarnation, options),
+            incarnation,
             replicas: HashMap::default(),
             ready_shards: ShardQueue::default(),
             active_shards: ShardQueue::default(),
@@ -81,7 +83,7 @@ impl Replicator {
             Some(replica) => replica.placement = placement.clone(),
             None => {
                 let context = &mut Context { shard, now, storage, worker: &mut self.worker };
-                self.replicas.insert(shard, Replica::new(placement.clone(), context));
+                self.replicas.insert(shard, Replica::new(placement.clone(), self.incarnation, context));
                 self.run_replica(shard, now, storage, Replica::load_log);
             }
         }

@@ -7,7 +7,8 @@ use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use hex::FromHex;
 use kenvat_protocol::client::{CLIENT_ALPN, SERVER_NAME};
 use p256::pkcs8::EncodePrivateKey;
 use rcgen::{
@@ -27,67 +28,106 @@ const JOIN_TOKEN_PREFIX: &str = "kvjoin1_";
 
 /// Whoever holds this token can run a trusted node of the cluster.
 #[derive(Clone, PartialEq, Eq)]
-pub struct JoinToken([u8; 32]);
+pub struct JoinToken {
+    /// Public, and unchanged by a rotation.
+    cluster_id: [u8; 6],
+    secret: Secret,
+    /// In a transitional token, the secret that `secret` replaces. Its node works with peers and clients that know either.
+    previous_secret: Option<Secret>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Secret([u8; 32]);
 
 /// A node's certificate. It is issued anew on every start.
 pub struct TlsMaterial {
+    /// `ca_certificates` in PEM.
     pub ca_certificate_pem: String,
-    pub ca_certificate: CertificateDer<'static>,
-    pub certificate: CertificateDer<'static>,
+    /// One for each secret of the join token.
+    pub ca_certificates: Vec<CertificateDer<'static>>,
+    /// Starts with the node's own certificate. Each of `ca_certificates` verifies it.
+    pub certificate_chain: Vec<CertificateDer<'static>>,
     pub private_key: PrivateKeyDer<'static>,
 }
 
 impl JoinToken {
+    /// Returns the token of a new cluster.
     pub fn generate() -> Self {
-        Self(rand::random())
+        Self { cluster_id: rand::random(), secret: Secret(rand::random()), previous_secret: None }
+    }
+
+    /// Returns a transitional token and the token that then replaces this one.
+    pub(crate) fn generate_successors(&self) -> Result<[Self; 2]> {
+        ensure!(self.previous_secret.is_none(), "the join token is transitional; finish that rotation first");
+        let successor = Self { secret: Secret(rand::random()), ..*self };
+        Ok([Self { previous_secret: Some(self.secret), ..successor }, successor])
     }
 
     /// Returns the text form. `JoinToken` has no `Display`, so that it is not logged by accident.
     pub fn expose_secret(&self) -> String {
-        format!("{JOIN_TOKEN_PREFIX}{}", hex::encode(self.0))
+        let secrets: Vec<String> = self.list_secrets().map(|secret| hex::encode(secret.0)).collect();
+        format!("{JOIN_TOKEN_PREFIX}{}_{}", self.cluster_id(), secrets.join("_"))
     }
 
-    /// Returns the secret that authorizes a join request.
-    pub(crate) fn derive_request_secret(&self) -> [u8; 32] {
-        self.derive_key("join request")
+    /// Returns the secrets that authorize a join request.
+    pub(crate) fn derive_request_secrets(&self) -> impl Iterator<Item = [u8; 32]> {
+        self.list_secrets().map(|secret| secret.derive_key("join request"))
     }
 
-    /// Returns a public name of the cluster.
-    pub(crate) fn derive_cluster_id(&self) -> String {
-        hex::encode(&self.derive_key("cluster id")[..6])
+    pub(crate) fn cluster_id(&self) -> String {
+        hex::encode(self.cluster_id)
     }
 
     /// Issues a certificate that is valid for `host` and for [`SERVER_NAME`].
     pub fn issue_certificate(&self, host: &str) -> Result<TlsMaterial> {
-        let authority = self.derive_authority()?;
+        let authorities: Vec<_> = self.list_secrets().map(Secret::derive_authority).collect::<Result<_>>()?;
         let mut parameters = CertificateParams::new([SERVER_NAME.to_owned(), host.to_owned()])
             .with_context(|| format!("host {host:?} is not valid in a certificate"))?;
         parameters.distinguished_name.push(DnType::CommonName, "kenvat node");
         parameters.use_authority_key_identifier_extension = true;
         parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         let key_pair = KeyPair::generate()?;
+        let mut certificate_chain = vec![parameters.signed_by(&key_pair, &authorities[0])?.into()];
+        if let [authority, previous_authority] = &authorities[..] {
+            // A verifier that trusts only the previous authority takes the new one as an intermediate.
+            let mut parameters = self.secret.build_authority_parameters();
+            parameters.use_authority_key_identifier_extension = true;
+            certificate_chain.push(parameters.signed_by(authority.key(), previous_authority)?.into());
+        }
         Ok(TlsMaterial {
-            ca_certificate_pem: authority.pem(),
-            ca_certificate: authority.der().clone(),
-            certificate: parameters.signed_by(&key_pair, &authority)?.into(),
+            ca_certificate_pem: authorities.iter().map(CertifiedIssuer::pem).collect(),
+            ca_certificates: authorities.iter().map(|authority| authority.der().clone()).collect(),
+            certificate_chain,
             private_key: PrivateKeyDer::Pkcs8(key_pair.serialize_der().into()),
         })
     }
 
+    fn list_secrets(&self) -> impl Iterator<Item = Secret> {
+        [self.secret].into_iter().chain(self.previous_secret)
+    }
+}
+
+impl Secret {
     /// Every derivation has the same subject and key, which are all that a verifier takes from a trust anchor.
-    fn derive_authority(&self) -> Result<CertifiedIssuer<'static, KeyPair>> {
+    fn derive_authority(self) -> Result<CertifiedIssuer<'static, KeyPair>> {
         let mut scalar = self.derive_key("certificate authority");
         // A scalar must be less than the order of the curve, which lies between 2^255 and 2^256.
         scalar[0] &= 0x7f;
         let key_pair = KeyPair::try_from(p256::SecretKey::from_slice(&scalar)?.to_pkcs8_der()?.as_bytes())?;
-        let mut parameters = CertificateParams::default();
-        parameters.distinguished_name.push(DnType::CommonName, format!("kenvat cluster {}", self.derive_cluster_id()));
-        parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-        parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-        Ok(CertifiedIssuer::self_signed(parameters, key_pair)?)
+        Ok(CertifiedIssuer::self_signed(self.build_authority_parameters(), key_pair)?)
     }
 
-    fn derive_key(&self, purpose: &str) -> [u8; 32] {
+    fn build_authority_parameters(self) -> CertificateParams {
+        let mut parameters = CertificateParams::default();
+        let name = format!("kenvat authority {}", hex::encode(&self.derive_key("authority name")[..6]));
+        parameters.distinguished_name.push(DnType::CommonName, name);
+        // The one intermediate is the authority's successor.
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(1));
+        parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        parameters
+    }
+
+    fn derive_key(self, purpose: &str) -> [u8; 32] {
         let tag = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &self.0), purpose.as_bytes());
         tag.as_ref().try_into().expect("an HMAC-SHA256 tag has 32 bytes")
     }
@@ -103,12 +143,20 @@ impl FromStr for JoinToken {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        let mut secret = [0; 32];
-        let digits = text.trim().strip_prefix(JOIN_TOKEN_PREFIX);
-        digits
-            .and_then(|digits| hex::decode_to_slice(digits, &mut secret).ok())
-            .with_context(|| format!("a join token has the form {JOIN_TOKEN_PREFIX}<64 hexadecimal digits>"))?;
-        Ok(Self(secret))
+        let parse_token = || {
+            let mut fields = text.trim().strip_prefix(JOIN_TOKEN_PREFIX)?.split('_');
+            let cluster_id = FromHex::from_hex(fields.next()?).ok()?;
+            let secrets: Vec<_> =
+                fields.map(|digits| FromHex::from_hex(digits).ok().map(Secret)).collect::<Option<_>>()?;
+            let (secret, previous_secret) = (*secrets.first()?, secrets.get(1).copied());
+            (secrets.len() <= 2).then_some(Self { cluster_id, secret, previous_secret })
+        };
+        parse_token().with_context(|| {
+            format!(
+                "a join token has the form {JOIN_TOKEN_PREFIX}<12 hexadecimal digits>_<64 hexadecimal digits>, \
+                 and a transitional one has another _<64 hexadecimal digits>"
+            )
+        })
     }
 }
 
@@ -121,7 +169,7 @@ impl TlsMaterial {
         let mut config = ServerConfig::builder_with_provider(build_tls_provider())
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(verifier)
-            .with_single_cert(vec![self.certificate.clone()], self.private_key.clone_key())?;
+            .with_single_cert(self.certificate_chain.clone(), self.private_key.clone_key())?;
         config.alpn_protocols = vec![PEER_ALPN.to_vec(), CLIENT_ALPN.to_vec()];
         config.send_tls13_tickets = 0;
         Ok(Arc::new(config))
@@ -131,7 +179,7 @@ impl TlsMaterial {
         let mut config = ClientConfig::builder_with_provider(build_tls_provider())
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_root_certificates(self.build_roots()?)
-            .with_client_auth_cert(vec![self.certificate.clone()], self.private_key.clone_key())?;
+            .with_client_auth_cert(self.certificate_chain.clone(), self.private_key.clone_key())?;
         config.alpn_protocols = vec![PEER_ALPN.to_vec()];
         config.resumption = Resumption::disabled();
         Ok(Arc::new(config))
@@ -139,7 +187,7 @@ impl TlsMaterial {
 
     fn build_roots(&self) -> Result<Arc<RootCertStore>> {
         let mut roots = RootCertStore::empty();
-        roots.add(self.ca_certificate.clone())?;
+        self.ca_certificates.iter().try_for_each(|certificate| roots.add(certificate.clone()))?;
         Ok(Arc::new(roots))
     }
 }

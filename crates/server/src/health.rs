@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Display};
 
 use kenvat_protocol::cluster::{ClusterMap, ClusterSettings, NodeRecord, NodeState, Placement};
-use kenvat_protocol::status::{ReplicaRole, ReplicaStatus, WorkerStatus};
+use kenvat_protocol::status::{ReplicaRole, ReplicaStatus, ShardStatus, WorkerStatus};
 use kenvat_protocol::{NodeId, ShardId, WorkerId};
 use serde::Serialize;
 
@@ -25,6 +25,8 @@ pub struct ClusterHealth {
     /// That of the worst problem.
     pub condition: Condition,
     pub map_version: u64,
+    /// The shards, including the control group, that have fewer than three healthy replicas.
+    pub under_replicated_shard_count: usize,
     pub nodes: Vec<NodeHealth>,
     /// Starts with the control group.
     pub shards: Vec<ShardHealth>,
@@ -51,10 +53,13 @@ pub struct ShardHealth {
     pub condition: Condition,
     pub leader: Option<WorkerId>,
     pub replicas: Vec<WorkerId>,
+    /// The reachable voters that follow `leader`, itself included. A new replica votes only after it has caught up.
+    pub healthy_replica_count: usize,
 }
 
 #[derive(Debug, Serialize)]
 pub struct Problem {
+    /// `Healthy` for a reminder that needs no haste.
     pub condition: Condition,
     pub summary: String,
     pub cause: String,
@@ -94,15 +99,20 @@ impl ClusterHealth {
             shards.push(health);
         }
 
-        let mut problems = Vec::from_iter(map.placements.is_empty().then(|| explain_formation(settings, &nodes)));
-        problems.extend(nodes.iter().filter(|node| !node.is_reachable).map(explain_unreachable_node));
+        let mut problems = Vec::from_iter((!map.is_formed()).then(|| explain_formation(settings, &nodes)));
+        problems
+            .extend(nodes.iter().filter(|node| map.is_formed() && !node.is_reachable).map(explain_unreachable_node));
         problems.extend(
             shards_by_cause.iter().map(|((condition, cause), shards)| explain_shards(*condition, cause, shards)),
         );
         problems.extend(statuses.iter().flat_map(explain_alarms));
+        problems.extend(statuses.iter().flat_map(|status| &status.shards).filter_map(explain_stopped_channels));
+        problems.extend(explain_join_token_rotation(statuses));
         problems.sort_by_key(|problem| std::cmp::Reverse(problem.condition));
         let condition = problems.first().map_or(Condition::Healthy, |problem| problem.condition);
-        Self { condition, map_version: map.version, nodes, shards, problems }
+        let under_replicated_shard_count =
+            shards.iter().filter(|shard| shard.healthy_replica_count < shard.replicas.len()).count();
+        Self { condition, map_version: map.version, under_replicated_shard_count, nodes, shards, problems }
     }
 }
 
@@ -148,10 +158,12 @@ fn diagnose_shard(
         })
     };
     // A deposed leader may not know it yet, so only one that a majority of its voters follows counts.
-    let leader = replicas.iter().find_map(|(&worker, replica)| {
+    let leadership = replicas.iter().find_map(|(&worker, replica)| {
         let follower_count = replica.voters.iter().filter(|voter| is_following(voter, worker)).count();
-        (replica.role == ReplicaRole::Leader && 2 * follower_count > replica.voters.len()).then_some(worker)
+        (replica.role == ReplicaRole::Leader && 2 * follower_count > replica.voters.len())
+            .then_some((worker, follower_count))
     });
+    let (leader, healthy_replica_count) = leadership.map_or((None, 0), |(leader, count)| (Some(leader), count));
 
     let is_unreachable = |worker: &WorkerId| !workers.contains_key(worker);
     let unreachable_nodes: BTreeSet<_> = placement.members().filter(is_unreachable).map(WorkerId::node).collect();
@@ -170,7 +182,7 @@ fn diagnose_shard(
         (_, Some(_)) => Condition::Degraded,
         (_, None) => Condition::Healthy,
     };
-    (ShardHealth { shard, condition, leader, replicas: placement.replicas.clone() }, cause)
+    (ShardHealth { shard, condition, leader, replicas: placement.replicas.clone(), healthy_replica_count }, cause)
 }
 
 fn explain_shards(condition: Condition, cause: &ShardCause, shards: &[ShardId]) -> Problem {
@@ -236,5 +248,33 @@ fn explain_alarms(status: &WorkerStatus) -> impl Iterator<Item = Problem> {
         summary: format!("Worker {} has an alarm", status.worker),
         cause: alarm.clone(),
         remedy: format!("read the log of node {}", status.worker.node()),
+    })
+}
+
+fn explain_stopped_channels(ShardStatus { shard, stopped_channels, .. }: &ShardStatus) -> Option<Problem> {
+    (!stopped_channels.is_empty()).then(|| Problem {
+        condition: Condition::Degraded,
+        summary: format!("Shard {shard} has stopped its channels with shards {}", format_ids(stopped_channels)),
+        cause: format!(
+            "their sequence numbers show that shard {shard} lost committed state; messages between them are kept but \
+             not delivered"
+        ),
+        remedy: format!(
+            "keep every data directory, and follow \"A stopped channel\" in docs/operations.md; \
+             `kenvat cluster reopen-channels {shard}` shows what reopening would lose"
+        ),
+    })
+}
+
+fn explain_join_token_rotation(statuses: &[WorkerStatus]) -> Option<Problem> {
+    let rotating_statuses = statuses.iter().filter(|status| status.is_rotating_join_token);
+    let nodes: BTreeSet<NodeId> = rotating_statuses.map(|status| status.worker.node()).collect();
+    (!nodes.is_empty()).then(|| Problem {
+        condition: Condition::Healthy,
+        summary: format!("{} nodes run with a transitional join token: {}", nodes.len(), format_ids(&nodes)),
+        cause: "they still accept the previous join token".to_owned(),
+        remedy:
+            "once every node has run with it and every client has the new ca.pem, restart each with the new join-token"
+                .to_owned(),
     })
 }

@@ -24,6 +24,6 @@ pub use address::{Address, DEFAULT_PORT};
 pub use config::{HttpConfig, LogFormat, LogLevel, NodeConfig};
 pub use credentials::{JoinToken, PEER_ALPN, TlsMaterial, build_tls_provider};
 pub use faults::Faults;
-pub use membership::{ClusterCredentials, create_cluster};
+pub use membership::{ClusterCredentials, RotatedCredentials, create_cluster, rotate_join_token};
 pub use node::{Node, NodeHandle};
 pub use process::raise_file_limit;

@@ -1,21 +1,23 @@
 //! The two ways to an identity: creating a cluster, which only an explicit command does, and joining one.
 
-use std::time::Duration;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use kenvat_client::{Client, ClientError, ClientOptions, Profile};
 use kenvat_protocol::cluster::{ClusterSettings, NodeDescriptor};
-use kenvat_protocol::operator::{ControlRequest, OperatorRequest, OperatorResponse};
-use kenvat_protocol::{NodeId, ShardId, Token, TokenHash};
+use kenvat_protocol::operator::{ControlRequest, OperatorError, OperatorRequest, OperatorResponse};
+use kenvat_protocol::{NodeId, ShardId, Token};
 use serde::Serialize;
-use std::path::{Path, PathBuf};
 use tracing::{info, warn};
 
 use crate::data_directory::{DataDirectory, Identity, write_private_file};
 use crate::{Address, DEFAULT_PORT, JoinToken, NodeConfig, TlsMaterial};
 
-/// How often a node that waits for its seeds says so in its log.
-const JOIN_WARNING_INTERVAL: Duration = Duration::from_secs(5);
+/// How often a joining node says why it waits, and chooses its seeds anew.
+const JOIN_ATTEMPT_DURATION: Duration = Duration::from_secs(5);
+/// How often a node repeats its join until the cluster is formed.
+const FORMATION_POLL_INTERVAL: Duration = Duration::from_millis(150);
 
 /// The files that [`create_cluster`] wrote.
 #[derive(Debug, Serialize)]
@@ -27,6 +29,39 @@ pub struct ClusterCredentials {
     pub seeds: Vec<String>,
 }
 
+/// The files that [`rotate_join_token`] wrote.
+#[derive(Debug, Serialize)]
+pub struct RotatedCredentials {
+    pub transitional_join_token_file: PathBuf,
+    #[serde(flatten)]
+    pub credentials: ClusterCredentials,
+}
+
+impl ClusterCredentials {
+    /// Names the files, and fails if one exists.
+    fn new(output_directory: &Path, seeds: Vec<String>) -> Result<Self> {
+        let paths = ["admin.toml", "join-token", "ca.pem"].map(|name| output_directory.join(name));
+        for path in &paths {
+            ensure!(!path.exists(), "{} exists; choose another --output-directory", path.display());
+        }
+        let [admin_profile, join_token_file, ca_certificate] = paths;
+        Ok(Self { admin_profile, join_token_file, ca_certificate, seeds })
+    }
+
+    fn write_files(&self, join_token: &JoinToken, admin_token: Token) -> Result<()> {
+        let ca_certificate = join_token.issue_certificate("localhost")?.ca_certificate_pem;
+        let profile = Profile { addresses: self.seeds.clone(), token: Some(admin_token), ca_certificate };
+        // This also creates the directory.
+        profile.save(&self.admin_profile)?;
+        write_private_file(&self.ca_certificate, profile.ca_certificate.as_bytes())?;
+        write_join_token(&self.join_token_file, join_token)
+    }
+}
+
+fn write_join_token(path: &Path, join_token: &JoinToken) -> Result<()> {
+    write_private_file(path, (join_token.expose_secret() + "\n").as_bytes())
+}
+
 /// Writes the identity of the founding node that `config` describes, and the cluster's credentials.
 pub fn create_cluster(
     config: &NodeConfig,
@@ -35,45 +70,43 @@ pub fn create_cluster(
     output_directory: &Path,
 ) -> Result<ClusterCredentials> {
     let descriptor = describe_node(config)?;
-    let credentials = ClusterCredentials {
-        admin_profile: output_directory.join("admin.toml"),
-        join_token_file: output_directory.join("join-token"),
-        ca_certificate: output_directory.join("ca.pem"),
-        seeds: [vec![descriptor.address.clone()], list_other_seeds(&config.seeds, &descriptor)].concat(),
-    };
-    for path in [&credentials.admin_profile, &credentials.join_token_file, &credentials.ca_certificate] {
-        ensure!(!path.exists(), "{} exists; choose another --output-directory", path.display());
-    }
+    let seeds = [vec![descriptor.address.clone()], list_other_seeds(&config.seeds, &descriptor)].concat();
+    let credentials = ClusterCredentials::new(output_directory, seeds)?;
 
     let join_token = JoinToken::generate();
     let admin_token = Token { shard: ShardId::ROOT, secret: rand::random() };
-    let ca_certificate = join_token.issue_certificate("localhost")?.ca_certificate_pem;
-    let data_directory = DataDirectory::open(config.get_data_directory()?, join_token.derive_cluster_id())?;
+    let data_directory = DataDirectory::open(config.get_data_directory()?, join_token.cluster_id())?;
     ensure!(data_directory.load_identity()?.is_none(), "the data directory already has an identity");
 
     // The credentials come first, so that no failure leaves a cluster that nobody can use.
-    std::fs::create_dir_all(output_directory)
-        .with_context(|| format!("cannot create {}", output_directory.display()))?;
-    write_private_file(&credentials.ca_certificate, ca_certificate.as_bytes())?;
-    let profile = Profile { addresses: credentials.seeds.clone(), token: Some(admin_token), ca_certificate };
-    profile.save(&credentials.admin_profile)?;
-    write_private_file(&credentials.join_token_file, (join_token.expose_secret() + "\n").as_bytes())?;
+    credentials.write_files(&join_token, admin_token)?;
     data_directory.save_identity(&Identity {
-        cluster_id: join_token.derive_cluster_id(),
+        cluster_id: join_token.cluster_id(),
         node: NodeId::FOUNDER,
-        initial_map: kenvat_node::create_founding_map(descriptor.clone()),
+        initial_map: kenvat_node::create_founding_map(descriptor.clone(), admin_token.to_hash()),
         descriptor,
-        settings: ClusterSettings {
-            admin_token_hash: admin_token.to_hash(),
-            join_token_hash: TokenHash::from_secret(&join_token.derive_request_secret()),
-            initial_node_count,
-            shards_per_worker,
-        },
+        settings: ClusterSettings { initial_node_count, shards_per_worker },
     })?;
     Ok(credentials)
 }
 
-/// Asks `seeds` for an identity until one answers, and saves it.
+/// Writes the successor of `join_token`, a transitional token, and the successor's certificate authority, alone and in a
+/// profile with `admin_token` and `addresses`. No node is affected until it is started with one of the tokens.
+pub fn rotate_join_token(
+    join_token: &JoinToken,
+    admin_token: Token,
+    addresses: Vec<String>,
+    output_directory: &Path,
+) -> Result<RotatedCredentials> {
+    let [transitional_token, next_token] = join_token.generate_successors()?;
+    let credentials = ClusterCredentials::new(output_directory, addresses)?;
+    credentials.write_files(&next_token, admin_token)?;
+    let transitional_join_token_file = output_directory.join("join-token.transitional");
+    write_join_token(&transitional_join_token_file, &transitional_token)?;
+    Ok(RotatedCredentials { transitional_join_token_file, credentials })
+}
+
+/// Asks `seeds` for an identity until one answers for a formed cluster, and saves it.
 pub(crate) fn join_cluster(
     seeds: &[Address],
     descriptor: NodeDescriptor,
@@ -95,8 +128,7 @@ pub(crate) fn join_cluster(
     let OperatorResponse::Joined { node, settings, map } = response.context("cannot join the cluster")? else {
         bail!("a seed answered the join request with another kind of response");
     };
-    let identity =
-        Identity { cluster_id: join_token.derive_cluster_id(), node, descriptor, settings, initial_map: map };
+    let identity = Identity { cluster_id: join_token.cluster_id(), node, descriptor, settings, initial_map: map };
     data_directory.save_identity(&identity)?;
     Ok(identity)
 }
@@ -106,20 +138,43 @@ async fn request_join(
     join_token: &JoinToken,
     descriptor: &NodeDescriptor,
 ) -> Result<OperatorResponse> {
-    let options = ClientOptions { request_timeout: JOIN_WARNING_INTERVAL, ..ClientOptions::default() };
-    let client = Client::connect_lazily(profile, options)?;
     loop {
-        let request = OperatorRequest::Control(ControlRequest::Join(descriptor.clone()));
-        match client.send_operator_request(join_token.derive_request_secret(), request).await {
+        // A new client chooses other seeds, in case the one that answered is a rolled-back founder that is cut off.
+        let options = ClientOptions { request_timeout: JOIN_ATTEMPT_DURATION, ..ClientOptions::default() };
+        match attempt_join(&Client::connect_lazily(profile, options)?, join_token, descriptor).await {
+            Ok(OperatorResponse::AwaitingFormation) => info!("still joining; the cluster is not formed yet"),
             Err(ClientError::Unavailable { reason }) => warn!(reason, "still joining; check that a seed is running"),
             // The profile's certificate authority is derived from the join token.
-            Err(ClientError::InvalidProfile { .. }) => bail!(
-                "the join token does not belong to the cluster at {}; use that cluster's join-token file",
+            Err(ClientError::InvalidProfile { .. } | ClientError::Operator(OperatorError::Unauthorized)) => bail!(
+                "the join token does not belong to the cluster at {}; use that cluster's current join-token file",
                 profile.addresses.join(", ")
             ),
             result => return Ok(result?),
         }
     }
+}
+
+/// Repeats the join until the cluster is formed, for about [`JOIN_ATTEMPT_DURATION`].
+async fn attempt_join(
+    client: &Client,
+    join_token: &JoinToken,
+    descriptor: &NodeDescriptor,
+) -> Result<OperatorResponse, ClientError> {
+    let request = OperatorRequest::Control(ControlRequest::Join(descriptor.clone()));
+    let deadline = Instant::now() + JOIN_ATTEMPT_DURATION;
+    // During a rotation, the seed may know only one of the secrets.
+    for secret in join_token.derive_request_secrets() {
+        loop {
+            match client.send_operator_request(secret, request.clone()).await {
+                Ok(OperatorResponse::AwaitingFormation) if Instant::now() < deadline => {
+                    tokio::time::sleep(FORMATION_POLL_INTERVAL).await;
+                }
+                Err(ClientError::Operator(OperatorError::Unauthorized)) => break,
+                result => return result,
+            }
+        }
+    }
+    Err(ClientError::Operator(OperatorError::Unauthorized))
 }
 
 pub(crate) fn describe_node(config: &NodeConfig) -> Result<NodeDescriptor> {

@@ -10,7 +10,7 @@ use std::{io, iter};
 use anyhow::{Context, Result};
 use kenvat_node::{Worker, WorkerConfig};
 use kenvat_protocol::status::WorkerStatus;
-use kenvat_protocol::{NodeId, WorkerId};
+use kenvat_protocol::{NodeId, TokenHash, WorkerId};
 use kenvat_sandbox::{Engine, EngineOptions};
 use kenvat_storage::FileSystem;
 use mio::Poll;
@@ -39,6 +39,7 @@ pub struct Node {
     lifecycle_events: mpsc::Receiver<LifecycleEvent>,
     config: NodeConfig,
     identity: Identity,
+    join_token_hashes: Vec<TokenHash>,
     data_directory: DataDirectory,
     engine: Engine,
     faults: Option<Arc<Faults>>,
@@ -60,7 +61,7 @@ pub struct NodeHandle {
 impl Node {
     /// Joins the cluster if the data directory has no identity, which blocks until a seed answers, and starts serving.
     pub fn start(mut config: NodeConfig, join_token: &JoinToken, faults: Option<Arc<Faults>>) -> Result<Self> {
-        let data_directory = DataDirectory::open(config.get_data_directory()?, join_token.derive_cluster_id())?;
+        let data_directory = DataDirectory::open(config.get_data_directory()?, join_token.cluster_id())?;
         let stored_identity = data_directory.load_identity()?;
         let descriptor = match &stored_identity {
             Some(identity) => check_descriptor(&identity.descriptor, &config).map(|()| identity.descriptor.clone())?,
@@ -93,7 +94,10 @@ impl Node {
             supervisor,
         };
         let engine = Engine::new(EngineOptions::default());
-        let node = Self { handle, lifecycle_events, config, identity, data_directory, engine, faults };
+        let join_token_hashes =
+            join_token.derive_request_secrets().map(|secret| TokenHash::from_secret(&secret)).collect();
+        let node =
+            Self { handle, lifecycle_events, config, identity, join_token_hashes, data_directory, engine, faults };
         node.spawn_threads(socket.into(), polls)?;
         Ok(node)
     }
@@ -150,6 +154,7 @@ impl Node {
         let worker_config = WorkerConfig {
             id,
             settings: self.identity.settings.clone(),
+            join_token_hashes: self.join_token_hashes.clone(),
             initial_map: self.identity.initial_map.clone(),
             seed: rand::random(),
             options: self.config.build_worker_options(self.identity.descriptor.worker_count)?,

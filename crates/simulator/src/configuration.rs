@@ -6,7 +6,7 @@ use std::time::Duration;
 use kenvat_node::WorkerOptions;
 use kenvat_protocol::cluster::ClusterSettings;
 use kenvat_protocol::defect::Defect;
-use kenvat_protocol::{ShardId, Token, TokenHash};
+use kenvat_protocol::{ShardId, Token};
 use kenvat_storage::StorageOptions;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
@@ -66,8 +66,6 @@ impl Configuration {
         }
         Self {
             settings: ClusterSettings {
-                admin_token_hash: ADMIN_TOKEN.to_hash(),
-                join_token_hash: TokenHash::from_secret(&JOIN_SECRET),
                 initial_node_count: node_count as u32,
                 shards_per_worker: if is_small { random.choose_value(&[1, 1, 2]) } else { 2 },
             },

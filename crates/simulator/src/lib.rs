@@ -9,6 +9,8 @@ mod event_queue;
 mod faults;
 mod monitor;
 mod scenario;
+#[cfg(test)]
+mod scripted_tests;
 mod simulation;
 mod violation;
 mod workload;

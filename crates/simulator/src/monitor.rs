@@ -3,7 +3,7 @@
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
 
-use kenvat_protocol::status::{Metrics, ReplicaRole, ReplicaStatus, WorkerStatus, add_metric};
+use kenvat_protocol::status::{Metrics, ReplicaRole, ReplicaStatus, ShardStatus, WorkerStatus, add_metric};
 use kenvat_protocol::{HashMap, ShardId, WorkerId};
 
 use crate::cluster::Cluster;
@@ -67,8 +67,9 @@ fn check_alarms(status: &WorkerStatus, has_faulty_disk: bool) -> Result {
         let is_explained = has_faulty_disk || status.metrics[name] == 0;
         ensure!(is_explained, NoUnexpectedError, "worker {worker} has an intact disk, but counts {name}: {alarms:?}");
     }
-    for shard in &status.shards {
-        ensure!(shard.alarms.is_empty(), NoUnexpectedError, "shard {} has alarms: {:?}", shard.shard, shard.alarms);
+    for ShardStatus { shard, alarms, stopped_channels, .. } in &status.shards {
+        ensure!(alarms.is_empty(), NoUnexpectedError, "shard {shard} has alarms: {alarms:?}");
+        ensure!(stopped_channels.is_empty(), NoUnexpectedError, "shard {shard} stopped channels {stopped_channels:?}");
     }
     Ok(())
 }

@@ -25,14 +25,16 @@ const FORMATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const EARLY_FAULT_DURATION: Duration = Duration::from_secs(3);
 
 pub async fn run_scenario(simulation: &Simulation) -> Result {
+    run_supervised(simulation, run_phases(simulation)).await
+}
+
+/// Runs `script` while the nodes are started and monitored.
+pub async fn run_supervised(simulation: &Simulation, script: impl Future<Output = Result>) -> Result {
     let node_count = simulation.configuration.settings.initial_node_count as usize + MAX_ADDED_NODE_COUNT;
     let supervisors = run_concurrently((0..node_count).map(|node_index| supervise_node(simulation, node_index)));
     let first_alarm = OnceCell::new();
-    let tasks = [
-        run_phases(simulation).boxed_local(),
-        monitor_workers(simulation, &first_alarm).boxed_local(),
-        supervisors.boxed_local(),
-    ];
+    let tasks =
+        [script.boxed_local(), monitor_workers(simulation, &first_alarm).boxed_local(), supervisors.boxed_local()];
     select_all(tasks).await.0?;
     first_alarm.into_inner().map_or(Ok(()), Err)
 }
@@ -80,17 +82,21 @@ async fn check_availability(simulation: &Simulation, workloads: &[Workload<'_>])
     Ok(())
 }
 
-async fn run_phase<T>(simulation: &Simulation, name: &str, phase: impl Future<Output = Result<T>>) -> Result<T> {
+pub async fn run_phase<T>(simulation: &Simulation, name: &str, phase: impl Future<Output = Result<T>>) -> Result<T> {
     tracing::info!(name, "starting phase");
     let result = simulation.run_with_timeout(simulation.load_end.get() - simulation.now() + PHASE_TIMEOUT, phase).await;
     result.unwrap_or_else(|| Err(Violation::new(Check::Liveness, format!("the {name} phase did not end"))))
 }
 
-async fn set_up_workloads(simulation: &Simulation) -> Result<Vec<Workload<'_>>> {
+pub async fn form_cluster(simulation: &Simulation) {
     let request = OperatorRequest::Control(ControlRequest::Form);
     while simulation.send_operator_request(ADMIN_TOKEN.secret, request.clone()).await.is_err() {
         simulation.sleep(FORMATION_POLL_INTERVAL).await;
     }
+}
+
+pub async fn set_up_workloads(simulation: &Simulation) -> Result<Vec<Workload<'_>>> {
+    form_cluster(simulation).await;
     if !simulation.configuration.has_early_faults {
         simulation.wait_until(Cluster::is_ready).await;
         simulation.record_coverage("formation_ms", simulation.now().0 / 1000);
@@ -125,8 +131,9 @@ async fn join_node(simulation: &Simulation, node_index: usize) -> Result {
         .map(|response| *response)
     {
         Ok(OperatorResponse::Joined { node, map, .. }) => {
-            simulation.cluster.borrow_mut().set_identity(node_index, node, map)
+            simulation.cluster.borrow_mut().set_identity(node_index, node, map)?;
         }
+        Ok(OperatorResponse::AwaitingFormation) => simulation.sleep(FORMATION_POLL_INTERVAL).await,
         result => {
             return Err(Violation::from_unexpected(format!("the join of node index {node_index} gave {result:?}")));
         }

@@ -3,7 +3,7 @@
 use std::io::{self, IsTerminal};
 use std::net::SocketAddr;
 use std::num::{NonZeroU8, NonZeroUsize};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, process, thread};
@@ -106,7 +106,10 @@ fn load_join_token(token_text: Option<String>, config: &NodeConfig) -> Result<Jo
     if let Some(text) = token_text {
         return text.parse();
     }
-    let path = config.join_token_file.as_ref().context("a join token is required; set --join-token-file")?;
+    read_join_token(config.join_token_file.as_ref().context("a join token is required; set --join-token-file")?)
+}
+
+pub fn read_join_token(path: &Path) -> Result<JoinToken> {
     let parse_file = || fs::read_to_string(path)?.parse::<JoinToken>();
     parse_file().with_context(|| format!("cannot read a join token from {}", path.display()))
 }

@@ -1,6 +1,6 @@
 //! `kenvat status`: what is unavailable, why, and what fixes it.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use indicatif::HumanBytes;
@@ -17,24 +17,49 @@ pub struct Arguments {
     /// Also list every shard
     #[arg(long)]
     shards: bool,
-    /// Wait until the cluster is healthy
-    #[arg(long)]
-    wait: bool,
+    /// Wait until the cluster reaches this state, and report how long that took
+    #[arg(long, value_name = "STATE", num_args = 0..=1, default_missing_value = "healthy")]
+    wait: Option<AwaitedState>,
     #[command(flatten)]
     connection: ConnectionArguments,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum AwaitedState {
+    /// Nothing is degraded
+    Healthy,
+    /// Every shard has three healthy replicas, even if a node is unreachable
+    Replicated,
+}
+
+impl AwaitedState {
+    fn is_reached(self, health: &ClusterHealth) -> bool {
+        match self {
+            Self::Healthy => health.condition == Condition::Healthy,
+            Self::Replicated => !health.shards.is_empty() && health.under_replicated_shard_count == 0,
+        }
+    }
+}
+
+#[derive(serde::Serialize)]
+struct StatusResult<'a> {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    waited_s: Option<f64>,
+    #[serde(flatten)]
+    health: &'a ClusterHealth,
 }
 
 pub async fn run(Arguments { shards, wait, connection }: Arguments, output: Output) -> Result<()> {
     let operator = connection.connect_operator()?;
     let progress = output.start_progress("Asking the nodes", None);
-    let mut last_result = None;
+    let (start, mut last_result) = (Instant::now(), None);
     let poll_health = async {
         loop {
             match last_result.insert(get_health(&operator).await) {
-                Ok(health) if wait && health.condition != Condition::Healthy => {
+                Ok(health) if wait.is_some_and(|state| !state.is_reached(health)) => {
                     progress.set_message(format_summary(health))
                 }
-                Err(ClientError::Unavailable { .. }) if wait => {}
+                Err(ClientError::Unavailable { .. }) if wait.is_some() => {}
                 _ => return Ok(()),
             }
             tokio::time::sleep(POLL_INTERVAL).await;
@@ -43,7 +68,9 @@ pub async fn run(Arguments { shards, wait, connection }: Arguments, output: Outp
     let wait_result = connection.limit_duration(poll_health, "the cluster is not known to be healthy").await;
     drop(progress);
     if let Some(health) = last_result.transpose()? {
-        output.print_result(&health, format_health(&health, shards))?;
+        let waited_s = wait.map(|_| start.elapsed().as_secs_f64());
+        let footer = waited_s.map(|waited_s| format!("\n\nWaited {waited_s:.1} s.")).unwrap_or_default();
+        output.print_result(&StatusResult { waited_s, health: &health }, format_health(&health, shards) + &footer)?;
         ensure!(health.condition != Condition::Unavailable, "part of the cluster is unavailable");
     }
     wait_result
@@ -59,21 +86,24 @@ fn format_summary(health: &ClusterHealth) -> String {
     let vat_shards = health.shards.get(1..).unwrap_or_default();
     let available_count = vat_shards.iter().filter(|shard| shard.condition != Condition::Unavailable).count();
     format!(
-        "Cluster: {}; {reachable_count} of {} nodes are reachable, {available_count} of {} shards are available.",
+        "Cluster: {}; {reachable_count} of {} nodes are reachable, {available_count} of {} shards are available, \
+         {} are under-replicated.",
         health.condition,
         health.nodes.len(),
-        vat_shards.len()
+        vat_shards.len(),
+        health.under_replicated_shard_count
     )
 }
 
 fn format_health(health: &ClusterHealth, includes_shards: bool) -> String {
+    let silence_label = if health.shards.is_empty() { "joining" } else { "UNREACHABLE" };
     let node_rows = health.nodes.iter().map(|node| {
         let state = format!("{:?}", node.state).to_lowercase();
         [
             node.node.to_string(),
             node.address.clone(),
             node.machine.clone(),
-            if node.is_reachable { state } else { format!("{state}, UNREACHABLE") },
+            if node.is_reachable { state } else { format!("{state}, {silence_label}") },
             node.leader_count.to_string(),
             node.replica_count.to_string(),
             node.vat_count.to_string(),
@@ -89,9 +119,10 @@ fn format_health(health: &ClusterHealth, includes_shards: bool) -> String {
                 shard.condition.to_string(),
                 format_ids(shard.leader),
                 format_ids(&shard.replicas),
+                shard.healthy_replica_count.to_string(),
             ]
         });
-        sections.push(format_table(["SHARD", "CONDITION", "LEADER", "REPLICAS"], shard_rows));
+        sections.push(format_table(["SHARD", "CONDITION", "LEADER", "REPLICAS", "HEALTHY"], shard_rows));
     }
     sections.push(format_summary(health));
     sections.extend(health.problems.iter().map(|problem| {

@@ -10,5 +10,7 @@ mod membership;
 mod operations;
 mod promises;
 mod recovery;
+mod stopped_channels;
 mod swaps;
+mod token_rotation;
 mod tutorial;

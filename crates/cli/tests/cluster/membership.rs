@@ -21,7 +21,7 @@ fn has_replica_on(shard: &ShardHealth, node: NodeId) -> bool {
 }
 
 /// Starts a further node, which joins through the node at `seed_index` and logs to `added.log`.
-fn start_added_node(fixture: &Fixture, seed_index: usize) -> Result<ProcessGuard> {
+pub fn start_added_node(fixture: &Fixture, seed_index: usize) -> Result<ProcessGuard> {
     let (directory, seed) = (fixture.cluster.directory(), fixture.cluster.addresses()[seed_index]);
     // The port is reserved on 127.0.0.1, so no other test uses it on another loopback address.
     let arguments = format!(
@@ -72,8 +72,10 @@ async fn replaces_the_replicas_of_a_lost_node_without_an_operator() -> Result<()
     let lose_two_nodes_in_turn = async {
         let lost_node = fixture.cluster.get_node_id(ledger_nodes.leader).expect("the node has been ready");
         fixture.cluster.wipe_node(ledger_nodes.leader)?;
-        let is_repaired = |shard: &ShardHealth| shard.condition == "healthy" && !has_replica_on(shard, lost_node);
-        wait_until(async || Ok(fixture.get_shard_health()?.iter().all(is_repaired))).await?;
+        let health = fixture.build_admin_command("status --wait replicated").get_json()?;
+        assert_eq!((&health["condition"], &health["under_replicated_shard_count"]), (&json!("degraded"), &json!(0)));
+        assert!(health["waited_s"].is_number());
+        assert!(fixture.get_shard_health()?.iter().all(|shard| !has_replica_on(shard, lost_node)));
 
         // Every commit of the ledger now needs the replacement.
         fixture.cluster.wipe_node(ledger_nodes.followers[0])?;
@@ -162,7 +164,7 @@ async fn empty_nodes_that_join_a_pristine_founder_form_no_cluster_without_an_ope
     (0..3).filter(|&node_index| node_index != founder).try_for_each(|node_index| cluster.wipe_node(node_index))?;
     restore_pristine_directory(&fixture, founder)?;
     (0..3).try_for_each(|node_index| cluster.restart_node(node_index))?;
-    fixture.wait_for_status_text("3 of 3 nodes are reachable, 0 of 0 shards").await?;
+    fixture.wait_for_status_text("3 of 3 nodes have joined").await?;
     fixture.build_account_command("cluster form").assert_fails_with("the token does not permit this request");
     fixture.wait_for_status_text("kenvat cluster form").await?;
 
@@ -173,23 +175,17 @@ async fn empty_nodes_that_join_a_pristine_founder_form_no_cluster_without_an_ope
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn node_that_got_a_taken_id_from_a_pristine_founder_exits() -> Result<()> {
+async fn node_that_joins_through_a_pristine_founder_gets_an_unused_id() -> Result<()> {
     let fixture = Fixture::start(3).await?;
     let market = Market::create(&fixture).await?;
     let (cluster, founder) = (&fixture.cluster, fixture.find_node(NodeId::FOUNDER));
     (0..3).try_for_each(|node_index| cluster.kill_node(node_index))?;
     restore_pristine_directory(&fixture, founder)?;
     cluster.restart_node(founder)?;
-    let mut added_node = start_added_node(&fixture, founder)?;
-    fixture.wait_for_status_text("2 of 2 nodes are reachable").await?;
+    let _added_node = start_added_node(&fixture, founder)?;
+    fixture.wait_for_status_text("2 of 3 nodes have joined").await?;
 
     (0..3).try_for_each(|node_index| cluster.restart_node(node_index))?;
-    wait_until(async || Ok(added_node.0.try_wait()?.is_some())).await?;
-    let log = fs::read_to_string(cluster.directory().join("added.log"))?;
-    assert!(log.contains("node id 2 belongs to another node"), "{log}");
-    market.assert_swap_is_paid().await?;
-
-    fs::remove_dir_all(cluster.directory().join("added"))?;
-    let _added_node = start_added_node(&fixture, founder)?;
-    fixture.wait_for_status_text("healthy; 4 of 4 nodes are reachable").await
+    fixture.wait_for_status_text("healthy; 4 of 4 nodes are reachable").await?;
+    market.assert_swap_is_paid().await
 }

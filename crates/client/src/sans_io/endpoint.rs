@@ -80,10 +80,7 @@ impl<T> Endpoint<T> {
     pub fn send_operator_request(&mut self, secret: [u8; 32], request: OperatorRequest, now: Timestamp) -> u64 {
         self.last_operator_request_id += 1;
         let request_id = self.last_operator_request_id;
-        let target = match request {
-            OperatorRequest::GetWorkerStatus { worker } | OperatorRequest::DeclareLost { worker, .. } => Some(worker),
-            _ => None,
-        };
+        let target = request.target_worker();
         let request = ClientRequest::Operator { request_id, secret, request };
         let mut pending = PendingOperatorRequest { request, target, retry_time: now, attempt: request_id };
         send_attempt(&mut pending, &mut self.router, now);

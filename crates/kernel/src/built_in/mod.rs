@@ -4,6 +4,7 @@
 //! as a [`PeerRequest`]. A method that fails must do so before its first write, because nothing is undone.
 
 mod accounts;
+mod admin_token;
 mod administration;
 mod arguments;
 mod code;

@@ -8,6 +8,7 @@ mod journal;
 mod outbox;
 mod packet;
 mod receiver;
+mod reopening;
 mod sender;
 #[cfg(test)]
 mod tests;
@@ -409,13 +410,7 @@ impl Channels {
         ] {
             add_metric(&mut status.metrics, name, value);
         }
-        for (peer, _) in self.channels.iter().enumerate().filter(|(_, channel)| channel.is_stopped) {
-            status.alarms.push(format!(
-                "the channel with shard {peer} is stopped: its sequence numbers show that shard {} lost committed state. \
-                 Messages between the two shards are kept but not delivered, also after a restart. Keep every data \
-                 directory, run `kenvat audit`, and see \"A stopped channel\" in docs/operations.md",
-                status.shard
-            ));
-        }
+        let stopped_channels = (0..).zip(&self.channels).filter(|(_, channel)| channel.is_stopped);
+        status.stopped_channels = stopped_channels.map(|(peer, _)| ShardId(peer)).collect();
     }
 }

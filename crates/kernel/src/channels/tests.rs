@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use kenvat_protocol::message::{MessageKind, ReplyTarget};
+use kenvat_protocol::operator::ChannelRequest;
 use kenvat_protocol::state::MemoryState;
 use kenvat_protocol::{HashMap, Role, Status, VatId};
 use rand::{Rng, SeedableRng};
@@ -147,7 +148,7 @@ impl Mesh {
                 assert_eq!(self.endpoints[to].counts.received.get(&endpoint.index), Some(sent_count));
             }
             assert!(endpoint.state.values.keys().all(|key| key.table == CHANNEL_COUNTERS));
-            assert_eq!(endpoint.get_status().alarms, [""; 0]);
+            assert_eq!(endpoint.get_status().stopped_channels, []);
             assert_eq!(endpoint.channels.next_output_deadline(), Timestamp::MAX);
             assert_eq!(endpoint.channels.next_write_deadline(), Timestamp::MAX);
         }
@@ -335,19 +336,56 @@ fn account_that_outpaces_a_live_receiver_is_refused_without_starving_it() {
     assert!(!is_refused(&mesh, 2));
 }
 
+/// Returns a mesh in which endpoint 0 has sent 5 messages, then `reset_index` has lost its state, and then endpoint 0
+/// has sent one more.
+fn create_mesh_with_regression(reset_index: usize) -> Mesh {
+    let mut mesh = Mesh::new(2);
+    mesh.send_messages(0, 1, 5);
+    mesh.run_steps(200);
+    mesh.endpoints[reset_index] = Endpoint::new(reset_index);
+    mesh.send_messages(0, 1, 1);
+    mesh.run_steps(2000);
+    mesh
+}
+
 #[test]
-fn lost_state_on_either_side_stops_the_channel_for_good() {
+fn lost_state_on_either_side_stops_the_channel_across_restarts() {
     for reset_index in [0, 1] {
-        let mut mesh = Mesh::new(2);
-        mesh.send_messages(0, 1, 5);
-        mesh.run_steps(200);
-        mesh.endpoints[reset_index] = Endpoint::new(reset_index);
-        mesh.send_messages(0, 1, 1);
-        mesh.run_steps(2000);
+        let mut mesh = create_mesh_with_regression(reset_index);
         mesh.endpoints[reset_index].reopen_channels(mesh.now);
-        let alarms = mesh.endpoints[reset_index].get_status().alarms;
-        assert!(matches!(&alarms[..], [alarm] if alarm.contains("docs/operations.md")), "{alarms:?}");
+        assert_eq!(mesh.endpoints[reset_index].get_status().stopped_channels, [ShardId(1 - reset_index as u32)]);
         assert_eq!(mesh.endpoints[0].get_status().metrics["outbox_messages"], 1, "the message is not discarded");
+    }
+}
+
+#[test]
+fn reopened_channel_skips_the_used_numbers_and_delivers_all_later_messages() {
+    let send_request = |mesh: &mut Mesh, index: usize, request| {
+        let Endpoint { channels, state, .. } = &mut mesh.endpoints[index];
+        channels.handle_operator_request(ShardId(1 - index as u32), request, state).unwrap()
+    };
+    for (reset_index, restarts) in [(0, false), (0, true), (1, false), (1, true)] {
+        let mut mesh = create_mesh_with_regression(reset_index);
+        // Either way, the next message that endpoint 1 may receive is the sixth.
+        mesh.endpoints[1].counts.received.insert(0, 5);
+        mesh.endpoints[0].counts.sent.entry(1).and_modify(|sent_count| *sent_count = 5.max(*sent_count));
+
+        let peer_position = send_request(&mut mesh, 1 - reset_index, ChannelRequest::GetPosition);
+        let request = ChannelRequest::Reopen { peer_position };
+        assert!(send_request(&mut mesh, reset_index, request).is_stopped, "nothing has committed");
+        for _ in 0..2 {
+            mesh.run_step();
+            if restarts {
+                mesh.endpoints[reset_index].reopen_channels(mesh.now);
+            }
+            send_request(&mut mesh, reset_index, request);
+        }
+        assert!(!send_request(&mut mesh, reset_index, request).is_stopped);
+
+        mesh.send_messages(0, 1, 3);
+        mesh.send_messages(1, 0, 3);
+        mesh.run_steps(5000);
+        mesh.assert_drained();
     }
 }
 
@@ -362,7 +400,7 @@ fn deposed_leader_raises_no_alarm() {
     sender.commit_batch(batch);
     deposed_receiver.handle_packet(&sender.drain_packets(mesh.now)[0], mesh.now);
     assert_eq!(deposed_receiver.take_batch(mesh.now).unwrap().1.len(), 0, "it only asks whether it still leads");
-    assert_eq!(deposed_receiver.get_status().alarms, [""; 0]);
+    assert_eq!(deposed_receiver.get_status().stopped_channels, []);
 }
 
 #[test]

@@ -2,12 +2,11 @@
 
 use kenvat_protocol::message::ObjectReference;
 use kenvat_protocol::state::{StateError, StateKey};
-use kenvat_protocol::{AccountId, ShardId, TokenHash};
+use kenvat_protocol::{AccountId, TokenHash};
 use serde::{Deserialize, Serialize};
 
 use super::Sessions;
 use crate::Context;
-use crate::object_ids::{ADMINISTRATION, OPERATOR_ACCOUNT};
 use crate::services::Services;
 use crate::tables::{REVOKED_TOKENS, TOKENS, create_key, truncate_hash};
 
@@ -29,9 +28,6 @@ pub fn find_token(
     services: &Services,
     context: &mut Context<'_>,
 ) -> Result<Option<TokenRecord>, StateError> {
-    if services.shard == ShardId::ROOT && hash == context.runtime.admin_token_hash {
-        return Ok(Some(TokenRecord { serial: 0, account: OPERATOR_ACCOUNT, target: ADMINISTRATION }));
-    }
     services.overlay.read_record(context.state, create_token_key(hash))
 }
 

@@ -37,7 +37,7 @@ impl Worker {
         else {
             return;
         };
-        if self.router.map().placements.is_empty() {
+        if !self.router.map().is_formed() {
             // There is no control group yet. The founder's own disk is the commit, behind the output barrier.
             return self.handle_control_commit();
         }
@@ -50,7 +50,7 @@ impl Worker {
 
     pub(super) fn handle_control_commit(&mut self) {
         let Some(proposal) = self.control_leader.as_mut().and_then(ControlLeader::handle_commit) else { return };
-        let is_founding = self.cluster_map().placements.is_empty();
+        let is_founding = !self.cluster_map().is_formed();
         if let Some(write) = proposal.map.and_then(|map| self.install_map(map))
             && is_founding
         {
@@ -68,7 +68,7 @@ impl Worker {
         self.last_report_at = self.clock.now;
         let turn_counts = self.led_shards.iter_mut().map(|(&shard, led_shard)| (shard, led_shard.take_turn_count()));
         // The founding worker runs a controller before the control group exists, and must not report it as formed.
-        let leads_control_group = self.control_leader.is_some() && !self.router.map().placements.is_empty();
+        let leads_control_group = self.control_leader.is_some() && self.router.map().is_formed();
         let control_group = leads_control_group.then_some((ShardId::CONTROL, 0));
         let led_shards = turn_counts.chain(control_group).map(|(shard, turn_count)| LeaderReport {
             shard,
@@ -82,6 +82,7 @@ impl Worker {
         });
         let members = self.router.map().members().map(|node| node.id);
         let report = WorkerReport {
+            incarnation: self.incarnation,
             led_shards: led_shards.collect(),
             lost_nodes: members.filter(|node| self.fenced_nodes.contains(node)).collect(),
         };

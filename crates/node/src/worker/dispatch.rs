@@ -130,8 +130,10 @@ impl Worker {
     fn handle_worker_message(&mut self, origin: WorkerId, message: WorkerMessage) {
         match message {
             WorkerMessage::ClientResponse { connection, response } => self.clients.send_response(connection, &response),
-            WorkerMessage::OperatorRequest { connection, request_id, request } => {
-                self.execute_operator_request(ClientAddress { worker: origin, connection }, request_id, request);
+            WorkerMessage::OperatorRequest { connection, request_id, token_generation, request } => {
+                if token_generation >= self.cluster_map().admin_token.generation {
+                    self.execute_operator_request(ClientAddress { worker: origin, connection }, request_id, request);
+                }
             }
             WorkerMessage::LeaderQuery { shard, known_term } => {
                 if let Some(hint) = self.router.get_leader_hint(shard).filter(|hint| hint.term > known_term) {

@@ -20,7 +20,7 @@ impl Worker {
             self.fence_node(node);
         }
         self.activate_map(if stored_map.version > initial_map.version { stored_map } else { initial_map });
-        if self.id == FOUNDING_WORKER && self.cluster_map().placements.is_empty() {
+        if self.id == FOUNDING_WORKER && !self.cluster_map().is_formed() {
             self.start_control_leader(self.cluster_map().clone());
         }
         Ok(())
@@ -31,15 +31,15 @@ impl Worker {
         if map.version <= self.cluster_map().version {
             return None;
         }
-        // A founder whose disk was rolled back assigns ids again until it hears from a peer. Two nodes with one id could
-        // both vote as the same replica.
+        // An operator who forms a rolled-back founder a second time assigns ids again. Two nodes with one id could both
+        // vote as the same replica.
         let [known_descriptor, new_descriptor] =
             [self.cluster_map(), &map].map(|map| map.get_node(self.id.node()).map(|node| &node.descriptor));
         if known_descriptor != new_descriptor {
             self.has_conflicting_id = true;
             return None;
         }
-        if self.cluster_map().placements.is_empty() && !map.placements.is_empty() {
+        if !self.cluster_map().is_formed() && map.is_formed() {
             // The control group takes over from the founding worker.
             self.control_leader = None;
         }
@@ -71,6 +71,7 @@ impl Worker {
         for node in map.nodes.iter().filter(|node| node.state == NodeState::Removed) {
             self.fence_node(node.id);
         }
+        self.runtime.set_admin_token(map.admin_token);
         self.router.set_map(map);
         let write = self.save_membership();
         for (shard, placement) in self.router.map().shards() {
@@ -89,5 +90,34 @@ impl Worker {
 
     fn save_membership(&mut self) -> WriteSequence {
         self.storage.save_worker_record(encode_value(&(self.router.map(), &self.fenced_nodes)).into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use kenvat_protocol::cluster::NodeDescriptor;
+    use kenvat_protocol::{Clock, Timestamp, TokenHash};
+    use kenvat_sandbox::{Engine, EngineOptions};
+    use kenvat_storage::SimulatedFileSystem;
+
+    use super::*;
+    use crate::{WorkerConfig, WorkerError, create_founding_map};
+
+    #[test]
+    fn stops_when_a_newer_map_gives_its_id_to_another_address() {
+        let create_map = |address: &str| {
+            let descriptor = NodeDescriptor { address: address.into(), machine: address.into(), worker_count: 1 };
+            create_founding_map(descriptor, TokenHash::default())
+        };
+        let (settings, join_token_hashes, seed, options) = Default::default();
+        let initial_map = create_map("own");
+        let config = WorkerConfig { id: FOUNDING_WORKER, settings, join_token_hashes, initial_map, seed, options };
+        let (engine, clock) = (Engine::new(EngineOptions::default()), Clock { now: Timestamp::ZERO, unix_time_us: 0 });
+        let mut worker = Worker::new(config, Arc::new(SimulatedFileSystem::new(0)), engine, clock).unwrap();
+        assert!(worker.check_identity().is_ok());
+        worker.install_map(ClusterMap { version: 2, ..create_map("other") });
+        assert!(matches!(worker.check_identity(), Err(WorkerError::ConflictingNodeId(NodeId::FOUNDER))));
     }
 }

@@ -19,7 +19,7 @@ use kenvat_protocol::codec::DecodeError;
 use kenvat_protocol::replica_storage::{ReplicaStorage, WriteSequence};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::status::{LatencyHistogram, Metrics, ReplicaRole};
-use kenvat_protocol::{Clock, ConnectionId, HashSet, NodeId, ShardId, Timestamp, WorkerId};
+use kenvat_protocol::{Clock, ConnectionId, HashSet, NodeId, ShardId, Timestamp, TokenHash, WorkerId};
 use kenvat_replication::Replicator;
 use kenvat_sandbox::Engine;
 use kenvat_storage::{DiskCompletion, DiskJob, FileSystem, Storage, StorageError};
@@ -38,6 +38,8 @@ const TICK_INTERVAL: Duration = Duration::from_millis(100);
 pub struct WorkerConfig {
     pub id: WorkerId,
     pub settings: ClusterSettings,
+    /// Each authorizes a join. There are two while the join token is being rotated.
+    pub join_token_hashes: Vec<TokenHash>,
     /// The map from the node's join, or the founding map. A newer map on the worker's disk takes precedence.
     pub initial_map: ClusterMap,
     /// Secret, and different on every start.
@@ -53,7 +55,7 @@ pub enum WorkerError {
     #[error("the stored cluster map is unreadable: {0}")]
     StoredMap(#[from] DecodeError),
     #[error(
-        "node id {0} belongs to another node, because this one joined through a founder that had lost its data; \
+        "node id {0} belongs to another node, because the cluster was formed a second time; \
          erase this node's data directory and start it again"
     )]
     ConflictingNodeId(NodeId),
@@ -63,6 +65,7 @@ pub struct Worker {
     id: WorkerId,
     incarnation: u64,
     settings: ClusterSettings,
+    join_token_hashes: Vec<TokenHash>,
     options: WorkerOptions,
     clock: Clock,
     storage: Storage,
@@ -95,7 +98,7 @@ impl Worker {
         engine: Engine,
         clock: Clock,
     ) -> Result<Self, WorkerError> {
-        let WorkerConfig { id, settings, initial_map, seed, options } = config;
+        let WorkerConfig { id, settings, join_token_hashes, initial_map, seed, options } = config;
         let mut rng = ChaCha12Rng::from_seed(seed);
         let incarnation = rng.random();
         let system_modules = SystemModules {
@@ -114,7 +117,7 @@ impl Worker {
                 engine,
                 options.kernel.clone(),
                 system_modules,
-                settings.admin_token_hash,
+                initial_map.admin_token.hash,
                 rng.random(),
             ),
             led_shards: BTreeMap::new(),
@@ -129,6 +132,7 @@ impl Worker {
             process_metrics: Metrics::new(),
             commit_latency: LatencyHistogram::default(),
             settings,
+            join_token_hashes,
             options,
         };
         worker.load_membership(initial_map)?;
@@ -232,7 +236,7 @@ impl Worker {
         replicas.retain(|replica| {
             self.cluster_map().get_placement(replica.shard).is_some_and(|shard| shard.replicas.contains(&self.id))
         });
-        !self.cluster_map().placements.is_empty()
+        self.cluster_map().is_formed()
             && !self.fenced_nodes.contains(&self.id.node())
             && replicas.iter().all(|replica| {
                 replica.leader.is_some() && matches!(replica.role, ReplicaRole::Leader | ReplicaRole::Follower)

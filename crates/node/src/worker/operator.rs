@@ -1,9 +1,9 @@
 //! Authorizes and answers operator requests.
 
 use kenvat_protocol::client::{ClientAddress, ClientResponse};
-use kenvat_protocol::operator::{ControlRequest, OperatorError, OperatorRequest, OperatorResponse};
+use kenvat_protocol::operator::{ChannelRequest, ControlRequest, OperatorError, OperatorRequest, OperatorResponse};
 use kenvat_protocol::status::{WorkerStatus, add_metric};
-use kenvat_protocol::{NodeId, TokenHash};
+use kenvat_protocol::{NodeId, ShardId, TokenHash};
 
 use super::Worker;
 use crate::frame::{Content, ControlMessage, WorkerMessage};
@@ -26,6 +26,7 @@ impl Worker {
             worker: self.id,
             incarnation: self.incarnation,
             map_version: self.cluster_map().version,
+            is_rotating_join_token: self.join_token_hashes.len() > 1,
             metrics,
             commit_latency: self.commit_latency.clone(),
             replicas: self.replicator.get_status(),
@@ -42,9 +43,11 @@ impl Worker {
         request: OperatorRequest,
     ) {
         let token_hash = TokenHash::from_secret(secret);
-        let is_join = matches!(request, OperatorRequest::Control(ControlRequest::Join(_)));
-        let expected_hash = if is_join { self.settings.join_token_hash } else { self.settings.admin_token_hash };
-        if token_hash != expected_hash {
+        let is_authorized = match request {
+            OperatorRequest::Control(ControlRequest::Join(_)) => self.join_token_hashes.contains(&token_hash),
+            _ => token_hash == self.cluster_map().admin_token.hash,
+        };
+        if !is_authorized {
             return self.send_operator_result(client, request_id, Err(OperatorError::Unauthorized));
         }
         self.clients.mark_authenticated(client.connection);
@@ -60,6 +63,14 @@ impl Worker {
     ) {
         let (map, connection) = (self.router.map(), client.connection);
         let refuse_node = |node: NodeId| Err(OperatorError::Refused(format!("the cluster has no node {node}")));
+        let token_generation = map.admin_token.generation;
+        if let Some(worker) = request.target_worker().filter(|&worker| worker != self.id) {
+            if map.get_node(worker.node()).is_none() {
+                return self.send_operator_result(client, request_id, refuse_node(worker.node()));
+            }
+            let message = WorkerMessage::OperatorRequest { connection, request_id, token_generation, request };
+            return self.router.send_to_worker(worker, &message);
+        }
         let result = match request {
             OperatorRequest::GetClusterMap => {
                 let leaders = map.shards().map(|(shard, _)| self.router.get_leader_hint(shard).map(|hint| hint.leader));
@@ -69,25 +80,17 @@ impl Worker {
                     leaders: leaders.collect(),
                 })
             }
-            OperatorRequest::GetWorkerStatus { worker } | OperatorRequest::DeclareLost { worker, .. }
-                if worker != self.id =>
-            {
-                if map.get_node(worker.node()).is_some() {
-                    let message = WorkerMessage::OperatorRequest { connection, request_id, request };
-                    return self.router.send_to_worker(worker, &message);
-                }
-                refuse_node(worker.node())
-            }
             OperatorRequest::GetWorkerStatus { .. } => Ok(OperatorResponse::WorkerStatus(self.get_status())),
             OperatorRequest::DeclareLost { node, .. } if map.get_node(node).is_none() => refuse_node(node),
             OperatorRequest::DeclareLost { node, .. } => {
                 self.declare_lost(node);
                 Ok(OperatorResponse::Done)
             }
+            OperatorRequest::Channel { shard, peer, request, .. } => self.handle_channel_request(shard, peer, request),
             OperatorRequest::Control(request) => match self.find_returning_node(&request) {
                 Some(node) => Ok(self.build_join_response(node)),
                 None => {
-                    let message = ControlMessage::Request { connection, request_id, request };
+                    let message = ControlMessage::Request { connection, request_id, token_generation, request };
                     return self.router.send_to_leader(Content::Control, &message);
                 }
             },
@@ -95,7 +98,26 @@ impl Worker {
         self.send_operator_result(client, request_id, result);
     }
 
+    fn handle_channel_request(
+        &mut self,
+        shard: ShardId,
+        peer: ShardId,
+        request: ChannelRequest,
+    ) -> Result<OperatorResponse, OperatorError> {
+        let mut position = None;
+        self.call_kernel(shard, |kernel, context, _| {
+            position = Some(kernel.handle_channel_request(peer, request, context)?);
+            Ok(())
+        });
+        let refuse = || OperatorError::Refused(format!("worker {} does not lead shard {shard}", self.id));
+        position.map(OperatorResponse::ChannelPosition).ok_or_else(refuse)
+    }
+
+    /// A founder cannot tell a new cluster from a rolled-back disk, so it reveals no id until the cluster is formed.
     pub(super) fn build_join_response(&self, node: NodeId) -> OperatorResponse {
+        if !self.cluster_map().is_formed() {
+            return OperatorResponse::AwaitingFormation;
+        }
         OperatorResponse::Joined { node, settings: self.settings.clone(), map: self.cluster_map().clone() }
     }
 
@@ -114,7 +136,7 @@ impl Worker {
     /// itself be waiting for that node's replica.
     fn find_returning_node(&self, request: &ControlRequest) -> Option<NodeId> {
         let ControlRequest::Join(descriptor) = request else { return None };
-        let node = self.cluster_map().members().find(|node| node.descriptor == *descriptor)?.id;
+        let node = self.cluster_map().list_started_members().find(|node| node.descriptor == *descriptor)?.id;
         (!self.fenced_nodes.contains(&node)).then_some(node)
     }
 }

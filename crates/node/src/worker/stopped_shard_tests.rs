@@ -46,12 +46,18 @@ impl Cluster {
         }));
         let ids = Vec::from_iter(nodes.iter().flat_map(NodeRecord::workers));
         let placement = Placement { replicas: ids.clone(), version: 1, ..Placement::default() };
-        let map = ClusterMap { version: 1, nodes, placements: vec![placement; 2] };
+        let map = ClusterMap { version: 1, nodes, placements: vec![placement; 2], ..ClusterMap::default() };
         let (engine, clock) = (Engine::new(EngineOptions::default()), Clock { now: Timestamp::ZERO, unix_time_us: 0 });
         let workers = ids.into_iter().map(|id| {
-            let (settings, options) = Default::default();
-            let config =
-                WorkerConfig { id, settings, initial_map: map.clone(), seed: [id.node().0 as u8; 32], options };
+            let (settings, join_token_hashes, options) = Default::default();
+            let config = WorkerConfig {
+                id,
+                settings,
+                join_token_hashes,
+                initial_map: map.clone(),
+                seed: [id.node().0 as u8; 32],
+                options,
+            };
             Worker::new(config, Arc::new(SimulatedFileSystem::new(0)), engine.clone(), clock).unwrap()
         });
         let mut cluster = Self { workers: workers.collect(), clock };

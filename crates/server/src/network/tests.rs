@@ -109,7 +109,7 @@ impl TestCluster {
 
     fn build_anonymous_config(&self, alpn: &[u8]) -> Arc<ClientConfig> {
         let mut roots = RootCertStore::empty();
-        roots.add(self.tls_material.ca_certificate.clone()).unwrap();
+        roots.add(self.tls_material.ca_certificates[0].clone()).unwrap();
         let builder = ClientConfig::builder_with_provider(build_tls_provider()).with_safe_default_protocol_versions();
         let mut config = builder.unwrap().with_root_certificates(roots).with_no_client_auth();
         config.alpn_protocols = vec![alpn.to_vec()];
@@ -232,7 +232,7 @@ fn refuses_peers_without_a_certificate_of_the_cluster() {
     assert!(matches!(&reply, PeerReply::Refused { reason } if reason.contains("certificate")), "{reply:?}");
 
     let mut foreign_material = JoinToken::generate().issue_certificate("localhost").unwrap();
-    foreign_material.ca_certificate = cluster.tls_material.ca_certificate.clone();
+    foreign_material.ca_certificates = cluster.tls_material.ca_certificates.clone();
     let mut foreign = cluster.connect_to_first(foreign_material.build_dialer_config().unwrap());
     foreign.write_record(&build_peer_hello()).and_then(|()| foreign.read_record::<PeerReply>()).unwrap_err();
 

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use kenvat_node::{Worker, WorkerConfig, WorkerError};
 use kenvat_protocol::cluster::{ClusterMap, NodeDescriptor};
 use kenvat_protocol::status::Metrics;
-use kenvat_protocol::{ConnectionId, HashMap, NodeId, Timestamp, WorkerId};
+use kenvat_protocol::{ConnectionId, HashMap, NodeId, Timestamp, TokenHash, WorkerId};
 use kenvat_sandbox::{Engine, EngineOptions, ExecutionMode};
 use kenvat_storage::{DiskCompletion, DiskQueue, StorageError};
 pub use network::{ClientInput, Network, Partition};
@@ -20,7 +20,7 @@ use node::WorkerThread;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
-use crate::configuration::{Configuration, RandomChoices};
+use crate::configuration::{ADMIN_TOKEN, Configuration, JOIN_SECRET, RandomChoices};
 use crate::violation::{Result, ensure};
 
 /// The time from a worker's input or deadline to its next loop iteration.
@@ -68,8 +68,8 @@ impl Cluster {
         for _ in 0..cluster.configuration.settings.initial_node_count {
             cluster.add_node();
         }
-        let founding_map = kenvat_node::create_founding_map(cluster.nodes[0].descriptor.clone());
-        cluster.set_identity(0, NodeId::FOUNDER, founding_map);
+        let founding_map = kenvat_node::create_founding_map(cluster.nodes[0].descriptor.clone(), ADMIN_TOKEN.to_hash());
+        cluster.set_identity(0, NodeId::FOUNDER, founding_map).expect("no node has an id yet");
         cluster
     }
 
@@ -81,9 +81,16 @@ impl Cluster {
             .push(Node::new(NodeDescriptor { address: name.clone(), machine: name, worker_count }, &mut self.random));
     }
 
-    pub fn set_identity(&mut self, node_index: usize, id: NodeId, initial_map: ClusterMap) {
-        self.node_indexes.insert(id, node_index);
+    /// Fails if another node has had `id`. Frames can therefore be delivered by id instead of by address.
+    pub fn set_identity(&mut self, node_index: usize, id: NodeId, initial_map: ClusterMap) -> Result {
+        let owner_index = *self.node_indexes.entry(id).or_insert(node_index);
+        ensure!(
+            owner_index == node_index,
+            NoUnexpectedError,
+            "node indexes {owner_index} and {node_index} both got id {id}"
+        );
         (self.nodes[node_index].id, self.nodes[node_index].initial_map) = (Some(id), Some(initial_map));
+        Ok(())
     }
 
     pub fn find_node_index(&self, worker: WorkerId) -> Option<usize> {
@@ -118,7 +125,9 @@ impl Cluster {
         node.start_time = self.now;
         for (id, disk) in node.list_workers().zip(node.disks.clone()) {
             let (settings, initial_map, options) = (settings.clone(), initial_map.clone(), worker_options.clone());
-            let config = WorkerConfig { id, settings, initial_map, seed: self.random.random(), options };
+            let join_token_hashes = vec![TokenHash::from_secret(&JOIN_SECRET)];
+            let config =
+                WorkerConfig { id, settings, join_token_hashes, initial_map, seed: self.random.random(), options };
             match Worker::new(config, std::sync::Arc::new(disk), engine.clone(), node.read_clock(self.now)) {
                 Ok(worker) => node.threads.push(WorkerThread::new(worker)),
                 Err(error) => return self.handle_process_failure(node_index, &error),

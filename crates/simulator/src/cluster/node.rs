@@ -98,6 +98,7 @@ impl WorkerThread {
                 WorkerInput::DiskCompletion(completion) => worker.handle_disk_completion(*completion)?,
             }
         }
+        worker.check_identity()?;
         let mut jobs: Vec<_> = std::iter::from_fn(|| worker.poll_disk_job()).collect();
         let mut output = WorkerOutput::default();
         if worker.release_output_early(clock) {

@@ -1,4 +1,7 @@
-//! `kenvat cluster`: creation and membership.
+//! `kenvat cluster`: creation, membership, credentials and repair.
+
+mod channels;
+mod tokens;
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -45,6 +48,12 @@ pub enum Command {
         #[command(flatten)]
         connection: ConnectionArguments,
     },
+    /// Replace the administrator token, and end its sessions
+    RotateAdminToken(tokens::AdminTokenArguments),
+    /// Write a new join token and certificate authority, for two rolling restarts
+    RotateJoinToken(tokens::JoinTokenArguments),
+    /// Show what resuming a shard's stopped channels would lose, and with --yes resume them
+    ReopenChannels(channels::Arguments),
 }
 
 #[derive(clap::Args)]
@@ -74,6 +83,9 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
     let (member, state) = match &command {
         Command::Create(arguments) => return create_cluster(arguments, output),
         Command::Form(connection) => return form_cluster(connection, output).await,
+        Command::RotateAdminToken(arguments) => return tokens::rotate_admin_token(arguments, output).await,
+        Command::RotateJoinToken(arguments) => return tokens::rotate_join_token(arguments, output).await,
+        Command::ReopenChannels(arguments) => return channels::reopen_channels(arguments, output).await,
         Command::AddShards { total, connection } => {
             send_control_request(connection, ControlRequest::GrowShards { shard_count: *total }).await?;
             return output.print_result(&json!({ "shard_count": total }), format!("The cluster has {total} shards."));

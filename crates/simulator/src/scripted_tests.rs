@@ -1,0 +1,128 @@
+//! Fixed sequences of faults that random runs reach too rarely. The seed varies only the delays.
+
+use std::time::Duration;
+
+use kenvat_protocol::cluster::NodeDescriptor;
+use kenvat_protocol::operator::{ControlRequest, OperatorRequest};
+use kenvat_protocol::status::ReplicaRole;
+use kenvat_protocol::{NodeId, Timestamp};
+use kenvat_storage::DiskImage;
+
+use crate::cluster::Cluster;
+use crate::configuration::{ADMIN_TOKEN, JOIN_SECRET};
+use crate::scenario::{form_cluster, run_phase, run_supervised, set_up_workloads};
+use crate::simulation::Simulation;
+use crate::violation::Result;
+use crate::{RunOptions, Simulator};
+
+const SEED_COUNT: u64 = 5;
+
+fn run_script(node_count: usize, script: impl AsyncFn(&Simulation) -> Result) {
+    let (simulator, options) = (Simulator::default(), RunOptions { node_count: Some(node_count), defect: None });
+    for seed in 0..SEED_COUNT {
+        let report = Simulation::new(seed, &options, simulator.engine.clone()).run_to_end(async |simulation| {
+            simulation.load_end.set(Timestamp::ZERO);
+            run_supervised(simulation, run_phase(simulation, "script", script(simulation))).await
+        });
+        assert_eq!(report.violation, None, "seed {seed}");
+    }
+}
+
+async fn send_control_request(simulation: &Simulation, request: ControlRequest) {
+    let secret = if matches!(request, ControlRequest::Join(_)) { JOIN_SECRET } else { ADMIN_TOKEN.secret };
+    simulation.send_operator_request(secret, OperatorRequest::Control(request)).await.expect("the request is valid");
+}
+
+fn destroy_node(cluster: &mut Cluster, node_index: usize) {
+    cluster.nodes[node_index].is_decommissioned = true;
+    cluster.stop_node(node_index, true);
+}
+
+/// Returns whether the control group and `shard_count` shards each have a leader whose three voters are running.
+fn is_fully_replicated(cluster: &Cluster, shard_count: usize) -> bool {
+    let is_running = |&voter: &_| cluster.find_node_index(voter).is_some_and(|index| cluster.nodes[index].is_running());
+    let replicas = cluster.iter_workers().flat_map(|(_, worker)| worker.get_status().replicas);
+    let leaders = replicas.filter(|replica| replica.role == ReplicaRole::Leader);
+    leaders.filter(|leader| leader.voters.len() == 3 && leader.voters.iter().all(is_running)).count() == 1 + shard_count
+}
+
+#[test]
+fn nodes_that_join_through_a_pristine_founder_get_their_ids_from_the_real_cluster() {
+    run_script(4, async |simulation| {
+        let workloads = set_up_workloads(simulation).await?;
+        {
+            let cluster = &mut *simulation.cluster.borrow_mut();
+            for node_index in 0..4 {
+                cluster.stop_node(node_index, false);
+            }
+            let restart_time = cluster.now + Duration::from_secs(10);
+            cluster.nodes[1..].iter_mut().for_each(|node| node.stopped_until = restart_time);
+            cluster.nodes[0].disks[0].restore_image(&DiskImage::new());
+            cluster.add_node();
+            cluster.add_node();
+        }
+        let has_tentative_ids =
+            |cluster: &Cluster| cluster.find_newest_map().is_some_and(|map| !map.is_formed() && map.nodes.len() == 3);
+        simulation.wait_until(has_tentative_ids).await;
+        simulation.wait_until(Cluster::is_ready).await;
+        assert!(simulation.cluster.borrow().nodes[4..].iter().all(|node| node.id > Some(NodeId(4))));
+        workloads[0].run_probe().await
+    });
+}
+
+#[test]
+fn new_shards_avoid_a_node_that_joined_and_never_ran() {
+    run_script(3, async |simulation| {
+        let workloads = set_up_workloads(simulation).await?;
+        let descriptor = NodeDescriptor { address: "3".into(), machine: "3".into(), worker_count: 1 };
+        simulation.cluster.borrow_mut().add_node();
+        destroy_node(&mut simulation.cluster.borrow_mut(), 3);
+        send_control_request(simulation, ControlRequest::Join(descriptor)).await;
+        send_control_request(simulation, ControlRequest::GrowShards { shard_count: 8 }).await;
+        let replication = simulation.wait_until(|cluster| is_fully_replicated(cluster, 8));
+        simulation.run_with_timeout(Duration::from_secs(5), replication).await.expect("no replica needs replacement");
+        workloads[0].run_probe().await
+    });
+}
+
+#[test]
+fn new_shards_start_and_are_repaired_when_a_chosen_node_is_destroyed_at_once() {
+    run_script(5, async |simulation| {
+        let workloads = set_up_workloads(simulation).await?;
+        simulation.sleep(Duration::from_secs(3)).await;
+        destroy_node(&mut simulation.cluster.borrow_mut(), 4);
+        send_control_request(simulation, ControlRequest::GrowShards { shard_count: 15 }).await;
+        {
+            let cluster = simulation.cluster.borrow();
+            let new_placements = &cluster.find_newest_map().expect("nodes are running").placements[11..];
+            let mut replicas = new_placements.iter().flat_map(|placement| &placement.replicas);
+            assert!(replicas.any(|replica| Some(replica.node()) == cluster.nodes[4].id));
+        }
+        simulation.wait_until(|cluster| is_fully_replicated(cluster, 15)).await;
+        workloads[0].run_probe().await
+    });
+}
+
+#[test]
+fn declaring_a_node_lost_completes_a_formation_during_which_it_was_destroyed() {
+    run_script(4, async |simulation| {
+        simulation.wait_until(|cluster| cluster.find_newest_map().is_some_and(|map| map.nodes.len() == 4)).await;
+        let lost_node = {
+            let cluster = &mut *simulation.cluster.borrow_mut();
+            // Node 2 is in the control group, which therefore cannot form either.
+            let record = cluster.find_newest_map().expect("the founder runs").nodes[1].clone();
+            destroy_node(cluster, record.descriptor.address.parse().expect("an address is a node index"));
+            record.id
+        };
+        form_cluster(simulation).await;
+        simulation.wait_until(|cluster| cluster.iter_workers().count() == 3).await;
+        let workers =
+            Vec::from_iter(simulation.cluster.borrow().iter_workers().flat_map(|(node, _)| node.list_workers()));
+        for worker in workers {
+            let request = OperatorRequest::DeclareLost { worker, node: lost_node };
+            simulation.send_operator_request(ADMIN_TOKEN.secret, request).await.expect("the request is valid");
+        }
+        simulation.wait_until(|cluster| is_fully_replicated(cluster, 8)).await;
+        set_up_workloads(simulation).await?[0].run_probe().await
+    });
+}
