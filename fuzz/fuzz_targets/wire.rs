@@ -131,6 +131,7 @@ impl Cluster {
             }
             for (index, worker) in self.workers.iter_mut().enumerate() {
                 worker.advance(self.clock);
+                while worker.run_next_job() {}
                 while let Some(job) = worker.poll_disk_job() {
                     worker.handle_disk_completion(job.run()).unwrap();
                 }

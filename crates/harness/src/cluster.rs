@@ -38,7 +38,9 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn new(options: HarnessOptions) -> Self {
-        let HarnessOptions { shard_count, seed, faults, kernel, system_modules } = options;
+        let HarnessOptions { shard_count, seed, faults, mut kernel, system_modules } = options;
+        // A job would make the timing depend on what other tests have left in the engine's cache.
+        kernel.vats.max_inline_module_bytes = usize::MAX;
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let admin_token = Token { shard: ShardId::ROOT, secret: rng.random() };
         let create_host = |id| {

@@ -109,6 +109,7 @@ impl ShardHost {
             shard.drain_output(context, &mut output)?;
             Ok(shard.take_batch(context))
         });
+        while self.runtime.run_next_job() {}
         if let Some((id, encoded)) = batch.flatten() {
             self.uncommitted_batches.push_back(UncommittedBatch {
                 id,

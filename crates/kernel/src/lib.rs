@@ -25,4 +25,4 @@ mod work_budget;
 
 pub use runtime::{Context, KernelOptions, Runtime};
 pub use shard::{Output, Shard};
-pub use vats::SystemModules;
+pub use vats::{JobLane, JobQueues, SystemModules};

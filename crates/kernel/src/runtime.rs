@@ -9,7 +9,7 @@ use rand_chacha::ChaCha12Rng;
 
 use crate::channels::CreditBudget;
 use crate::load_shedding::LoadShedder;
-use crate::vats::{SystemModules, VatContext, VatOptions, VatRuntime};
+use crate::vats::{JobQueues, SystemModules, VatContext, VatOptions, VatRuntime};
 
 /// The kernel's limits and budgets.
 #[derive(Clone, Debug)]
@@ -75,6 +75,16 @@ impl Runtime {
     /// The root shard adopts `token` before its next session request, unless it has adopted a later generation.
     pub fn set_admin_token(&mut self, token: AdminToken) {
         self.admin_token = token;
+    }
+
+    /// The shards depend on these jobs. Run them on other threads, or with [`Self::run_next_job`].
+    pub fn job_queues(&self) -> &JobQueues {
+        &self.vats.job_queues
+    }
+
+    /// Runs one job on the calling thread. Returns false if there is none.
+    pub fn run_next_job(&mut self) -> bool {
+        self.vats.run_next_job()
     }
 }
 

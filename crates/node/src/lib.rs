@@ -12,6 +12,7 @@ mod routing;
 mod worker;
 
 pub use kenvat_control::{ControlOptions, create_founding_map};
+pub use kenvat_kernel::{JobLane, JobQueues};
 pub use options::{RoutingOptions, WorkerOptions};
 pub use worker::{Worker, WorkerConfig, WorkerError};
 

@@ -4,6 +4,7 @@ pub mod client;
 pub mod cluster;
 pub mod codec;
 pub mod defect;
+pub mod fair_queue;
 pub mod ids;
 pub mod message;
 pub mod operator;

@@ -89,6 +89,11 @@ impl WriteBatch {
         write_operation(&mut self.encoded, key, operation);
     }
 
+    /// Adds the operations of `other`.
+    pub fn append(&mut self, other: Self) {
+        self.encoded.extend_from_slice(&other.encoded);
+    }
+
     /// Returns the encoded size in bytes.
     pub fn len(&self) -> usize {
         self.encoded.len()

@@ -41,6 +41,11 @@ pub struct TurnOutcome {
 pub trait Host {
     /// Returns the result of the guest's call. An error fails the turn.
     fn handle_syscall(&mut self, operation: u32, arguments: u32, guest: &mut Guest<'_>) -> Result<i64, TurnFailure>;
+
+    /// Called when the guest has returned, while an error can still undo the turn.
+    fn check_completion(&mut self) -> Result<(), TurnFailure> {
+        Ok(())
+    }
 }
 
 /// The memory and the fuel of the running turn. The host must fail the turn with any error that a method returns.
@@ -173,7 +178,7 @@ impl Turn<'_> {
         let guest = Guest { memory, undo_log, limits, fuel_shift, page_count: header.page_count, max_page_count };
         let mut turn = Turn { guest, host, host_failure: None };
         let result = instance.call_entry(&mut turn, input_length);
-        let result = turn.resolve_result(result);
+        let result = turn.resolve_result(result).and_then(|()| turn.host.check_completion());
 
         let Guest { memory, undo_log, page_count, .. } = turn.guest;
         let mut fuel_used = (initial_fuel - memory.get_register(FUEL_REGISTER).max(0)).cast_unsigned() << fuel_shift;

@@ -107,6 +107,7 @@ impl EventLoop {
             Input::Network(input) => self.network.handle_input(input, clock.now),
             Input::LocalFrame { from, frame } => self.worker.handle_peer_frame(from, frame, clock),
             Input::DiskCompletion(completion) => self.worker.handle_disk_completion(completion)?,
+            Input::JobCompletion => {}
             Input::GetStatus(reply) => _ = reply.send(self.worker.get_status()),
             Input::BeginShutdown => {
                 self.readiness.begin_shutdown();

@@ -18,8 +18,13 @@ const MAX_LOCAL_FRAME_BYTES: usize = 64 << 20;
 
 pub(crate) enum Input {
     Network(NetworkInput),
-    LocalFrame { from: WorkerId, frame: Bytes },
+    LocalFrame {
+        from: WorkerId,
+        frame: Bytes,
+    },
     DiskCompletion(DiskCompletion),
+    /// Wakes the worker for the outcome of a kernel's job.
+    JobCompletion,
     GetStatus(mpsc::Sender<WorkerStatus>),
     BeginShutdown,
 }

@@ -27,7 +27,7 @@ use crate::network::{Acceptor, Network};
 use crate::pacer::Pacer;
 use crate::process::{get_file_limit, read_clock};
 use crate::readiness::Readiness;
-use crate::threads::{DiskThreads, LifecycleEvent, Supervisor, run_compile_jobs};
+use crate::threads::{DiskThreads, LifecycleEvent, Supervisor, run_compile_jobs, spawn_job_threads};
 use crate::{Address, Faults, JoinToken, NodeConfig, TlsMaterial};
 
 /// Lets 1,000 nodes join at once. The kernel caps it at `net.core.somaxconn`.
@@ -161,7 +161,7 @@ impl Node {
         };
         let disk_threads = DiskThreads::spawn(&supervisor, &mailboxes, id.index())?;
         let tls_config = tls_material.build_dialer_config()?;
-        let network = Network::new(id, poll, mailboxes, tls_config, self.faults.clone(), &self.config)?;
+        let network = Network::new(id, poll, mailboxes.clone(), tls_config, self.faults.clone(), &self.config)?;
         let pacer = Pacer::new(Duration::from_micros(self.config.loop_period_us.into()));
         let readiness = Readiness::new(worker_readiness[usize::from(id.index())].clone());
         let (engine, faults) = (self.engine.clone(), self.faults.clone());
@@ -172,7 +172,8 @@ impl Node {
                 warn!(%error, "cannot set the worker's core affinity");
             }
             // Each worker recovers its log on its own thread, in parallel with the others.
-            let worker = Worker::new(worker_config, file_system, engine, read_clock(faults.as_deref()))?;
+            let worker = Worker::new(worker_config, file_system, engine.clone(), read_clock(faults.as_deref()))?;
+            spawn_job_threads(&supervisor, worker.job_queues(), &engine, &mailboxes, id.index())?;
             EventLoop { worker, network, disk_threads, pacer, supervisor, reported_engine, readiness, faults }.run()
         })
     }

@@ -1,4 +1,4 @@
-//! Supervised threads, and those that run disk and compile jobs.
+//! Supervised threads, and those that run disk, kernel and compile jobs.
 
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::{Arc, mpsc};
@@ -6,14 +6,16 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Error, Result, anyhow};
-use kenvat_sandbox::Engine;
+use kenvat_node::{JobLane, JobQueues};
+use kenvat_sandbox::{Engine, Executor};
 use kenvat_storage::{DiskJob, DiskQueue};
 use tracing::warn;
 
 use crate::mailbox::{Input, Mailbox};
 
-/// About a tenth of a contended core. The lowest priority would starve the compilation that relieves a busy node.
-const COMPILE_THREAD_NICE_INCREMENT: i32 = 10;
+/// About a tenth of a contended core. The lowest priority would starve long turns, and the compilation that relieves a
+/// busy node.
+const LOW_PRIORITY_NICE_INCREMENT: i32 = 10;
 const COMPILE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Compiled contracts run on the stack of the worker thread. Only the pages that are touched take memory.
 const STACK_BYTES: usize = 16 << 20;
@@ -88,11 +90,37 @@ impl DiskThreads {
     }
 }
 
-pub(crate) fn run_compile_jobs(engine: &Engine) -> ! {
+/// Starts one thread for each lane of a worker's `queues`.
+pub(crate) fn spawn_job_threads(
+    supervisor: &Supervisor,
+    queues: &JobQueues,
+    engine: &Engine,
+    mailboxes: &Arc<[Mailbox]>,
+    worker_index: u8,
+) -> Result<()> {
+    [(JobLane::Short, "short-jobs"), (JobLane::Long, "long-jobs")].into_iter().try_for_each(|(lane, name)| {
+        let (queues, mailboxes, mut executor) = (queues.clone(), mailboxes.clone(), Executor::new(engine.clone()));
+        supervisor.spawn_thread(&format!("{name}-{worker_index}"), move || {
+            if lane == JobLane::Long {
+                lower_thread_priority();
+            }
+            loop {
+                queues.wait_for_job(lane)(&mut executor);
+                mailboxes[usize::from(worker_index)].send(Input::JobCompletion);
+            }
+        })
+    })
+}
+
+fn lower_thread_priority() {
     // On Linux the nice value belongs to the calling thread.
-    if let Err(error) = rustix::process::nice(COMPILE_THREAD_NICE_INCREMENT) {
-        warn!(%error, "cannot lower the priority of the compile thread");
+    if let Err(error) = rustix::process::nice(LOW_PRIORITY_NICE_INCREMENT) {
+        warn!(%error, thread = thread::current().name(), "cannot lower the priority of the thread");
     }
+}
+
+pub(crate) fn run_compile_jobs(engine: &Engine) -> ! {
+    lower_thread_priority();
     loop {
         match engine.poll_compile_job() {
             Some(job) => job.run(),

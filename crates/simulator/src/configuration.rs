@@ -109,6 +109,7 @@ fn reduce_limits(options: &mut WorkerOptions, random: &mut ChaCha8Rng) {
         kernel.vats.memory_budget_bytes => random.choose_value(&[1, 256 << 10]),
         kernel.vats.inbox_memory_bytes => 256,
         kernel.vats.slice_fuel => 1,
+        kernel.vats.max_inline_fuel => random.choose_value(&[1, 12_000]),
         replication.tick_interval => Duration::from_millis(40),
         replication.demotion_timeout_ticks => 10,
         replication.handover_delay_ticks => 3,

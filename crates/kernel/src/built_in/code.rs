@@ -1,21 +1,24 @@
 //! Uploaded modules, and their way to the shards that run them.
 
 use bytes::Bytes;
+use kenvat_protocol::message::Message;
 use kenvat_protocol::state::{StateError, StateKey};
-use kenvat_protocol::{AccountId, CodeHash, Role, ShardId, VatId};
+use kenvat_protocol::{AccountId, CodeHash, Role, ShardId, Status, VatId};
+use kenvat_sandbox::limits::MAX_MODULE_BYTES;
 use minicbor::data::Type;
 use minicbor::decode::Error;
 use serde::{Deserialize, Serialize};
 
 use super::arguments::{Argument, ArgumentReader};
+use super::peer::{Caller, Continuation, PendingCall};
 use super::spawn::VatParameters;
 use super::{BuiltInObjects, Call, MethodResult, Outcome, PeerRequest, REPLY_NULL, data_map};
-use crate::failure::Failure;
+use crate::failure::{Failure, check_size};
 use crate::object_ids::OPERATOR_ACCOUNT;
 use crate::quotas::{MAX_SHARD_MODULE_BYTES, MAX_UPLOADED_BYTES};
 use crate::tables::{UPLOADS, create_hash_key};
 use crate::value::Value;
-use crate::vats::VatCode;
+use crate::vats::{Validation, VatCode};
 use crate::work_budget::VALIDATED_BYTE_COST;
 
 /// What an upload counts towards its quota besides the module, so that the number of uploads is bounded too.
@@ -60,7 +63,7 @@ pub enum CodeTransfer {
     /// An earlier message on the same channel carried the upload.
     Stored(CodeHash),
     /// The shard keeps the module until the upload is removed.
-    Upload(Bytes),
+    Upload(CodeHash, Bytes),
     /// The shard keeps the module only while a vat runs it.
     Inline(Bytes),
 }
@@ -118,7 +121,10 @@ impl BuiltInObjects<'_, '_> {
     ) -> MethodResult {
         self.admit_request(call, shard)?;
         let transfer = match source {
-            CodeSource::Inline(code) => CodeTransfer::Inline(code),
+            CodeSource::Inline(code) => {
+                check_size("size of the module", code.len(), MAX_MODULE_BYTES)?;
+                CodeTransfer::Inline(code)
+            }
             CodeSource::Uploaded(hash) => self.prepare_transfer(account, hash, shard)?,
         };
         self.forward_call(call, shard, &PeerRequest::UseCode(transfer, code_use))
@@ -136,12 +142,12 @@ impl BuiltInObjects<'_, '_> {
         }
         self.services.overlay.put_record(key, &upload);
         let code = self.services.vats.read_module(hash, &mut self.context.as_vat_context())?;
-        Ok(CodeTransfer::Upload(code.ok_or_else(|| StateError(format!("uploaded module {hash} is missing")))?))
+        Ok(CodeTransfer::Upload(hash, code.ok_or_else(|| StateError(format!("uploaded module {hash} is missing")))?))
     }
 
-    fn store_module(&mut self, call: &Call<'_>, code: Bytes) -> Result<CodeHash, Failure> {
+    fn store_module(&mut self, call: &Call<'_>, hash: CodeHash, code: Bytes) -> Result<CodeHash, StateError> {
         self.charge_work(call, VALIDATED_BYTE_COST * code.len() as u32);
-        Ok(self.services.vats.store_module(code, &mut self.context.as_vat_context())??)
+        self.services.vats.store_module(hash, code, &mut self.context.as_vat_context()).map(|()| hash)
     }
 
     /// Stores the module, and charges the vat's account if this is the module's first use on the shard. An upload is
@@ -154,12 +160,12 @@ impl BuiltInObjects<'_, '_> {
     ) -> Result<CodeHash, Failure> {
         let (hash, inline_code) = match transfer {
             CodeTransfer::Stored(hash) => (hash, None),
-            CodeTransfer::Upload(code) => (self.store_module(call, code)?, None),
+            CodeTransfer::Upload(hash, code) => (self.store_module(call, hash, code)?, None),
             CodeTransfer::Inline(code) => (CodeHash::from_code(&code), Some(code)),
         };
         let charge = self.check_module_quota(hash, inline_code.as_ref(), code_use)?;
         if let Some(code) = inline_code {
-            self.store_module(call, code)?;
+            self.store_module(call, hash, code)?;
         }
         if let Some((account, size_bytes)) = charge {
             self.services.vats.charge_module(hash, account, size_bytes, &mut self.context.as_vat_context())?;
@@ -210,36 +216,65 @@ impl BuiltInObjects<'_, '_> {
         }
         Ok(result.map(|()| Outcome::Deferred)?)
     }
+
+    /// Answers an upload whose validation has ended with `status`, and removes it if the module is invalid.
+    pub(super) fn finish_upload(
+        &mut self,
+        (account, hash): (AccountId, CodeHash),
+        caller: Caller,
+        status: Status,
+        outcome: &Message,
+    ) -> Result<(), StateError> {
+        if status == Status::Ok {
+            self.answer_caller(caller, &Value::from_data(hash.to_string()));
+            return Ok(());
+        }
+        self.forward_error(caller, status, outcome);
+        // The account may have removed it already.
+        self.delete_upload(account, hash).or_else(|failure| failure.into_refusal().map(drop))
+    }
+
+    fn delete_upload(&mut self, account: AccountId, hash: CodeHash) -> Result<(), Failure> {
+        let (key, upload) = self.read_upload(account, hash)?;
+        let mut record = self.read_account(account)?;
+        record.uploaded_bytes -= upload.size_bytes + UPLOAD_OVERHEAD_BYTES;
+        self.save_account(account, &record);
+        self.services.overlay.delete(key);
+        for shard in upload.shards() {
+            self.send_request(account, shard, &PeerRequest::ReleaseModule(hash), None);
+        }
+        Ok(())
+    }
 }
 
+/// The upload is recorded at once, so that the caller's next calls can use it. The answer waits for its validation.
 pub fn upload_module(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
     let (code,): (Bytes,) = call.decode_arguments()?;
+    check_size("size of the module", code.len(), MAX_MODULE_BYTES)?;
     let (account, hash, size_bytes) = (call.owner_account(), CodeHash::from_code(&code), code.len() as u64);
     let key = create_hash_key(UPLOADS, account.0, &hash.0);
     if !objects.has_record(key)? {
         let mut record = objects.read_account(account)?;
         record.uploaded_bytes += size_bytes + UPLOAD_OVERHEAD_BYTES;
         objects.read_quotas(account)?.check_usage(MAX_UPLOADED_BYTES, record.uploaded_bytes)?;
-        objects.store_module(call, code)?;
+        objects.store_module(call, hash, code)?;
         let mut upload = UploadRecord { hash, size_bytes, shard_bitmap: Vec::new() };
         upload.insert_shard(objects.services.shard);
         objects.services.overlay.put_record(key, &upload);
         objects.save_account(account, &record);
     }
-    Ok(Outcome::Reply(Value::from_data(hash.to_string())))
+    let reply = objects.allocate_reply_target();
+    objects
+        .services
+        .vats
+        .validate_module(Validation { hash, account, reply }, &mut objects.context.as_vat_context())?;
+    objects.save_pending_call(reply.call_id, &PendingCall::new(call, Continuation::Upload(account, hash)));
+    Ok(Outcome::Deferred)
 }
 
 pub fn remove_upload(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
     let (hash,) = call.decode_arguments()?;
-    let account = call.owner_account();
-    let (key, upload) = objects.read_upload(account, hash)?;
-    let mut record = objects.read_account(account)?;
-    record.uploaded_bytes -= upload.size_bytes + UPLOAD_OVERHEAD_BYTES;
-    objects.save_account(account, &record);
-    objects.services.overlay.delete(key);
-    for shard in upload.shards() {
-        objects.send_request(account, shard, &PeerRequest::ReleaseModule(hash), None);
-    }
+    objects.delete_upload(call.owner_account(), hash)?;
     REPLY_NULL
 }
 

@@ -61,6 +61,8 @@ pub enum Continuation {
     /// Waits for the first turn of a vat of this account.
     Spawn(AccountId),
     Survey(Survey),
+    /// Waits for the validation of an upload of this account.
+    Upload(AccountId, CodeHash),
 }
 
 /// A built-in method that waits for replies.
@@ -111,6 +113,20 @@ impl BuiltInObjects<'_, '_> {
             let cost = PAYLOAD_BYTE_COST * message.payload.len() as u32;
             self.services.work_budget.charge_work(caller.account, cost, self.context.clock.now);
             self.services.router.send(message);
+        }
+    }
+
+    /// Passes the error `reply` of a pending call on to its `caller`.
+    pub(super) fn forward_error(&mut self, caller: Caller, status: Status, reply: &Message) {
+        if let Some(target) = caller.reply {
+            let sender = get_kernel_vat(self.services.shard);
+            self.services.router.send(Message::new_reply(
+                sender,
+                caller.account,
+                target,
+                status,
+                reply.payload.clone(),
+            ));
         }
     }
 
@@ -186,6 +202,9 @@ impl BuiltInObjects<'_, '_> {
         self.services.overlay.delete(key);
         match &mut pending_call.continuation {
             Continuation::Spawn(account) => self.finish_spawn(*account, pending_call.caller, status, reply),
+            Continuation::Upload(account, hash) => {
+                self.finish_upload((*account, *hash), pending_call.caller, status, reply)?
+            }
             Continuation::Survey(survey) => {
                 if !self.continue_survey(survey, pending_call.caller, &reply.payload) {
                     self.save_pending_call(call_id, &pending_call);

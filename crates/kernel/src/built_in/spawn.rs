@@ -15,10 +15,10 @@ use super::code::{CodeSource, CodeUse};
 use super::peer::{Caller, Continuation, PendingCall};
 use super::{BuiltInObjects, Call, MethodResult, PeerRequest, REPLY_NULL, data_map};
 use crate::failure::{Failure, check_size};
-use crate::object_ids::{get_control_facet, get_kernel_vat};
+use crate::object_ids::get_control_facet;
 use crate::quotas::check_limit;
 use crate::value::Value;
-use crate::vats::{MessageSink, Refusal, SpawnRequest, VatCode};
+use crate::vats::{Refusal, SpawnRequest, VatCode};
 
 #[derive(Serialize, Deserialize)]
 pub struct VatParameters {
@@ -114,16 +114,7 @@ impl BuiltInObjects<'_, '_> {
         let vat = outcome.sender;
         if status != Status::Ok {
             self.report_released_vat(account);
-            if let Some(reply) = caller.reply {
-                let sender = get_kernel_vat(self.services.shard);
-                self.services.router.send(Message::new_reply(
-                    sender,
-                    caller.account,
-                    reply,
-                    status,
-                    outcome.payload.clone(),
-                ));
-            }
+            self.forward_error(caller, status, outcome);
         } else if vat.role() == Some(Role::Ledger) {
             self.send_request(
                 caller.account,

@@ -82,7 +82,7 @@ impl AddAssign for Usage {
     }
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Account {
     /// `None` follows the default quotas.
     quotas: Option<Quotas>,
@@ -126,6 +126,12 @@ impl Accounts {
             entry.insert(stored.unwrap_or_default()).usage.queued_message_count = 0;
         }
         Ok(())
+    }
+
+    /// Returns a copy that holds only `account`, for a job.
+    pub fn copy_account(&self, account: AccountId) -> Self {
+        let accounts = HashMap::from_iter([(account, self.accounts[&account].clone())]);
+        Self { accounts, ..Self::new(self.default_quotas) }
     }
 
     pub fn get_quotas(&self, account: AccountId) -> &Quotas {

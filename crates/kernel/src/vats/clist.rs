@@ -10,10 +10,10 @@ use kenvat_protocol::abi::Handle;
 use kenvat_protocol::codec::{decode_value, encode_value};
 use kenvat_protocol::message::{ObjectReference, Reference, ReplyTarget, Restriction};
 use kenvat_protocol::patch::{BLOCK_BYTES, PAGE_BYTES, WORD_BYTES, apply_patch, write_record};
-use kenvat_protocol::state::{StateError, StateReader, WriteBatch};
+use kenvat_protocol::state::{StateError, StateKey, WriteBatch};
 use smallvec::SmallVec;
 
-use super::keys::{SECTION_CLIST, SECTION_RESTRICTION, get_data_key, scan_keys};
+use super::keys::{SECTION_CLIST, SECTION_RESTRICTION, get_data_key};
 
 /// An entry holds `target`, `id` and `generation`, each at a multiple of 8 bytes.
 const ENTRY_BYTES: usize = 32;
@@ -94,25 +94,30 @@ impl CList {
         Self { last_generation: random_number, ..Self::default() }
     }
 
-    /// Fills a new c-list from the committed state.
-    pub fn load_slots(&mut self, vat: VatId, state: &mut dyn StateReader) -> Result<(), StateError> {
-        let range = get_data_key(vat, SECTION_CLIST, 0)..=get_data_key(vat, SECTION_RESTRICTION, u64::MAX);
-        scan_keys(state, range, usize::MAX, |key, value| {
-            let index = key.parts[2] as usize;
-            if key.parts[1] == SECTION_CLIST {
-                self.slots.resize(index * ENTRIES_PER_PAGE, Slot::default());
-                return decode_page(value, &mut self.slots);
+    /// Adds a stored page or restriction to a new c-list. The keys ascend, and [`Self::finish_load`] follows the last.
+    pub fn load_entry(&mut self, key: StateKey, value: &[u8]) -> Result<(), StateError> {
+        let index = key.parts[2] as usize;
+        if key.parts[1] == SECTION_CLIST {
+            let loaded_count = self.slots.len();
+            self.slots.resize(index * ENTRIES_PER_PAGE, Slot::default());
+            decode_page(value, &mut self.slots)?;
+            for (index, slot) in (loaded_count as u32..).zip(&self.slots[loaded_count..]) {
+                self.weight += slot.get_weight();
+                self.free_indexes.extend((slot.generation == 0).then_some(index));
             }
-            let slot = self.slots.get_mut(index);
-            let slot = slot.ok_or_else(|| StateError(format!("vat {vat} has a restriction but no slot at {index}")))?;
-            slot.restriction = Some(decode_value(value)?);
-            slot.stored.is_restricted = true;
-            Ok(())
-        })?;
-        self.weight = self.slots.iter().map(Slot::get_weight).sum();
-        let indexes = (0..self.slots.len() as u32).rev();
-        self.free_indexes = indexes.filter(|&index| self.slots[index as usize].generation == 0).collect();
+            return Ok(());
+        }
+        let slot = self.slots.get_mut(index).ok_or_else(|| StateError(format!("restriction {key:?} has no slot")))?;
+        self.weight -= slot.get_weight();
+        slot.restriction = Some(decode_value(value)?);
+        slot.stored.is_restricted = true;
+        self.weight += slot.get_weight();
         Ok(())
+    }
+
+    /// Makes the lowest free slot the next to be used.
+    pub fn finish_load(&mut self) {
+        self.free_indexes.reverse();
     }
 
     /// Returns the sum of [`get_weight`] over all references.

@@ -3,19 +3,18 @@
 use std::fmt::Display;
 use std::time::Duration;
 
-use kenvat_protocol::abi::{ATTEST_METHOD, InputKind};
+use kenvat_protocol::abi::ATTEST_METHOD;
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, ReplyTarget};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{Role, Status, Timestamp};
-use kenvat_sandbox::TurnFailure;
 use serde::Serialize;
 
-use super::input::Input;
+use super::instance::Instance;
 use super::lifecycle::{create_deleted_refusal, create_suspended_refusal};
-use super::logs::LEVEL_ERROR;
 use super::refusal::refuse_message;
+use super::trigger::{Trigger, Turn};
 use super::turn::TURN_OVERHEAD_FUEL;
-use super::vat::{InboxKind, Vat, VatState, is_system_contract};
+use super::vat::{InboxKind, Vat, VatState, Wait};
 use super::{MessageSink, Refusal, Shared, VatContext, Vats};
 
 /// A vat keeps running until it has used this much fuel, while its memory is in the cache.
@@ -38,6 +37,8 @@ impl Vats {
         if now >= self.shared.next_retry {
             self.retry_blocked_inputs(context)?;
         }
+        self.apply_job_outcomes(context, sink)?;
+        self.run_validations(context, sink)?;
         let base_fuel = context.runtime.options.slice_fuel;
         let delivered_fuel = std::mem::take(&mut self.shared.delivered_count) * DELIVERY_FUEL;
         let mut remaining_fuel = delivered_fuel.clamp(base_fuel, base_fuel.saturating_mul(MAX_SLICE_FACTOR));
@@ -79,9 +80,8 @@ impl Vats {
         for id in std::mem::take(&mut self.shared.retry_causes).into_keys() {
             let (vat, shared) = self.load_vat(id, context)?;
             vat.inboxes.iter_mut().flatten().for_each(|inbox| inbox.unblock_senders());
-            if let Some(timers) = vat.instance.as_mut().and_then(|instance| instance.timers.as_mut()) {
-                timers.unblock_timers();
-            }
+            vat.instance.iter_mut().for_each(Instance::unblock_timers);
+            vat.wait.take_if(|wait| *wait == Wait::Retry);
             vat.has_due_timers = shared.wakeups.contains_vat(id);
             shared.schedule_vat(vat);
         }
@@ -107,11 +107,6 @@ struct Attestation {
     is_upgradable: bool,
 }
 
-/// Returns whether the input of a failed turn must be kept: nobody may lose it, or the contract is not at fault.
-fn is_retried(input: &Input, failure: &TurnFailure) -> bool {
-    input.is_guaranteed || matches!(failure, TurnFailure::Internal(_))
-}
-
 impl Dispatcher<'_, '_> {
     fn run_quantum(&mut self) -> Result<(), StateError> {
         loop {
@@ -129,8 +124,18 @@ impl Dispatcher<'_, '_> {
 
     /// Handles one input. Returns false if there is none, in which case whatever provides one schedules the vat.
     fn run_step(&mut self) -> Result<bool, StateError> {
-        if self.vat.record.state == VatState::Starting && self.vat.id.role() == Some(Role::Escrow) {
-            return self.start_escrow();
+        // A load is finished even if its input is gone, because a partial instance cannot be evicted.
+        if self.vat.wait.is_some() || (self.vat.instance.is_some() && !self.ensure_resident()?) {
+            return Ok(false);
+        }
+        if self.vat.long_turn.is_some() {
+            if !self.is_stopped() {
+                return self.start_long_turn().map(|()| false);
+            }
+            self.vat.long_turn = None;
+        }
+        if self.vat.record.state == VatState::Starting {
+            return self.start_vat();
         }
         if self.vat.upgrade.is_some() {
             return self.run_upgrade_step();
@@ -156,19 +161,8 @@ impl Dispatcher<'_, '_> {
             self.vat.has_due_timers = false;
             return Ok(false);
         };
-        // The timer is consumed first, because its turn may set it again.
         timers.update_timer(timer, None);
-        let input = Input { is_guaranteed: is_system_contract(id), ..Input::new(InputKind::Timer, timer.id, account) };
-        match self.run_turn(&input)? {
-            Ok(()) => {}
-            Err(failure) if is_retried(&input, &failure) => {
-                let timers = self.vat.get_instance().get_timers(id);
-                timers.update_timer(timer, Some(account));
-                timers.block_timer(timer);
-                self.schedule_retry(&failure);
-            }
-            Err(failure) => self.handle_failure(&input, &failure.to_string())?,
-        }
+        self.run_turn(Turn::new(Trigger::Timer(timer, account)))?;
         Ok(true)
     }
 
@@ -184,23 +178,11 @@ impl Dispatcher<'_, '_> {
             self.send_attestation(message);
         } else if self.vat.record.is_suspended {
             self.shared.enqueue_message(self.vat, InboxKind::Deferred, &message);
-        } else if !self.ensure_resident()? {
-            self.shared.block_message(self.vat, source, &message);
-            return Ok(false);
-        } else if self.vat.record.state == VatState::Starting {
-            self.start_vat(message)?;
+        } else if self.ensure_resident()? {
+            return self.run_turn(Turn::new(Trigger::Message(message, source))).map(|()| true);
         } else {
-            let input = Input::from_message(&message);
-            if let Err(failure) = self.run_turn(&input)? {
-                if is_retried(&input, &failure) {
-                    self.shared.block_message(self.vat, source, &message);
-                    self.schedule_retry(&failure);
-                    return Ok(true);
-                }
-                let refusal = Refusal::new(Status::TurnFailed, failure.to_string());
-                self.handle_failure(&input, &refusal.reason)?;
-                self.refuse_message(message, &refusal);
-            }
+            self.shared.retain_message(self.vat, source, &message);
+            return Ok(false);
         }
         self.shared.consume_message(self.vat, source, account);
         Ok(true)
@@ -239,31 +221,16 @@ impl Dispatcher<'_, '_> {
         self.refuse_message(message, &Refusal::new(Status::Abandoned, format!("{ATTEST_METHOD} takes no references")));
     }
 
-    /// Logs a failure that consumed its input, and lets the contract free the task that waited for that input.
-    fn handle_failure(&mut self, input: &Input, reason: &str) -> Result<(), StateError> {
-        let text = match input.kind {
-            InputKind::Call => format!("call of {} failed: {reason}", String::from_utf8_lossy(input.method)),
-            kind => format!("{kind:?} turn for id {} failed: {reason}", input.id),
-        };
-        self.shared.append_log(self.vat, LEVEL_ERROR, text);
-        if matches!(input.kind, InputKind::Reply | InputKind::Timer) {
-            let cleanup = Input {
-                status: input.kind as u32,
-                payload: reason.as_bytes(),
-                is_guaranteed: is_system_contract(self.vat.id),
-                ..Input::new(InputKind::Cleanup, input.id, input.account)
-            };
-            if let Err(failure) = self.run_turn(&cleanup)? {
-                self.handle_failure(&cleanup, &failure.to_string())?;
-            }
-        }
-        Ok(())
-    }
-
     /// Raises an alarm for the vat, and runs its blocked inputs again within [`RETRY_INTERVAL`].
     pub fn schedule_retry(&mut self, cause: &dyn Display) {
         self.shared.retry_causes.insert(self.vat.id, cause.to_string());
         self.shared.next_retry = self.shared.next_retry.min(self.context.clock.now + RETRY_INTERVAL);
+    }
+
+    /// Like [`Self::schedule_retry`], for a cause that blocks all of the vat's inputs.
+    pub fn wait_for_retry(&mut self, cause: &dyn Display) {
+        self.vat.wait = Some(Wait::Retry);
+        self.schedule_retry(cause);
     }
 }
 

@@ -113,15 +113,18 @@ impl Vats {
             }
             let (examined_at, id) = resident_set.queue.pop_front().expect("eviction is needed");
             let vat = self.table.get_mut(&id).expect("a resident vat is in the table");
-            let instance = vat.instance.as_mut().expect("a resident vat has an instance");
-            let is_pinned = instance.transfer.is_some() || !self.shared.epochs.is_committed(instance.last_change);
-            if std::mem::take(&mut instance.is_recently_used) || is_pinned {
+            // A vat without an instance is running a long turn.
+            let Some(instance) = vat.instance.take_if(|instance| {
+                !std::mem::take(&mut instance.is_recently_used)
+                    && instance.transfer.is_none()
+                    && instance.load_cursor.is_none()
+                    && self.shared.epochs.is_committed(instance.last_change)
+            }) else {
                 resident_set.insert_vat(id, now);
                 continue;
-            }
+            };
             resident_set.budget.eviction_horizon.fetch_max(examined_at.0, Relaxed);
-            resident_set.update_charge(&mut instance.charged_bytes, 0);
-            vat.instance = None;
+            self.shared.free_instance(instance);
             self.shared.counters.eviction_count += 1;
             if vat.is_removable() {
                 self.table.remove(&id);

@@ -1,24 +1,23 @@
-//! The memory of a resident vat, and how it is loaded and checkpointed.
+//! The memory of a resident vat, and how it is checkpointed and freed.
 
 use kenvat_protocol::VatId;
-use kenvat_protocol::state::{StateError, StateReader, WriteBatch};
-use kenvat_sandbox::{Executor, Heap, HeapChange, Module, ModuleError};
-use rand::RngCore;
+use kenvat_protocol::abi::InputKind;
+use kenvat_protocol::state::WriteBatch;
+use kenvat_sandbox::{Executor, Heap, HeapChange};
 
 use super::Shared;
+use super::accounts::SYSTEM_ACCOUNT;
 use super::clist::CList;
-use super::dispatch::Dispatcher;
 use super::epochs::Epoch;
-use super::keys::{HEAP_HEADER_INDEX, get_data_key, get_section_range, scan_keys};
-use super::pacer::get_long_turn_penalty;
+use super::job_queues::JobLane;
+use super::keys::{HEAP_HEADER_INDEX, get_data_key};
+use super::loading::LoadCursor;
 use super::timers::Timers;
 use super::upgrade::Transfer;
-use super::vat::{Vat, VatState, is_system_contract};
+use super::vat::{Vat, VatState};
 
-/// What loading a vat takes from the slice, beside one unit per byte of its memory.
-const LOAD_FUEL: u64 = 100_000;
-/// What validating and instrumenting a module takes from the slice, per byte of code.
-const MODULE_BYTE_FUEL: u64 = 150;
+/// More memory than this is freed by a job.
+const MAX_INLINE_FREED_BYTES: usize = 2 << 20;
 const TIMER_MEMORY_BYTES: usize = 48;
 
 pub struct Instance {
@@ -28,6 +27,8 @@ pub struct Instance {
     pub timers: Option<Box<Timers>>,
     /// While it exists, the fields above hold changes that are saved only if the upgrade succeeds.
     pub transfer: Option<Box<Transfer>>,
+    /// `Some` until the fields above are completely loaded.
+    pub load_cursor: Option<Box<LoadCursor>>,
     pub last_change: Epoch,
     pub is_recently_used: bool,
     /// What the memory budget holds for this vat.
@@ -35,6 +36,27 @@ pub struct Instance {
 }
 
 impl Instance {
+    pub fn new(heap: Heap, clist: CList) -> Self {
+        let (timers, transfer, load_cursor, last_change) = Default::default();
+        Self { heap, clist, timers, transfer, load_cursor, last_change, is_recently_used: true, charged_bytes: 0 }
+    }
+
+    /// Returns what a turn for an input of `kind` works on.
+    #[inline]
+    pub fn get_turn_state(&mut self, kind: InputKind) -> (&mut Heap, &mut CList, Option<&Timers>) {
+        let heap = match &mut self.transfer {
+            Some(transfer) if kind == InputKind::Import => &mut transfer.heap,
+            _ => &mut self.heap,
+        };
+        (heap, &mut self.clist, self.timers.as_deref())
+    }
+
+    pub fn unblock_timers(&mut self) {
+        if let Some(timers) = &mut self.timers {
+            timers.unblock_timers();
+        }
+    }
+
     pub fn get_timers(&mut self, vat: VatId) -> &mut Timers {
         self.timers.get_or_insert_with(|| Box::new(Timers::new(vat)))
     }
@@ -48,74 +70,37 @@ impl Instance {
     }
 }
 
-impl Dispatcher<'_, '_> {
-    /// Makes the vat resident. Returns false, after raising an alarm, if the engine refuses its stored module.
-    #[inline]
-    pub fn ensure_resident(&mut self) -> Result<bool, StateError> {
-        if self.vat.instance.is_none() {
-            match self.load_module(self.vat.record.code_hash)? {
-                Ok(module) => self.load_instance(&module)?,
-                Err(error) => self.schedule_retry(&error),
-            }
-        }
-        Ok(self.vat.instance.is_some())
-    }
-
-    pub fn load_module(&mut self, hash: kenvat_protocol::CodeHash) -> Result<Result<Module, ModuleError>, StateError> {
-        if let Some(module) = self.context.runtime.executor.engine().find_module(hash) {
-            return Ok(Ok(module));
-        }
-        let code = self.shared.read_module(hash, self.context)?;
-        let code = code.ok_or_else(|| StateError(format!("module {hash} of vat {} is missing", self.vat.id)))?;
-        self.fuel_used += code.len() as u64 * MODULE_BYTE_FUEL;
-        let engine = self.context.runtime.executor.engine();
-        Ok(if is_system_contract(self.vat.id) { engine.load_system_module(&code) } else { engine.load_module(&code) })
-    }
-
-    fn load_instance(&mut self, module: &Module) -> Result<(), StateError> {
-        let (id, state) = (self.vat.id, &mut *self.context.state);
-        let mut clist = CList::new(self.context.runtime.rng.next_u32());
-        let heap = if self.vat.record.state == VatState::Starting {
-            Heap::new(module)
-        } else {
-            clist.load_slots(id, state)?;
-            load_heap(id, self.vat.record.heap_section, module, state)?
-        };
-        let timers = self.shared.wakeups.contains_vat(id).then(|| Timers::load(id, state)).transpose()?;
-        let instance = self.vat.instance.insert(Instance {
-            heap,
-            clist,
-            timers: timers.map(Box::new),
-            transfer: None,
-            last_change: Epoch::default(),
-            is_recently_used: true,
-            charged_bytes: 0,
-        });
-        self.shared.update_memory_charge(instance);
-        self.shared.resident_set.insert_vat(id, self.context.clock.now);
-        self.shared.counters.load_count += 1;
-        let fuel = LOAD_FUEL + instance.charged_bytes as u64;
-        self.fuel_used += fuel;
-        // Loads after a failover are not the owner's doing, but cycling through large heaps to evict others is.
-        if self.shared.resident_set.is_over_budget() {
-            self.pace_account(self.vat.get_charged_account(), get_long_turn_penalty(fuel), 0);
-        }
-        Ok(())
-    }
-}
-
 impl Shared {
-    fn update_memory_charge(&mut self, instance: &mut Instance) {
+    pub fn update_memory_charge(&mut self, instance: &mut Instance) {
         let resident_bytes = instance.get_resident_bytes();
         self.resident_set.update_charge(&mut instance.charged_bytes, resident_bytes);
     }
 
     /// Discards the memory of `vat`, with its unwritten changes.
     pub fn unload_instance(&mut self, vat: &mut Vat) {
-        if let Some(mut instance) = vat.instance.take() {
-            self.resident_set.update_charge(&mut instance.charged_bytes, 0);
+        if let Some(instance) = vat.instance.take() {
             self.resident_set.remove_vat(vat.id);
+            self.free_instance(instance);
         }
+    }
+
+    /// Frees the instance of a vat that has left the resident set.
+    pub fn free_instance(&mut self, mut instance: Instance) {
+        let freed_bytes = instance.get_resident_bytes();
+        self.resident_set.update_charge(&mut instance.charged_bytes, 0);
+        if freed_bytes > MAX_INLINE_FREED_BYTES {
+            self.jobs.queues.push_job(JobLane::Short, SYSTEM_ACCOUNT, 0, move |_| drop(instance));
+        }
+    }
+
+    /// Takes the instance of `vat` for a job, and puts the changes of its earlier turns into the next batch. The vat
+    /// stays in the resident set.
+    pub fn detach_instance(&mut self, vat: &mut Vat, executor: &mut Executor) -> Instance {
+        let mut batch = std::mem::take(&mut self.detached_changes);
+        self.write_instance(vat, &mut batch, executor);
+        self.detached_changes = batch;
+        self.mark_dirty(vat);
+        vat.instance.take().expect("the vat is resident")
     }
 
     /// Adds what the turns of `vat` changed since the last batch to `batch`.
@@ -140,18 +125,6 @@ impl Shared {
         }
         self.update_memory_charge(instance);
     }
-}
-
-fn load_heap(vat: VatId, section: u64, module: &Module, state: &mut dyn StateReader) -> Result<Heap, StateError> {
-    let mut heap = None;
-    scan_keys(state, get_section_range(vat, section), usize::MAX, |key, value| {
-        match key.parts[2] {
-            HEAP_HEADER_INDEX => heap = Some(Heap::restore(module, value)?),
-            page_index => heap.get_or_insert_with(|| Heap::new(module)).apply_page_patch(page_index as u32, value)?,
-        }
-        Ok(())
-    })?;
-    Ok(heap.unwrap_or_else(|| Heap::new(module)))
 }
 
 fn write_heap(vat: VatId, section: u64, heap: &mut Heap, batch: &mut WriteBatch, executor: &mut Executor) {

@@ -32,6 +32,8 @@ const TABLE_SHARD: u8 = 12;
 pub const TABLE_MODULE_CHARGE: u8 = 20;
 /// `[account]`: the total size of the modules for which the account is charged.
 pub const TABLE_MODULE_BYTES: u8 = 21;
+/// `[vat, call_id]` of the reply: an unanswered validation of a module.
+pub const TABLE_VALIDATION: u8 = 27;
 
 /// An upper bound of every time that the shard has revealed.
 pub const TIME_LIMIT_KEY: StateKey = StateKey::new(TABLE_SHARD, [0; 3]);

@@ -1,7 +1,7 @@
 //! Creates, describes, suspends and deletes vats.
 
 use bytes::Bytes;
-use kenvat_protocol::abi::{InputKind, ROOT_OBJECT};
+use kenvat_protocol::abi::ROOT_OBJECT;
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference, ReplyTarget};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{AccountId, CodeHash, Role, Status, VatId};
@@ -15,10 +15,10 @@ use super::keys::{
     LAST_VAT_INDEX_KEY, SECTION_FIRST_HEAP, TABLE_DATA, TABLE_RECORD, TABLE_TIMER, VAT_COUNT_KEY, get_vat_key,
 };
 use super::reclamation::ALL_SECTIONS;
-use super::vat::{Vat, VatRecord, VatState, is_system_contract};
+use super::trigger::{Trigger, Turn};
+use super::vat::{InboxKind, Vat, VatRecord, VatState, is_system_contract};
 use super::{Refusal, Shared, VatContext, Vats};
 
-const CBOR_EMPTY_ARRAY: &[u8] = &[0x80];
 /// Tag 39 around index 0.
 const CBOR_FIRST_REFERENCE: &[u8] = &[0xd8, 39, 0];
 
@@ -241,14 +241,40 @@ impl Shared {
 }
 
 impl Dispatcher<'_, '_> {
-    /// Runs the `Start` turn of the resident vat, with the message that [`Vats::spawn`] queued.
-    pub fn start_vat(&mut self, message: Message) -> Result<(), StateError> {
-        let call = Input::from_message(&message);
-        if let Err(reason) = self.run_start_turn(&Input { kind: InputKind::Start, reply: None, ..call })? {
-            self.refuse_message(message, &Refusal::new(Status::TurnFailed, reason));
+    /// Runs the `Start` turn. Returns false if the vat must wait.
+    pub fn start_vat(&mut self) -> Result<bool, StateError> {
+        if !self.ensure_resident()? {
+            return Ok(false);
+        }
+        let trigger = if self.vat.id.role() == Some(Role::Escrow) {
+            Trigger::EscrowStart
+        } else {
+            let (message, source) = self.read_start_message()?;
+            Trigger::Start(message, source)
+        };
+        self.run_turn(Turn::new(trigger)).map(|()| true)
+    }
+
+    /// Returns the message that [`Vats::spawn`] queued, and its inbox. Nobody can send another before it has run.
+    pub fn read_start_message(&mut self) -> Result<(Message, Option<InboxKind>), StateError> {
+        let message = self.shared.find_next_message(self.vat, self.context.state)?;
+        message.ok_or_else(|| StateError(format!("starting vat {} has no message", self.vat.id)))
+    }
+
+    /// Answers the vat's creator, and deletes a vat that could not start.
+    pub fn finish_start(
+        &mut self,
+        message: Message,
+        source: Option<InboxKind>,
+        result: Result<(), Refusal>,
+    ) -> Result<(), StateError> {
+        self.shared.consume_message(self.vat, source, message.account);
+        if let Err(refusal) = result {
+            self.refuse_message(message, &refusal);
             return self.shared.delete_record(self.vat, self.context);
         }
-        if let Some(target) = call.reply {
+        self.mark_started();
+        if let Some(target) = Input::from_message(&message).reply {
             let payload = Bytes::from_static(CBOR_FIRST_REFERENCE);
             let mut reply = Message::new_reply(self.vat.id, message.account, target, Status::Ok, payload);
             reply.references.push(Reference::Object(ObjectReference::new(self.vat.id, ROOT_OBJECT)));
@@ -257,23 +283,16 @@ impl Dispatcher<'_, '_> {
         Ok(())
     }
 
-    /// Returns whether the escrow has started. Until then, its messages wait.
-    pub fn start_escrow(&mut self) -> Result<bool, StateError> {
-        let input = Input { payload: CBOR_EMPTY_ARRAY, ..Input::new(InputKind::Start, ROOT_OBJECT, SYSTEM_ACCOUNT) };
-        if self.ensure_resident()?
-            && let Err(reason) = self.run_start_turn(&input)?
-        {
-            self.schedule_retry(&reason);
+    /// Until the escrow has started, its messages wait.
+    pub fn finish_escrow_start(&mut self, result: Result<(), String>) {
+        match result {
+            Ok(()) => self.mark_started(),
+            Err(reason) => self.wait_for_retry(&reason),
         }
-        Ok(self.vat.record.state == VatState::Started)
     }
 
-    fn run_start_turn(&mut self, input: &Input) -> Result<Result<(), String>, StateError> {
-        if let Err(failure) = self.run_turn(input)? {
-            return Ok(Err(failure.to_string()));
-        }
+    fn mark_started(&mut self) {
         self.vat.record.state = VatState::Started;
         self.shared.save_record(self.vat);
-        Ok(Ok(()))
     }
 }

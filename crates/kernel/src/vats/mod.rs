@@ -12,12 +12,18 @@ mod congestion;
 mod dispatch;
 mod epochs;
 mod eviction;
+mod guest_call;
 mod inbox;
 mod input;
 mod instance;
+mod job_queues;
+mod jobs;
 mod keys;
 mod lifecycle;
+mod loading;
 mod logs;
+mod long_turn;
+mod module_loading;
 mod modules;
 mod pacer;
 mod queues;
@@ -28,6 +34,7 @@ mod scheduler;
 mod status;
 mod syscalls;
 mod timers;
+mod trigger;
 mod turn;
 mod upgrade;
 mod vat;
@@ -46,16 +53,20 @@ use self::arrivals::Arrivals;
 use self::clock::ShardClock;
 use self::epochs::{Epoch, Epochs};
 use self::eviction::ResidentSet;
+pub use self::job_queues::{Job, JobLane, JobQueues};
+use self::jobs::Jobs;
 use self::keys::{LAST_VAT_INDEX_KEY, VAT_COUNT_KEY};
 pub use self::lifecycle::{SpawnRequest, VatCode, VatDescription};
 pub use self::logs::LogEntry;
+use self::module_loading::ModuleLoads;
+pub use self::module_loading::Validation;
 use self::pacer::Pacer;
 use self::reclamation::Reclamation;
 pub use self::refusal::{Refusal, refuse_message};
 pub use self::runtime::{SystemModules, VatContext, VatOptions, VatRuntime};
 use self::scheduler::Scheduler;
 use self::status::Counters;
-use self::vat::{InboxKind, Vat};
+use self::vat::{InboxKind, Vat, Wait};
 use self::wakeups::Wakeups;
 use crate::overlay::StateOverlay;
 
@@ -89,6 +100,10 @@ struct Shared {
     arrivals: Arrivals,
     resident_set: ResidentSet,
     reclamation: Reclamation,
+    jobs: Jobs,
+    module_loads: ModuleLoads,
+    /// The start of the next batch: the changes of the instances that jobs have taken.
+    detached_changes: WriteBatch,
     counters: Counters,
     last_vat_index: u64,
     vat_count: u64,
@@ -124,6 +139,13 @@ impl Shared {
             self.dirty_vats.push(vat.id);
         }
     }
+
+    /// Stops `vat` until all of its changes so far can be read from the state.
+    fn wait_for_commit(&mut self, vat: &mut Vat) {
+        self.mark_dirty(vat);
+        self.commit_waiters.push_back((self.epochs.get_current(), vat.id));
+        vat.wait = Some(Wait::Commit(self.epochs.get_current()));
+    }
 }
 
 impl Vats {
@@ -143,6 +165,9 @@ impl Vats {
             arrivals: Arrivals::default(),
             resident_set: ResidentSet::new(context.runtime.memory_budget.clone()),
             reclamation: Reclamation::open(state)?,
+            jobs: Jobs::new(context.runtime.job_queues.clone()),
+            module_loads: ModuleLoads::default(),
+            detached_changes: WriteBatch::default(),
             counters: Counters::default(),
             last_vat_index: overlay.read_record(state, LAST_VAT_INDEX_KEY)?.unwrap_or(0),
             vat_count: overlay.read_record(state, VAT_COUNT_KEY)?.unwrap_or(0),
@@ -160,6 +185,7 @@ impl Vats {
         let mut vats = Self { table: HashMap::default(), shared };
         vats.open_inboxes(context)?;
         vats.open_upgrades(context)?;
+        vats.open_validations(context)?;
         Ok(vats)
     }
 
@@ -202,6 +228,7 @@ impl Vats {
     /// Adds everything that changed since the last call to `batch`.
     pub fn write_changes(&mut self, batch: &mut WriteBatch, batch_id: BatchId, context: &mut VatContext) {
         let shared = &mut self.shared;
+        batch.append(std::mem::take(&mut shared.detached_changes));
         while let Some(id) = shared.dirty_vats.pop() {
             let vat = self.table.get_mut(&id).expect("a dirty vat is in the table");
             shared.write_inboxes(vat, batch);
@@ -226,6 +253,7 @@ impl Vats {
         while let Some((_, id)) = shared.commit_waiters.pop_front_if(|waiter| shared.epochs.is_committed(waiter.0)) {
             if let Some(vat) = self.table.get_mut(&id) {
                 vat.inboxes.iter_mut().flatten().for_each(|inbox| inbox.handle_commit(&shared.epochs));
+                vat.wait.take_if(|wait| matches!(*wait, Wait::Commit(epoch) if shared.epochs.is_committed(epoch)));
                 shared.schedule_vat(vat);
             }
         }
@@ -234,7 +262,10 @@ impl Vats {
     /// Returns when [`Self::run_turns`] next has work: [`Timestamp::ZERO`] if it has some now.
     pub fn next_deadline(&self) -> Timestamp {
         let shared = &self.shared;
-        if shared.reclamation.is_runnable(&shared.epochs) {
+        if shared.reclamation.is_runnable(&shared.epochs)
+            || shared.jobs.has_outcome()
+            || !shared.module_loads.validations.is_empty()
+        {
             return Timestamp::ZERO;
         }
         let wakeup_us = shared.wakeups.get_next_deadline_us();

@@ -3,7 +3,6 @@
 use bytes::Bytes;
 use kenvat_protocol::state::{StateError, StateKey};
 use kenvat_protocol::{AccountId, CodeHash, Status};
-use kenvat_sandbox::ModuleError;
 
 use super::keys::{TABLE_MODULE_BYTES, TABLE_MODULE_CHARGE, TABLE_MODULE_CODE, TABLE_MODULE_COUNT, get_module_key};
 use super::runtime::HashedCode;
@@ -14,21 +13,10 @@ fn get_module_bytes_key(account: AccountId) -> StateKey {
 }
 
 impl Vats {
-    /// Validates and stores `code`, and holds it until a matching [`Self::release_module`].
-    pub fn store_module(
-        &mut self,
-        code: Bytes,
-        context: &mut VatContext,
-    ) -> Result<Result<CodeHash, Refusal>, StateError> {
-        let hash = match context.runtime.executor.engine().load_module(&code) {
-            Ok(module) => module.hash(),
-            Err(error) => {
-                let is_limit = matches!(error, ModuleError::LimitExceeded { .. });
-                let status = if is_limit { Status::LimitExceeded } else { Status::InvalidArgument };
-                return Ok(Err(Refusal::new(status, error.to_string())));
-            }
-        };
-        self.shared.insert_module(HashedCode { hash, code }, context).map(Ok)
+    /// Stores `code` under its `hash`, and holds it until a matching [`Self::release_module`]. It is validated by
+    /// [`Self::validate_module`], or by the spawn or upgrade that uses it.
+    pub fn store_module(&mut self, hash: CodeHash, code: Bytes, context: &mut VatContext) -> Result<(), StateError> {
+        self.shared.insert_module(HashedCode { hash, code }, context).map(drop)
     }
 
     /// Deletes the module unless a vat, an upgrade or another [`Self::store_module`] holds it.

@@ -104,15 +104,19 @@ impl Shared {
         }
     }
 
+    /// Keeps `message` as the next one of `vat`, across batches too. Returns the inbox that holds it.
+    pub fn retain_message(&mut self, vat: &mut Vat, source: Option<InboxKind>, message: &Message) -> InboxKind {
+        source.unwrap_or_else(|| {
+            self.update_inbox(vat, InboxKind::Backlog, |inbox, epochs| inbox.push_message(message, false, epochs));
+            self.enqueue_arrivals(vat);
+            InboxKind::Backlog
+        })
+    }
+
     /// Keeps `message` queued, and skips its sender until the next retry.
     pub fn block_message(&mut self, vat: &mut Vat, source: Option<InboxKind>, message: &Message) {
-        self.update_inbox(vat, source.unwrap_or(InboxKind::Backlog), |inbox, epochs| {
-            if source.is_none() {
-                inbox.push_message(message, false, epochs);
-            }
-            inbox.block_next_sender();
-        });
-        self.enqueue_arrivals(vat);
+        let kind = self.retain_message(vat, source, message);
+        self.update_inbox(vat, kind, |inbox, _| inbox.block_next_sender());
     }
 
     fn enqueue_arrivals(&mut self, vat: &mut Vat) {

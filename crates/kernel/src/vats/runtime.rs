@@ -12,6 +12,7 @@ use rand_chacha::ChaCha12Rng;
 
 use super::accounts::Quotas;
 use super::eviction::MemoryBudget;
+use super::job_queues::{JobLane, JobQueues};
 use super::pacer::Pacer;
 use super::syscalls::TurnEffects;
 
@@ -25,6 +26,10 @@ pub struct VatOptions {
     /// [`Vats::run_turns`](super::Vats::run_turns) starts no further turn after this much fuel, unless many messages
     /// have just been delivered.
     pub slice_fuel: u64,
+    /// A contract's turn that needs more fuel than this is undone, and runs again as a job.
+    pub max_inline_fuel: u64,
+    /// A larger module is loaded by a job.
+    pub max_inline_module_bytes: usize,
     /// The quotas of an account for which the operator has set none.
     pub default_quotas: Quotas,
     /// Returns the CPU time of the calling thread. With it, a contract whose instructions are slow, such as one that
@@ -39,6 +44,8 @@ impl Default for VatOptions {
             memory_budget_bytes: 2 << 30,
             inbox_memory_bytes: 8 << 20,
             slice_fuel: 10_000_000,
+            max_inline_fuel: 500_000,
+            max_inline_module_bytes: 8 << 10,
             default_quotas: Quotas::default(),
             read_cpu_time: None,
         }
@@ -74,6 +81,7 @@ pub struct VatRuntime {
     pub(super) rng: ChaCha12Rng,
     pub(super) memory_budget: Arc<MemoryBudget>,
     pub(super) pacer: Pacer,
+    pub(crate) job_queues: JobQueues,
     /// Empty between turns, and kept for its capacity.
     pub(super) effects: TurnEffects,
 }
@@ -88,9 +96,16 @@ impl VatRuntime {
             rng: ChaCha12Rng::from_seed(seed),
             memory_budget: Arc::new(MemoryBudget::new(options.memory_budget_bytes)),
             pacer: Pacer::default(),
+            job_queues: JobQueues::default(),
             effects: TurnEffects::default(),
             options,
         }
+    }
+
+    /// Runs one job on the calling thread, for a driver without other threads. Returns false if there is none.
+    pub fn run_next_job(&mut self) -> bool {
+        let job = [JobLane::Short, JobLane::Long].into_iter().find_map(|lane| self.job_queues.poll_job(lane));
+        job.map(|job| job(&mut self.executor)).is_some()
     }
 }
 

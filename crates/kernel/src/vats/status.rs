@@ -16,6 +16,7 @@ pub struct Counters {
     turn_count: u64,
     fuel_used: u64,
     pub failed_turn_count: u64,
+    pub long_turn_count: u64,
     pub load_count: u64,
     pub eviction_count: u64,
     /// Maintained turn by turn, so that a status request scans no table.
@@ -56,6 +57,7 @@ impl Vats {
         for (name, value) in [
             ("turns_total", counters.turn_count),
             ("failed_turns_total", counters.failed_turn_count),
+            ("long_turns_total", counters.long_turn_count),
             ("fuel_total", counters.fuel_used),
             ("vat_loads_total", counters.load_count),
             ("vat_evictions_total", counters.eviction_count),

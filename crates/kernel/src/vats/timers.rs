@@ -58,10 +58,16 @@ impl Timers {
         Self { vat, window, window_end: None, blocked, unwritten, uncommitted }
     }
 
-    pub fn load(vat: VatId, state: &mut dyn StateReader) -> Result<Self, StateError> {
-        let mut timers = Self::new(vat);
-        timers.read_window(Timer::default(), state)?;
-        Ok(timers)
+    /// Adds a stored timer.
+    pub fn load_timer(&mut self, key: StateKey, value: &[u8]) -> Result<(), StateError> {
+        let timer = Timer { deadline_us: key.parts[1], id: key.parts[2] };
+        self.window.insert(timer, AccountId(Reader::new(value).read_varint()?));
+        Ok(())
+    }
+
+    /// Reads the earliest stored timers of a system contract.
+    pub fn load_window(&mut self, state: &mut dyn StateReader) -> Result<(), StateError> {
+        self.read_window(Timer::default(), state)
     }
 
     /// Returns the number of timers in memory, which for a contract is all of them.
@@ -121,14 +127,10 @@ impl Timers {
 
     /// Fills the empty window with the timers from `start` on.
     fn read_window(&mut self, start: Timer, state: &mut dyn StateReader) -> Result<(), StateError> {
-        let limit = if is_system_contract(self.vat) { READ_TIMER_COUNT } else { usize::MAX };
-        scan_keys(state, start.to_key(self.vat)..=Timer::MAX.to_key(self.vat), limit, |key, value| {
-            let timer = Timer { deadline_us: key.parts[1], id: key.parts[2] };
-            self.window.insert(timer, AccountId(Reader::new(value).read_varint()?));
-            Ok(())
-        })?;
+        let range = start.to_key(self.vat)..=Timer::MAX.to_key(self.vat);
+        scan_keys(state, range, READ_TIMER_COUNT, |key, value| self.load_timer(key, value))?;
         self.window_end = None;
-        if self.window.len() == limit {
+        if self.window.len() == READ_TIMER_COUNT {
             self.shrink_window();
         }
         let uncommitted = self.uncommitted.iter().map(|&(_, timer, account)| (timer, account));

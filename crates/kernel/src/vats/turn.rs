@@ -1,22 +1,21 @@
 //! Runs one turn within its limits, and applies or undoes its effects.
 
 use kenvat_protocol::AccountId;
-use kenvat_protocol::abi::InputKind;
 use kenvat_protocol::state::StateError;
 use kenvat_sandbox::limits::MAX_HEAP_BYTES;
 use kenvat_sandbox::{TurnFailure, TurnLimits, TurnOutcome};
 
 use super::accounts::SYSTEM_ACCOUNT;
 use super::dispatch::Dispatcher;
+use super::guest_call::{GuestCall, GuestEnvironment, TimedOutcome};
 use super::input::Input;
 use super::pacer::{FAILURE_PENALTY_FUEL, get_long_turn_penalty, get_output_penalty};
-use super::syscalls::{TurnEffects, TurnHost};
+use super::runtime::VatRuntime;
+use super::trigger::Turn;
 use super::vat::is_system_contract;
 
 /// What the kernel's own work for one input takes from the slice and from the account's share.
 pub const TURN_OVERHEAD_FUEL: u64 = 10_000;
-/// A timed turn counts at least this much fuel per nanosecond.
-const FUEL_PER_CPU_NS: u64 = 3;
 /// Smaller vats fit into the cache, so their turns are not worth the two system calls of timing them.
 const MIN_TIMED_RESIDENT_BYTES: usize = 512 << 10;
 /// A turn commits whole, so its checkpoint must fit into one frame.
@@ -37,41 +36,58 @@ const GUARANTEED_LIMITS: TurnLimits = TurnLimits {
 };
 
 impl Dispatcher<'_, '_> {
-    /// Runs a turn of the resident vat. After a failure, the heap, the c-list and the timers are as before.
-    pub fn run_turn(&mut self, input: &Input) -> Result<Result<(), TurnFailure>, StateError> {
-        let is_system = is_system_contract(self.vat.id);
-        let account = if is_system { input.account } else { self.vat.record.account };
-        if is_system {
-            self.shared.accounts.load_account(account, self.context.state)?;
-        }
-        let initial_weight = self.vat.get_instance().clist.weight();
-        let is_timed = !is_system && self.vat.get_instance().charged_bytes > MIN_TIMED_RESIDENT_BYTES;
-        let read_cpu_time = self.context.runtime.options.read_cpu_time.filter(|_| is_timed);
-        let get_cpu_time_ns = || read_cpu_time.map_or(0, |read_cpu_time| read_cpu_time().as_nanos() as u64);
-        let start_ns = get_cpu_time_ns();
-        let outcome = self.call_guest(input, account)?;
-        self.charge_turn(input, account, &outcome, get_cpu_time_ns().saturating_sub(start_ns));
-
-        let result = outcome.result.and_then(|()| self.check_reference_quota(initial_weight));
-        let instance = self.vat.get_instance();
-        instance.is_recently_used = true;
-        instance.last_change = self.shared.epochs.get_current();
-        if result.is_ok() {
-            self.apply_effects(account);
+    /// Runs `turn` in the resident vat and finishes it, unless it is long and must wait for a job.
+    #[inline]
+    pub fn run_turn(&mut self, turn: Turn) -> Result<(), StateError> {
+        let input = turn.to_input(self.vat.id, self.vat.get_charged_account());
+        let (account, outcome) = if is_system_contract(self.vat.id) {
+            (input.account, Some(self.run_system_turn(&input)?))
         } else {
-            let effects = &mut self.context.runtime.effects;
-            instance.clist.undo_changes(&mut effects.undo_log, 0);
-            effects.discard_requests();
-            self.shared.counters.failed_turn_count += 1;
-        }
-        self.shared.mark_dirty(self.vat);
-        Ok(result)
+            (self.vat.record.account, self.attempt_contract_turn(&input)?)
+        };
+        let Some(outcome) = outcome else {
+            self.defer_turn(turn);
+            return Ok(());
+        };
+        let result = self.apply_outcome(account, outcome);
+        self.finish_turn(turn, result)
     }
 
-    fn get_limits(&self, input: &Input) -> TurnLimits {
-        if is_system_contract(self.vat.id) {
-            return if input.is_guaranteed { GUARANTEED_LIMITS } else { SYSTEM_LIMITS };
+    fn run_system_turn(&mut self, input: &Input) -> Result<TurnOutcome, StateError> {
+        self.shared.accounts.load_account(input.account, self.context.state)?;
+        // A heap that guaranteed work has grown beyond the limit must still run cancels and settlements.
+        let max_heap_bytes = SYSTEM_LIMITS.max_heap_bytes.max(self.vat.record.heap_bytes);
+        let limits =
+            if input.is_guaranteed { GUARANTEED_LIMITS } else { TurnLimits { max_heap_bytes, ..SYSTEM_LIMITS } };
+        let outcome = self.call_guest(input, input.account, limits, false)?;
+        // The size of guaranteed work can be another party's choice.
+        if !input.is_guaranteed {
+            self.pace_account(input.account, get_long_turn_penalty(outcome.get_scheduling_fuel()), 0);
         }
+        Ok(outcome.turn)
+    }
+
+    /// Returns `None`, with nothing changed, if the turn would occupy the worker for too long.
+    fn attempt_contract_turn(&mut self, input: &Input) -> Result<Option<TurnOutcome>, StateError> {
+        let (limits, account) = (self.get_contract_limits(), self.vat.record.account);
+        let instance = self.vat.get_instance();
+        if instance.get_turn_state(input.kind).0.is_slow_to_map() {
+            return Ok(None);
+        }
+        let is_timed = instance.charged_bytes > MIN_TIMED_RESIDENT_BYTES;
+        let max_fuel = limits.max_fuel.min(self.context.runtime.options.max_inline_fuel);
+        let outcome = self.call_guest(input, account, TurnLimits { max_fuel, ..limits }, is_timed)?;
+        let fuel = outcome.get_scheduling_fuel();
+        if matches!(outcome.turn.result, Err(TurnFailure::OutOfFuel { .. })) && max_fuel < limits.max_fuel {
+            self.undo_effects();
+            self.pace_account(account, fuel, get_long_turn_penalty(fuel));
+            return Ok(None);
+        }
+        self.charge_contract_turn(&outcome, get_long_turn_penalty(fuel));
+        Ok(Some(outcome.turn))
+    }
+
+    pub fn get_contract_limits(&self) -> TurnLimits {
         let (accounts, record) = (&self.shared.accounts, &self.vat.record);
         let quotas = accounts.get_quotas(record.account);
         let unused_bytes = quotas.max_shard_heap_bytes.saturating_sub(accounts.get_usage(record.account).heap_bytes);
@@ -86,78 +102,63 @@ impl Dispatcher<'_, '_> {
         }
     }
 
-    fn call_guest(&mut self, input: &Input, account: AccountId) -> Result<TurnOutcome, StateError> {
-        let (vat, limits) = (self.vat.id, self.get_limits(input));
-        let (instance, runtime) = (self.vat.get_instance(), &mut *self.context.runtime);
-        let heap = match &mut instance.transfer {
-            Some(transfer) if input.kind == InputKind::Import => &mut transfer.heap,
-            _ => &mut instance.heap,
-        };
-        // A module can declare an initial memory that is larger than the quota.
-        if heap.size_bytes() > limits.max_heap_bytes {
-            let (requested_bytes, limit_bytes) = (heap.size_bytes(), limits.max_heap_bytes);
-            let result = Err(TurnFailure::HeapLimitExceeded { requested_bytes, limit_bytes });
-            return Ok(TurnOutcome { fuel_used: 0, written_bytes: 0, result });
-        }
-        let timers = instance.timers.as_deref();
-        let mut host = TurnHost {
-            vat,
-            account,
-            time_us: self.shared.clock.time_us(),
-            input,
-            clist: &mut instance.clist,
-            timers,
-            timer_count: timers.map_or(0, |timers| timers.get_loaded_count() as u64),
-            sent_bytes: 0,
-            effects: &mut runtime.effects,
-            accounts: &mut self.shared.accounts,
-            state: self.context.state,
-            state_error: None,
-            rng: &mut runtime.rng,
-            sink: self.sink,
-        };
-        host.import_references();
-        let outcome = runtime.executor.run_turn(heap, input.get_encoded_length() as u32, limits, &mut host);
-        host.state_error.map_or(Ok(outcome), Err)
+    fn call_guest(
+        &mut self,
+        input: &Input,
+        account: AccountId,
+        limits: TurnLimits,
+        is_timed: bool,
+    ) -> Result<TimedOutcome, StateError> {
+        let VatRuntime { executor, effects, rng, options, .. } = &mut *self.context.runtime;
+        let (time_us, read_cpu_time) = (self.shared.clock.time_us(), options.read_cpu_time.filter(|_| is_timed));
+        let call = GuestCall { vat: self.vat.id, account, time_us, limits, read_cpu_time };
+        let (accounts, state, sink) = (&mut self.shared.accounts, &mut *self.context.state, &mut *self.sink);
+        let environment = GuestEnvironment { executor, effects, accounts, state, rng, sink };
+        let outcome = call.run(self.vat.get_instance(), input, environment)?;
+        self.fuel_used += outcome.get_scheduling_fuel();
+        Ok(outcome)
     }
 
-    /// Checks the c-list after the turn, so that a vat at its quota can still run the turns that free slots.
-    fn check_reference_quota(&mut self, initial_weight: u64) -> Result<(), TurnFailure> {
-        let weight = self.vat.get_instance().clist.weight();
-        if weight > initial_weight && !is_system_contract(self.vat.id) {
-            let limit = self.shared.accounts.get_quotas(self.vat.record.account).max_references;
-            if weight > limit {
-                return Err(TurnFailure::Aborted(format!("c-list size {weight} exceeds max_references {limit}")));
-            }
-        }
-        Ok(())
+    /// Paces the owner for a turn whose effects have not been applied yet. `penalty` is that for the turn's length.
+    pub fn charge_contract_turn(&mut self, outcome: &TimedOutcome, penalty: u64) {
+        let effects = &self.context.runtime.effects;
+        // System contracts are never paced, so the sender pays in advance for their turns.
+        let system_turn_count =
+            effects.messages.iter().filter(|message| is_system_contract(message.receiver())).count();
+        let fuel = outcome.get_scheduling_fuel() + system_turn_count as u64 * TURN_OVERHEAD_FUEL;
+        let penalty = penalty
+            + get_output_penalty(effects.get_count(), effects.get_payload_bytes() + outcome.turn.written_bytes)
+            + if outcome.turn.result.is_err() { FAILURE_PENALTY_FUEL } else { 0 };
+        self.pace_account(self.vat.record.account, fuel, penalty);
     }
 
-    fn charge_turn(&mut self, input: &Input, account: AccountId, outcome: &TurnOutcome, cpu_time_ns: u64) {
-        let fuel = (outcome.fuel_used + TURN_OVERHEAD_FUEL).max(cpu_time_ns * FUEL_PER_CPU_NS);
-        self.fuel_used += fuel;
+    /// Counts a turn that has ended. After a failure, the heap, the c-list and the timers are as before.
+    #[inline]
+    pub fn apply_outcome(&mut self, account: AccountId, outcome: TurnOutcome) -> Result<(), TurnFailure> {
         let usage = self.shared.accounts.modify_counters(account);
         usage.turn_count += 1;
         usage.fuel_used = usage.fuel_used.saturating_add(outcome.fuel_used);
         usage.written_bytes += outcome.written_bytes;
-        let penalty = get_long_turn_penalty(fuel);
-        if !is_system_contract(self.vat.id) {
-            // System contracts are never paced, so the sender pays in advance for their turns.
-            let TurnEffects { messages, timers, .. } = &self.context.runtime.effects;
-            let system_turn_count = messages.iter().filter(|message| is_system_contract(message.receiver())).count();
-            let sent_bytes: u64 = messages.iter().map(|message| message.payload.len() as u64).sum();
-            let effect_count = (messages.len() + timers.len()) as u64;
-            let penalty = penalty
-                + get_output_penalty(effect_count, sent_bytes + outcome.written_bytes)
-                + if outcome.result.is_err() { FAILURE_PENALTY_FUEL } else { 0 };
-            self.pace_account(account, fuel + system_turn_count as u64 * TURN_OVERHEAD_FUEL, penalty);
-        } else if !input.is_guaranteed {
-            // The size of guaranteed work can be another party's choice.
-            self.pace_account(account, penalty, 0);
-        }
         self.vat.turn_count += 1;
         self.vat.mean_turn_fuel = (self.vat.mean_turn_fuel * 15 + outcome.fuel_used) / 16;
         self.shared.counters.record_turn(self.vat, outcome.fuel_used);
+        let instance = self.vat.get_instance();
+        instance.is_recently_used = true;
+        instance.last_change = self.shared.epochs.get_current();
+        if outcome.result.is_ok() {
+            self.apply_effects(account);
+        } else {
+            self.undo_effects();
+            self.shared.counters.failed_turn_count += 1;
+        }
+        self.shared.mark_dirty(self.vat);
+        outcome.result
+    }
+
+    fn undo_effects(&mut self) {
+        let effects = &mut self.context.runtime.effects;
+        self.vat.get_instance().clist.undo_changes(&mut effects.undo_log, 0);
+        effects.discard_requests();
     }
 
     pub fn pace_account(&mut self, account: AccountId, fuel: u64, shared_penalty: u64) {

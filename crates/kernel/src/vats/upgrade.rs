@@ -5,7 +5,6 @@
 //! batch then switches the record. A failure just unloads the vat, and a new leader starts again from chunk 0.
 
 use bytes::Bytes;
-use kenvat_protocol::abi::InputKind;
 use kenvat_protocol::message::{Message, ReplyTarget};
 use kenvat_protocol::state::{StateError, StateKey};
 use kenvat_protocol::{CodeHash, Role, Status, VatId};
@@ -13,9 +12,9 @@ use kenvat_sandbox::Heap;
 use serde::{Deserialize, Serialize};
 
 use super::dispatch::Dispatcher;
-use super::input::Input;
 use super::keys::{TABLE_DATA, TABLE_UPGRADE, decode_vat, get_vat_key};
 use super::lifecycle::{check_is_started, create_deleted_refusal, create_suspended_refusal};
+use super::trigger::{Trigger, Turn};
 use super::vat::{Vat, VatState, is_system_contract};
 use super::{Refusal, VatContext, Vats};
 
@@ -101,11 +100,10 @@ impl Dispatcher<'_, '_> {
         } else if self.vat.get_instance().transfer.is_some() {
             self.transfer_chunk()?
         } else if self.shared.epochs.is_committed(self.vat.get_instance().last_change) {
-            self.begin_transfer()?
+            return self.begin_transfer();
         } else {
             // After a failure the vat is loaded from the committed state, which must hold all of its earlier turns.
-            self.shared.mark_dirty(self.vat);
-            self.shared.commit_waiters.push_back((self.shared.epochs.get_current(), self.vat.id));
+            self.shared.wait_for_commit(self.vat);
             return Ok(false);
         };
         if let Err(refusal) = result {
@@ -118,12 +116,11 @@ impl Dispatcher<'_, '_> {
         self.vat.upgrade.as_mut().expect("the vat is being upgraded")
     }
 
-    fn begin_transfer(&mut self) -> Result<Result<(), Refusal>, StateError> {
+    /// Returns false if the upgrade must wait for its module.
+    fn begin_transfer(&mut self) -> Result<bool, StateError> {
         let code_hash = self.get_upgrade().code_hash;
-        let heap = match self.load_module(code_hash)? {
-            Ok(module) => Heap::new(&module),
-            Err(error) => return Ok(Err(Refusal::new(Status::InvalidArgument, error.to_string()))),
-        };
+        let Some(module) = self.load_module(code_hash)? else { return Ok(false) };
+        let heap = Heap::new(&module);
         self.vat.get_instance().transfer = Some(Box::new(Transfer { heap, messages: Vec::new(), chunk_count: 0 }));
         let heap_section = self.vat.record.last_heap_section + 1;
         self.vat.record.last_heap_section = heap_section;
@@ -132,7 +129,7 @@ impl Dispatcher<'_, '_> {
         let abandoned_section = upgrade.heap_section.replace(heap_section);
         self.shared.overlay.put_record(get_vat_key(TABLE_UPGRADE, self.vat.id), upgrade);
         self.reclaim_heap(abandoned_section);
-        Ok(Ok(()))
+        Ok(true)
     }
 
     fn transfer_chunk(&mut self) -> Result<Result<(), Refusal>, StateError> {
@@ -143,27 +140,35 @@ impl Dispatcher<'_, '_> {
             let reason = format!("the state has more than the limit of {MAX_CHUNK_COUNT} chunks");
             return Ok(Err(Refusal::new(Status::LimitExceeded, reason)));
         }
-        let refuse_upgrade = |step: &str, cause: &dyn std::fmt::Display| {
-            Ok(Err(Refusal::new(Status::TurnFailed, format!("{step} of state chunk {chunk_index} failed: {cause}"))))
-        };
-        let export = Input {
-            is_guaranteed: is_system_contract(self.vat.id),
-            ..Input::new(InputKind::Export, chunk_index, self.vat.get_charged_account())
-        };
-        if let Err(failure) = self.run_turn(&export)? {
-            return refuse_upgrade("export", &failure);
+        self.run_turn(Turn::new(Trigger::Export { chunk_index })).map(Ok)
+    }
+
+    pub fn finish_export(&mut self, chunk_index: u64, result: Result<(), String>) -> Result<(), StateError> {
+        let chunk = self.context.runtime.effects.state_chunk.take();
+        match result.and_then(|()| chunk.ok_or_else(|| "the old code did not call WriteState".to_owned())) {
+            Ok((chunk, is_last)) => self.run_turn(Turn::new(Trigger::Import { chunk_index, chunk, is_last })),
+            Err(cause) => self.abort_transfer("export", chunk_index, &cause),
         }
-        let Some((chunk, is_last)) = self.context.runtime.effects.state_chunk.take() else {
-            return refuse_upgrade("export", &"the old code did not call WriteState");
-        };
-        let import = Input { kind: InputKind::Import, status: is_last.into(), payload: &chunk, ..export };
-        if let Err(failure) = self.run_turn(&import)? {
-            return refuse_upgrade("import", &failure);
+    }
+
+    pub fn finish_import(
+        &mut self,
+        chunk_index: u64,
+        is_last: bool,
+        result: Result<(), String>,
+    ) -> Result<(), StateError> {
+        match result {
+            Ok(()) if is_last => self.switch_code(),
+            Ok(()) => Ok(()),
+            Err(cause) => self.abort_transfer("import", chunk_index, &cause),
         }
-        if is_last {
-            self.switch_code()?;
-        }
-        Ok(Ok(()))
+    }
+
+    fn abort_transfer(&mut self, step: &str, chunk_index: u64, cause: &str) -> Result<(), StateError> {
+        self.abort_upgrade(Refusal::new(
+            Status::TurnFailed,
+            format!("{step} of state chunk {chunk_index} failed: {cause}"),
+        ))
     }
 
     fn switch_code(&mut self) -> Result<(), StateError> {
@@ -182,7 +187,7 @@ impl Dispatcher<'_, '_> {
         self.finish_upgrade(old_code_hash, Status::Ok, Bytes::from_static(CBOR_NULL))
     }
 
-    fn abort_upgrade(&mut self, refusal: Refusal) -> Result<(), StateError> {
+    pub fn abort_upgrade(&mut self, refusal: Refusal) -> Result<(), StateError> {
         if self.vat.instance.as_ref().is_some_and(|instance| instance.transfer.is_some()) {
             self.shared.unload_instance(self.vat);
         }

@@ -5,8 +5,10 @@ use serde::{Deserialize, Serialize};
 
 use super::accounts::SYSTEM_ACCOUNT;
 use super::arrivals::ArrivalList;
+use super::epochs::Epoch;
 use super::inbox::Inbox;
 use super::instance::Instance;
+use super::long_turn::LongTurn;
 use super::upgrade::PendingUpgrade;
 
 pub fn is_system_contract(vat: VatId) -> bool {
@@ -47,6 +49,15 @@ pub enum InboxKind {
     Deferred = 1,
 }
 
+/// What must happen before a vat can do anything.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Wait {
+    /// The end of a job: its own, that of its module, or one that frees its account's capacity.
+    Job,
+    Commit(Epoch),
+    Retry,
+}
+
 #[derive(Default)]
 pub struct Vat {
     pub id: VatId,
@@ -57,6 +68,9 @@ pub struct Vat {
     /// Indexed by [`InboxKind`].
     pub inboxes: [Option<Box<Inbox>>; 2],
     pub upgrade: Option<Box<PendingUpgrade>>,
+    /// It runs before any other turn.
+    pub long_turn: Option<Box<LongTurn>>,
+    pub wait: Option<Wait>,
     /// The vat's wakeup has passed, and has not been reset.
     pub has_due_timers: bool,
     /// Alternates, so that neither timers nor messages starve the other.
@@ -76,6 +90,11 @@ impl Vat {
         if is_system_contract(self.id) { SYSTEM_ACCOUNT } else { self.record.account }
     }
 
+    /// Returns whether the instance is completely loaded, and not taken by a job.
+    pub fn is_resident(&self) -> bool {
+        self.instance.as_ref().is_some_and(|instance| instance.load_cursor.is_none())
+    }
+
     /// Returns the instance, which the caller has loaded.
     pub fn get_instance(&mut self) -> &mut Instance {
         self.instance.as_mut().expect("the vat is resident")
@@ -91,6 +110,8 @@ impl Vat {
         self.instance.is_none()
             && !(self.is_scheduled || self.is_dirty || self.has_due_timers)
             && self.upgrade.is_none()
+            && self.long_turn.is_none()
+            && self.wait.is_none()
             && self.inboxes.iter().all(Option::is_none)
     }
 }

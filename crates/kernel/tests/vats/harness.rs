@@ -11,7 +11,7 @@ use kenvat_protocol::abi::InputKind;
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference, ReplyTarget};
 use kenvat_protocol::state::{MemoryState, ScanVisitor, StateError, StateKey, StateReader, WriteBatch};
 use kenvat_protocol::status::ShardStatus;
-use kenvat_protocol::{AccountId, BatchId, Clock, Role, ShardId, Status, Timestamp, VatId};
+use kenvat_protocol::{AccountId, BatchId, Clock, CodeHash, Role, ShardId, Status, Timestamp, VatId};
 use kenvat_sandbox::{Engine, EngineOptions};
 
 use crate::program::{Literal, Program, build_module};
@@ -70,6 +70,7 @@ pub struct Harness {
     pub sink: Sink,
     /// The messages of committed batches.
     pub output: Vec<Message>,
+    pub are_jobs_paused: bool,
     runtime: VatRuntime,
     uncommitted_batches: VecDeque<(BatchId, Bytes, Vec<Message>)>,
     batch_count: u64,
@@ -93,7 +94,7 @@ impl Harness {
         let mut state = CountingState::default();
         let vats = Vats::open(SHARD, &mut VatContext { clock, state: &mut state, runtime: &mut runtime }).unwrap();
         let (sink, output, uncommitted_batches) = Default::default();
-        Self { vats, state, clock, sink, output, runtime, uncommitted_batches, batch_count: 0 }
+        Self { vats, state, clock, sink, output, are_jobs_paused: false, runtime, uncommitted_batches, batch_count: 0 }
     }
 
     pub fn apply<T>(&mut self, operation: impl FnOnce(&mut Vats, &mut VatContext) -> Result<T, StateError>) -> T {
@@ -109,6 +110,20 @@ impl Harness {
         let mut sink = std::mem::take(&mut self.sink);
         self.apply(|vats, context| vats.run_turns(context, &mut sink));
         self.sink = sink;
+        while !self.are_jobs_paused && self.runtime.run_next_job() {}
+    }
+
+    /// Runs the jobs that have waited, and all that follows from them.
+    pub fn resume_jobs(&mut self) -> Vec<Message> {
+        self.are_jobs_paused = false;
+        self.run_slice();
+        self.run_until_idle()
+    }
+
+    pub fn store_module(&mut self, code: Bytes) -> CodeHash {
+        let hash = CodeHash::from_code(&code);
+        self.apply(|vats, context| vats.store_module(hash, code, context));
+        hash
     }
 
     /// Returns the size of the batch.
@@ -178,7 +193,7 @@ impl Harness {
 
     /// Returns the vat and the answer to its creator.
     pub fn spawn_with(&mut self, code: Bytes, customize: impl FnOnce(&mut SpawnRequest)) -> (VatId, Message) {
-        let hash = self.apply(|vats, context| vats.store_module(code, context)).unwrap();
+        let hash = self.store_module(code);
         let mut request = SpawnRequest {
             code: VatCode::Contract(hash),
             account: ALICE,

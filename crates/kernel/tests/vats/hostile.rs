@@ -139,7 +139,9 @@ fn reference_quota_fails_growth_but_allows_calls() {
     let give = |program| create_call(vat, &program).with_reference(create_remote_object(9));
     assert_eq!(get_replies(&harness.run_message(give(Program::new()))), [(1, Status::Ok)]);
     harness.fail_over();
-    assert_error(&harness.run_message(give(Program::new())), Status::TurnFailed, "exceeds max_references 1");
+    let output = harness.run_message(give(Program::new().add_to_counter(Literal(1))));
+    assert_error(&output, Status::TurnFailed, "exceeds max_references 1");
+    assert_eq!(harness.read_counter(vat), 0, "the failed turn's heap is undone too");
     let drop_argument = Program::new().drop_handle(load_handle(CONTENT_ADDRESS));
     assert_eq!(get_replies(&harness.run_message(give(drop_argument))), [(1, Status::Ok)]);
 }

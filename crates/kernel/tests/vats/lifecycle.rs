@@ -37,10 +37,8 @@ fn failed_start_leaves_no_vat_or_module() {
 }
 
 #[test]
-fn invalid_modules_and_vat_ids_are_refused() {
+fn invalid_vat_ids_are_refused() {
     let mut harness = Harness::new();
-    let refusal = harness.apply(|vats, context| vats.store_module("not Wasm".into(), context)).unwrap_err();
-    assert_eq!(refusal.status, Status::InvalidArgument);
     harness.spawn_contract(&[]);
     for vat in [VatId(0), VatId(u64::MAX), CALLER] {
         assert_eq!(harness.apply(|vats, context| vats.describe(vat, context)), None);

@@ -4,6 +4,7 @@ mod c_counter;
 mod harness;
 mod hostile;
 mod inboxes;
+mod jobs;
 mod lifecycle;
 mod measurements;
 mod program;

@@ -43,7 +43,7 @@ fn create_old_vat(is_ledger: bool) -> (Harness, VatId) {
 }
 
 pub fn request_upgrade(harness: &mut Harness, vat: VatId, code: Bytes) -> Result<(), Refusal> {
-    let hash = harness.apply(|vats, context| vats.store_module(code, context))?;
+    let hash = harness.store_module(code);
     let result = harness.apply(|vats, context| vats.upgrade(vat, hash, Some(create_reply_target(2)), context));
     harness.apply(|vats, context| vats.release_module(hash, context));
     result

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kenvat_kernel::{Runtime, SystemModules};
+use kenvat_kernel::{JobQueues, Runtime, SystemModules};
 use kenvat_protocol::cluster::{ClusterMap, ClusterSettings};
 use kenvat_protocol::codec::DecodeError;
 use kenvat_protocol::replica_storage::{ReplicaStorage, WriteSequence};
@@ -204,6 +204,16 @@ impl Worker {
 
     pub fn poll_disk_job(&mut self) -> Option<DiskJob> {
         self.storage.poll_job()
+    }
+
+    /// The kernels depend on these jobs. Run them on other threads, or with [`Self::run_next_job`].
+    pub fn job_queues(&self) -> &JobQueues {
+        self.runtime.job_queues()
+    }
+
+    /// Runs one of the kernels' jobs on the calling thread. Returns false if there is none.
+    pub fn run_next_job(&mut self) -> bool {
+        self.runtime.run_next_job()
     }
 
     pub fn drain_frames(&mut self, sink: &mut dyn FrameSink) {

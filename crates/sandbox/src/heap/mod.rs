@@ -168,9 +168,16 @@ impl Heap {
         flush_page(page_index, buffer);
     }
 
+    /// Returns whether the next turn or patch may take time in proportion to the heap's size, unless
+    /// [`Self::map_if_large`] runs first. The interpreter writes to every page of a new mapping.
+    #[inline]
+    pub fn is_slow_to_map(&self) -> bool {
+        self.header.page_count > MAX_COMPACT_PAGE_COUNT && matches!(self.storage, Storage::Compact(_))
+    }
+
     /// Gives a large heap its own mapping. If the operating system refuses, the heap stays compact, which is slower.
     #[inline]
-    fn map_if_large(&mut self) {
+    pub fn map_if_large(&mut self) {
         let is_large = self.header.page_count > MAX_COMPACT_PAGE_COUNT;
         if let Storage::Compact(heap) = &mut self.storage
             && (is_large || heap.block_count() > MAX_COMPACT_BLOCK_COUNT)

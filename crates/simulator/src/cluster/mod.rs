@@ -25,6 +25,8 @@ use crate::violation::{Result, ensure};
 
 /// The time from a worker's input or deadline to its next loop iteration.
 const SCHEDULING_DELAY_US: std::ops::Range<u64> = 30..500;
+/// The time from a loop iteration to the end of the kernel's jobs.
+const JOB_DELAY_US: std::ops::Range<u64> = 50..5_000;
 
 pub fn create_engine() -> Engine {
     Engine::new(EngineOptions { mode: ExecutionMode::Interpreted, ..EngineOptions::default() })
@@ -42,6 +44,7 @@ enum WorkerInput {
 enum Event {
     RunWorker(WorkerId),
     FinishDiskJob(WorkerId, DiskQueue),
+    RunKernelJobs(WorkerId),
     DeliverToWorker(WorkerId, WorkerInput),
     DeliverToClient(ConnectionId, ClientInput),
 }
@@ -180,6 +183,7 @@ impl Cluster {
         match self.events.pop_due_event(self.now) {
             Some(Event::RunWorker(worker)) => self.run_worker(worker)?,
             Some(Event::FinishDiskJob(worker, queue)) => self.finish_disk_job(worker, queue),
+            Some(Event::RunKernelJobs(worker)) => self.run_kernel_jobs(worker),
             Some(Event::DeliverToWorker(worker, input)) => self.deliver_input(worker, input),
             Some(Event::DeliverToClient(connection, input)) => self.client_inputs.push_back((connection, input)),
             None => return Ok(false),
@@ -218,6 +222,9 @@ impl Cluster {
             Err(error) => return self.handle_process_failure(node_index, &error),
         };
         let deadline = now + (thread.worker.next_deadline() - clock.now);
+        if thread.worker.job_queues().has_jobs() && !std::mem::replace(&mut thread.has_job_event, true) {
+            self.events.schedule_event(now + self.random.draw_duration(JOB_DELAY_US), Event::RunKernelJobs(id));
+        }
         self.schedule_worker(id, deadline);
         self.send_worker_output(id, frames);
         for job in jobs {
@@ -228,6 +235,14 @@ impl Cluster {
             self.events.schedule_event(time, Event::FinishDiskJob(id, queue));
         }
         Ok(())
+    }
+
+    fn run_kernel_jobs(&mut self, id: WorkerId) {
+        if let Some(thread) = self.find_thread(id) {
+            thread.has_job_event = false;
+            while thread.worker.run_next_job() {}
+            self.schedule_worker(id, self.now);
+        }
     }
 
     fn finish_disk_job(&mut self, id: WorkerId, queue: DiskQueue) {

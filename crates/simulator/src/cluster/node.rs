@@ -78,11 +78,19 @@ pub(super) struct WorkerThread {
     pub next_run_time: Timestamp,
     /// By queue: the job in flight and when it ends. A job takes effect when it ends, or in part at a crash.
     pub disk_jobs: [Option<(Timestamp, DiskJob)>; 2],
+    /// Whether an event will run the kernel's jobs.
+    pub has_job_event: bool,
 }
 
 impl WorkerThread {
     pub fn new(worker: Worker) -> Self {
-        Self { worker, inputs: Vec::new(), next_run_time: Timestamp::MAX, disk_jobs: [None, None] }
+        Self {
+            worker,
+            inputs: Vec::new(),
+            next_run_time: Timestamp::MAX,
+            disk_jobs: [None, None],
+            has_job_event: false,
+        }
     }
 
     /// Makes the same calls as one iteration of the server's event loop.

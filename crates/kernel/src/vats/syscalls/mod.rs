@@ -45,6 +45,15 @@ pub struct TurnEffects {
 }
 
 impl TurnEffects {
+    /// Returns the number of messages and timers.
+    pub fn get_count(&self) -> u64 {
+        (self.messages.len() + self.timers.len()) as u64
+    }
+
+    pub fn get_payload_bytes(&self) -> u64 {
+        self.messages.iter().map(|message| message.payload.len() as u64).sum()
+    }
+
     pub fn discard_requests(&mut self) {
         self.messages.clear();
         self.timers.clear();
@@ -85,6 +94,7 @@ pub struct TurnHost<'a> {
     pub time_us: u64,
     pub input: &'a Input<'a>,
     pub clist: &'a mut CList,
+    pub initial_clist_weight: u64,
     pub timers: Option<&'a Timers>,
     /// The number of timers if the turn ended now. System contracts have no quota and do not maintain it.
     pub timer_count: u64,
@@ -110,6 +120,18 @@ impl Host for TurnHost<'_> {
             }
             Err(SyscallError::Failed(failure)) => Err(failure),
         }
+    }
+
+    /// Checks the c-list only now, so that a vat at its quota can still run the turns that free slots.
+    fn check_completion(&mut self) -> Result<(), TurnFailure> {
+        let weight = self.clist.weight();
+        if weight > self.initial_clist_weight && !is_system_contract(self.vat) {
+            let limit = self.accounts.get_quotas(self.account).max_references;
+            if weight > limit {
+                return Err(TurnFailure::Aborted(format!("c-list size {weight} exceeds max_references {limit}")));
+            }
+        }
+        Ok(())
     }
 }
 

@@ -1,0 +1,92 @@
+//! Calls a vat's code once, on the worker or in a job.
+
+use std::time::Duration;
+
+use kenvat_protocol::state::{StateError, StateReader};
+use kenvat_protocol::{AccountId, VatId};
+use kenvat_sandbox::{Executor, TurnFailure, TurnLimits, TurnOutcome};
+use rand_chacha::ChaCha12Rng;
+
+use super::MessageSink;
+use super::accounts::Accounts;
+use super::input::Input;
+use super::instance::Instance;
+use super::syscalls::{TurnEffects, TurnHost};
+use super::turn::TURN_OVERHEAD_FUEL;
+
+/// A timed turn counts at least this much fuel per nanosecond.
+const FUEL_PER_CPU_NS: u64 = 3;
+
+#[derive(Clone, Copy)]
+pub struct GuestCall {
+    pub vat: VatId,
+    /// The account that is charged for the turn.
+    pub account: AccountId,
+    pub time_us: u64,
+    pub limits: TurnLimits,
+    pub read_cpu_time: Option<fn() -> Duration>,
+}
+
+/// What a turn can use outside its vat.
+pub struct GuestEnvironment<'a> {
+    pub executor: &'a mut Executor,
+    pub effects: &'a mut TurnEffects,
+    pub accounts: &'a mut Accounts,
+    pub state: &'a mut dyn StateReader,
+    pub rng: &'a mut ChaCha12Rng,
+    pub sink: &'a mut dyn MessageSink,
+}
+
+pub struct TimedOutcome {
+    pub turn: TurnOutcome,
+    /// Zero if the turn was not timed.
+    cpu_time_ns: u64,
+}
+
+impl TimedOutcome {
+    /// Returns what the turn takes from its account's share.
+    pub fn get_scheduling_fuel(&self) -> u64 {
+        (self.turn.fuel_used + TURN_OVERHEAD_FUEL).max(self.cpu_time_ns * FUEL_PER_CPU_NS)
+    }
+}
+
+impl GuestCall {
+    /// A failure restores the heap. The caller must then undo the c-list and discard the effects.
+    #[inline]
+    pub fn run(
+        &self,
+        instance: &mut Instance,
+        input: &Input,
+        GuestEnvironment { executor, effects, accounts, state, rng, sink }: GuestEnvironment,
+    ) -> Result<TimedOutcome, StateError> {
+        let (heap, clist, timers) = instance.get_turn_state(input.kind);
+        // A module can declare an initial memory that is larger than the quota.
+        if heap.size_bytes() > self.limits.max_heap_bytes {
+            let (requested_bytes, limit_bytes) = (heap.size_bytes(), self.limits.max_heap_bytes);
+            let result = Err(TurnFailure::HeapLimitExceeded { requested_bytes, limit_bytes });
+            return Ok(TimedOutcome { turn: TurnOutcome { fuel_used: 0, written_bytes: 0, result }, cpu_time_ns: 0 });
+        }
+        let mut host = TurnHost {
+            vat: self.vat,
+            account: self.account,
+            time_us: self.time_us,
+            input,
+            initial_clist_weight: clist.weight(),
+            clist,
+            timers,
+            timer_count: timers.map_or(0, |timers| timers.get_loaded_count() as u64),
+            sent_bytes: 0,
+            effects,
+            accounts,
+            state,
+            state_error: None,
+            rng,
+            sink,
+        };
+        let get_cpu_time_ns = || self.read_cpu_time.map_or(0, |read_cpu_time| read_cpu_time().as_nanos() as u64);
+        let start_ns = get_cpu_time_ns();
+        host.import_references();
+        let turn = executor.run_turn(heap, input.get_encoded_length() as u32, self.limits, &mut host);
+        host.state_error.map_or(Ok(TimedOutcome { turn, cpu_time_ns: get_cpu_time_ns().saturating_sub(start_ns) }), Err)
+    }
+}

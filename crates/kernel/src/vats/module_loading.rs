@@ -1,0 +1,194 @@
+//! Validates and instruments stored modules, for the vats that run them and for the answers to uploads.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use kenvat_protocol::message::{Message, ReplyTarget};
+use kenvat_protocol::state::{StateError, StateKey};
+use kenvat_protocol::{AccountId, CodeHash, HashMap, Status};
+use kenvat_sandbox::{Engine, Module, ModuleError};
+use serde::{Deserialize, Serialize};
+
+use super::accounts::SYSTEM_ACCOUNT;
+use super::dispatch::Dispatcher;
+use super::job_queues::JobLane;
+use super::jobs::{JobCost, JobOutcome, Waiter};
+use super::keys::TABLE_VALIDATION;
+use super::vat::{VatState, Wait, is_system_contract};
+use super::{MessageSink, Refusal, Shared, VatContext, Vats};
+
+/// What validating and instrumenting a module counts, per byte of code.
+const LOADED_BYTE_FUEL: u64 = 150;
+/// The same for reading it from the state.
+const READ_BYTE_FUEL: u64 = 4;
+/// A third party's larger module takes more than about 5 ms to load.
+const MAX_SHORT_JOB_BYTES: usize = 128 << 10;
+
+/// A request to learn whether a stored module is valid.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Validation {
+    pub hash: CodeHash,
+    pub account: AccountId,
+    /// Receives an empty payload, or the module's error.
+    pub reply: ReplyTarget,
+}
+
+impl Validation {
+    fn to_key(self) -> StateKey {
+        StateKey::new(TABLE_VALIDATION, [self.reply.vat.0, self.reply.call_id, 0])
+    }
+}
+
+#[derive(Default)]
+pub struct ModuleLoads {
+    /// The modules that a job is loading.
+    waiters: HashMap<CodeHash, Vec<Waiter>>,
+    /// The validations that have yet to request their module.
+    pub validations: VecDeque<Validation>,
+}
+
+impl From<&ModuleError> for Refusal {
+    fn from(error: &ModuleError) -> Self {
+        let is_limit = matches!(error, ModuleError::LimitExceeded { .. });
+        Self::new(if is_limit { Status::LimitExceeded } else { Status::InvalidArgument }, error.to_string())
+    }
+}
+
+impl Vats {
+    /// Queues `validation`, whose module the caller has stored. It is answered exactly once, across leaders too.
+    pub fn validate_module(&mut self, validation: Validation, context: &mut VatContext) -> Result<(), StateError> {
+        self.shared.retain_module(validation.hash, context)?.map_err(|refusal| StateError(refusal.reason))?;
+        self.shared.overlay.put_record(validation.to_key(), &validation);
+        self.shared.module_loads.validations.push_back(validation);
+        Ok(())
+    }
+
+    /// Queues the validations that an earlier leader did not answer.
+    pub(super) fn open_validations(&mut self, context: &mut VatContext) -> Result<(), StateError> {
+        let range = StateKey::get_prefix_range(TABLE_VALIDATION, &[]);
+        let records = self.shared.overlay.scan_records(context.state, range, usize::MAX)?;
+        self.shared.module_loads.validations = records.into_iter().map(|(_, validation)| validation).collect();
+        Ok(())
+    }
+
+    /// Requests the modules of queued validations, for at most one slice of fuel.
+    pub(super) fn run_validations(
+        &mut self,
+        context: &mut VatContext,
+        sink: &mut dyn MessageSink,
+    ) -> Result<(), StateError> {
+        let (shared, mut fuel_used) = (&mut self.shared, 0);
+        while fuel_used < context.runtime.options.slice_fuel
+            && let Some(validation @ Validation { hash, account, .. }) = shared.module_loads.validations.pop_front()
+        {
+            let waiter = Waiter::Validation(validation);
+            if let Some(result) = shared.request_module(hash, account, waiter, &mut fuel_used, context)? {
+                shared.answer_validation(validation, result.as_ref().err(), context, sink)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Resumes the waiters of a module. The vats among them find it in the engine's cache.
+    pub(super) fn finish_module_load(
+        &mut self,
+        hash: CodeHash,
+        result: Result<Module, ModuleError>,
+        context: &mut VatContext,
+        sink: &mut dyn MessageSink,
+    ) -> Result<(), StateError> {
+        let error = result.as_ref().err();
+        for waiter in self.shared.module_loads.waiters.remove(&hash).expect("a job has loaded the module") {
+            match waiter {
+                Waiter::Validation(validation) => self.shared.answer_validation(validation, error, context, sink)?,
+                Waiter::Vat(id) => {
+                    let mut dispatcher = self.resume_vat(id, context, sink);
+                    error.map_or(Ok(()), |error| dispatcher.handle_module_error(hash, error))?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Shared {
+    /// Returns a stored module, or `None` if `waiter` is resumed when it may ask again.
+    fn request_module(
+        &mut self,
+        hash: CodeHash,
+        account: AccountId,
+        waiter: Waiter,
+        fuel_used: &mut u64,
+        context: &mut VatContext,
+    ) -> Result<Option<Result<Module, ModuleError>>, StateError> {
+        if let Some(module) = context.runtime.executor.engine().find_module(hash) {
+            return Ok(Some(Ok(module)));
+        }
+        if let Some(waiters) = self.module_loads.waiters.get_mut(&hash) {
+            waiters.push(waiter);
+            return Ok(None);
+        }
+        if !self.jobs.check_capacity(account, waiter) {
+            return Ok(None);
+        }
+        let code = self.read_module(hash, context)?.ok_or_else(|| StateError(format!("module {hash} is missing")))?;
+        let (held_bytes, is_system) = (code.len(), account == SYSTEM_ACCOUNT);
+        let estimated_fuel = held_bytes as u64 * LOADED_BYTE_FUEL;
+        let load_module =
+            move |engine: &Engine| if is_system { engine.load_system_module(&code) } else { engine.load_module(&code) };
+        if held_bytes <= context.runtime.options.max_inline_module_bytes {
+            *fuel_used += estimated_fuel;
+            return Ok(Some(load_module(context.runtime.executor.engine())));
+        }
+        *fuel_used += held_bytes as u64 * READ_BYTE_FUEL;
+        self.module_loads.waiters.insert(hash, vec![waiter]);
+        let lane = if is_system || held_bytes <= MAX_SHORT_JOB_BYTES { JobLane::Short } else { JobLane::Long };
+        self.jobs.start_job(JobCost { lane, account, estimated_fuel, held_bytes }, move |executor| {
+            JobOutcome::Module(hash, load_module(executor.engine()))
+        });
+        Ok(None)
+    }
+
+    fn answer_validation(
+        &mut self,
+        validation: Validation,
+        error: Option<&ModuleError>,
+        context: &mut VatContext,
+        sink: &mut dyn MessageSink,
+    ) -> Result<(), StateError> {
+        let Validation { hash, account, reply } = validation;
+        let (status, payload) =
+            error.map(Refusal::from).map_or((Status::Ok, Bytes::new()), |error| (error.status, error.reason.into()));
+        sink.send(Message::new_reply(reply.vat, account, reply, status, payload));
+        self.overlay.delete(validation.to_key());
+        self.release_module(hash, context)
+    }
+}
+
+impl Dispatcher<'_, '_> {
+    /// Returns the module of the vat or of its upgrade. After `None`, the vat is scheduled when it can continue.
+    pub fn load_module(&mut self, hash: CodeHash) -> Result<Option<Module>, StateError> {
+        let (account, waiter) = (self.vat.get_charged_account(), Waiter::Vat(self.vat.id));
+        match self.shared.request_module(hash, account, waiter, &mut self.fuel_used, self.context)? {
+            Some(Ok(module)) => return Ok(Some(module)),
+            Some(Err(error)) => self.handle_module_error(hash, &error)?,
+            None => self.vat.wait = Some(Wait::Job),
+        }
+        Ok(None)
+    }
+
+    /// Refuses the spawn or the upgrade that brought the module. One that has run before is this node's fault.
+    fn handle_module_error(&mut self, hash: CodeHash, error: &ModuleError) -> Result<(), StateError> {
+        self.shared.schedule_vat(self.vat);
+        match self.vat.record.state {
+            VatState::Deleted => {}
+            _ if hash != self.vat.record.code_hash => self.abort_upgrade(error.into())?,
+            VatState::Starting if !is_system_contract(self.vat.id) => {
+                let (message, source) = self.read_start_message()?;
+                self.finish_start(message, source, Err(error.into()))?;
+            }
+            _ => self.wait_for_retry(error),
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,171 @@
+//! Long turns, module loads and heap loads leave the worker free, and change no result.
+
+use bytes::Bytes;
+use kenvat_kernel::vats::{Validation, VatOptions};
+use kenvat_protocol::abi::InputKind;
+use kenvat_protocol::message::Message;
+use kenvat_protocol::{Status, VatId};
+use kenvat_sandbox::{Engine, EngineOptions, ExecutionMode};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::harness::*;
+use crate::program::*;
+use crate::upgrade::request_upgrade;
+
+/// Needs more than the default `max_inline_fuel`.
+fn create_long_program() -> Program {
+    Program::new().spin_loop(100_000)
+}
+
+/// Reports the counter after increasing it.
+fn append_count_report(program: Program) -> Program {
+    program.add_to_counter(Literal(1)).report_word(Load(HEAP_ADDRESS))
+}
+
+/// Returns a vat whose long turn has a job that has not run.
+fn start_long_turn() -> (Harness, VatId) {
+    let mut harness = Harness::new();
+    let vat = harness.spawn_contract(&[]);
+    harness.are_jobs_paused = true;
+    assert_eq!(harness.run_message(create_call(vat, &append_count_report(create_long_program()))), []);
+    (harness, vat)
+}
+
+#[test]
+fn long_turn_delays_only_its_own_vat() {
+    let (mut harness, busy_vat) = start_long_turn();
+    harness.deliver(create_report_message(busy_vat, 7));
+    for account in [ALICE, BOB] {
+        let vat = harness.spawn_for_account(account);
+        assert_eq!(get_reports(&harness.run_message(create_report_message(vat, 5))), [5]);
+    }
+    assert_eq!(get_reports(&harness.resume_jobs()), [1, 7]);
+}
+
+#[test]
+fn long_turns_run_once_and_in_order_through_failovers_evictions_and_suspensions() {
+    const MESSAGE_COUNT: u64 = 40;
+    for seed in 0..30 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let mut harness = Harness::with_options(VatOptions { memory_budget_bytes: 0, ..VatOptions::default() }, &[]);
+        let vat = harness.spawn_contract(&[(InputKind::Timer, append_count_report(create_long_program()))]);
+        for index in 0..MESSAGE_COUNT {
+            let program = append_count_report(if rng.random() { create_long_program() } else { Program::new() });
+            let program = program.report_word(Literal(1000 + index)).set_timer(Literal(index), 0);
+            harness.deliver(create_call(vat, &program).without_reply());
+        }
+        harness.take_batch();
+        harness.commit_batch();
+        for _ in 0..600 {
+            harness.are_jobs_paused = rng.random();
+            match rng.random_range(0..40) {
+                0 => harness.fail_over(),
+                1..5 => harness.apply(|vats, context| vats.set_suspended(vat, rng.random_bool(0.25), context)).unwrap(),
+                5..14 => _ = harness.take_batch(),
+                14..24 => _ = harness.commit_batch(),
+                _ => harness.run_slice(),
+            }
+        }
+        harness.apply(|vats, context| vats.set_suspended(vat, false, context)).unwrap();
+        let reports = get_reports(&harness.resume_jobs());
+        let (counts, indexes): (Vec<u64>, Vec<u64>) = reports.into_iter().partition(|&report| report < 1000);
+        assert_eq!(counts, Vec::from_iter(1..=2 * MESSAGE_COUNT), "seed {seed}");
+        assert_eq!(indexes, Vec::from_iter(1000..1000 + MESSAGE_COUNT), "seed {seed}");
+    }
+}
+
+#[test]
+fn results_do_not_depend_on_the_engine_or_on_where_a_turn_runs() {
+    let run_programs = |mode, max_inline_fuel| {
+        let engine = Engine::new(EngineOptions { mode, ..EngineOptions::default() });
+        let mut harness = Harness::with_engine(engine, VatOptions { max_inline_fuel, ..VatOptions::default() }, &[]);
+        let vat = harness.spawn_contract(&[
+            (InputKind::Timer, append_count_report(Program::new()).spin_loop(u32::MAX)),
+            (InputKind::Cleanup, append_count_report(create_long_program())),
+        ]);
+        let programs = [
+            append_count_report(create_long_program()),
+            append_count_report(Program::new()).spin_loop(u32::MAX),
+            append_count_report(create_long_program()).abort_turn("late failure"),
+            Program::new().grow_memory(60).fill_memory(3 << 16, 1, 60 << 16).get_word(Load(50 << 16)),
+            create_long_program().set_timer(Literal(1), 0),
+            append_count_report(Program::new()),
+        ];
+        let output: Vec<Message> = programs.map(|program| harness.run_message(create_call(vat, &program))).concat();
+        (output, ["turns_total", "failed_turns_total", "fuel_total"].map(|name| harness.get_metric(name)))
+    };
+    let expected = run_programs(ExecutionMode::Interpreted, u64::MAX);
+    assert_eq!(get_reports(&expected.0), [1, 2, 3]);
+    for mode in [ExecutionMode::Interpreted, ExecutionMode::Compiled] {
+        for max_inline_fuel in [1, VatOptions::default().max_inline_fuel] {
+            assert_eq!(run_programs(mode, max_inline_fuel), expected, "{mode:?} with {max_inline_fuel} inline fuel");
+        }
+    }
+}
+
+#[test]
+fn long_turn_cannot_evade_admission_control() {
+    let (mut harness, vat) = start_long_turn();
+    harness.sink.is_overloaded = true;
+    let [reply] = &harness.resume_jobs()[..] else { panic!("the refused call must not be sent") };
+    assert_eq!(get_results(reply)[1..], [1, negate_status(Status::Overloaded)]);
+    assert_eq!(harness.read_counter(vat), 1);
+}
+
+#[test]
+fn deletion_discards_a_running_long_turn() {
+    let (mut harness, vat) = start_long_turn();
+    harness.apply(|vats, context| vats.delete(vat, context)).unwrap();
+    assert_eq!(get_replies(&harness.resume_jobs()), [(1, Status::VatDeleted)]);
+    assert_eq!(["resident_vats", "resident_vat_bytes"].map(|name| harness.get_metric(name)), [0, 0]);
+}
+
+#[test]
+fn vats_beyond_the_job_limit_of_their_account_wait_without_holding_memory() {
+    let mut harness = Harness::with_options(VatOptions { memory_budget_bytes: 0, ..VatOptions::default() }, &[]);
+    let vats = [(); 100].map(|()| harness.spawn_contract(&[]));
+    harness.are_jobs_paused = true;
+    vats.into_iter().for_each(|vat| harness.deliver(create_call(vat, &append_count_report(create_long_program()))));
+    (0..3).for_each(|_| assert_eq!(harness.collect_reports_after(SECOND_US), []));
+    assert_eq!(harness.get_metric("resident_vats"), 32);
+    assert_eq!(get_reports(&harness.resume_jobs()), [1; 100]);
+}
+
+#[test]
+fn large_heap_is_loaded_in_steps_between_the_turns_of_others() {
+    let mut harness = Harness::with_options(VatOptions { slice_fuel: 1, ..VatOptions::default() }, &[]);
+    let [large_vat, small_vat] = [(); 2].map(|()| harness.spawn_contract(&[]));
+    harness.run_program(large_vat, Program::new().grow_memory(64).fill_memory(3 << 16, 1, 64 << 16));
+    harness.fail_over();
+    harness.deliver(create_call(large_vat, &Program::new().report_word(Load(66 << 16))).without_reply());
+    for _ in 0..10 {
+        harness.deliver(create_report_message(small_vat, 5));
+        (0..2).for_each(|_| _ = harness.run_iteration());
+    }
+    assert_eq!(get_reports(&harness.run_until_idle()), [[5; 10].as_slice(), &[u64::from_le_bytes([1; 8])]].concat());
+}
+
+#[test]
+fn invalid_module_fails_its_spawn_upgrade_and_validation() {
+    for size_bytes in [100, 1 << 20] {
+        let (mut harness, code) = (Harness::new(), Bytes::from(vec![1; size_bytes]));
+        let vat = harness.spawn_contract(&[]);
+        assert_error(&[harness.spawn_with(code.clone(), |_| {}).1], Status::InvalidArgument, "invalid Wasm");
+        request_upgrade(&mut harness, vat, code.clone()).unwrap();
+        assert_eq!(get_replies(&harness.run_until_idle()), [(2, Status::InvalidArgument)]);
+
+        let hash = harness.store_module(code);
+        let validation = Validation { hash, account: ALICE, reply: create_reply_target(1) };
+        harness.apply(|vats, context| vats.validate_module(validation, context));
+        harness.apply(|vats, context| vats.release_module(hash, context));
+        harness.take_batch();
+        harness.commit_batch();
+        harness.run_slice();
+        harness.fail_over();
+        assert_error(&harness.run_until_idle(), Status::InvalidArgument, "invalid Wasm");
+        harness.fail_over();
+        assert_eq!(harness.run_until_idle(), []);
+        assert!(!harness.apply(|vats, context| vats.has_module(hash, context)));
+    }
+}
