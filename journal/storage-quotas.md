@@ -1,4 +1,4 @@
-# Quotas for saved replies and modules
+# Quotas for saved replies, queued calls, shared contracts and modules
 
 ## Replies
 
@@ -9,8 +9,50 @@ each. Their size is unknown at admission.
 - Holding the reply back would block its channel, or move the same bytes to another table.
 - Ending the session would lose its references and receipts.
 
-So beyond `max_session_event_bytes` a reply above 4 KiB becomes `Abandoned`, which says that the call may have had effects.
-The default of 4 GiB takes over 4,000 unanswered calls with replies of the largest size. Smaller replies are always saved.
+The first design replaced a reply above 4 KiB by `Abandoned` once its session held 4 GiB. That lost the result of a call
+that had run, and it bounded little: an account can open 200,000 sessions on a shard, which made 800 TB.
+
+Two more options were rejected on paper. Failing the callee's turn would let a client choose the point at which an honest
+contract's task dies. Telling the callee's shard to refuse the session's queued calls does not help against a callee that
+collects rights to reply first.
+
+Now every reply is saved, and two quotas of the account on the shard stop commands instead: saved event bytes and
+unanswered calls. The worst case is 1 MiB for each permitted call. With the default of 3 million, which a client with
+2 million open offers needs, that is still terabytes; the operator can now lower it without losing a reply.
+
+- The pending count is the difference between a saved number of expected events and the last event, so a reply adds no write.
+- A session updates its account's totals only after a change of 32 calls or 32 KiB. It can always use that much, so an
+  abandoned session does not lock its account out.
+
+## Queued calls
+
+`max_queued_messages` failed to bound one-way messages for three reasons. It omitted the inboxes of suspended vats. Its
+notices named one vat, so each further vat took a new burst. And only 1,024 idle notices were renewed, so the bursts
+repeated for ever.
+
+The exact remedy is to refuse the calls to one owner's vats, but a sender's shard does not know a vat's owner. An owner
+tag in the vat id would lengthen every key and message; a bitmap of vats in the notice needs an index by owner. Failing
+the turns of an owner far over its quota would let a flood destroy an honest contract's messages.
+
+So each shard also counts waiting calls by their sender's account, durably and by size, and one notice covers the shard.
+Only messages that reach an inbox are counted. The price is that a sender over its quota is refused by the shard's healthy
+contracts too. Three suspended agents would have done that to a busy account, so above half of the quota it can queue only
+64 messages for each vat, and it takes about 400 stalled vats.
+
+Reading the code showed one more unbounded queue: a contract that answers each reply with many calls fills its own inbox
+with replies, which are never refused. Far over its quota, its calls are refused instead.
+
+## Shared ledgers and escrows
+
+An account could take no more than the capacity that remained free. That is the dynamic threshold of packet switches, which
+relies on queues draining. Offers do not drain: accounts that act one after the other take a half, a quarter and so on,
+and 22 of them leave nothing. A smaller fraction only changes the base of the logarithm, and forbids one account's
+2 million offers.
+
+The last quarter is now reserved in three parts, each open only to accounts below a fixed allowance, so the number of
+accounts that fill a part is linear in its size. Doubling the capacity was rejected, because the allocator's size classes,
+filled in turn, would exceed the heap. That calculation also showed that they could already pass 3 GiB, beyond which every
+cancel and settlement failed. Data now weighs twice as much, and a larger heap only stops growth.
 
 ## Modules
 

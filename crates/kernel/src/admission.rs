@@ -37,6 +37,13 @@ pub struct Flow {
 }
 
 impl Flow {
+    /// Returns the flow that stands for the account's calls to all vats with the target's shard and role. Its target has
+    /// index 0, which no contract or ledger has.
+    pub fn widen_to_shard(self) -> Self {
+        let target = self.target.role().map_or(self.target, |role| VatId::new(self.target.shard(), role, 0));
+        Self { target, ..self }
+    }
+
     pub fn is_ledger_cancel(self, method: &[u8]) -> bool {
         method == CANCEL_METHOD && self.target.role() == Some(Role::Ledger)
     }
@@ -124,8 +131,10 @@ impl CongestionReporter {
                 }
                 let is_idle = notified_peer.last_call + NOTICE_LEASE <= now;
                 has_recent_call |= !is_idle;
-                *idle_lease_count += usize::from(is_idle);
-                congestion != Congestion::None && (!is_idle || *idle_lease_count <= MAX_IDLE_LEASES_PER_ACCOUNT)
+                // A quota depends on the leases for a whole shard, and they are few.
+                let is_optional = is_idle && flow != flow.widen_to_shard();
+                *idle_lease_count += usize::from(is_optional);
+                congestion != Congestion::None && (!is_optional || *idle_lease_count <= MAX_IDLE_LEASES_PER_ACCOUNT)
             });
             !peers.is_empty()
         });
@@ -158,12 +167,16 @@ impl AdmissionControl {
         }
         if congestion == Congestion::None {
             self.leases.remove(&flow);
-        } else if congestion >= self.get_congestion(flow, now) {
+        } else if congestion >= self.get_lease(flow, now) {
             self.leases.insert(flow, Lease { congestion, expiry: now + NOTICE_LEASE });
         }
     }
 
     pub fn get_congestion(&self, flow: Flow, now: Timestamp) -> Congestion {
+        self.get_lease(flow, now).max(self.get_lease(flow.widen_to_shard(), now))
+    }
+
+    fn get_lease(&self, flow: Flow, now: Timestamp) -> Congestion {
         self.leases.get(&flow).filter(|lease| now < lease.expiry).map_or(Congestion::None, |lease| lease.congestion)
     }
 
@@ -172,9 +185,11 @@ impl AdmissionControl {
         if let MessageKind::Call { target, method, .. } = &message.kind
             && method == CANCEL_METHOD
             && (message.payload.len() > MAX_CANCEL_PAYLOAD_BYTES || !message.references.is_empty())
-            && let Some(lease) = self.leases.get_mut(&Flow { target: target.vat, account: message.account })
         {
-            lease.congestion = Congestion::All;
+            let flow = Flow { target: target.vat, account: message.account };
+            for flow in [flow, flow.widen_to_shard()] {
+                self.leases.entry(flow).and_modify(|lease| lease.congestion = Congestion::All);
+            }
         }
     }
 }

@@ -15,7 +15,7 @@ use crate::vats::{Quotas, Refusal};
 /// Quotas or usage counters by name.
 pub type NamedValues = BTreeMap<String, u64>;
 
-/// A quota that homes and sessions enforce. [`Quotas`] lists those that vats enforce.
+/// A quota that homes and sessions enforce. [`Quotas`] lists those that every turn or call checks.
 #[derive(Clone, Copy)]
 pub struct AccountQuota {
     name: &'static str,
@@ -31,9 +31,6 @@ pub const MAX_UPLOADED_BYTES: AccountQuota = AccountQuota { name: "max_uploaded_
 /// The modules that the account's vats have brought to one shard, inline or from an upload.
 pub const MAX_SHARD_MODULE_BYTES: AccountQuota =
     AccountQuota { name: "max_shard_module_bytes", default_limit: 8 << 30 };
-/// The unconfirmed events of one session, beyond which it saves no large reply.
-pub const MAX_SESSION_EVENT_BYTES: AccountQuota =
-    AccountQuota { name: "max_session_event_bytes", default_limit: 4 << 30 };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct QuotaOverrides(pub NamedValues);
@@ -51,8 +48,7 @@ impl QuotaOverrides {
     /// Returns every quota with its effective limit.
     pub fn to_limits(&self, options: &KernelOptions) -> NamedValues {
         let mut limits: NamedValues = convert_fields(&options.vats.default_quotas);
-        let account_quotas =
-            [MAX_SESSIONS, MAX_TOKENS, MAX_NAMES, MAX_UPLOADED_BYTES, MAX_SHARD_MODULE_BYTES, MAX_SESSION_EVENT_BYTES];
+        let account_quotas = [MAX_SESSIONS, MAX_TOKENS, MAX_NAMES, MAX_UPLOADED_BYTES, MAX_SHARD_MODULE_BYTES];
         limits.extend(account_quotas.map(|quota| (quota.name.to_owned(), quota.default_limit)));
         limits.extend(self.0.clone());
         limits

@@ -187,13 +187,23 @@ impl Shard {
             self.services.retained_bytes += size_of::<Message>() + message.payload.len();
             self.deliver_message(message, context)?;
             self.deliver_immediate_messages(context)?;
-            let congestion = self.services.get_congestion(flow, context.clock.now);
-            if is_call && congestion != Congestion::None && self.congestion.record_call(flow, from, context.clock.now) {
-                self.services.gate.push_output(GatedOutput::Notice(from, Notice { flow, congestion }));
+            if is_call {
+                self.report_congestion(flow, from, context.clock.now);
+                if self.services.vats.is_queue_quota_exceeded(flow) {
+                    self.report_congestion(flow.widen_to_shard(), from, context.clock.now);
+                }
             }
         }
         self.received_messages = messages;
         Ok(())
+    }
+
+    /// Tells `peer`, which has sent a call of `flow`, if it should refuse further ones.
+    fn report_congestion(&mut self, flow: Flow, peer: ShardId, now: Timestamp) {
+        let congestion = self.services.get_congestion(flow, now);
+        if congestion != Congestion::None && self.congestion.record_call(flow, peer, now) {
+            self.services.gate.push_output(GatedOutput::Notice(peer, Notice { flow, congestion }));
+        }
     }
 
     fn decode_packet(&mut self, from: ShardId, packet: &Bytes, context: &mut Context<'_>) -> Result<(), DecodeError> {

@@ -221,6 +221,11 @@ impl Message {
         output.extend_from_slice(&self.payload);
     }
 
+    /// Returns whether `encoded`, which [`Self::encode`] wrote, is a call.
+    pub fn is_encoded_call(encoded: &[u8]) -> bool {
+        encoded.first().is_some_and(|flags| flags & FLAG_IS_REPLY == 0)
+    }
+
     /// Decodes all of `encoded`. The method and the payload share its buffer.
     pub fn decode(encoded: &Bytes) -> Result<Self, DecodeError> {
         Self::decode_slice(encoded, encoded)

@@ -21,7 +21,6 @@ use super::slots::{Slots, insert_reference};
 use crate::Context;
 use crate::admission::{CANCEL_METHOD, Congestion, Flow};
 use crate::failure::{Failure, check_size};
-use crate::quotas::{MAX_SESSION_EVENT_BYTES, QuotaOverrides};
 use crate::services::Services;
 use crate::value::Value;
 use crate::vats::{MessageSink, Refusal};
@@ -32,9 +31,6 @@ const EMPTY_SLOT: u64 = (1 << 53) - 1;
 
 /// The slots of an ordinary call, which is charged as a turn instead.
 const FREE_LOOKUP_COUNT: usize = 8;
-
-/// A reply up to this size, such as a receipt, is always saved. The quotas on pending calls bound their number.
-const MAX_EXEMPT_REPLY_BYTES: usize = 4096;
 
 /// A session with all that its commands and events touch.
 pub struct ActiveSession<'a, 'context> {
@@ -80,7 +76,7 @@ impl ActiveSession<'_, '_> {
             let Refusal { status, reason } = failure.into_refusal()?;
             self.emit_event(EventKind::Reply { sequence, status: status as u32 }, reason.into(), &[]);
         }
-        Ok(())
+        self.charge_usage()
     }
 
     fn get_reference(&mut self, slot: u64) -> Result<ObjectReference, Failure> {
@@ -115,6 +111,7 @@ impl ActiveSession<'_, '_> {
         check_size("method name length", method.len(), MAX_METHOD_BYTES)?;
         check_size("reference count", handles.len(), MAX_REFERENCE_COUNT)?;
         self.check_slot_count()?;
+        self.check_pending_call_quota()?;
         let (sender, account) = (self.session.id, self.session.record.token.account);
         if handles.len() > FREE_LOOKUP_COUNT {
             self.charge_work(LOOKUP_COST * handles.len() as u32);
@@ -133,6 +130,7 @@ impl ActiveSession<'_, '_> {
         let reply = Some(ReplyTarget { vat: sender, call_id: sequence });
         let kind = MessageKind::Call { target, method: method.into(), reply, is_pre_admitted: false };
         self.services.router.send(Message { sender, account, kind, references, payload });
+        self.session.progress.expected_event_count += 1;
         Ok(())
     }
 
@@ -183,51 +181,42 @@ impl ActiveSession<'_, '_> {
 
     /// Saves `message` as an event. A call is answered with null once it is saved.
     pub fn receive_message(&mut self, message: Message) -> Result<(), StateError> {
-        let kind = match &message.kind {
+        match &message.kind {
             MessageKind::Reply { target, status } => {
-                if let Err(failure) = self.check_received_reply(&message) {
-                    // `QuotaExceeded` would tell the client that the call had no effect.
-                    let kind = EventKind::Reply { sequence: target.call_id, status: Status::Abandoned as u32 };
-                    let cause = failure.into_refusal()?.reason;
-                    self.emit_event(kind, format!("a reply with status {status:?} was discarded: {cause}").into(), &[]);
-                    return Ok(());
-                }
-                EventKind::Reply { sequence: target.call_id, status: *status as u32 }
+                let kind = EventKind::Reply { sequence: target.call_id, status: *status as u32 };
+                self.emit_expected_event(kind, message.payload, &message.references);
             }
             MessageKind::Call { target, method, reply, .. } => {
-                if let Err(refusal) = self.check_received_call(target, method) {
-                    self.services.router.refuse_message(message, &refusal);
+                if let Err(failure) = self.check_received_call(target, method) {
+                    self.services.router.refuse_message(message, &failure.into_refusal()?);
                     return Ok(());
                 }
                 if let Some(reply) = *reply {
                     self.services.router.send(Value::Null.to_reply(self.session.id, message.account, reply));
                 }
-                EventKind::Message { object_id: target.object_id, method: String::from_utf8_lossy(method).into_owned() }
+                let (object_id, method) = (target.object_id, String::from_utf8_lossy(method).into_owned());
+                self.emit_event(EventKind::Message { object_id, method }, message.payload, &message.references);
             }
-        };
-        self.emit_event(kind, message.payload, &message.references);
-        Ok(())
-    }
-
-    /// A full session admits no call, but the size of the replies to earlier calls is unknown until they arrive.
-    fn check_received_reply(&mut self, reply: &Message) -> Result<(), Failure> {
-        let size_bytes = reply.payload.len() + reply.references.len() * size_of::<ReceivedReference>();
-        if size_bytes > MAX_EXEMPT_REPLY_BYTES {
-            QuotaOverrides::read(self.session.record.token.account, &self.services.overlay, self.context.state)?
-                .check_usage(MAX_SESSION_EVENT_BYTES, self.session.saved_event_bytes() + size_bytes as u64)?;
         }
-        Ok(())
+        self.charge_usage()
     }
 
-    fn check_received_call(&mut self, target: &ObjectReference, method: &[u8]) -> Result<(), Refusal> {
+    fn check_received_call(&mut self, target: &ObjectReference, method: &[u8]) -> Result<(), Failure> {
         self.services.check_restriction(target, method, self.context.clock)?;
-        if self.session.is_full() {
-            return Err(Refusal::new(Status::Overloaded, "the client has too many unconfirmed events"));
+        if self.is_full()? {
+            return Err(Failure::new_refusal(Status::Overloaded, "the client has too many unconfirmed events"));
         }
-        self.check_slot_count()
+        Ok(self.check_slot_count()?)
     }
 
+    /// Emits an event that ends no pending call.
     fn emit_event(&mut self, kind: EventKind, payload: Bytes, references: &[Reference]) {
+        self.session.progress.expected_event_count += 1;
+        self.mark_dirty();
+        self.emit_expected_event(kind, payload, references);
+    }
+
+    fn emit_expected_event(&mut self, kind: EventKind, payload: Bytes, references: &[Reference]) {
         let references = references.iter().map(|reference| self.receive_reference(reference)).collect();
         let event = Event { index: self.session.last_event() + 1, kind, payload, references };
         self.buffer.clear();

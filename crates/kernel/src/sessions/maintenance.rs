@@ -9,6 +9,7 @@ use kenvat_protocol::{BatchId, Clock, Timestamp};
 
 use super::Sessions;
 use super::session::{Progress, SessionRecord};
+use super::usage::{SessionUsage, replace_charged_usage};
 use crate::Context;
 use crate::services::Services;
 use crate::tables::{
@@ -99,7 +100,12 @@ impl Sessions {
     ) -> Result<(), StateError> {
         let (overlay, record_key) = (&mut services.overlay, create_key(SESSIONS, index));
         let Some(record) = overlay.read_record::<SessionRecord>(context.state, record_key)? else { return Ok(()) };
-        for key in [record_key, record.index_key(), create_key(SESSION_PROGRESS, index)] {
+        let progress_key = create_key(SESSION_PROGRESS, index);
+        let charged_usage = match self.resident.get(&index) {
+            Some(session) => session.progress.charged_usage,
+            None => overlay.read_record::<Progress>(context.state, progress_key)?.unwrap_or_default().charged_usage,
+        };
+        for key in [record_key, record.index_key(), progress_key] {
             overlay.delete(key);
         }
         let count_key = create_key(SESSION_COUNTS, record.token.account.0);
@@ -107,6 +113,7 @@ impl Sessions {
             Some(count @ 2..) => overlay.put_record(count_key, &(count - 1)),
             _ => overlay.delete(count_key),
         }
+        replace_charged_usage(record.token.account, [charged_usage, SessionUsage::default()], services, context)?;
         services.batch.put(create_key(ENDED_SESSIONS, index), &[]);
         self.schedule_cleanup(services);
         if let Some(session) = self.resident.remove(&index)

@@ -5,6 +5,7 @@ mod maintenance;
 mod session;
 mod slots;
 mod tokens;
+mod usage;
 
 use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
@@ -147,13 +148,13 @@ impl Sessions {
             }
             SessionRequest::Submit { credential, sequence, confirmed_event, command } => {
                 self.serve_request(from, credential, services, context, |active| {
-                    active.confirm_events(confirmed_event);
+                    active.confirm_events(confirmed_event)?;
                     active.submit_command(from, sequence, command)
                 })?;
             }
             SessionRequest::Resume { credential, probe_id, confirmed_event, received_event } => {
                 self.serve_request(from, credential, services, context, |active| {
-                    active.confirm_events(confirmed_event);
+                    active.confirm_events(confirmed_event)?;
                     active.resend_events(from, probe_id, received_event);
                     Ok(())
                 })?;
@@ -236,17 +237,18 @@ impl Sessions {
 }
 
 impl ActiveSession<'_, '_> {
-    fn confirm_events(&mut self, confirmed_event: u64) {
+    fn confirm_events(&mut self, confirmed_event: u64) -> Result<(), StateError> {
         if self.session.confirm_events(confirmed_event, &mut self.services.batch) {
             self.mark_dirty();
         }
+        self.charge_usage()
     }
 
     fn submit_command(&mut self, from: ClientAddress, sequence: u64, command: Command) -> Result<(), StateError> {
         let (next_sequence, now) = (self.session.progress.admitted_sequence + 1, self.context.clock.now);
         let max_skipped_count = if matches!(command, Command::Fence) { MAX_FENCED_SEQUENCE_COUNT } else { 0 };
         let is_next = sequence.checked_sub(next_sequence).is_some_and(|count| count <= max_skipped_count);
-        if is_next && !self.session.is_full() && self.has_budget() {
+        if is_next && !self.is_full()? && self.has_budget() {
             self.session.next_gap_report = Timestamp::ZERO;
             self.execute_command(sequence, command)?;
         } else if sequence >= next_sequence && self.session.next_gap_report <= now {
@@ -260,7 +262,7 @@ impl ActiveSession<'_, '_> {
         let session = &*self.session;
         let indexes = received_event.max(session.progress.confirmed_event).saturating_add(1)..=session.last_event();
         if !indexes.is_empty() && self.has_budget() {
-            let size_bytes = MAX_RESUME_BYTES.min(session.saved_event_bytes() as usize);
+            let size_bytes = MAX_RESUME_BYTES.min(session.get_usage().event_bytes as usize);
             self.services.retained_bytes += size_bytes;
             self.services.gate.push_output(GatedOutput::SavedEvents { to, session: session.id, indexes });
             self.charge_work(PAYLOAD_BYTE_COST * size_bytes as u32);

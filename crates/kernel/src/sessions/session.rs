@@ -5,12 +5,13 @@ use std::ops::{ControlFlow, RangeInclusive};
 
 use kenvat_protocol::client::ClientAddress;
 use kenvat_protocol::codec::decode_value;
-use kenvat_protocol::session::{MAX_RESUME_BYTES, MAX_SAVED_EVENT_BYTES, SessionKey, SessionResponse};
+use kenvat_protocol::session::{MAX_RESUME_BYTES, SessionKey, SessionResponse};
 use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
 use kenvat_protocol::{BatchId, Timestamp, VatId};
 use serde::{Deserialize, Serialize};
 
 use super::tokens::TokenRecord;
+use super::usage::SessionUsage;
 use crate::overlay::StateOverlay;
 use crate::tables::{SESSION_EVENTS, SESSION_PROGRESS, SESSIONS, TOKEN_SESSIONS, create_key, create_name_key};
 
@@ -45,6 +46,10 @@ fn create_event_key(session: VatId, event_index: u64) -> StateKey {
 pub struct Progress {
     pub admitted_sequence: u64,
     pub confirmed_event: u64,
+    /// The events so far, plus the calls that wait for their replies. The arrival of a reply does not change it.
+    pub expected_event_count: u64,
+    /// The session's part of its account's usage.
+    pub charged_usage: SessionUsage,
     pub last_slot: u64,
     pub slot_count: u64,
     /// Days since the Unix epoch.
@@ -110,12 +115,9 @@ impl Session {
         self.progress.confirmed_event + self.event_sizes.len() as u64
     }
 
-    pub fn saved_event_bytes(&self) -> u64 {
-        self.saved_event_bytes
-    }
-
-    pub fn is_full(&self) -> bool {
-        self.saved_event_bytes >= MAX_SAVED_EVENT_BYTES
+    pub fn get_usage(&self) -> SessionUsage {
+        let pending_call_count = self.progress.expected_event_count.saturating_sub(self.last_event());
+        SessionUsage { pending_call_count, event_bytes: self.saved_event_bytes }
     }
 
     fn count_event(&mut self, encoded: &[u8]) {

@@ -1,7 +1,6 @@
 //! Each account's quotas and usage on one shard.
 
 use std::collections::hash_map::Entry;
-use std::ops::AddAssign;
 use std::time::Duration;
 
 use kenvat_protocol::codec::{decode_value, encode_value};
@@ -34,8 +33,13 @@ pub struct Quotas {
     pub max_timers: u64,
     /// The vats of the account in the whole cluster.
     pub max_vats: u64,
-    /// The messages that can wait for the account's contracts on one shard before new calls to them are refused.
+    /// The messages that wait for the account's contracts on one shard, and the calls of the account that wait for any
+    /// contracts there, and for any ledgers.
     pub max_queued_messages: u64,
+    /// The unanswered calls of the account's sessions on one shard.
+    pub max_pending_calls: u64,
+    /// The unconfirmed events of the account's sessions on one shard.
+    pub max_session_event_bytes: u64,
     /// The account's purses in one ledger.
     pub max_purses: u64,
     /// The account's open offers in one ledger or one escrow.
@@ -54,6 +58,8 @@ impl Default for Quotas {
             max_timers: 100_000,
             max_vats: 1_000_000,
             max_queued_messages: 50_000,
+            max_pending_calls: 3_000_000,
+            max_session_event_bytes: 4 << 30,
             max_purses: 5_000_000,
             max_open_offers: 2_500_000,
         }
@@ -66,20 +72,12 @@ pub struct Usage {
     pub vat_count: u64,
     pub heap_bytes: u64,
     pub queued_message_count: u64,
+    /// This and `session_event_bytes` omit small changes of each session.
+    pub pending_call_count: u64,
+    pub session_event_bytes: u64,
     pub turn_count: u64,
     pub fuel_used: u64,
     pub written_bytes: u64,
-}
-
-impl AddAssign for Usage {
-    fn add_assign(&mut self, other: Self) {
-        self.vat_count += other.vat_count;
-        self.heap_bytes += other.heap_bytes;
-        self.queued_message_count += other.queued_message_count;
-        self.turn_count += other.turn_count;
-        self.fuel_used = self.fuel_used.saturating_add(other.fuel_used);
-        self.written_bytes += other.written_bytes;
-    }
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -149,7 +147,7 @@ impl Accounts {
         }
     }
 
-    /// Returns the usage for a change of `vat_count` or `heap_bytes`, which goes into the next batch.
+    /// Returns the usage for a change that goes into the next batch.
     pub fn modify_allocation(&mut self, account: AccountId) -> &mut Usage {
         self.has_changes = true;
         self.modify_counters(account)
@@ -192,7 +190,11 @@ impl Accounts {
         for id in self.dirty_accounts.drain(..) {
             let account = self.accounts.get_mut(&id).expect("a dirty account is loaded");
             account.is_dirty = false;
-            batch.put(get_account_key(id), &encode_value(account));
+            if account.quotas.is_none() && account.usage == Usage::default() {
+                batch.delete(get_account_key(id));
+            } else {
+                batch.put(get_account_key(id), &encode_value(account));
+            }
         }
     }
 }

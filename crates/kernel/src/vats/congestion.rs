@@ -10,6 +10,7 @@ use super::Vats;
 use super::inbox::Inbox;
 use super::turn::TURN_OVERHEAD_FUEL;
 use super::vat::{InboxKind, is_system_contract};
+use crate::admission::Flow;
 
 /// A vat is congested when its queued messages need this much fuel, which is about 50 ms of work.
 const CONGESTED_FUEL: u64 = 250_000_000;
@@ -20,6 +21,9 @@ const CONGESTED_BYTES: u64 = 32 << 20;
 const SEVERE_CONGESTION_FACTOR: u64 = 4;
 /// Up to this many queued messages, an account is never the cause of a vat's congestion.
 const LIGHT_ACCOUNT_MESSAGE_COUNT: u64 = 4;
+/// An account that uses over half of `max_queued_messages` can queue this many calls at each vat. A few stalled vats
+/// therefore do not use up the quota, which would stop its calls to all others.
+const RESTRICTED_ACCOUNT_MESSAGE_COUNT: u64 = 64;
 /// A shard is congested when this many messages wait for its vats.
 const CONGESTED_SHARD_MESSAGE_COUNT: u64 = 20_000;
 /// How far an account's long turns in system contracts can run ahead of its rate.
@@ -35,8 +39,24 @@ impl Vats {
         shared.inbox_message_counts != [0, 0]
             && self.table.get(&target).is_some_and(|vat| {
                 (!is_system && self.is_owner_congested(vat.record.account))
-                    || vat.inboxes.iter().flatten().any(|inbox| is_inbox_congested(inbox, vat.mean_turn_fuel, account))
+                    || vat.inboxes.iter().flatten().any(|inbox| {
+                        is_inbox_congested(inbox, vat.mean_turn_fuel, account)
+                            || (inbox.get_account_share(account).0 > RESTRICTED_ACCOUNT_MESSAGE_COUNT
+                                && self.exceeds_queue_quota(Flow { target, account }, 2))
+                    })
             })
+    }
+
+    /// Returns whether the account of `flow` should be refused by all of the shard's vats with the role of its target.
+    pub(crate) fn is_queue_quota_exceeded(&self, flow: Flow) -> bool {
+        self.exceeds_queue_quota(flow, 1)
+    }
+
+    /// Returns whether the waiting calls exceed the account's quota divided by `divisor`.
+    fn exceeds_queue_quota(&self, flow: Flow, divisor: u64) -> bool {
+        // Only an account with waiting calls is known to be loaded.
+        let call_count = self.shared.waiting_calls.get_count(flow);
+        call_count > 0 && call_count > self.shared.accounts.get_quotas(flow.account).max_queued_messages / divisor
     }
 
     /// Detects a load that is spread over many contracts, or over many owners.

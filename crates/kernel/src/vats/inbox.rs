@@ -31,6 +31,8 @@ const MAX_READ_POSITION_COUNT: usize = 4096;
 pub struct InboxCounters {
     pub message_count: u64,
     pub encoded_bytes: u64,
+    /// The part of `encoded_bytes` that is not replies.
+    pub call_bytes: u64,
     next_sequence: u64,
 }
 
@@ -43,6 +45,10 @@ struct QueuedMessage {
 
 fn get_memory_bytes(encoded: &[u8]) -> u64 {
     encoded.len() as u64 + MESSAGE_OVERHEAD_BYTES
+}
+
+fn get_call_bytes(encoded: &[u8]) -> u64 {
+    if Message::is_encoded_call(encoded) { encoded.len() as u64 } else { 0 }
 }
 
 #[derive(Default)]
@@ -150,6 +156,7 @@ impl Inbox {
         self.counters.next_sequence += 1;
         self.counters.message_count += 1;
         self.counters.encoded_bytes += encoded.len() as u64;
+        self.counters.call_bytes += get_call_bytes(&encoded);
         *self.account_counts.entry(message.account).or_default() += 1;
         self.account_count_sum += 1;
 
@@ -190,6 +197,7 @@ impl Inbox {
         self.ready.memory_bytes -= get_memory_bytes(&message.encoded);
         self.counters.message_count -= 1;
         self.counters.encoded_bytes -= message.encoded.len() as u64;
+        self.counters.call_bytes -= get_call_bytes(&message.encoded);
         match message.sequence.checked_sub(self.counters.next_sequence - self.unwritten.len() as u64) {
             Some(index) => self.unwritten[index as usize] = None,
             None => self.deleted_keys.push(self.get_key(sender.0, message.sequence)),

@@ -28,6 +28,8 @@ pub const TABLE_UPGRADE: u8 = 10;
 /// `[table, vat, section]`: a key range that is being deleted.
 pub const TABLE_RECLAMATION: u8 = 11;
 const TABLE_SHARD: u8 = 12;
+/// `[role's vat with index 0, account]`: the count of the account's calls in the inboxes of vats with that role.
+pub const TABLE_WAITING_CALLS: u8 = 19;
 /// `[hash]`: the account that is charged for a module, and the module's size.
 pub const TABLE_MODULE_CHARGE: u8 = 20;
 /// `[account]`: the total size of the modules for which the account is charged.

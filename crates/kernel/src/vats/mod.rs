@@ -38,6 +38,7 @@ mod trigger;
 mod turn;
 mod upgrade;
 mod vat;
+mod waiting_calls;
 mod wakeups;
 
 use std::collections::hash_map::Entry;
@@ -67,6 +68,7 @@ pub use self::runtime::{SystemModules, VatContext, VatOptions, VatRuntime};
 use self::scheduler::Scheduler;
 use self::status::Counters;
 use self::vat::{InboxKind, Vat, Wait};
+use self::waiting_calls::WaitingCalls;
 use self::wakeups::Wakeups;
 use crate::overlay::StateOverlay;
 
@@ -111,6 +113,7 @@ struct Shared {
     delivered_count: u64,
     /// The messages in all inboxes, by [`InboxKind`].
     inbox_message_counts: [u64; 2],
+    waiting_calls: WaitingCalls,
     inbox_memory_bytes: u64,
     inbox_budget_bytes: u64,
     dirty_vats: Vec<VatId>,
@@ -154,6 +157,8 @@ impl Vats {
         let (state, options, overlay) = (&mut *context.state, &context.runtime.options, StateOverlay::default());
         let mut accounts = Accounts::new(options.default_quotas);
         accounts.load_account(SYSTEM_ACCOUNT, state)?;
+        let waiting_calls = WaitingCalls::open(state)?;
+        waiting_calls.list_accounts().into_iter().try_for_each(|account| accounts.load_account(account, state))?;
         let shared = Shared {
             shard,
             clock: ShardClock::open(state, context.clock)?,
@@ -174,6 +179,7 @@ impl Vats {
             overlay,
             delivered_count: 0,
             inbox_message_counts: [0; 2],
+            waiting_calls,
             inbox_memory_bytes: 0,
             inbox_budget_bytes: options.inbox_memory_bytes,
             dirty_vats: Vec::new(),
@@ -208,6 +214,7 @@ impl Vats {
     /// message itself.
     pub fn deliver(&mut self, message: Message, context: &mut VatContext) -> Result<(), StateError> {
         let (vat, shared) = self.load_vat(message.receiver(), context)?;
+        shared.accounts.load_account(message.account, context.state)?;
         shared.delivered_count += 1;
         if vat.inboxes[InboxKind::Backlog as usize].is_some() {
             shared.enqueue_message(vat, InboxKind::Backlog, &message);
@@ -239,6 +246,7 @@ impl Vats {
             }
         }
         shared.arrivals.reset_entries();
+        shared.waiting_calls.write_changes(batch);
         shared.clock.write_changes(batch);
         shared.accounts.write_changes(batch, context.clock.now);
         shared.overlay.write_changes(batch, batch_id);
@@ -293,6 +301,12 @@ impl Vats {
     pub fn get_quotas(&mut self, account: AccountId, context: &mut VatContext) -> Result<Quotas, StateError> {
         self.shared.accounts.load_account(account, context.state)?;
         Ok(*self.shared.accounts.get_quotas(account))
+    }
+
+    /// Returns the usage of `account` for a change that goes into the next batch.
+    pub fn modify_usage(&mut self, account: AccountId, context: &mut VatContext) -> Result<&mut Usage, StateError> {
+        self.shared.accounts.load_account(account, context.state)?;
+        Ok(self.shared.accounts.modify_allocation(account))
     }
 
     /// Returns what `account` uses on this shard.

@@ -9,6 +9,7 @@ use super::inbox::{Inbox, InboxCounters};
 use super::keys::{TABLE_INBOX_COUNTERS, decode_vat, encode_vat};
 use super::vat::{InboxKind, Vat};
 use super::{Shared, VatContext, Vats};
+use crate::admission::Flow;
 
 /// How much of an inbox one read brings into memory.
 const READ_BYTES: u64 = 128 << 10;
@@ -68,9 +69,27 @@ impl Shared {
         result
     }
 
+    /// Like [`Self::update_inbox`], for an `update` that adds or consumes at most one message, which `account` caused.
+    fn update_messages(
+        &mut self,
+        vat: &mut Vat,
+        kind: InboxKind,
+        account: AccountId,
+        update: impl FnOnce(&mut Inbox, &Epochs),
+    ) {
+        let size_change_bytes = self.update_inbox(vat, kind, |inbox, epochs| {
+            let previous_bytes = inbox.counters().call_bytes;
+            update(inbox, epochs);
+            inbox.counters().call_bytes as i64 - previous_bytes as i64
+        });
+        if size_change_bytes != 0 {
+            self.waiting_calls.count_call(Flow { target: vat.id, account }, size_change_bytes);
+        }
+    }
+
     pub fn enqueue_message(&mut self, vat: &mut Vat, kind: InboxKind, message: &Message) {
         let (used_bytes, budget_bytes) = (self.inbox_memory_bytes, self.inbox_budget_bytes);
-        self.update_inbox(vat, kind, |inbox, epochs| {
+        self.update_messages(vat, kind, message.account, |inbox, epochs| {
             let is_full = used_bytes >= budget_bytes || inbox.get_memory_bytes() >= budget_bytes / INBOX_BUDGET_DIVISOR;
             inbox.push_message(message, is_full, epochs);
         });
@@ -100,14 +119,16 @@ impl Shared {
 
     pub fn consume_message(&mut self, vat: &mut Vat, source: Option<InboxKind>, account: AccountId) {
         if let Some(kind) = source {
-            self.update_inbox(vat, kind, |inbox, epochs| inbox.consume_message(account, epochs));
+            self.update_messages(vat, kind, account, |inbox, epochs| inbox.consume_message(account, epochs));
         }
     }
 
     /// Keeps `message` as the next one of `vat`, across batches too. Returns the inbox that holds it.
     pub fn retain_message(&mut self, vat: &mut Vat, source: Option<InboxKind>, message: &Message) -> InboxKind {
         source.unwrap_or_else(|| {
-            self.update_inbox(vat, InboxKind::Backlog, |inbox, epochs| inbox.push_message(message, false, epochs));
+            self.update_messages(vat, InboxKind::Backlog, message.account, |inbox, epochs| {
+                inbox.push_message(message, false, epochs)
+            });
             self.enqueue_arrivals(vat);
             InboxKind::Backlog
         })

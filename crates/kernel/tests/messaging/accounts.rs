@@ -7,7 +7,7 @@ use kenvat_harness::{Handle, Harness, NoArguments, SpawnedVat, Status};
 use kenvat_modules::{REGISTRY, SEQUENCE_CHECKER};
 
 use crate::support::{
-    NamedValues, Page, UsageReport, assert_error, create_map, get_counts, get_usage, list_items, spawn_checker,
+    NamedValues, UsageReport, assert_error, create_map, get_counts, get_usage, list_items, set_quota, spawn_checker,
 };
 
 #[derive(Debug, Decode)]
@@ -22,18 +22,6 @@ struct Account {
 #[value(crate = kenvat_harness::interface, extensible)]
 struct ListedToken {
     token_hash: String,
-}
-
-#[derive(Debug, Decode)]
-#[value(crate = kenvat_harness::interface, extensible)]
-struct ListedReference {
-    name: String,
-}
-
-fn set_quota(harness: &mut Harness, name: &str, limit: u64) {
-    let changes = NamedValues::from([(name.into(), limit)]);
-    let quotas: NamedValues = harness.call(harness.administration(), "set_quotas", &("alice", changes)).unwrap();
-    assert_eq!(quotas[name], limit);
 }
 
 #[test]
@@ -195,26 +183,4 @@ fn modules_of_vats_count_towards_a_quota_until_they_are_deleted() {
     spawn_vat(&mut harness, &hash).unwrap();
     harness.call::<()>(home, "remove_upload", &(&hash,)).unwrap();
     assert_error(spawn_vat(&mut harness, &first_code), Status::QuotaExceeded, "max_shard_module_bytes");
-}
-
-#[test]
-fn large_replies_beyond_the_event_quota_are_not_saved() {
-    let mut harness = Harness::default();
-    let home = harness.create_account("alice");
-    for index in 0..50 {
-        harness.call::<()>(home, "set_reference", &(format!("{index:0128}"), home)).unwrap();
-    }
-    // One listing takes about 7,200 bytes.
-    set_quota(&mut harness, "max_session_event_bytes", 18_000);
-    let calls = [(); 5].map(|()| harness.start_call(home, "list_references", &NoArguments));
-    let small_calls = [(); 100].map(|()| harness.start_call(home, "get_account", &NoArguments));
-    for (index, call) in calls.into_iter().enumerate() {
-        let result = harness.wait_for_reply::<Page<ListedReference>>(call);
-        match index {
-            0..2 => assert_eq!(result.unwrap().items[49].name.len(), 128),
-            _ => assert_error(result, Status::Abandoned, "max_session_event_bytes"),
-        }
-    }
-    small_calls.into_iter().for_each(|call| _ = harness.wait_for_reply::<Account>(call).unwrap());
-    assert_eq!(list_items::<ListedReference>(&mut harness, home, "list_references").len(), 50);
 }

@@ -4,6 +4,7 @@ mod accounts;
 mod built_in_objects;
 mod delivery;
 mod overload;
+mod queue_quotas;
 mod sessions;
 mod spawning;
 mod support;

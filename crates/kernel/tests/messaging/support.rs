@@ -66,6 +66,13 @@ pub fn get_usage(harness: &mut Harness, home: Handle) -> NamedValues {
     harness.call::<UsageReport>(home, "get_usage", &NoArguments).unwrap().usage
 }
 
+/// Sets a quota of the account `alice`.
+pub fn set_quota(harness: &mut Harness, name: &str, limit: u64) {
+    let changes = NamedValues::from([(name.into(), limit)]);
+    let quotas: NamedValues = harness.call(harness.administration(), "set_quotas", &("alice", changes)).unwrap();
+    assert_eq!(quotas[name], limit);
+}
+
 /// Reads every page of a listing.
 pub fn list_items<T: for<'a> Decode<'a>>(harness: &mut Harness, target: Handle, method: &str) -> Vec<T> {
     let (mut items, mut cursor) = (Vec::new(), None);

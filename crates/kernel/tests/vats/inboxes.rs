@@ -2,12 +2,12 @@
 
 use kenvat_kernel::vats::{Quotas, VatOptions};
 use kenvat_protocol::message::Message;
-use kenvat_protocol::{AccountId, Role, ShardId, VatId};
+use kenvat_protocol::{AccountId, Role, ShardId, Status, VatId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::harness::*;
-use crate::program::Program;
+use crate::program::{Program, Send, Word, create_own_handle};
 
 fn create_sender(index: u64) -> VatId {
     VatId::new(ShardId(9), Role::Contract, index)
@@ -142,6 +142,22 @@ fn more_vats_gain_no_queue_quota() {
     harness.commit_batch();
     harness.fail_over();
     assert_eq!(harness.apply(|shard, context| shard.get_usage(BOB, context)).queued_message_count, 20);
+}
+
+/// Otherwise a contract that answers each reply with many calls fills its own inbox without bound.
+#[test]
+fn contract_far_over_its_queue_quota_cannot_request_more_replies() {
+    let mut harness = Harness::new();
+    harness.set_quotas(BOB, Quotas { max_queued_messages: 10, ..Quotas::default() });
+    let vat = harness.spawn_for_account(BOB);
+    let send = || Send::to(create_own_handle(Word::Literal(1)));
+    let program = Program::new().send_call(Send { call_id: 1, ..send() }).send_call(send());
+    (0..100).for_each(|_| harness.deliver(create_call(vat, &program)));
+    harness.take_batch();
+    let replies = harness.run_until_idle().into_iter().filter(|message| message.receiver() != vat);
+    let results = Vec::from_iter(replies.map(|reply| get_results(&reply)));
+    assert_eq!(results[0], [negate_status(Status::Overloaded), 0]);
+    assert_eq!(results[99], [0, 0]);
 }
 
 #[test]

@@ -37,8 +37,16 @@ impl TurnHost<'_> {
         if flags != SEND_PRE_ADMITTED {
             self.sink.admit(self.vat, self.account, message.receiver(), guest.read(method_pointer, method_length)?)?;
         }
+        check_condition(call_id == 0 || self.can_queue_reply(), Status::Overloaded)?;
         self.effects.messages.push(message);
         Ok(0)
+    }
+
+    /// A reply is never refused, so the call is. The factor leaves a margin for contracts whose callers fill the quota.
+    fn can_queue_reply(&self) -> bool {
+        is_system_contract(self.vat)
+            || self.accounts.get_usage(self.account).queued_message_count / 4
+                <= self.accounts.get_quotas(self.account).max_queued_messages
     }
 
     pub(super) fn send_reply(

@@ -1,0 +1,183 @@
+//! The quotas on what waits: a session's replies, and the messages in inboxes.
+
+use std::time::Duration;
+
+use kenvat_harness::interface::ByteString;
+use kenvat_harness::{Handle, Harness, NoArguments, ShardId, SpawnOptions, Status};
+use kenvat_modules::{HOSTILE, REGISTRY};
+use kenvat_protocol::session::{Command, ROOT_SLOT, SessionCredential, SessionKey, SessionRequest, SessionResponse};
+
+use crate::support::{Counts, assert_error, get_counts, get_usage, measure_settled_state, set_quota, spawn_checker};
+
+const VALUE_BYTES: usize = 100_000;
+
+type Entry = Option<(ByteString, Vec<Handle>)>;
+
+/// Returns a registry whose `get("key")` has a large reply. It is not on the shard of `home`.
+fn spawn_registry(harness: &mut Harness, home: Handle) -> Handle {
+    let shard = Some(ShardId(harness.get_vat_id(home).shard().0 % 3 + 1));
+    let options = SpawnOptions { shard, ..SpawnOptions::default() };
+    let registry = harness.spawn_with_options(home, REGISTRY, &NoArguments, options).unwrap().root;
+    harness.call::<()>(registry, "put", &("key", ByteString(vec![7; VALUE_BYTES]), Vec::<Handle>::new())).unwrap();
+    registry
+}
+
+#[test]
+fn replies_beyond_the_event_quota_are_all_delivered() {
+    let mut harness = Harness::default();
+    let home = harness.create_account("alice");
+    let registry = spawn_registry(&mut harness, home);
+    set_quota(&mut harness, "max_session_event_bytes", VALUE_BYTES as u64 * 2);
+    for call in [(); 50].map(|()| harness.start_call(registry, "get", &("key",))) {
+        assert_eq!(harness.wait_for_reply::<Entry>(call).unwrap().unwrap().0.0, [7; VALUE_BYTES]);
+    }
+}
+
+#[test]
+fn more_sessions_gain_no_event_quota() {
+    const SESSION_COUNT: u8 = 4;
+    const QUOTA_BYTES: u64 = 1_000_000;
+    let mut harness = Harness::default();
+    let home = harness.create_account("alice");
+    let registry = spawn_registry(&mut harness, home);
+    let token = harness.export_token(home, registry).unwrap();
+    set_quota(&mut harness, "max_session_event_bytes", QUOTA_BYTES);
+    let send_request = |harness: &mut Harness, request| {
+        let cluster = harness.cluster();
+        let deadline = cluster.clock().now + Duration::from_millis(200);
+        cluster.send_request(token.shard, request);
+        while cluster.clock().now < deadline {
+            cluster.run_step(deadline);
+        }
+        std::iter::from_fn(|| cluster.poll_response()).last()
+    };
+    // These clients never confirm an event.
+    for key in (0..SESSION_COUNT).map(|index| SessionKey([index; 16])) {
+        let request = SessionRequest::Open { request_id: 1, token_secret: token.secret, key };
+        let Some(SessionResponse::Opened { session, .. }) = send_request(&mut harness, request) else {
+            panic!("the session did not open");
+        };
+        for sequence in 1..=30 {
+            let (method, payload) = ("get".into(), kenvat_harness::interface::encode_payload(&("key",)).0.into());
+            let command = Command::Call { target_slot: ROOT_SLOT, method, payload, handles: Default::default() };
+            let credential = SessionCredential { session, key };
+            send_request(&mut harness, SessionRequest::Submit { credential, sequence, confirmed_event: 0, command });
+        }
+        harness.crash_all_shards();
+    }
+    let event_bytes = get_usage(&mut harness, home)["session_event_bytes"];
+    let max_event_bytes = QUOTA_BYTES + u64::from(SESSION_COUNT) * VALUE_BYTES as u64;
+    assert!((QUOTA_BYTES..max_event_bytes).contains(&event_bytes), "{event_bytes} bytes are saved");
+
+    let root = harness.open_session(token).unwrap();
+    (0..3).for_each(|_| assert!(harness.call::<Entry>(root, "get", &("key",)).unwrap().is_some()));
+    let token_hash = ByteString(kenvat_protocol::TokenHash::from_secret(&token.secret).0.into());
+    harness.call::<()>(home, "revoke_token", &(token_hash,)).unwrap();
+    harness.advance_time(Duration::from_secs(1));
+    assert_eq!(get_usage(&mut harness, home)["session_event_bytes"], 0);
+}
+
+#[test]
+fn calls_beyond_the_pending_quota_are_refused_before_they_run() {
+    let mut harness = Harness::default();
+    let home = harness.create_account("alice");
+    let callee = harness.spawn(home, HOSTILE, &NoArguments).unwrap();
+    let token = harness.export_token(home, callee.root).unwrap();
+    set_quota(&mut harness, "max_pending_calls", 96);
+    // The second session gets only what every session is guaranteed.
+    for expected_call_count in [96, 32] {
+        let root = harness.open_session(token).unwrap();
+        let initial_turn_count = harness.cluster().sum_metric("turns_total");
+        let calls = [(); 150].map(|()| harness.start_call(root, "withhold_reply", &NoArguments));
+        for &call in &calls[expected_call_count..] {
+            assert_error(harness.wait_for_reply::<()>(call), Status::QuotaExceeded, "max_pending_calls");
+        }
+        harness.run_until_idle();
+        assert_eq!(harness.cluster().sum_metric("turns_total") - initial_turn_count, expected_call_count as u64);
+        harness.crash_all_shards();
+    }
+    assert_eq!(get_usage(&mut harness, home)["pending_call_count"], 128);
+    harness.call::<()>(callee.control, "delete", &NoArguments).unwrap();
+    harness.advance_time(Duration::from_secs(1));
+    assert_eq!(get_usage(&mut harness, home)["pending_call_count"], 0);
+}
+
+/// A sender on shard 2, and suspended receivers on shard 1.
+struct StalledVats {
+    harness: Harness,
+    home: Handle,
+    sender: Handle,
+    receivers: Vec<Handle>,
+}
+
+impl StalledVats {
+    fn new(receiver_count: usize, max_queued_messages: u64) -> Self {
+        let mut harness = Harness::default();
+        let home = harness.create_account("alice");
+        set_quota(&mut harness, "max_queued_messages", max_queued_messages);
+        let sender = spawn_checker(&mut harness, home, 2).root;
+        let receivers = Vec::from_iter((0..receiver_count).map(|_| spawn_checker(&mut harness, home, 1).root));
+        let mut vats = Self { harness, home, sender, receivers };
+        vats.operate_on_receivers("suspend_vat");
+        vats
+    }
+
+    fn operate_on_receivers(&mut self, method: &str) {
+        for &receiver in &self.receivers {
+            let (administration, vat) = (self.harness.administration(), self.harness.get_vat_id(receiver).0);
+            self.harness.call::<()>(administration, method, &(vat,)).unwrap();
+        }
+    }
+
+    /// Offers `count` messages to each receiver, and returns how many were sent in all.
+    fn send_to_all(&mut self, count: u64, padding_bytes: usize) -> u64 {
+        let send_messages = |(stream, receiver)| {
+            self.harness.call::<u64>(self.sender, "send_messages", &(receiver, stream, count, padding_bytes)).unwrap()
+        };
+        self.receivers.iter().enumerate().map(send_messages).sum()
+    }
+}
+
+#[test]
+fn messages_spread_over_stalled_vats_are_bounded() {
+    let mut vats = StalledVats::new(1_500, 2_000);
+    let mut sent_count = 0;
+    for round in 0..4 {
+        sent_count += vats.send_to_all(3, 0);
+        vats.harness.advance_time(Duration::from_secs(5));
+        if round % 2 == 1 {
+            vats.harness.crash_all_shards();
+        }
+    }
+    assert!((2_000..2_050).contains(&sent_count), "{sent_count} messages were sent");
+
+    let other_home = vats.harness.create_account("bob");
+    let [receiver, sender] = [1, 2].map(|shard| spawn_checker(&mut vats.harness, other_home, shard).root);
+    assert_eq!(vats.harness.call(sender, "send_messages", &(receiver, 0, 100)), Ok(100));
+
+    vats.operate_on_receivers("resume_vat");
+    let counts = Vec::from_iter(vats.receivers.iter().map(|&receiver| get_counts(&mut vats.harness, receiver)));
+    assert_eq!(counts.iter().map(|counts| counts.received_count - counts.violation_count).sum::<u64>(), sent_count);
+    assert_eq!(vats.send_to_all(3, 0), 4_500);
+}
+
+#[test]
+fn large_messages_to_stalled_vats_are_bounded_in_bytes() {
+    let mut vats = StalledVats::new(100, 1_000);
+    let initial_bytes = measure_settled_state(&mut vats.harness).1;
+    vats.send_to_all(1, 400_000);
+    let queued_bytes = measure_settled_state(&mut vats.harness).1 - initial_bytes;
+    assert!(queued_bytes < 8 << 20, "the state grew by {queued_bytes} bytes");
+}
+
+#[test]
+fn few_stalled_vats_do_not_stop_calls_to_their_neighbors() {
+    let mut vats = StalledVats::new(5, 4_000);
+    (0..50).for_each(|_| _ = vats.send_to_all(30, 0));
+    assert_eq!(vats.send_to_all(30, 0), 0);
+    let neighbor = spawn_checker(&mut vats.harness, vats.home, 1).root;
+    assert_eq!(vats.harness.call(vats.sender, "send_messages", &(neighbor, 99, 10)), Ok(10));
+    vats.harness.run_until_idle();
+    let expected_counts = Counts { sent_count: 0, received_count: 10, violation_count: 0 };
+    assert_eq!(get_counts(&mut vats.harness, neighbor), expected_counts);
+}
