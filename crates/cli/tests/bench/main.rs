@@ -178,9 +178,14 @@ fn backlog_drains_completely() {
 
 #[test]
 fn every_other_operation_gives_its_expected_result() {
-    let report =
-        run_benchmark("operations --local-nodes 3 --large-count 5000 --open-offers 3000 --cold-vats 10 --period-ms 1");
-    assert!(report["open_offer_count"] == 3_000 && report["restart_and_call_all_cold_vats_s"].is_number(), "{report}");
+    let report = run_benchmark(
+        "operations --local-nodes 3 --large-count 5000 --open-offers 3000 --expiry-s 20 --cold-vats 10 --period-ms 1",
+    );
+    assert!(report["open_offer_count"] == 3_000 && report["checked_purse_count"] == 5_000, "{report}");
+    assert!(
+        report["upgrade_large_ledger_s"].is_number() && report["restart_and_call_all_cold_vats_s"].is_number(),
+        "{report}"
+    );
 }
 
 #[test]

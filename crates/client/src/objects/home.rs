@@ -71,7 +71,6 @@ impl<'a> SpawnOptions<'a> {
 #[value(crate = kenvat_interface)]
 pub struct UpgradeOptions<'a> {
     pub code: Code<'a>,
-    pub arguments: Option<&'a (dyn Encode + Sync)>,
 }
 
 #[derive(Clone, Debug, Decode)]

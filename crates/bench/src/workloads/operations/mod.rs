@@ -1,5 +1,7 @@
 //! Times the operations beside the swap, each on a small and on a large input, and checks their results.
 
+mod large_ledger;
+mod offers;
 mod rights;
 mod vats;
 
@@ -11,19 +13,41 @@ use futures_util::future::try_join_all;
 use kenvat_client::objects::Home;
 
 use crate::generator::Generator;
+use crate::measure::observer::Observer;
 use crate::measure::report::compute_ratio;
 use crate::measure::{Latencies, Measurements};
 use crate::options::{LoadOptions, parse_count};
 use crate::run::Workload;
 
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+enum Group {
+    Ledger,
+    Policy,
+    Items,
+    Messages,
+    Creation,
+    ColdVats,
+}
+
 #[derive(Clone, Debug, clap::Args)]
 pub struct Operations {
+    /// The groups of operations to time
+    #[arg(
+        long,
+        value_name = "GROUP,..",
+        value_delimiter = ',',
+        default_value = "ledger,policy,items,messages,creation,cold-vats"
+    )]
+    groups: Vec<Group>,
     /// Purses in the large ledger, and items in the large purse
     #[arg(long, value_name = "N", default_value_t = 1_000_000, value_parser = parse_count(4_000_000))]
     large_count: usize,
-    /// Offers to keep open in one ledger and one escrow while offers are timed again
+    /// Offers to keep open in one ledger and one escrow, each from a purse of its own
     #[arg(long, value_name = "N", default_value_t = 2_000_000, value_parser = parse_count(2_000_000))]
     open_offers: usize,
+    /// A third of the open offers expires this long after the first was made
+    #[arg(long, value_name = "S", default_value_t = 120)]
+    expiry_s: u16,
     /// Vats with distinct modules that are called after a restart of a local cluster
     #[arg(long, value_name = "N", default_value_t = 2_000, value_parser = parse_count(100_000))]
     cold_vats: usize,
@@ -47,15 +71,20 @@ impl Workload for Operations {
             options: self,
             generator,
             home: &generator.store.home,
+            observer: Observer::new(generator.client.clone(), generator.run.admin_token).await?,
             issuer_count: Cell::new(0),
             measurements: RefCell::default(),
         };
-        rights::time_transfers(&suite).await?;
-        rights::time_items(&suite).await?;
-        rights::time_offers(&suite).await?;
-        vats::time_messages(&suite).await?;
-        vats::time_creation(&suite).await?;
-        vats::time_cold_vats(&suite).await?;
+        for group in &self.groups {
+            match group {
+                Group::Ledger => large_ledger::time_large_ledger(&suite).await?,
+                Group::Policy => rights::time_policy(&suite).await?,
+                Group::Items => rights::time_items(&suite).await?,
+                Group::Messages => vats::time_messages(&suite).await?,
+                Group::Creation => vats::time_creation(&suite).await?,
+                Group::ColdVats => vats::time_cold_vats(&suite).await?,
+            }
+        }
         generator.wait_for_end(0).await;
         Ok(suite.measurements.into_inner())
     }
@@ -66,6 +95,7 @@ struct Suite<'a> {
     options: &'a Operations,
     generator: &'a Generator,
     home: &'a Home,
+    observer: Observer,
     issuer_count: Cell<u32>,
     measurements: RefCell<Measurements>,
 }
@@ -84,7 +114,7 @@ impl Limits {
 }
 
 impl Suite<'_> {
-    /// Records the latency of `operation` alone, and then its throughput. Each call gets a new number from 0.
+    /// Records the latency of `operation` alone, and then its throughput and cost. Each call gets a new number from 0.
     async fn time_operation(
         &self,
         name: &str,
@@ -108,18 +138,37 @@ impl Suite<'_> {
             anyhow::Ok(latencies)
         };
         let latencies = repeat_operation(limits.max_count / 2).await?;
+        self.take_costs().await;
         let (start_time, start_number) = (Instant::now(), next_number.get());
         try_join_all((0..limits.concurrency).map(|_| repeat_operation(limits.max_count))).await?;
-        let rate = compute_ratio((next_number.get() - start_number) as f64, start_time.elapsed().as_secs_f64());
+        let count = (next_number.get() - start_number) as f64;
+        let rate = compute_ratio(count, start_time.elapsed().as_secs_f64());
+        let [cpu_us, fuel, log_bytes] = self.take_costs().await.map(|cost| compute_ratio(cost as f64, count));
         let [p50_ms, p99_ms] = [0.5, 0.99].map(|quantile| latencies.get_quantile_ms(quantile));
-        self.generator
-            .run
-            .progress
-            .print_line(format!("{name:<32} p50 {p50_ms:>8.1} ms   p99 {p99_ms:>8.1} ms {rate:>11.1}/s"));
-        for (suffix, figure) in [("p50_ms", p50_ms), ("p99_ms", p99_ms), ("per_s", rate)] {
+        self.generator.run.progress.print_line(format!(
+            "{name:<32} p50 {p50_ms:>7.1} ms  p99 {p99_ms:>7.1} ms {rate:>9.1}/s {cpu_us:>9.1} CPU µs {fuel:>10.0} fuel \
+             {log_bytes:>8.0} log bytes"
+        ));
+        let figures = [p50_ms, p99_ms, rate, cpu_us, fuel, log_bytes];
+        for (suffix, figure) in ["p50_ms", "p99_ms", "per_s", "cpu_us", "fuel", "log_bytes"].iter().zip(figures) {
             self.measurements.borrow_mut().set_figure(&format!("{name}_{suffix}"), figure);
         }
         Ok(())
+    }
+
+    /// Returns the CPU microseconds, the fuel and one replica's log bytes of the whole cluster since the last call.
+    async fn take_costs(&self) -> [u64; 3] {
+        self.observer.sample_workers(&[]).await;
+        let counters = self.observer.take_usage().counters;
+        ["process_cpu_microseconds_total", "fuel_total", "batch_bytes_total"]
+            .map(|name| counters.get(name).copied().unwrap_or(0))
+    }
+
+    /// Kills every node of a local cluster, and starts them again.
+    fn restart_nodes(&self) -> Result<()> {
+        let cluster = self.generator.run.get_local_cluster()?;
+        (0..cluster.node_count()).try_for_each(|node_index| cluster.kill_node(node_index))?;
+        (0..cluster.node_count()).try_for_each(|node_index| cluster.restart_node(node_index))
     }
 
     /// Records the seconds that `future` takes.

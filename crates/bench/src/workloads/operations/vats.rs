@@ -68,11 +68,11 @@ pub(super) async fn time_cold_vats(suite: &Suite<'_>) -> Result<()> {
         .await?;
     let call_vats = || map_concurrently(&vats, vat_count, async |vat| retry_overloaded(|| vat.get_counts()).await);
     suite.time_once("call_all_warm_vats", call_vats()).await?;
-    let Ok(cluster) = suite.generator.run.get_local_cluster() else { return Ok(()) };
-    (0..cluster.node_count()).try_for_each(|node_index| cluster.kill_node(node_index))?;
+    if suite.generator.run.get_local_cluster().is_err() {
+        return Ok(());
+    }
     let restart_and_call = async {
-        (0..cluster.node_count()).try_for_each(|node_index| cluster.restart_node(node_index))?;
-        drop(cluster);
+        suite.restart_nodes()?;
         call_vats().await
     };
     suite.time_once("restart_and_call_all_cold_vats", restart_and_call).await.map(drop)

@@ -1,0 +1,228 @@
+//! One ledger with many purses, and one escrow with many open offers from them.
+//!
+//! Operations are timed before and after the two grow. Both are then upgraded, every node is killed, every offer is
+//! ended, and every purse is compared with what its receipts imply.
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Result, bail, ensure};
+use futures_util::FutureExt;
+use futures_util::future::LocalBoxFuture;
+use kenvat_client::objects::{Administration, Code, Purse, UpgradeOptions};
+use kenvat_client::{ClientError, Reference, Status};
+use kenvat_interface::{Amount, Receipt, Terms};
+
+use super::Suite;
+use super::offers::{OPEN_OFFER_TIMEOUT, OfferDesk, check_receipt};
+use super::rights::{check_balance, create_treasury, run_audit, time_fungible_ledger};
+use crate::deployment::retry_overloaded;
+use crate::generator::{map_concurrently, spawn_vats};
+use crate::market::IssuerKind;
+
+const BULK_CALL_COUNT: usize = 4_096;
+/// They share one shard, and so one escrow. One agent would exceed its heap quota.
+const AGENT_COUNT: usize = 16;
+const DESK_UNITS: u64 = 1 << 40;
+
+type PendingReceipt = LocalBoxFuture<'static, Result<Receipt<Purse>, ClientError>>;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Ending {
+    Settled,
+    Cancelled,
+    Expired,
+}
+
+/// Everything about an open offer follows from its number, which is also its key, its swap id and its purse's index.
+#[derive(Clone, Copy)]
+struct PlannedOffer(u64);
+
+impl PlannedOffer {
+    fn get_ending(self) -> Ending {
+        [Ending::Settled, Ending::Cancelled, Ending::Expired][self.0 as usize % 3]
+    }
+
+    /// Returns the units that the offer gives and wants.
+    fn get_amounts(self) -> (u64, u64) {
+        (1 + self.0 % 97, 1 + self.0 % 89)
+    }
+}
+
+fn get_initial_units(purse_index: usize) -> u64 {
+    100 + purse_index as u64
+}
+
+struct LargeMarket<'a> {
+    suite: &'a Suite<'a>,
+    purses: Vec<Purse>,
+    agents: Vec<Reference>,
+    /// In the small ledger, it receives the payouts of the open offers.
+    payee: Purse,
+    /// The purses of the other side of every settlement, in the large and in the small ledger.
+    counterparty: [Purse; 2],
+    expiry_time: SystemTime,
+}
+
+impl LargeMarket<'_> {
+    fn get_agent(&self, offer: PlannedOffer) -> &Reference {
+        &self.agents[offer.0 as usize % AGENT_COUNT]
+    }
+
+    fn send_offer(&self, offer: PlannedOffer) -> PendingReceipt {
+        let (give, want) = offer.get_amounts();
+        let mut terms = Terms::new(give, want).with_data(&offer.0).with_timeout(OPEN_OFFER_TIMEOUT);
+        if offer.get_ending() == Ending::Expired {
+            terms.deadline_us = self.expiry_time.duration_since(UNIX_EPOCH).ok().map(|time| time.as_micros() as u64);
+        }
+        self.purses[offer.0 as usize].make_offer(offer.0, self.get_agent(offer), &self.payee, &terms).boxed_local()
+    }
+
+    async fn open_offers(&self) -> Result<Vec<(PlannedOffer, PendingReceipt)>> {
+        let mut unsent_offers = Vec::from_iter((0..self.suite.options.open_offers as u64).rev().map(PlannedOffer));
+        let mut open_offers = Vec::with_capacity(unsent_offers.len());
+        while !unsent_offers.is_empty() {
+            let offers = unsent_offers.split_off(unsent_offers.len().saturating_sub(BULK_CALL_COUNT));
+            let receipts = Vec::from_iter(offers.iter().rev().map(|&offer| (offer, self.send_offer(offer))));
+            // Calls keep their order, so after this reply every refusal has arrived.
+            retry_overloaded(|| self.purses[0].get_id()).await?;
+            for (offer, mut receipt) in receipts {
+                match tokio::task::unconstrained(&mut receipt).now_or_never() {
+                    None => open_offers.push((offer, receipt)),
+                    Some(Err(error)) if error.status() == Some(Status::Overloaded) => unsent_offers.push(offer),
+                    Some(result) => bail!("offer {} ended with {result:?}", offer.0),
+                }
+            }
+        }
+        Ok(open_offers)
+    }
+
+    async fn check_hold_count(&self, expected_count: usize) -> Result<()> {
+        let count = run_audit(&retry_overloaded(|| self.purses[0].get_ledger()).await?.0).await?.hold_count;
+        ensure!(
+            expected_count == 0 || SystemTime::now() < self.expiry_time,
+            "offers expired before all were counted; raise --expiry-s {}",
+            self.suite.options.expiry_s
+        );
+        ensure!(count == expected_count as u64, "the ledger has {count} holds, expected {expected_count}");
+        Ok(())
+    }
+
+    /// Does nothing on a cluster that others use.
+    async fn upgrade_and_restart(&self) -> Result<()> {
+        let (suite, generator) = (self.suite, self.suite.generator);
+        if generator.run.get_local_cluster().is_err() {
+            return Ok(());
+        }
+        let administration = Administration(generator.client.open_session(&generator.run.admin_token).await?.root());
+        let escrow = administration.get_escrow(self.agents[0].vat().shard().0).await?;
+        for (name, vat, module) in [
+            ("upgrade_large_ledger", self.purses[0].0.vat().0, kenvat_modules::LEDGER),
+            ("upgrade_large_escrow", escrow.vat, kenvat_modules::ESCROW),
+        ] {
+            let upgrade = || administration.upgrade_system_contract(vat, UpgradeOptions { code: Code::Inline(module) });
+            suite.time_once(name, retry_overloaded(upgrade)).await?;
+        }
+        let restart_and_call = async {
+            suite.restart_nodes()?;
+            Ok(tokio::try_join!(self.purses[0].get_id(), escrow.inspection.get_usage(0))?)
+        };
+        suite.time_once("restart_large_ledger_and_escrow", restart_and_call).await?;
+        Ok(administration.0.session().close().await?)
+    }
+
+    async fn end_offer(&self, offer: PlannedOffer, receipt: PendingReceipt) -> Result<()> {
+        let (give, want) = offer.get_amounts();
+        match offer.get_ending() {
+            Ending::Settled => {
+                let terms = Terms::new(want, give).with_data(&offer.0).with_timeout(OPEN_OFFER_TIMEOUT);
+                let [destination, source] = &self.counterparty;
+                let send_offer = || source.make_offer(offer.0, self.get_agent(offer), destination, &terms);
+                let mut other_receipt = retry_overloaded(send_offer).await?;
+                // The escrow declines an offer to a congested agent.
+                while other_receipt.reason.as_deref().is_some_and(|reason| reason.starts_with("declined")) {
+                    other_receipt = retry_overloaded(send_offer).await?;
+                }
+                check_receipt(&other_receipt, give, None)?;
+                check_receipt(&receipt.await?, want, None)
+            }
+            Ending::Cancelled => {
+                retry_overloaded(|| self.purses[offer.0 as usize].cancel_offer(offer.0)).await?;
+                check_receipt(&receipt.await?, give, Some("cancelled"))
+            }
+            Ending::Expired => check_receipt(&receipt.await?, give, Some("expired")),
+        }
+    }
+
+    async fn end_offers(&self, mut open_offers: Vec<(PlannedOffer, PendingReceipt)>) -> Result<()> {
+        for (name, ending) in [
+            ("settle_open_offers", Ending::Settled),
+            ("cancel_open_offers", Ending::Cancelled),
+            ("expire_open_offers", Ending::Expired),
+        ] {
+            if ending == Ending::Expired {
+                tokio::time::sleep(self.expiry_time.duration_since(SystemTime::now()).unwrap_or_default()).await;
+            }
+            let offers = open_offers.extract_if(.., |(offer, _)| offer.get_ending() == ending);
+            let end_offer = async |(offer, receipt)| self.end_offer(offer, receipt).await;
+            self.suite.time_once(name, map_concurrently(offers, BULK_CALL_COUNT, end_offer)).await?;
+        }
+        Ok(())
+    }
+
+    async fn check_purses(&self) -> Result<()> {
+        let get_settled_amounts = |index: usize| match PlannedOffer(index as u64) {
+            offer if index < self.suite.options.open_offers && offer.get_ending() == Ending::Settled => {
+                offer.get_amounts()
+            }
+            _ => (0, 0),
+        };
+        let check_purse =
+            async |(index, purse)| check_balance(purse, get_initial_units(index) - get_settled_amounts(index).0).await;
+        map_concurrently(self.purses.iter().enumerate(), BULK_CALL_COUNT, check_purse).await?;
+        let settled_amounts = (0..self.purses.len()).map(get_settled_amounts);
+        let (given, received) = settled_amounts.fold((0, 0), |sums, (give, want)| (sums.0 + give, sums.1 + want));
+        check_balance(&self.payee, received).await?;
+        check_balance(&self.counterparty[0], DESK_UNITS + given).await?;
+        check_balance(&self.counterparty[1], DESK_UNITS - received).await?;
+        self.check_hold_count(0).await
+    }
+}
+
+async fn create_desk_purses(treasuries: &[Purse; 2]) -> Result<[Purse; 2]> {
+    let [first, second] = treasuries.each_ref().map(|treasury| treasury.withdraw(&Amount::Units(DESK_UNITS)));
+    Ok([first.await?, second.await?])
+}
+
+pub(super) async fn time_large_ledger(suite: &Suite<'_>) -> Result<()> {
+    let (purse_count, offer_count) =
+        (suite.options.large_count.max(suite.options.open_offers), suite.options.open_offers);
+    let create_ledger = || create_treasury(suite, IssuerKind::Fungible, false);
+    let treasuries = [create_ledger().await?, create_ledger().await?];
+    let agent = spawn_vats(suite.home, kenvat_modules::SWAP_AGENT, [None]).await?.remove(0);
+    let agents = spawn_vats(suite.home, kenvat_modules::SWAP_AGENT, [Some(agent.vat().shard()); AGENT_COUNT]).await?;
+    let desk = OfferDesk::new(create_desk_purses(&treasuries).await?, agent);
+    time_fungible_ledger(suite, &treasuries[0], "").await?;
+    desk.time_offers(suite, "").await?;
+
+    let create_purse =
+        async |index| retry_overloaded(|| treasuries[0].withdraw(&get_initial_units(index).into())).await;
+    let purses =
+        suite.time_once("create_many_purses", map_concurrently(0..purse_count, BULK_CALL_COUNT, create_purse)).await?;
+    time_fungible_ledger(suite, &treasuries[0], "_among_many_purses").await?;
+
+    let (payee, counterparty) =
+        (treasuries[1].withdraw(&Amount::Units(0)).await?, create_desk_purses(&treasuries).await?);
+    let expiry_time = SystemTime::now() + Duration::from_secs(suite.options.expiry_s.into());
+    let market = LargeMarket { suite, purses, agents, payee, counterparty, expiry_time };
+    let open_offers = suite.time_once("open_many_offers", market.open_offers()).await?;
+    market.check_hold_count(offer_count).await?;
+    desk.time_offers(suite, "_among_many_offers").await?;
+
+    market.upgrade_and_restart().await?;
+    market.end_offers(open_offers).await?;
+    suite.time_once("check_all_purses", market.check_purses()).await?;
+    for (name, count) in [("open_offer_count", offer_count), ("checked_purse_count", purse_count)] {
+        suite.measurements.borrow_mut().add_count(name, count as u64);
+    }
+    Ok(())
+}
