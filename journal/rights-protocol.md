@@ -42,8 +42,8 @@ Fuel of all turns of an operation, with every offer in one purse and one escrow 
   quota without bound. Past the quota, payouts go to one overflow purse per account. It is not put in the receipt,
   because it may hold the payouts of the account's other vats.
 - Fixed quotas let a few accounts fill a contract. An account may also take no more than what remains free, so the first
-  gets half, the second a quarter, and so on. About twenty accounts acting in turn could still fill an escrow; accounts
-  are created by the operator.
+  gets half, the second a quarter, and so on. About twenty accounts acting in turn could still fill an escrow, so a
+  quarter is now reserved ([storage-quotas.md](storage-quotas.md)).
 - An approved offer runs in the turn of the policy's reply, so the escrow's work was first admitted and charged as the
   issuer's: the offering account paid for 1 turn instead of 4, and its flood would have congested every user of the
   currency. The ledger now names the account with `SetAccount`. The reply turn itself is still the issuer's.

@@ -67,6 +67,14 @@ impl AuditState {
         }
     }
 
+    /// `sign` is 1 for a credit of the ascending `items`, and -1 for a debit.
+    pub fn record_item_changes(&mut self, purse: PurseId, items: &[u64], sign: i8) {
+        if let Some((next_position, totals)) = &mut self.scan {
+            let visited_count = items.partition_point(|&item| Position::Item { purse, item } < *next_position);
+            totals.purse_total += i128::from(sign) * visited_count as i128;
+        }
+    }
+
     /// `sign` is 1 for a new hold and -1 for a released one.
     #[inline(always)]
     pub fn record_hold_change(&mut self, purse: PurseId, offer_key: u64, count: u64, sign: i8) {

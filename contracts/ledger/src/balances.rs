@@ -1,9 +1,10 @@
 //! The only code that changes a balance.
 
 use alloc::vec::Vec;
+use core::ops::ControlFlow;
 
 use kenvat::rights::limits::{ISSUED_ITEM_CAPACITY, MAX_ITEM_COUNT};
-use kenvat::rights::{Amount, PurseId, Supply};
+use kenvat::rights::{Amount, ItemRange, PurseId, Supply};
 use kenvat::{Error, Result, ensure, format_error};
 
 use crate::audit::Position;
@@ -26,13 +27,17 @@ impl LedgerState {
         if self.is_fungible() {
             return Ok(Amount::Units(self.purses[purse].unit_count));
         }
-        let items = self.items.iterate_purse(purse, 0).flat_map(|range| range.first..=range.last);
-        let items = Vec::from_iter(items.take(MAX_ITEM_COUNT + 1));
-        ensure!(
-            items.len() <= MAX_ITEM_COUNT,
-            LimitExceeded,
-            "the purse has over {MAX_ITEM_COUNT} items; use list_items"
-        );
+        let mut items = Vec::new();
+        let result = self.items.iterate_from(purse, 0).try_for_each(|(owner, ItemRange { first, last })| {
+            if owner != purse || last - first >= (MAX_ITEM_COUNT - items.len()) as u64 {
+                return ControlFlow::Break(owner);
+            }
+            items.push(first);
+            (first..last).for_each(|item| items.push(item + 1));
+            ControlFlow::Continue(())
+        });
+        let is_complete = result != ControlFlow::Break(purse);
+        ensure!(is_complete, LimitExceeded, "the purse has over {MAX_ITEM_COUNT} items; use list_items");
         Ok(Amount::Items(items))
     }
 
@@ -69,12 +74,8 @@ impl LedgerState {
     #[inline(never)]
     fn check_item_debit(&self, purse: PurseId, items: &[u64]) -> Result {
         ensure!(!self.is_fungible() || items.is_empty(), InvalidArgument, "an amount of this ledger is an integer");
-        for &item in items {
-            ensure!(
-                self.items.contains_item(purse, item),
-                InvalidArgument,
-                "insufficient funds: item {item} is absent"
-            );
+        if let Some(item) = self.items.find_absent_item(purse, items) {
+            return Err(format_error!(InvalidArgument, "insufficient funds: item {item} is absent"));
         }
         let is_within_capacity =
             purse != TREASURY || self.items.issued_count + items.len() as u32 <= ISSUED_ITEM_CAPACITY;
@@ -89,29 +90,39 @@ impl LedgerState {
         if let Some(limit) = source.spending_facet.and_then(|facet| self.spending_limits.get_mut(facet)) {
             limit.remaining_count -= amount.count();
         }
-        if let Amount::Units(unit_count) = *amount {
-            self.purses[purse].unit_count -= unit_count;
-            self.audit.record_purse_change(|| Position::from_units(purse), -i128::from(unit_count));
+        match *amount {
+            Amount::Units(unit_count) => {
+                self.purses[purse].unit_count -= unit_count;
+                self.audit.record_purse_change(|| Position::from_units(purse), -i128::from(unit_count));
+            }
+            Amount::Items(ref items) => self.debit_items(purse, items),
         }
-        for &item in amount.items() {
-            self.items.remove_item(purse, item);
-            self.items.issued_count += u32::from(purse == TREASURY);
-            self.audit.record_purse_change(|| Position::Item { purse, item }, -1);
-        }
+    }
+
+    #[inline(never)]
+    fn debit_items(&mut self, purse: PurseId, items: &[u64]) {
+        self.items.remove_items(purse, items);
+        self.items.issued_count += if purse == TREASURY { items.len() as u32 } else { 0 };
+        self.audit.record_item_changes(purse, items, -1);
     }
 
     /// Adds an amount that was debited or held before. No balance can overflow, because none exceeds the supply.
     #[inline]
     pub fn apply_credit(&mut self, purse: PurseId, amount: &Amount) {
-        if let Amount::Units(unit_count) = *amount {
-            self.purses[purse].unit_count += unit_count;
-            self.audit.record_purse_change(|| Position::from_units(purse), unit_count.into());
+        match *amount {
+            Amount::Units(unit_count) => {
+                self.purses[purse].unit_count += unit_count;
+                self.audit.record_purse_change(|| Position::from_units(purse), unit_count.into());
+            }
+            Amount::Items(ref items) => self.credit_items(purse, items),
         }
-        for &item in amount.items() {
-            self.items.insert_item(purse, item);
-            self.items.issued_count -= u32::from(purse == TREASURY);
-            self.audit.record_purse_change(|| Position::Item { purse, item }, 1);
-        }
+    }
+
+    #[inline(never)]
+    fn credit_items(&mut self, purse: PurseId, items: &[u64]) {
+        self.items.insert_items(purse, items);
+        self.items.issued_count -= if purse == TREASURY { items.len() as u32 } else { 0 };
+        self.audit.record_item_changes(purse, items, 1);
     }
 
     /// Returns all or part of a debit to its purse, and to the limit of the facet that spent it.

@@ -8,6 +8,7 @@ extern crate alloc;
 mod audit;
 mod balances;
 mod facets;
+mod item_leaf;
 mod items;
 mod mint;
 mod offers;
@@ -98,7 +99,7 @@ impl Contract for LedgerState {
         ledger.purses.insert_purse_over_quota(get_sender_account());
         match ledger.options.supply {
             Supply::Units(unit_count) => ledger.purses[TREASURY].unit_count = unit_count,
-            Supply::Items(range) => ledger.items.insert_range(TREASURY, range),
+            Supply::Items(range) => ledger.items.append_range(TREASURY, range),
         }
         Ok(ledger)
     }

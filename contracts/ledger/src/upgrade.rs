@@ -41,7 +41,7 @@ impl Upgrade for LedgerState {
         };
         ledger.purses = PurseTable::import_state(reader, count_hold).await?;
         while let Some((purse, first, last)) = reader.read_element().await? {
-            ledger.items.insert_range(purse, ItemRange { first, last });
+            ledger.items.append_range(purse, ItemRange { first, last });
         }
         while let Some((item, text)) = reader.read_element::<(u64, String)>().await? {
             ledger.metadata.insert_text(item, &text);

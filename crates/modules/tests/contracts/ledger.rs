@@ -1,9 +1,14 @@
+use std::collections::BTreeSet;
+
 use kenvat_harness::create_own_handle;
 use kenvat_interface::{
     Amount, Audit, Deposit, Handle, ItemRange, LedgerOptions, NoArguments, Page, PurseId, Result, Status, Supply,
 };
+use proptest::prelude::RngExt;
+use proptest::test_runner::{RngAlgorithm, TestRng};
 
 use crate::market::{ITEMS, Market, TEST_AGENT, UNITS, assert_error, create_refund_receipt, create_terms};
+use crate::upgrade::upgrade_system_contract;
 
 #[test]
 fn transfers_move_exactly_the_amount_or_nothing() -> Result {
@@ -185,6 +190,42 @@ fn quota_and_recovery_apply_per_account() -> Result {
         std::collections::BTreeSet::<PurseId>::from_iter(purses.into_iter().map(|purse| market.query(purse, "get_id")))
     };
     assert_eq!(get_ids([first_page.entries, last_page.entries].concat()), get_ids(purses));
+    Ok(())
+}
+
+/// The table splits and merges its leaves as the items are scattered and collected again.
+#[test]
+fn bundles_of_items_move_as_in_a_model_of_sets() -> Result {
+    const ITEM_COUNT: u64 = 4_000;
+    let mut market = Market::default();
+    let ledger = market.open_ledger(Supply::Items(ItemRange { first: 0, last: ITEM_COUNT - 1 }));
+    let purses = [ledger.treasury, market.open_purse(ledger, []), market.open_purse(ledger, [])];
+    let mut models = [BTreeSet::from_iter(0..ITEM_COUNT), BTreeSet::new(), BTreeSet::new()];
+    let mut random = TestRng::deterministic_rng(RngAlgorithm::ChaCha);
+    for step in 0..400 {
+        let (source, destination) = (random.random_range(0..3), random.random_range(0..3));
+        let density = [0.001, 0.1, 0.5, 0.95, 1.0][random.random_range(0..5)];
+        let candidates = models[source].range(random.random_range(0..2 * ITEM_COUNT).saturating_sub(ITEM_COUNT)..);
+        let items = Vec::from_iter(candidates.copied().filter(|_| random.random_bool(density)));
+        if let Some(&absent_item) = models[(source + 1) % 3].range(random.random_range(0..ITEM_COUNT)..).next() {
+            let result = market.transfer(purses[source], purses[destination], [&items[..], &[absent_item]].concat());
+            assert_error(result, Status::InvalidArgument, &format!("item {absent_item} is absent"));
+        }
+        market.transfer(purses[source], purses[destination], items.clone())?;
+        items.iter().for_each(|item| _ = models[source].remove(item));
+        models[destination].extend(items);
+        if step % 100 == 50 {
+            upgrade_system_contract(&mut market, ledger.mint, kenvat_modules::LEDGER)?;
+        }
+        for index in [source, destination] {
+            let expected_items = Vec::from_iter(models[index].iter().copied());
+            let runs = expected_items.chunk_by(|item, next_item| item + 1 == *next_item);
+            let expected_ranges = Vec::from_iter(runs.map(|run| ItemRange { first: run[0], last: run[run.len() - 1] }));
+            assert_eq!(market.list_entries::<ItemRange>(purses[index], "list_items"), expected_ranges, "step {step}");
+            market.assert_balance(purses[index], expected_items);
+        }
+        market.audit_ledger(ledger);
+    }
     Ok(())
 }
 

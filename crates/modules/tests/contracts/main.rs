@@ -3,6 +3,7 @@
 mod escrow;
 mod examples;
 mod exchange_flaws;
+mod exhaustion;
 mod hostile;
 mod large_upgrade;
 mod ledger;
