@@ -54,6 +54,10 @@ accounts that fill a part is linear in its size. Doubling the capacity was rejec
 filled in turn, would exceed the heap. That calculation also showed that they could already pass 3 GiB, beyond which every
 cancel and settlement failed. Data now weighs twice as much, and a larger heap only stops growth.
 
+Quotas of purses and offers apply per ledger, so an account could still create a million ledgers and fill each, and nobody
+can delete them. A ledger's growth is now charged to the account whose turn caused it. That is exact for an account's own
+ledger, and fair on average for a shared one. Growth in the turn of a policy's approval is charged to the issuer.
+
 ## Modules
 
 Inline modules were bounded only by `max_vats`. Counting inline code alone would not do: an upload that is used and then

@@ -49,11 +49,11 @@ pub async fn check_name_is_free(home: &Home, name: &str) -> Result<()> {
     }
 }
 
-/// Reads every page of a built-in list.
-pub async fn list_items(target: &Reference, method: &str) -> Result<Vec<Value>> {
+/// Reads every page of a built-in list. `account` is the argument before the cursor, if the method has one.
+pub async fn list_items(target: &Reference, method: &str, account: Option<&str>) -> Result<Vec<Value>> {
     let (mut items, mut cursor) = (Vec::new(), Value::Null);
     loop {
-        let page = call_method(target, method, json!([cursor])).await?;
+        let page = call_method(target, method, account.map(Value::from).into_iter().chain([cursor]).collect()).await?;
         items.extend_from_slice(page["items"].as_array().with_context(|| format!("{method} returned no items"))?);
         cursor = page["next"].clone();
         if cursor.is_null() {

@@ -61,7 +61,7 @@ pub async fn run(Arguments { command, connection }: Arguments, output: Output) -
             deliver_token(&Administration(root.clone()), is_new, arguments, &connection, output).await
         }
         Command::List => {
-            let accounts = list_items(root, "list_accounts").await?;
+            let accounts = list_items(root, "list_accounts", None).await?;
             output.print_result(&accounts, format_records(["name", "account", "shard"], &accounts))
         }
         Command::Usage { name } => print_usage(root, name, output).await,

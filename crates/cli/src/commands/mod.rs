@@ -13,6 +13,7 @@ mod dev;
 mod logs;
 mod new;
 mod node;
+mod reference;
 mod status;
 mod vat;
 
@@ -38,6 +39,8 @@ pub enum Command {
     Call(call::Arguments),
     /// Show a vat's identity and methods
     Describe(describe::Arguments),
+    /// Narrow a reference, or export it as a revocable token
+    Reference(reference::Arguments),
     /// Print a vat's log
     Logs(logs::Arguments),
     /// List, upgrade, suspend or delete vats
@@ -66,6 +69,7 @@ impl Command {
             Self::Deploy(arguments) => block_on(deploy::run(arguments, output)),
             Self::Call(arguments) => block_on(call::run(arguments, output)),
             Self::Describe(arguments) => block_on(describe::run(arguments, output)),
+            Self::Reference(arguments) => block_on(reference::run(arguments, output)),
             Self::Logs(arguments) => block_on(logs::run(arguments, output)),
             Self::Vat(arguments) => block_on(vat::run(arguments, output)),
             Self::Status(arguments) => block_on(status::run(arguments, output)),

@@ -3,16 +3,18 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use kenvat_client::Reference;
+use futures_util::{TryStreamExt, stream};
 use kenvat_client::json::convert_bytes;
-use kenvat_client::objects::{Administration, Home};
-use serde_json::json;
+use kenvat_client::objects::Home;
+use kenvat_client::{Reference, Status};
+use serde_json::{Value, json};
 
 use super::build::load_module;
 use crate::connection::{Authority, ConnectionArguments};
-use crate::objects::{VatMethod, VatSelector, get_control_name, list_items};
+use crate::objects::{VatMethod, VatSelector, call_method, get_control_name, list_items};
 use crate::output::{Output, format_records};
 
+const CONCURRENT_CALL_COUNT: usize = 256;
 const DELETE: VatMethod = VatMethod { by_owner: "delete", by_administrator: "delete_vat" };
 const UPGRADE: VatMethod = VatMethod { by_owner: "upgrade", by_administrator: "upgrade_system_contract" };
 
@@ -27,7 +29,14 @@ pub struct Arguments {
 #[derive(clap::Subcommand)]
 enum Command {
     /// List the account's named references and their vats
-    List,
+    List {
+        /// List all of the account's vats instead, with or without a name
+        #[arg(long)]
+        all: bool,
+        /// List all vats of this account (administrators)
+        #[arg(long, value_name = "NAME")]
+        account: Option<String>,
+    },
     /// Replace a vat's code and keep its state and references
     Upgrade {
         /// A deployed name, or for administrators the id of a ledger or escrow
@@ -42,23 +51,34 @@ enum Command {
         vat: VatSelector,
     },
     /// Stop running a vat's turns (administrators)
-    Suspend {
-        /// The vat's id
-        vat: u64,
-    },
+    Suspend(Selection),
     /// End a suspension (administrators)
-    Resume {
-        /// The vat's id
-        vat: u64,
-    },
+    Resume(Selection),
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+struct Selection {
+    /// The vat's id
+    vat: Option<u64>,
+    /// All contracts of this account
+    #[arg(long, value_name = "NAME")]
+    account: Option<String>,
 }
 
 pub async fn run(Arguments { command, connection }: Arguments, output: Output) -> Result<()> {
     let (vat, state) = match command {
-        Command::List => {
-            let list = async |root: &Reference| list_items(root, "list_references").await;
+        Command::List { all: false, account: None } => {
+            let list = async |root: &Reference| list_items(root, "list_references", None).await;
             let references = connection.run_in_session(Authority::Account, list).await?;
             return output.print_result(&references, format_records(["name", "vat"], &references));
+        }
+        Command::List { account, .. } => {
+            let authority = if account.is_some() { Authority::Administrator } else { Authority::Account };
+            let list = async |root: &Reference| list_items(root, "list_vats", account.as_deref()).await;
+            let vats = connection.run_in_session(authority, list).await?;
+            let keys = ["vat", "role", "state", "heap_bytes", "inbox_message_count"];
+            return output.print_result(&vats, format_records(keys, &vats));
         }
         Command::Upgrade { vat, source } => {
             let code = convert_bytes(&load_module(&source)?);
@@ -74,18 +94,46 @@ pub async fn run(Arguments { command, connection }: Arguments, output: Output) -
             connection.run_in_session(vat.authority(), async |root| delete_vat(root, &vat).await).await?;
             (vat, "deleted")
         }
-        Command::Suspend { vat } => {
-            let suspend = async |root: &Reference| Ok(Administration(root.clone()).suspend_vat(vat).await?);
-            connection.run_in_session(Authority::Administrator, suspend).await?;
-            (VatSelector::Id(vat), "suspended")
+        Command::Suspend(selection) => {
+            return change_state(selection, "suspend_vat", "suspended", &connection, output).await;
         }
-        Command::Resume { vat } => {
-            let resume = async |root: &Reference| Ok(Administration(root.clone()).resume_vat(vat).await?);
-            connection.run_in_session(Authority::Administrator, resume).await?;
-            (VatSelector::Id(vat), "running")
+        Command::Resume(selection) => {
+            return change_state(selection, "resume_vat", "running", &connection, output).await;
         }
     };
+    print_state(&vat, state, output)
+}
+
+fn print_state(vat: &VatSelector, state: &str, output: Output) -> Result<()> {
     output.print_result(&json!({ "vat": vat.to_string(), "state": state }), format!("Vat {vat} is {state}."))
+}
+
+/// Calls the administration's `method` for each selected contract, which puts it in `state`.
+async fn change_state(
+    Selection { vat, account }: Selection,
+    method: &str,
+    state: &str,
+    connection: &ConnectionArguments,
+    output: Output,
+) -> Result<()> {
+    let change_vats = async |root: &Reference| {
+        if let Some(vat) = vat {
+            call_method(root, method, json!([vat])).await?;
+            return print_state(&VatSelector::Id(vat), state, output);
+        }
+        let mut vats = list_items(root, "list_vats", account.as_deref()).await?;
+        vats.retain(|vat| vat["role"] == "contract" && vat["state"] != "starting");
+        let change_vat = async |vat: &Value| match root.call_json(method, &json!([vat["vat"]])).await {
+            Err(error) if error.status() != Some(Status::VatDeleted) => Err(error),
+            _ => Ok(()),
+        };
+        stream::iter(vats.iter().map(Ok)).try_for_each_concurrent(CONCURRENT_CALL_COUNT, |vat| change_vat(vat)).await?;
+        output.print_result(
+            &json!({ "vat_count": vats.len(), "state": state }),
+            format!("{} contracts are {state}.", vats.len()),
+        )
+    };
+    connection.run_in_session(Authority::Administrator, change_vats).await
 }
 
 /// Also frees the names that `kenvat deploy` took.

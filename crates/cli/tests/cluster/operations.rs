@@ -84,10 +84,37 @@ async fn manages_accounts_quotas_and_vats() -> Result<()> {
     build(&format!("vat suspend {vat}")).assert_prints("suspended");
     add.assert_fails_with("VatSuspended");
     build(&format!("vat resume {vat}")).assert_prints("running");
+    assert_eq!(build("vat suspend --account alice").get_json()?["vat_count"], 1);
+    add.assert_fails_with("VatSuspended");
+    let vats = build("vat list --account alice").get_json()?;
+    assert_eq!((&vats[0]["vat"], &vats[0]["state"]), (&vat, &json!("suspended")));
+    assert_eq!(build("vat list --all --profile new.toml").get_json()?, vats);
+    build("vat resume --account alice").assert_prints("running");
     assert_eq!(add.capture_output(true)?, "1\n");
     build(&format!("logs {vat}")).assert_prints("added 1");
     build(&format!("describe {vat}")).assert_prints("role: contract");
     build(&format!("vat delete {vat}")).assert_prints("deleted");
     add.assert_fails_with("VatDeleted");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn attenuates_exports_and_revokes_a_reference() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let build = |arguments: &str| fixture.build_account_command(arguments);
+    std::fs::write(fixture.cluster.directory().join("counter.wasm"), COUNTER)?;
+    build("deploy counter counter.wasm").assert_prints("Deployed");
+    build("reference attenuate counter expired --lifetime-s 0").assert_prints("Saved");
+    build("call expired add 1").assert_fails_with("expired at");
+    build("reference attenuate counter adder --methods add --lifetime-s 3600").assert_prints("Saved");
+
+    let exported = build("reference export adder --label kiosk").get_json()?;
+    let token = exported["token"].as_str().unwrap_or_default();
+    let call_with_token = |call: &str| fixture.build_admin_command(&format!("call . {call} --token {token}"));
+    call_with_token("add 5").assert_prints("5");
+    call_with_token("get_count").assert_fails_with("does not permit");
+    build("reference tokens").assert_prints("kiosk");
+    build(&format!("reference revoke {token}")).assert_prints("revoked");
+    call_with_token("add 5").assert_fails_with("unknown or revoked");
     Ok(())
 }

@@ -75,15 +75,19 @@ impl BuiltInObjects<'_, '_> {
         selector: AccountSelector,
         create_request: impl FnOnce(AccountId) -> PeerRequest,
     ) -> MethodResult {
-        let account = match selector {
+        let account = self.resolve_account(selector)?;
+        self.forward_call(call, account.home_vat().shard(), &create_request(account))
+    }
+
+    pub(super) fn resolve_account(&mut self, selector: AccountSelector) -> Result<AccountId, Failure> {
+        Ok(match selector {
             AccountSelector::Id(account) if account.home_vat().role() == Some(Role::Account) => account,
             AccountSelector::Id(id) => return Err(Failure::new_invalid_argument(format!("{id} is not an account id"))),
             AccountSelector::Name(Name(name)) => match self.find_named_account(&name)? {
                 Some(entry) => entry.account,
                 None => return Err(Failure::new_invalid_argument(format!("no account is named {name:?}"))),
             },
-        };
-        self.forward_call(call, account.home_vat().shard(), &create_request(account))
+        })
     }
 
     pub(super) fn create_home(

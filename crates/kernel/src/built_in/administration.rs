@@ -1,6 +1,6 @@
 //! The methods of the administration object. It is also the home of the operator's uploads and tokens.
 
-use super::{Method, accounts, code, control, exported_tokens, system_contracts, usage};
+use super::{Method, accounts, code, control, exported_tokens, system_contracts, usage, vat_listing};
 
 pub const METHODS: &[Method] = &[
     ("create_account", "name, token_hash", accounts::create_account),
@@ -9,6 +9,7 @@ pub const METHODS: &[Method] = &[
     ("rotate_token", "account, token_hash", accounts::rotate_token),
     ("get_usage", "account", usage::get_account_usage),
     ("set_quotas", "account, quotas", usage::set_quotas),
+    ("list_vats", "account, cursor?", vat_listing::list_account_vats),
     ("describe_vat", "vat", control::describe_vat),
     ("get_vat_logs", "vat, after_index?", control::get_vat_logs),
     ("suspend_vat", "vat", |objects, call| control::set_vat_suspended(objects, call, true)),

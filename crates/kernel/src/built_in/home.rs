@@ -1,6 +1,6 @@
 //! The methods of an account's home.
 
-use super::{Method, accounts, code, control, directory, exported_tokens, spawn, system_contracts, usage};
+use super::{Method, accounts, code, control, directory, exported_tokens, spawn, system_contracts, usage, vat_listing};
 
 pub const METHODS: &[Method] = &[
     ("get_account", "", accounts::get_account),
@@ -14,6 +14,8 @@ pub const METHODS: &[Method] = &[
     ("list_uploads", "cursor?", code::list_uploads),
     ("spawn", "{code, arguments?, upgradable?, shard?}", spawn::spawn_contract),
     ("create_ledger", "options", spawn::create_ledger),
+    ("list_vats", "cursor?", vat_listing::list_own_vats),
+    ("recover_control", "vat", vat_listing::recover_control),
     ("recover_purses", "ledger, options?", system_contracts::recover_purses),
     ("describe", "reference", control::describe_reference),
     ("export_token", "reference, token_hash, label?", exported_tokens::export_token),

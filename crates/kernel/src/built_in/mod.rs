@@ -17,6 +17,7 @@ mod peer;
 mod spawn;
 mod system_contracts;
 mod usage;
+mod vat_listing;
 
 use std::time::Duration;
 

@@ -46,6 +46,8 @@ pub enum PeerRequest {
     ReleaseVat(AccountId),
     OperateOnVat(VatId, VatOperation),
     CancelAccount { name: String, token_hash: TokenHash },
+    ListVats { account: AccountId, start: VatId },
+    GrantControl { account: AccountId, vat: VatId },
 }
 
 /// Who waits for the result of a built-in method.
@@ -176,6 +178,8 @@ impl BuiltInObjects<'_, '_> {
                 Ok(Outcome::Deferred)
             }
             PeerRequest::RegisterLedger { vat, account } => self.register_ledger(vat, account),
+            PeerRequest::ListVats { account, start } => self.list_vat_page(call, account, start),
+            PeerRequest::GrantControl { account, vat } => self.grant_control(account, vat),
             PeerRequest::ReleaseVat(account) => self.release_vat(account),
             PeerRequest::OperateOnVat(vat, operation) => self.run_operation(vat, operation),
             PeerRequest::CancelAccount { name, token_hash } => self.cancel_account(&name, token_hash),

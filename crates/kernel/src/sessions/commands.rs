@@ -111,7 +111,7 @@ impl ActiveSession<'_, '_> {
         check_size("method name length", method.len(), MAX_METHOD_BYTES)?;
         check_size("reference count", handles.len(), MAX_REFERENCE_COUNT)?;
         self.check_slot_count()?;
-        self.check_pending_call_quota()?;
+        self.check_pending_call_quota(method.as_bytes())?;
         let (sender, account) = (self.session.id, self.session.record.token.account);
         if handles.len() > FREE_LOOKUP_COUNT {
             self.charge_work(LOOKUP_COST * handles.len() as u32);

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::commands::ActiveSession;
 use crate::Context;
+use crate::admission::CANCEL_METHOD;
 use crate::failure::Failure;
 use crate::quotas::check_limit;
 use crate::services::Services;
@@ -63,16 +64,17 @@ impl ActiveSession<'_, '_> {
         Ok(event_bytes >= MAX_SAVED_EVENT_BYTES || usage.session_event_bytes >= quotas.max_session_event_bytes)
     }
 
-    /// Fails unless the account can wait for one more reply.
-    pub fn check_pending_call_quota(&mut self) -> Result<(), Failure> {
+    /// Fails unless the account can wait for one more reply. Cancels have twice the quota, since open offers can fill it.
+    pub fn check_pending_call_quota(&mut self, method: &[u8]) -> Result<(), Failure> {
         let call_count = self.session.get_usage().pending_call_count + 1;
-        if call_count <= GUARANTEED_USAGE.pending_call_count {
+        let factor = if method == CANCEL_METHOD { 2 } else { 1 };
+        if call_count <= factor * GUARANTEED_USAGE.pending_call_count {
             return Ok(());
         }
         let (account, context) = (self.session.record.token.account, &mut self.context.as_vat_context());
         let other_call_count = self.services.vats.get_usage(account, context)?.pending_call_count
             - self.session.progress.charged_usage.pending_call_count;
         let limit = self.services.vats.get_quotas(account, context)?.max_pending_calls;
-        Ok(check_limit("max_pending_calls", limit, other_call_count + call_count)?)
+        Ok(check_limit("max_pending_calls", limit.saturating_mul(factor), other_call_count + call_count)?)
     }
 }

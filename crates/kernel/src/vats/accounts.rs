@@ -27,6 +27,8 @@ pub struct Quotas {
     pub max_heap_bytes: u64,
     /// The heap size of all of the account's contracts on one shard.
     pub max_shard_heap_bytes: u64,
+    /// How much the turns that the account causes can grow the heaps of the ledgers on one shard.
+    pub max_shard_ledger_bytes: u64,
     /// The c-list size of one vat.
     pub max_references: u64,
     /// The pending timers of one vat.
@@ -54,6 +56,7 @@ impl Default for Quotas {
             max_turn_written_bytes: 8 << 20,
             max_heap_bytes: 256 << 20,
             max_shard_heap_bytes: 32 << 30,
+            max_shard_ledger_bytes: 8 << 30,
             max_references: 1_000_000,
             max_timers: 100_000,
             max_vats: 1_000_000,
@@ -71,6 +74,8 @@ impl Default for Quotas {
 pub struct Usage {
     pub vat_count: u64,
     pub heap_bytes: u64,
+    /// It never decreases, because a ledger cannot be deleted and does not return memory.
+    pub ledger_bytes: u64,
     pub queued_message_count: u64,
     /// This and `session_event_bytes` omit small changes of each session.
     pub pending_call_count: u64,
@@ -138,6 +143,10 @@ impl Accounts {
 
     pub fn get_usage(&self, account: AccountId) -> &Usage {
         &self.accounts[&account].usage
+    }
+
+    pub fn get_unused_ledger_bytes(&self, account: AccountId) -> u64 {
+        self.get_quotas(account).max_shard_ledger_bytes.saturating_sub(self.get_usage(account).ledger_bytes)
     }
 
     pub fn set_quotas(&mut self, account: AccountId, quotas: Quotas) {

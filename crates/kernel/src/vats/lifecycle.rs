@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use kenvat_protocol::abi::ROOT_OBJECT;
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference, ReplyTarget};
-use kenvat_protocol::state::StateError;
+use kenvat_protocol::state::{StateError, StateKey};
 use kenvat_protocol::{AccountId, CodeHash, Role, Status, VatId};
 use serde::Serialize;
 use smallvec::SmallVec;
@@ -12,7 +12,8 @@ use super::accounts::SYSTEM_ACCOUNT;
 use super::dispatch::Dispatcher;
 use super::input::Input;
 use super::keys::{
-    LAST_VAT_INDEX_KEY, SECTION_FIRST_HEAP, TABLE_DATA, TABLE_RECORD, TABLE_TIMER, VAT_COUNT_KEY, get_vat_key,
+    LAST_VAT_INDEX_KEY, SECTION_FIRST_HEAP, TABLE_DATA, TABLE_RECORD, TABLE_TIMER, VAT_COUNT_KEY, decode_vat,
+    get_vat_key,
 };
 use super::reclamation::ALL_SECTIONS;
 use super::trigger::{Trigger, Turn};
@@ -55,6 +56,20 @@ pub struct VatDescription {
     pub inbox_message_count: u64,
 }
 
+impl VatDescription {
+    fn from_vat(vat: &Vat) -> Self {
+        let VatRecord { account, code_hash, is_upgradable, heap_bytes, .. } = vat.record;
+        let state = match vat.record.state {
+            VatState::Starting => "starting",
+            _ if vat.record.is_suspended => "suspended",
+            _ if vat.upgrade.is_some() => "upgrading",
+            _ => "running",
+        };
+        let inbox_message_count = vat.get_message_count();
+        Self { account, code_hash, is_upgradable, state, heap_bytes, inbox_message_count }
+    }
+}
+
 pub fn create_deleted_refusal(vat: VatId) -> Refusal {
     Refusal::new(Status::VatDeleted, format!("vat {vat} is deleted or was never created"))
 }
@@ -94,15 +109,22 @@ impl Vats {
     /// Returns `None` unless `id` is an existing vat of this shard.
     pub fn describe(&mut self, id: VatId, context: &mut VatContext) -> Result<Option<VatDescription>, StateError> {
         let Ok((vat, _)) = self.find_vat(id, context)? else { return Ok(None) };
-        let VatRecord { account, code_hash, is_upgradable, heap_bytes, .. } = vat.record;
-        let state = match vat.record.state {
-            VatState::Starting => "starting",
-            _ if vat.record.is_suspended => "suspended",
-            _ if vat.upgrade.is_some() => "upgrading",
-            _ => "running",
-        };
-        let inbox_message_count = vat.get_message_count();
-        Ok(Some(VatDescription { account, code_hash, is_upgradable, state, heap_bytes, inbox_message_count }))
+        Ok(Some(VatDescription::from_vat(vat)))
+    }
+
+    /// Describes up to `limit` vats in the order of their indexes, from `start`, and loads none.
+    pub fn list_vats(
+        &self,
+        start: VatId,
+        limit: usize,
+        context: &mut VatContext,
+    ) -> Result<Vec<(VatId, VatDescription)>, StateError> {
+        let range = get_vat_key(TABLE_RECORD, start)..=*StateKey::get_prefix_range(TABLE_RECORD, &[]).end();
+        let records = self.shared.overlay.scan_records(context.state, range, limit)?;
+        Ok(Vec::from_iter(records.into_iter().map(|(key, record)| {
+            let stored_vat = Vat { id: decode_vat(self.shared.shard, key.parts[0]), record, ..Vat::default() };
+            (stored_vat.id, VatDescription::from_vat(self.table.get(&stored_vat.id).map_or(&stored_vat, |vat| vat)))
+        })))
     }
 
     /// Stops or resumes a contract. While it is suspended, calls that expect a reply fail with

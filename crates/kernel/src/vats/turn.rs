@@ -1,7 +1,7 @@
 //! Runs one turn within its limits, and applies or undoes its effects.
 
-use kenvat_protocol::AccountId;
 use kenvat_protocol::state::StateError;
+use kenvat_protocol::{AccountId, Role};
 use kenvat_sandbox::limits::MAX_HEAP_BYTES;
 use kenvat_sandbox::{TurnFailure, TurnLimits, TurnOutcome};
 
@@ -55,8 +55,11 @@ impl Dispatcher<'_, '_> {
 
     fn run_system_turn(&mut self, input: &Input) -> Result<TurnOutcome, StateError> {
         self.shared.accounts.load_account(input.account, self.context.state)?;
+        let (heap_bytes, is_ledger) = (self.vat.record.heap_bytes, self.vat.id.role() == Some(Role::Ledger));
+        let unused_bytes =
+            if is_ledger { self.shared.accounts.get_unused_ledger_bytes(input.account) } else { u64::MAX };
         // A heap that guaranteed work has grown beyond the limit must still run cancels and settlements.
-        let max_heap_bytes = SYSTEM_LIMITS.max_heap_bytes.max(self.vat.record.heap_bytes);
+        let max_heap_bytes = SYSTEM_LIMITS.max_heap_bytes.clamp(heap_bytes, heap_bytes.saturating_add(unused_bytes));
         let limits =
             if input.is_guaranteed { GUARANTEED_LIMITS } else { TurnLimits { max_heap_bytes, ..SYSTEM_LIMITS } };
         let outcome = self.call_guest(input, input.account, limits, false)?;
@@ -185,6 +188,10 @@ impl Dispatcher<'_, '_> {
             effects.messages.drain(..).for_each(|message| self.sink.send(message));
             let heap_bytes = instance.heap.size_bytes();
             if heap_bytes != self.vat.record.heap_bytes {
+                if id.role() == Some(Role::Ledger) {
+                    self.shared.accounts.modify_allocation(account).ledger_bytes +=
+                        heap_bytes.saturating_sub(self.vat.record.heap_bytes);
+                }
                 self.shared.update_heap_size(self.vat, heap_bytes);
             }
         }

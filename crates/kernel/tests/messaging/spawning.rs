@@ -176,3 +176,41 @@ fn measure_400_000_spawns() {
     println!("{:?}, {} log bytes each", start.elapsed(), harness.cluster().sum_metric("batch_bytes_total") / 400_000);
     assert_eq!(get_usage(&mut harness, home)["vat_count"], 400_000);
 }
+
+#[derive(Decode)]
+#[value(crate = kenvat_harness::interface, extensible)]
+struct ListedVat {
+    vat: u64,
+}
+
+#[derive(Decode)]
+#[value(crate = kenvat_harness::interface)]
+struct VatPage {
+    items: Vec<ListedVat>,
+    next: Option<u64>,
+}
+
+#[test]
+fn only_the_owner_lists_its_vats_and_recovers_their_control() {
+    let mut harness = Harness::default();
+    let homes = ["alice", "bob"].map(|name| harness.create_account(name));
+    let mut expected_vats = [Vec::new(), Vec::new()];
+    // Shard 2 takes two pages.
+    for (index, shard) in [1, 1].into_iter().chain([2; 1100]).chain([3, 3]).enumerate() {
+        let root = spawn_checker(&mut harness, homes[index % 2], shard).root;
+        expected_vats[index % 2].push(harness.get_vat_id(root).0);
+    }
+    let vat = expected_vats[0].remove(5);
+    assert_error(harness.call::<Handle>(homes[1], "recover_control", &(vat,)), Status::Forbidden, "not a contract of");
+    let control = harness.call(homes[0], "recover_control", &(vat,)).unwrap();
+    harness.call::<()>(control, "delete", &NoArguments).unwrap();
+    for (home, expected_vats) in homes.into_iter().zip(expected_vats) {
+        let mut page: VatPage = harness.call(home, "list_vats", &NoArguments).unwrap();
+        while let Some(cursor) = page.next {
+            let VatPage { items, next } = harness.call(home, "list_vats", &(cursor,)).unwrap();
+            page.items.extend(items);
+            page.next = next;
+        }
+        assert_eq!(Vec::from_iter(page.items.iter().map(|item| item.vat)), expected_vats);
+    }
+}

@@ -1,11 +1,12 @@
-//! Colluding accounts fill a shared ledger and escrow as far as they can.
+//! Accounts fill ledgers, escrows and their own quotas as far as they can.
 
 use kenvat_interface::limits::{MAX_ITEM_COUNT, OFFER_CAPACITY};
-use kenvat_interface::{Amount, Handle, Receipt, Result, Status, Terms};
+use kenvat_interface::{Amount, Handle, LedgerOptions, Receipt, Result, Status, Terms};
 use kenvat_modules::SWAP_AGENT;
 
 use crate::market::{
-    MadeOffer, Market, OFFER_TIMEOUT, UNITS, create_payout_receipt, create_refund_receipt, create_terms,
+    ITEMS, MadeOffer, Market, OFFER_TIMEOUT, TEST_AGENT, UNITS, assert_error, create_payout_receipt,
+    create_refund_receipt, create_terms,
 };
 
 const COLLUDING_ACCOUNT_COUNT: usize = 80;
@@ -60,5 +61,42 @@ fn colluding_accounts_cannot_exhaust_a_ledger_or_an_escrow() -> Result {
     }
     assert_eq!(market.audit_ledger(ledger).hold_count, 0);
     market.assert_no_turn_failed();
+    Ok(())
+}
+
+#[test]
+fn more_ledgers_gain_no_memory() -> Result {
+    const QUOTA_BYTES: u64 = 4 << 20;
+    let mut market = Market::new(kenvat_harness::HarnessOptions { shard_count: 1, ..Default::default() });
+    market.set_quota("alice", "max_shard_ledger_bytes", QUOTA_BYTES);
+    let ledgers = [(); 5].map(|()| market.open_ledger(ITEMS));
+    let offer = market.open_offer(ledgers[0].treasury, ledgers[0].treasury, create_terms([u64::MAX], 0)).made;
+    let mut stored_bytes = 0;
+    for (ledger, first_item) in ledgers.iter().cycle().zip((0..20_000).step_by(100)) {
+        let arguments = (ledger.treasury, Amount::from_items(first_item..first_item + 100), "m".repeat(1000));
+        stored_bytes += market.call(ledger.mint, "issue", &arguments).map_or(0, |()| 100_000);
+    }
+    assert!((QUOTA_BYTES / 2..QUOTA_BYTES).contains(&stored_bytes), "{stored_bytes} bytes of metadata were stored");
+
+    market.set_quota("alice", "max_shard_ledger_bytes", 0);
+    market.crash_all_shards();
+    let (homes, options) = ([market.home, market.create_account("bob")], LedgerOptions::<Handle>::new("test", UNITS));
+    assert_eq!(homes.map(|home| market.create_ledger(home, &options).is_ok()), [false, true]);
+    market.cancel_offer(offer)?;
+    assert_eq!(market.wait_for_receipt(offer)?, create_refund_receipt([u64::MAX], "cancelled"));
+    Ok(())
+}
+
+#[test]
+fn client_whose_open_offers_fill_its_pending_calls_can_cancel_them() -> Result {
+    let mut market = Market::default();
+    let purse = market.open_ledger(UNITS).treasury;
+    market.set_quota("alice", "max_pending_calls", 50);
+    let offers = [(); 51].map(|()| market.make_offer(purse, TEST_AGENT, purse, create_terms(1, 1)));
+    assert_error(market.wait_for_receipt(offers[50]), Status::QuotaExceeded, "max_pending_calls");
+    for &offer in &offers[..50] {
+        market.cancel_offer(offer)?;
+        assert_eq!(market.wait_for_receipt(offer)?, create_refund_receipt(1, "cancelled"));
+    }
     Ok(())
 }

@@ -218,7 +218,9 @@ impl TurnHost<'_> {
             Quota::Purses => quotas.max_purses,
             Quota::OpenOffers => quotas.max_open_offers,
         };
-        Ok(limit.min(i64::MAX as u64))
+        // Payouts can grow a ledger whatever the quota, so an account that has used it up can cause no more of them.
+        let is_exhausted = self.accounts.get_unused_ledger_bytes(AccountId(account)) == 0;
+        Ok(if is_exhausted { 0 } else { limit.min(i64::MAX as u64) })
     }
 }
 
