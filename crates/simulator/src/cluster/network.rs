@@ -79,6 +79,12 @@ impl Cluster {
         self.network.trace.finish()
     }
 
+    /// Returns the number of workers to which `worker` has sent a frame since `start`.
+    #[cfg(test)]
+    pub fn count_active_links(&self, worker: WorkerId, start: Timestamp) -> usize {
+        self.network.links.iter().filter(|&(&(from, _), &last_arrival)| from == worker && last_arrival >= start).count()
+    }
+
     fn draw_arrival(&mut self) -> Timestamp {
         self.now + Duration::from_micros(self.random.random_range(50..self.configuration.max_network_delay_us))
     }

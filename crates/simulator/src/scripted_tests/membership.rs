@@ -1,31 +1,24 @@
-//! Fixed sequences of faults that random runs reach too rarely. The seed varies only the delays.
+//! Nodes that join, or are lost, at the worst moment.
 
 use std::time::Duration;
 
+use kenvat_protocol::NodeId;
 use kenvat_protocol::cluster::NodeDescriptor;
 use kenvat_protocol::operator::{ControlRequest, OperatorRequest};
 use kenvat_protocol::status::ReplicaRole;
-use kenvat_protocol::{NodeId, Timestamp};
 use kenvat_storage::DiskImage;
 
+use super::run_script_with_seed;
 use crate::cluster::Cluster;
 use crate::configuration::{ADMIN_TOKEN, JOIN_SECRET};
-use crate::scenario::{form_cluster, run_phase, run_supervised, set_up_workloads};
+use crate::scenario::{form_cluster, set_up_workloads};
 use crate::simulation::Simulation;
 use crate::violation::Result;
-use crate::{RunOptions, Simulator};
 
 const SEED_COUNT: u64 = 5;
 
 fn run_script(node_count: usize, script: impl AsyncFn(&Simulation) -> Result) {
-    let (simulator, options) = (Simulator::default(), RunOptions { node_count: Some(node_count), defect: None });
-    for seed in 0..SEED_COUNT {
-        let report = Simulation::new(seed, &options, simulator.engine.clone()).run_to_end(async |simulation| {
-            simulation.load_end.set(Timestamp::ZERO);
-            run_supervised(simulation, run_phase(simulation, "script", script(simulation))).await
-        });
-        assert_eq!(report.violation, None, "seed {seed}");
-    }
+    (0..SEED_COUNT).for_each(|seed| run_script_with_seed(node_count, seed, &script));
 }
 
 async fn send_control_request(simulation: &Simulation, request: ControlRequest) {

@@ -1,0 +1,20 @@
+//! Fixed scenarios that random runs reach too rarely or never. The seed varies only the delays.
+
+mod idle_cost;
+mod membership;
+
+use kenvat_protocol::Timestamp;
+
+use crate::scenario::{run_phase, run_supervised};
+use crate::simulation::Simulation;
+use crate::violation::Result;
+use crate::{RunOptions, Simulator};
+
+fn run_script_with_seed(node_count: usize, seed: u64, script: impl AsyncFnOnce(&Simulation) -> Result) {
+    let (simulator, options) = (Simulator::default(), RunOptions { node_count: Some(node_count), defect: None });
+    let report = Simulation::new(seed, &options, simulator.engine.clone()).run_to_end(async |simulation| {
+        simulation.load_end.set(Timestamp::ZERO);
+        run_supervised(simulation, run_phase(simulation, "script", script(simulation))).await
+    });
+    assert_eq!(report.violation, None, "seed {seed}");
+}
