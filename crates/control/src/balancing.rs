@@ -17,6 +17,10 @@ const LOW_LOAD_RATIO: f64 = 0.6;
 /// After a move, its target has at most this fraction of the load that its source had. The loads must therefore change by
 /// more than half before the move is reversed, however light the shard is.
 const MAX_TARGET_LOAD_RATIO: f64 = 0.8;
+/// A leadership moves only after its worker's imbalance has lasted for this many rounds.
+const MIN_IMBALANCE_ROUND_COUNT: u32 = 5;
+/// A worker above this multiple of the mean load gets a new replica only if no other can take it.
+const HOT_LOAD_RATIO: f64 = 2.0;
 
 /// What the controller has observed of one shard.
 #[derive(Clone, Copy)]
@@ -25,18 +29,32 @@ pub(crate) struct ShardCondition {
     pub has_leader: bool,
     /// Whether the Raft group and its leader are as placed.
     pub is_settled: bool,
+    /// Whether the leader has changed recently.
+    pub is_cold: bool,
     pub weight: f64,
 }
 
 /// One round of changes to the placements of `map`.
 pub(crate) struct Balancer<'a> {
-    pub map: &'a mut ClusterMap,
-    pub occupancy: Occupancy,
+    map: &'a mut ClusterMap,
+    occupancy: Occupancy,
     /// Indexed by shard id.
-    pub conditions: Vec<ShardCondition>,
+    conditions: Vec<ShardCondition>,
+    /// The weight of the shards whose preferred leader is each worker of `occupancy`.
+    loads: BTreeMap<WorkerId, f64>,
+    mean_load: f64,
 }
 
-impl Balancer<'_> {
+impl<'a> Balancer<'a> {
+    pub fn new(map: &'a mut ClusterMap, occupancy: Occupancy, conditions: Vec<ShardCondition>) -> Self {
+        let mut loads: BTreeMap<_, _> = occupancy.workers.keys().map(|&worker| (worker, 0.0)).collect();
+        for (placement, condition) in map.placements.iter().zip(&conditions).skip(1) {
+            loads.entry(placement.replicas[0]).and_modify(|load| *load += condition.weight);
+        }
+        let mean_load = loads.values().sum::<f64>() / loads.len().max(1) as f64;
+        Self { map, occupancy, conditions, loads, mean_load }
+    }
+
     /// Starts to replace the replicas on `nodes`, as far as the rate limit permits.
     pub fn evacuate_nodes(&mut self, nodes: &BTreeSet<NodeId>) {
         for index in 0..self.map.placements.len() {
@@ -60,7 +78,8 @@ impl Balancer<'_> {
                 .min_by_key(|(id, worker)| {
                     // The source's machine is the last resort, for a node that is replaced in a cluster of three machines.
                     let is_on_source_machine = self.occupancy.shares_machine(**id, &[source]);
-                    (is_on_source_machine, worker.shards.len() + self.count_new_partners(**id, &remaining))
+                    let cost = worker.shards.len() + self.count_new_partners(**id, &remaining);
+                    (is_on_source_machine, self.is_hot(**id), cost)
                 });
             if let Some((&target, _)) = target {
                 self.move_replica(shard, source, target);
@@ -73,7 +92,7 @@ impl Balancer<'_> {
         let workers = &self.occupancy.workers;
         let mean_count = workers.values().map(|worker| worker.shards.len()).sum::<usize>() / workers.len().max(1);
         let mut targets: Vec<_> = workers.iter().map(|(&id, worker)| (worker.shards.len(), id)).collect();
-        targets.retain(|&(replica_count, _)| replica_count < mean_count);
+        targets.retain(|&(replica_count, id)| replica_count < mean_count && !self.is_hot(id));
         targets.sort_unstable();
         for (_, target) in targets {
             if let Some((shard, source)) = self.find_replica_for(target) {
@@ -106,39 +125,29 @@ impl Balancer<'_> {
 
     /// Hands leaderships to less loaded followers. A move never makes its target busier than its source, so
     /// balancing converges, and a hot shard stays where it is while the other shards of its worker leave.
-    pub fn balance_leaders(&mut self) {
-        let mut loads: BTreeMap<_, _> = self.occupancy.workers.keys().map(|&worker| (worker, 0.0)).collect();
-        for (placement, condition) in self.map.placements.iter().zip(&self.conditions).skip(1) {
-            loads.entry(placement.replicas[0]).and_modify(|load| *load += condition.weight);
-        }
-        let mean_load = loads.values().sum::<f64>() / loads.len().max(1) as f64;
-        let mut sources: Vec<WorkerId> = loads.keys().copied().collect();
-        sources.sort_by_key(|worker| Reverse(loads[worker] as u64));
+    ///
+    /// `imbalance_round_counts` carries each worker's run of imbalanced rounds from one call to the next.
+    pub fn balance_leaders(&mut self, imbalance_round_counts: &mut BTreeMap<WorkerId, u32>) {
+        let previous_counts = std::mem::take(imbalance_round_counts);
+        let cold_shards = self.map.placements.iter().zip(&self.conditions).skip(1).filter(|(_, shard)| shard.is_cold);
+        // A cold shard slows its whole worker, so one move would otherwise cause the next.
+        let mut cold_workers: BTreeSet<_> = cold_shards.map(|(placement, _)| placement.replicas[0]).collect();
+        let mut sources: Vec<WorkerId> = self.loads.keys().copied().collect();
+        sources.sort_by_key(|worker| Reverse(self.loads[worker] as u64));
         for source in sources {
-            let Some((shard, replica_index)) = self.find_leader_move(source, &loads, mean_load) else { continue };
-            let (index, weight) = (shard.0 as usize, self.conditions[shard.0 as usize].weight);
-            // The source becomes the last in line, so that a failover does not return the shard to it.
-            let replicas = &mut self.map.placements[index].replicas;
-            replicas.swap(1, replica_index);
-            replicas.rotate_left(1);
-            self.map.placements[index].version += 1;
-            self.conditions[index].is_settled = false;
-            let target = self.map.placements[index].replicas[0];
-            loads.entry(source).and_modify(|load| *load -= weight);
-            loads.entry(target).and_modify(|load| *load += weight);
-            tracing::info!(%shard, %source, %target, "moving leadership");
+            let Some((shard, replica_index)) = self.find_leader_move(source, &cold_workers) else { continue };
+            let round_count = previous_counts.get(&source).map_or(1, |count| count + 1);
+            imbalance_round_counts.insert(source, round_count);
+            if round_count >= MIN_IMBALANCE_ROUND_COUNT {
+                cold_workers.insert(self.move_leader(shard, replica_index));
+            }
         }
     }
 
     /// Returns a shard that `source` leads and the index of a follower that should lead it instead. Of all such moves it
     /// leaves its target least loaded, so light shards go first.
-    fn find_leader_move(
-        &self,
-        source: WorkerId,
-        loads: &BTreeMap<WorkerId, f64>,
-        mean_load: f64,
-    ) -> Option<(ShardId, usize)> {
-        let mut candidates = Vec::new();
+    fn find_leader_move(&self, source: WorkerId, cold_workers: &BTreeSet<WorkerId>) -> Option<(ShardId, usize)> {
+        let (source_load, mut candidates) = (self.loads[&source], Vec::new());
         for &shard in &self.occupancy.workers[&source].shards {
             let (replicas, condition) =
                 (&self.map.placements[shard.0 as usize].replicas, self.conditions[shard.0 as usize]);
@@ -146,15 +155,38 @@ impl Balancer<'_> {
                 continue;
             }
             for (replica_index, follower) in replicas.iter().enumerate().skip(1) {
-                let Some(&load) = loads.get(follower) else { continue };
-                let is_imbalanced = loads[&source] > HIGH_LOAD_RATIO * mean_load || load < LOW_LOAD_RATIO * mean_load;
+                let Some(&load) = self.loads.get(follower) else { continue };
+                let is_imbalanced =
+                    source_load > HIGH_LOAD_RATIO * self.mean_load || load < LOW_LOAD_RATIO * self.mean_load;
                 let target_load = load + condition.weight;
-                if is_imbalanced && target_load <= MAX_TARGET_LOAD_RATIO * loads[&source] {
-                    candidates.push((target_load as u64, shard, replica_index));
+                if is_imbalanced && target_load <= MAX_TARGET_LOAD_RATIO * source_load {
+                    candidates.push((target_load as u64, shard, replica_index, follower));
                 }
             }
         }
-        candidates.into_iter().min().map(|(_, shard, replica_index)| (shard, replica_index))
+        // The best move waits for a cold worker, because the next best might move the hot shard itself.
+        let (_, shard, replica_index, target) = candidates.into_iter().min()?;
+        (!cold_workers.contains(&source) && !cold_workers.contains(target)).then_some((shard, replica_index))
+    }
+
+    /// Returns the new preferred leader.
+    fn move_leader(&mut self, shard: ShardId, replica_index: usize) -> WorkerId {
+        let (placement, condition) =
+            (&mut self.map.placements[shard.0 as usize], &mut self.conditions[shard.0 as usize]);
+        let (source, target) = (placement.replicas[0], placement.replicas[replica_index]);
+        tracing::info!(%shard, %source, %target, "moving leadership");
+        // The source becomes the least preferred, so that a failover does not return the shard to it.
+        placement.replicas.swap(1, replica_index);
+        placement.replicas.rotate_left(1);
+        placement.version += 1;
+        condition.is_settled = false;
+        self.loads.entry(source).and_modify(|load| *load -= condition.weight);
+        self.loads.entry(target).and_modify(|load| *load += condition.weight);
+        target
+    }
+
+    fn is_hot(&self, worker: WorkerId) -> bool {
+        self.loads[&worker] > HOT_LOAD_RATIO * self.mean_load
     }
 
     fn list_remaining_replicas(&self, shard: ShardId, source: WorkerId) -> Vec<WorkerId> {
@@ -168,6 +200,10 @@ impl Balancer<'_> {
     fn move_replica(&mut self, shard: ShardId, source: WorkerId, target: WorkerId) {
         tracing::info!(%shard, %source, %target, "moving replica");
         let placement = &mut self.map.placements[shard.0 as usize];
+        if placement.replicas[0] == source && shard != ShardId::CONTROL {
+            let weight = self.conditions[shard.0 as usize].weight;
+            self.loads.entry(placement.replicas[1]).and_modify(|load| *load += weight);
+        }
         placement.replicas.retain(|&worker| worker != source);
         placement.outgoing.retain(|&worker| worker != target);
         placement.outgoing.push(source);

@@ -18,6 +18,8 @@ const BASE_SHARD_WEIGHT: f64 = 500.0;
 const LOAD_SMOOTHING: f64 = 0.15;
 /// A node or leader counts as responsive for this many report intervals after its last report.
 const RESPONSIVE_INTERVAL_COUNT: u32 = 5;
+/// A new leader's caches count as cold for this many report intervals. Its shard's rate says little meanwhile.
+const WARM_UP_INTERVAL_COUNT: u32 = 10;
 /// Every map with shards has a higher version than this, and so replaces any map that a founder builds anew after its
 /// disk was rolled back. Joins alone cannot reach it, because there are fewer node ids.
 const MAX_FOUNDING_MAP_VERSION: u64 = 10_000;
@@ -57,6 +59,8 @@ pub struct WorkerReport {
 pub struct LeaderReport {
     pub shard: ShardId,
     pub turns_per_s: u64,
+    /// The messages that wait for a turn.
+    pub backlog_count: u64,
     /// The version of the reporter's placement, if the Raft group's members match it.
     pub reached_version: Option<u64>,
 }
@@ -65,8 +69,11 @@ pub struct LeaderReport {
 struct ShardObservation {
     last_report: Option<(WorkerId, Timestamp)>,
     is_placement_reached: bool,
-    turns_per_s: u64,
-    average_turns_per_s: f64,
+    cold_until: Timestamp,
+    /// The rate of turns that would also clear the backlog in one second. A worker that is too slow for its input runs
+    /// few turns, and must not look underloaded.
+    demand_per_s: u64,
+    average_demand_per_s: f64,
 }
 
 /// Edits the cluster map. The caller commits each map from [`Controller::take_changed_map`] before it reveals that
@@ -84,6 +91,8 @@ pub struct Controller {
     /// The workers that have reported to this controller.
     incarnations: BTreeMap<WorkerId, u64>,
     shards: Vec<ShardObservation>,
+    /// For how many consecutive rounds each worker has had a leadership that should move.
+    imbalance_round_counts: BTreeMap<WorkerId, u32>,
 }
 
 impl Controller {
@@ -98,6 +107,7 @@ impl Controller {
             started_at: now,
             last_contact_times: BTreeMap::new(),
             incarnations: BTreeMap::new(),
+            imbalance_round_counts: BTreeMap::new(),
         }
     }
 
@@ -146,8 +156,10 @@ impl Controller {
         }
         for led_shard in &report.led_shards {
             let Some(shard) = self.shards.get_mut(led_shard.shard.0 as usize) else { continue };
-            shard.last_report = Some((worker, now));
-            shard.turns_per_s = led_shard.turns_per_s;
+            if shard.last_report.replace((worker, now)).is_some_and(|(previous_leader, _)| previous_leader != worker) {
+                shard.cold_until = now + self.options.report_interval * WARM_UP_INTERVAL_COUNT;
+            }
+            shard.demand_per_s = led_shard.turns_per_s.saturating_add(led_shard.backlog_count);
             let placement = &mut self.map.placements[led_shard.shard.0 as usize];
             shard.is_placement_reached = led_shard.reached_version == Some(placement.version);
             placement.is_initialized = true;
@@ -174,9 +186,9 @@ impl Controller {
         let evacuated_nodes = self.list_evacuated_nodes(now);
         let occupancy = self.build_occupancy(now);
         let conditions = self.list_shard_conditions(now);
-        let mut balancer = Balancer { map: &mut self.map, occupancy, conditions };
+        let mut balancer = Balancer::new(&mut self.map, occupancy, conditions);
         balancer.evacuate_nodes(&evacuated_nodes);
-        balancer.balance_leaders();
+        balancer.balance_leaders(&mut self.imbalance_round_counts);
         balancer.balance_replicas();
     }
 
@@ -281,7 +293,8 @@ impl Controller {
                 ShardCondition {
                     has_leader: leader.is_some(),
                     is_settled: shard.is_placement_reached && leader == Some(placement.replicas[0]),
-                    weight: BASE_SHARD_WEIGHT + shard.average_turns_per_s,
+                    is_cold: now < shard.cold_until,
+                    weight: BASE_SHARD_WEIGHT + shard.average_demand_per_s,
                 }
             })
             .collect()
@@ -291,12 +304,12 @@ impl Controller {
         let mut worker_loads: BTreeMap<WorkerId, u64> = BTreeMap::new();
         for shard in &self.shards {
             if let Some(leader) = self.get_leader(shard, now) {
-                *worker_loads.entry(leader).or_default() += shard.turns_per_s;
+                *worker_loads.entry(leader).or_default() += shard.demand_per_s;
             }
         }
         if worker_loads.values().any(|&load| load >= self.options.busy_turns_per_s) {
-            for shard in &mut self.shards {
-                shard.average_turns_per_s += LOAD_SMOOTHING * (shard.turns_per_s as f64 - shard.average_turns_per_s);
+            for shard in self.shards.iter_mut().filter(|shard| shard.cold_until <= now) {
+                shard.average_demand_per_s += LOAD_SMOOTHING * (shard.demand_per_s as f64 - shard.average_demand_per_s);
             }
         }
     }

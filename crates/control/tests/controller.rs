@@ -16,6 +16,7 @@ struct TestCluster {
     now: Timestamp,
     silent_nodes: BTreeSet<NodeId>,
     loads: BTreeMap<ShardId, u64>,
+    backlog_counts: BTreeMap<ShardId, u64>,
 }
 
 fn describe_node(node_index: u32, machine_index: u32, worker_count: u8) -> NodeDescriptor {
@@ -34,7 +35,8 @@ impl TestCluster {
         let map = create_founding_map(describe_node(0, 0, worker_count), TokenHash::default());
         let now = Timestamp::ZERO;
         let controller = Controller::new(map.clone(), settings, ControlOptions::default(), now);
-        let mut cluster = Self { controller, map, now, silent_nodes: BTreeSet::new(), loads: BTreeMap::new() };
+        let (silent_nodes, loads, backlog_counts) = Default::default();
+        let mut cluster = Self { controller, map, now, silent_nodes, loads, backlog_counts };
         for index in 1..node_count {
             let descriptor = describe_node(index, index / nodes_per_machine, worker_count);
             cluster.send_request(ControlRequest::Join(descriptor)).unwrap();
@@ -72,6 +74,7 @@ impl TestCluster {
                     let report = LeaderReport {
                         shard,
                         turns_per_s,
+                        backlog_count: self.backlog_counts.get(&shard).copied().unwrap_or(0),
                         reached_version: (running.len() == 3).then_some(placement.version),
                     };
                     reports.get_mut(running[0]).unwrap().push(report);
@@ -311,4 +314,44 @@ fn delayed_duplicate_does_not_undo_a_later_token_rotation() {
     }
     cluster.send_request(ControlRequest::RotateAdminToken(tokens[0])).unwrap_err();
     assert_eq!(cluster.map.admin_token, tokens[1]);
+}
+
+/// Returns 10 workers under an even load. Worker `n` leads the shards `n`, `n + 10`, `n + 20` and `n + 30`.
+fn create_busy_cluster() -> TestCluster {
+    let mut cluster = TestCluster::new(10, 1, 1);
+    cluster.loads = (1..=40).map(|shard| (ShardId(shard), 5_000)).collect();
+    cluster.run_seconds(30);
+    cluster
+}
+
+#[test]
+fn worker_that_is_too_slow_for_its_input_gets_no_further_leadership() {
+    let mut cluster = create_busy_cluster();
+    for shard in [5, 15, 25, 35].map(ShardId) {
+        cluster.loads.insert(shard, 200);
+        cluster.backlog_counts.insert(shard, 5_000);
+    }
+    cluster.assert_stable();
+}
+
+#[test]
+fn short_burst_moves_no_leadership() {
+    let mut cluster = create_busy_cluster();
+    let expected_version = cluster.map.version;
+    for (load, second_count) in [(55_000, 2), (5_000, 60)] {
+        cluster.loads.insert(ShardId(5), load);
+        cluster.run_seconds(second_count);
+    }
+    assert_eq!(cluster.map.version, expected_version);
+}
+
+#[test]
+fn repair_copies_no_replica_to_a_hot_worker() {
+    let mut cluster = create_busy_cluster();
+    cluster.loads.insert(ShardId(7), 100_000);
+    cluster.run_seconds(60);
+    let expected_replica_count = cluster.count_replicas(NodeId(7));
+    cluster.silent_nodes.insert(NodeId(5));
+    cluster.run_seconds(120);
+    assert_eq!([5, 7].map(|node| cluster.count_replicas(NodeId(node))), [0, expected_replica_count]);
 }

@@ -22,10 +22,11 @@ pub(super) struct LedShard {
 }
 
 impl LedShard {
-    /// Returns the number of turns since the last call.
-    pub fn take_turn_count(&mut self) -> u64 {
-        let turn_count = self.kernel.get_status().metrics.get("turns_total").copied().unwrap_or(0);
-        turn_count - std::mem::replace(&mut self.reported_turn_count, turn_count)
+    /// Returns the number of turns since the last call, and the number of messages that wait for a turn.
+    pub fn sample_load(&mut self) -> (u64, u64) {
+        let metrics = self.kernel.get_status().metrics;
+        let turn_count = metrics["turns_total"];
+        (turn_count - std::mem::replace(&mut self.reported_turn_count, turn_count), metrics["runnable_messages"])
     }
 }
 
