@@ -183,7 +183,7 @@ pub trait Load {
 /// Runs `load` until it has no more arrivals and every call is answered. A call that is still unanswered
 /// `drain_timeout_s` after the last submission is reported with an unknown outcome.
 pub async fn drive_load<L: Load>(load: &mut L, clock: RunClock, drain_timeout_s: u32) -> Result<()> {
-    let mut calls = Calls(FuturesUnordered::new());
+    let (mut calls, mut last_arrival_us) = (Calls(FuturesUnordered::new()), 0);
     loop {
         let now_us = clock.get_time_us();
         let arrival = submit_due_calls(load, now_us, &mut calls)?;
@@ -191,8 +191,14 @@ pub async fn drive_load<L: Load>(load: &mut L, clock: RunClock, drain_timeout_s:
         let wake_time_us = match arrival {
             Arrival::At(time_us) => time_us.max(now_us + TICK_US),
             Arrival::Blocked => now_us + if is_busy { SATURATED_TICK_US } else { TICK_US },
-            Arrival::Never => break,
+            Arrival::Never if calls.0.is_empty() => break,
+            Arrival::Never if now_us >= last_arrival_us + u64::from(drain_timeout_s) * SECOND_US => break,
+            // A reply can cause another arrival, such as the cancel of an unmatched offer.
+            Arrival::Never => now_us + SATURATED_TICK_US,
         };
+        if arrival != Arrival::Never {
+            last_arrival_us = wake_time_us;
+        }
         let is_batched = is_busy && (arrival == Arrival::Blocked || wake_time_us == now_us + TICK_US);
         tokio::select! {
             biased;
@@ -201,11 +207,9 @@ pub async fn drive_load<L: Load>(load: &mut L, clock: RunClock, drain_timeout_s:
             () = clock.sleep_until(wake_time_us), if !is_batched => {}
         }
     }
-    let drain_timeout = Duration::from_secs(drain_timeout_s.into());
-    tokio::time::timeout(drain_timeout, collect_replies(load, clock, &mut calls)).await.unwrap_or(Ok(()))?;
     calls.0.into_iter().try_for_each(|call| {
         let error =
-            ClientError::OutcomeUnknown { reason: format!("no reply within {drain_timeout:?} of the last call") };
+            ClientError::OutcomeUnknown { reason: format!("no reply within {drain_timeout_s} s of the last call") };
         load.handle_reply(call.tag, Err(error), clock.get_time_us())
     })
 }

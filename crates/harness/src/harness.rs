@@ -337,6 +337,7 @@ impl Harness {
                     .entry(session)
                     .and_modify(|session| session.resend_commands(admitted_sequence, &mut self.cluster));
             }
+            SessionResponse::Throttled { .. } => {}
             SessionResponse::Ended { session, reason, .. } => {
                 self.sessions.entry(session).and_modify(|session| _ = session.end_reason.get_or_insert(reason));
             }

@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kenvat_protocol::codec::{DecodeError, decode_value, write_value};
-use kenvat_protocol::message::{Message, MessageKind};
+use kenvat_protocol::message::{Message, MessageKind, Reference};
+use kenvat_protocol::session::CANCEL_METHOD;
 use kenvat_protocol::{AccountId, HashMap, Role, ShardId, Timestamp, VatId};
 use serde::{Deserialize, Serialize};
 
@@ -22,12 +23,15 @@ const RENEWAL_INTERVAL: Duration = Duration::from_millis(300);
 /// Bounds the leases that a shard keeps renewing although no call arrives under them.
 const MAX_IDLE_LEASES_PER_ACCOUNT: usize = 1024;
 
-/// The method that overload must not block.
-pub const CANCEL_METHOD: &[u8] = b"cancel_offer";
 /// An account that congests a ledger can still add cancels until this many messages wait there.
 pub const MAX_INBOX_LENGTH_FOR_CANCELS: u64 = 1_000_000;
 /// A genuine cancel carries one integer.
 const MAX_CANCEL_PAYLOAD_BYTES: usize = 64;
+
+/// Returns whether a call has the name and the size of a cancel.
+pub fn is_genuine_cancel(method: &[u8], payload: &[u8], references: &[Reference]) -> bool {
+    method == CANCEL_METHOD && payload.len() <= MAX_CANCEL_PAYLOAD_BYTES && references.is_empty()
+}
 
 /// The calls of one account to one vat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -184,7 +188,7 @@ impl AdmissionControl {
     pub fn inspect_message(&mut self, message: &Message) {
         if let MessageKind::Call { target, method, .. } = &message.kind
             && method == CANCEL_METHOD
-            && (message.payload.len() > MAX_CANCEL_PAYLOAD_BYTES || !message.references.is_empty())
+            && !is_genuine_cancel(method, &message.payload, &message.references)
         {
             let flow = Flow { target: target.vat, account: message.account };
             for flow in [flow, flow.widen_to_shard()] {

@@ -18,6 +18,10 @@ impl<T> InputQueue<T> {
         self.inputs.is_empty()
     }
 
+    pub fn size_bytes(&self) -> usize {
+        self.size_bytes
+    }
+
     pub fn dropped_count(&self) -> u64 {
         self.dropped_count
     }
@@ -33,9 +37,8 @@ impl<T> InputQueue<T> {
         self.inputs.push_back((size_bytes, input));
     }
 
-    pub fn poll_input(&mut self) -> Option<T> {
-        let (size_bytes, input) = self.inputs.pop_front()?;
-        self.size_bytes -= size_bytes;
-        Some(input)
+    /// Returns the oldest input, after its size.
+    pub fn poll_input(&mut self) -> Option<(usize, T)> {
+        self.inputs.pop_front().inspect(|(size_bytes, _)| self.size_bytes -= size_bytes)
     }
 }

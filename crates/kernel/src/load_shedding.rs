@@ -1,147 +1,133 @@
 //! Refuses client calls while they arrive faster than the cluster completes the work that they start.
 //!
 //! Messages between shards wait for credit, but client calls do not, so under overload new calls would displace the work
-//! in progress. That work then accumulates in the outboxes, whichever worker is the bottleneck.
-//!
-//! Calls are admitted in the first part of each period of the wall clock. Simultaneous calls, such as the two sides of a
-//! swap, then tend to get the same answer from different workers. To choose the same part, busy workers use the mean of
-//! the backlogs that they report to each other. See `journal/overload.md`.
+//! in progress. A worker therefore averages the [`Pressure`] that its messages meet, and narrows the [`AdmissionWindow`]
+//! as that mean rises. Workers that send to the same receivers get about the same mean without exchanging it, and a
+//! congested receiver counts only by its share of their messages. See `journal/overload.md`.
 
 use std::time::Duration;
 
-use kenvat_protocol::codec::{DecodeError, decode_value, write_value};
-use kenvat_protocol::{AccountId, Clock, HashMap, HashSet, ShardId, Timestamp};
+use kenvat_protocol::session::AdmissionWindow;
+use kenvat_protocol::{AccountId, Clock, HashMap, Timestamp};
 
-const PERIOD_US: u64 = 250_000;
-const SAMPLE_INTERVAL_US: u64 = 25_000;
-const PERIODS_PER_SECOND: u64 = 1_000_000 / PERIOD_US;
-/// The unacknowledged messages of a worker from which calls are refused. A saturated worker has about a quarter of this.
-const MAX_BACKLOG: u64 = 10_000;
-/// An account is exempt if the typical call comes from an account with this many times its calls.
-const LIGHT_ACCOUNT_RATIO: u64 = 32;
-/// How long after its last refusal a worker still counts as shedding.
-const SHEDDING_TIMEOUT: Duration = Duration::from_secs(2);
-/// The first byte of a [`BacklogReport`]. No channel packet or notice starts with it.
-const REPORT_MARKER: u8 = 0x81;
-const REPORTS_PER_SAMPLE: u64 = 8;
-/// A report changes the mean by its difference from the mean, divided by this.
-const SMOOTHING_DIVISOR: u64 = 32;
-const REPORT_LIFETIME: Duration = Duration::from_millis(250);
-/// A worker disregards a mean below its own backlog divided by this.
-const MAX_BACKLOG_RATIO: u64 = 4;
+/// The length of the queue that a message joins, in percent of what its receiver takes in one round trip.
+pub type Pressure = u32;
 
-/// The backlog of a worker with more than [`MAX_BACKLOG`] calls per second. It is a hint that is neither saved nor repeated.
-#[derive(Clone, Copy)]
-pub struct BacklogReport(u32);
+/// Above this mean, clients are asked to refuse calls themselves.
+const ADVISED_PRESSURE: u64 = 60;
+/// Above this mean, the worker refuses the calls of clients that have not done so.
+const ENFORCED_PRESSURE: u64 = 2 * ADVISED_PRESSURE;
+/// A message counts at most this much, so a receiver with a small share of the messages refuses only its own callers.
+const MAX_PRESSURE: Pressure = 400;
+/// Each update discards a quarter of the sums, so they cover about four intervals.
+pub const UPDATE_INTERVAL: Duration = Duration::from_millis(25);
+/// Is added to the message count, so that a few messages of an idle worker start no shedding.
+const PRIOR_MESSAGE_COUNT: u64 = 64;
+/// An account is heavy if its messages have met at least the total pressure divided by this.
+const HEAVY_SHARE_DIVISOR: u64 = 16;
+/// Only the heavy accounts are refused if they would otherwise cause this many times the pressure of all others.
+const HEAVY_LOAD_RATIO: u64 = 3;
+/// Clients get advice for this long after the window has opened fully, so that the mean of their advice is unbiased.
+const SHEDDING_TIMEOUT: Duration = Duration::from_secs(1);
 
-impl BacklogReport {
-    pub fn encode(self) -> Vec<u8> {
-        let mut packet = vec![REPORT_MARKER];
-        write_value(&mut packet, &self.0);
-        packet
-    }
+/// The messages that one shard has sent since it last reported to its worker.
+#[derive(Default)]
+pub struct PressureSamples {
+    message_count: u64,
+    /// Omits the messages without pressure.
+    pressures: Vec<(AccountId, Pressure)>,
+}
 
-    /// Returns `None` for any other packet.
-    pub fn decode(packet: &[u8]) -> Result<Option<Self>, DecodeError> {
-        packet.strip_prefix(&[REPORT_MARKER]).map(|encoded| decode_value(encoded).map(Self)).transpose()
+impl PressureSamples {
+    #[inline]
+    pub fn record_message(&mut self, account: AccountId, pressure: Pressure) {
+        self.message_count += 1;
+        if pressure > 0 {
+            self.pressures.push((account, pressure.min(MAX_PRESSURE)));
+        }
     }
 }
 
 /// The state of one worker.
 #[derive(Default)]
 pub struct LoadShedder {
-    period: u64,
-    sample_index: u64,
-    sampled_shards: HashSet<ShardId>,
-    /// The sum of each shard's backlog at its first call of the sample interval.
-    total_backlog: u64,
-    call_counts: HashMap<AccountId, u64>,
-    previous_call_counts: HashMap<AccountId, u64>,
-    call_count: u64,
-    previous_call_count: u64,
-    max_light_call_count: u64,
+    updated_at: Timestamp,
+    message_count: u64,
+    pressure_sums: HashMap<AccountId, u64>,
+    mean_pressure: u64,
+    /// The only accounts that are refused. If there are none, all are refused alike, which keeps the two sides of a swap
+    /// together.
+    heavy_accounts: Vec<AccountId>,
     shedding_expiry: Timestamp,
-    unsent_report: Option<BacklogReport>,
-    /// The moving average of the received reports.
-    mean_backlog: u64,
-    mean_expiry: Timestamp,
 }
 
 impl LoadShedder {
-    /// Counts a call of `account` on `shard`, and returns whether to admit it. `count_backlog` runs once per sample interval.
-    pub fn admit_call(
-        &mut self,
-        shard: ShardId,
-        account: AccountId,
-        clock: Clock,
-        count_backlog: impl FnOnce() -> u64,
-    ) -> bool {
-        if self.period != clock.unix_time_us / PERIOD_US {
-            self.begin_period(clock.unix_time_us / PERIOD_US);
+    /// Consumes `samples`. Call it in every iteration, also without messages.
+    pub fn handle_samples(&mut self, samples: &mut PressureSamples, now: Timestamp) {
+        let interval_count = (now - self.updated_at).as_micros() / UPDATE_INTERVAL.as_micros();
+        if interval_count > 0 {
+            self.decay_sums(interval_count);
         }
-        let sample_index = clock.unix_time_us / SAMPLE_INTERVAL_US;
-        if std::mem::replace(&mut self.sample_index, sample_index) != sample_index {
-            self.unsent_report = (self.get_call_rate() > MAX_BACKLOG)
-                .then(|| BacklogReport(self.total_backlog.min(self.get_call_rate()).try_into().unwrap_or(u32::MAX)));
-            self.sampled_shards.clear();
-            self.total_backlog = 0;
+        self.message_count += std::mem::take(&mut samples.message_count);
+        for (account, pressure) in samples.pressures.drain(..) {
+            *self.pressure_sums.entry(account).or_default() += u64::from(pressure);
         }
-        if self.sampled_shards.insert(shard) {
-            self.total_backlog += count_backlog();
-        }
-        let call_count = *self.call_counts.entry(account).and_modify(|count| *count += 1).or_insert(1);
-        self.call_count += 1;
-        // A backlog beyond a second of calls has another cause, such as an outage or a contract's flood.
-        let backlog = self.get_common_backlog(clock.now).min(self.get_call_rate());
-        let is_admitted = backlog <= MAX_BACKLOG
-            || clock.unix_time_us % PERIOD_US < PERIOD_US * MAX_BACKLOG.pow(2) / backlog.pow(2)
-            || *self.previous_call_counts.get(&account).unwrap_or(&0).max(&call_count) <= self.max_light_call_count;
-        if !is_admitted {
-            self.shedding_expiry = clock.now + SHEDDING_TIMEOUT;
-        }
-        is_admitted
-    }
-
-    pub fn is_shedding(&self, now: Timestamp) -> bool {
-        now < self.shedding_expiry
-    }
-
-    pub fn handle_report(&mut self, BacklogReport(backlog): BacklogReport, now: Timestamp) {
-        let mean_backlog = if now < self.mean_expiry { self.mean_backlog } else { self.total_backlog };
-        self.mean_backlog = (mean_backlog * (SMOOTHING_DIVISOR - 1) + u64::from(backlog)) / SMOOTHING_DIVISOR;
-        self.mean_expiry = now + REPORT_LIFETIME;
-    }
-
-    /// Sends the last sample's report from shard `from`, to receivers that rotate through `1..=shard_count`.
-    pub fn drain_reports(&mut self, from: ShardId, shard_count: u32, mut send_packet: impl FnMut(ShardId, &[u8])) {
-        let Some(packet) = self.unsent_report.take().map(BacklogReport::encode) else { return };
-        let first_index = (self.sample_index + u64::from(from.0)) * REPORTS_PER_SAMPLE;
-        for index in first_index..first_index + REPORTS_PER_SAMPLE.min(shard_count.into()) {
-            send_packet(ShardId((index % u64::from(shard_count)) as u32 + 1), &packet);
+        if interval_count > 0 {
+            self.update_window(now);
         }
     }
 
-    fn get_call_rate(&self) -> u64 {
-        self.call_count.max(self.previous_call_count) * PERIODS_PER_SECOND
+    fn decay_sums(&mut self, interval_count: u128) {
+        let decay_sum = |sum: &mut u64| {
+            *sum = (0..interval_count.min(64)).fold(*sum, |sum, _| sum * 3 / 4);
+            *sum > 0
+        };
+        decay_sum(&mut self.message_count);
+        self.pressure_sums.retain(|_, sum| decay_sum(sum));
     }
 
-    fn get_common_backlog(&self, now: Timestamp) -> u64 {
-        if now < self.mean_expiry {
-            self.mean_backlog.max(self.total_backlog / MAX_BACKLOG_RATIO)
-        } else {
-            self.total_backlog
+    fn update_window(&mut self, now: Timestamp) {
+        let total_sum = self.pressure_sums.values().sum();
+        self.heavy_accounts = self.find_heavy_accounts(total_sum);
+        (self.mean_pressure, self.updated_at) = (total_sum / (self.message_count + PRIOR_MESSAGE_COUNT), now);
+        if self.mean_pressure > ADVISED_PRESSURE {
+            self.shedding_expiry = now + SHEDDING_TIMEOUT;
         }
     }
 
-    fn begin_period(&mut self, period: u64) {
-        if std::mem::replace(&mut self.period, period).abs_diff(period) > PERIODS_PER_SECOND {
-            self.call_counts.clear();
+    fn find_heavy_accounts(&self, total_sum: u64) -> Vec<AccountId> {
+        let (mut accounts, mut offered_sum, mut other_sum) = (Vec::new(), 0, total_sum);
+        for (&account, &sum) in self.pressure_sums.iter().filter(|&(_, sum)| sum * HEAVY_SHARE_DIVISOR >= total_sum) {
+            // The refused calls count too, or shedding an account would end its selection.
+            let is_selected = self.heavy_accounts.contains(&account);
+            offered_sum += if is_selected { self.get_window(ADVISED_PRESSURE).extrapolate_load(sum) } else { sum };
+            other_sum -= sum;
+            accounts.push(account);
         }
-        let call_count: u64 = self.call_counts.values().sum();
-        let square_sum: u64 = self.call_counts.values().map(|count| count * count).sum();
-        (self.call_count, self.previous_call_count) = (0, call_count);
-        self.max_light_call_count = square_sum / call_count.max(1) / LIGHT_ACCOUNT_RATIO;
-        self.previous_call_counts = std::mem::take(&mut self.call_counts);
+        if offered_sum >= HEAVY_LOAD_RATIO * other_sum { accounts } else { Vec::new() }
+    }
+
+    /// The third power keeps queues short: at four times capacity, the mean is 1.6 times `threshold`.
+    fn get_window(&self, threshold: u64) -> AdmissionWindow {
+        AdmissionWindow::from_ratio(threshold.pow(3), self.mean_pressure.max(threshold).pow(3))
+    }
+
+    fn is_selected(&self, account: AccountId, now: Timestamp) -> bool {
+        now < self.shedding_expiry && (self.heavy_accounts.is_empty() || self.heavy_accounts.contains(&account))
+    }
+
+    pub fn mean_pressure(&self) -> u64 {
+        self.mean_pressure
+    }
+
+    /// Returns whether to admit a client's call.
+    pub fn is_admitted(&self, account: AccountId, clock: Clock) -> bool {
+        !self.is_selected(account, clock.now) || self.get_window(ENFORCED_PRESSURE).contains(clock.unix_time_us)
+    }
+
+    /// Returns the window outside which the clients of `account` should refuse calls without sending them.
+    pub fn get_advice(&self, account: AccountId, now: Timestamp) -> Option<AdmissionWindow> {
+        self.is_selected(account, now).then(|| self.get_window(ADVISED_PRESSURE))
     }
 }
 
@@ -149,53 +135,69 @@ impl LoadShedder {
 mod tests {
     use super::*;
 
-    /// Returns how many calls of a heavy account, and of one with a hundredth of its calls, pass in the second period.
-    fn count_admitted_calls(calls_per_period: u64, backlog: u64) -> [u64; 2] {
-        let (mut shedder, mut counts) = (LoadShedder::default(), [0; 2]);
-        for index in 0..2 * calls_per_period {
-            let time_us = index * PERIOD_US / calls_per_period;
-            let (clock, account) = (Clock { now: Timestamp(time_us), unix_time_us: time_us }, index % 100 / 99);
-            let is_admitted = shedder.admit_call(ShardId(1), AccountId(account), clock, || backlog);
-            counts[account as usize] += u64::from(is_admitted && time_us >= PERIOD_US);
-        }
-        counts
-    }
+    /// Messages per millisecond.
+    const CAPACITY: u64 = 100;
+    /// The queue length at a pressure of 100%.
+    const ROUND_TRIP_MESSAGE_COUNT: u64 = 30_000;
 
-    /// Returns the percentage of calls that each worker admits in the second of two seconds.
-    fn measure_admitted_percentages(backlogs: [u64; 2], call_interval_us: usize) -> [u64; 2] {
-        let (mut shedders, mut counts) = ([LoadShedder::default(), LoadShedder::default()], [0; 2]);
-        for time_us in (0..2_000_000).step_by(call_interval_us) {
-            let clock = Clock { now: Timestamp(time_us), unix_time_us: time_us };
-            for (index, backlog) in backlogs.into_iter().enumerate() {
-                let (shard, mut reports) = (ShardId(index as u32 + 1), Vec::new());
-                let is_admitted = shedders[index].admit_call(shard, AccountId(2), clock, || backlog);
-                assert!(is_admitted || shedders[index].is_shedding(clock.now));
-                counts[index] += u64::from(is_admitted && time_us >= 1_000_000);
-                shedders[index].drain_reports(shard, 8, |to, packet| reports.push((to, BacklogReport::decode(packet))));
-                for (to, report) in reports {
-                    shedders[(to.0 as usize - 1) % 2].handle_report(report.unwrap().unwrap(), clock.now);
+    /// Account `n` offers `rates[n]` calls per millisecond to one queue, and follows the advice if `is_cooperative`. Returns
+    /// the percentage of each account's calls that are admitted in the last 5 of 10 seconds.
+    fn measure_admitted_percentages(rates: &[u64], is_cooperative: bool) -> Vec<u64> {
+        let (mut shedder, mut samples) = (LoadShedder::default(), PressureSamples::default());
+        let (mut queued_count, mut admitted_ms) = (0u64, vec![0; rates.len()]);
+        for time_ms in 0..10_000 {
+            let clock = Clock { now: Timestamp(time_ms * 1000), unix_time_us: time_ms * 1000 };
+            for (index, &rate) in rates.iter().enumerate() {
+                let account = AccountId(index as u64);
+                let advice = shedder.get_advice(account, clock.now).filter(|_| is_cooperative);
+                if advice.is_none_or(|window| window.contains(clock.unix_time_us))
+                    && shedder.is_admitted(account, clock)
+                {
+                    let pressure = (100 * queued_count / ROUND_TRIP_MESSAGE_COUNT) as Pressure;
+                    (0..rate).for_each(|_| samples.record_message(account, pressure));
+                    queued_count += rate;
+                    admitted_ms[index] += u64::from(time_ms >= 5_000);
                 }
             }
+            queued_count = queued_count.saturating_sub(CAPACITY);
+            assert!(queued_count < 4 * ROUND_TRIP_MESSAGE_COUNT, "{queued_count} messages wait at {time_ms} ms");
+            shedder.handle_samples(&mut samples, clock.now);
         }
-        counts.map(|count| count * call_interval_us as u64 / 10_000)
+        admitted_ms.into_iter().map(|duration_ms| duration_ms / 50).collect()
     }
 
     #[test]
-    fn workers_with_different_backlogs_admit_the_same_calls() {
-        let percentages = measure_admitted_percentages([8_000, 32_000], 20);
-        assert!(percentages.iter().all(|percentage| (22..=28).contains(percentage)), "{percentages:?}");
+    fn admits_the_capacity_and_treats_uneven_accounts_alike() {
+        let rates = [vec![100, 30], vec![3; 90]].concat();
+        for is_cooperative in [true, false] {
+            let percentages = measure_admitted_percentages(&rates, is_cooperative);
+            assert!((24..=26).contains(&percentages[0]), "{percentages:?}");
+            assert!(percentages.iter().all(|&percentage| percentage == percentages[0]), "{percentages:?}");
+        }
     }
 
     #[test]
-    fn reports_cause_no_refusal_where_no_worker_would_refuse_alone() {
-        assert_eq!(measure_admitted_percentages([MAX_BACKLOG; 2], 20), [100; 2]);
-        assert_eq!(measure_admitted_percentages([100 * MAX_BACKLOG; 2], 100), [100; 2]);
+    fn refuses_only_an_account_that_causes_the_overload_alone() {
+        let rates = [vec![350], vec![1; 50]].concat();
+        for is_cooperative in [true, false] {
+            let percentages = measure_admitted_percentages(&rates, is_cooperative);
+            assert!((13..=15).contains(&percentages[0]) && percentages[1..] == [100; 50], "{percentages:?}");
+        }
     }
 
     #[test]
-    fn refuses_only_heavy_accounts_whose_calls_explain_the_backlog() {
-        assert_eq!(count_admitted_calls(10_000, MAX_BACKLOG), [9_900, 100]);
-        assert_eq!(count_admitted_calls(10_000, 2 * MAX_BACKLOG), [2_475, 100]);
-        assert_eq!(count_admitted_calls(1_000, 100 * MAX_BACKLOG), [990, 10]);
+    fn refuses_nothing_at_capacity() {
+        assert_eq!(measure_admitted_percentages(&[5; 20], true), [100; 20]);
+    }
+
+    #[test]
+    fn one_congested_receiver_among_many_starts_no_shedding() {
+        let (mut shedder, mut samples) = (LoadShedder::default(), PressureSamples::default());
+        for time_ms in 0..1_000 {
+            let now = Timestamp(time_ms * 1000);
+            samples.record_message(AccountId(time_ms), if time_ms % 10 == 0 { Pressure::MAX } else { 0 });
+            shedder.handle_samples(&mut samples, now);
+            assert_eq!(shedder.get_advice(AccountId(time_ms), now), None);
+        }
     }
 }

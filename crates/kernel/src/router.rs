@@ -8,6 +8,7 @@ use kenvat_protocol::{AccountId, Role, ShardId, Status, Timestamp, VatId};
 
 use crate::admission::{AdmissionControl, Congestion, Flow};
 use crate::channels::Channels;
+use crate::load_shedding::PressureSamples;
 use crate::vats::{MessageSink, Refusal, refuse_message};
 
 /// A new call was refused before it was saved.
@@ -22,14 +23,13 @@ pub struct Router {
     pub immediate_messages: VecDeque<Message>,
     /// The time of the current operation.
     pub now: Timestamp,
-    /// Whether the worker has recently refused client calls because of its backlog.
-    pub is_shedding: bool,
+    pub pressure_samples: PressureSamples,
     pub refused_call_count: u64,
 }
 
 impl Router {
     pub fn new(shard: ShardId, channels: Channels, max_backlog_bytes: u64, now: Timestamp) -> Self {
-        let (admission, immediate_messages) = Default::default();
+        let (admission, immediate_messages, pressure_samples) = Default::default();
         Self {
             shard,
             max_backlog_bytes,
@@ -37,7 +37,7 @@ impl Router {
             admission,
             immediate_messages,
             now,
-            is_shedding: false,
+            pressure_samples,
             refused_call_count: 0,
         }
     }
@@ -51,7 +51,7 @@ impl Router {
         } else {
             congestion == Congestion::None
                 && has_capacity(self.max_backlog_bytes)
-                && !self.channels.is_outpacing_receiver(flow.target.shard(), flow.account, self.is_shedding, self.now)
+                && !self.channels.is_outpacing_receiver(flow.target.shard(), flow.account, self.now)
         };
         self.refused_call_count += u64::from(!is_admitted);
         if is_admitted { Ok(()) } else { Err(Overloaded) }
@@ -85,6 +85,8 @@ impl MessageSink for Router {
             self.immediate_messages.push_back(message);
         } else if !(is_injected(Defect::DroppedPayout) && is_sampled_payout(&message)) {
             self.channels.send_message(&message);
+            let pressure = self.channels.get_pressure(message.receiver().shard(), self.now);
+            self.pressure_samples.record_message(message.account, pressure);
         }
     }
 }

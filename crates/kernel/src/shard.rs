@@ -18,7 +18,7 @@ use crate::admission::{Congestion, CongestionReporter, Flow, Notice};
 use crate::built_in::BuiltInObjects;
 use crate::gate::GatedOutput;
 use crate::input_queue::InputQueue;
-use crate::load_shedding::BacklogReport;
+use crate::load_shedding::Pressure;
 use crate::services::Services;
 use crate::sessions::{Sessions, get_request_bytes, send_saved_events};
 
@@ -26,6 +26,11 @@ use crate::sessions::{Sessions, get_request_bytes, send_saved_events};
 const MAX_RESERVED_BATCH_BYTES: usize = 64 << 10;
 /// What a batch counts towards `max_uncommitted_bytes` besides its content. It bounds the number of small batches.
 const BATCH_OVERHEAD_BYTES: usize = 1 << 10;
+/// The messages after which input waits for the next slice. That slice could not run more, and the rest would cost a write
+/// to an inbox and a read. Input that waits is not acknowledged, which slows its senders.
+const MAX_SLICE_INPUT_COUNT: usize = 2048;
+/// The queued input that counts as a [`Pressure`] of 100%.
+const FULL_PRESSURE_BYTES: usize = 1 << 20;
 
 /// Receives a shard's output. Delivery may lose, duplicate and reorder it.
 pub trait Output {
@@ -45,6 +50,10 @@ pub struct Shard {
     /// Input that arrived while the shard was saturated, and the shard's packets to itself.
     queued_packets: InputQueue<(ShardId, Bytes)>,
     queued_requests: InputQueue<(ClientAddress, SessionRequest)>,
+    /// The size of the queued requests that are due before the next queued packet.
+    packet_lead_bytes: usize,
+    /// The messages that may still be delivered before the next slice.
+    remaining_input_count: usize,
     received_messages: Vec<Message>,
     uncommitted_sizes: VecDeque<(BatchId, usize)>,
     uncommitted_bytes: usize,
@@ -52,6 +61,8 @@ pub struct Shard {
     max_uncommitted_bytes: usize,
     malformed_packet_count: u64,
     written_bytes: u64,
+    /// That of the worker, for the status.
+    mean_pressure: u64,
 }
 
 impl Shard {
@@ -66,6 +77,8 @@ impl Shard {
             congestion: CongestionReporter::default(),
             queued_packets: InputQueue::new(options.max_queued_input_bytes),
             queued_requests: InputQueue::new(options.max_queued_input_bytes),
+            packet_lead_bytes: 0,
+            remaining_input_count: MAX_SLICE_INPUT_COUNT,
             received_messages: Vec::new(),
             uncommitted_sizes: VecDeque::new(),
             uncommitted_bytes: 0,
@@ -73,6 +86,7 @@ impl Shard {
             max_uncommitted_bytes: options.max_uncommitted_bytes,
             malformed_packet_count: 0,
             written_bytes: 0,
+            mean_pressure: 0,
         })
     }
 
@@ -81,9 +95,13 @@ impl Shard {
         self.services.get_open_bytes() >= self.max_batch_bytes || self.uncommitted_bytes >= self.max_uncommitted_bytes
     }
 
+    fn can_take_input(&self) -> bool {
+        self.remaining_input_count > 0 && !self.is_saturated()
+    }
+
     /// Handles a packet that shard `from` passed to [`Output::send_packet`].
     pub fn handle_packet(&mut self, from: ShardId, packet: Bytes, context: &mut Context<'_>) -> Result<(), StateError> {
-        if self.queued_packets.is_empty() && !self.is_saturated() {
+        if !self.has_queued_input() && self.can_take_input() {
             return self.process_packet(from, &packet, context);
         }
         self.queued_packets.push_input(packet.len(), (from, packet));
@@ -96,7 +114,7 @@ impl Shard {
         request: SessionRequest,
         context: &mut Context<'_>,
     ) -> Result<(), StateError> {
-        if self.queued_requests.is_empty() && !self.is_saturated() {
+        if !self.has_queued_input() && self.can_take_input() {
             return self.process_request(from, request, context);
         }
         self.queued_requests.push_input(get_request_bytes(&request), (from, request));
@@ -123,14 +141,18 @@ impl Shard {
         let now = context.clock.now;
         let Services { shard, router, .. } = &mut self.services;
         router.now = now;
-        router.is_shedding = context.runtime.load_shedder.is_shedding(now);
+        context.runtime.load_shedder.handle_samples(&mut router.pressure_samples, now);
+        self.mean_pressure = context.runtime.load_shedder.mean_pressure();
         router.channels.drain_packet(*shard, context.state, &context.runtime.credit, now, |to, _, packet| {
             self.queued_packets.push_input(packet.len(), (to, Bytes::copy_from_slice(packet)));
         })?;
         self.process_queued_input(context)?;
+        let queued_bytes = self.queued_packets.size_bytes() + self.queued_requests.size_bytes();
+        self.services.router.channels.input_pressure = (100 * queued_bytes / FULL_PRESSURE_BYTES) as Pressure;
         if self.can_run_turns() {
             self.services.vats.run_turns(&mut context.as_vat_context(), &mut self.services.router)?;
             self.deliver_immediate_messages(context)?;
+            self.remaining_input_count = if self.services.vats.is_behind() { 1 } else { MAX_SLICE_INPUT_COUNT };
             self.sessions.run_maintenance(&mut self.services, context)?;
             for (peer, notice) in self.congestion.recheck_flows(now, |flow| self.services.get_congestion(flow, now)) {
                 self.services.gate.push_output(GatedOutput::Notice(peer, notice));
@@ -148,12 +170,15 @@ impl Shard {
         !self.queued_packets.is_empty() || !self.queued_requests.is_empty()
     }
 
+    /// Each packet is followed by requests of at least its size, so that neither queue starves.
     fn process_queued_input(&mut self, context: &mut Context<'_>) -> Result<(), StateError> {
-        while self.has_queued_input() && !self.is_saturated() {
-            if let Some((from, packet)) = self.queued_packets.poll_input() {
+        while self.has_queued_input() && self.can_take_input() {
+            let is_packet_next = self.packet_lead_bytes == 0 || self.queued_requests.is_empty();
+            if is_packet_next && let Some((size_bytes, (from, packet))) = self.queued_packets.poll_input() {
+                self.packet_lead_bytes = size_bytes;
                 self.process_packet(from, &packet, context)?;
-            }
-            if let Some((from, request)) = self.queued_requests.poll_input() {
+            } else if let Some((size_bytes, (from, request))) = self.queued_requests.poll_input() {
+                self.packet_lead_bytes = self.packet_lead_bytes.saturating_sub(size_bytes);
                 self.process_request(from, request, context)?;
             }
         }
@@ -212,10 +237,6 @@ impl Shard {
             router.admission.handle_notice(notice, now);
             return Ok(());
         }
-        if let Some(report) = BacklogReport::decode(packet)? {
-            context.runtime.load_shedder.handle_report(report, now);
-            return Ok(());
-        }
         router.channels.handle_packet(from, packet, &mut context.runtime.credit, now, &mut self.received_messages)
     }
 
@@ -227,6 +248,7 @@ impl Shard {
     }
 
     fn deliver_message(&mut self, message: Message, context: &mut Context<'_>) -> Result<(), StateError> {
+        self.remaining_input_count = self.remaining_input_count.saturating_sub(1);
         let Self { services, sessions, .. } = self;
         match message.receiver().role() {
             Some(Role::Session) => sessions.deliver_message(message, services, context),
@@ -284,16 +306,14 @@ impl Shard {
     pub fn drain_output(&mut self, context: &mut Context<'_>, output: &mut dyn Output) -> Result<(), StateError> {
         let Services { shard, router, gate, .. } = &mut self.services;
         let (credit, now) = (&context.runtime.credit, context.clock.now);
-        let mut send_packet = |to, is_retry, packet: &[u8]| {
+        let send_packet = |to, is_retry, packet: &[u8]| {
             if to == *shard {
                 self.queued_packets.push_input(packet.len(), (to, Bytes::copy_from_slice(packet)));
             } else {
                 output.send_packet(to, is_retry, packet);
             }
         };
-        router.channels.drain_packets(context.state, credit, now, &mut send_packet)?;
-        let shedder = &mut context.runtime.load_shedder;
-        shedder.drain_reports(*shard, context.shard_count, |to, packet| send_packet(to, false, packet));
+        router.channels.drain_packets(context.state, credit, now, send_packet)?;
         while let Some(gated_output) = gate.poll_output() {
             match gated_output {
                 GatedOutput::Response(to, response) => output.send_response(to, response),
@@ -336,6 +356,7 @@ impl Shard {
             ("resident_sessions", self.sessions.resident_count() as u64),
             ("overloaded_calls_total", self.services.router.refused_call_count),
             ("dropped_packets_total", self.queued_packets.dropped_count()),
+            ("pressure_percent", self.mean_pressure),
             ("dropped_requests_total", self.queued_requests.dropped_count()),
             ("malformed_packets_total", self.malformed_packet_count),
         ] {

@@ -29,6 +29,35 @@ pub const MAX_RESUME_BYTES: usize = 1 << 20;
 /// A session expires after this time without a request.
 pub const SESSION_IDLE_TIMEOUT: Duration = Duration::from_secs(100 * 24 * 3600);
 
+/// The method that overload must not block.
+pub const CANCEL_METHOD: &[u8] = b"cancel_offer";
+
+/// The first part of every period of the wall clock. Under overload, only the calls made within it are admitted, so that
+/// simultaneous calls get the same answer wherever they are made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AdmissionWindow {
+    pub open_us: u32,
+}
+
+impl AdmissionWindow {
+    pub const PERIOD_US: u64 = 100_000;
+    const MIN_OPEN_US: u64 = 2_000;
+
+    /// Returns the window that admits `numerator / denominator` of the calls, but at least 2%.
+    pub fn from_ratio(numerator: u64, denominator: u64) -> Self {
+        Self { open_us: (Self::PERIOD_US * numerator / denominator).clamp(Self::MIN_OPEN_US, Self::PERIOD_US) as u32 }
+    }
+
+    pub fn contains(self, time_us: u64) -> bool {
+        time_us % Self::PERIOD_US < self.open_us.into()
+    }
+
+    /// Returns the load of which this window admits `admitted_load`.
+    pub fn extrapolate_load(self, admitted_load: u64) -> u64 {
+        admitted_load * Self::PERIOD_US / u64::from(self.open_us.max(1))
+    }
+}
+
 /// Names a session and proves the right to use it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SessionCredential {
@@ -160,6 +189,11 @@ pub enum SessionResponse {
         /// The key of the request, so that a wrong key on a shared connection does not end another user's session.
         key: SessionKey,
         reason: String,
+    },
+    /// The cluster is overloaded. The client should refuse this session's calls outside `window` without sending them.
+    Throttled {
+        session: VatId,
+        window: AdmissionWindow,
     },
 }
 

@@ -13,6 +13,7 @@ use kenvat_client::Client;
 use kenvat_protocol::ShardId;
 
 use crate::contracts::Registry;
+use crate::deployment::retry_overloaded;
 use crate::load::{RunClock, SECOND_US};
 use crate::run::Run;
 
@@ -44,8 +45,8 @@ impl StallProbes {
                 let start_us = clock.get_time_us();
                 silences.borrow_mut().push(start_us..u64::MAX);
                 tokio::time::sleep(Duration::from_micros(interval_us)).await;
-                // An error reply is an answer too.
-                _ = registry.get("").await;
+                // An error reply is an answer too, but `Overloaded` can come from the client itself.
+                _ = retry_overloaded(|| registry.get("")).await;
                 let (mut silences, end_us) = (silences.borrow_mut(), clock.get_time_us());
                 silences.pop();
                 if silences.is_empty() || end_us - start_us > 3 * interval_us {

@@ -4,10 +4,10 @@
 //! connection's task, so frames fill up under load and no call crosses a channel.
 
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use kenvat_protocol::operator::OperatorResult;
-use kenvat_protocol::session::Event;
+use kenvat_protocol::session::{AdmissionWindow, Event};
 use kenvat_protocol::{HashMap, Timestamp, VatId};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -93,7 +93,7 @@ impl Shared {
             connected: Notify::new(),
             connector,
             runtime: Handle::current(),
-            start_time: Instant::now(),
+            start_time: get_period_start(),
             deadline_changed: Arc::default(),
         });
         let timer_task = tokio::spawn(run_timers(Arc::downgrade(&shared), shared.deadline_changed.clone()));
@@ -167,6 +167,12 @@ impl Shared {
             LinkAction::Close { link } => drop(state.connections.remove(&link)),
         }
     }
+}
+
+/// Returns the start of the wall clock's current admission period, so that all clients' windows open together.
+fn get_period_start() -> Instant {
+    let unix_time_us = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_micros() as u64);
+    Instant::now() - Duration::from_micros(unix_time_us % AdmissionWindow::PERIOD_US)
 }
 
 fn dispatch_session_event(state: &mut State, event: SessionEvent<ReplySender>) {

@@ -9,6 +9,7 @@ mod round_trip;
 mod router;
 mod session;
 mod table;
+mod throttle;
 mod timers;
 
 pub use endpoint::{Endpoint, EndpointEvent};

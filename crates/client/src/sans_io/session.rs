@@ -118,6 +118,8 @@ pub struct SessionState<T> {
     resend_delay: Duration,
     /// One loss is reported once for each later command, so resends are suppressed until this time.
     next_resend_time: Timestamp,
+    /// Until this time, calls outside the admission window are refused.
+    pub(super) throttle_expiry: Timestamp,
     pub(super) timer: Timer,
 }
 
@@ -150,6 +152,7 @@ impl<T> SessionState<T> {
             resume_delay: context.options.resume_delay,
             resend_delay: context.options.retry_interval,
             next_resend_time: Timestamp::ZERO,
+            throttle_expiry: Timestamp::ZERO,
             timer: Timer::default(),
         }
     }

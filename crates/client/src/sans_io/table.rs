@@ -7,13 +7,14 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kenvat_protocol::session::{
-    Command, Event, MAX_BUILT_IN_PAYLOAD_BYTES, MAX_FENCED_SEQUENCE_COUNT, SessionCredential, SessionKey,
-    SessionRequest, SessionResponse,
+    CANCEL_METHOD, Command, Event, MAX_BUILT_IN_PAYLOAD_BYTES, MAX_FENCED_SEQUENCE_COUNT, SessionCredential,
+    SessionKey, SessionRequest, SessionResponse,
 };
 use kenvat_protocol::{HashMap, ShardId, Status, Timestamp, Token, VatId};
 
 use super::round_trip::RoundTripEstimator;
 use super::session::{SessionContext, SessionOptions, SessionPosition, SessionState};
+use super::throttle::{ADVICE_LIFETIME, Throttle};
 use super::timers::{Timer, TimerQueue};
 use crate::ClientError;
 
@@ -97,6 +98,7 @@ pub struct SessionTable<T> {
     timers: TimerQueue<TimerKey>,
     silent_shards: BTreeSet<ShardId>,
     round_trip: RoundTripEstimator,
+    throttle: Throttle,
 }
 
 impl<T> SessionTable<T> {
@@ -110,6 +112,7 @@ impl<T> SessionTable<T> {
             timers: TimerQueue::new(),
             silent_shards: BTreeSet::new(),
             round_trip: RoundTripEstimator::default(),
+            throttle: Throttle::default(),
         }
     }
 
@@ -148,6 +151,11 @@ impl<T> SessionTable<T> {
     }
 
     /// Submits the session's next command and returns its sequence number. Without a `tag`, a reply goes to the inbox.
+    ///
+    /// While the cluster is overloaded, a call can be refused at once. Clients refuse at the same moments if their `now`
+    /// differs from the Unix time by a multiple of [`AdmissionWindow::PERIOD_US`].
+    ///
+    /// [`AdmissionWindow::PERIOD_US`]: kenvat_protocol::session::AdmissionWindow::PERIOD_US
     pub fn submit_command(
         &mut self,
         session: VatId,
@@ -156,7 +164,15 @@ impl<T> SessionTable<T> {
         now: Timestamp,
     ) -> Result<u64, ClientError> {
         let mut sequence = self.check_submission(session, &command)?;
-        if self.get_session(session).is_some_and(SessionState::is_fence_blocked) {
+        let state = &self.sessions[&session];
+        if now < state.throttle_expiry
+            && !self.throttle.is_open(now)
+            && matches!(&command, Command::Call { method, .. } if method.as_bytes() != CANCEL_METHOD)
+        {
+            let message = "the cluster is overloaded; retry later".to_owned();
+            return Err(ClientError::Rejected { status: Status::Overloaded, message });
+        }
+        if state.is_fence_blocked() {
             let message = format!("resumed session {session} has numbered commands that are not admitted yet");
             return Err(ClientError::Rejected { status: Status::InvalidArgument, message });
         }
@@ -235,6 +251,10 @@ impl<T> SessionTable<T> {
                     let error = ClientError::from_status(status, reason.as_bytes());
                     self.context.events.push_back(SessionEvent::OpenRefused { request_id, error });
                 }
+            }
+            SessionResponse::Throttled { session, window } => {
+                self.throttle.record_advice(window, now);
+                self.update_session(session, now, |state, _| state.throttle_expiry = now + ADVICE_LIFETIME);
             }
             SessionResponse::Ended { session, key, reason } => {
                 if self.get_session(session).is_some_and(|state| state.credential().key == key) {
@@ -405,6 +425,7 @@ pub(super) fn get_response_shard(response: &SessionResponse) -> Option<ShardId> 
         SessionResponse::Opened { session, .. }
         | SessionResponse::Event { session, .. }
         | SessionResponse::Resumed { session, .. }
+        | SessionResponse::Throttled { session, .. }
         | SessionResponse::Ended { session, .. } => Some(session.shard()),
         SessionResponse::OpenRefused { .. } => None,
     }

@@ -8,7 +8,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use kenvat_client::ClientError;
 use kenvat_client::protocol::session::{
-    Command, EventKind, MAX_FENCED_SEQUENCE_COUNT, SessionCredential, SessionKey, SessionRequest, SessionResponse,
+    AdmissionWindow, Command, EventKind, MAX_FENCED_SEQUENCE_COUNT, SessionCredential, SessionKey, SessionRequest,
+    SessionResponse,
 };
 use kenvat_client::protocol::{Timestamp, VatId};
 use kenvat_client::sans_io::{RoutingOptions, SessionEvent, SessionOptions, SessionTable};
@@ -295,4 +296,31 @@ fn numbered_commands_are_sent_in_order_without_a_resend() {
         _ => None,
     });
     assert_eq!(Vec::from_iter(sent_sequences), [1, 2, 3, 4, 5, 6]);
+}
+
+#[test]
+fn throttled_sessions_share_one_window_that_spares_cancels_and_expires() {
+    let (mut table, sessions) = (SessionTable::<()>::new(SessionOptions::default()), [19, 20, 21].map(VatId));
+    for (probe_id, session) in (1..).zip(sessions) {
+        table.restore_session(SessionCredential { session, key: SessionKey([0; 16]) }, Timestamp::ZERO);
+        let resumed =
+            SessionResponse::Resumed { session, probe_id, admitted_sequence: 0, confirmed_event: 0, last_event: 0 };
+        table.handle_response(resumed, Timestamp::ZERO);
+    }
+    for (session, open_us) in [(sessions[0], 10_000), (sessions[1], 50_000)].repeat(100) {
+        table.handle_response(
+            SessionResponse::Throttled { session, window: AdmissionWindow { open_us } },
+            Timestamp::ZERO,
+        );
+    }
+    let mut submit_calls = |method: &str, time_ms: u64| {
+        let (payload, handles) = Default::default();
+        let command = Command::Call { target_slot: 0, method: method.to_owned(), payload, handles };
+        sessions.map(|session| table.submit_command(session, command.clone(), None, Timestamp(time_ms * 1000)).is_ok())
+    };
+    assert_eq!(submit_calls("trade", 25), [true; 3]);
+    assert_eq!(submit_calls("trade", 35), [false, false, true]);
+    assert_eq!(submit_calls("cancel_offer", 35), [true; 3]);
+    assert_eq!(submit_calls("trade", 125), [true; 3]);
+    assert_eq!(submit_calls("trade", 535), [true; 3]);
 }

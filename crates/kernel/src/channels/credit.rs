@@ -1,4 +1,7 @@
 //! Divides a worker's receive budget among the channels that ask for credit.
+//!
+//! Credit follows each channel's backlog, so a saturated worker serves its senders about first in, first out. A share by
+//! past throughput would not do: once credit is the limit, throughput only repeats the shares. See `journal/overload.md`.
 
 use kenvat_protocol::Timestamp;
 
@@ -13,62 +16,69 @@ const MIN_GRANT_BYTES: u32 = 512;
 const MAX_SHARE_COUNT: u32 = 128;
 const PERIOD_US: u64 = 250_000;
 
-/// The use of credit by one channel, or by all channels of a worker, in one period.
-#[derive(Clone, Copy, Debug, Default)]
-struct Usage {
-    channel_count: u32,
-    message_count: u32,
-}
-
-/// The usage in the last two periods. It expires by itself, so a shard that is dropped has nothing to give back.
+/// One channel's latest request for credit.
 #[derive(Debug, Default)]
 pub struct Demand {
-    period: u32,
-    current: Usage,
-    previous: Usage,
+    period: u64,
+    /// Zero before the first request.
+    backlog_bytes: u32,
 }
 
-impl Demand {
-    fn enter_period(&mut self, now: Timestamp) {
-        let period = (now.0 / PERIOD_US) as u32;
-        if period != self.period {
-            let previous = if period == self.period.wrapping_add(1) { self.current } else { Usage::default() };
-            *self = Self { period, current: Usage::default(), previous };
-        }
-    }
+/// The sum of the demands that were last reported in one period.
+#[derive(Clone, Copy, Debug, Default)]
+struct PeriodTotal {
+    channel_count: u32,
+    backlog_bytes: u64,
 }
 
+/// Demands expire after one to two periods, so a shard that is dropped has nothing to give back.
 #[derive(Debug)]
 pub struct CreditBudget {
     budget_bytes: u32,
-    total: Demand,
+    period: u64,
+    /// Indexed by age in periods.
+    totals: [PeriodTotal; 2],
 }
 
 impl CreditBudget {
     pub fn new(budget_bytes: u32) -> Self {
-        Self { budget_bytes, total: Demand::default() }
+        Self { budget_bytes, period: 0, totals: Default::default() }
     }
 
-    /// Records that the channel with `demand` has delivered `message_count` messages and awaits credit.
-    pub(super) fn record_request(&mut self, demand: &mut Demand, message_count: u32, now: Timestamp) {
-        self.total.enter_period(now);
-        demand.enter_period(now);
-        let added_channel_count = 1 - demand.current.channel_count;
-        for usage in [&mut self.total.current, &mut demand.current] {
-            usage.channel_count += added_channel_count;
-            usage.message_count = usage.message_count.saturating_add(message_count);
+    fn expire_demands(&mut self, now: Timestamp) {
+        let period = now.0 / PERIOD_US;
+        if period > self.period {
+            let previous_total = if period == self.period + 1 { self.totals[0] } else { PeriodTotal::default() };
+            (self.period, self.totals) = (period, [PeriodTotal::default(), previous_total]);
         }
     }
 
-    /// Returns an equal share of the budget or, if that is more, half the channel's share of the last period's messages.
-    /// Equal shares alone throttle the busiest channel while the others leave theirs unused.
+    /// Replaces a channel's `demand`. More than the whole budget counts as that, which limits the weight of a flood.
+    pub(super) fn record_request(&mut self, demand: &mut Demand, backlog_bytes: u32, now: Timestamp) {
+        self.expire_demands(now);
+        if demand.backlog_bytes > 0
+            && let Some(total) = self.totals.get_mut((self.period - demand.period) as usize)
+        {
+            total.channel_count -= 1;
+            total.backlog_bytes -= u64::from(demand.backlog_bytes);
+        }
+        *demand = Demand { period: self.period, backlog_bytes: backlog_bytes.min(self.budget_bytes).max(1) };
+        self.totals[0].channel_count += 1;
+        self.totals[0].backlog_bytes += u64::from(demand.backlog_bytes);
+    }
+
+    fn get_backlog_bytes(&self) -> u64 {
+        self.totals[0].backlog_bytes + self.totals[1].backlog_bytes
+    }
+
+    /// Returns the channel's share of the budget by backlog or, if that is more, an equal share. The equal share keeps
+    /// live traffic moving beside the backlogs of an outage.
     pub(super) fn get_share_bytes(&self, demand: &Demand) -> u32 {
-        let Demand { period, current, previous } = self.total;
-        let equal_bytes =
-            self.budget_bytes / current.channel_count.max(previous.channel_count).clamp(1, MAX_SHARE_COUNT);
-        let message_count = if demand.period == period { demand.previous.message_count } else { 0 };
-        let weighted_bytes =
-            u64::from(self.budget_bytes / 2) * u64::from(message_count) / u64::from(previous.message_count.max(1));
+        let channel_count = self.totals[0].channel_count + self.totals[1].channel_count;
+        let equal_bytes = self.budget_bytes / channel_count.clamp(1, MAX_SHARE_COUNT);
+        let backlog_bytes = u64::from(demand.backlog_bytes);
+        let total_bytes = self.get_backlog_bytes().max(backlog_bytes).max(1);
+        let weighted_bytes = u64::from(self.budget_bytes) * backlog_bytes / total_bytes;
         equal_bytes.max(weighted_bytes as u32).max(MIN_GRANT_BYTES)
     }
 }
@@ -87,15 +97,15 @@ mod tests {
     }
 
     #[test]
-    fn busiest_channel_gets_more_than_an_equal_share_until_its_demand_expires() {
+    fn share_follows_the_latest_backlogs_until_they_expire() {
         let mut budget = CreditBudget::new(1_000_000);
         let mut demands: [Demand; 10] = Default::default();
-        for (period, expected_bytes) in [(0, 100_000), (1, 455_000), (3, 100_000)] {
-            for (index, demand) in demands.iter_mut().enumerate() {
-                budget.record_request(demand, if index == 0 { 91 } else { 1 }, Timestamp(period * PERIOD_US));
-            }
+        demands.iter_mut().for_each(|demand| budget.record_request(demand, 100_000, Timestamp::ZERO));
+        let requests = [(0, 600_000, 400_000), (1, u32::MAX, 526_315), (1, 1, 100_000), (2, 1, 1_000_000)];
+        for (period, backlog_bytes, expected_bytes) in requests {
+            budget.record_request(&mut demands[0], backlog_bytes, Timestamp(period * PERIOD_US));
             assert_eq!(budget.get_share_bytes(&demands[0]), expected_bytes);
-            assert_eq!(budget.get_share_bytes(&demands[1]), 100_000);
+            assert!(budget.get_share_bytes(&demands[1]) >= 100_000);
         }
     }
 }

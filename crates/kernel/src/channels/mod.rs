@@ -29,6 +29,7 @@ use self::outbox::{Outbox, SavedOutbox};
 use self::packet::PacketHeader;
 use self::receiver::{Feedback, Receiver};
 use self::sender::{ProbeCause, Sender};
+use crate::load_shedding::Pressure;
 use crate::overlay::StateOverlay;
 use crate::tables::{CHANNEL_COUNTERS, create_key};
 
@@ -93,6 +94,9 @@ struct Counters {
 
 #[derive(Default)]
 pub struct Channels {
+    /// That of this shard's queued input. Every packet reports it, because a large cluster's many channels can overload a
+    /// shard without any of them exceeding its implicit credit.
+    pub input_pressure: Pressure,
     /// Indexed by the peer's shard id.
     channels: Vec<Channel>,
     journal: Journal,
@@ -166,16 +170,13 @@ impl Channels {
         })
     }
 
-    /// Returns the unacknowledged messages for the peers that are available. It visits every channel.
-    pub fn count_moving_messages(&self, now: Timestamp) -> u64 {
-        let senders = self.channels.iter().map(|channel| &channel.sender);
-        senders.filter(|sender| sender.has_recent_progress(now)).map(|sender| sender.outbox.message_count()).sum()
+    /// Returns what a new message to `peer` meets.
+    pub fn get_pressure(&self, peer: ShardId, now: Timestamp) -> Pressure {
+        self.channels.get(peer.0 as usize).map_or(0, |channel| channel.sender.get_pressure(now))
     }
 
-    pub fn is_outpacing_receiver(&self, peer: ShardId, account: AccountId, is_shedding: bool, now: Timestamp) -> bool {
-        self.channels
-            .get(peer.0 as usize)
-            .is_some_and(|channel| channel.sender.is_outpacing_receiver(account, is_shedding, now))
+    pub fn is_outpacing_receiver(&self, peer: ShardId, account: AccountId, now: Timestamp) -> bool {
+        self.channels.get(peer.0 as usize).is_some_and(|channel| channel.sender.is_outpacing_receiver(account, now))
     }
 
     /// Saves `message` with the open batch, and transmits it once that has committed.
@@ -213,11 +214,11 @@ impl Channels {
             insert_peer(&mut self.dirty_peers, &mut channel.is_dirty, peer);
             return Ok(());
         }
-        let initial_count = messages.len();
-        if let Some(segment) = header.segment
-            && channel.receiver.handle_segment(segment, packet, reader, messages)?
-        {
-            credit.record_request(&mut channel.receiver.demand, (messages.len() - initial_count) as u32, now);
+        if let Some(segment) = header.segment {
+            channel.receiver.handle_segment(segment, packet, reader, messages)?;
+            if let Some(requested_bytes) = segment.requested_bytes {
+                credit.record_request(&mut channel.receiver.demand, requested_bytes, now);
+            }
         }
         channel.needs_save |= channel.sender.handle_acknowledgment(&header, peer, &mut self.chunks, now);
         if header.segment.is_some() || channel.needs_save {
@@ -366,7 +367,7 @@ impl Channels {
             return Ok(());
         }
         let credit_bytes = credit.get_share_bytes(&channel.receiver.demand);
-        channel.receiver.take_header(segment, credit_bytes).encode(&mut self.buffer);
+        channel.receiver.take_header(segment, credit_bytes, self.input_pressure).encode(&mut self.buffer);
         if let Some(segment) = segment {
             self.counters.transmitted_messages +=
                 channel.sender.write_messages(segment, &self.journal, &mut self.buffer);

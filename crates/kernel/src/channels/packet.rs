@@ -2,10 +2,13 @@
 
 use kenvat_protocol::codec::{DecodeError, Reader, write_varint};
 
+use crate::load_shedding::Pressure;
+
 const FLAG_HAS_CREDIT: u8 = 1;
 const FLAG_HAS_GAP: u8 = 1 << 1;
 const FLAG_HAS_SEGMENT: u8 = 1 << 2;
 const FLAG_REQUESTS_CREDIT: u8 = 1 << 3;
+const FLAG_HAS_PRESSURE: u8 = 1 << 4;
 
 /// The start of a packet. If it has a segment, messages follow, each after its length.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -15,6 +18,8 @@ pub struct PacketHeader {
     pub credit_bytes: Option<u32>,
     /// The round of a segment that arrived after a gap. It asks for everything after `acknowledged_sequence`.
     pub gap_round: Option<u8>,
+    /// That of the input that waits at the packet's sender.
+    pub input_pressure: Pressure,
     pub segment: Option<Segment>,
 }
 
@@ -27,8 +32,9 @@ pub struct Segment {
     pub previous_sequence: u64,
     /// The sender has discarded the messages through this number, because they were acknowledged.
     pub discarded_sequence: u64,
-    /// Asks for an acknowledgment with credit, as soon as the segment has committed.
-    pub requests_credit: bool,
+    /// Asks for an acknowledgment with credit, as soon as the segment has committed. The value estimates the credit that
+    /// all unacknowledged messages would take.
+    pub requested_bytes: Option<u32>,
 }
 
 impl PacketHeader {
@@ -44,23 +50,32 @@ impl PacketHeader {
             output[flags_offset] |= FLAG_HAS_GAP;
             output.push(gap_round);
         }
+        if self.input_pressure > 0 {
+            output[flags_offset] |= FLAG_HAS_PRESSURE;
+            write_varint(output, self.input_pressure.into());
+        }
         if let Some(segment) = self.segment {
-            output[flags_offset] |= FLAG_HAS_SEGMENT | if segment.requests_credit { FLAG_REQUESTS_CREDIT } else { 0 };
+            output[flags_offset] |= FLAG_HAS_SEGMENT;
             output.push(segment.round);
             write_varint(output, segment.previous_sequence);
             write_varint(output, segment.previous_sequence - segment.discarded_sequence);
+            if let Some(requested_bytes) = segment.requested_bytes {
+                output[flags_offset] |= FLAG_REQUESTS_CREDIT;
+                write_varint(output, requested_bytes.into());
+            }
         }
     }
 
     pub fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
         let flags = reader.read_u8()?;
-        if flags >= FLAG_REQUESTS_CREDIT << 1 {
+        if flags >= FLAG_HAS_PRESSURE << 1 {
             return Err(DecodeError::InvalidValue { field: "packet flags", value: flags.into() });
         }
         Ok(Self {
             acknowledged_sequence: reader.read_varint()?,
             credit_bytes: (flags & FLAG_HAS_CREDIT != 0).then(|| reader.read_varint_u32()).transpose()?,
             gap_round: (flags & FLAG_HAS_GAP != 0).then(|| reader.read_u8()).transpose()?,
+            input_pressure: if flags & FLAG_HAS_PRESSURE != 0 { reader.read_varint_u32()? } else { 0 },
             segment: (flags & FLAG_HAS_SEGMENT != 0).then(|| Segment::decode(reader, flags)).transpose()?,
         })
     }
@@ -72,6 +87,7 @@ impl Segment {
         let discarded_sequence = previous_sequence
             .checked_sub(distance)
             .ok_or(DecodeError::InvalidValue { field: "unacknowledged message count", value: distance })?;
-        Ok(Self { round, previous_sequence, discarded_sequence, requests_credit: flags & FLAG_REQUESTS_CREDIT != 0 })
+        let requested_bytes = (flags & FLAG_REQUESTS_CREDIT != 0).then(|| reader.read_varint_u32()).transpose()?;
+        Ok(Self { round, previous_sequence, discarded_sequence, requested_bytes })
     }
 }

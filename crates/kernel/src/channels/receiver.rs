@@ -7,6 +7,7 @@ use kenvat_protocol::message::Message;
 
 use super::credit::Demand;
 use super::packet::{PacketHeader, Segment};
+use crate::load_shedding::Pressure;
 
 /// What a receiver tells the sender. It is collected in the open batch and sent after that batch has committed.
 #[derive(Clone, Copy, Debug, Default)]
@@ -50,15 +51,15 @@ impl Receiver {
         self.committed.grants_credit
     }
 
-    /// Appends the segment's new messages to `messages`, and returns whether it will be answered with credit.
-    /// `reader` is positioned after the header of `packet`. After an error nothing is accepted.
+    /// Appends the segment's new messages to `messages`. `reader` is positioned after the header of `packet`.
+    /// After an error nothing is accepted.
     pub fn handle_segment(
         &mut self,
         segment: Segment,
         packet: &Bytes,
         mut reader: Reader<'_>,
         messages: &mut Vec<Message>,
-    ) -> Result<bool, DecodeError> {
+    ) -> Result<(), DecodeError> {
         let feedback = &mut self.speculative;
         let has_gap = segment.previous_sequence > feedback.accepted_sequence;
         if has_gap {
@@ -75,8 +76,8 @@ impl Receiver {
             self.has_accepted |= sequence > feedback.accepted_sequence;
             feedback.accepted_sequence = feedback.accepted_sequence.max(sequence);
         }
-        feedback.grants_credit |= has_gap || segment.requests_credit;
-        Ok(feedback.grants_credit)
+        feedback.grants_credit |= has_gap || segment.requested_bytes.is_some();
+        Ok(())
     }
 
     /// Returns the feedback of the batch that is being sealed.
@@ -94,11 +95,16 @@ impl Receiver {
     }
 
     /// Returns the header of the next packet to the sender.
-    pub fn take_header(&mut self, segment: Option<Segment>, credit_bytes: u32) -> PacketHeader {
+    pub fn take_header(
+        &mut self,
+        segment: Option<Segment>,
+        credit_bytes: u32,
+        input_pressure: Pressure,
+    ) -> PacketHeader {
         self.owes_acknowledgment = false;
         let Feedback { accepted_sequence, gap_round, grants_credit } = take_requests(&mut self.committed);
         let credit_bytes = grants_credit.then_some(credit_bytes);
-        PacketHeader { acknowledged_sequence: accepted_sequence, credit_bytes, gap_round, segment }
+        PacketHeader { acknowledged_sequence: accepted_sequence, credit_bytes, gap_round, input_pressure, segment }
     }
 }
 

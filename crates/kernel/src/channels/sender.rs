@@ -9,6 +9,7 @@ use super::credit::{IMPLICIT_CREDIT_BYTES, MESSAGE_OVERHEAD_BYTES};
 use super::journal::Journal;
 use super::outbox::Outbox;
 use super::packet::{PacketHeader, Segment};
+use crate::load_shedding::Pressure;
 use crate::overlay::StateOverlay;
 
 /// The time without an answer before the first probe.
@@ -17,8 +18,8 @@ const PROBE_TIMEOUT: Duration = Duration::from_millis(200);
 const PROBE_INTERVAL: Duration = Duration::from_millis(400);
 /// A channel queues this many times its credit before it refuses its heaviest senders.
 const MAX_QUEUED_ROUND_TRIPS: u64 = 16;
-/// Multiplies that limit while the worker sheds client calls, except for a single account's part.
-const SHEDDING_QUEUE_FACTOR: u64 = 16;
+/// [`Pressure`] assumes that a round trip takes at least this many messages, because a few large ones are no overload.
+const MIN_ROUND_TRIP_MESSAGE_COUNT: u64 = 32;
 const GRANT_LIFETIME: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,10 +37,13 @@ pub struct Sender {
     sent_sequence: u64,
     /// The credit taken by the unacknowledged messages through `sent_sequence`.
     in_flight_bytes: u32,
+    /// The mean credit of the messages that were last in flight.
+    mean_message_bytes: u32,
     granted_bytes: u32,
     grant_expiry: Timestamp,
     probe_deadline: Timestamp,
-    last_progress: Timestamp,
+    /// What the receiver last reported of its queued input.
+    input_pressure: Pressure,
     round: u8,
     is_credit_requested: bool,
 }
@@ -75,21 +79,27 @@ impl Sender {
 
     /// Returns whether `account` sends faster than the receiver takes. The backlog of a receiver that grants no credit,
     /// because it is unavailable, is limited by its size instead.
-    ///
-    /// If `is_shedding`, new work is already limited where it enters, and a refusal here would waste admitted work.
-    pub fn is_outpacing_receiver(&self, account: AccountId, is_shedding: bool, now: Timestamp) -> bool {
+    pub fn is_outpacing_receiver(&self, account: AccountId, now: Timestamp) -> bool {
         let max_bytes = MAX_QUEUED_ROUND_TRIPS * u64::from(self.granted_bytes.max(IMPLICIT_CREDIT_BYTES));
-        let is_congested = if is_shedding {
-            self.outbox.get_account_bytes(account) > max_bytes
-                || self.outbox.is_congested_by(account, SHEDDING_QUEUE_FACTOR * max_bytes)
-        } else {
-            self.outbox.is_congested_by(account, max_bytes)
-        };
-        is_congested && self.granted_bytes > 0 && now < self.grant_expiry
+        self.has_grant(now) && self.outbox.is_congested_by(account, max_bytes)
     }
 
-    pub fn has_recent_progress(&self, now: Timestamp) -> bool {
-        now < self.last_progress + PROBE_INTERVAL
+    fn has_grant(&self, now: Timestamp) -> bool {
+        self.granted_bytes > 0 && now < self.grant_expiry
+    }
+
+    fn estimate_backlog_bytes(&self) -> u64 {
+        self.outbox.message_count() * u64::from(self.mean_message_bytes)
+    }
+
+    /// An unavailable receiver has no pressure, because refusing other calls would not help it.
+    pub fn get_pressure(&self, now: Timestamp) -> Pressure {
+        if !self.has_grant(now) {
+            return self.input_pressure;
+        }
+        let credit_pressure = 100 * self.estimate_backlog_bytes() / u64::from(self.granted_bytes);
+        let max_pressure = 100 * self.outbox.message_count() / MIN_ROUND_TRIP_MESSAGE_COUNT;
+        credit_pressure.min(max_pressure).try_into().unwrap_or(Pressure::MAX).max(self.input_pressure)
     }
 
     fn restart_probe_timer(&mut self, now: Timestamp) {
@@ -107,6 +117,7 @@ impl Sender {
         if self.has_messages_in_flight() && self.probe_deadline <= now {
             self.due_probe = Some(ProbeCause::Timeout);
             self.probe_deadline = now + PROBE_INTERVAL;
+            self.input_pressure = 0;
         }
     }
 
@@ -130,9 +141,9 @@ impl Sender {
                 self.in_flight_bytes -= sizes.map(|size_bytes| size_bytes + MESSAGE_OVERHEAD_BYTES).sum::<u32>();
             }
             needs_save = self.outbox.discard_messages(sequence, peer, overlay);
-            self.last_progress = now;
             self.restart_probe_timer(now);
         }
+        self.input_pressure = header.input_pressure;
         if let Some(credit_bytes) = header.credit_bytes {
             (self.granted_bytes, self.grant_expiry) = (credit_bytes, now + GRANT_LIFETIME);
             self.is_credit_requested = false;
@@ -173,7 +184,11 @@ impl Sender {
         let requests_credit = is_probe || self.in_flight_bytes > credit_bytes.min(IMPLICIT_CREDIT_BYTES) / 2;
         self.is_credit_requested |= requests_credit;
         let discarded_sequence = self.outbox.acknowledged_sequence();
-        Ok(Some(Segment { round: self.round, previous_sequence, discarded_sequence, requests_credit }))
+        if self.has_messages_in_flight() {
+            self.mean_message_bytes = self.in_flight_bytes / (self.sent_sequence - discarded_sequence) as u32;
+        }
+        let requested_bytes = requests_credit.then(|| self.estimate_backlog_bytes().try_into().unwrap_or(u32::MAX));
+        Ok(Some(Segment { round: self.round, previous_sequence, discarded_sequence, requested_bytes }))
     }
 
     /// Appends the messages of the segment that [`Self::poll_segment`] has just returned, and returns their count.

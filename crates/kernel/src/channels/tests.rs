@@ -292,36 +292,55 @@ fn full_outbox_refuses_the_heaviest_account_first() {
     assert!(has_capacity(&mesh, 2));
 }
 
+/// A shard's channel to itself carries a third of a swap's messages. With an equal share it completed almost no swaps.
 #[test]
-fn shedding_raises_a_channels_total_limit_but_not_that_of_one_account() {
-    let count_admitted_messages = |account_count: u64, is_shedding| {
-        let mut mesh = Mesh::new(2);
-        mesh.send_messages(0, 1, 2000);
-        mesh.run_steps(100);
-        let (channels, vat) = (&mut mesh.endpoints[0].channels, VatId::new(ShardId(1), Role::Contract, 1));
-        (0..2_000_000u64)
-            .find(|&call_id| {
-                let (account, target) = (AccountId(2 + call_id % account_count), ReplyTarget { vat, call_id: 0 });
-                channels.send_message(&Message::new_reply(
-                    vat,
-                    account,
-                    target,
-                    Status::Ok,
-                    Bytes::from_static(PAYLOAD),
-                ));
-                channels.is_outpacing_receiver(ShardId(1), account, is_shedding, mesh.now)
-            })
-            .expect("the channel has no limit")
-    };
-    assert_eq!(count_admitted_messages(1, true), count_admitted_messages(1, false));
-    assert!((15..=16).contains(&(count_admitted_messages(64, true) / count_admitted_messages(64, false))));
+fn saturated_receiver_serves_a_busy_channel_like_the_others() {
+    let mut mesh = Mesh::new(41);
+    for _ in 0..4 {
+        (0..=40).for_each(|from| mesh.send_messages(from, 0, if from == 0 { 800 } else { 40 }));
+        mesh.run_steps(2);
+    }
+    let received_counts = &mesh.endpoints[0].counts.received;
+    assert!(received_counts[&1] < 4 * 40, "credit is the limit");
+    assert!(received_counts[&0] > 8 * received_counts[&1], "{received_counts:?}");
+}
+
+#[test]
+fn busy_channel_with_a_long_round_trip_is_not_refused_below_the_budget() {
+    let mut mesh = Mesh::new(201);
+    mesh.endpoints[0].credit = CreditBudget::new(2 << 20);
+    for _ in 0..40 {
+        (1..=200).for_each(|from| mesh.send_messages(from, 0, if from == 1 { 600 } else { 10 }));
+        mesh.now = mesh.now + Duration::from_millis(450);
+        mesh.run_step();
+        assert!(!mesh.endpoints[1].channels.is_outpacing_receiver(ShardId(0), AccountId(2), mesh.now));
+    }
+    assert!(mesh.endpoints[0].counts.received[&1] >= 38 * 600);
+}
+
+#[test]
+fn pressure_includes_the_receivers_queued_input_and_ends_when_that_is_unavailable() {
+    let mut mesh = Mesh::new(2);
+    let get_pressure = |mesh: &Mesh| mesh.endpoints[0].channels.get_pressure(ShardId(1), mesh.now);
+    mesh.endpoints[1].channels.input_pressure = 70;
+    mesh.send_messages(0, 1, 1);
+    mesh.run_steps(60);
+    assert_eq!(get_pressure(&mesh), 70);
+
+    mesh.send_messages(0, 1, 5_000);
+    mesh.run_steps(3);
+    assert!(get_pressure(&mesh) > 500);
+
+    mesh.unreachable_index = Some(1);
+    mesh.run_steps(1_100);
+    assert_eq!(get_pressure(&mesh), 0);
 }
 
 #[test]
 fn account_that_outpaces_a_live_receiver_is_refused_without_starving_it() {
     let mut mesh = Mesh::new(2);
     let is_refused = |mesh: &Mesh, account| {
-        mesh.endpoints[0].channels.is_outpacing_receiver(ShardId(1), AccountId(account), false, mesh.now)
+        mesh.endpoints[0].channels.is_outpacing_receiver(ShardId(1), AccountId(account), mesh.now)
     };
     for step in 0..500 {
         if !is_refused(&mesh, 2) {

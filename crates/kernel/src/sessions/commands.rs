@@ -9,8 +9,8 @@ use kenvat_protocol::message::{
     ObjectReference, Reference, ReplyTarget,
 };
 use kenvat_protocol::session::{
-    ClientHandle, Command, Event, EventKind, MAX_BUILT_IN_PAYLOAD_BYTES, MAX_DROPPED_SLOT_COUNT, MAX_SLOT_COUNT,
-    ReceivedReference, SessionResponse,
+    CANCEL_METHOD, ClientHandle, Command, Event, EventKind, MAX_BUILT_IN_PAYLOAD_BYTES, MAX_DROPPED_SLOT_COUNT,
+    MAX_SLOT_COUNT, ReceivedReference, SessionResponse,
 };
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{Role, Status};
@@ -19,8 +19,9 @@ use smallvec::SmallVec;
 use super::session::Session;
 use super::slots::{Slots, insert_reference};
 use crate::Context;
-use crate::admission::{CANCEL_METHOD, Congestion, Flow};
+use crate::admission::{Congestion, Flow, is_genuine_cancel};
 use crate::failure::{Failure, check_size};
+use crate::load_shedding::UPDATE_INTERVAL;
 use crate::services::Services;
 use crate::value::Value;
 use crate::vats::{MessageSink, Refusal};
@@ -123,12 +124,19 @@ impl ActiveSession<'_, '_> {
                 ClientHandle::Own(object_id) => ObjectReference::new(sender, object_id),
             }));
         }
-        let flow = Flow { target: target.vat, account };
-        let congestion =
-            if is_built_in { Congestion::None } else { self.get_local_congestion(flow, method.as_bytes())? };
-        self.services.router.admit_call(flow, method.as_bytes(), congestion)?;
+        self.session.is_sheddable = !is_built_in;
+        self.send_advice();
+        let (flow, method) = (Flow { target: target.vat, account }, Bytes::from(method));
+        let congestion = if is_built_in { Congestion::None } else { self.get_local_congestion(flow, &method)? };
+        // A trader's congestion must not block the cancel that it forwards. The caller's quota bounds these calls.
+        let is_exempt = is_genuine_cancel(&method, &payload, &references)
+            && (flow.target.shard(), flow.target.role()) == (self.services.shard, Some(Role::Contract))
+            && !self.services.vats.is_queue_quota_exceeded(flow);
+        if !is_exempt {
+            self.services.router.admit_call(flow, &method, congestion)?;
+        }
         let reply = Some(ReplyTarget { vat: sender, call_id: sequence });
-        let kind = MessageKind::Call { target, method: method.into(), reply, is_pre_admitted: false };
+        let kind = MessageKind::Call { target, method, reply, is_pre_admitted: false };
         self.services.router.send(Message { sender, account, kind, references, payload });
         self.session.progress.expected_event_count += 1;
         Ok(())
@@ -137,9 +145,7 @@ impl ActiveSession<'_, '_> {
     /// Clients are where work enters, so their calls are also refused when their account has filled the shard's inboxes
     /// without congesting any single vat, or the worker is overloaded. A cancel is exempt, also on its way to a contract.
     fn get_local_congestion(&mut self, flow: Flow, method: &[u8]) -> Result<Congestion, StateError> {
-        let (shedder, clock) = (&mut self.context.runtime.load_shedder, self.context.clock);
-        let count_backlog = || self.services.router.channels.count_moving_messages(clock.now);
-        if method != CANCEL_METHOD && !shedder.admit_call(self.services.shard, flow.account, clock, count_backlog) {
+        if method != CANCEL_METHOD && !self.context.runtime.load_shedder.is_admitted(flow.account, self.context.clock) {
             return Ok(Congestion::All);
         }
         let (vats, limit) = (&mut self.services.vats, self.context.runtime.options.max_client_backlog);
@@ -225,6 +231,20 @@ impl ActiveSession<'_, '_> {
         self.session.last_batch = self.services.gate.open_batch();
         if let Some(address) = self.session.address {
             self.services.gate.push_response(address, SessionResponse::Event { session: self.session.id, event });
+        }
+        self.send_advice();
+    }
+
+    /// Both calls and events cause advice: events are late when an overload begins, and calls are few while it lasts.
+    fn send_advice(&mut self) {
+        let (session, now) = (&mut *self.session, self.context.clock.now);
+        if session.is_sheddable
+            && session.next_advice <= now
+            && let Some(address) = session.address
+            && let Some(window) = self.context.runtime.load_shedder.get_advice(session.record.token.account, now)
+        {
+            session.next_advice = now + UPDATE_INTERVAL;
+            self.services.gate.push_response(address, SessionResponse::Throttled { session: session.id, window });
         }
     }
 

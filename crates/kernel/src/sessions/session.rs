@@ -69,6 +69,9 @@ pub struct Session {
     pub last_batch: BatchId,
     /// One lost command causes one report of the gap, however many commands follow it.
     pub next_gap_report: Timestamp,
+    /// Whether load shedding applied to the last call. An operator's calls to built-in objects must pass an overload.
+    pub is_sheddable: bool,
+    pub next_advice: Timestamp,
     event_sizes: VecDeque<u32>,
     saved_event_bytes: u64,
 }
@@ -84,6 +87,8 @@ impl Session {
             is_dirty: false,
             last_batch: BatchId(0),
             next_gap_report: Timestamp::ZERO,
+            is_sheddable: false,
+            next_advice: Timestamp::ZERO,
             event_sizes: VecDeque::new(),
             saved_event_bytes: 0,
         }

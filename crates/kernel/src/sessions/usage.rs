@@ -4,13 +4,12 @@
 //! one limits the events that are saved, and the other the number of replies that can still arrive.
 
 use kenvat_protocol::AccountId;
-use kenvat_protocol::session::MAX_SAVED_EVENT_BYTES;
+use kenvat_protocol::session::{CANCEL_METHOD, MAX_SAVED_EVENT_BYTES};
 use kenvat_protocol::state::StateError;
 use serde::{Deserialize, Serialize};
 
 use super::commands::ActiveSession;
 use crate::Context;
-use crate::admission::CANCEL_METHOD;
 use crate::failure::Failure;
 use crate::quotas::check_limit;
 use crate::services::Services;

@@ -4,12 +4,12 @@
 
 use std::time::Duration;
 
-use kenvat_protocol::{AccountId, VatId};
+use kenvat_protocol::{AccountId, Role, VatId};
 
 use super::Vats;
 use super::inbox::Inbox;
 use super::turn::TURN_OVERHEAD_FUEL;
-use super::vat::{InboxKind, is_system_contract};
+use super::vat::{InboxKind, Vat, is_system_contract};
 use crate::admission::Flow;
 
 /// A vat is congested when its queued messages need this much fuel, which is about 50 ms of work.
@@ -28,8 +28,21 @@ const RESTRICTED_ACCOUNT_MESSAGE_COUNT: u64 = 64;
 const CONGESTED_SHARD_MESSAGE_COUNT: u64 = 20_000;
 /// How far an account's long turns in system contracts can run ahead of its rate.
 const SYSTEM_BURST: Duration = Duration::from_secs(2);
+/// A slice that leaves more scheduler groups than this runnable was too short for light accounts too.
+const MAX_WAITING_GROUP_COUNT: usize = 32;
+const MAX_WAITING_ESCROW_MESSAGE_COUNT: u64 = 1024;
 
 impl Vats {
+    /// Returns whether the last slice has left work that no single vat or account is to blame for, so that the shard
+    /// should take less input. The escrow counts because it serves every account, but has only one group's share.
+    pub fn is_behind(&self) -> bool {
+        let group_count = self.shared.scheduler.runnable_group_count();
+        let escrow = VatId::new(self.shared.shard, Role::Escrow, 0);
+        let is_backlogged = |vat: &Vat| vat.is_scheduled && vat.get_message_count() > MAX_WAITING_ESCROW_MESSAGE_COUNT;
+        group_count > MAX_WAITING_GROUP_COUNT
+            || (group_count > 0 && self.table.get(&escrow).is_some_and(|vat| is_backlogged(vat)))
+    }
+
     /// Returns whether new calls of `account` to `target` should be refused.
     pub fn is_congested(&self, target: VatId, account: AccountId) -> bool {
         let (shared, is_system) = (&self.shared, is_system_contract(target));

@@ -73,6 +73,10 @@ impl Scheduler {
         }
     }
 
+    pub fn runnable_group_count(&self) -> usize {
+        self.runnable_groups.len()
+    }
+
     pub fn next_deadline(&self) -> Timestamp {
         if self.runnable_groups.is_empty() {
             self.paced_groups.peek().map_or(Timestamp::MAX, |entry| entry.0.0)

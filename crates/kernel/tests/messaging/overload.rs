@@ -101,6 +101,18 @@ fn congested_ledger_still_takes_genuine_cancels() {
 }
 
 #[test]
+fn congested_contract_still_takes_its_clients_cancels() {
+    let mut harness = create_slow_harness(1, u64::MAX);
+    let home = harness.create_account("alice");
+    let shard = harness.get_vat_id(home).shard().0;
+    let checker = spawn_checker(&mut harness, home, shard).root;
+    (0..30_000).for_each(|_| _ = harness.start_call(checker, "get_counts", &NoArguments));
+    let calls = ["get_counts", "cancel_offer"].map(|method| harness.start_call(checker, method, &NoArguments));
+    let statuses = calls.map(|call| harness.wait_for_reply::<()>(call).unwrap_err().status());
+    assert_eq!(statuses, [Status::Overloaded, Status::UnknownMethod], "only the cancel reaches the contract");
+}
+
+#[test]
 fn flood_of_modules_to_one_shard_is_refused_at_the_home() {
     let mut harness = Harness::default();
     let home = harness.create_account("alice");
@@ -110,4 +122,32 @@ fn flood_of_modules_to_one_shard_is_refused_at_the_home() {
     };
     assert!((0..40).any(|_| spawn_on_shard(3) == Status::Overloaded));
     assert_ne!(spawn_on_shard(1), Status::Overloaded);
+}
+
+/// No notice stops a load that is spread over many vats and accounts, so it would all be written to inboxes.
+#[test]
+fn spread_overload_waits_outside_the_inboxes_and_is_refused_at_the_entry() {
+    let mut harness = create_slow_harness(100_000, u64::MAX);
+    let mut pairs = Vec::new();
+    for index in 0..64 {
+        let home = harness.create_account(&format!("account-{index}"));
+        pairs.push([2 + index % 9, 1].map(|shard| spawn_checker(&mut harness, home, shard).root));
+    }
+    let mut calls = Vec::new();
+    for _ in 0..100 {
+        for &[sender, receiver] in &pairs {
+            calls.push(harness.start_call(sender, "send_messages", &(receiver, 0, 40)));
+        }
+        harness.advance_time(Duration::from_millis(10));
+        let message_count = get_metric(&mut harness, 1, "inbox_messages");
+        assert!(message_count < 5_000, "{message_count} messages are in inboxes");
+    }
+    let results: Vec<_> = calls.into_iter().map(|call| harness.wait_for_reply::<u64>(call)).collect();
+    assert!(results.iter().any(|result| result.as_ref().is_err_and(|error| error.status() == Status::Overloaded)));
+    assert!(results.iter().flatten().all(|&sent_count| sent_count == 40), "admitted work is not refused later");
+
+    harness.run_until_idle();
+    harness.advance_time(Duration::from_secs(1));
+    let [sender, receiver] = pairs[0];
+    assert_eq!(harness.call(sender, "send_messages", &(receiver, 0, 40)), Ok(40));
 }
