@@ -1,0 +1,38 @@
+//! A replaced administrator token, presented to a worker that has not heard of the rotation.
+
+use kenvat_protocol::cluster::{AdminToken, NodeState};
+use kenvat_protocol::operator::{ControlRequest, OperatorError, OperatorRequest};
+use kenvat_protocol::{NodeId, Timestamp, TokenHash};
+
+use super::run_script_with_seed;
+use crate::cluster::{Cluster, Partition};
+use crate::configuration::ADMIN_TOKEN;
+use crate::scenario::form_cluster;
+
+#[test]
+fn worker_with_an_old_map_lends_no_authority_to_a_replaced_token() {
+    run_script_with_seed(4, 0, async |simulation| {
+        let send_with_old_token =
+            |request| simulation.send_operator_request(ADMIN_TOKEN.secret, OperatorRequest::Control(request));
+        let count_updated_workers = |cluster: &Cluster| {
+            cluster.iter_workers().filter(|(_, worker)| worker.cluster_map().admin_token.generation == 1).count()
+        };
+        form_cluster(simulation).await;
+        simulation.wait_until(Cluster::is_ready).await;
+        // The last node can still forward requests, but receives no map.
+        let partition = Partition { senders: (0..3).collect(), receivers: [3].into(), end: Timestamp::MAX };
+        simulation.cluster.borrow_mut().network.partitions.push(partition);
+        let token = AdminToken { generation: 1, hash: TokenHash::from_secret(b"new") };
+        _ = send_with_old_token(ControlRequest::RotateAdminToken(token)).await;
+        simulation.wait_until(|cluster| count_updated_workers(cluster) == 3).await;
+
+        // Consecutive requests start at different workers.
+        for _ in 0..8 {
+            assert_eq!(send_with_old_token(ControlRequest::Drain(NodeId(2))).await, Err(OperatorError::Unauthorized));
+        }
+        let cluster = simulation.cluster.borrow();
+        assert_eq!(count_updated_workers(&cluster), 3);
+        assert_eq!(cluster.find_newest_map().expect("nodes are running").nodes[1].state, NodeState::Active);
+        Ok(())
+    });
+}
