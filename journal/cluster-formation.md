@@ -17,7 +17,7 @@ Nodes get their ids from the control group, and the control group needs three no
 
 The third. A rolled-back founder has no group to form, and adopts the newer map from the first frame that it receives.
 
-One gap remains. A founder that is rolled back to its first state can give a new node an id that is in use. That node stops
+One gap remained, which "Ids come only from a formed map" closes. A founder that is rolled back to its first state can give a new node an id that is in use. That node stops
 when it sees the real map. The simulator routes frames by id, not by address, so there such a node also takes the real one's
 traffic, which is the probable cause of a rare liveness failure (seed 42284 at 573fd02).
 
@@ -52,3 +52,40 @@ was then refused forever. Every node that has joined now counts; three active ma
 
 Not covered: an operator who runs that command again, against a rolled-back founder that is cut off from every real node
 and has admitted `--nodes` minus one new ones, forms a second cluster.
+
+## Ids come only from a formed map
+
+Seeds 42284, 46071 and 56599 (at 3d6f23b) each ran two nodes with id 2. A damaged log is enough to make a founder pristine,
+because it falls back to the map in its identity file.
+
+| Option | Result |
+|---|---|
+| Deliver the simulator's frames by address | The seeds would reach the guard, but a real node would still exit on every start until an operator erased it. If its id is that of a removed node, its frames are ignored and it never learns. |
+| The node discards a contradicted identity and joins again | Not built. It needs a restart from within, still takes the real node's links until then, and misses the removed id. |
+| The founder records a join, but reveals the id only once the map is formed | Chosen. No id is ever used twice, so nothing needs repair. |
+
+A waiting node repeats its join every 150 ms, which also tells the formation who is still running. The price is that nodes
+open their logs and ports only after `kenvat cluster form`. On a shared machine, 10 and 100 processes were healthy 1.1 s and
+2.4 s after the last one was started. The simulator now fails a run as soon as two nodes get one id. The guard stays, for an operator's
+second formation.
+
+## A new shard with a dead replica
+
+In seed 47631 a shard was placed on a member that had joined and never ran. A group formed only when all three replicas had
+reported, and only a leader can replace a replica, so it waited for good. Placing shards only on workers that have reported fixes that
+seed, but not a node that dies just after its report.
+
+| Option | Result |
+|---|---|
+| The controller replaces a replica of an uninitialized shard | Rejected on paper. The group may have formed without its report arriving, so there could be two first entries. Fencing the old one needs generations in every log and message. |
+| Two empty replicas form the group | Unsafe: one of them may have been wiped after committing with the third. |
+| The placement names the incarnations that its workers had reported | Chosen. |
+
+A process that reported before the shard existed knows that no earlier process was in the group, which is all that the rejoin
+rule protects against. Its rejoin starts with the empty reports that its peers would have given at the creation, so the rule
+itself is unchanged. This is an argument; the model checker was not extended. A restarted process has another incarnation and
+waits as before.
+
+The shards of the formation have no such incarnations, because their workers have not started. A machine that is lost in those
+seconds needs `declare-lost`, which `kenvat status` names. Each case has a scripted simulator test, and with the three fixes
+disabled their three tests failed.

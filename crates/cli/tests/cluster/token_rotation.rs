@@ -1,6 +1,7 @@
 //! Replacing the administrator token and the join token of a running cluster.
 
 use std::fs;
+use std::process::Command;
 
 use anyhow::Result;
 use kenvat_client::objects::Home;
@@ -59,6 +60,7 @@ async fn replaces_the_join_token_with_two_rolling_restarts_under_load() -> Resul
     build_rotation_command("credentials/join-token").assert_prints("new/join-token.transitional");
     build_rotation_command("credentials/join-token").assert_fails_with("exists; choose another --output-directory");
     build_rotation_command("new/join-token.transitional").assert_fails_with("finish that rotation first");
+    build_rotation_command("new/join-token").assert_fails_with("cannot verify that the cluster uses new/join-token");
     fs::copy(directory.join("credentials/join-token"), directory.join("old-join-token"))?;
 
     // This client runs throughout, so it trusts both authorities.
@@ -86,6 +88,12 @@ async fn replaces_the_join_token_with_two_rolling_restarts_under_load() -> Resul
     let rotate_token = async {
         restart_with_token("new/join-token.transitional").await?;
         fixture.build_admin_command("status").assert_prints("3 nodes run with a transitional join token");
+        // Another TLS library accepts the transitional chain too, with either authority alone.
+        for ca_file in ["credentials/ca.pem", "new/ca.pem"] {
+            let mut curl = Command::new("curl");
+            curl.args(["--silent", "--show-error", "--noproxy", "*", "--cacert", ca_file]).current_dir(directory);
+            curl.arg(cluster.get_http_url(0).replace("http:", "https:") + "/healthz").assert_prints("alive");
+        }
         fs::copy(directory.join("new/admin.toml"), cluster.admin_profile_path())?;
         restart_with_token("new/join-token").await
     };
