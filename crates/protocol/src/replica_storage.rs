@@ -62,6 +62,10 @@ pub trait ReplicaStorage {
     /// Reads a non-empty prefix of `indexes` of about `max_bytes`. Recent entries come from memory.
     fn read_entries(&self, shard: ShardId, indexes: Range<u64>, max_bytes: usize) -> Result<Vec<LogEntry>, StateError>;
 
+    /// Starts to load the first entries of `indexes`, and returns the index before which [`Self::read_entries`] would not
+    /// wait for the disk. If that is `indexes.start`, a later call returns more.
+    fn prefetch_entries(&mut self, shard: ShardId, indexes: Range<u64>) -> u64;
+
     /// Applies the next committed entry, whose effect is the encoded, possibly empty write batch `batch`.
     ///
     /// The entry need not be durable locally yet. Storage flushes state and compacts the log by itself.

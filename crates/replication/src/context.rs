@@ -15,6 +15,8 @@ use crate::message::{Fitness, GroupMessage, Message};
 use crate::peers::Peers;
 use crate::{Event, ReplicationOptions};
 
+const PREFETCH_POLL_INTERVAL_US: u64 = 2_000;
+
 pub struct WorkerState {
     pub id: WorkerId,
     pub options: ReplicationOptions,
@@ -85,6 +87,17 @@ impl Context<'_> {
     /// Returns whether the replica may send a catch-up message. If not, it is advanced again once it may.
     pub fn request_catch_up(&mut self) -> bool {
         self.worker.budget.request_send(self.shard, self.now)
+    }
+
+    /// Returns the last index through `last_index` that can be read after `previous_index` without waiting for the disk.
+    /// If that is `previous_index`, the replica is advanced again soon.
+    pub fn prefetch_entries(&mut self, previous_index: u64, last_index: u64) -> u64 {
+        let ready_index = self.storage.prefetch_entries(self.shard, previous_index + 1..last_index + 1) - 1;
+        if ready_index == previous_index {
+            // Rounding merges the timers of successive calls.
+            self.set_timer(Timestamp((self.now.0 + 1).next_multiple_of(PREFETCH_POLL_INTERVAL_US)));
+        }
+        ready_index
     }
 
     pub fn charge_catch_up(&mut self, size_bytes: usize) {

@@ -60,12 +60,16 @@ impl Follower {
         self.update_reachability(progress, context);
         let previous_index = progress.next_idx - 1;
         let is_catch_up = previous_index < log.commit_index();
-        let last_index = if log.is_sole_survivor(context) { log.last().index } else { log.get_send_limit(self.id) };
-        let has_entries = previous_index < last_index
+        let mut last_index = if log.is_sole_survivor(context) { log.last().index } else { log.get_send_limit(self.id) };
+        let may_send = previous_index < last_index
             && self.is_reachable
             && !progress.paused
             && self.has_window(context)
             && (!is_catch_up || context.request_catch_up());
+        if may_send && is_catch_up {
+            last_index = context.prefetch_entries(previous_index, last_index);
+        }
+        let has_entries = may_send && previous_index < last_index;
         if !std::mem::take(&mut self.is_probe_due) && !has_entries {
             return Ok(None);
         }

@@ -64,17 +64,22 @@ impl Source {
         while let Some(entry) = self.fetches.first_entry()
             && context.request_catch_up()
         {
-            let (peer, request) = entry.remove_entry();
+            let (peer, request) = (*entry.key(), *entry.get());
             let Fetch { nonce, target, next_index } = request;
             let response = if context.storage.get_term(context.shard, target.index) == Some(target.term) {
-                let segment =
-                    log.read_segment(next_index.saturating_sub(1).min(target.index), target.index, context)?;
+                let previous_index = next_index.saturating_sub(1).min(target.index);
+                let last_index = context.prefetch_entries(previous_index, target.index);
+                if last_index == previous_index && last_index < target.index {
+                    break;
+                }
+                let segment = log.read_segment(previous_index, last_index, context)?;
                 context.charge_catch_up(segment.size_bytes());
                 GroupMessage::Fetched { request, segment }
             } else {
                 // The target was replaced, lost or compacted, so the peer needs a new one.
                 GroupMessage::Report { nonce, report: Box::new(create_report(log, placement)) }
             };
+            entry.remove();
             context.send_message(peer, response);
         }
         self.uploads.iter_mut().try_for_each(|(&receiver, upload)| upload.advance(receiver, context))

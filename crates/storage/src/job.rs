@@ -7,7 +7,7 @@ use kenvat_protocol::ShardId;
 use kenvat_protocol::replica_storage::LogPosition;
 
 use crate::disk::{Disk, FileName};
-use crate::log::{Frame, FrameWriter, SegmentPreparation, read_payloads};
+use crate::log::{Frame, FrameWriter, LogAddress, SegmentPreparation, prefetch_data, read_payloads};
 use crate::store::{Flush, Installer, Merge, Table};
 use crate::{Caching, StorageError};
 
@@ -48,6 +48,8 @@ pub(crate) enum Task {
     ReportFailure(Option<StorageError>),
     PrepareSegment(SegmentPreparation),
     RemoveFiles(Vec<FileName>),
+    /// The address and the length of each entry.
+    PrefetchEntries(Vec<(LogAddress, u32)>),
     Flush(Owner, LogPosition, Flush),
     Merge(Owner, Merge),
     Install(Owner, Installer),
@@ -92,6 +94,8 @@ impl Task {
             Self::ReportFailure(error) => error.take().map_or(Ok(()), Err)?,
             Self::PrepareSegment(preparation) => preparation.run(disk)?,
             Self::RemoveFiles(names) => names.iter().try_for_each(|&name| disk.remove_if_present(name))?,
+            // The read that follows on the worker reports any error.
+            Self::PrefetchEntries(locations) => _ = prefetch_data(disk, locations),
             // Scrubbing bypasses the page cache, whose copy may be intact when the disk's is not.
             Self::ScrubSegment { number, block_indexes } => {
                 let file = disk.open_file(FileName::Segment(*number), Caching::Direct)?;

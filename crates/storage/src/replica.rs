@@ -36,6 +36,8 @@ pub struct EntrySlot {
     pub address: LogAddress,
     /// `None` once the entry is durable and has left the cache.
     pub data: Option<Bytes>,
+    /// The disk thread has read the entry, so the operating system probably has it in memory.
+    pub is_prefetched: bool,
 }
 
 /// `compacted.index <= flushed.index <= applied.index <= get_last_position().index`.
@@ -100,7 +102,14 @@ impl Replica {
         let address = log.append_record(Record::Replica(shard, ReplicaRecord::Entry { position, kind }), data.clone());
         let length = u32::try_from(data.len()).expect("an entry fits in a network frame");
         self.entries.truncate((position.index - self.compacted.index - 1) as usize);
-        self.entries.push_back(EntrySlot { term: position.term, kind, length, address, data: Some(data) });
+        self.entries.push_back(EntrySlot {
+            term: position.term,
+            kind,
+            length,
+            address,
+            data: Some(data),
+            is_prefetched: false,
+        });
         address
     }
 

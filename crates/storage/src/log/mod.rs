@@ -24,7 +24,6 @@ use crate::{StorageError, StorageOptions};
 
 /// How many truncated segments are kept for recycling.
 const MAX_RECYCLABLE_SEGMENT_COUNT: usize = 2;
-const PREFETCH_BYTES: u64 = 2 << 20;
 
 struct Segment {
     used_block_count: u32,
@@ -275,9 +274,14 @@ pub fn read_data(files: &mut FileCache, address: LogAddress, length: usize) -> R
     data.ok_or_else(|| StorageError::from_damage(file.name, format!("no record at offset {}", address.offset)))
 }
 
-/// Asks the operating system to load the log after `address`, so that the next reads do not block the worker.
-pub fn prefetch_data(files: &mut FileCache, address: LogAddress) {
-    if let Ok(file) = files.open_file(FileName::Segment(address.segment)) {
-        file.prefetch_range(get_block_offset(get_block_index(address.offset)), PREFETCH_BYTES);
+/// Reads and discards the data at each address, which leaves it in the operating system's cache.
+pub fn prefetch_data(disk: &Disk, locations: &[(LogAddress, u32)]) -> Result<(), StorageError> {
+    let mut files = FileCache::new(disk.clone(), 1);
+    // The requests overlap, whereas each read waits for its own.
+    for &(address, length) in locations {
+        let [start, end] = [address.offset, address.offset + u64::from(length)].map(get_block_index);
+        let file = files.open_file(FileName::Segment(address.segment))?;
+        file.prefetch_range(get_block_offset(start), get_block_offset(end + 1 - start));
     }
+    locations.iter().try_for_each(|&(address, length)| read_data(&mut files, address, length as usize).map(drop))
 }

@@ -43,6 +43,7 @@ impl Storage {
             (Task::Install(owner, installer), None) => self.return_installer(owner, installer),
             (Task::ScrubSegment { block_indexes, .. }, _) => self.scrubber.next_block = block_indexes.end as usize,
             (Task::ScrubTable { next_block, .. }, _) => self.scrubber.next_block = next_block,
+            (Task::PrefetchEntries(locations), _) => self.finish_prefetch(locations.len()),
             (Task::RemoveFiles(_) | Task::ReportFailure(_), _) => {}
         }
     }

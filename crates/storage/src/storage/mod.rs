@@ -2,6 +2,7 @@
 
 mod completion;
 mod health;
+mod prefetch;
 mod recovery;
 mod replica_storage;
 mod scheduler;
@@ -44,6 +45,8 @@ pub struct Storage {
     /// From oldest to newest.
     cached_entries: VecDeque<CachedEntry>,
     cached_entry_bytes: usize,
+    /// At most one per replica.
+    prefetch_requests: VecDeque<prefetch::PrefetchRequest>,
     memtable_bytes: usize,
     snapshots: BTreeMap<SnapshotId, (Owner, LogPosition, Snapshot)>,
     installs: BTreeMap<ShardId, (Owner, Install)>,
@@ -113,6 +116,7 @@ impl Storage {
             numbers: NumberSource(recovered.last_table_number),
             cached_entries: VecDeque::new(),
             cached_entry_bytes: 0,
+            prefetch_requests: VecDeque::new(),
             memtable_bytes: 0,
             snapshots: BTreeMap::new(),
             installs: BTreeMap::new(),

@@ -139,7 +139,9 @@ impl RecordVisitor for RecoveredState {
         let replica = self.replicas.entry(shard).or_default();
         match change {
             ReplicaRecord::Entry { position: LogPosition { term, index }, kind } => {
-                replay_entry(replica, index, EntrySlot { term, kind, length: data.len() as u32, address, data: None })?;
+                let slot =
+                    EntrySlot { term, kind, length: data.len() as u32, address, data: None, is_prefetched: false };
+                replay_entry(replica, index, slot)?;
             }
             ReplicaRecord::Metadata => replica.metadata = copy_record(),
             ReplicaRecord::Manifest { flushed } => (replica.flushed, replica.manifest) = (flushed, copy_record()),

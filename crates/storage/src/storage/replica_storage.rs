@@ -88,7 +88,7 @@ impl ReplicaStorage for Storage {
 
     fn read_entries(&self, shard: ShardId, indexes: Range<u64>, max_bytes: usize) -> Result<Vec<LogEntry>, StateError> {
         let replica = self.replicas.get(&shard);
-        let (mut entries, mut size_bytes, mut disk_read_count, mut last_disk_address) = (Vec::new(), 0, 0, None);
+        let (mut entries, mut size_bytes, mut disk_read_count) = (Vec::new(), 0, 0);
         for index in indexes {
             let slot = replica.and_then(|replica| replica.get_entry(index));
             let slot = slot.ok_or_else(|| StateError(format!("the log of shard {shard} has no index {index}")))?;
@@ -96,17 +96,15 @@ impl ReplicaStorage for Storage {
             if !entries.is_empty() && (size_bytes > max_bytes || disk_read_count == MAX_DISK_READ_COUNT) {
                 break;
             }
-            if slot.data.is_none() {
-                disk_read_count += 1;
-                last_disk_address = Some(slot.address);
-            }
+            disk_read_count += usize::from(slot.data.is_none());
             let data = self.read_entry_data(shard, slot)?;
             entries.push(LogEntry { position: LogPosition { term: slot.term, index }, kind: slot.kind, data });
         }
-        if let Some(address) = last_disk_address {
-            log::prefetch_data(&mut self.files.borrow_mut(), address);
-        }
         Ok(entries)
+    }
+
+    fn prefetch_entries(&mut self, shard: ShardId, indexes: Range<u64>) -> u64 {
+        self.request_prefetch(shard, indexes)
     }
 
     fn apply_entry(&mut self, shard: ShardId, position: LogPosition, batch: Bytes) {

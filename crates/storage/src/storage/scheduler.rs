@@ -75,7 +75,7 @@ impl Storage {
         self.plan_removal()
             .or_else(|| self.plan_preparation())
             .or_else(|| if is_merge_urgent { self.plan_merge() } else { None })
-            .or_else(|| if self.is_backlogged() { None } else { self.plan_install() })
+            .or_else(|| if self.is_backlogged() { None } else { self.plan_prefetch().or_else(|| self.plan_install()) })
             .or_else(|| self.plan_flush(blocking_shard))
             .or_else(|| self.plan_scrub())
             .or_else(|| self.plan_merge())
