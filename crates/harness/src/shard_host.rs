@@ -58,7 +58,7 @@ impl ShardHost {
     pub fn open_shard(&mut self, clock: Clock) {
         let Self { id, shard_count, runtime, state, shard, .. } = self;
         shard.get_or_insert_with(|| {
-            let result = Shard::open(*id, &mut Context { clock, state, runtime, shard_count: *shard_count });
+            let result = Shard::open(*id, None, &mut Context { clock, state, runtime, shard_count: *shard_count });
             result.unwrap_or_else(|error| panic!("shard {id} did not open: {error}"))
         });
     }

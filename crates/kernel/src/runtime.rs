@@ -77,6 +77,10 @@ impl Runtime {
         self.admin_token = token;
     }
 
+    pub fn vats(&self) -> &VatRuntime {
+        &self.vats
+    }
+
     /// The shards depend on these jobs. Run them on other threads, or with [`Self::run_next_job`].
     pub fn job_queues(&self) -> &JobQueues {
         &self.vats.job_queues
@@ -100,7 +104,7 @@ pub struct Context<'a> {
 
 impl Context<'_> {
     #[inline]
-    pub(crate) fn as_vat_context(&mut self) -> VatContext<'_> {
+    pub fn as_vat_context(&mut self) -> VatContext<'_> {
         VatContext { clock: self.clock, state: self.state, runtime: &mut self.runtime.vats }
     }
 }

@@ -12,7 +12,7 @@ use crate::gate::OutputGate;
 use crate::overlay::StateOverlay;
 use crate::router::Router;
 use crate::tables::{LAST_SERIAL, create_key};
-use crate::vats::{Refusal, Vats};
+use crate::vats::{Refusal, Standby, Vats};
 use crate::work_budget::WorkBudget;
 
 pub struct Services {
@@ -34,12 +34,12 @@ pub struct Services {
 }
 
 impl Services {
-    pub fn open(shard: ShardId, context: &mut Context<'_>) -> Result<Self, StateError> {
+    pub fn open(shard: ShardId, standby: Option<Standby>, context: &mut Context<'_>) -> Result<Self, StateError> {
         let overlay = StateOverlay::default();
         let channels = Channels::open(context.state, context.clock.now)?;
         Ok(Self {
             shard,
-            vats: Vats::open(shard, &mut context.as_vat_context())?,
+            vats: Vats::open(shard, standby, &mut context.as_vat_context())?,
             router: Router::new(shard, channels, context.runtime.options.max_outbox_bytes, context.clock.now),
             gate: OutputGate::default(),
             batch: WriteBatch::default(),

@@ -13,7 +13,6 @@ use kenvat_protocol::state::{StateError, WriteBatch};
 use kenvat_protocol::status::{ShardStatus, add_metric};
 use kenvat_protocol::{BatchId, Role, ShardId, Timestamp};
 
-use crate::Context;
 use crate::admission::{Congestion, CongestionReporter, Flow, Notice};
 use crate::built_in::BuiltInObjects;
 use crate::gate::GatedOutput;
@@ -21,6 +20,8 @@ use crate::input_queue::InputQueue;
 use crate::load_shedding::Pressure;
 use crate::services::Services;
 use crate::sessions::{Sessions, get_request_bytes, send_saved_events};
+use crate::vats::{Standby, StandbyRole, WorkingSet};
+use crate::{Context, Runtime};
 
 /// The most capacity that a new batch reserves on the evidence of the last one.
 const MAX_RESERVED_BATCH_BYTES: usize = 64 << 10;
@@ -67,8 +68,9 @@ pub struct Shard {
 
 impl Shard {
     /// Opens the shard from its committed state, which must include every entry of earlier terms.
-    pub fn open(id: ShardId, context: &mut Context<'_>) -> Result<Self, StateError> {
-        let services = Services::open(id, context)?;
+    /// `standby` must have followed the same entries.
+    pub fn open(id: ShardId, standby: Option<Standby>, context: &mut Context<'_>) -> Result<Self, StateError> {
+        let services = Services::open(id, standby, context)?;
         let sessions = Sessions::open(&services, context)?;
         let options = &context.runtime.options;
         Ok(Self {
@@ -342,6 +344,10 @@ impl Shard {
         let work_deadline =
             vats.next_deadline().min(self.sessions.next_deadline()).min(self.congestion.next_deadline());
         output_deadline.min(work_deadline).min(write_deadline.unwrap_or(Timestamp::MAX))
+    }
+
+    pub fn describe_working_set(&self, role: StandbyRole, runtime: &Runtime) -> WorkingSet {
+        self.services.vats.describe_working_set(role, runtime.vats())
     }
 
     pub fn get_status(&self) -> ShardStatus {

@@ -4,6 +4,7 @@
 //! length-prefixed body, so a relay forwards a body without decoding it.
 
 use kenvat_control::WorkerReport;
+use kenvat_kernel::vats::{StandbyRole, WorkingSet};
 use kenvat_protocol::client::ClientResponse;
 use kenvat_protocol::cluster::ClusterMap;
 use kenvat_protocol::codec::{DecodeError, Reader, encode_value, write_bytes, write_varint};
@@ -56,6 +57,16 @@ pub(crate) enum LinkMessage {
     Map(Box<ClusterMap>),
     /// A new leader is serving. Its grid neighbours pass this on to theirs.
     LeaderAnnouncement(LeaderHint),
+    /// From a shard's leader to another of its replicas.
+    WorkingSet {
+        shard: ShardId,
+        role: StandbyRole,
+        working_set: WorkingSet,
+    },
+    /// The sender has loaded the working set that it received as the successor.
+    SuccessorPrepared {
+        shard: ShardId,
+    },
 }
 
 /// The body of [`Content::Worker`].

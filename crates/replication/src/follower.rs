@@ -31,6 +31,10 @@ pub struct Follower {
     pub in_sync_ticks: u32,
     /// The ticks for which it is not chosen as a successor, after a hand-over to it failed.
     pub handover_backoff_ticks: u32,
+    /// The ticks for which it has been the chosen successor.
+    pub preparation_ticks: u32,
+    /// The ticks for which it still counts as prepared to lead.
+    pub confirmation_ticks: u32,
     placement_version: u64,
 }
 
@@ -46,6 +50,8 @@ impl Follower {
             has_responded_since_tick: false,
             in_sync_ticks: 0,
             handover_backoff_ticks: 0,
+            preparation_ticks: 0,
+            confirmation_ticks: 0,
             placement_version: 0,
         }
     }

@@ -39,6 +39,8 @@ pub enum Event {
     LostLeadership { shard: ShardId },
     /// All batches through `batch` are committed and applied.
     Committed { shard: ShardId, batch: BatchId },
+    /// A hand-over waits for [`Replicator::confirm_successor`]. The event repeats until the hand-over starts.
+    SuccessorChosen { shard: ShardId, successor: WorkerId },
     /// The local replica has learned that `leader`, which may be this worker, leads `shard` in `term`.
     LeaderChanged { shard: ShardId, leader: WorkerId, term: u64 },
 }

@@ -11,6 +11,8 @@ pub struct ReplicationOptions {
     pub demotion_timeout_ticks: u32,
     /// How long the preferred replica must be in sync before it is handed the leadership.
     pub handover_delay_ticks: u32,
+    /// How long a hand-over waits for the confirmation that its successor is prepared.
+    pub preparation_timeout_ticks: u32,
     /// The rate at which a worker sends old entries and snapshots, in addition to the rate of its own proposals.
     pub catch_up_bytes_per_s: u64,
     /// The target size of an append or a snapshot chunk. A larger entry travels alone.
@@ -35,7 +37,8 @@ impl Default for ReplicationOptions {
             tick_interval: Duration::from_millis(100),
             election_timeout_ticks: 5,
             demotion_timeout_ticks: 50,
-            handover_delay_ticks: 30,
+            handover_delay_ticks: 10,
+            preparation_timeout_ticks: 100,
             catch_up_bytes_per_s: 48 << 20,
             max_message_bytes: 256 << 10,
             max_group_inflight_bytes: 4 << 20,

@@ -163,6 +163,14 @@ impl Replicator {
         }
     }
 
+    /// Answers [`Event::SuccessorChosen`]: `successor` is prepared to lead `shard`.
+    pub fn confirm_successor(&mut self, shard: ShardId, successor: WorkerId) {
+        if let Some(leader) = self.replicas.get_mut(&shard).and_then(Replica::leader_mut) {
+            leader.confirm_successor(successor);
+            self.ready_shards.push(shard);
+        }
+    }
+
     /// Returns the count and the total bytes of the batches that are proposed and not yet reported as committed.
     pub fn get_uncommitted(&self, shard: ShardId) -> (usize, usize) {
         self.replicas.get(&shard).and_then(Replica::leader).map_or((0, 0), Leader::get_uncommitted)

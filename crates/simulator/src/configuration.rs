@@ -107,6 +107,8 @@ fn reduce_limits(options: &mut WorkerOptions, random: &mut ChaCha8Rng) {
         kernel.receive_credit_bytes => 8 << 10,
         kernel.max_resident_sessions => 1,
         kernel.vats.memory_budget_bytes => random.choose_value(&[1, 256 << 10]),
+        kernel.vats.min_standby_vat_bytes => 0,
+        kernel.vats.standby_budget_bytes => 4 << 20,
         kernel.vats.inbox_memory_bytes => 256,
         kernel.vats.slice_fuel => 1,
         kernel.vats.max_inline_fuel => random.choose_value(&[1, 12_000]),

@@ -11,10 +11,14 @@ use crate::tables::SESSION_SLOTS;
 
 /// The cache is emptied at this size, which takes about 10 MiB.
 const MAX_CACHED_SLOT_COUNT: usize = 220_000;
+/// A miss reads this many adjacent slots, which costs little more than one and fills a new leader's cache sooner.
+const READ_SLOT_COUNT: u64 = 64;
 
 #[derive(Default)]
 pub struct Slots {
     cache: HashMap<(VatId, u64), ObjectReference>,
+    /// The slots do not all fit, so adjacent ones would displace those in use.
+    has_overflowed: bool,
 }
 
 fn create_slot_key(session: &Session, slot: u64) -> StateKey {
@@ -43,14 +47,15 @@ impl Slots {
         if let Some(reference) = self.cache.get(&(session.id, slot)) {
             return Ok(Some(reference.clone()));
         }
-        let reference: Option<ObjectReference> = overlay.read_record(state, create_slot_key(session, slot))?;
-        if let Some(reference) = &reference {
-            if self.cache.len() >= MAX_CACHED_SLOT_COUNT {
-                self.cache.clear();
-            }
-            self.cache.insert((session.id, slot), reference.clone());
+        if self.cache.len() >= MAX_CACHED_SLOT_COUNT {
+            self.cache.clear();
+            self.has_overflowed = true;
         }
-        Ok(reference)
+        let index_mask = if self.has_overflowed { 0 } else { READ_SLOT_COUNT - 1 };
+        let range = create_slot_key(session, slot & !index_mask)..=create_slot_key(session, slot | index_mask);
+        let records = overlay.scan_records(state, range, usize::MAX)?;
+        self.cache.extend(records.into_iter().map(|(key, reference)| ((session.id, key.parts[1]), reference)));
+        Ok(self.cache.get(&(session.id, slot)).cloned())
     }
 
     /// Frees `slot` unless it is empty or the root. The caller saves the session's progress.

@@ -105,7 +105,7 @@ pub struct Accounts {
     backlogged_count: u64,
 }
 
-fn get_account_key(account: AccountId) -> StateKey {
+pub fn get_account_key(account: AccountId) -> StateKey {
     StateKey::new(TABLE_ACCOUNT, [account.0, 0, 0])
 }
 

@@ -9,7 +9,7 @@ use kenvat_protocol::VatId;
 use kenvat_protocol::abi::Handle;
 use kenvat_protocol::codec::{decode_value, encode_value};
 use kenvat_protocol::message::{ObjectReference, Reference, ReplyTarget, Restriction};
-use kenvat_protocol::patch::{BLOCK_BYTES, PAGE_BYTES, WORD_BYTES, apply_patch, write_record};
+use kenvat_protocol::patch::{BLOCK_BYTES, PAGE_BYTES, WORD_BYTES, read_record, write_record};
 use kenvat_protocol::state::{StateError, StateKey, WriteBatch};
 use smallvec::SmallVec;
 
@@ -60,6 +60,20 @@ impl Slot {
         }
     }
 
+    /// Returns a block that holds this slot's entry at `block_offset`.
+    fn encode_block(&self, block_offset: usize) -> [u8; BLOCK_BYTES] {
+        let fields = [self.target, self.id, self.generation.into(), 0].map(u64::to_le_bytes);
+        let mut block = [0; BLOCK_BYTES];
+        block[block_offset..][..ENTRY_BYTES].copy_from_slice(fields.as_flattened());
+        block
+    }
+
+    fn decode_entry(&mut self, entry: &[u8]) {
+        let [target, id, generation] = std::array::from_fn(|index| u64::from_le_bytes(entry.as_chunks().0[index]));
+        (self.target, self.id, self.generation) = (target, id, generation as u32);
+        self.stored.is_occupied = generation != 0;
+    }
+
     fn get_weight(&self) -> u64 {
         if self.generation == 0 { 0 } else { get_weight(self.restriction.as_deref()) }
     }
@@ -94,30 +108,48 @@ impl CList {
         Self { last_generation: random_number, ..Self::default() }
     }
 
-    /// Adds a stored page or restriction to a new c-list. The keys ascend, and [`Self::finish_load`] follows the last.
-    pub fn load_entry(&mut self, key: StateKey, value: &[u8]) -> Result<(), StateError> {
-        let index = key.parts[2] as usize;
+    /// Applies a stored or logged page patch or restriction, where an empty `value` is a deletion.
+    /// [`Self::finish_load`] follows the last.
+    pub fn apply_entry(&mut self, key: StateKey, value: &[u8]) -> Result<(), StateError> {
         if key.parts[1] == SECTION_CLIST {
-            let loaded_count = self.slots.len();
-            self.slots.resize(index * ENTRIES_PER_PAGE, Slot::default());
-            decode_page(value, &mut self.slots)?;
-            for (index, slot) in (loaded_count as u32..).zip(&self.slots[loaded_count..]) {
-                self.weight += slot.get_weight();
-                self.free_indexes.extend((slot.generation == 0).then_some(index));
-            }
-            return Ok(());
+            return self.apply_page_patch(key.parts[2] as usize, value);
         }
-        let slot = self.slots.get_mut(index).ok_or_else(|| StateError(format!("restriction {key:?} has no slot")))?;
-        self.weight -= slot.get_weight();
-        slot.restriction = Some(decode_value(value)?);
-        slot.stored.is_restricted = true;
-        self.weight += slot.get_weight();
+        let restriction = (!value.is_empty()).then(|| decode_value(value)).transpose()?;
+        self.update_loaded_slot(key.parts[2] as usize, |slot| {
+            (slot.stored.is_restricted, slot.restriction) = (restriction.is_some(), restriction);
+        });
         Ok(())
     }
 
-    /// Makes the lowest free slot the next to be used.
+    fn apply_page_patch(&mut self, page_index: usize, mut patch: &[u8]) -> Result<(), StateError> {
+        while !patch.is_empty() {
+            let record = read_record(&mut patch)?;
+            for block_offset in (0..BLOCK_BYTES).step_by(ENTRY_BYTES) {
+                let offset = page_index * PAGE_BYTES + record.block_index * BLOCK_BYTES + block_offset;
+                self.update_loaded_slot(offset / ENTRY_BYTES, |slot| {
+                    let mut block = slot.encode_block(block_offset);
+                    record.apply(&mut block);
+                    slot.decode_entry(&block[block_offset..]);
+                });
+            }
+        }
+        Ok(())
+    }
+
+    fn update_loaded_slot(&mut self, index: usize, update: impl FnOnce(&mut Slot)) {
+        if self.slots.len() <= index {
+            self.slots.resize(index + 1, Slot::default());
+        }
+        let slot = &mut self.slots[index];
+        self.weight -= slot.get_weight();
+        update(slot);
+        self.weight += slot.get_weight();
+    }
+
+    /// Finds the free slots, of which the lowest is the next to be used.
     pub fn finish_load(&mut self) {
-        self.free_indexes.reverse();
+        let indexes = (0..self.slots.len() as u32).rev();
+        self.free_indexes = indexes.filter(|&index| self.slots[index as usize].generation == 0).collect();
     }
 
     /// Returns the sum of [`get_weight`] over all references.
@@ -126,7 +158,7 @@ impl CList {
     }
 
     pub fn get_resident_bytes(&self) -> usize {
-        let restriction_weight = self.weight as usize + self.free_indexes.len() - self.slots.len();
+        let restriction_weight = (self.weight as usize + self.free_indexes.len()).saturating_sub(self.slots.len());
         self.slots.capacity() * size_of::<Slot>() + restriction_weight * BYTES_PER_WEIGHT as usize
     }
 
@@ -210,34 +242,19 @@ impl CList {
 
 /// Returns the rights to reply in a stored page.
 pub fn find_reply_targets(page_patch: &[u8]) -> Result<Vec<ReplyTarget>, StateError> {
-    let mut slots = Vec::new();
-    decode_page(page_patch, &mut slots)?;
+    let mut clist = CList::default();
+    clist.apply_page_patch(0, page_patch)?;
     let to_reply_target = |slot: &Slot| match slot.to_reference() {
         Reference::Reply(target) if slot.generation != 0 => Some(target),
         _ => None,
     };
-    Ok(slots.iter().filter_map(to_reply_target).collect())
+    Ok(clist.slots.iter().filter_map(to_reply_target).collect())
 }
 
 fn encode_entry(index: u32, slot: &Slot, patch: &mut Vec<u8>) {
     let page_offset = index as usize % ENTRIES_PER_PAGE * ENTRY_BYTES;
     let block_offset = page_offset % BLOCK_BYTES;
-    let fields = [slot.target, slot.id, slot.generation.into(), 0].map(u64::to_le_bytes);
-    let mut block = [0; BLOCK_BYTES];
-    block[block_offset..][..ENTRY_BYTES].copy_from_slice(fields.as_flattened());
+    let block = slot.encode_block(block_offset);
     let word_mask = if slot.generation == 0 { GENERATION_WORD_MASK } else { ENTRY_WORD_MASK };
     write_record(patch, (page_offset / BLOCK_BYTES) as u16, word_mask << (block_offset / WORD_BYTES), &block);
-}
-
-/// Appends the entries of a stored page, through the last one that was ever written.
-fn decode_page(page_patch: &[u8], slots: &mut Vec<Slot>) -> Result<(), StateError> {
-    let mut page = [0; PAGE_BYTES];
-    let mut block_count = 0;
-    apply_patch(page_patch, &mut page, |block_index, _| block_count = block_count.max(block_index + 1))?;
-    slots.extend(page[..block_count * BLOCK_BYTES].as_chunks::<ENTRY_BYTES>().0.iter().map(|entry| {
-        let [target, id, generation] = std::array::from_fn(|index| u64::from_le_bytes(entry.as_chunks().0[index]));
-        let stored = StoredState { is_occupied: generation != 0, ..StoredState::default() };
-        Slot { target, id, restriction: None, generation: generation as u32, stored }
-    }));
-    Ok(())
 }

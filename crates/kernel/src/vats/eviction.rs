@@ -117,7 +117,7 @@ impl Vats {
             let Some(instance) = vat.instance.take_if(|instance| {
                 !std::mem::take(&mut instance.is_recently_used)
                     && instance.transfer.is_none()
-                    && instance.load_cursor.is_none()
+                    && (instance.load_cursor.is_none() || !vat.is_scheduled && vat.wait.is_none())
                     && self.shared.epochs.is_committed(instance.last_change)
             }) else {
                 resident_set.insert_vat(id, now);

@@ -61,7 +61,7 @@ impl Instance {
         self.timers.get_or_insert_with(|| Box::new(Timers::new(vat)))
     }
 
-    fn get_resident_bytes(&self) -> usize {
+    pub fn get_resident_bytes(&self) -> usize {
         size_of::<Vat>()
             + self.heap.resident_bytes()
             + self.clist.get_resident_bytes()

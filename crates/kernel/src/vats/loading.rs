@@ -2,6 +2,7 @@
 
 use std::ops::{ControlFlow, RangeInclusive};
 
+use kenvat_protocol::VatId;
 use kenvat_protocol::state::{StateError, StateKey};
 use kenvat_sandbox::{Heap, Module};
 use rand::RngCore;
@@ -29,9 +30,15 @@ const STEP_FUEL: u64 = 1_000_000;
 /// The progress of a load.
 #[derive(Clone, Copy)]
 pub struct LoadCursor {
-    next_key: StateKey,
+    pub next_key: StateKey,
     /// Whether a job was asked to map the heap. The operating system may have refused.
     has_requested_mapping: bool,
+}
+
+impl LoadCursor {
+    pub fn new(vat: VatId) -> Self {
+        Self { next_key: get_data_key(vat, SECTION_CLIST, 0), has_requested_mapping: false }
+    }
 }
 
 impl Dispatcher<'_, '_> {
@@ -65,10 +72,9 @@ impl Dispatcher<'_, '_> {
     }
 
     fn create_instance(&mut self, module: &Module) {
-        let next_key = get_data_key(self.vat.id, SECTION_CLIST, 0);
         let mut instance = Instance::new(Heap::new(module), CList::new(self.context.runtime.rng.next_u32()));
-        instance.load_cursor = (self.vat.record.state != VatState::Starting)
-            .then(|| Box::new(LoadCursor { next_key, has_requested_mapping: false }));
+        instance.load_cursor =
+            (self.vat.record.state != VatState::Starting).then(|| Box::new(LoadCursor::new(self.vat.id)));
         self.shared.update_memory_charge(self.vat.instance.insert(instance));
         self.shared.resident_set.insert_vat(self.vat.id, self.context.clock.now);
         self.shared.counters.load_count += 1;
@@ -114,10 +120,10 @@ impl Dispatcher<'_, '_> {
                     self.fuel_used += KEY_FUEL + value.len() as u64 * BYTE_FUEL;
                     match (key.table, key.parts[1]) {
                         (TABLE_TIMER, _) => instance.get_timers(id).load_timer(key, value),
-                        (_, SECTION_CLIST | SECTION_RESTRICTION) => instance.clist.load_entry(key, value),
+                        (_, SECTION_CLIST | SECTION_RESTRICTION) => instance.apply_entry(key, value),
                         _ => {
                             self.fuel_used += HEAP_PAGE_FUEL;
-                            load_heap_entry(&mut instance.heap, key.parts[2], value)
+                            instance.apply_entry(key, value)
                         }
                     }
                     .map(|()| None)
@@ -155,15 +161,16 @@ impl Dispatcher<'_, '_> {
 }
 
 impl Instance {
+    /// Applies the stored value of, or a change to, a key of the c-list or of the heap.
+    pub fn apply_entry(&mut self, key: StateKey, value: &[u8]) -> Result<(), StateError> {
+        match key.parts {
+            [_, SECTION_CLIST | SECTION_RESTRICTION, _] => self.clist.apply_entry(key, value),
+            [_, _, HEAP_HEADER_INDEX] => Ok(self.heap.apply_header(value)?),
+            [_, _, page_index] => Ok(self.heap.apply_page_patch(page_index as u32, value)?),
+        }
+    }
+
     fn needs_mapping(&self) -> bool {
         self.heap.is_slow_to_map() && self.load_cursor.as_ref().is_some_and(|cursor| !cursor.has_requested_mapping)
     }
-}
-
-fn load_heap_entry(heap: &mut Heap, index: u64, value: &[u8]) -> Result<(), StateError> {
-    match index {
-        HEAP_HEADER_INDEX => *heap = Heap::restore(heap.module(), value)?,
-        page_index => heap.apply_page_patch(page_index as u32, value)?,
-    }
-    Ok(())
 }

@@ -31,6 +31,7 @@ mod reclamation;
 mod refusal;
 mod runtime;
 mod scheduler;
+mod standby;
 mod status;
 mod syscalls;
 mod timers;
@@ -40,6 +41,7 @@ mod upgrade;
 mod vat;
 mod waiting_calls;
 mod wakeups;
+mod working_set;
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
@@ -66,10 +68,12 @@ use self::reclamation::Reclamation;
 pub use self::refusal::{Refusal, refuse_message};
 pub use self::runtime::{SystemModules, VatContext, VatOptions, VatRuntime};
 use self::scheduler::Scheduler;
+pub use self::standby::Standby;
 use self::status::Counters;
 use self::vat::{InboxKind, Vat, Wait};
 use self::waiting_calls::WaitingCalls;
 use self::wakeups::Wakeups;
+pub use self::working_set::{StandbyRole, WorkingSet};
 use crate::overlay::StateOverlay;
 
 /// Takes the output of turns, including messages to vats of the same shard.
@@ -153,7 +157,8 @@ impl Shared {
 
 impl Vats {
     /// Opens the committed state. It reads one record per vat with pending work, and no heap, timer or message.
-    pub fn open(shard: ShardId, context: &mut VatContext) -> Result<Self, StateError> {
+    /// `standby` must have followed every batch of that state.
+    pub fn open(shard: ShardId, standby: Option<Standby>, context: &mut VatContext) -> Result<Self, StateError> {
         let (state, options, overlay) = (&mut *context.state, &context.runtime.options, StateOverlay::default());
         let mut accounts = Accounts::new(options.default_quotas);
         accounts.load_account(SYSTEM_ACCOUNT, state)?;
@@ -189,6 +194,7 @@ impl Vats {
             buffer: Vec::new(),
         };
         let mut vats = Self { table: HashMap::default(), shared };
+        standby.map_or(Ok(()), |standby| vats.adopt_standby(standby, context.clock.now))?;
         vats.open_inboxes(context)?;
         vats.open_upgrades(context)?;
         vats.open_validations(context)?;

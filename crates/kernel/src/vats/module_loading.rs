@@ -18,7 +18,7 @@ use super::vat::{VatState, Wait, is_system_contract};
 use super::{MessageSink, Refusal, Shared, VatContext, Vats};
 
 /// What validating and instrumenting a module counts, per byte of code.
-const LOADED_BYTE_FUEL: u64 = 150;
+pub const LOADED_BYTE_FUEL: u64 = 150;
 /// The same for reading it from the state.
 const READ_BYTE_FUEL: u64 = 4;
 /// A third party's larger module takes more than about 5 ms to load.
@@ -52,6 +52,11 @@ impl From<&ModuleError> for Refusal {
         let is_limit = matches!(error, ModuleError::LimitExceeded { .. });
         Self::new(if is_limit { Status::LimitExceeded } else { Status::InvalidArgument }, error.to_string())
     }
+}
+
+/// Loads `code` for a vat whose charged account is `account`.
+pub fn load_account_module(engine: &Engine, account: AccountId, code: &[u8]) -> Result<Module, ModuleError> {
+    if account == SYSTEM_ACCOUNT { engine.load_system_module(code) } else { engine.load_module(code) }
 }
 
 impl Vats {
@@ -134,8 +139,7 @@ impl Shared {
         let code = self.read_module(hash, context)?.ok_or_else(|| StateError(format!("module {hash} is missing")))?;
         let (held_bytes, is_system) = (code.len(), account == SYSTEM_ACCOUNT);
         let estimated_fuel = held_bytes as u64 * LOADED_BYTE_FUEL;
-        let load_module =
-            move |engine: &Engine| if is_system { engine.load_system_module(&code) } else { engine.load_module(&code) };
+        let load_module = move |engine: &Engine| load_account_module(engine, account, &code);
         if held_bytes <= context.runtime.options.max_inline_module_bytes {
             *fuel_used += estimated_fuel;
             return Ok(Some(load_module(context.runtime.executor.engine())));

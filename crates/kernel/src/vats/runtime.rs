@@ -10,7 +10,7 @@ use kenvat_sandbox::{Engine, Executor};
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 
-use super::accounts::Quotas;
+use super::accounts::{Quotas, SYSTEM_ACCOUNT};
 use super::eviction::MemoryBudget;
 use super::job_queues::{JobLane, JobQueues};
 use super::pacer::Pacer;
@@ -21,6 +21,10 @@ use super::syscalls::TurnEffects;
 pub struct VatOptions {
     /// Above this much resident memory per worker, the least recently used vats are evicted.
     pub memory_budget_bytes: usize,
+    /// What the worker's standbys hold at most, beside `memory_budget_bytes`.
+    pub standby_budget_bytes: usize,
+    /// Followers keep a copy of each resident vat of at least this size.
+    pub min_standby_vat_bytes: usize,
     /// Above this much queued data per shard, new messages stay only on disk.
     pub inbox_memory_bytes: u64,
     /// [`Vats::run_turns`](super::Vats::run_turns) starts no further turn after this much fuel, unless many messages
@@ -42,6 +46,8 @@ impl Default for VatOptions {
     fn default() -> Self {
         Self {
             memory_budget_bytes: 2 << 30,
+            standby_budget_bytes: 1 << 30,
+            min_standby_vat_bytes: 8 << 20,
             inbox_memory_bytes: 8 << 20,
             slice_fuel: 10_000_000,
             max_inline_fuel: 500_000,
@@ -80,6 +86,7 @@ pub struct VatRuntime {
     pub(super) escrow_code: HashedCode,
     pub(super) rng: ChaCha12Rng,
     pub(super) memory_budget: Arc<MemoryBudget>,
+    pub(super) standby_budget: Arc<MemoryBudget>,
     pub(super) pacer: Pacer,
     pub(crate) job_queues: JobQueues,
     /// Empty between turns, and kept for its capacity.
@@ -95,11 +102,17 @@ impl VatRuntime {
             escrow_code: HashedCode::new(system_modules.escrow),
             rng: ChaCha12Rng::from_seed(seed),
             memory_budget: Arc::new(MemoryBudget::new(options.memory_budget_bytes)),
+            standby_budget: Arc::new(MemoryBudget::new(options.standby_budget_bytes)),
             pacer: Pacer::default(),
             job_queues: JobQueues::default(),
             effects: TurnEffects::default(),
             options,
         }
+    }
+
+    /// Frees `value` on another thread, because freeing thousands of vats takes tens of milliseconds.
+    pub fn drop_in_job(&self, value: impl Send + 'static) {
+        self.job_queues.push_job(JobLane::Long, SYSTEM_ACCOUNT, 0, move |_| drop(value));
     }
 
     /// Runs one job on the calling thread, for a driver without other threads. Returns false if there is none.

@@ -5,7 +5,8 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use kenvat_kernel::vats::{
-    MessageSink, Quotas, SpawnRequest, SystemModules, VatCode, VatContext, VatOptions, VatRuntime, Vats,
+    MessageSink, Quotas, SpawnRequest, Standby, StandbyRole, SystemModules, VatCode, VatContext, VatOptions,
+    VatRuntime, Vats,
 };
 use kenvat_protocol::abi::InputKind;
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference, ReplyTarget};
@@ -72,6 +73,8 @@ pub struct Harness {
     pub output: Vec<Message>,
     pub are_jobs_paused: bool,
     runtime: VatRuntime,
+    /// Follows the committed batches, and is adopted by the next leader.
+    pub standby: Option<Standby>,
     uncommitted_batches: VecDeque<(BatchId, Bytes, Vec<Message>)>,
     batch_count: u64,
 }
@@ -92,9 +95,21 @@ impl Harness {
             VatRuntime::new(engine, options, SystemModules { ledger: code.clone(), escrow: code }, [1; 32]);
         let clock = Clock { now: Timestamp(SECOND_US), unix_time_us: START_TIME_US };
         let mut state = CountingState::default();
-        let vats = Vats::open(SHARD, &mut VatContext { clock, state: &mut state, runtime: &mut runtime }).unwrap();
-        let (sink, output, uncommitted_batches) = Default::default();
-        Self { vats, state, clock, sink, output, are_jobs_paused: false, runtime, uncommitted_batches, batch_count: 0 }
+        let vats =
+            Vats::open(SHARD, None, &mut VatContext { clock, state: &mut state, runtime: &mut runtime }).unwrap();
+        let (sink, output, standby, uncommitted_batches) = Default::default();
+        Self {
+            vats,
+            state,
+            clock,
+            sink,
+            output,
+            are_jobs_paused: false,
+            standby,
+            runtime,
+            uncommitted_batches,
+            batch_count: 0,
+        }
     }
 
     pub fn apply<T>(&mut self, operation: impl FnOnce(&mut Vats, &mut VatContext) -> Result<T, StateError>) -> T {
@@ -146,6 +161,7 @@ impl Harness {
     pub fn commit_batch(&mut self) -> bool {
         let Some((batch_id, batch, messages)) = self.uncommitted_batches.pop_front() else { return false };
         self.state.stored.apply_batch(&batch).unwrap();
+        self.standby.iter_mut().for_each(|standby| standby.apply_batch(&batch).unwrap());
         self.vats.handle_commit(batch_id);
         self.output.extend(messages);
         true
@@ -177,7 +193,22 @@ impl Harness {
         self.uncommitted_batches.clear();
         self.sink.messages.clear();
         self.batch_count = 0;
-        self.vats = self.apply(|_, context| Vats::open(SHARD, context));
+        let standby = self.standby.take();
+        self.vats = self.apply(|_, context| Vats::open(SHARD, standby, context));
+    }
+
+    pub fn send_working_set(&mut self, role: StandbyRole) {
+        let standby = self.standby.get_or_insert_with(|| Standby::new(SHARD, &self.runtime));
+        standby.set_working_set(self.vats.describe_working_set(role, &self.runtime), &self.runtime);
+    }
+
+    /// Returns whether the standby is prepared.
+    pub fn run_standby_step(&mut self) -> bool {
+        let standby = self.standby.as_mut().expect("a working set was sent");
+        standby
+            .run_step(&mut VatContext { clock: self.clock, state: &mut self.state, runtime: &mut self.runtime })
+            .unwrap();
+        standby.is_prepared()
     }
 
     pub fn advance_time(&mut self, duration_us: u64) {

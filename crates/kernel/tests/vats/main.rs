@@ -10,6 +10,7 @@ mod measurements;
 mod program;
 mod references;
 mod scheduling;
+mod standby;
 mod system_contracts;
 mod timers;
 mod upgrade;

@@ -74,6 +74,10 @@ impl Worker {
                 self.router.links.send_link_message(from, &LinkMessage::Map(map));
             }
             LinkMessage::Map(map) => _ = self.install_map(*map),
+            LinkMessage::WorkingSet { shard, role, working_set } => {
+                self.handle_working_set(from, shard, role, working_set)
+            }
+            LinkMessage::SuccessorPrepared { shard } => self.replicator.confirm_successor(shard, from),
             LinkMessage::LeaderAnnouncement(hint) => {
                 self.handle_leader_hint(hint);
                 if hint.leader == from {

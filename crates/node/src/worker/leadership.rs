@@ -10,6 +10,7 @@ use kenvat_protocol::{BatchId, ShardId, Timestamp, WorkerId};
 use kenvat_replication::Event;
 
 use super::Worker;
+use super::standby::WORKING_SET_INTERVAL;
 use crate::clients::Clients;
 use crate::frame::{LeaderHint, WorkerMessage};
 use crate::routing::Router;
@@ -17,6 +18,8 @@ use crate::routing::Router;
 pub(super) struct LedShard {
     pub kernel: Box<Shard>,
     reported_turn_count: u64,
+    /// When the followers are next sent the working set. `None` while the shard is idle.
+    pub working_set_deadline: Option<Timestamp>,
     /// When each uncommitted batch was proposed.
     proposal_times: VecDeque<(BatchId, Timestamp)>,
 }
@@ -78,6 +81,7 @@ impl Worker {
                 Event::LostLeadership { shard } => self.stop_leading(shard),
                 Event::Committed { shard: ShardId::CONTROL, .. } => self.handle_control_commit(),
                 Event::Committed { shard, batch } => self.handle_shard_commit(shard, batch),
+                Event::SuccessorChosen { shard, successor } => self.prepare_successor(shard, successor),
                 Event::LeaderChanged { shard, leader, term } => {
                     self.router.record_leader(LeaderHint { shard, leader, term });
                 }
@@ -87,6 +91,7 @@ impl Worker {
 
     fn handle_shard_commit(&mut self, shard: ShardId, batch: BatchId) {
         let Some(led_shard) = self.led_shards.get_mut(&shard) else { return };
+        led_shard.working_set_deadline.get_or_insert(self.clock.now + WORKING_SET_INTERVAL);
         while let Some((_, proposed_at)) = led_shard.proposal_times.pop_front_if(|(proposed, _)| *proposed <= batch) {
             self.commit_latency.record_duration(self.clock.now - proposed_at);
         }
@@ -160,7 +165,9 @@ impl Worker {
         if shard == ShardId::CONTROL {
             self.control_leader = None;
         }
-        self.led_shards.remove(&shard);
+        if let Some(led_shard) = self.led_shards.remove(&shard) {
+            self.runtime.vats().drop_in_job(led_shard);
+        }
         self.stopped_shards.remove(&shard);
     }
 
@@ -176,12 +183,19 @@ impl Worker {
     }
 
     fn open_kernel(&mut self, shard: ShardId) -> Result<(), StateError> {
+        let standby = self.take_standby(shard);
         let (clock, shard_count) = (self.clock, self.router.map().shard_count());
         let state = &mut self.storage.state_reader(shard);
-        let kernel = Shard::open(shard, &mut Context { clock, state, runtime: &mut self.runtime, shard_count })?;
+        let kernel =
+            Shard::open(shard, standby, &mut Context { clock, state, runtime: &mut self.runtime, shard_count })?;
         self.led_shards.insert(
             shard,
-            LedShard { kernel: Box::new(kernel), reported_turn_count: 0, proposal_times: VecDeque::new() },
+            LedShard {
+                kernel: Box::new(kernel),
+                reported_turn_count: 0,
+                working_set_deadline: None,
+                proposal_times: VecDeque::new(),
+            },
         );
         Ok(())
     }

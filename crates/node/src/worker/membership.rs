@@ -56,6 +56,7 @@ impl Worker {
         for shard in surplus {
             tracing::info!(worker = %self.id, %shard, "removing replica");
             self.stop_leading(shard);
+            self.standby_shards.remove(&shard);
             self.replicator.remove_replica(shard, &mut self.storage);
         }
         Some(write)

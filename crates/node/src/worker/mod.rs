@@ -5,6 +5,7 @@ mod dispatch;
 mod leadership;
 mod membership;
 mod operator;
+mod standby;
 #[cfg(test)]
 mod stopped_shard_tests;
 
@@ -26,6 +27,7 @@ use kenvat_storage::{DiskCompletion, DiskJob, FileSystem, Storage, StorageError}
 use leadership::LedShard;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
+use standby::StandbyShard;
 
 use crate::clients::Clients;
 use crate::control_leader::ControlLeader;
@@ -76,6 +78,7 @@ pub struct Worker {
     led_shards: BTreeMap<ShardId, LedShard>,
     /// Shards that this worker leads, but whose state the kernel could not read.
     stopped_shards: BTreeMap<ShardId, StateError>,
+    standby_shards: BTreeMap<ShardId, StandbyShard>,
     control_leader: Option<ControlLeader>,
     /// The nodes that are removed or declared lost. Their frames are ignored.
     fenced_nodes: BTreeSet<NodeId>,
@@ -122,6 +125,7 @@ impl Worker {
             ),
             led_shards: BTreeMap::new(),
             stopped_shards: BTreeMap::new(),
+            standby_shards: BTreeMap::new(),
             control_leader: None,
             fenced_nodes: BTreeSet::new(),
             has_conflicting_id: false,
@@ -200,6 +204,7 @@ impl Worker {
         self.run_shards();
         self.run_control_leader();
         self.advance_replication();
+        self.run_standbys();
     }
 
     pub fn poll_disk_job(&mut self) -> Option<DiskJob> {
@@ -231,7 +236,12 @@ impl Worker {
         }
         let link_deadline = if self.is_output_blocked() { Timestamp::MAX } else { self.router.links.next_deadline() };
         let deadline = self.next_tick_at.min(self.replicator.next_deadline()).min(link_deadline);
-        self.led_shards.values().map(|shard| shard.kernel.next_deadline()).fold(deadline, Timestamp::min)
+        let standby_deadlines = self.standby_shards.values().map(|shard| shard.standby.next_deadline(self.clock.now));
+        self.led_shards
+            .values()
+            .map(|shard| shard.kernel.next_deadline())
+            .chain(standby_deadlines)
+            .fold(deadline, Timestamp::min)
     }
 
     /// Sets measurements of the whole process, which every status of this worker includes.
@@ -271,6 +281,7 @@ impl Worker {
         self.next_tick_at = now + TICK_INTERVAL;
         self.corrected_senders.clear();
         self.storage.handle_tick(now);
+        self.send_due_working_set();
         if now - self.last_report_at >= self.options.control.report_interval {
             self.retry_stopped_shards();
             self.send_report();

@@ -13,6 +13,7 @@ impl Worker {
         let mut metrics = self.process_metrics.clone();
         self.storage.collect_metrics(&mut metrics);
         self.replicator.collect_metrics(&mut metrics);
+        self.standby_shards.values().for_each(|shard| shard.standby.collect_metrics(&mut metrics));
         self.router.links.collect_metrics(&mut metrics);
         add_metric(&mut metrics, "led_shards", self.led_shards.len() as u64);
         let mut alarms = self.storage.alarms();

@@ -6,6 +6,7 @@ use kenvat_protocol::replica_storage::LogEntry;
 use kenvat_protocol::state::StateError;
 
 use super::Leader;
+use crate::Event;
 use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::follower::Follower;
@@ -15,6 +16,10 @@ use crate::message::Fitness;
 
 /// The ticks after which a leader abandons a hand-over and appends its proposals again.
 const HANDOVER_TIMEOUT_TICKS: u32 = 3;
+/// After a failed hand-over, its successor waits this many times `handover_delay_ticks`.
+const HANDOVER_BACKOFF_FACTOR: u32 = 3;
+/// The period of [`Event::SuccessorChosen`]. A confirmation lasts for two.
+const PREPARATION_INTERVAL_TICKS: u32 = 10;
 
 pub struct Handover {
     pub successor: WorkerId,
@@ -23,7 +28,7 @@ pub struct Handover {
 }
 
 impl Leader {
-    pub fn handle_tick(&mut self, consensus: &mut Consensus, log: &ReplicaLog, context: &Context) {
+    pub fn handle_tick(&mut self, consensus: &mut Consensus, log: &ReplicaLog, context: &mut Context) {
         for follower in &mut self.followers {
             follower.handle_tick(consensus.get_progress(follower.id), log, context);
         }
@@ -40,8 +45,9 @@ impl Leader {
         if let Some(handover) = self.handover.take_if(|handover| handover.elapsed_ticks >= HANDOVER_TIMEOUT_TICKS)
             && let Some(successor) = self.find_follower(handover.successor)
         {
-            successor.handover_backoff_ticks = context.worker.options.handover_delay_ticks;
+            successor.handover_backoff_ticks = HANDOVER_BACKOFF_FACTOR * context.worker.options.handover_delay_ticks;
         }
+        self.prepare_successor(consensus, log, context);
         let worker = &context.worker;
         let has_quorum = log.membership().has_quorum(|id| id == worker.id || worker.peers.is_reachable(id));
         self.ticks_without_quorum =
@@ -86,7 +92,9 @@ impl Leader {
             consensus.set_membership(&membership);
             self.update_followers(consensus, log, context);
             context.worker.counters.membership_changes += 1;
-        } else if let Some(successor) = self.select_successor(consensus, log, context) {
+        } else if let Some(successor) = self.select_successor(consensus, log, context)
+            && self.is_handover_due(successor, log, context)
+        {
             tracing::info!(shard = %context.shard, %successor, "handing over leadership");
             self.handover = Some(Handover { successor, is_request_due: true, elapsed_ticks: 0 });
             context.worker.has_started_handover = true;
@@ -131,6 +139,31 @@ impl Leader {
         (!loses_redundancy || next.has_quorum(is_confirmed)).then_some(next)
     }
 
+    fn prepare_successor(&mut self, consensus: &Consensus, log: &ReplicaLog, context: &mut Context) {
+        let successor = self.select_successor(consensus, log, context).filter(|_| self.handover.is_none());
+        let Some(follower) = successor.and_then(|id| self.find_follower(id)) else { return };
+        if follower.preparation_ticks.is_multiple_of(PREPARATION_INTERVAL_TICKS) {
+            context.emit_event(Event::SuccessorChosen { shard: context.shard, successor: follower.id });
+        }
+        follower.preparation_ticks = follower.preparation_ticks.saturating_add(1);
+    }
+
+    pub fn confirm_successor(&mut self, successor: WorkerId) {
+        if let Some(follower) = self.find_follower(successor) {
+            follower.confirmation_ticks = 2 * PREPARATION_INTERVAL_TICKS;
+        }
+    }
+
+    /// A resigning leader cannot wait. An outgoing one waits for the preparation, and any other for stability too.
+    fn is_handover_due(&mut self, successor: WorkerId, log: &ReplicaLog, context: &Context) -> bool {
+        let (worker, follower) = (&context.worker, self.find_follower(successor).expect("a successor is a follower"));
+        let is_prepared =
+            follower.confirmation_ticks > 0 || follower.preparation_ticks >= worker.options.preparation_timeout_ticks;
+        let is_stable = follower.in_sync_ticks >= worker.options.handover_delay_ticks;
+        worker.fitness == Fitness::Resigning
+            || is_prepared && (is_replaced(log.membership(), worker.id) || is_stable && !worker.has_started_handover)
+    }
+
     fn select_successor(&self, consensus: &Consensus, log: &ReplicaLog, context: &Context) -> Option<WorkerId> {
         let (worker, membership) = (&context.worker, log.membership());
         if is_settled(membership, context) || !self.is_serving || !log.is_membership_applied() {
@@ -143,17 +176,19 @@ impl Leader {
                 && follower.get_health(consensus.get_progress(follower.id), log, context) == MemberHealth::InSync
         });
         let is_resigning = worker.fitness == Fitness::Resigning;
-        let is_surplus = membership.voters.len() > membership.target.len();
-        if is_resigning || is_surplus && !membership.target.contains(&worker.id) {
+        if is_resigning || is_replaced(membership, worker.id) {
             let ids =
                 candidates.map(|follower| follower.id).filter(|id| is_resigning || membership.target.contains(id));
             return ids.min_by_key(|&id| (worker.peers.get_fitness(id), membership.get_preference(id)));
         }
         let preferred = candidates.find(|follower| membership.get_preference(follower.id) == 0)?;
-        let is_stable = preferred.in_sync_ticks >= worker.options.handover_delay_ticks
-            && worker.peers.get_fitness(preferred.id) == Fitness::Healthy;
-        (is_stable && !worker.has_started_handover).then_some(preferred.id)
+        (worker.peers.get_fitness(preferred.id) == Fitness::Healthy).then_some(preferred.id)
     }
+}
+
+/// Returns whether `id` is outgoing, and its replacement already votes.
+fn is_replaced(membership: &Membership, id: WorkerId) -> bool {
+    membership.voters.len() > membership.target.len() && !membership.target.contains(&id)
 }
 
 /// Returns whether the group has its target members and its preferred leader, which is willing to stay.

@@ -101,6 +101,7 @@ fn election_completes_when_every_sync_exceeds_the_election_timeout() {
 #[test]
 fn leaderships_return_one_by_one_to_a_stable_preferred_replica() {
     let mut cluster = Cluster::new(1, 3, 24);
+    cluster.options.handover_delay_ticks = 30;
     cluster.environment.proposal_interval = Some(milliseconds(50));
     cluster.start_all();
     cluster.wait_until_converged();
@@ -114,6 +115,31 @@ fn leaderships_return_one_by_one_to_a_stable_preferred_replica() {
     cluster.run_for(milliseconds(350));
     assert!(cluster.get_process(0).leaderships.len() <= 4);
     cluster.assert_recovery();
+}
+
+#[test]
+fn handover_waits_until_the_successor_is_confirmed_or_the_timeout_passes() {
+    for (is_confirmed, max_delay) in [(true, milliseconds(1_200)), (false, seconds(6))] {
+        let mut cluster = Cluster::with_one_shard(3);
+        cluster.environment.confirms_successors = false;
+        cluster.kill_worker(0);
+        cluster.run_for(milliseconds(200));
+        cluster.start_worker(0);
+        cluster.run_for(seconds(5));
+        assert_eq!(cluster.sum_metric("replication_handovers_total"), 0);
+        cluster.environment.confirms_successors = is_confirmed;
+        cluster.run_for(max_delay);
+        assert_eq!(cluster.find_leader(SHARD), Some(0));
+    }
+}
+
+#[test]
+fn resigning_leader_waits_for_no_confirmation() {
+    let mut cluster = Cluster::with_one_shard(3);
+    cluster.environment.confirms_successors = false;
+    cluster.machines[0].process.as_mut().unwrap().replicator.begin_shutdown();
+    cluster.run_for(milliseconds(50));
+    assert_eq!(cluster.find_leader(SHARD), Some(1));
 }
 
 #[test]

@@ -40,6 +40,14 @@ impl MappedHeap {
         Ok(Box::new(Self { instance, memory, changes, history: WriteHistory::default() }))
     }
 
+    /// Grows the memory outside a turn. That takes a new instance, and only a compiled one preserves the content.
+    pub fn grow_memory(&mut self, module: &Module, page_count: u32) -> Option<()> {
+        module.compiled_code()?;
+        self.memory.resize(page_count).ok()?;
+        self.instance = Instance::new(module, &mut self.memory).ok()?;
+        Some(())
+    }
+
     #[inline]
     pub fn prefetch_memory(&self, image: &Image) {
         self.memory.prefetch_registers();

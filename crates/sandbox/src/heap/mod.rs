@@ -55,14 +55,17 @@ impl Heap {
         Self { module: module.clone(), header, storage: Storage::Compact(CompactHeap::default()) }
     }
 
-    /// Starts to rebuild a heap from its latest `header`, which is empty if none was ever reported. The caller then
-    /// applies the patches of every page.
-    pub fn restore(module: &Module, header: &[u8]) -> Result<Self, DecodeError> {
-        let mut heap = Self::new(module);
-        if !header.is_empty() {
-            heap.header = HeapHeader::decode(header, module.initial_header())?;
+    /// Follows a [`HeapChange::Header`] of the heap that this one copies. It fails if the heap has its own mapping and
+    /// cannot grow, as on the interpreter. The heap must then be dropped.
+    pub fn apply_header(&mut self, header: &[u8]) -> Result<(), DecodeError> {
+        self.header = HeapHeader::decode(header, self.module.initial_header())?;
+        let page_count = self.header.page_count;
+        match &mut self.storage {
+            Storage::Mapped(heap) if heap.memory.page_count() < page_count => heap
+                .grow_memory(&self.module, page_count)
+                .ok_or(DecodeError::InvalidValue { field: "page count of a mapped heap", value: page_count.into() }),
+            _ => Ok(()),
         }
-        Ok(heap)
     }
 
     pub fn apply_page_patch(&mut self, page_index: u32, mut patch: &[u8]) -> Result<(), DecodeError> {
@@ -168,17 +171,23 @@ impl Heap {
         flush_page(page_index, buffer);
     }
 
+    /// Returns whether the heap needs its own mapping, however few blocks it has.
+    #[inline]
+    pub fn is_large(&self) -> bool {
+        self.header.page_count > MAX_COMPACT_PAGE_COUNT
+    }
+
     /// Returns whether the next turn or patch may take time in proportion to the heap's size, unless
     /// [`Self::map_if_large`] runs first. The interpreter writes to every page of a new mapping.
     #[inline]
     pub fn is_slow_to_map(&self) -> bool {
-        self.header.page_count > MAX_COMPACT_PAGE_COUNT && matches!(self.storage, Storage::Compact(_))
+        self.is_large() && matches!(self.storage, Storage::Compact(_))
     }
 
     /// Gives a large heap its own mapping. If the operating system refuses, the heap stays compact, which is slower.
     #[inline]
     pub fn map_if_large(&mut self) {
-        let is_large = self.header.page_count > MAX_COMPACT_PAGE_COUNT;
+        let is_large = self.is_large();
         if let Storage::Compact(heap) = &mut self.storage
             && (is_large || heap.block_count() > MAX_COMPACT_BLOCK_COUNT)
             && get_mapping_count() < if is_large { MAX_LARGE_MAPPING_COUNT } else { MAX_SMALL_MAPPING_COUNT }

@@ -97,7 +97,10 @@ impl TestVat {
     /// Replaces the heap with one rebuilt from its checkpoint, as a new leader would.
     pub fn rebuild_heap(&mut self, executor: &mut Executor) {
         self.save_checkpoint(executor);
-        self.heap = Heap::restore(self.heap.module(), &self.header).unwrap();
+        self.heap = Heap::new(self.heap.module());
+        if !self.header.is_empty() {
+            self.heap.apply_header(&self.header).unwrap();
+        }
         for (&page_index, patch) in &self.patches {
             self.heap.apply_page_patch(page_index, patch).unwrap();
         }

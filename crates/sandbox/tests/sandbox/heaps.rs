@@ -74,9 +74,10 @@ fn restore_refuses_corrupt_headers_and_patches() {
     let module =
         executor.engine().load_module(&build_contract("(memory 2) (global (mut i32) (i32.const 0))", "")).unwrap();
     for header in [&[2][..], &[1, 0], &[2, 0, 0], &[0xff, 0xff, 0x7f, 0]] {
-        assert!(Heap::restore(&module, header).is_err(), "header {header:?}");
+        assert!(Heap::new(&module).apply_header(header).is_err(), "header {header:?}");
     }
-    let mut heap = Heap::restore(&module, &[3, 0]).unwrap();
+    let mut heap = Heap::new(&module);
+    heap.apply_header(&[3, 0]).unwrap();
     let valid_patch = [0, 0, 1, 0, 1, 2, 3, 4];
     assert_eq!(heap.apply_page_patch(2, &valid_patch), Ok(()));
     for (page_index, patch) in [(0, &valid_patch[..]), (3, &valid_patch), (1, &valid_patch[..7]), (1, &[0, 4, 0, 0])] {

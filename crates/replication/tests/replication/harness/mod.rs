@@ -79,6 +79,7 @@ impl Cluster {
                 histories: BTreeMap::new(),
                 proposal_interval: Some(milliseconds(5)),
                 batch_bytes: 100,
+                confirms_successors: true,
             },
             machines: (0..worker_count).map(create_machine).collect(),
             placements: (0..shard_count).map(create_placement).collect(),

@@ -23,6 +23,7 @@ pub struct Environment {
     /// How often each leader proposes, if at all.
     pub proposal_interval: Option<Duration>,
     pub batch_bytes: usize,
+    pub confirms_successors: bool,
 }
 
 pub struct Process {
@@ -152,6 +153,8 @@ impl Process {
                         history.record_commit(leadership.initial_value_count + offset, leadership.term, now);
                     }
                 }
+                Event::SuccessorChosen { .. } if !environment.confirms_successors => {}
+                Event::SuccessorChosen { shard, successor } => self.replicator.confirm_successor(shard, successor),
                 Event::LeaderChanged { shard, leader, term } => {
                     environment.histories.entry(shard).or_default().record_leader(term, leader);
                 }
