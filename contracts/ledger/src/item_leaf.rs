@@ -28,6 +28,11 @@ impl Entry {
         (self.purse, self.last)
     }
 
+    #[inline(always)]
+    fn ends_before(&self, (purse, item): ItemKey) -> bool {
+        if self.purse == purse { self.last < item } else { self.purse < purse }
+    }
+
     /// `next` must have a higher key.
     #[inline(always)]
     fn is_adjacent_to(&self, next: &Self) -> bool {
@@ -76,20 +81,28 @@ impl Leaf {
     /// Returns the index of the first entry that does not end before `key`.
     #[inline(always)]
     pub fn find_index(&self, key: ItemKey) -> usize {
-        self.slot_order[..self.length].partition_point(|&slot| {
-            let entry = &self.slots[usize::from(slot) % LEAF_CAPACITY];
-            if entry.purse == key.0 { entry.last < key.1 } else { entry.purse < key.0 }
-        })
+        self.slot_order[..self.length]
+            .partition_point(|&slot| self.slots[usize::from(slot) % LEAF_CAPACITY].ends_before(key))
     }
 
+    /// Like [`Self::find_index`], if the result is at least `start_index`. For the items of a bundle this is faster,
+    /// because the loads do not depend on each other.
     #[inline(always)]
-    pub fn contains_item(&self, key: ItemKey) -> bool {
-        self.get_entry(self.find_index(key)).is_some_and(|entry| entry.first_key() <= key)
+    pub fn advance_index(&self, start_index: usize, key: ItemKey) -> usize {
+        (start_index..self.length)
+            .find(|&index| !self.slots[self.get_slot(index)].ends_before(key))
+            .unwrap_or(self.length)
+    }
+
+    /// Here and below, `index` is the result of [`Self::find_index`].
+    #[inline(always)]
+    pub fn contains_item(&self, index: usize, key: ItemKey) -> bool {
+        self.get_entry(index).is_some_and(|entry| entry.first_key() <= key)
     }
 
     /// Adds items that no entry has, and joins them with adjacent entries. The leaf must not be full.
-    pub fn insert_entry(&mut self, entry: Entry) {
-        let index = self.find_index(entry.first_key());
+    #[inline(always)]
+    pub fn insert_entry(&mut self, index: usize, entry: Entry) {
         let joins_previous =
             self.get_entry(index.wrapping_sub(1)).is_some_and(|previous| previous.is_adjacent_to(&entry));
         let joined_next = self.get_entry(index).filter(|next| entry.is_adjacent_to(next));
@@ -105,8 +118,8 @@ impl Leaf {
     }
 
     /// Removes an item that an entry has. The leaf must not be full, because that can split the entry.
-    pub fn remove_item(&mut self, key @ (purse, item): ItemKey) {
-        let index = self.find_index(key);
+    #[inline(always)]
+    pub fn remove_item(&mut self, index: usize, key @ (purse, item): ItemKey) {
         let entry = self.get_entry(index).filter(|entry| entry.first_key() <= key);
         let Entry { first, last, .. } = *entry.expect("the item was checked in this turn");
         match (first < item, item < last) {

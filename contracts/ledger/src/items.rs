@@ -9,7 +9,7 @@ use crate::item_leaf::{Entry, ItemKey, LEAF_CAPACITY, Leaf};
 
 const LAST_KEY: ItemKey = (PurseId::MAX, u64::MAX);
 /// A leaf with fewer entries is merged into the next one, which bounds the memory of an entry.
-const MIN_LEAF_LENGTH: usize = LEAF_CAPACITY * 3 / 8;
+const MIN_LEAF_LENGTH: usize = LEAF_CAPACITY / 4;
 
 /// The items of all purses as sorted ranges, so that a treasury of any size is one entry.
 ///
@@ -55,13 +55,17 @@ impl ItemTable {
 
     /// Returns the first of `items` that `purse` lacks.
     pub fn find_absent_item(&self, purse: PurseId, items: &[u64]) -> Option<u64> {
-        let find_leaf = |item| self.leaves.range((purse, item)..).next().expect("the last leaf has the highest key");
-        let (mut last_key, mut leaf) = find_leaf(*items.first()?);
+        let find_position = |key| {
+            let (&last_key, leaf) = self.leaves.range(key..).next().expect("the last leaf has the highest key");
+            (last_key, leaf, leaf.find_index(key))
+        };
+        let (mut last_key, mut leaf, mut index) = find_position((purse, *items.first()?));
         items.iter().copied().find(|&item| {
-            if (purse, item) > *last_key {
-                (last_key, leaf) = find_leaf(item);
+            if (purse, item) > last_key {
+                (last_key, leaf, index) = find_position((purse, item));
             }
-            !leaf.contains_item((purse, item))
+            index = leaf.advance_index(index, (purse, item));
+            !leaf.contains_item(index, (purse, item))
         })
     }
 
@@ -77,7 +81,9 @@ impl ItemTable {
 
     /// Removes items that `purse` has.
     pub fn remove_items(&mut self, purse: PurseId, items: &[u64]) {
-        self.update_leaves(create_entries(purse, items), |leaf, entry| leaf.remove_item(entry.first_key()));
+        self.update_leaves(create_entries(purse, items), |leaf, index, entry| {
+            leaf.remove_item(index, entry.first_key())
+        });
     }
 
     /// No entry may span two leaves.
@@ -85,16 +91,18 @@ impl ItemTable {
         self.update_leaves(entries, Leaf::insert_entry);
     }
 
-    /// Calls `update`, which lengthens a leaf by at most one, for each of `entries` and its leaf.
-    fn update_leaves(&mut self, mut entries: impl Iterator<Item = Entry>, update: impl Fn(&mut Leaf, Entry)) {
+    /// Calls `update`, which lengthens a leaf by at most one, for each of `entries` with its leaf and its index there.
+    fn update_leaves(&mut self, mut entries: impl Iterator<Item = Entry>, update: impl Fn(&mut Leaf, usize, Entry)) {
         let mut next_entry = entries.next();
         while let Some(first_entry) = next_entry {
             let found = self.leaves.range_mut(first_entry.first_key()..).next();
             let (&last_key, leaf) = found.expect("the last leaf has the highest key");
+            let mut index = leaf.find_index(first_entry.first_key());
             while let Some(entry) =
                 next_entry.filter(|entry| entry.first_key() <= last_key && leaf.len() < LEAF_CAPACITY)
             {
-                update(leaf, entry);
+                index = leaf.advance_index(index, entry.first_key());
+                update(leaf, index, entry);
                 next_entry = entries.next();
             }
             if leaf.len() == LEAF_CAPACITY {
