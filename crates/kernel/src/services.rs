@@ -68,14 +68,10 @@ impl Services {
     }
 
     /// Returns which new calls of `flow`, whose target is on this shard, should be refused.
-    pub fn get_congestion(&self, flow @ Flow { target, account }: Flow, now: Timestamp) -> Congestion {
+    pub fn get_congestion(&self, Flow { target, account }: Flow, now: Timestamp) -> Congestion {
         match target.role() {
             Some(Role::Kernel | Role::Account) if !self.work_budget.has_budget(account, now) => Congestion::All,
-            _ if !self.vats.is_congested(target, account)
-                && !(target.index() == 0 && self.vats.is_queue_quota_exceeded(flow)) =>
-            {
-                Congestion::None
-            }
+            _ if !self.vats.is_congested(target, account) => Congestion::None,
             _ if self.vats.get_inbox_length(target) < MAX_INBOX_LENGTH_FOR_CANCELS => Congestion::AllButCancels,
             _ => Congestion::All,
         }

@@ -216,7 +216,7 @@ impl Shard {
             self.deliver_immediate_messages(context)?;
             if is_call {
                 self.report_congestion(flow, from, context.clock.now);
-                if self.services.vats.is_queue_quota_exceeded(flow) {
+                if self.services.vats.is_queue_quota_exceeded(flow, context.state)? {
                     self.report_congestion(flow.widen_to_shard(), from, context.clock.now);
                 }
             }

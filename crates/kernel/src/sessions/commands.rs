@@ -131,7 +131,7 @@ impl ActiveSession<'_, '_> {
         // A trader's congestion must not block the cancel that it forwards. The caller's quota bounds these calls.
         let is_exempt = is_genuine_cancel(&method, &payload, &references)
             && (flow.target.shard(), flow.target.role()) == (self.services.shard, Some(Role::Contract))
-            && !self.services.vats.is_queue_quota_exceeded(flow);
+            && !self.services.vats.is_queue_quota_exceeded(flow, self.context.state)?;
         if !is_exempt {
             self.services.router.admit_call(flow, &method, congestion)?;
         }

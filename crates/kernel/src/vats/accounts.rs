@@ -138,7 +138,12 @@ impl Accounts {
     }
 
     pub fn get_quotas(&self, account: AccountId) -> &Quotas {
-        self.accounts[&account].quotas.as_ref().unwrap_or(&self.default_quotas)
+        self.find_quotas(account).expect("the account is loaded")
+    }
+
+    /// Returns `None` if `account` is not loaded.
+    pub fn find_quotas(&self, account: AccountId) -> Option<&Quotas> {
+        Some(self.accounts.get(&account)?.quotas.as_ref().unwrap_or(&self.default_quotas))
     }
 
     pub fn get_usage(&self, account: AccountId) -> &Usage {

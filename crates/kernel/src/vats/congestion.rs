@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use kenvat_protocol::state::{StateError, StateReader};
 use kenvat_protocol::{AccountId, Role, VatId};
 
 use super::Vats;
@@ -43,10 +44,13 @@ impl Vats {
             || (group_count > 0 && self.table.get(&escrow).is_some_and(|vat| is_backlogged(vat)))
     }
 
-    /// Returns whether new calls of `account` to `target` should be refused.
+    /// Returns whether new calls of `account` to `target` should be refused. Index 0 stands for all vats of its role.
     pub fn is_congested(&self, target: VatId, account: AccountId) -> bool {
         let (shared, is_system) = (&self.shared, is_system_contract(target));
         if is_system && shared.system_pacer.get_resume_time(account) - shared.clock.updated_at() > SYSTEM_BURST {
+            return true;
+        }
+        if target.index() == 0 && self.exceeds_queue_quota(Flow { target, account }, 1) {
             return true;
         }
         shared.inbox_message_counts != [0, 0]
@@ -61,15 +65,24 @@ impl Vats {
     }
 
     /// Returns whether the account of `flow` should be refused by all of the shard's vats with the role of its target.
-    pub(crate) fn is_queue_quota_exceeded(&self, flow: Flow) -> bool {
-        self.exceeds_queue_quota(flow, 1)
+    /// Unlike [`Self::is_congested`], it reads the account's quota if necessary.
+    pub(crate) fn is_queue_quota_exceeded(
+        &mut self,
+        flow: Flow,
+        state: &mut dyn StateReader,
+    ) -> Result<bool, StateError> {
+        if self.shared.waiting_calls.get_count(flow) == 0 {
+            return Ok(false);
+        }
+        self.shared.accounts.load_account(flow.account, state)?;
+        Ok(self.exceeds_queue_quota(flow, 1))
     }
 
     /// Returns whether the waiting calls exceed the account's quota divided by `divisor`.
     fn exceeds_queue_quota(&self, flow: Flow, divisor: u64) -> bool {
-        // Only an account with waiting calls is known to be loaded.
         let call_count = self.shared.waiting_calls.get_count(flow);
-        call_count > 0 && call_count > self.shared.accounts.get_quotas(flow.account).max_queued_messages / divisor
+        let find_quotas = || self.shared.accounts.find_quotas(flow.account);
+        call_count > 0 && find_quotas().is_some_and(|quotas| call_count > quotas.max_queued_messages / divisor)
     }
 
     /// Detects a load that is spread over many contracts, or over many owners.

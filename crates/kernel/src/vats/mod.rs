@@ -162,8 +162,6 @@ impl Vats {
         let (state, options, overlay) = (&mut *context.state, &context.runtime.options, StateOverlay::default());
         let mut accounts = Accounts::new(options.default_quotas);
         accounts.load_account(SYSTEM_ACCOUNT, state)?;
-        let waiting_calls = WaitingCalls::open(state)?;
-        waiting_calls.list_accounts().into_iter().try_for_each(|account| accounts.load_account(account, state))?;
         let shared = Shared {
             shard,
             clock: ShardClock::open(state, context.clock)?,
@@ -184,7 +182,7 @@ impl Vats {
             overlay,
             delivered_count: 0,
             inbox_message_counts: [0; 2],
-            waiting_calls,
+            waiting_calls: WaitingCalls::open(state)?,
             inbox_memory_bytes: 0,
             inbox_budget_bytes: options.inbox_memory_bytes,
             dirty_vats: Vec::new(),
@@ -220,7 +218,6 @@ impl Vats {
     /// message itself.
     pub fn deliver(&mut self, message: Message, context: &mut VatContext) -> Result<(), StateError> {
         let (vat, shared) = self.load_vat(message.receiver(), context)?;
-        shared.accounts.load_account(message.account, context.state)?;
         shared.delivered_count += 1;
         if vat.inboxes[InboxKind::Backlog as usize].is_some() {
             shared.enqueue_message(vat, InboxKind::Backlog, &message);

@@ -32,10 +32,6 @@ impl WaitingCalls {
         Ok(Self { counts, ..Self::default() })
     }
 
-    pub fn list_accounts(&self) -> BTreeSet<AccountId> {
-        self.counts.keys().map(|flow| flow.account).collect()
-    }
-
     /// Returns the count of the account of `flow`, for all vats with the role of its target.
     pub fn get_count(&self, flow: Flow) -> u64 {
         self.counts.get(&flow.widen_to_shard()).copied().unwrap_or(0)
