@@ -13,7 +13,7 @@ use crate::budget::CatchUpBudget;
 use crate::disk::DiskMonitor;
 use crate::message::{Fitness, GroupMessage, Message};
 use crate::peers::Peers;
-use crate::{Event, ReplicationOptions};
+use crate::{Event, ReplicationOptions, Urgency};
 
 const PREFETCH_POLL_INTERVAL_US: u64 = 2_000;
 
@@ -31,7 +31,7 @@ pub struct WorkerState {
     pub download_queue: VecDeque<ShardId>,
     /// At most one hand-over to a preferred replica starts per tick.
     pub has_started_handover: bool,
-    pub outbox: Vec<(WorkerId, Message)>,
+    pub outbox: Vec<(WorkerId, Message, Urgency)>,
     pub events: VecDeque<Event>,
     pub counters: Counters,
 }
@@ -72,7 +72,11 @@ pub struct Context<'a> {
 
 impl Context<'_> {
     pub fn send_message(&mut self, to: WorkerId, message: GroupMessage) {
-        self.worker.outbox.push((to, Message::Group(self.shard, message)));
+        self.send_with_urgency(to, message, Urgency::Immediate);
+    }
+
+    pub fn send_with_urgency(&mut self, to: WorkerId, message: GroupMessage, urgency: Urgency) {
+        self.worker.outbox.push((to, Message::Group(self.shard, message), urgency));
     }
 
     pub fn emit_event(&mut self, event: Event) {

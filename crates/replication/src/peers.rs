@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kenvat_protocol::{NodeId, WorkerId};
 
+use crate::Urgency;
 use crate::message::{Fitness, Heartbeat, Message};
 
 /// The workers with which this one shares a group. Any other worker counts as reachable and healthy.
@@ -131,11 +132,11 @@ impl Peers {
         self.is_heartbeat_due = true;
     }
 
-    pub fn send_heartbeats(&mut self, fitness: Fitness, outbox: &mut Vec<(WorkerId, Message)>) {
+    pub fn send_heartbeats(&mut self, fitness: Fitness, outbox: &mut Vec<(WorkerId, Message, Urgency)>) {
         self.is_heartbeat_due = false;
         for (&id, peer) in self.peers.iter().filter(|(id, _)| !self.is_lost(**id)) {
             let is_receiving = peer.silent_ticks < self.timeout_ticks;
-            outbox.push((id, Message::Heartbeat(Heartbeat { is_receiving, fitness })));
+            outbox.push((id, Message::Heartbeat(Heartbeat { is_receiving, fitness }), Urgency::Immediate));
         }
     }
 

@@ -198,11 +198,11 @@ impl Replicator {
             self.run_replica(shard, now, storage, Replica::advance);
             self.active_shards.push(shard);
         }
-        for (to, message) in self.worker.outbox.drain(..).filter(|(to, _)| !self.worker.peers.is_lost(*to)) {
+        for (to, message, urgency) in self.worker.outbox.drain(..).filter(|(to, ..)| !self.worker.peers.is_lost(*to)) {
             let parts = message.encode(&mut self.header_buffer);
             self.worker.counters.sent_messages += 1;
             self.worker.counters.sent_bytes += parts.iter().map(|part| part.len() as u64).sum::<u64>();
-            transport.send_message(to, &parts);
+            transport.send_message(to, &parts, urgency);
         }
     }
 

@@ -3,12 +3,11 @@
 //! A frame with routed records expects some frame in return, so failure detection costs nothing on a busy link and an
 //! idle link needs no heartbeat.
 
-use std::num::NonZeroU32;
 use std::time::Duration;
 
 use kenvat_protocol::status::{Metrics, add_metric};
 use kenvat_protocol::{HashMap, Timestamp, WorkerId};
-use kenvat_replication::Transport;
+use kenvat_replication::{Transport, Urgency};
 
 use crate::frame::{self, FrameHeader, LinkMessage, RoutedRecord};
 use crate::{FrameSink, RoutingOptions};
@@ -51,7 +50,9 @@ pub(crate) struct Links {
     pending_peers: Vec<WorkerId>,
     /// The peers that failed, went down or recovered since the last `take_changed_peers`.
     changed_peers: Vec<WorkerId>,
-    pub max_frames_per_s: NonZeroU32,
+    options: RoutingOptions,
+    /// On a grid every link is always busy, and frames cost more than waiting does.
+    pub is_on_grid: bool,
     /// When paced frames may be sent again.
     next_flush_at: Timestamp,
     next_check_at: Timestamp,
@@ -67,7 +68,8 @@ impl Links {
             links: HashMap::default(),
             pending_peers: Vec::new(),
             changed_peers: Vec::new(),
-            max_frames_per_s: options.max_frames_per_s,
+            options: options.clone(),
+            is_on_grid: false,
             next_flush_at: Timestamp::ZERO,
             next_check_at: Timestamp::MAX,
             sent_frame_count: 0,
@@ -223,7 +225,9 @@ impl Links {
     }
 
     fn get_frame_interval(&self) -> Duration {
-        Duration::from_secs(1) / self.max_frames_per_s.get()
+        let frames_per_s =
+            if self.is_on_grid { self.options.max_grid_frames_per_s } else { self.options.max_frames_per_s };
+        Duration::from_secs(1) / frames_per_s.get()
     }
 
     fn open_frame(&mut self, peer: WorkerId) -> &mut Link {
@@ -245,9 +249,10 @@ impl Links {
 }
 
 impl Transport for Links {
-    fn send_message(&mut self, to: WorkerId, parts: &[&[u8]]) {
+    fn send_message(&mut self, to: WorkerId, parts: &[&[u8]], urgency: Urgency) {
+        let is_urgent = urgency == Urgency::Immediate || !self.is_on_grid;
         if let Some(link) = self.reserve_record(to) {
-            link.is_urgent = true;
+            link.is_urgent |= is_urgent;
             frame::write_replication_record(&mut link.frame, parts);
         }
     }
@@ -317,7 +322,7 @@ mod tests {
         }
         assert!((5_900..6_100).contains(&frame_count), "frame_count {frame_count}");
         for _ in 0..100 {
-            links.send_message(PEER, &[b"append"]);
+            links.send_message(PEER, &[b"append"], Urgency::Immediate);
             assert_eq!(count_sent_frames(&mut links, Timestamp(1_000_000)), 1);
         }
     }

@@ -79,9 +79,7 @@ impl Router {
         if !map.placements.is_empty() {
             let workers: Vec<_> = map.members().flat_map(|node| node.workers()).collect();
             self.grid = Grid::new(self.own_id, &workers, self.options.max_direct_workers);
-            let is_direct = workers.len() <= self.options.max_direct_workers;
-            self.links.max_frames_per_s =
-                if is_direct { self.options.max_frames_per_s } else { self.options.max_grid_frames_per_s };
+            self.links.is_on_grid = self.grid.has_relays();
         }
         self.leaders.resize(map.placements.len(), KnownLeader::default());
         for (known, placement) in self.leaders.iter_mut().zip(&map.placements) {

@@ -10,19 +10,21 @@ use kenvat_protocol::state::StateError;
 use kenvat_protocol::{BatchId, WorkerId};
 use maintenance::Handover;
 
-use crate::Event;
 use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::follower::Follower;
 use crate::incarnation::Incarnations;
 use crate::log::{BATCH_KIND, ReplicaLog};
 use crate::message::{GroupMessage, RaftEnvelope, RaftMessage};
+use crate::{Event, Urgency};
 
 pub struct Leader {
     /// The index of the term's first entry. Once it is applied, the state includes every committed entry.
     first_index: u64,
     is_serving: bool,
     followers: Vec<Follower>,
+    /// The follower whose acknowledgments are enough to commit. Appends to the others are deferrable.
+    quorum_partner: Option<WorkerId>,
     /// Batches that are not in the log yet.
     proposals: VecDeque<(BatchId, Bytes)>,
     appended_batches: VecDeque<AppendedBatch>,
@@ -49,6 +51,7 @@ impl Leader {
             first_index: log.last().index,
             is_serving: false,
             followers: Vec::new(),
+            quorum_partner: None,
             proposals: VecDeque::new(),
             appended_batches: VecDeque::new(),
             uncommitted_bytes: 0,
@@ -120,16 +123,17 @@ impl Leader {
         context: &mut Context,
     ) -> Result<(), StateError> {
         let term = consensus.term();
-        let send_request = |to, message, context: &mut Context| {
-            context.send_message(
-                to,
-                GroupMessage::Raft(RaftEnvelope { token: incarnations.get_token(to), term, message }),
-            );
+        let send_request = |to, message, urgency, context: &mut Context| {
+            let envelope = RaftEnvelope { token: incarnations.get_token(to), term, message };
+            context.send_with_urgency(to, GroupMessage::Raft(envelope), urgency);
         };
+        self.choose_quorum_partner(consensus, log, context);
         for follower in &mut self.followers {
             let progress = consensus.get_progress_mut(follower.id);
+            let is_needed = self.quorum_partner.is_none_or(|partner| partner == follower.id);
+            let urgency = if is_needed { Urgency::Immediate } else { Urgency::Deferrable };
             while let Some(segment) = follower.poll_append(progress, log, context)? {
-                send_request(follower.id, RaftMessage::Append(segment), context);
+                send_request(follower.id, RaftMessage::Append(segment), urgency, context);
             }
         }
         // The request follows the last append on the same link, which saves waiting for its acknowledgment.
@@ -137,7 +141,7 @@ impl Leader {
             && consensus.get_progress(handover.successor).next_idx > log.last().index
             && std::mem::take(&mut handover.is_request_due)
         {
-            send_request(handover.successor, RaftMessage::TimeoutNow { last: log.last() }, context);
+            send_request(handover.successor, RaftMessage::TimeoutNow { last: log.last() }, Urgency::Immediate, context);
         }
         Ok(())
     }
@@ -156,6 +160,15 @@ impl Leader {
         if let Some(batch) = last_batch {
             context.emit_event(Event::Committed { shard, batch });
         }
+    }
+
+    /// Keeps the partner until another voter overtakes it, so a slow or failed one delays a commit by one deferral.
+    fn choose_quorum_partner(&mut self, consensus: &Consensus, log: &ReplicaLog, context: &Context) {
+        let voters = &log.membership().voters;
+        let candidates = voters.iter().copied().filter(|&voter| voter != context.worker.id);
+        self.quorum_partner = candidates
+            .max_by_key(|&voter| (consensus.get_progress(voter).matched, self.quorum_partner == Some(voter)))
+            .filter(|_| voters.len() <= 3 && self.is_serving && self.handover.is_none());
     }
 
     fn update_followers(&mut self, consensus: &mut Consensus, log: &ReplicaLog, context: &mut Context) {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use kenvat_protocol::cluster::Placement;
 use kenvat_protocol::replica_storage::ReplicaStorage;
 use kenvat_protocol::{BatchId, ShardId, Timestamp, WorkerId};
-use kenvat_replication::{Event, ReplicationOptions, Replicator, Transport};
+use kenvat_replication::{Event, ReplicationOptions, Replicator, Transport, Urgency};
 use kenvat_storage::{DiskJob, DiskQueue, SimulatedFileSystem, Storage, StorageOptions};
 
 use super::history::{History, encode_batch, read_values};
@@ -50,7 +50,7 @@ struct Link<'a> {
 }
 
 impl Transport for Link<'_> {
-    fn send_message(&mut self, to: WorkerId, parts: &[&[u8]]) {
+    fn send_message(&mut self, to: WorkerId, parts: &[&[u8]], _: Urgency) {
         self.environment.network.send_message(self.from, to, parts.concat().into(), self.environment.now);
     }
 }
