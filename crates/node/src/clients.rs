@@ -1,8 +1,10 @@
 //! Builds one frame per client connection.
 
+use std::time::Duration;
+
 use kenvat_protocol::client::ClientResponse;
 use kenvat_protocol::codec::write_value;
-use kenvat_protocol::{ConnectionId, HashMap};
+use kenvat_protocol::{ConnectionId, HashMap, Timestamp};
 
 use crate::FrameSink;
 
@@ -15,6 +17,7 @@ struct Connection {
     frame: Vec<u8>,
     is_authenticated: bool,
     is_closing: bool,
+    next_frame_at: Timestamp,
 }
 
 #[derive(Default)]
@@ -64,9 +67,19 @@ impl Clients {
         }
     }
 
-    pub fn drain_frames(&mut self, sink: &mut dyn FrameSink) {
-        for id in self.pending_connections.drain(..) {
-            let Some(connection) = self.connections.get_mut(&id) else { continue };
+    pub fn next_deadline(&self) -> Timestamp {
+        let connections = self.pending_connections.iter().filter_map(|id| self.connections.get(id));
+        connections.map(|connection| connection.next_frame_at).min().unwrap_or(Timestamp::MAX)
+    }
+
+    /// Sends at most one frame per connection in each `frame_interval`.
+    pub fn drain_frames(&mut self, frame_interval: Duration, now: Timestamp, sink: &mut dyn FrameSink) {
+        self.pending_connections.retain(|&id| {
+            let Some(connection) = self.connections.get_mut(&id) else { return false };
+            if now < connection.next_frame_at {
+                return true;
+            }
+            connection.next_frame_at = now + frame_interval;
             sink.send_client_frame(id, &connection.frame);
             connection.frame.clear();
             connection.frame.shrink_to(RETAINED_BUFFER_BYTES);
@@ -74,6 +87,7 @@ impl Clients {
                 self.connections.remove(&id);
                 sink.close_client(id);
             }
-        }
+            false
+        });
     }
 }

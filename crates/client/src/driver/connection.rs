@@ -127,10 +127,15 @@ async fn send_frames(
     output_ready: &Notify,
 ) -> io::Result<()> {
     let mut buffer = Vec::new();
-    while let Some(frame) = shared.upgrade().map(|shared| shared.state.lock().endpoint.poll_frame(link)) {
+    let poll_frame = |shared: Arc<Shared>| {
+        let endpoint = &mut shared.state.lock().endpoint;
+        (endpoint.poll_frame(link), endpoint.get_frame_interval())
+    };
+    while let Some((frame, frame_interval)) = shared.upgrade().map(poll_frame) {
         match frame {
             Some(frame) => write_frame(&mut stream, &mut buffer, &frame).await?,
-            None => output_ready.notified().await,
+            None if frame_interval.is_zero() => output_ready.notified().await,
+            None => _ = tokio::join!(output_ready.notified(), tokio::time::sleep(frame_interval)),
         }
     }
     Ok(())

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use kenvat_protocol::client::{ClientRequest, ClientResponse};
+use kenvat_protocol::client::{ClientRequest, ClientResponse, GRID_CLIENT_FRAME_INTERVAL};
 use kenvat_protocol::codec::Reader;
 use kenvat_protocol::operator::{OperatorRequest, OperatorResult};
 use kenvat_protocol::{Timestamp, WorkerId};
@@ -147,6 +147,11 @@ impl<T> Endpoint<T> {
     /// Returns the link's next frame, without its length prefix. See [`LinkAction::Flush`].
     pub fn poll_frame(&mut self, link: LinkId) -> Option<Vec<u8>> {
         self.router.get_link(link)?.poll_frame()
+    }
+
+    /// Returns how long the transport should wait after it has sent a link's frames, before it sends further ones.
+    pub fn get_frame_interval(&self) -> Duration {
+        if self.router.is_small_cluster() { Duration::ZERO } else { GRID_CLIENT_FRAME_INTERVAL }
     }
 
     fn handle_response(&mut self, link: LinkId, response: ClientResponse, now: Timestamp) {

@@ -323,7 +323,7 @@ impl Router {
         }
     }
 
-    fn is_small_cluster(&self) -> bool {
+    pub fn is_small_cluster(&self) -> bool {
         self.worker_links.len() <= self.options.max_direct_worker_count
     }
 

@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kenvat_kernel::{JobQueues, Runtime, SystemModules};
+use kenvat_protocol::client::GRID_CLIENT_FRAME_INTERVAL;
 use kenvat_protocol::cluster::{ClusterMap, ClusterSettings};
 use kenvat_protocol::codec::DecodeError;
 use kenvat_protocol::replica_storage::{ReplicaStorage, WriteSequence};
@@ -225,7 +226,8 @@ impl Worker {
         if !self.is_output_blocked() {
             let map_version = self.router.map().version;
             self.router.links.drain_frames(map_version, self.clock.now, sink);
-            self.clients.drain_frames(sink);
+            let frame_interval = if self.router.uses_relays() { GRID_CLIENT_FRAME_INTERVAL } else { Duration::ZERO };
+            self.clients.drain_frames(frame_interval, self.clock.now, sink);
         }
     }
 
@@ -234,7 +236,11 @@ impl Worker {
         if self.router.has_local_records() {
             return Timestamp::ZERO;
         }
-        let link_deadline = if self.is_output_blocked() { Timestamp::MAX } else { self.router.links.next_deadline() };
+        let link_deadline = if self.is_output_blocked() {
+            Timestamp::MAX
+        } else {
+            self.router.links.next_deadline().min(self.clients.next_deadline())
+        };
         let deadline = self.next_tick_at.min(self.replicator.next_deadline()).min(link_deadline);
         let standby_deadlines = self.standby_shards.values().map(|shard| shard.standby.next_deadline(self.clock.now));
         self.led_shards
