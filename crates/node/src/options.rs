@@ -45,16 +45,12 @@ pub struct RoutingOptions {
     pub max_frames_per_s: std::num::NonZeroU32,
     /// Replaces `max_frames_per_s` on a grid, where every link is always busy. See `journal/grid-routing.md`.
     pub max_grid_frames_per_s: std::num::NonZeroU32,
-    /// Uses direct links except towards the busiest workers. It saves a hop but costs a link to every worker, so it
-    /// suits only networks whose packets are cheap. See `journal/grid-routing.md`.
-    pub relays_only_to_hot_workers: bool,
 }
 
 impl Default for RoutingOptions {
     fn default() -> Self {
         Self {
             max_direct_workers: 40,
-            relays_only_to_hot_workers: false,
             max_frames_per_s: const { std::num::NonZeroU32::new(6_000).unwrap() },
             max_grid_frames_per_s: const { std::num::NonZeroU32::new(1_700).unwrap() },
         }

@@ -1,7 +1,6 @@
 //! Delivers records to workers and to the leaders of shards. Delivery is best effort: every sender retransmits.
 
 mod grid;
-mod hot_workers;
 mod links;
 #[cfg(test)]
 mod tests;
@@ -10,7 +9,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use grid::Grid;
-use hot_workers::HotWorkers;
 use kenvat_protocol::cluster::{ClusterMap, NodeState};
 use kenvat_protocol::codec::write_value;
 use kenvat_protocol::{NodeId, ShardId, Timestamp, WorkerId};
@@ -41,7 +39,6 @@ pub(crate) struct Router {
     options: RoutingOptions,
     map: ClusterMap,
     grid: Grid,
-    hot_workers: HotWorkers,
     pub links: Links,
     /// Indexed by shard id.
     leaders: Vec<KnownLeader>,
@@ -60,7 +57,6 @@ impl Router {
             options,
             map: ClusterMap::default(),
             grid: Grid::default(),
-            hot_workers: HotWorkers::default(),
             leaders: Vec::new(),
             local_records: Vec::new(),
             body_buffer: Vec::new(),
@@ -108,7 +104,6 @@ impl Router {
 
     /// Probes the next neighbour in turn. This keeps links open and spreads a map whose notification was lost.
     pub fn probe_next_neighbour(&mut self) {
-        self.hot_workers.end_period();
         self.probe_count += 1;
         let mut neighbours = self.grid.neighbours();
         let index = self.probe_count % neighbours.clone().count().max(1);
@@ -247,12 +242,6 @@ impl Router {
     fn send_record(&mut self, destination: WorkerId, record: RoutedRecord<'_>) {
         if destination == self.own_id {
             return frame::write_routed_record(&mut self.local_records, destination, record);
-        }
-        if self.options.relays_only_to_hot_workers && record.hop_count == 0 {
-            self.hot_workers.count_record(destination);
-            if !self.hot_workers.contains(destination) && !self.links.is_failed(destination) {
-                return self.send_through(destination, Route::Grid, destination, record);
-            }
         }
         match self.choose_hop(destination) {
             Some(hop) => self.send_through(hop, Route::Grid, destination, record),
