@@ -91,3 +91,30 @@ impl Clients {
         });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use kenvat_protocol::WorkerId;
+
+    use super::*;
+
+    impl FrameSink for Vec<usize> {
+        fn send_peer_frame(&mut self, _: WorkerId, _: &[u8]) {}
+        fn send_client_frame(&mut self, _: ConnectionId, frame: &[u8]) {
+            self.push(frame.len());
+        }
+        fn close_client(&mut self, _: ConnectionId) {}
+    }
+
+    #[test]
+    fn sends_the_first_response_at_once_and_joins_those_of_one_interval() {
+        let (mut clients, mut frame_lengths, id) = (Clients::default(), Vec::new(), ConnectionId(1));
+        clients.register_connection(id);
+        for time_ms in 0..=11 {
+            clients.send_response(id, &ClientResponse::Pong);
+            clients.drain_frames(Duration::from_millis(5), Timestamp(time_ms * 1_000), &mut frame_lengths);
+        }
+        assert_eq!(frame_lengths, [1, 5, 5]);
+        assert_eq!(clients.next_deadline(), Timestamp(15_000));
+    }
+}

@@ -52,7 +52,7 @@ impl Default for RoutingOptions {
         Self {
             max_direct_workers: 40,
             max_frames_per_s: const { std::num::NonZeroU32::new(6_000).unwrap() },
-            max_grid_frames_per_s: const { std::num::NonZeroU32::new(1_700).unwrap() },
+            max_grid_frames_per_s: const { std::num::NonZeroU32::new(2_200).unwrap() },
         }
     }
 }

@@ -29,6 +29,7 @@ pub struct Observations {
 #[derive(Clone, Debug, Serialize)]
 pub struct TimelineEntry {
     pub settled_count: u64,
+    pub p50_ms: f64,
     pub p99_ms: f64,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unaffected_p99_ms: Option<f64>,
@@ -85,6 +86,7 @@ impl Report {
         timeline.iter().for_each(|interval| total.merge_from(interval));
         let summarize_interval = |interval: &Interval| TimelineEntry {
             settled_count: interval.settled_count,
+            p50_ms: interval.latencies.get_quantile_ms(0.5),
             p99_ms: interval.latencies.get_quantile_ms(0.99),
             unaffected_p99_ms: max_stall_us.map(|_| interval.unaffected_latencies.get_quantile_ms(0.99)),
         };

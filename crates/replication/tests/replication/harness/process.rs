@@ -50,8 +50,10 @@ struct Link<'a> {
 }
 
 impl Transport for Link<'_> {
-    fn send_message(&mut self, to: WorkerId, parts: &[&[u8]], _: Urgency) {
-        self.environment.network.send_message(self.from, to, parts.concat().into(), self.environment.now);
+    fn send_message(&mut self, to: WorkerId, parts: &[&[u8]], urgency: Urgency) {
+        let network = &mut self.environment.network;
+        let departure_time = network.schedule_departure(self.from, to, urgency, self.environment.now);
+        network.send_message(self.from, to, parts.concat().into(), departure_time);
     }
 }
 
