@@ -39,7 +39,7 @@ A client connects to one grid row and sends each request into its leader's colum
 | 1 | 2 | 1 | 2 | 1,700 | 165 | 293 |
 
 The guess that doubling the frame rate would save 45 ms was wrong: more frames never lowered the median. The last row became
-the default. A second wrong guess was BBR's pacing; its rate was 4 Gbit/s on these links.
+the first default. A second wrong guess was BBR's pacing; its rate was 4 Gbit/s on these links.
 
 Every 2.0 s, all swaps in flight take 45 ms longer, so the p99 of single seconds alternates between about 255 and 310 ms.
 kenvat has no synchronized timer of that period. The tunnel's idle connections send one segment every 2 s, so that is the
@@ -49,7 +49,22 @@ likely cause, but it was not proven.
 
 On 20 machines at 12,000 swaps/s, direct links gave a p50 and p99 of 99 and 169 ms, and the grid 91 and 151 ms. A direct
 mesh of 200 machines did not complete a run in the 32 s that sufficed for five of six grid runs; the cause was not examined.
-Relays for hot destinations only were not built. A traffic model had them no better than the grid at the p99.
+
+## Relays for hot destinations only
+
+Commit `8911601` uses direct links, except to a worker that gets four times the mean share of the sender's records. A temporary
+switch changed the routing within one run on 200 machines, at scale 0.1 and `--rate 135000`:
+
+| Routing | Routed frames/s | Seconds | Settled/s | p99 of each second |
+|---|---|---|---|---|
+| Grid | 2,200 | 1 to 8 | 122,000 | 182 to 255 ms |
+| Relays for hot destinations | 4,000 | 14 to 22 | 113,000 | Over 1% rejected |
+| The same, with a loop period of 2 ms | 8,000 | 25 to 30 | 109,000 | Over 1% rejected |
+| Direct links | 4,000 | 33 to 39 | 120,000 | Over 1% rejected |
+
+Opening the 20,000 links took seconds 9 to 13. The median of the whole run was 283 ms, twice the grid's. At 4,000 frames/s each
+of 199 links gets one frame per 50 ms, which is a longer wait than two hops of the grid, and the machines had no CPU left for
+more frames. The later rows inherit a backlog, so they do not rank against each other. The option was removed.
 
 ## Credit limited the hot mint
 
@@ -68,12 +83,41 @@ p99 values in the first table. A channel's share now stops shrinking at 1/128 of
 channel may send unasked, so the bound on memory is unchanged. With that, credit weighted by demand and a loop period of
 10 ms, the 1,000 nodes settled 58,000 swaps/s and the hot mint ran 25,000 turns/s.
 
-## What remains
+## From a p99 of 285 ms to below 250
 
-At 122,000 swaps/s the p99 is 285 ms against a limit of 250, and only a tenth of the seconds are within the limit. Half of a
-worker's frames are replication, so the next thing to try is to send to the second follower lazily. At 240,000 swaps/s the
-hot mint needs 106,000 turns/s and ran 43,000; it was not profiled on these machines. It also still relays for its row and
-column. Returning the hot shard to its restarted, cold node costs more latency than the failover did.
+The slowest swaps were those with a policy, which was on another machine than its ledger. Placing the ledger on its policy's
+shard removes four of their 16 hops. Two further changes save packets: appends to the second follower wait for a paced frame,
+and a client connection carries one frame per 5 ms. Switches changed every 6 s within one run on 200 machines at scale 0.1.
+Each row is eight seconds from two phases. "Pause" is the delay of 45 ms that every other second contains.
+
+| Settled/s | Routed frames/s | Deferred appends | Paced clients | p50, ms | p99 without a pause | p99 with a pause |
+|---|---|---|---|---|---|---|
+| 122,000 | 1,700 | No | No | 142 | 178-188 | 224-244 |
+| 122,000 | 1,700 | Yes | No | 144 | 181-199 | 221-232 |
+| 122,000 | 1,700 | No | Yes | 142 | 181-191 | 219-227 |
+| 122,000 | 2,600 | No | Yes | 130 | 172-194 | 217-258 |
+| 122,000 | 2,600 | Yes | Yes | 129 | 167-178 | 214-234 |
+| 122,000 | 3,500 | Yes | Yes | 133 | 182-195 | 232-266 |
+| 181,000 | 1,700 | No | No | 153 | 200-209 | 240-287 |
+| 181,000 | 1,700 | Yes | Yes | 151 | 193-207 | 240-244 |
+| 181,000 | 2,200 | No | No | 145 | 199-208 | 243-264 |
+| 181,000 | 2,200 | Yes | Yes | 143 | 188-201 | 238-254 |
+
+The last row is the default. The placement is nearly the whole gain: the first row differs from the earlier 255 and 310 ms only
+by that, the scale and the particular machines. The expectation that a third fewer packets would save 30 ms was wrong. They
+save about 10 ms of p99, and only near the limit. On 25 machines with the same load on each, where the grid's waits are short,
+either change cost 6 to 7 ms of an 87 ms median.
+
+On those 25 machines, loop periods of 500 to 1,000 µs with 2 to 4 batches in flight all gave 85 to 95 ms. Without any pacing,
+and with 16 batches, the median was 108 ms: the tunnel then competes with the worker for the two cores.
+
+## The hot mint on two cores
+
+With issuer 0 in every swap, 25 machines and 200 shards, the balancer left the mint's shard alone on its worker. It ran 47,000
+turns/s at a p99 of 193 ms, and saturated at 80,000 to 89,000. The worker then had 70% of a core, or 8 µs per turn, and the
+tunnel about 60%. Of the worker's time, guest code took 20%, the Linux kernel 21%, `memmove` 8% and allocation 4%; no other
+function had more than 3.5%. Excusing a hot worker from relaying was considered and not built: its row sends it the same
+frames anyway, and a relayed record is one copy.
 
 ## Failure detection
 

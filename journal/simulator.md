@@ -79,6 +79,10 @@ third node, which also redirects the record if the leader has changed. All 20 se
 same final fault at the same microsecond; the other nine diverge earlier and prove nothing.
 Seeds 0 to 5,999, of which four failed before, pass too.
 
+The detour through a follower was later removed altogether (`aa5641a`), and a record now names its route instead of implying it
+by its hop count. A broken link then stalls its traffic until it counts as down, 750 ms longer. 3,000 seeds passed, and a unit
+test follows a record between every pair of nine workers past every single broken link.
+
 ## Two runs of 100,000 seeds
 
 The first, at e9b30f4, had 44 failures: 39 of the availability check above, and these five.
