@@ -119,8 +119,13 @@ export class Ledger<A extends Amount = bigint> extends SystemObject {
 
   /** Sums the actual purses and holds, in as many calls as that takes. */
   async audit(): Promise<AuditReport> {
-    let progress: { run?: bigint; report?: AuditReport } = {};
-    while (!progress.report) progress = await this.call("audit", progress.run);
+    type Progress = { run?: bigint; report?: AuditReport };
+    let progress: Progress = {};
+    // Concurrent calls share the scan.
+    for (let callCount = 1; !progress.report; callCount = Math.min(2 * callCount, 64)) {
+      const calls = Array.from({ length: callCount }, (): Promise<Progress> => this.call("audit", progress.run));
+      progress = (await Promise.all(calls)).at(-1) ?? progress;
+    }
     return progress.report;
   }
 }

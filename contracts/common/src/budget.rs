@@ -3,7 +3,9 @@
 use kenvat::rights::limits::{OFFER_CAPACITY, PURSE_CAPACITY};
 use kenvat::rights::{Amount, Terms};
 use kenvat::system::{Quota, get_quota};
-use kenvat::{Error, IdMap, Result, format_error};
+use kenvat::{Error, Result, format_error};
+
+use crate::IdTable;
 
 /// Returns what an amount adds to the weight of its operation.
 #[inline]
@@ -47,12 +49,12 @@ fn get_allowance(capacity: u32, total_usage: u32) -> u32 {
 pub struct Budget {
     quota: Quota,
     total_usage: u32,
-    usage_by_account: IdMap<u32>,
+    usage_by_account: IdTable<u32, 256>,
 }
 
 impl Budget {
     pub fn new(quota: Quota) -> Self {
-        Self { quota, total_usage: 0, usage_by_account: IdMap::new() }
+        Self { quota, total_usage: 0, usage_by_account: IdTable::default() }
     }
 
     pub fn total_usage(&self) -> u32 {

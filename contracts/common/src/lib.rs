@@ -4,9 +4,11 @@
 extern crate alloc;
 
 mod budget;
+mod id_table;
 pub mod protocol;
 
 pub use budget::{Budget, weigh_amount, weigh_bytes, weigh_terms};
+pub use id_table::IdTable;
 use kenvat::rights::limits::MAX_REASON_BYTES;
 use kenvat::{Result, StateReader, ensure};
 

@@ -1,7 +1,7 @@
 //! The operator's read-only facet.
 
-use kenvat::Page;
 use kenvat::rights::{AccountUsage, OfferId, OfferInfo, OfferState};
+use kenvat::{IdMap, Page};
 
 use crate::EscrowState;
 use crate::offer::OpenOffer;
@@ -18,7 +18,9 @@ pub trait Inspection {
 #[kenvat::facet]
 impl Inspection for EscrowState {
     fn list_offers(&self, cursor: Option<u64>) -> Page<OfferInfo> {
-        self.offers.create_page(cursor, |offer_id, offer| (offer.to_info(offer_id), offer.weight as usize))
+        Page::from_entries(self.offers.iter_from(cursor.unwrap_or(0)).map(|(offer_id, offer)| {
+            (IdMap::<OpenOffer>::get_position(offer_id), offer.to_info(offer_id), offer.weight as usize)
+        }))
     }
 
     fn inspect_offer(&self, offer_id: OfferId) -> Option<OfferInfo> {

@@ -11,9 +11,9 @@ mod settlement;
 
 use kenvat::rights::OfferId;
 use kenvat::system::{PEER_OBJECT, Quota};
-use kenvat::{Call, Contract, IdMap, Result, Role, Shared, StateReader, StateWriter, Upgrade, format_error};
+use kenvat::{Call, Contract, Result, Role, Shared, StateReader, StateWriter, Upgrade, format_error};
 use system_common::protocol::{EscrowPeer, OPERATOR_OBJECT};
-use system_common::{Budget, check_state_version};
+use system_common::{Budget, IdTable, check_state_version};
 
 use crate::inspection::Inspection;
 use crate::offer::OpenOffer;
@@ -22,7 +22,7 @@ const STATE_VERSION: u64 = 1;
 
 struct EscrowState {
     /// Each offer has a timer with its id at its deadline.
-    offers: IdMap<OpenOffer>,
+    offers: IdTable<OpenOffer, 1024>,
     offer_budget: Budget,
 }
 
@@ -32,7 +32,7 @@ impl Contract for EscrowState {
     const ERRORS_HAVE_NO_EFFECT: bool = true;
 
     fn start((): ()) -> Result<Self> {
-        Ok(Self { offers: IdMap::new(), offer_budget: Budget::new(Quota::OpenOffers) })
+        Ok(Self { offers: IdTable::default(), offer_budget: Budget::new(Quota::OpenOffers) })
     }
 
     fn handle_timer(&mut self, offer_id: OfferId) {
@@ -52,7 +52,7 @@ impl Contract for EscrowState {
 impl Upgrade for EscrowState {
     async fn export_state(&self, writer: &mut StateWriter) {
         writer.write_record(&STATE_VERSION).await;
-        writer.write_sequence(self.offers.iter()).await;
+        writer.write_sequence(self.offers.iter_from(0)).await;
     }
 
     async fn import_state(reader: &mut StateReader) -> Result<Self> {

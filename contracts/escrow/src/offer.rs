@@ -46,7 +46,7 @@ impl EscrowState {
     #[inline]
     fn admit_offer(&mut self, offer_id: OfferId, offer: &OpenOffer, is_cancellable: bool) -> Result {
         // Each ledger counts from a random base, so ids collide only by a very rare accident.
-        kenvat::ensure!(!self.offers.contains_key(offer_id), "the offer's id is in use; retry");
+        kenvat::ensure!(self.offers.get(offer_id).is_none(), "the offer's id is in use; retry");
         self.offer_budget.reserve_usage(offer.account, offer.weight)?;
         let result = offer.notify_agent(offer_id, is_cancellable);
         result.inspect_err(|_| self.offer_budget.release_usage(offer.account, offer.weight))

@@ -20,7 +20,7 @@ struct Executor {
     ready_tasks: RefCell<Vec<TaskId>>,
     last_task: Cell<TaskId>,
     current_task: Cell<Option<TaskId>>,
-    /// Set by [`spawn`], so that a contract without tasks does not link the executor.
+    /// Set while a task is ready. It is a pointer so that a contract without tasks does not link the executor.
     run_hook: Cell<Option<fn()>>,
 }
 
@@ -37,6 +37,7 @@ static WAKER_FUNCTIONS: RawWakerVTable =
 
 fn wake_task(data: *const ()) {
     EXECUTOR.ready_tasks.borrow_mut().push(data.addr());
+    EXECUTOR.run_hook.set(Some(poll_ready_tasks));
 }
 
 /// Starts a task. It first runs later in this turn, after the current method has returned.
@@ -54,8 +55,7 @@ fn spawn_boxed(task: Task) {
     }
     tasks.insert(task_id as u64, Some(task));
     EXECUTOR.last_task.set(task_id);
-    EXECUTOR.ready_tasks.borrow_mut().push(task_id);
-    EXECUTOR.run_hook.set(Some(poll_ready_tasks));
+    wake_task(ptr::without_provenance(task_id));
 }
 
 /// Polls the tasks that were spawned or woken, in that order, until none is ready.
@@ -67,11 +67,9 @@ pub fn run_tasks() {
 }
 
 fn poll_ready_tasks() {
-    if EXECUTOR.ready_tasks.borrow().is_empty() {
-        return;
-    }
     (0..).map_while(|index| EXECUTOR.ready_tasks.borrow().get(index).copied()).for_each(poll_task);
     EXECUTOR.ready_tasks.borrow_mut().clear();
+    EXECUTOR.run_hook.set(None);
 }
 
 fn poll_task(task_id: TaskId) {
