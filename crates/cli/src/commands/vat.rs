@@ -127,7 +127,7 @@ async fn change_state(
             Err(error) if error.status() != Some(Status::VatDeleted) => Err(error),
             _ => Ok(()),
         };
-        stream::iter(vats.iter().map(Ok)).try_for_each_concurrent(CONCURRENT_CALL_COUNT, |vat| change_vat(vat)).await?;
+        stream::iter(vats.iter().map(Ok)).try_for_each_concurrent(CONCURRENT_CALL_COUNT, change_vat).await?;
         output.print_result(
             &json!({ "vat_count": vats.len(), "state": state }),
             format!("{} contracts are {state}.", vats.len()),
