@@ -97,6 +97,14 @@ impl File for SlowDisk<Arc<dyn File>> {
         self.inner.write_all_at(data, offset)
     }
 
+    fn truncate_to(&self, size_bytes: u64) -> io::Result<()> {
+        self.inner.truncate_to(size_bytes)
+    }
+
+    fn write_back_range(&self, offset: u64, length: u64) -> io::Result<()> {
+        self.inner.write_back_range(offset, length)
+    }
+
     fn sync_data(&self) -> io::Result<()> {
         self.faults.delay_sync();
         self.inner.sync_data()

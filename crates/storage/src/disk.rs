@@ -95,8 +95,20 @@ impl DiskFile {
         self.file.write_all_at(data, offset).map_err(|error| StorageError::from_write(self.name, error))
     }
 
+    pub fn truncate_to(&self, size_bytes: u64) -> Result<(), StorageError> {
+        self.file.truncate_to(size_bytes).map_err(|error| StorageError::from_write(self.name, error))
+    }
+
+    pub fn write_back_range(&self, offset: u64, length: u64) -> Result<(), StorageError> {
+        self.file.write_back_range(offset, length).map_err(|error| self.describe_sync_failure(error))
+    }
+
+    fn describe_sync_failure(&self, error: io::Error) -> StorageError {
+        StorageError::SyncFailed { file: self.name.to_string(), error }
+    }
+
     pub fn sync_data(&self) -> Result<(), StorageError> {
-        self.file.sync_data().map_err(|error| StorageError::SyncFailed { file: self.name.to_string(), error })
+        self.file.sync_data().map_err(|error| self.describe_sync_failure(error))
     }
 }
 

@@ -24,6 +24,8 @@ pub struct StorageOptions {
     pub merge_fan_in: usize,
     /// How much one background job merges before other jobs get their turn.
     pub job_step_bytes: usize,
+    /// How long the file of an obsolete table is kept for a new one to overwrite.
+    pub spare_file_retention: Duration,
     /// How many files stay open for reads.
     pub max_open_files: usize,
     /// The delay between two verifications of all stored data.
@@ -39,10 +41,11 @@ impl Default for StorageOptions {
             max_log_bytes: 384 << 20,
             log_retention: Duration::from_secs(10),
             entry_cache_bytes: 32 << 20,
-            replica_memtable_bytes: 8 << 20,
+            replica_memtable_bytes: 16 << 20,
             total_memtable_bytes: 64 << 20,
             merge_fan_in: 8,
             job_step_bytes: 4 << 20,
+            spare_file_retention: Duration::from_secs(60),
             max_open_files: 128,
             scrub_interval: Duration::from_secs(600),
         }
@@ -63,6 +66,7 @@ impl StorageOptions {
             total_memtable_bytes: 64 << 10,
             merge_fan_in: 3,
             job_step_bytes: 64 << 10,
+            spare_file_retention: Duration::from_secs(1),
             max_open_files: 4,
             scrub_interval: Duration::from_secs(3),
         }

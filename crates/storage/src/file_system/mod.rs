@@ -43,6 +43,14 @@ pub trait File: Send + Sync {
 
     fn write_all_at(&self, data: &[u8], offset: u64) -> io::Result<()>;
 
+    fn truncate_to(&self, size_bytes: u64) -> io::Result<()>;
+
+    /// Waits until the disk has received a written range, which does not make it durable. A failure counts as one of
+    /// `sync_data`, which may not report it again.
+    fn write_back_range(&self, _offset: u64, _length: u64) -> io::Result<()> {
+        Ok(())
+    }
+
     /// After a failure, the earlier writes may be lost even if a later call succeeds.
     fn sync_data(&self) -> io::Result<()>;
 

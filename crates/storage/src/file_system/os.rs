@@ -110,6 +110,23 @@ impl File for OsFile {
         self.file.write_all_at(data, offset)
     }
 
+    fn truncate_to(&self, size_bytes: u64) -> io::Result<()> {
+        self.file.set_len(size_bytes)
+    }
+
+    #[cfg(target_os = "linux")]
+    #[allow(unsafe_code)]
+    fn write_back_range(&self, offset: u64, length: u64) -> io::Result<()> {
+        let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+        let descriptor = std::os::fd::AsRawFd::as_raw_fd(&self.file);
+        // SAFETY: The call takes no pointer, and `self.file` keeps `descriptor` open.
+        if unsafe { libc::sync_file_range(descriptor, offset as _, length as _, flags) } == 0 {
+            return Ok(());
+        }
+        let error = io::Error::last_os_error();
+        if error.kind() == io::ErrorKind::Unsupported { Ok(()) } else { Err(error) }
+    }
+
     fn sync_data(&self) -> io::Result<()> {
         self.file.sync_data()
     }

@@ -275,6 +275,16 @@ impl File for SimulatedFile {
         Ok(())
     }
 
+    fn truncate_to(&self, size_bytes: u64) -> io::Result<()> {
+        let _disk = self.file_system.begin_operation()?;
+        let (inode, end) = (&mut *lock(&self.inode), size_bytes as usize);
+        inode.data.truncate(end);
+        inode.durable_data.truncate(end);
+        inode.unsynced_ranges.retain(|range| range.start < end);
+        inode.unsynced_ranges.iter_mut().for_each(|range| range.end = range.end.min(end));
+        Ok(())
+    }
+
     fn sync_data(&self) -> io::Result<()> {
         let mut disk = self.file_system.begin_operation()?;
         let inode = &mut *lock(&self.inode);

@@ -102,9 +102,11 @@ impl Storage {
         if self.find_replica(owner).is_none() {
             return self.discard_tables([flush.table_number]);
         }
+        self.discard_tables(tables.is_empty().then_some(flush.table_number));
         self.counters.flush_count += 1;
         self.counters.flushed_bytes += sum_table_bytes(&tables);
         let (replica, log) = self.open_replica(owner.shard);
+        replica.store.last_flush_bytes = sum_table_bytes(&tables);
         replica.store.tables.extend(tables);
         replica.flushed = position;
         replica.save_manifest(log, owner.shard);
@@ -112,6 +114,7 @@ impl Storage {
     }
 
     fn commit_merge(&mut self, owner: Owner, merge: &Merge, tables: Vec<Arc<Table>>) {
+        self.discard_tables(tables.is_empty().then_some(merge.table_number));
         self.counters.merge_count += 1;
         self.counters.merged_bytes += sum_table_bytes(&tables);
         let (replica, log) = self.open_replica(owner.shard);

@@ -7,6 +7,7 @@ mod recovery;
 mod replica_storage;
 mod scheduler;
 mod scrub;
+mod table_files;
 mod truncation;
 
 use std::cell::RefCell;
@@ -21,12 +22,13 @@ use kenvat_protocol::state::{ScanVisitor, StateError, StateKey, StateReader};
 use kenvat_protocol::status::{Metrics, add_metric};
 use kenvat_protocol::{HashMap, ShardId, Timestamp};
 use scrub::Scrubber;
+use table_files::TableFiles;
 
 use crate::disk::{Disk, FileCache};
 use crate::job::Owner;
 use crate::log::{Log, LogAddress, Record};
 use crate::replica::{Replica, SavedRecord};
-use crate::store::{Install, Merge, Snapshot, Table};
+use crate::store::{Install, Merge, Snapshot};
 use crate::{FileSystem, StorageError, StorageOptions};
 
 /// The logs and states of all replicas of one worker.
@@ -52,7 +54,7 @@ pub struct Storage {
     installs: BTreeMap<ShardId, (Owner, Install)>,
     /// Merges between two steps. Each is much smaller than the one before it, and the last runs first.
     merges: Vec<(Owner, Merge)>,
-    obsolete_tables: Vec<ObsoleteTable>,
+    table_files: TableFiles,
     scrubber: Scrubber,
     is_background_job_running: bool,
     /// Set by the events that can create background work, so that `poll_job` usually scans nothing.
@@ -76,13 +78,6 @@ struct CachedEntry {
     address: LogAddress,
     size_bytes: usize,
     sequence: WriteSequence,
-}
-
-/// A file that is removed once `sequence` is durable and no snapshot or job refers to `table`.
-struct ObsoleteTable {
-    number: u64,
-    sequence: WriteSequence,
-    table: std::sync::Weak<Table>,
 }
 
 #[derive(Default)]
@@ -121,7 +116,7 @@ impl Storage {
             snapshots: BTreeMap::new(),
             installs: BTreeMap::new(),
             merges: Vec::new(),
-            obsolete_tables: Vec::new(),
+            table_files: TableFiles::default(),
             scrubber: Scrubber::new(recovered.scrub_record),
             is_background_job_running: false,
             is_planning_due: true,
@@ -215,22 +210,6 @@ impl Storage {
         if let Some((_, install)) = self.installs.remove(&shard) {
             self.discard_tables(install.table_numbers);
         }
-    }
-
-    /// Removes `tables` once the open frame, which drops them from their manifest, is durable.
-    fn retire_tables(&mut self, tables: &[Arc<Table>]) {
-        let sequence = self.log.last_sequence();
-        self.obsolete_tables.extend(tables.iter().map(|table| ObsoleteTable {
-            number: table.descriptor.number,
-            sequence,
-            table: Arc::downgrade(table),
-        }));
-    }
-
-    /// Removes tables that no manifest has named.
-    fn discard_tables(&mut self, numbers: impl IntoIterator<Item = u64>) {
-        let describe = |number| ObsoleteTable { number, sequence: WriteSequence(0), table: std::sync::Weak::new() };
-        self.obsolete_tables.extend(numbers.into_iter().map(describe));
     }
 }
 

@@ -33,9 +33,7 @@ impl Storage {
         }
         // Withholding durability stops this worker's acknowledgments, and with them its input. On a full disk, a frame
         // that lets files be removed is still written.
-        let durable_sequence = self.log.durable_sequence();
-        let frees_space =
-            health.is_disk_full() && self.obsolete_tables.iter().any(|table| table.sequence > durable_sequence);
+        let frees_space = health.is_disk_full() && self.table_files.is_awaiting_write(self.log.durable_sequence());
         if self.is_backlogged() && !frees_space {
             return None;
         }
@@ -87,12 +85,8 @@ impl Storage {
     }
 
     fn plan_removal(&mut self) -> Option<Task> {
-        let durable_sequence = self.log.durable_sequence();
-        let tables = self
-            .obsolete_tables
-            .extract_if(.., |obsolete| obsolete.sequence <= durable_sequence && obsolete.table.strong_count() == 0);
-        let segments = std::iter::from_fn(|| self.log.take_surplus_segment()).map(FileName::Segment);
-        let names: Vec<_> = tables.map(|obsolete| FileName::Table(obsolete.number)).chain(segments).collect();
+        let mut names = self.take_surplus_tables();
+        names.extend(std::iter::from_fn(|| self.log.take_surplus_segment()).map(FileName::Segment));
         names.iter().for_each(|&name| self.files.get_mut().close_file(name));
         (!names.is_empty()).then_some(Task::RemoveFiles(names))
     }
@@ -120,11 +114,8 @@ impl Storage {
             .max_by_key(|(_, replica)| replica.store.memtable.size_bytes())?;
         let (batches, older_tables) = (replica.store.memtable.batches().to_vec(), replica.store.tables.clone());
         let position = replica.applied;
-        Some(Task::Flush(
-            owner,
-            position,
-            Flush { table_number: self.numbers.allocate_number(), batches, older_tables },
-        ))
+        let table_number = self.allocate_table_number(replica.store.last_flush_bytes);
+        Some(Task::Flush(owner, position, Flush { table_number, batches, older_tables }))
     }
 
     /// Starts the smallest merge that is due if it is much smaller than the current one, or else continues that one.
@@ -144,7 +135,9 @@ impl Storage {
         else {
             return self.merges.pop().map(|(owner, merge)| Task::Merge(owner, merge));
         };
-        let (number, tables) = (self.numbers.allocate_number(), &self.replicas[&owner.shard].store.tables);
+        // The oldest input is usually the largest, and the others mostly overwrite its keys.
+        let number = self.allocate_table_number(self.replicas[&owner.shard].store.tables[start].size_bytes());
+        let tables = &self.replicas[&owner.shard].store.tables;
         Some(Task::Merge(owner, Merge::new(number, tables, start, self.options.job_step_bytes)))
     }
 

@@ -23,6 +23,7 @@ use run_merger::RunMerger;
 pub use snapshot::Snapshot;
 use table::TableRun;
 pub use table::{Table, TableDescriptor};
+pub use table_writer::MAX_FILE_SIZE_RATIO;
 
 use crate::StorageError;
 use crate::disk::FileCache;
@@ -32,6 +33,8 @@ pub struct PageStore {
     pub memtable: Memtable,
     /// From oldest to newest.
     pub tables: Vec<Arc<Table>>,
+    /// The size of the table that the last flush wrote, which predicts the next.
+    pub last_flush_bytes: u64,
 }
 
 impl PageStore {

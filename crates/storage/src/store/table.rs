@@ -1,4 +1,4 @@
-//! An immutable file of operations in key order, followed by its index.
+//! An immutable file of operations in key order, followed by its index. A recycled file may have stale bytes after that.
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
@@ -28,7 +28,7 @@ impl TableDescriptor {
     /// Reads and verifies the encoded index.
     pub fn read_index(&self, file: &DiskFile) -> Result<Vec<u8>, StorageError> {
         let (size, expected_size) = (file.get_size()?, self.data_bytes.saturating_add(self.index_bytes));
-        if size != expected_size {
+        if size < expected_size {
             return Err(StorageError::from_damage(file.name, format!("size is {size}, expected {expected_size}")));
         }
         let mut encoded = Vec::new();

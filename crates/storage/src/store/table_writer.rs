@@ -7,11 +7,15 @@ use kenvat_protocol::state::{Operation, StateKey, write_operation};
 
 use super::filter::{Filter, Probe};
 use super::table::{BlockHandle, Table, TableDescriptor, TableIndex};
-use crate::disk::{Disk, FileName};
+use crate::disk::{Disk, DiskFile, FileName};
 use crate::{Caching, StorageError};
 
 /// A larger value gets a block of its own, so that reading its neighbours stays cheap.
 const TARGET_BLOCK_BYTES: usize = 4096;
+/// A log write that reaches the disk behind a table's waits for at most this much.
+const WRITE_BYTES: usize = 256 << 10;
+/// A recycled file is truncated if it is more than this many times as large as its table.
+pub const MAX_FILE_SIZE_RATIO: u64 = 2;
 
 #[derive(Default)]
 pub struct TableWriter {
@@ -75,18 +79,25 @@ impl TableWriter {
     /// Writes the buffered blocks. It syncs them too, so that dirty pages never pile up in front of a commit.
     pub fn write_blocks(&mut self, disk: &Disk) -> Result<(), StorageError> {
         self.close_block();
-        self.write_buffer(disk)?;
+        self.write_buffer(disk)?.sync_data()?;
         self.written_bytes += self.buffer.len() as u64;
         self.buffer.clear();
         self.block_start = 0;
         Ok(())
     }
 
-    fn write_buffer(&self, disk: &Disk) -> Result<(), StorageError> {
-        let open = if self.written_bytes == 0 { Disk::create_file } else { Disk::open_file };
-        let file = open(disk, FileName::Table(self.number), Caching::Buffered)?;
-        file.write_all_at(&self.buffer, self.written_bytes)?;
-        file.sync_data()
+    /// Returns the file, which the caller must sync.
+    fn write_buffer(&self, disk: &Disk) -> Result<DiskFile, StorageError> {
+        let name = FileName::Table(self.number);
+        let file = match disk.open_file(name, Caching::Buffered) {
+            Err(StorageError::Damaged { .. }) if self.written_bytes == 0 => disk.create_file(name, Caching::Buffered),
+            result => result,
+        }?;
+        for (data, offset) in self.buffer.chunks(WRITE_BYTES).zip((self.written_bytes..).step_by(WRITE_BYTES)) {
+            file.write_all_at(data, offset)?;
+            file.write_back_range(offset, data.len() as u64)?;
+        }
+        Ok(file)
     }
 
     /// Makes the table durable. A table without keys gets no file.
@@ -105,7 +116,12 @@ impl TableWriter {
             index_bytes: encoded_index.len() as u64,
             index_checksum: crc32fast::hash(encoded_index),
         };
-        self.write_buffer(disk).inspect_err(|_| self.buffer.truncate(self.block_start))?;
+        let file = self.write_buffer(disk).inspect_err(|_| self.buffer.truncate(self.block_start))?;
+        let size_bytes = descriptor.data_bytes + descriptor.index_bytes;
+        if file.get_size()? > MAX_FILE_SIZE_RATIO * size_bytes {
+            file.truncate_to(size_bytes)?;
+        }
+        file.sync_data()?;
         disk.sync_directory()?;
         Ok(Some(Arc::new(Table { descriptor, index: std::mem::take(&mut self.index) })))
     }

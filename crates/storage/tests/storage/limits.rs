@@ -102,6 +102,27 @@ fn frees_the_space_of_deleted_keys_and_removed_replicas() {
 }
 
 #[test]
+fn overwrites_obsolete_tables_and_removes_them_when_idle() {
+    let mut harness = Harness::new(0);
+    let list_table_files = |harness: &Harness| -> Vec<String> {
+        harness.file_system.copy_image().into_keys().filter(|name| name.ends_with(".table")).collect()
+    };
+    let mut file_names = std::collections::BTreeSet::new();
+    for _ in 0..400 {
+        harness.commit_puts(SHARD, 0..10);
+        file_names.extend(list_table_files(&harness));
+    }
+    let flush_count = get_metric(&harness.storage, "storage_flushes_total") as usize;
+    assert!(4 * file_names.len() < flush_count, "{} files for flush_count {flush_count}", file_names.len());
+
+    let expected_state = harness.read_state(SHARD).unwrap();
+    harness.run_ticks(50);
+    assert_eq!(list_table_files(&harness).len() as u64, get_metric(&harness.storage, "storage_tables"));
+    harness.restart_after_power_loss();
+    assert!(harness.read_state(SHARD).unwrap() == expected_state);
+}
+
+#[test]
 fn withholds_durability_while_flushes_are_behind() {
     let mut storage = Harness::new(0).storage;
     let mut stalled_jobs = Vec::new();
