@@ -1,7 +1,7 @@
 //! The recent activity of all channels, as one state record per batch.
 //!
 //! A key per message and per counter would cost every replica four state operations per message. A journal record
-//! costs two per batch: it is written, and deleted about a second later, when its messages are normally acknowledged.
+//! costs two per batch: it is written, and deleted within about a second, when its messages are normally acknowledged.
 //! In memory the records share ring buffers, so a message needs no allocation and no reference count.
 
 use std::collections::VecDeque;
@@ -163,11 +163,16 @@ impl Journal {
         super::reset_buffer(&mut self.open_record);
     }
 
-    /// Returns the entries of the oldest record if that is due for retirement.
-    pub fn get_due_entries(&self, committed: BatchId, now: Timestamp) -> Option<impl Iterator<Item = &Entry>> {
+    /// Returns the entries of the oldest record if that has committed.
+    pub fn get_oldest_entries(&self, committed: BatchId) -> Option<impl Iterator<Item = &Entry> + Clone> {
         let record = self.records.front().filter(|record| record.batch <= committed)?;
-        let is_due = self.retained_bytes() > MAX_RETAINED_BYTES || record.created_at + RETENTION <= now;
-        is_due.then(|| self.entries.range(..record.entry_count as usize))
+        Some(self.entries.range(..record.entry_count as usize))
+    }
+
+    /// Returns whether the oldest record must be retired even if it holds unacknowledged messages.
+    pub fn is_retirement_due(&self, now: Timestamp) -> bool {
+        self.retained_bytes() > MAX_RETAINED_BYTES
+            || self.records.front().is_some_and(|record| record.created_at + RETENTION <= now)
     }
 
     /// Deletes the oldest record. The caller has saved what it still needs of that record in the same batch.

@@ -24,7 +24,7 @@ use kenvat_protocol::{AccountId, BatchId, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 pub use self::credit::CreditBudget;
-use self::journal::Journal;
+use self::journal::{Entry, Journal};
 use self::outbox::{Outbox, SavedOutbox};
 use self::packet::PacketHeader;
 use self::receiver::{Feedback, Receiver};
@@ -36,6 +36,9 @@ use crate::tables::{CHANNEL_COUNTERS, create_key};
 /// The period of lazy acknowledgments and probe timers. Ticks fall on its multiples, so that the acknowledgments of
 /// all shards of a worker share frames.
 const TICK_US: u64 = 50_000;
+/// A longer journal retires its acknowledged records at once, so that flushes do not write them to tables. Each channel's
+/// counters are saved once per journal length, and this keeps them below 1% of it.
+const MIN_JOURNAL_BYTES_PER_CHANNEL: usize = 2 << 10;
 
 #[derive(Serialize, Deserialize)]
 struct SavedChannel {
@@ -281,7 +284,14 @@ impl Channels {
 
     /// If the oldest journal record is due for retirement, saves what depends on it and returns true.
     fn save_due_entries(&mut self, batch: &mut WriteBatch, now: Timestamp) -> bool {
-        let Some(entries) = self.journal.get_due_entries(self.committed_batch, now) else { return false };
+        let Some(entries) = self.journal.get_oldest_entries(self.committed_batch) else { return false };
+        let is_needed = |entry: &Entry| {
+            entry.is_message && self.channels[entry.peer.0 as usize].sender.outbox.depends_on_journal(entry.sequence)
+        };
+        let is_short = self.journal.retained_bytes() < MIN_JOURNAL_BYTES_PER_CHANNEL * self.channels.len();
+        if !self.journal.is_retirement_due(now) && (is_short || entries.clone().any(is_needed)) {
+            return false;
+        }
         for entry in entries {
             let channel = &mut self.channels[entry.peer.0 as usize];
             let must_spill = entry.is_message && channel.sender.outbox.depends_on_journal(entry.sequence);
