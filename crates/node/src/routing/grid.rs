@@ -3,7 +3,7 @@
 //! A worker has links to its row and its column, and reaches any other worker through either of two corners.
 
 use kenvat_protocol::cluster::get_grid_width;
-use kenvat_protocol::{HashMap, WorkerId};
+use kenvat_protocol::{HashMap, HashSet, WorkerId};
 
 /// One worker's view of the grid. A small cluster is a single row.
 #[derive(Default)]
@@ -36,8 +36,19 @@ impl Grid {
         grid
     }
 
-    pub fn has_relays(&self) -> bool {
-        !self.relays.is_empty()
+    /// Routes the records for each other node through one of its workers, which passes them on in memory. That is one
+    /// of the replication `partners` if possible, because frames go to them anyway. See `journal/node-relays.md`.
+    pub fn add_node_relays(&mut self, own_id: WorkerId, partners: &HashSet<WorkerId>) {
+        let get_rank = |worker: &&WorkerId| (!partners.contains(worker), worker.index().abs_diff(own_id.index()));
+        for workers in self.row.chunk_by(|left, right| left.node() == right.node()) {
+            let relay = *workers.iter().min_by_key(get_rank).expect("a chunk is not empty");
+            let relayed = workers.iter().filter(|worker| worker.node() != own_id.node() && !partners.contains(worker));
+            self.relays.extend(relayed.map(|&worker| (worker, [relay, worker])));
+        }
+    }
+
+    pub fn has_several_rows(&self) -> bool {
+        !self.column.is_empty()
     }
 
     pub fn neighbours(&self) -> impl Iterator<Item = WorkerId> + Clone {
@@ -79,6 +90,18 @@ mod tests {
                     }
                 }
             }
+        }
+    }
+
+    #[test]
+    fn sends_to_one_worker_of_each_other_node_or_to_its_partners() {
+        let get_worker = |node, index| WorkerId::new(kenvat_protocol::NodeId(node), index);
+        let workers: Vec<_> = (1..=3).flat_map(|node| (0..3).map(move |index| get_worker(node, index))).collect();
+        let mut grid = Grid::new(get_worker(1, 1), &workers, workers.len());
+        grid.add_node_relays(get_worker(1, 1), &[get_worker(3, 0), get_worker(3, 2)].into_iter().collect());
+        for (&destination, expected_index) in workers.iter().zip([0, 1, 2, 1, 1, 1, 0, 0, 2]) {
+            let expected_hop = WorkerId::new(destination.node(), expected_index);
+            assert_eq!(grid.get_next_hops(destination), [expected_hop, destination]);
         }
     }
 

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use kenvat_protocol::status::{Metrics, add_metric};
-use kenvat_protocol::{HashMap, Timestamp, WorkerId};
+use kenvat_protocol::{HashMap, NodeId, Timestamp, WorkerId};
 use kenvat_replication::{Transport, Urgency};
 
 use crate::frame::{self, FrameHeader, LinkMessage, RoutedRecord};
@@ -45,6 +45,8 @@ struct Link {
 }
 
 pub(crate) struct Links {
+    /// Frames to its workers take no packet, so they are not paced.
+    own_node: NodeId,
     links: HashMap<WorkerId, Link>,
     /// The peers with a non-empty frame.
     pending_peers: Vec<WorkerId>,
@@ -63,8 +65,9 @@ pub(crate) struct Links {
 }
 
 impl Links {
-    pub fn new(options: &RoutingOptions) -> Self {
+    pub fn new(own_node: NodeId, options: &RoutingOptions) -> Self {
         Self {
+            own_node,
             links: HashMap::default(),
             pending_peers: Vec::new(),
             changed_peers: Vec::new(),
@@ -193,7 +196,7 @@ impl Links {
         let frame_interval = self.get_frame_interval();
         self.pending_peers.retain(|peer| {
             let link = self.links.get_mut(peer).expect("a pending peer has a link");
-            if !std::mem::take(&mut link.is_urgent) {
+            if !std::mem::take(&mut link.is_urgent) && peer.node() != self.own_node {
                 if now < self.next_flush_at {
                     return true;
                 }
@@ -283,7 +286,7 @@ mod tests {
 
     #[test]
     fn marks_silent_link_failed_until_it_answers() {
-        let mut links = Links::new(&RoutingOptions::default());
+        let mut links = Links::new(NodeId::FOUNDER, &RoutingOptions::default());
         links.send_probe(PEER);
         assert_eq!(count_sent_frames(&mut links, Timestamp::ZERO), 1);
         let now = links.next_deadline();
@@ -301,7 +304,7 @@ mod tests {
 
     #[test]
     fn answers_once_and_then_stays_idle() {
-        let mut links = Links::new(&RoutingOptions::default());
+        let mut links = Links::new(NodeId::FOUNDER, &RoutingOptions::default());
         links.handle_frame(
             PEER,
             FrameHeader { map_version: 1, expects_answer: true, is_answer: false },
@@ -314,7 +317,7 @@ mod tests {
 
     #[test]
     fn paces_all_frames_except_replication() {
-        let mut links = Links::new(&RoutingOptions::default());
+        let mut links = Links::new(NodeId::FOUNDER, &RoutingOptions::default());
         let mut frame_count = 0;
         for time_us in (0..1_000_000).step_by(10) {
             links.send_link_message(PEER, &LinkMessage::MapRequest);

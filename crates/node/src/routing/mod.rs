@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use grid::Grid;
-use kenvat_protocol::cluster::{ClusterMap, NodeState};
+use kenvat_protocol::cluster::{ClusterMap, NodeState, Placement};
 use kenvat_protocol::codec::write_value;
 use kenvat_protocol::{NodeId, ShardId, Timestamp, WorkerId};
 use links::Links;
@@ -53,7 +53,7 @@ impl Router {
     pub fn new(own_id: WorkerId, options: RoutingOptions) -> Self {
         Self {
             own_id,
-            links: Links::new(&options),
+            links: Links::new(own_id.node(), &options),
             options,
             map: ClusterMap::default(),
             grid: Grid::default(),
@@ -69,8 +69,8 @@ impl Router {
         &self.map
     }
 
-    pub fn uses_relays(&self) -> bool {
-        self.grid.has_relays()
+    pub fn uses_grid(&self) -> bool {
+        self.grid.has_several_rows()
     }
 
     /// Routes by `map` from now on, and lets the neighbours know its version.
@@ -79,7 +79,11 @@ impl Router {
         if !map.placements.is_empty() {
             let workers: Vec<_> = map.members().flat_map(|node| node.workers()).collect();
             self.grid = Grid::new(self.own_id, &workers, self.options.max_direct_workers);
-            self.links.is_on_grid = self.grid.has_relays();
+            self.links.is_on_grid = self.grid.has_several_rows();
+            if !self.links.is_on_grid {
+                let own_placements = map.placements.iter().filter(|shard| shard.replicas.contains(&self.own_id));
+                self.grid.add_node_relays(self.own_id, &own_placements.flat_map(Placement::members).collect());
+            }
         }
         self.leaders.resize(map.placements.len(), KnownLeader::default());
         for (known, placement) in self.leaders.iter_mut().zip(&map.placements) {

@@ -184,7 +184,7 @@ impl Worker {
     /// Prepares the acknowledgments and the committed output that need not wait for the turns of [`Self::advance`], and
     /// returns whether to drain the frames now. A grid's workers decline, because their frames cost more than the wait.
     pub fn release_output_early(&mut self, clock: Clock) -> bool {
-        if self.router.uses_relays() {
+        if self.router.uses_grid() {
             return false;
         }
         self.clock = clock;
@@ -226,7 +226,7 @@ impl Worker {
         if !self.is_output_blocked() {
             let map_version = self.router.map().version;
             self.router.links.drain_frames(map_version, self.clock.now, sink);
-            let frame_interval = if self.router.uses_relays() { GRID_CLIENT_FRAME_INTERVAL } else { Duration::ZERO };
+            let frame_interval = if self.router.uses_grid() { GRID_CLIENT_FRAME_INTERVAL } else { Duration::ZERO };
             self.clients.drain_frames(frame_interval, self.clock.now, sink);
         }
     }
