@@ -4,7 +4,6 @@
 //! thread that accepts connections and one that compiles busy modules.
 
 mod address;
-mod affinity;
 mod config;
 mod credentials;
 mod data_directory;
@@ -18,6 +17,7 @@ mod node;
 mod pacer;
 mod process;
 mod readiness;
+mod scheduling;
 mod threads;
 
 pub use address::{Address, DEFAULT_PORT};

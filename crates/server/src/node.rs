@@ -17,7 +17,6 @@ use mio::Poll;
 use socket2::{Domain, Socket, Type};
 use tracing::{error_span, info, warn};
 
-use crate::affinity::avoid_disk_interrupt_core;
 use crate::data_directory::{DataDirectory, Identity};
 use crate::event_loop::EventLoop;
 use crate::faults::SlowDisk;
@@ -27,6 +26,7 @@ use crate::network::{Acceptor, Network};
 use crate::pacer::Pacer;
 use crate::process::{get_file_limit, read_clock};
 use crate::readiness::Readiness;
+use crate::scheduling::avoid_disk_interrupt_core;
 use crate::threads::{DiskThreads, LifecycleEvent, Supervisor, run_compile_jobs, spawn_job_threads};
 use crate::{Address, Faults, JoinToken, NodeConfig, TlsMaterial};
 

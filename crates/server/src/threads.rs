@@ -12,6 +12,7 @@ use kenvat_storage::{DiskJob, DiskQueue};
 use tracing::warn;
 
 use crate::mailbox::{Input, Mailbox};
+use crate::scheduling::request_short_time_slice;
 
 /// About a tenth of a contended core. The lowest priority would starve long turns, and the compilation that relieves a
 /// busy node.
@@ -68,17 +69,25 @@ pub(crate) struct DiskThreads {
 
 impl DiskThreads {
     pub fn spawn(supervisor: &Supervisor, mailboxes: &Arc<[Mailbox]>, worker_index: u8) -> Result<Self> {
-        let spawn_queue = |name: &str| {
+        let spawn_queue = |name: &str, queue: DiskQueue| {
             let (sender, jobs) = mpsc::channel::<DiskJob>();
             let mailboxes = mailboxes.clone();
             let run_jobs = move || {
+                if queue == DiskQueue::Log
+                    && let Err(error) = request_short_time_slice()
+                {
+                    warn!(%error, "cannot shorten the time slice of the log thread");
+                }
                 let mailbox = &mailboxes[usize::from(worker_index)];
                 jobs.iter().for_each(|job| mailbox.send(Input::DiskCompletion(job.run())));
                 Ok(())
             };
             supervisor.spawn_thread(&format!("{name}-{worker_index}"), run_jobs).map(|()| sender)
         };
-        Ok(Self { log_jobs: spawn_queue("log")?, background_jobs: spawn_queue("disk")? })
+        Ok(Self {
+            log_jobs: spawn_queue("log", DiskQueue::Log)?,
+            background_jobs: spawn_queue("disk", DiskQueue::Background)?,
+        })
     }
 
     pub fn submit_job(&self, job: DiskJob) -> Result<()> {

@@ -1,7 +1,4 @@
-//! Keeps workers off a core that handles the interrupts of a single-queue disk.
-//!
-//! Under load those interrupts take half of that core. A worker that runs there falls behind, and so does every request
-//! that passes through it. See `journal/one-host-speed.md`.
+//! Hints to the operating system's scheduler, which keep the threads of a commit from waiting for a core.
 
 use std::{fs, io};
 
@@ -9,8 +6,29 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 /// A smaller machine has few disk interrupts, and no core to spare.
 const MIN_CORE_COUNT: u32 = 8;
+/// The shortest time slice that Linux accepts.
+const MIN_TIME_SLICE_NS: u64 = 100_000;
+
+/// Lets the calling thread preempt others when it wakes, without a larger share of the CPU or any privilege. Otherwise
+/// it may wait for a timer tick. Linux ignores the request before version 6.12. See `journal/commit-latency.md`.
+#[allow(unsafe_code)]
+pub(crate) fn request_short_time_slice() -> io::Result<()> {
+    let size_bytes = size_of::<libc::sched_attr>();
+    // SAFETY: `sched_attr` holds only integers, and each call accesses at most `size_bytes` of it.
+    let is_accepted = unsafe {
+        let mut attributes: libc::sched_attr = std::mem::zeroed();
+        libc::syscall(libc::SYS_sched_getattr, 0, &raw mut attributes, size_bytes, 0) == 0 && {
+            attributes.sched_runtime = MIN_TIME_SLICE_NS;
+            libc::syscall(libc::SYS_sched_setattr, 0, &raw mut attributes, 0) == 0
+        }
+    };
+    if is_accepted { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
 
 /// Removes the core with most of the disk completions, if there is one, from the calling thread's affinity.
+///
+/// Under load the interrupts of a single-queue disk take half of that core. A worker that runs there falls behind, and
+/// so does every request that passes through it. See `journal/one-host-speed.md`.
 pub(crate) fn avoid_disk_interrupt_core() -> io::Result<()> {
     let mut cores = sched_getaffinity(None)?;
     if cores.count() >= MIN_CORE_COUNT
