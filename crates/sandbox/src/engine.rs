@@ -1,18 +1,16 @@
 //! The module cache of a process, and promotion from the interpreter to native code.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use kenvat_protocol::CodeHash;
 use kenvat_protocol::status::{Metrics, add_metric};
+use kenvat_protocol::{AccountId, CodeHash};
 
+use crate::compile_queue::{CompileLane, CompileQueue};
 use crate::instance::CompiledCode;
 use crate::instrument::Optimization;
 use crate::memory::get_mapping_count;
 use crate::{Module, ModuleError};
-
-/// Native code takes up to three memory mappings per module, of the 65,530 that Linux allows a process by default.
-const MAX_COMPILED_MODULE_COUNT: usize = 5_000;
 
 /// Which engines run turns. The outcome of a turn does not depend on it. journal/engine-tiers.md compares the modes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -54,7 +52,7 @@ struct ModuleCache {
     modules: BTreeMap<CodeHash, (Module, u64)>,
     use_count: u64,
     bytes_since_eviction: usize,
-    compile_queue: VecDeque<(CodeHash, Optimization)>,
+    compile_queue: CompileQueue,
     compiled_count: usize,
     compile_failure_count: u64,
 }
@@ -76,16 +74,19 @@ impl Engine {
         }
         let module = Module::new(hash, code)?;
         if self.options.mode == ExecutionMode::Compiled {
-            self.compile_module(&module, module.safe_optimization().unwrap_or(Optimization::Disabled))?;
+            self.compile_module(&module, module.compile_cost().safe_optimization.unwrap_or(Optimization::Disabled))?;
         }
-        Ok(self.lock_cache().insert_module(module, self.options.module_cache_bytes))
+        let evicted_modules = self.lock_cache().evict_modules(module.resident_bytes(), self.options.module_cache_bytes);
+        // Freeing them takes milliseconds, for which workers must not wait on the lock.
+        drop(evicted_modules);
+        Ok(self.lock_cache().insert_module(&module))
     }
 
     /// Loads a trusted module, and puts it at the front of the compile queue.
     pub fn load_system_module(&self, code: &[u8]) -> Result<Module, ModuleError> {
         let module = self.load_module(code)?;
         if self.options.mode == ExecutionMode::Tiered && module.record_interpreted_fuel(u64::MAX) {
-            self.lock_cache().compile_queue.push_front((module.hash(), Optimization::Enabled));
+            self.lock_cache().compile_queue.push_system_module(module.clone());
         }
         Ok(module)
     }
@@ -99,14 +100,15 @@ impl Engine {
         self.lock_cache().find_module(hash)
     }
 
-    /// Returns the next module that has earned its compilation.
-    pub fn poll_compile_job(&self) -> Option<CompileJob> {
-        let mut cache = self.lock_cache();
-        if cache.compiled_count >= MAX_COMPILED_MODULE_COUNT {
-            return None;
-        }
-        let (hash, optimization) = cache.compile_queue.pop_front()?;
-        Some(CompileJob { engine: self.clone(), module: cache.find_module(hash)?, optimization })
+    /// Queues `module` as if it had earned its compilation, within the share of `account`.
+    pub fn request_compilation(&self, module: &Module, account: AccountId) {
+        self.record_interpreted_fuel(module, account, u64::MAX);
+    }
+
+    /// Returns the next module of `lane` that has earned its compilation.
+    pub fn poll_compile_job(&self, lane: CompileLane) -> Option<CompileJob> {
+        let (module, optimization) = self.lock_cache().compile_queue.pop_module(lane)?;
+        Some(CompileJob { engine: self.clone(), module, optimization })
     }
 
     /// Adds the metrics of the whole process.
@@ -114,17 +116,18 @@ impl Engine {
         let cache = self.lock_cache();
         add_metric(metrics, "sandbox_modules", cache.modules.len() as u64);
         add_metric(metrics, "sandbox_compiled_modules", cache.compiled_count as u64);
-        add_metric(metrics, "sandbox_queued_compilations", cache.compile_queue.len() as u64);
+        add_metric(metrics, "sandbox_queued_compilations", cache.compile_queue.get_queued_count() as u64);
         add_metric(metrics, "sandbox_failed_compilations_total", cache.compile_failure_count);
         add_metric(metrics, "sandbox_mappings", get_mapping_count() as u64);
     }
 
-    pub(crate) fn record_interpreted_fuel(&self, module: &Module, fuel: u64) {
+    pub(crate) fn record_interpreted_fuel(&self, module: &Module, account: AccountId, fuel: u64) {
         if self.options.mode == ExecutionMode::Tiered
             && module.record_interpreted_fuel(fuel)
-            && let Some(optimization) = module.safe_optimization()
+            && let Some(optimization) = module.compile_cost().safe_optimization
+            && !self.lock_cache().compile_queue.push_module(module, optimization, account)
         {
-            self.lock_cache().compile_queue.push_back((module.hash(), optimization));
+            module.reset_promotion();
         }
     }
 
@@ -149,30 +152,33 @@ impl ModuleCache {
     }
 
     /// Returns the cached module, which differs from `module` if another thread loaded the same code first.
-    fn insert_module(&mut self, module: Module, limit_bytes: usize) -> Module {
-        self.bytes_since_eviction += module.resident_bytes();
-        if self.bytes_since_eviction > limit_bytes / 8 {
-            self.evict_unused_modules(limit_bytes - limit_bytes / 8);
-        }
+    fn insert_module(&mut self, module: &Module) -> Module {
         self.use_count += 1;
-        self.modules.entry(module.hash()).or_insert((module, self.use_count)).0.clone()
+        self.modules.entry(module.hash()).or_insert((module.clone(), self.use_count)).0.clone()
     }
 
-    fn evict_unused_modules(&mut self, retained_bytes: usize) {
+    /// Removes unused modules, once the modules added since the last time could exceed `limit_bytes`.
+    fn evict_modules(&mut self, added_bytes: usize, limit_bytes: usize) -> Vec<Module> {
+        self.bytes_since_eviction += added_bytes;
+        let mut evicted_modules = Vec::new();
+        if self.bytes_since_eviction <= limit_bytes / 8 {
+            return evicted_modules;
+        }
+        self.bytes_since_eviction = 0;
         let unused_modules = self.modules.values().filter(|(module, _)| !module.is_shared());
-        let mut candidates: Vec<_> =
-            unused_modules.map(|(module, last_use)| (*last_use, module.hash(), module.resident_bytes())).collect();
-        candidates.sort_unstable();
+        let mut candidates = Vec::from_iter(unused_modules.cloned());
+        candidates.sort_unstable_by_key(|(_, last_use)| *last_use);
         let mut total_bytes = 0;
-        for (_, hash, resident_bytes) in candidates.into_iter().rev() {
-            total_bytes += resident_bytes;
-            if total_bytes > retained_bytes {
-                self.modules.remove(&hash);
+        for (module, _) in candidates.into_iter().rev() {
+            total_bytes += module.resident_bytes();
+            if total_bytes > limit_bytes - limit_bytes / 8 {
+                self.modules.remove(&module.hash());
+                self.compile_queue.release_module(module.hash());
+                self.compiled_count -= usize::from(module.is_compiled());
+                evicted_modules.push(module);
             }
         }
-        self.compile_queue.retain(|(hash, _)| self.modules.contains_key(hash));
-        self.compiled_count = self.modules.values().filter(|(module, _)| module.is_compiled()).count();
-        self.bytes_since_eviction = 0;
+        evicted_modules
     }
 }
 

@@ -36,7 +36,7 @@ impl Executor {
         let outcome =
             outcome.unwrap_or_else(|failure| TurnOutcome { fuel_used: 0, written_bytes: 0, result: Err(failure) });
         if !heap.module().is_compiled() {
-            self.engine.record_interpreted_fuel(heap.module(), outcome.fuel_used);
+            self.engine.record_interpreted_fuel(heap.module(), host.account(), outcome.fuel_used);
         }
         outcome
     }

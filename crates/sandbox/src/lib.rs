@@ -4,6 +4,7 @@
 //! vat is only a [`Heap`]. Fuel, the call stack limit and the write barrier are compiled into the module, so a turn has
 //! the same outcome on the interpreter and in native code.
 
+mod compile_queue;
 mod cpu;
 mod engine;
 mod error;
@@ -20,6 +21,7 @@ mod turn;
 mod undo_log;
 mod workspace;
 
+pub use compile_queue::CompileLane;
 pub use engine::{CompileJob, Engine, EngineOptions, ExecutionMode};
 pub use error::{ModuleError, Trap, TurnFailure};
 pub use executor::Executor;

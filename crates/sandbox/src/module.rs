@@ -9,7 +9,7 @@ use kenvat_protocol::CodeHash;
 use crate::ModuleError;
 use crate::heap::HeapHeader;
 use crate::instance::{CompiledCode, InterpretedCode};
-use crate::instrument::{Image, Optimization, ParsedModule, estimate_compile_cost, find_custom_section};
+use crate::instrument::{CompileCost, Image, ParsedModule, estimate_compile_cost, find_custom_section};
 
 /// Native code saves about a nanosecond for this much fuel (journal/engine-tiers.md).
 const FUEL_PER_SAVED_NS: u64 = 2;
@@ -35,7 +35,7 @@ struct ModuleData {
     /// The fuel that the interpreter may still use before that has cost as much as compiling the module. Zero if
     /// its compilation has been requested.
     fuel_until_promotion: AtomicU64,
-    safe_optimization: Option<Optimization>,
+    compile_cost: CompileCost,
 }
 
 impl Module {
@@ -49,10 +49,10 @@ impl Module {
             image: parsed.build_image()?,
             initial_header: HeapHeader::new(parsed.initial_page_count, parsed.get_initial_globals().collect()),
             max_page_count: parsed.max_page_count,
-            interpreted_code: InterpretedCode::new(&parsed)?,
+            interpreted_code: InterpretedCode::new(&parsed, code.len())?,
             compiled_code: OnceLock::new(),
             fuel_until_promotion: AtomicU64::new(compile_cost.duration_ns * FUEL_PER_SAVED_NS),
-            safe_optimization: compile_cost.safe_optimization,
+            compile_cost,
         })))
     }
 
@@ -104,9 +104,8 @@ impl Module {
         self.0.compiled_code.get()
     }
 
-    /// `None` if compiling the module could exhaust the node's memory.
-    pub(crate) fn safe_optimization(&self) -> Option<Optimization> {
-        self.0.safe_optimization
+    pub(crate) fn compile_cost(&self) -> CompileCost {
+        self.0.compile_cost
     }
 
     pub(crate) fn set_compiled_code(&self, code: CompiledCode) {
@@ -122,6 +121,11 @@ impl Module {
         let subtract_fuel = |remaining: u64| (remaining > 0).then(|| remaining.saturating_sub(fuel));
         let previous = self.0.fuel_until_promotion.fetch_update(Ordering::Relaxed, Ordering::Relaxed, subtract_fuel);
         previous.is_ok_and(|remaining| remaining <= fuel)
+    }
+
+    /// Makes the module earn its compilation again, after that was refused.
+    pub(crate) fn reset_promotion(&self) {
+        self.0.fuel_until_promotion.store(self.0.compile_cost.duration_ns * FUEL_PER_SAVED_NS, Ordering::Relaxed);
     }
 }
 

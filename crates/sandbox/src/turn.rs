@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use kenvat_protocol::AccountId;
 use kenvat_protocol::patch::{BLOCK_BYTES, BLOCKS_PER_PAGE, PAGE_BYTES, WORD_BYTES};
 
 use crate::heap::HeapHeader;
@@ -41,6 +42,11 @@ pub struct TurnOutcome {
 pub trait Host {
     /// Returns the result of the guest's call. An error fails the turn.
     fn handle_syscall(&mut self, operation: u32, arguments: u32, guest: &mut Guest<'_>) -> Result<i64, TurnFailure>;
+
+    /// Returns the account in whose share the module is compiled, if this turn earns that.
+    fn account(&self) -> AccountId {
+        AccountId::default()
+    }
 
     /// Called when the guest has returned, while an error can still undo the turn.
     fn check_completion(&mut self) -> Result<(), TurnFailure> {

@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use kenvat_node::{Worker, WorkerConfig};
 use kenvat_protocol::status::WorkerStatus;
 use kenvat_protocol::{NodeId, TokenHash, WorkerId};
-use kenvat_sandbox::{Engine, EngineOptions};
+use kenvat_sandbox::{CompileLane, Engine, EngineOptions};
 use kenvat_storage::FileSystem;
 use mio::Poll;
 use socket2::{Domain, Socket, Type};
@@ -140,8 +140,10 @@ impl Node {
         }
         let acceptor = Acceptor::new(*id, listener, tls_material.build_acceptor_config()?, mailboxes.clone())?;
         supervisor.spawn_thread("acceptor", || acceptor.run())?;
-        let engine = self.engine.clone();
-        supervisor.spawn_thread("compiler", move || run_compile_jobs(&engine))
+        [CompileLane::Simple, CompileLane::Complex].into_iter().try_for_each(|lane| {
+            let engine = self.engine.clone();
+            supervisor.spawn_thread(&format!("compiler-{}", lane as u8), move || run_compile_jobs(&engine, lane))
+        })
     }
 
     fn spawn_worker(&self, id: WorkerId, poll: Poll) -> Result<()> {

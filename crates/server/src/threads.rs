@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Error, Result, anyhow};
 use kenvat_node::{JobLane, JobQueues};
-use kenvat_sandbox::{Engine, Executor};
+use kenvat_sandbox::{CompileLane, Engine, Executor};
 use kenvat_storage::{DiskJob, DiskQueue};
 use tracing::warn;
 
@@ -128,10 +128,10 @@ fn lower_thread_priority() {
     }
 }
 
-pub(crate) fn run_compile_jobs(engine: &Engine) -> ! {
+pub(crate) fn run_compile_jobs(engine: &Engine, lane: CompileLane) -> ! {
     lower_thread_priority();
     loop {
-        match engine.poll_compile_job() {
+        match engine.poll_compile_job(lane) {
             Some(job) => job.run(),
             None => thread::sleep(COMPILE_POLL_INTERVAL),
         }

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
-use kenvat_client::objects::{Administration, Ledger, Purse, SpawnedVat};
+use kenvat_client::objects::{Administration, Home, Ledger, Purse, SpawnedVat};
 use kenvat_protocol::ShardId;
 
+use super::hostile_modules::{spawn_slow_module, upload_large_module};
 use crate::contracts::Hostile;
 use crate::deployment::{poll_until, retry_overloaded};
 use crate::generator::{Generator, spawn_controlled_vats};
@@ -14,8 +15,11 @@ use crate::market::Market;
 use crate::measure::Measurements;
 use crate::options::LoadOptions;
 
-/// The behaviors of `contracts/hostile`.
-pub const BEHAVIORS: [&str; 11] = [
+/// The behaviors that a client performs.
+const SLOW_COMPILATION: &str = "slow_compilation";
+const LARGE_UPLOADS: &str = "large_uploads";
+/// The others are those of `contracts/hostile`.
+pub const BEHAVIORS: [&str; 13] = [
     "endless_loop",
     "stack_overflow",
     "memory_exhaustion",
@@ -27,6 +31,8 @@ pub const BEHAVIORS: [&str; 11] = [
     "unanswered_calls",
     "ledger_flood",
     "cheating_agent",
+    SLOW_COMPILATION,
+    LARGE_UPLOADS,
 ];
 /// The timeout of the offers of `cheating_agent`.
 const OFFER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -34,6 +40,7 @@ const OFFER_TIMEOUT: Duration = Duration::from_secs(1);
 /// An ordinary account with one hostile vat on every shard, and an empty purse of the hot mint.
 pub struct HostileAccount {
     behavior: String,
+    home: Home,
     vats: Vec<SpawnedVat>,
     purse: Purse,
 }
@@ -60,6 +67,7 @@ pub async fn deploy_accounts(
         Ok(HostileAccount {
             behavior: behavior.clone(),
             vats: spawn_controlled_vats(&store.home, kenvat_modules::HOSTILE, shards).await?,
+            home: store.home.clone(),
             purse: retry_overloaded(|| ledger.create_purse()).await?,
         })
     };
@@ -77,9 +85,17 @@ pub async fn run_accounts(
     let run_account = async |account: &HostileAccount| {
         let clock = generator.run.clock.wait().await;
         clock.sleep_until(period_us.start).await;
-        account.start_vats(period_us.end - period_us.start).await?;
-        clock.sleep_until(period_us.end).await;
-        account.delete_vats().await
+        let mut action_count = 0;
+        if [SLOW_COMPILATION, LARGE_UPLOADS].contains(&account.behavior.as_str()) {
+            while action_count == 0 || clock.get_time_us() < period_us.end {
+                account.run_client_action(generator.run.deployment.shard_count, action_count).await?;
+                action_count += 1;
+            }
+        } else {
+            account.start_vats(period_us.end - period_us.start).await?;
+            clock.sleep_until(period_us.end).await;
+        }
+        anyhow::Ok(action_count + account.delete_vats().await?)
     };
     for (account, action_count) in accounts.iter().zip(try_join_all(accounts.iter().map(run_account)).await?) {
         ensure!(action_count > 0, "behavior {} never ran", account.behavior);
@@ -89,6 +105,14 @@ pub async fn run_accounts(
 }
 
 impl HostileAccount {
+    async fn run_client_action(&self, shard_count: u32, action_index: u64) -> Result<()> {
+        if self.behavior == SLOW_COMPILATION {
+            spawn_slow_module(&self.home, shard_count, action_index).await
+        } else {
+            upload_large_module(&self.home, action_index).await
+        }
+    }
+
     async fn start_vats(&self, duration_us: u64) -> Result<()> {
         let start_vat = async |(vat, peer): (&SpawnedVat, &SpawnedVat)| {
             let vat = Hostile(vat.root.clone());

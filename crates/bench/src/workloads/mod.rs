@@ -2,6 +2,7 @@
 
 mod backlog;
 mod hostile;
+mod hostile_modules;
 mod hot_mint;
 mod messages;
 mod operations;

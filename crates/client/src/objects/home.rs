@@ -155,6 +155,7 @@ define_object! {
         fn list_references(cursor: Option<Cursor>) -> ListPage<NamedReference>;
         /// Returns the module's hash.
         fn upload(module: &ByteString) -> String;
+        fn remove_upload(code_hash: &str) -> ();
         fn spawn(options: SpawnOptions<'_>) -> SpawnedVat;
         fn create_ledger(options: &LedgerOptions<Reference>) -> CreatedLedger;
         /// Lists the account's purses in the ledger that `ledger` points into.

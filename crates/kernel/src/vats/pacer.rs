@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use kenvat_protocol::{AccountId, HashMap, HashSet, Timestamp};
 
+/// A turn of up to this much fuel has no penalty for its length.
+const SHORT_TURN_FUEL: u64 = 100_000;
 /// A turn of this much fuel counts twice.
 const LONG_TURN_FUEL: u64 = 500_000;
 /// What a turn can send and write before [`get_output_penalty`] applies. The turns of a swap stay within these.
@@ -16,6 +18,8 @@ const EFFECT_PENALTY_FUEL: u64 = 50_000;
 const BYTE_PENALTY_FUEL: u64 = 100;
 /// Unwinding, undoing and logging a failed turn take longer than its fuel shows.
 pub const FAILURE_PENALTY_FUEL: u64 = 500_000;
+/// At most this many accounts share one rate of penalties, so that a single failed turn never pauses an account.
+const MAX_SHARING_COUNT: usize = 64;
 /// An idle account saves up its rate for at most this long.
 const BURST_NS: u64 = 50_000_000;
 /// The longest pause for one turn.
@@ -27,7 +31,7 @@ const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 /// Returns what a turn counts in addition to its `fuel`. It cannot be preempted, so the delay that it causes others
 /// grows with the square of its length.
 pub fn get_long_turn_penalty(fuel: u64) -> u64 {
-    fuel.saturating_mul(fuel) / LONG_TURN_FUEL
+    if fuel <= SHORT_TURN_FUEL { 0 } else { fuel.saturating_mul(fuel) / LONG_TURN_FUEL }
 }
 
 /// Returns what a turn counts for its `effect_count` messages and timers, and for the bytes that it sent and wrote. They
@@ -37,12 +41,18 @@ pub fn get_output_penalty(effect_count: u64, output_bytes: u64) -> u64 {
         + output_bytes.saturating_sub(FREE_OUTPUT_BYTES) * BYTE_PENALTY_FUEL
 }
 
+/// The monotonic times at which an account has paid for its past turns.
+#[derive(Clone, Copy, Default)]
+struct Debt {
+    fuel_paid_ns: u64,
+    penalties_paid_ns: u64,
+}
+
 #[derive(Default)]
 pub struct Pacer {
-    /// The monotonic time at which each account has paid for its past turns.
-    paid_until_ns: HashMap<AccountId, u64>,
-    /// The accounts that have exceeded their rate, and have not saved up a whole burst since.
-    throttled_accounts: HashSet<AccountId>,
+    debts: HashMap<AccountId, Debt>,
+    /// The accounts that have not saved up a whole burst since their last penalty.
+    penalized_accounts: HashSet<AccountId>,
     next_expiry_check: Timestamp,
     last_turn: Option<(AccountId, Timestamp)>,
     /// When an account other than that of `last_turn` last ran a turn.
@@ -52,11 +62,11 @@ pub struct Pacer {
 impl Pacer {
     /// Returns the earliest time at which `account` is within its rate.
     pub fn get_resume_time(&self, account: AccountId) -> Timestamp {
-        Timestamp(self.paid_until_ns.get(&account).map_or(0, |paid_until_ns| paid_until_ns / 1000))
+        Timestamp(self.debts.get(&account).map_or(0, |debt| debt.fuel_paid_ns.max(debt.penalties_paid_ns) / 1000))
     }
 
-    /// A throttled account pays `penalty` once for each throttled account. Together, any number of them therefore get
-    /// about as many penalized turns as one would.
+    /// An account pays `penalty` once for each account with recent penalties. Together they therefore get about the rate
+    /// and the burst that one would.
     pub fn charge_turn(&mut self, account: AccountId, fuel: u64, penalty: u64, fuel_per_second: u64, now: Timestamp) {
         if let Some((last_account, last_turn_at)) = self.last_turn.replace((account, now))
             && last_account != account
@@ -69,17 +79,19 @@ impl Pacer {
         let now_ns = now.0.saturating_mul(1000);
         let burst_start_ns = now_ns.saturating_sub(BURST_NS);
         if self.next_expiry_check <= now {
-            self.throttled_accounts.retain(|account| self.paid_until_ns[account] > burst_start_ns);
+            self.penalized_accounts.retain(|account| self.debts[account].penalties_paid_ns > burst_start_ns);
             self.next_expiry_check = now + EXPIRY_CHECK_INTERVAL;
         }
-        let is_throttled = self.throttled_accounts.contains(&account);
-        let penalty_factor = if is_throttled { self.throttled_accounts.len() as u64 } else { 1 };
-        let fuel = fuel.saturating_add(penalty.saturating_mul(penalty_factor));
-        let pause_ns = (fuel.saturating_mul(1_000_000_000) / fuel_per_second.max(1)).min(MAX_PAUSE_NS);
-        let paid_until_ns = self.paid_until_ns.entry(account).or_default();
-        *paid_until_ns = burst_start_ns.max(*paid_until_ns).saturating_add(pause_ns);
-        if *paid_until_ns > now_ns {
-            self.throttled_accounts.insert(account);
+        let add_debt = |paid_ns: &mut u64, fuel: u64| {
+            let pause_ns = (fuel.saturating_mul(1_000_000_000) / fuel_per_second.max(1)).min(MAX_PAUSE_NS);
+            *paid_ns = burst_start_ns.max(*paid_ns).saturating_add(pause_ns);
+        };
+        let debt = self.debts.entry(account).or_default();
+        add_debt(&mut debt.fuel_paid_ns, fuel.saturating_add(penalty));
+        if penalty > 0 {
+            self.penalized_accounts.insert(account);
+            let sharing_count = self.penalized_accounts.len().min(MAX_SHARING_COUNT);
+            add_debt(&mut debt.penalties_paid_ns, penalty.saturating_mul(sharing_count as u64));
         }
     }
 }

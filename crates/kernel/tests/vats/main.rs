@@ -7,6 +7,7 @@ mod inboxes;
 mod jobs;
 mod lifecycle;
 mod measurements;
+mod memory_use;
 mod program;
 mod references;
 mod scheduling;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kenvat_kernel::vats::{VatCode, VatOptions};
 use kenvat_protocol::abi::InputKind;
-use kenvat_protocol::{CodeHash, VatId};
+use kenvat_protocol::{AccountId, CodeHash, VatId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -149,4 +149,19 @@ fn status_names_the_hottest_vats() {
     let hottest_vats = harness.get_status().hottest_vats;
     assert_eq!(hottest_vats[0].vat, vats[7]);
     assert!(hottest_vats.iter().map(|activity| activity.turn_count).eq((5..=12).rev()), "{hottest_vats:?}");
+}
+
+#[test]
+fn many_hostile_accounts_share_one_burst_of_penalized_turns() {
+    let count_failed_turns = |account_count: u64| {
+        let mut harness = Harness::new();
+        harness.spawn_for_account(ALICE);
+        let vats = Vec::from_iter((0..account_count).map(|index| harness.spawn_for_account(AccountId(100 + index))));
+        for &vat in &vats {
+            (0..200).for_each(|_| harness.deliver(create_call(vat, &Program::new().abort_turn("failure"))));
+        }
+        harness.run_until_idle().len()
+    };
+    let [single_count, shared_count] = [1, 30].map(count_failed_turns);
+    assert!(shared_count < 5 * single_count, "{shared_count} turns of 30 accounts, and {single_count} of one");
 }

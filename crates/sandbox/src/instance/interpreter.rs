@@ -9,6 +9,10 @@ use crate::limits::MAX_CALL_STACK_BYTES;
 use crate::memory::{ADDRESS_SPACE_BYTES, CONTROL_BYTES, GuestMemory};
 use crate::{ModuleError, Trap, TurnFailure};
 
+/// A smaller module's functions are translated in the turn that first calls them, which saves memory. For a larger one
+/// that could take many milliseconds, and no fuel.
+const MAX_LAZY_MODULE_BYTES: usize = 64 << 10;
+
 pub struct InterpretedCode(wasmi::Module);
 
 pub(super) struct InterpretedInstance {
@@ -17,9 +21,10 @@ pub(super) struct InterpretedInstance {
 }
 
 impl InterpretedCode {
-    pub fn new(module: &ParsedModule<'_>) -> Result<Self, ModuleError> {
+    pub fn new(module: &ParsedModule<'_>, size_bytes: usize) -> Result<Self, ModuleError> {
         let mut config = Config::default();
-        config.compilation_mode(CompilationMode::Lazy).ignore_custom_sections(true);
+        let mode = if size_bytes <= MAX_LAZY_MODULE_BYTES { CompilationMode::Lazy } else { CompilationMode::Eager };
+        config.compilation_mode(mode).ignore_custom_sections(true);
         // The instrumented stack limit is reached first.
         config.set_max_recursion_depth(MAX_CALL_STACK_BYTES as usize);
         config.set_max_stack_height(4 * MAX_CALL_STACK_BYTES as usize);

@@ -11,8 +11,9 @@ use super::decode::{Function, Instruction, Opcode};
 const WINDOW_BYTES: u64 = BLOCK_BYTES as u64;
 /// A bulk instruction of a constant length up to this is checked like a series of stores.
 const MAX_INLINE_BULK_BYTES: u32 = 128;
-/// Keeps the analysis linear.
+/// These keep the analysis linear.
 const MAX_SEARCHED_CHECKS: usize = 32;
+const MAX_DELAYED_OPERANDS: usize = 8;
 
 /// One assignment of a local.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -147,7 +148,20 @@ impl Planner {
             | Opcode::Other => {
                 self.operands.truncate(self.operands.len().saturating_sub(instruction.pop_count.into()));
                 self.operands.extend((0..instruction.push_count).map(|_| None));
+                if matches!(instruction.opcode, Opcode::Call(_) | Opcode::CallIndirect | Opcode::MemoryGrow) {
+                    self.delay_operand_checks(instruction.end);
+                }
             }
+        }
+    }
+
+    /// Moves the checks of pending addresses behind an instruction that may grow the memory, and so make them valid.
+    fn delay_operand_checks(&mut self, position: u32) {
+        self.operands.drain(..self.operands.len().saturating_sub(MAX_DELAYED_OPERANDS));
+        let is_current = |base: Definition| self.current_assignments[base.local as usize] == base.position;
+        for operand in &mut self.operands {
+            let address = operand.filter(|address| address.base.is_none_or(is_current));
+            *operand = address.map(|address| Address { position, ..address });
         }
     }
 

@@ -12,6 +12,8 @@ const MAX_LIVE_PAIR_COUNT: u64 = 3_000_000;
 const EDGE_VALUE_COUNT: u64 = 100;
 /// One module may not occupy the compiler for longer.
 const MAX_COMPILE_NS: u64 = 5_000_000_000;
+/// The most time that was measured for a pair.
+const MAX_PAIR_NS: u64 = 1_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Optimization {
@@ -23,13 +25,16 @@ pub enum Optimization {
 
 #[derive(Clone, Copy, Debug)]
 pub struct CompileCost {
+    /// The time for code like a compiler's output.
     pub duration_ns: u64,
+    /// The time for the slowest known code of the same size and shape.
+    pub max_duration_ns: u64,
     /// The best setting that stays within the bounds, if any does.
     pub safe_optimization: Option<Optimization>,
 }
 
 pub fn estimate_compile_cost(module: &ParsedModule<'_>) -> CompileCost {
-    let (mut duration_ns, mut unoptimized_pair_count, mut optimized_pair_count) = (0, 0, 0);
+    let (mut duration_ns, mut total_pair_count, mut unoptimized_pair_count, mut optimized_pair_count) = (0, 0, 0, 0);
     for function in &module.functions {
         let shape = FunctionShape::new(function);
         // Each enclosing loop has its own copy of every local.
@@ -37,13 +42,15 @@ pub fn estimate_compile_cost(module: &ParsedModule<'_>) -> CompileCost {
         let pair_count = shape.edge_count * (EDGE_VALUE_COUNT + variable_count);
         duration_ns += 50_000 + 1_000 * function.instructions.len() as u64 + 50 * pair_count;
         unoptimized_pair_count = pair_count.max(unoptimized_pair_count);
-        optimized_pair_count = (pair_count + shape.edge_count * shape.result_count).max(optimized_pair_count);
+        let max_pair_count = pair_count + shape.edge_count * shape.result_count;
+        optimized_pair_count = max_pair_count.max(optimized_pair_count);
+        total_pair_count += max_pair_count;
     }
     let candidates = [(Optimization::Enabled, optimized_pair_count), (Optimization::Disabled, unoptimized_pair_count)];
     let safe_optimization = candidates.into_iter().find_map(|(optimization, pair_count)| {
         (pair_count <= MAX_LIVE_PAIR_COUNT && duration_ns <= MAX_COMPILE_NS).then_some(optimization)
     });
-    CompileCost { duration_ns, safe_optimization }
+    CompileCost { duration_ns, max_duration_ns: duration_ns + total_pair_count * MAX_PAIR_NS, safe_optimization }
 }
 
 #[derive(Default)]

@@ -13,6 +13,6 @@ mod parse;
 mod rewrite;
 
 pub use assemble::{MemoryLinkage, instrument_module};
-pub use complexity::{Optimization, estimate_compile_cost};
+pub use complexity::{CompileCost, Optimization, estimate_compile_cost};
 pub use image::Image;
 pub use parse::{ParsedModule, find_custom_section};

@@ -1,9 +1,11 @@
 //! Promotion, and the bounds of the module and instance caches.
 
-use kenvat_protocol::CodeHash;
-use kenvat_sandbox::{Engine, EngineOptions, ExecutionMode, Executor, Guest, Host, TurnFailure, TurnLimits};
+use kenvat_protocol::{AccountId, CodeHash};
+use kenvat_sandbox::{
+    CompileLane, Engine, EngineOptions, ExecutionMode, Executor, Guest, Host, Module, TurnFailure, TurnLimits,
+};
 
-use crate::fixture::{DUMP_INPUT, LIMITS, MODES, TestVat, build_contract, create_executor};
+use crate::fixture::{LIMITS, MODES, TestVat, build_contract, create_executor};
 
 /// Returns a contract that adds `step` to a counter as often as its input says, and sends the counter.
 fn build_counter(step: u32) -> Vec<u8> {
@@ -17,12 +19,22 @@ fn build_counter(step: u32) -> Vec<u8> {
 }
 
 /// Makes one turn count as hours of work.
-struct CostlyHost;
+struct CostlyHost(AccountId);
 
 impl Host for CostlyHost {
     fn handle_syscall(&mut self, _operation: u32, _arguments: u32, guest: &mut Guest<'_>) -> Result<i64, TurnFailure> {
         guest.charge_fuel(1 << 44).map(|()| 0)
     }
+
+    fn account(&self) -> AccountId {
+        self.0
+    }
+}
+
+fn earn_compilation(executor: &mut Executor, code: &[u8], account: AccountId) -> Module {
+    let (mut heap, limits) = (TestVat::new(executor, code).heap, TurnLimits { max_fuel: u64::MAX, ..LIMITS });
+    assert_eq!(executor.run_turn(&mut heap, 1, limits, &mut CostlyHost(account)).result, Ok(()));
+    heap.module().clone()
 }
 
 #[test]
@@ -31,12 +43,12 @@ fn busy_module_is_compiled_once_and_its_vat_continues() {
     let engine = executor.engine().clone();
     let mut vat = TestVat::new(&executor, &build_counter(1));
     vat.run_turn(&mut executor, 10);
-    assert!(engine.poll_compile_job().is_none(), "an idle module has not earned compilation");
+    assert!(engine.poll_compile_job(CompileLane::Simple).is_none(), "an idle module has not earned compilation");
 
     vat.run_turn(&mut executor, 500_000);
-    let job = engine.poll_compile_job().unwrap();
+    let job = engine.poll_compile_job(CompileLane::Simple).unwrap();
     vat.run_turn(&mut executor, 500_000);
-    assert!(engine.poll_compile_job().is_none());
+    assert!(engine.poll_compile_job(CompileLane::Simple).is_none());
     assert!(!vat.heap.module().is_compiled());
 
     std::thread::spawn(|| job.run()).join().unwrap();
@@ -48,25 +60,38 @@ fn busy_module_is_compiled_once_and_its_vat_continues() {
 #[test]
 fn system_module_is_compiled_before_busy_modules() {
     let mut executor = create_executor(ExecutionMode::Tiered);
-    TestVat::new(&executor, &build_counter(1)).run_turn(&mut executor, 500_000);
+    earn_compilation(&mut executor, &build_counter(1), AccountId(1));
     let system_module = executor.engine().load_system_module(&build_counter(2)).unwrap();
-    executor.engine().poll_compile_job().unwrap().run();
+    executor.engine().poll_compile_job(CompileLane::Simple).unwrap().run();
     assert!(system_module.is_compiled());
 }
 
 #[test]
-fn busy_module_built_to_compile_slowly_stays_on_the_interpreter() {
-    let is_promoted = |body: &str| {
-        let code = build_contract(&format!("(memory 2) (func (local {}) {body})", "i32 ".repeat(1_000)), "");
+fn module_built_to_compile_slowly_gets_the_complex_lane_or_stays_on_the_interpreter() {
+    let find_lane = |body: &str| {
+        let definitions = format!("(memory 2) (func (local {}) {body})", "i32 ".repeat(1_000));
+        let code = build_contract(&definitions, "(drop (call $syscall (i32.const 0) (i32.const 0)))");
         let mut executor = create_executor(ExecutionMode::Tiered);
-        let (mut heap, limits) = (TestVat::new(&executor, &code).heap, TurnLimits { max_fuel: u64::MAX, ..LIMITS });
-        assert_eq!(executor.run_turn(&mut heap, DUMP_INPUT, limits, &mut CostlyHost).result, Ok(()));
-        executor.engine().poll_compile_job().is_some()
+        earn_compilation(&mut executor, &code, AccountId(1));
+        let mut lanes = [CompileLane::Simple, CompileLane::Complex].into_iter();
+        lanes.find(|&lane| executor.engine().poll_compile_job(lane).is_some())
     };
-    assert!(is_promoted(""));
-    assert!(!is_promoted(&format!("(br_table {} (local.get 0))", "0 ".repeat(20_000))));
-    assert!(!is_promoted(&"(br_if 0 (local.get 0))".repeat(4_000)));
-    assert!(!is_promoted(&["loop ", "(br_if 0 (local.get 0)) end "].map(|text| text.repeat(100)).concat()));
+    assert_eq!(find_lane(""), Some(CompileLane::Simple));
+    assert_eq!(find_lane(&"(br_if 0 (local.get 0))".repeat(2_000)), Some(CompileLane::Complex));
+    assert_eq!(find_lane(&"(br_if 0 (local.get 0))".repeat(4_000)), None);
+    assert_eq!(find_lane(&format!("(br_table {} (local.get 0))", "0 ".repeat(20_000))), None);
+    assert_eq!(find_lane(&["loop ", "(br_if 0 (local.get 0)) end "].map(|text| text.repeat(100)).concat()), None);
+}
+
+#[test]
+fn account_with_many_busy_modules_neither_fills_nor_blocks_the_compile_queue() {
+    let mut executor = create_executor(ExecutionMode::Tiered);
+    (1..=2_000).for_each(|step| _ = earn_compilation(&mut executor, &build_counter(step), AccountId(1)));
+    let honest_module = earn_compilation(&mut executor, &build_counter(0), AccountId(2));
+    let mut jobs = std::iter::from_fn(|| executor.engine().poll_compile_job(CompileLane::Simple));
+    jobs.by_ref().take(2).for_each(|job| job.run());
+    assert!(honest_module.is_compiled());
+    assert!(jobs.count() <= 5_000 / 3);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use arbitrary::Unstructured;
 use kenvat_protocol::abi::{IMPORT_MODULE, MEMORY_EXPORT, SCRATCH_BYTES, SYSCALL_IMPORT, TURN_EXPORT};
 use kenvat_protocol::patch::PAGE_BYTES;
-use kenvat_sandbox::ExecutionMode;
+use kenvat_sandbox::{CompileLane, ExecutionMode};
 use wasmi::{Caller, Linker, Store, TrapCode, Val};
 
 use crate::fixture::{TestVat, WRITE_FLAG, WRITTEN_BYTE, assert_memory_eq, create_executor};
@@ -83,7 +83,7 @@ pub fn check_generated_contract(entropy: &[u8]) -> arbitrary::Result<()> {
         if turn_index == TURN_COUNT / 2 {
             let engine = workers[0].0.engine();
             engine.load_system_module(&code).unwrap();
-            engine.poll_compile_job().unwrap().run();
+            engine.poll_compile_job(CompileLane::Simple).unwrap().run();
         }
         let (vat_index, is_rebuilt) = (usize::from(choice) % VAT_COUNT, choice > 170);
         let reference_vat = &mut reference_vats[vat_index];

@@ -122,6 +122,10 @@ impl Host for TurnHost<'_> {
         }
     }
 
+    fn account(&self) -> AccountId {
+        self.account
+    }
+
     /// Checks the c-list only now, so that a vat at its quota can still run the turns that free slots.
     fn check_completion(&mut self) -> Result<(), TurnFailure> {
         let weight = self.clist.weight();

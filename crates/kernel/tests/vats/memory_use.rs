@@ -1,0 +1,100 @@
+//! The memory that a vat costs its leader. Add `--nocapture` for the figures.
+#![allow(unsafe_code)]
+
+use std::alloc::{GlobalAlloc, Layout, System};
+use std::cell::Cell;
+
+use kenvat_kernel::vats::VatOptions;
+use kenvat_protocol::abi::InputKind;
+use kenvat_protocol::state::MemoryState;
+
+use crate::harness::*;
+use crate::program::*;
+
+const VAT_COUNT: usize = 2_000;
+
+thread_local! {
+    static FREED_BYTES: Cell<usize> = const { Cell::new(0) };
+}
+
+struct CountingAllocator;
+
+#[global_allocator]
+static ALLOCATOR: CountingAllocator = CountingAllocator;
+
+// SAFETY: every request is passed on unchanged, and the counter needs no allocation.
+unsafe impl GlobalAlloc for CountingAllocator {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: the caller has the same obligations.
+        unsafe { System.alloc(layout) }
+    }
+
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        FREED_BYTES.set(FREED_BYTES.get() + layout.size());
+        // SAFETY: the caller has the same obligations.
+        unsafe { System.dealloc(pointer, layout) }
+    }
+}
+
+/// Returns a shard whose vats have each written `heap_bytes`, and hold a reference and a timer.
+fn create_shard(memory_budget_bytes: usize, heap_bytes: usize) -> Harness {
+    let mut harness = Harness::with_options(VatOptions { memory_budget_bytes, ..VatOptions::default() }, &[]);
+    let code = build_module(&[]);
+    let start = Program::new().fill_memory(HEAP_ADDRESS, 1, heap_bytes as u64).set_timer(Literal(1), 2 * START_TIME_US);
+    for _ in 0..VAT_COUNT {
+        harness.spawn_with(code.clone(), |request| {
+            request.payload = start.encode();
+            request.references.push(create_remote_object(1));
+        });
+    }
+    (0..2).for_each(|_| _ = harness.collect_reports_after(SECOND_US));
+    harness.state.stored = MemoryState::default();
+    harness
+}
+
+#[test]
+fn evicted_vat_costs_at_most_1_kib_and_resident_vat_64_kib_beyond_its_heap() {
+    const HEAP_BYTES: usize = 16_000;
+    for (budget_bytes, resident_count, limit_bytes) in [(0, 0, 1 << 10), (1 << 30, VAT_COUNT, HEAP_BYTES + (64 << 10))]
+    {
+        let harness = create_shard(budget_bytes, HEAP_BYTES);
+        assert_eq!(harness.get_metric("resident_vats"), resident_count as u64);
+        let initial_bytes = FREED_BYTES.get();
+        drop(harness.vats);
+        let vat_bytes = (FREED_BYTES.get() - initial_bytes) / VAT_COUNT;
+        println!("{resident_count} resident vats: {vat_bytes} bytes per vat with a heap of {HEAP_BYTES}");
+        assert!(vat_bytes <= limit_bytes, "{vat_bytes} bytes per vat exceed {limit_bytes}");
+    }
+}
+
+/// Counts what unmapping returns to the system, with the page tables, and what the allocator gets back.
+#[test]
+#[ignore = "a measurement, which needs the process to itself"]
+fn measure_mapped_vat() {
+    const HEAP_BYTES: usize = 64 << 10;
+    let read_process_bytes = || {
+        let status = std::fs::read_to_string("/proc/self/status").unwrap();
+        let lines = status.lines().filter(|line| line.starts_with("VmRSS") || line.starts_with("VmPTE"));
+        lines.map(|line| line.split_whitespace().nth(1).unwrap().parse::<usize>().unwrap() << 10).sum::<usize>()
+    };
+    let harness = create_shard(1 << 30, HEAP_BYTES);
+    let (process_bytes, freed_bytes) = (read_process_bytes(), FREED_BYTES.get());
+    drop(harness.vats);
+    let [mapped_bytes, allocated_bytes] =
+        [process_bytes - read_process_bytes(), FREED_BYTES.get() - freed_bytes].map(|bytes| bytes / VAT_COUNT);
+    println!("a vat with two 64 KiB heap pages has {mapped_bytes} mapped and {allocated_bytes} allocated bytes");
+}
+
+#[test]
+fn modules_of_resident_vats_count_once_towards_the_memory_budget() {
+    let count_resident_vats = |module_count: u64| {
+        let options = VatOptions { memory_budget_bytes: 1 << 20, ..VatOptions::default() };
+        let mut harness = Harness::with_options(options, &[]);
+        for index in 0..100 {
+            harness.spawn_contract(&[(InputKind::Timer, Program::new().get_word(Literal(index % module_count)))]);
+        }
+        harness.get_metric("resident_vats")
+    };
+    assert_eq!(count_resident_vats(2), 100);
+    assert!(count_resident_vats(100) < 64);
+}
