@@ -91,11 +91,6 @@ impl Engine {
         Ok(module)
     }
 
-    /// Queues the compilation of a module that has earned it in another process.
-    pub fn request_compilation(&self, module: &Module) {
-        self.record_interpreted_fuel(module, u64::MAX);
-    }
-
     pub fn find_module(&self, hash: CodeHash) -> Option<Module> {
         self.lock_cache().find_module(hash)
     }

@@ -3,13 +3,14 @@
 //! Each shard runs the second-chance algorithm over its own vats, and publishes how long its last victim was unused.
 //! The other shards then evict what has been unused for longer, so an idle shard cannot keep the whole budget.
 
-use std::collections::VecDeque;
-use std::sync::Arc;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
-use kenvat_protocol::{Timestamp, VatId};
+use kenvat_protocol::{CodeHash, Timestamp, VatId};
+use kenvat_sandbox::Module;
 
 use super::Vats;
 
@@ -20,17 +21,38 @@ const PASS_INTERVAL: Duration = Duration::from_millis(10);
 /// Upgrades can exceed the budget by half, and always by this much.
 const MIN_EXCESS_BYTES: usize = 4 << 20;
 
-/// Only one thread uses it. It is shared so that a dropped shard returns its part.
+/// It is shared so that a dropped shard returns its part.
 pub struct MemoryBudget {
     limit_bytes: usize,
     used_bytes: AtomicUsize,
     /// A vat was evicted that had been unused only since this [`Timestamp`].
     eviction_horizon: AtomicU64,
+    /// The number of each module's [`ModuleCharge`]s.
+    module_use_counts: Mutex<BTreeMap<CodeHash, usize>>,
 }
 
 impl MemoryBudget {
     pub fn new(limit_bytes: usize) -> Self {
-        Self { limit_bytes, used_bytes: AtomicUsize::new(0), eviction_horizon: AtomicU64::new(0) }
+        let (used_bytes, eviction_horizon, module_use_counts) = Default::default();
+        Self { limit_bytes, used_bytes, eviction_horizon, module_use_counts }
+    }
+}
+
+/// A module counts once towards a worker's budget while any of these exists for it.
+pub struct ModuleCharge {
+    budget: Arc<MemoryBudget>,
+    module: Module,
+}
+
+impl Drop for ModuleCharge {
+    fn drop(&mut self) {
+        let mut use_counts = self.budget.module_use_counts.lock().unwrap_or_else(PoisonError::into_inner);
+        let use_count = use_counts.get_mut(&self.module.hash()).expect("the charge is counted");
+        *use_count -= 1;
+        if *use_count == 0 {
+            use_counts.remove(&self.module.hash());
+            self.budget.used_bytes.fetch_sub(self.module.resident_bytes(), Relaxed);
+        }
     }
 }
 
@@ -74,6 +96,15 @@ impl ResidentSet {
             self.resident_bytes = self.resident_bytes.wrapping_add(difference);
             self.budget.used_bytes.fetch_add(difference, Relaxed);
         }
+    }
+
+    pub fn charge_module(&self, module: &Module) -> ModuleCharge {
+        let mut use_counts = self.budget.module_use_counts.lock().unwrap_or_else(PoisonError::into_inner);
+        *use_counts.entry(module.hash()).or_insert_with(|| {
+            self.budget.used_bytes.fetch_add(module.resident_bytes(), Relaxed);
+            0
+        }) += 1;
+        ModuleCharge { budget: self.budget.clone(), module: module.clone() }
     }
 
     pub fn is_over_budget(&self) -> bool {

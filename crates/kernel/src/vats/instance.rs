@@ -9,6 +9,7 @@ use super::Shared;
 use super::accounts::SYSTEM_ACCOUNT;
 use super::clist::CList;
 use super::epochs::Epoch;
+use super::eviction::ModuleCharge;
 use super::job_queues::JobLane;
 use super::keys::{HEAP_HEADER_INDEX, get_data_key};
 use super::loading::LoadCursor;
@@ -33,12 +34,23 @@ pub struct Instance {
     pub is_recently_used: bool,
     /// What the memory budget holds for this vat.
     pub charged_bytes: usize,
+    module_charge: Option<ModuleCharge>,
 }
 
 impl Instance {
     pub fn new(heap: Heap, clist: CList) -> Self {
-        let (timers, transfer, load_cursor, last_change) = Default::default();
-        Self { heap, clist, timers, transfer, load_cursor, last_change, is_recently_used: true, charged_bytes: 0 }
+        let (timers, transfer, load_cursor, last_change, module_charge) = Default::default();
+        Self {
+            heap,
+            clist,
+            timers,
+            transfer,
+            load_cursor,
+            last_change,
+            is_recently_used: true,
+            charged_bytes: 0,
+            module_charge,
+        }
     }
 
     /// Returns what a turn for an input of `kind` works on.
@@ -71,6 +83,11 @@ impl Instance {
 }
 
 impl Shared {
+    /// Counts the current module of `instance` towards the memory budget, in place of any earlier one.
+    pub fn charge_module_memory(&self, instance: &mut Instance) {
+        instance.module_charge = Some(self.resident_set.charge_module(instance.heap.module()));
+    }
+
     pub fn update_memory_charge(&mut self, instance: &mut Instance) {
         let resident_bytes = instance.get_resident_bytes();
         self.resident_set.update_charge(&mut instance.charged_bytes, resident_bytes);

@@ -75,6 +75,7 @@ impl Dispatcher<'_, '_> {
         let mut instance = Instance::new(Heap::new(module), CList::new(self.context.runtime.rng.next_u32()));
         instance.load_cursor =
             (self.vat.record.state != VatState::Starting).then(|| Box::new(LoadCursor::new(self.vat.id)));
+        self.shared.charge_module_memory(&mut instance);
         self.shared.update_memory_charge(self.vat.instance.insert(instance));
         self.shared.resident_set.insert_vat(self.vat.id, self.context.clock.now);
         self.shared.counters.load_count += 1;
@@ -145,6 +146,8 @@ impl Dispatcher<'_, '_> {
         if is_system_contract(id) && self.shared.wakeups.contains_vat(id) {
             instance.get_timers(id).load_window(self.context.state)?;
         }
+        // The instance may come from a standby.
+        self.shared.charge_module_memory(instance);
         self.shared.update_memory_charge(instance);
         // Loads after a failover are not the owner's doing, but cycling through large heaps to evict others is.
         if self.shared.resident_set.is_over_budget() {

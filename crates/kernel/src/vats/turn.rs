@@ -6,7 +6,7 @@ use kenvat_sandbox::limits::MAX_HEAP_BYTES;
 use kenvat_sandbox::{TurnFailure, TurnLimits, TurnOutcome};
 
 use super::accounts::SYSTEM_ACCOUNT;
-use super::dispatch::Dispatcher;
+use super::dispatch::{Dispatcher, QUANTUM_FUEL};
 use super::guest_call::{GuestCall, GuestEnvironment, TimedOutcome};
 use super::input::Input;
 use super::pacer::{FAILURE_PENALTY_FUEL, get_long_turn_penalty, get_output_penalty};
@@ -132,6 +132,8 @@ impl Dispatcher<'_, '_> {
         let penalty = penalty
             + get_output_penalty(effects.get_count(), effects.get_payload_bytes() + outcome.turn.written_bytes)
             + if outcome.turn.result.is_err() { FAILURE_PENALTY_FUEL } else { 0 };
+        // The pacer is consulted only between quanta.
+        self.fuel_used += penalty.min(QUANTUM_FUEL);
         self.pace_account(self.vat.record.account, fuel, penalty);
     }
 

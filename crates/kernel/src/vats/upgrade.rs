@@ -176,6 +176,7 @@ impl Dispatcher<'_, '_> {
         let transfer = instance.transfer.take().expect("the transfer has begun");
         let heap_bytes = transfer.heap.size_bytes();
         instance.heap = transfer.heap;
+        self.shared.charge_module_memory(instance);
         transfer.messages.into_iter().for_each(|message| self.sink.send(message));
 
         let code_hash = self.get_upgrade().code_hash;

@@ -5,7 +5,7 @@ use kenvat_protocol::abi::{InputKind, Syscall};
 use kenvat_protocol::message::{ObjectReference, Reference};
 use kenvat_protocol::status::Metrics;
 use kenvat_protocol::{CodeHash, Status, VatId};
-use kenvat_sandbox::{Engine, EngineOptions, ExecutionMode};
+use kenvat_sandbox::{CompileLane, Engine, EngineOptions, ExecutionMode};
 
 use crate::harness::*;
 use crate::program::*;
@@ -164,7 +164,7 @@ fn follower_loads_and_compiles_a_busy_module_on_other_threads() {
     assert!(engine.find_module(CodeHash::from_code(&code)).is_none() && context.runtime.run_next_job());
     standby.run_step(context).unwrap();
     assert!(!standby.is_prepared());
-    engine.poll_compile_job().unwrap().run();
+    engine.poll_compile_job(CompileLane::Simple).unwrap().run();
     standby.run_step(context).unwrap();
     assert!(standby.is_prepared());
 }

@@ -209,8 +209,8 @@ fn memory_of_undone_growth_cannot_be_written() {
 #[test]
 fn address_may_be_computed_before_the_growth_that_makes_it_valid() {
     let (function, address) = ("(func $grow (result i32) (memory.grow (i32.const 1)))", "(i32.const 140000)");
-    for value in ["(memory.grow (i32.const 1))", "(call $grow)", "(local.set $input (i32.const 0)) (call $grow)"] {
-        let body = format!("(i32.store (local.tee $input {address}) {value})");
+    for value in ["(memory.grow (i32.const 1))", "(call $grow)", "(local.set $pointer (i32.const 0)) (call $grow)"] {
+        let body = format!("(local $pointer i32) (i32.store (local.tee $pointer {address}) {value})");
         assert_eq!(run_on_both_engines(function, &body).result, Ok(()));
     }
 }

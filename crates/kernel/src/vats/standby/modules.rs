@@ -95,7 +95,7 @@ impl StandbyModules {
         let held = self.held_modules.entry(module_use.hash).or_insert(unheld);
         memory.update_charge(&mut held.charged_bytes, held.module.resident_bytes());
         if module_use.needs_compilation {
-            context.runtime.executor.engine().request_compilation(&held.module);
+            context.runtime.executor.engine().request_compilation(&held.module, module_use.account);
             let deadline = *held.compilation_deadline.get_or_insert(context.clock.now + COMPILATION_TIMEOUT);
             self.awaited_compilations.push((held.module.clone(), deadline));
         }
