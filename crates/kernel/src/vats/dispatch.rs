@@ -18,7 +18,7 @@ use super::vat::{InboxKind, Vat, VatState, Wait};
 use super::{MessageSink, Refusal, Shared, VatContext, Vats};
 
 /// A vat keeps running until it has used this much fuel, while its memory is in the cache.
-pub const QUANTUM_FUEL: u64 = 250_000;
+const QUANTUM_FUEL: u64 = 250_000;
 /// A slice grows with the messages delivered before it, up to [`MAX_SLICE_FACTOR`] times. Otherwise a busy worker would
 /// spend its time writing messages to inboxes, which costs more than running them.
 const DELIVERY_FUEL: u64 = 50_000;

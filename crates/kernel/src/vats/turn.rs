@@ -6,7 +6,7 @@ use kenvat_sandbox::limits::MAX_HEAP_BYTES;
 use kenvat_sandbox::{TurnFailure, TurnLimits, TurnOutcome};
 
 use super::accounts::SYSTEM_ACCOUNT;
-use super::dispatch::{Dispatcher, QUANTUM_FUEL};
+use super::dispatch::Dispatcher;
 use super::guest_call::{GuestCall, GuestEnvironment, TimedOutcome};
 use super::input::Input;
 use super::pacer::{FAILURE_PENALTY_FUEL, get_long_turn_penalty, get_output_penalty};
@@ -129,11 +129,12 @@ impl Dispatcher<'_, '_> {
         let system_turn_count =
             effects.messages.iter().filter(|message| is_system_contract(message.receiver())).count();
         let fuel = outcome.get_scheduling_fuel() + system_turn_count as u64 * TURN_OVERHEAD_FUEL;
+        let failure_penalty = if outcome.turn.result.is_err() { FAILURE_PENALTY_FUEL } else { 0 };
+        // A failure ends the quantum, since the pacer is consulted only between quanta.
+        self.fuel_used += failure_penalty;
         let penalty = penalty
             + get_output_penalty(effects.get_count(), effects.get_payload_bytes() + outcome.turn.written_bytes)
-            + if outcome.turn.result.is_err() { FAILURE_PENALTY_FUEL } else { 0 };
-        // The pacer is consulted only between quanta.
-        self.fuel_used += penalty.min(QUANTUM_FUEL);
+            + failure_penalty;
         self.pace_account(self.vat.record.account, fuel, penalty);
     }
 
