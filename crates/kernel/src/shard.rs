@@ -60,6 +60,8 @@ pub struct Shard {
     uncommitted_bytes: usize,
     max_batch_bytes: usize,
     max_uncommitted_bytes: usize,
+    /// The generation of the worker's administrator token that was last compared with the saved one.
+    checked_token_generation: Option<u64>,
     malformed_packet_count: u64,
     written_bytes: u64,
     /// That of the worker, for the status.
@@ -86,6 +88,7 @@ impl Shard {
             uncommitted_bytes: 0,
             max_batch_bytes: options.max_batch_bytes,
             max_uncommitted_bytes: options.max_uncommitted_bytes,
+            checked_token_generation: None,
             malformed_packet_count: 0,
             written_bytes: 0,
             mean_pressure: 0,
@@ -194,7 +197,9 @@ impl Shard {
         context: &mut Context<'_>,
     ) -> Result<(), StateError> {
         self.services.router.now = context.clock.now;
-        if self.services.shard == ShardId::ROOT {
+        let generation = context.runtime.admin_token.generation;
+        if self.services.shard == ShardId::ROOT && self.checked_token_generation.replace(generation) != Some(generation)
+        {
             BuiltInObjects { services: &mut self.services, sessions: &mut self.sessions, context }
                 .adopt_admin_token()?;
         }
