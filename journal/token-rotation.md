@@ -17,6 +17,9 @@ The first design read only the map. On paper that left three holes:
 - The old token's holder could have exported further tokens for the administration object. They are revoked with it.
 
 A worker with an old map still answers for itself. Closing that needs a quorum for `kenvat status`, which is most needed without one.
+A review found that this was not harmless: such a worker accepted `declare-lost` and later reported it, and the controller removed
+the named node. A declaration now keeps its token's generation, and the controller ignores an old one. The worker cannot take its
+own fence back, because a replica may have rejoined without the fenced node, so it raises an alarm.
 
 ## The join token
 

@@ -51,8 +51,9 @@ pub struct WorkerReport {
     /// Changes on every start of the worker.
     pub incarnation: u64,
     pub led_shards: Vec<LeaderReport>,
-    /// Nodes that an operator declared lost and that the map does not show as removed yet.
-    pub lost_nodes: Vec<NodeId>,
+    /// Nodes that an operator declared lost and that the map does not show as removed yet, each with the generation of
+    /// the administrator token that authorized it. A worker with an old map accepts a replaced token.
+    pub lost_nodes: Vec<(NodeId, u64)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -149,8 +150,10 @@ impl Controller {
     pub fn handle_report(&mut self, worker: WorkerId, report: &WorkerReport, now: Timestamp) {
         self.last_contact_times.insert(worker.node(), now);
         self.incarnations.insert(worker, report.incarnation);
-        for &node in &report.lost_nodes {
-            if let Err(reason) = membership::set_node_state(&mut self.map, node, NodeState::Removed) {
+        for &(node, token_generation) in &report.lost_nodes {
+            if token_generation >= self.admin_token_generation()
+                && let Err(reason) = membership::set_node_state(&mut self.map, node, NodeState::Removed)
+            {
                 tracing::warn!(%worker, reason, "ignoring a lost node");
             }
         }

@@ -81,11 +81,10 @@ impl Worker {
                 .filter(|_| self.replicator.is_placement_reached(shard))
                 .map(|placement| placement.version),
         });
-        let members = self.router.map().members().map(|node| node.id);
         let report = WorkerReport {
             incarnation: self.incarnation,
             led_shards: led_shards.collect(),
-            lost_nodes: members.filter(|node| self.fenced_nodes.contains(node)).collect(),
+            lost_nodes: self.list_unremoved_lost_nodes().collect(),
         };
         self.router.send_to_leader(Content::Control, &ControlMessage::Report(report));
     }

@@ -136,7 +136,8 @@ impl Worker {
             WorkerMessage::ClientResponse { connection, response } => self.clients.send_response(connection, &response),
             WorkerMessage::OperatorRequest { connection, request_id, token_generation, request } => {
                 if token_generation >= self.cluster_map().admin_token.generation {
-                    self.execute_operator_request(ClientAddress { worker: origin, connection }, request_id, request);
+                    let client = ClientAddress { worker: origin, connection };
+                    self.execute_operator_request(client, request_id, token_generation, request);
                 }
             }
             WorkerMessage::LeaderQuery { shard, known_term } => {

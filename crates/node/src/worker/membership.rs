@@ -1,6 +1,6 @@
 //! Stores the cluster map and the fenced nodes, and starts and stops replicas to match them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kenvat_protocol::cluster::{ClusterMap, NodeState};
 use kenvat_protocol::codec::{DecodeError, decode_value, encode_value};
@@ -12,13 +12,14 @@ use crate::routing::FOUNDING_WORKER;
 
 impl Worker {
     pub(super) fn load_membership(&mut self, initial_map: ClusterMap) -> Result<(), DecodeError> {
-        let (stored_map, fenced_nodes): (ClusterMap, BTreeSet<NodeId>) = match self.storage.worker_record() {
+        let (stored_map, lost_nodes): (ClusterMap, BTreeMap<NodeId, u64>) = match self.storage.worker_record() {
             Some(record) => decode_value(&record)?,
             None => Default::default(),
         };
-        for node in fenced_nodes {
+        for &node in lost_nodes.keys() {
             self.fence_node(node);
         }
+        self.lost_nodes = lost_nodes;
         self.activate_map(if stored_map.version > initial_map.version { stored_map } else { initial_map });
         if self.id == FOUNDING_WORKER && !self.cluster_map().is_formed() {
             self.start_control_leader(self.cluster_map().clone());
@@ -63,9 +64,16 @@ impl Worker {
     }
 
     /// Fences `node` for good, and holds back all output until that is stored.
-    pub(super) fn declare_lost(&mut self, node: NodeId) {
+    pub(super) fn declare_lost(&mut self, node: NodeId, token_generation: u64) {
+        self.lost_nodes.insert(node, token_generation);
         self.fence_node(node);
         self.output_barrier = self.save_membership();
+    }
+
+    /// Returns the entries of `lost_nodes` that the map does not show as removed yet.
+    pub(super) fn list_unremoved_lost_nodes(&self) -> impl Iterator<Item = (NodeId, u64)> {
+        let is_member = |node| self.cluster_map().get_node(node).is_some_and(|node| node.state != NodeState::Removed);
+        self.lost_nodes.iter().map(|(&node, &generation)| (node, generation)).filter(move |&(node, _)| is_member(node))
     }
 
     fn activate_map(&mut self, map: ClusterMap) -> WriteSequence {
@@ -90,7 +98,7 @@ impl Worker {
     }
 
     fn save_membership(&mut self) -> WriteSequence {
-        self.storage.save_worker_record(encode_value(&(self.router.map(), &self.fenced_nodes)).into())
+        self.storage.save_worker_record(encode_value(&(self.router.map(), &self.lost_nodes)).into())
     }
 }
 

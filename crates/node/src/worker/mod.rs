@@ -83,6 +83,8 @@ pub struct Worker {
     control_leader: Option<ControlLeader>,
     /// The nodes that are removed or declared lost. Their frames are ignored.
     fenced_nodes: BTreeSet<NodeId>,
+    /// The nodes that were declared lost on this worker, each with the generation of the token that authorized it.
+    lost_nodes: BTreeMap<NodeId, u64>,
     /// Whether a newer map has contradicted this node's identity. No frame leaves afterwards.
     has_conflicting_id: bool,
     /// No frame leaves until this write is durable. It covers the decisions that no Raft group commits.
@@ -129,6 +131,7 @@ impl Worker {
             standby_shards: BTreeMap::new(),
             control_leader: None,
             fenced_nodes: BTreeSet::new(),
+            lost_nodes: BTreeMap::new(),
             has_conflicting_id: false,
             output_barrier: WriteSequence::default(),
             corrected_senders: HashSet::default(),

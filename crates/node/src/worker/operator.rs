@@ -23,6 +23,15 @@ impl Worker {
         if self.fenced_nodes.contains(&self.id.node()) {
             alarms.push(format!("node {} is removed from the cluster; stop it", self.id.node()));
         }
+        for (node, token_generation) in self.list_unremoved_lost_nodes() {
+            if token_generation < self.cluster_map().admin_token.generation {
+                alarms.push(format!(
+                    "node {node} was declared lost here with a replaced administrator token; if it is lost, run \
+                     `kenvat cluster declare-lost {node} --yes`, and otherwise restart node {} with an empty data directory",
+                    self.id.node()
+                ));
+            }
+        }
         WorkerStatus {
             worker: self.id,
             incarnation: self.incarnation,
@@ -52,7 +61,7 @@ impl Worker {
             return self.send_operator_result(client, request_id, Err(OperatorError::Unauthorized));
         }
         self.clients.mark_authenticated(client.connection);
-        self.execute_operator_request(client, request_id, request);
+        self.execute_operator_request(client, request_id, self.cluster_map().admin_token.generation, request);
     }
 
     /// Answers an authorized request, or forwards it to the worker that can.
@@ -60,11 +69,11 @@ impl Worker {
         &mut self,
         client: ClientAddress,
         request_id: u64,
+        token_generation: u64,
         request: OperatorRequest,
     ) {
         let (map, connection) = (self.router.map(), client.connection);
         let refuse_node = |node: NodeId| Err(OperatorError::Refused(format!("the cluster has no node {node}")));
-        let token_generation = map.admin_token.generation;
         if let Some(worker) = request.target_worker().filter(|&worker| worker != self.id) {
             if map.get_node(worker.node()).is_none() {
                 return self.send_operator_result(client, request_id, refuse_node(worker.node()));
@@ -84,7 +93,7 @@ impl Worker {
             OperatorRequest::GetWorkerStatus { .. } => Ok(OperatorResponse::WorkerStatus(self.get_status())),
             OperatorRequest::DeclareLost { node, .. } if map.get_node(node).is_none() => refuse_node(node),
             OperatorRequest::DeclareLost { node, .. } => {
-                self.declare_lost(node);
+                self.declare_lost(node, token_generation);
                 Ok(OperatorResponse::Done)
             }
             OperatorRequest::Channel { shard, peer, request, .. } => self.handle_channel_request(shard, peer, request),

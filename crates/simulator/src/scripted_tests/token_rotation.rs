@@ -1,5 +1,7 @@
 //! A replaced administrator token, presented to a worker that has not heard of the rotation.
 
+use std::time::Duration;
+
 use kenvat_protocol::cluster::{AdminToken, NodeState};
 use kenvat_protocol::operator::{ControlRequest, OperatorError, OperatorRequest};
 use kenvat_protocol::{NodeId, Timestamp, TokenHash};
@@ -30,9 +32,19 @@ fn worker_with_an_old_map_lends_no_authority_to_a_replaced_token() {
         for _ in 0..8 {
             assert_eq!(send_with_old_token(ControlRequest::Drain(NodeId(2))).await, Err(OperatorError::Unauthorized));
         }
+        assert_eq!(count_updated_workers(&simulation.cluster.borrow()), 3);
+
+        let worker = simulation.cluster.borrow().nodes[3].list_workers().next().expect("the node has joined");
+        let node = simulation.cluster.borrow().nodes[2].id.expect("the node has joined");
+        let request = OperatorRequest::DeclareLost { worker, node };
+        while simulation.send_operator_request(ADMIN_TOKEN.secret, request.clone()).await.is_err() {}
+        simulation.cluster.borrow_mut().network.partitions.clear();
+        simulation.sleep(Duration::from_secs(10)).await;
         let cluster = simulation.cluster.borrow();
-        assert_eq!(count_updated_workers(&cluster), 3);
-        assert_eq!(cluster.find_newest_map().expect("nodes are running").nodes[1].state, NodeState::Active);
+        let nodes = &cluster.find_newest_map().expect("nodes are running").nodes;
+        assert!(nodes.iter().all(|node| node.state == NodeState::Active), "{nodes:?}");
+        let alarms = Vec::from_iter(cluster.iter_workers().flat_map(|(_, worker)| worker.get_status().alarms));
+        assert!(matches!(&alarms[..], [alarm] if alarm.contains("replaced administrator token")), "{alarms:?}");
         Ok(())
     });
 }
