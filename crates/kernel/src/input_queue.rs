@@ -2,8 +2,13 @@
 
 use std::collections::VecDeque;
 
+use kenvat_protocol::Timestamp;
+
+use crate::load_shedding::{Pressure, compute_pressure};
+
 pub struct InputQueue<T> {
-    inputs: VecDeque<(usize, T)>,
+    /// Each input, after its arrival time and its size.
+    inputs: VecDeque<(Timestamp, usize, T)>,
     size_bytes: usize,
     max_bytes: usize,
     dropped_count: u64,
@@ -18,8 +23,9 @@ impl<T> InputQueue<T> {
         self.inputs.is_empty()
     }
 
-    pub fn size_bytes(&self) -> usize {
-        self.size_bytes
+    pub fn get_pressure(&self, now: Timestamp) -> Pressure {
+        let delay = self.inputs.front().map(|(arrival_time, ..)| now - *arrival_time).unwrap_or_default();
+        compute_pressure(self.inputs.len() as u64, delay.as_micros() as u64)
     }
 
     pub fn dropped_count(&self) -> u64 {
@@ -27,18 +33,20 @@ impl<T> InputQueue<T> {
     }
 
     /// Drops `input` if the queue is full. `heap_bytes` is the memory that it holds besides its own size.
-    pub fn push_input(&mut self, heap_bytes: usize, input: T) {
+    pub fn push_input(&mut self, heap_bytes: usize, input: T, now: Timestamp) {
         if self.size_bytes >= self.max_bytes {
             self.dropped_count += 1;
             return;
         }
         let size_bytes = size_of::<T>() + heap_bytes;
         self.size_bytes += size_bytes;
-        self.inputs.push_back((size_bytes, input));
+        self.inputs.push_back((now, size_bytes, input));
     }
 
     /// Returns the oldest input, after its size.
     pub fn poll_input(&mut self) -> Option<(usize, T)> {
-        self.inputs.pop_front().inspect(|(size_bytes, _)| self.size_bytes -= size_bytes)
+        let (_, size_bytes, input) = self.inputs.pop_front()?;
+        self.size_bytes -= size_bytes;
+        Some((size_bytes, input))
     }
 }

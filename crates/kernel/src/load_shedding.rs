@@ -19,6 +19,15 @@ const ADVISED_PRESSURE: u64 = 60;
 const ENFORCED_PRESSURE: u64 = 2 * ADVISED_PRESSURE;
 /// A message counts at most this much, so a receiver with a small share of the messages refuses only its own callers.
 const MAX_PRESSURE: Pressure = 400;
+/// A round trip is assumed to take at least this many messages, because a few large ones are no overload.
+const MIN_ROUND_TRIP_LENGTH: u64 = 32;
+/// The same for its time. A queue must outlast the closed part of an admission period, or its receiver idles.
+const MIN_ROUND_TRIP_US: u64 = AdmissionWindow::PERIOD_US * 3 / 2;
+/// An account is exempt once this many of its recent calls have passed without any of its messages meeting pressure.
+const MIN_HARMLESS_CALL_COUNT: u64 = 4;
+const CALL_COUNT_HALF_LIFE: Duration = Duration::from_secs(2);
+/// Stands for the owner of a contract that is not loaded. It never becomes exempt.
+pub const UNKNOWN_ACCOUNT: AccountId = AccountId(0);
 /// Each update discards a quarter of the sums, so they cover about four intervals.
 pub const UPDATE_INTERVAL: Duration = Duration::from_millis(25);
 /// Is added to the message count, so that a few messages of an idle worker start no shedding.
@@ -30,9 +39,17 @@ const HEAVY_LOAD_RATIO: u64 = 3;
 /// Clients get advice for this long after the window has opened fully, so that the mean of their advice is unbiased.
 const SHEDDING_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// Returns the pressure of a queue whose `length` entries wait for `delay_us`.
+pub fn compute_pressure(length: u64, delay_us: u64) -> Pressure {
+    let pressure = (length.saturating_mul(100) / MIN_ROUND_TRIP_LENGTH).min(delay_us / (MIN_ROUND_TRIP_US / 100));
+    pressure.min(MAX_PRESSURE.into()) as Pressure
+}
+
 /// The messages that one shard has sent since it last reported to its worker.
 #[derive(Default)]
 pub struct PressureSamples {
+    /// That of the shard's queued client requests.
+    pub request_pressure: Pressure,
     message_count: u64,
     /// Omits the messages without pressure.
     pressures: Vec<(AccountId, Pressure)>,
@@ -43,7 +60,14 @@ impl PressureSamples {
     pub fn record_message(&mut self, account: AccountId, pressure: Pressure) {
         self.message_count += 1;
         if pressure > 0 {
-            self.pressures.push((account, pressure.min(MAX_PRESSURE)));
+            self.pressures.push((account, pressure));
+        }
+    }
+
+    /// Counts a client's call like a message if such calls queue, because calls that send nothing can overload a shard too.
+    pub fn record_client_call(&mut self, account: AccountId) {
+        if u64::from(self.request_pressure) > ADVISED_PRESSURE / 2 {
+            self.record_message(account, self.request_pressure);
         }
     }
 }
@@ -54,6 +78,9 @@ pub struct LoadShedder {
     updated_at: Timestamp,
     message_count: u64,
     pressure_sums: HashMap<AccountId, u64>,
+    /// Each account's admitted calls since it was last in `pressure_sums`.
+    call_counts: HashMap<AccountId, u64>,
+    next_halving: Timestamp,
     mean_pressure: u64,
     /// The only accounts that are refused. If there are none, all are refused alike, which keeps the two sides of a swap
     /// together.
@@ -83,10 +110,17 @@ impl LoadShedder {
             *sum > 0
         };
         decay_sum(&mut self.message_count);
-        self.pressure_sums.retain(|_, sum| decay_sum(sum));
+        for (account, _) in self.pressure_sums.extract_if(|_, sum| !decay_sum(sum)) {
+            self.call_counts.remove(&account);
+        }
     }
 
     fn update_window(&mut self, now: Timestamp) {
+        if self.next_halving <= now {
+            self.next_halving = now + CALL_COUNT_HALF_LIFE;
+            self.call_counts.values_mut().for_each(|count| *count /= 2);
+            self.call_counts.retain(|_, count| *count > 0);
+        }
         let total_sum = self.pressure_sums.values().sum();
         self.heavy_accounts = self.find_heavy_accounts(total_sum);
         (self.mean_pressure, self.updated_at) = (total_sum / (self.message_count + PRIOR_MESSAGE_COUNT), now);
@@ -113,16 +147,23 @@ impl LoadShedder {
     }
 
     fn is_selected(&self, account: AccountId, now: Timestamp) -> bool {
-        now < self.shedding_expiry && (self.heavy_accounts.is_empty() || self.heavy_accounts.contains(&account))
+        now < self.shedding_expiry
+            && (self.heavy_accounts.is_empty() || self.heavy_accounts.contains(&account))
+            && (self.pressure_sums.contains_key(&account)
+                || self.call_counts.get(&account).is_none_or(|&count| count < MIN_HARMLESS_CALL_COUNT))
     }
 
     pub fn mean_pressure(&self) -> u64 {
         self.mean_pressure
     }
 
-    /// Returns whether to admit a client's call.
-    pub fn is_admitted(&self, account: AccountId, clock: Clock) -> bool {
-        !self.is_selected(account, clock.now) || self.get_window(ENFORCED_PRESSURE).contains(clock.unix_time_us)
+    /// Returns whether to admit a client's call. `account` is the one that sends the messages which the call causes.
+    pub fn admit_call(&mut self, account: AccountId, clock: Clock) -> bool {
+        if self.is_selected(account, clock.now) && !self.get_window(ENFORCED_PRESSURE).contains(clock.unix_time_us) {
+            return false;
+        }
+        *self.call_counts.entry(account).or_default() += u64::from(account != UNKNOWN_ACCOUNT);
+        true
     }
 
     /// Returns the window outside which the clients of `account` should refuse calls without sending them.
@@ -148,10 +189,9 @@ mod tests {
         for time_ms in 0..10_000 {
             let clock = Clock { now: Timestamp(time_ms * 1000), unix_time_us: time_ms * 1000 };
             for (index, &rate) in rates.iter().enumerate() {
-                let account = AccountId(index as u64);
+                let account = AccountId(2 + index as u64);
                 let advice = shedder.get_advice(account, clock.now).filter(|_| is_cooperative);
-                if advice.is_none_or(|window| window.contains(clock.unix_time_us))
-                    && shedder.is_admitted(account, clock)
+                if advice.is_none_or(|window| window.contains(clock.unix_time_us)) && shedder.admit_call(account, clock)
                 {
                     let pressure = (100 * queued_count / ROUND_TRIP_MESSAGE_COUNT) as Pressure;
                     (0..rate).for_each(|_| samples.record_message(account, pressure));
@@ -186,6 +226,12 @@ mod tests {
     }
 
     #[test]
+    fn admits_an_account_whose_calls_send_no_messages() {
+        let percentages = measure_admitted_percentages(&[vec![0], vec![4; 100]].concat(), true);
+        assert!(percentages[0] == 100 && percentages[1] < 30, "{percentages:?}");
+    }
+
+    #[test]
     fn refuses_nothing_at_capacity() {
         assert_eq!(measure_admitted_percentages(&[5; 20], true), [100; 20]);
     }
@@ -195,7 +241,7 @@ mod tests {
         let (mut shedder, mut samples) = (LoadShedder::default(), PressureSamples::default());
         for time_ms in 0..1_000 {
             let now = Timestamp(time_ms * 1000);
-            samples.record_message(AccountId(time_ms), if time_ms % 10 == 0 { Pressure::MAX } else { 0 });
+            samples.record_message(AccountId(time_ms), if time_ms % 10 == 0 { MAX_PRESSURE } else { 0 });
             shedder.handle_samples(&mut samples, now);
             assert_eq!(shedder.get_advice(AccountId(time_ms), now), None);
         }

@@ -17,7 +17,6 @@ use crate::admission::{Congestion, CongestionReporter, Flow, Notice};
 use crate::built_in::BuiltInObjects;
 use crate::gate::GatedOutput;
 use crate::input_queue::InputQueue;
-use crate::load_shedding::Pressure;
 use crate::services::Services;
 use crate::sessions::{Sessions, get_request_bytes, send_saved_events};
 use crate::vats::{Standby, StandbyRole, WorkingSet};
@@ -30,8 +29,6 @@ const BATCH_OVERHEAD_BYTES: usize = 1 << 10;
 /// The messages after which input waits for the next slice. That slice could not run more, and the rest would cost a write
 /// to an inbox and a read. Input that waits is not acknowledged, which slows its senders.
 const MAX_SLICE_INPUT_COUNT: usize = 2048;
-/// The queued input that counts as a [`Pressure`] of 100%.
-const FULL_PRESSURE_BYTES: usize = 1 << 20;
 
 /// Receives a shard's output. Delivery may lose, duplicate and reorder it.
 pub trait Output {
@@ -109,7 +106,7 @@ impl Shard {
         if !self.has_queued_input() && self.can_take_input() {
             return self.process_packet(from, &packet, context);
         }
-        self.queued_packets.push_input(packet.len(), (from, packet));
+        self.queued_packets.push_input(packet.len(), (from, packet), context.clock.now);
         Ok(())
     }
 
@@ -122,7 +119,7 @@ impl Shard {
         if !self.has_queued_input() && self.can_take_input() {
             return self.process_request(from, request, context);
         }
-        self.queued_requests.push_input(get_request_bytes(&request), (from, request));
+        self.queued_requests.push_input(get_request_bytes(&request), (from, request), context.clock.now);
         Ok(())
     }
 
@@ -149,14 +146,16 @@ impl Shard {
         context.runtime.load_shedder.handle_samples(&mut router.pressure_samples, now);
         self.mean_pressure = context.runtime.load_shedder.mean_pressure();
         router.channels.drain_packet(*shard, context.state, &context.runtime.credit, now, |to, _, packet| {
-            self.queued_packets.push_input(packet.len(), (to, Bytes::copy_from_slice(packet)));
+            self.queued_packets.push_input(packet.len(), (to, Bytes::copy_from_slice(packet)), now);
         })?;
         self.process_queued_input(context)?;
-        let queued_bytes = self.queued_packets.size_bytes() + self.queued_requests.size_bytes();
-        self.services.router.channels.input_pressure = (100 * queued_bytes / FULL_PRESSURE_BYTES) as Pressure;
+        let router = &mut self.services.router;
+        router.pressure_samples.request_pressure = self.queued_requests.get_pressure(now);
+        router.channels.input_pressure = self.queued_packets.get_pressure(now);
         if self.can_run_turns() {
             self.services.vats.run_turns(&mut context.as_vat_context(), &mut self.services.router)?;
             self.deliver_immediate_messages(context)?;
+            context.runtime.credit.record_slice((MAX_SLICE_INPUT_COUNT - self.remaining_input_count) as u64);
             self.remaining_input_count = if self.services.vats.is_behind() { 1 } else { MAX_SLICE_INPUT_COUNT };
             self.sessions.run_maintenance(&mut self.services, context)?;
             for (peer, notice) in self.congestion.recheck_flows(now, |flow| self.services.get_congestion(flow, now)) {
@@ -315,7 +314,7 @@ impl Shard {
         let (credit, now) = (&context.runtime.credit, context.clock.now);
         let send_packet = |to, is_retry, packet: &[u8]| {
             if to == *shard {
-                self.queued_packets.push_input(packet.len(), (to, Bytes::copy_from_slice(packet)));
+                self.queued_packets.push_input(packet.len(), (to, Bytes::copy_from_slice(packet)), now);
             } else {
                 output.send_packet(to, is_retry, packet);
             }

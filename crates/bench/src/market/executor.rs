@@ -58,9 +58,6 @@ struct ScheduledStep {
     operation_key: usize,
 }
 
-/// How long after one side fails the other side cancels. Usually it has failed too by then, and sends no cancel.
-const UNMATCHED_CANCEL_DELAY_US: u64 = 1_000_000;
-
 fn is_declined(result: &Result<Receipt<Reference>, ClientError>) -> bool {
     matches!(result, Ok(Receipt { reason: Some(reason), .. }) if reason.starts_with("declined"))
 }
@@ -204,7 +201,7 @@ impl<'a, S: OperationSource> Executor<'a, S> {
                 self.finish_operation(operation_key, outcome, latency_us, now_us);
             }
             _ if S::CANCELS_UNMATCHED_OFFERS && (end.outcome == Outcome::Rejected || is_declined(&result)) => {
-                let time_us = now_us.max(*at_us + swap.right_delay_us.unwrap_or_default()) + UNMATCHED_CANCEL_DELAY_US;
+                let time_us = now_us.max(*at_us + swap.right_delay_us.unwrap_or_default());
                 let step = Step::Cancel { side_index: 1 - side_index };
                 self.steps.push(Reverse(ScheduledStep { time_us, line: *line, step, operation_key }));
             }

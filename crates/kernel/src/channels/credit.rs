@@ -15,6 +15,10 @@ const MIN_GRANT_BYTES: u32 = 512;
 /// limit a hot shard to one budget per round trip. See `journal/grid-routing.md`.
 const MAX_SHARE_COUNT: u32 = 128;
 const PERIOD_US: u64 = 250_000;
+/// Long round trips raise the budget by up to this factor.
+const MAX_BUDGET_FACTOR: u32 = 8;
+/// A worker has time to spare while the typical message is delivered among fewer than this many.
+const BUSY_SLICE_MESSAGE_COUNT: u64 = 256;
 
 /// One channel's latest request for credit.
 #[derive(Debug, Default)]
@@ -34,7 +38,10 @@ struct PeriodTotal {
 /// Demands expire after one to two periods, so a shard that is dropped has nothing to give back.
 #[derive(Debug)]
 pub struct CreditBudget {
+    min_budget_bytes: u32,
     budget_bytes: u32,
+    /// The sum of each slice's message count in this period, and the sum of its square.
+    slice_sums: [u64; 2],
     period: u64,
     /// Indexed by age in periods.
     totals: [PeriodTotal; 2],
@@ -42,12 +49,31 @@ pub struct CreditBudget {
 
 impl CreditBudget {
     pub fn new(budget_bytes: u32) -> Self {
-        Self { budget_bytes, period: 0, totals: Default::default() }
+        Self { min_budget_bytes: budget_bytes, budget_bytes, slice_sums: [0; 2], period: 0, totals: Default::default() }
     }
 
-    fn expire_demands(&mut self, now: Timestamp) {
+    /// Records how many messages a shard has delivered for one slice of turns.
+    pub fn record_slice(&mut self, message_count: u64) {
+        self.slice_sums[0] += message_count;
+        self.slice_sums[1] += message_count * message_count;
+    }
+
+    /// Doubles a budget that is in demand while the worker has time to spare, because slow disks or links then hold the
+    /// credit. Halves it once the worker is busy, or most of it is unused.
+    fn adapt_budget(&mut self) {
+        let [message_count, square_sum] = std::mem::take(&mut self.slice_sums);
+        let used_percent = 100 * self.get_backlog_bytes() / u64::from(self.budget_bytes.max(1));
+        if square_sum >= BUSY_SLICE_MESSAGE_COUNT * message_count || used_percent < 15 {
+            self.budget_bytes = self.min_budget_bytes.max(self.budget_bytes / 2);
+        } else if used_percent > 40 && self.budget_bytes / MAX_BUDGET_FACTOR < self.min_budget_bytes {
+            self.budget_bytes = self.budget_bytes.saturating_mul(2);
+        }
+    }
+
+    fn enter_period(&mut self, now: Timestamp) {
         let period = now.0 / PERIOD_US;
         if period > self.period {
+            self.adapt_budget();
             let previous_total = if period == self.period + 1 { self.totals[0] } else { PeriodTotal::default() };
             (self.period, self.totals) = (period, [PeriodTotal::default(), previous_total]);
         }
@@ -55,7 +81,7 @@ impl CreditBudget {
 
     /// Replaces a channel's `demand`. More than the whole budget counts as that, which limits the weight of a flood.
     pub(super) fn record_request(&mut self, demand: &mut Demand, backlog_bytes: u32, now: Timestamp) {
-        self.expire_demands(now);
+        self.enter_period(now);
         if demand.backlog_bytes > 0
             && let Some(total) = self.totals.get_mut((self.period - demand.period) as usize)
         {
@@ -94,6 +120,18 @@ mod tests {
             budget.record_request(&mut Demand::default(), 1, Timestamp::ZERO);
         }
         assert_eq!(budget.get_share_bytes(&Demand::default()), IMPLICIT_CREDIT_BYTES / 2);
+    }
+
+    #[test]
+    fn budget_grows_only_while_it_limits_a_worker_with_time_to_spare() {
+        let (mut budget, mut demand) = (CreditBudget::new(1_000), Demand::default());
+        let periods = [100, 100, 100, 100, 100, 600, 600, 600, 600].into_iter().zip(0..);
+        let shares = periods.map(|(message_count, period)| {
+            budget.record_slice(message_count);
+            budget.record_request(&mut demand, u32::MAX, Timestamp(period * PERIOD_US));
+            budget.get_share_bytes(&demand) / 1_000
+        });
+        assert_eq!(Vec::from_iter(shares), [1, 2, 4, 8, 8, 4, 2, 1, 1]);
     }
 
     #[test]

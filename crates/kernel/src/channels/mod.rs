@@ -382,6 +382,9 @@ impl Channels {
             self.counters.transmitted_messages +=
                 channel.sender.write_messages(segment, &self.journal, &mut self.buffer);
             insert_peer(&mut self.ticking_peers, &mut channel.is_ticking, peer);
+            if channel.sender.is_segment_full(segment) {
+                insert_peer(&mut self.ready_peers, &mut channel.is_ready, peer);
+            }
         }
         send_packet(peer, is_retry, &self.buffer);
         self.counters.packets += 1;

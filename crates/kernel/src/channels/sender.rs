@@ -9,23 +9,31 @@ use super::credit::{IMPLICIT_CREDIT_BYTES, MESSAGE_OVERHEAD_BYTES};
 use super::journal::Journal;
 use super::outbox::Outbox;
 use super::packet::{PacketHeader, Segment};
-use crate::load_shedding::Pressure;
+use crate::load_shedding::{Pressure, compute_pressure};
 use crate::overlay::StateOverlay;
 
 /// The time without an answer before the first probe.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(200);
 /// The time between further probes. It stays short, because each hop of a swap can wait this long after an outage.
 const PROBE_INTERVAL: Duration = Duration::from_millis(400);
-/// A channel queues this many times its credit before it refuses its heaviest senders.
+/// An account is refused once it has queued this many times the channel's credit. At twice that in total, so are the other
+/// heavy senders. Load shedding normally acts earlier, and wastes no admitted work.
 const MAX_QUEUED_ROUND_TRIPS: u64 = 16;
-/// [`Pressure`] assumes that a round trip takes at least this many messages, because a few large ones are no overload.
-const MIN_ROUND_TRIP_MESSAGE_COUNT: u64 = 32;
+/// A receiver delivers a packet whole, so a larger one would overflow its slice into the inboxes.
+const MAX_SEGMENT_MESSAGE_COUNT: u64 = 512;
 const GRANT_LIFETIME: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ProbeCause {
     LeaderChange,
     Timeout,
+}
+
+/// Times one message at a time until its acknowledgment.
+#[derive(Clone, Copy)]
+struct RoundTripSample {
+    sequence: u64,
+    sent_at: Timestamp,
 }
 
 #[derive(Default)]
@@ -44,6 +52,8 @@ pub struct Sender {
     probe_deadline: Timestamp,
     /// What the receiver last reported of its queued input.
     input_pressure: Pressure,
+    round_trip_sample: Option<RoundTripSample>,
+    last_round_trip: Duration,
     round: u8,
     is_credit_requested: bool,
 }
@@ -81,7 +91,9 @@ impl Sender {
     /// because it is unavailable, is limited by its size instead.
     pub fn is_outpacing_receiver(&self, account: AccountId, now: Timestamp) -> bool {
         let max_bytes = MAX_QUEUED_ROUND_TRIPS * u64::from(self.granted_bytes.max(IMPLICIT_CREDIT_BYTES));
-        self.has_grant(now) && self.outbox.is_congested_by(account, max_bytes)
+        self.has_grant(now)
+            && (self.outbox.get_account_bytes(account) > max_bytes
+                || self.outbox.is_congested_by(account, 2 * max_bytes))
     }
 
     fn has_grant(&self, now: Timestamp) -> bool {
@@ -98,8 +110,10 @@ impl Sender {
             return self.input_pressure;
         }
         let credit_pressure = 100 * self.estimate_backlog_bytes() / u64::from(self.granted_bytes);
-        let max_pressure = 100 * self.outbox.message_count() / MIN_ROUND_TRIP_MESSAGE_COUNT;
-        credit_pressure.min(max_pressure).try_into().unwrap_or(Pressure::MAX).max(self.input_pressure)
+        let pending_time = self.round_trip_sample.map(|sample| now - sample.sent_at).unwrap_or_default();
+        let delay_us = credit_pressure.saturating_mul(self.last_round_trip.max(pending_time).as_micros() as u64) / 100;
+        let max_pressure = compute_pressure(self.outbox.message_count(), delay_us);
+        self.input_pressure.max(credit_pressure.min(max_pressure.into()) as Pressure)
     }
 
     fn restart_probe_timer(&mut self, now: Timestamp) {
@@ -142,6 +156,9 @@ impl Sender {
             }
             needs_save = self.outbox.discard_messages(sequence, peer, overlay);
             self.restart_probe_timer(now);
+            if let Some(sample) = self.round_trip_sample.take_if(|sample| sample.sequence <= sequence) {
+                self.last_round_trip = now - sample.sent_at;
+            }
         }
         self.input_pressure = header.input_pressure;
         if let Some(credit_bytes) = header.credit_bytes {
@@ -168,7 +185,7 @@ impl Sender {
         if !self.has_messages_in_flight() {
             self.restart_probe_timer(now);
         }
-        while self.has_unsent_messages() {
+        while self.has_unsent_messages() && self.sent_sequence - previous_sequence < MAX_SEGMENT_MESSAGE_COUNT {
             let size_bytes =
                 self.outbox.load_message(self.sent_sequence + 1, peer, overlay, state)? + MESSAGE_OVERHEAD_BYTES;
             if self.has_messages_in_flight() && self.in_flight_bytes.saturating_add(size_bytes) > credit_bytes {
@@ -186,9 +203,15 @@ impl Sender {
         let discarded_sequence = self.outbox.acknowledged_sequence();
         if self.has_messages_in_flight() {
             self.mean_message_bytes = self.in_flight_bytes / (self.sent_sequence - discarded_sequence) as u32;
+            self.round_trip_sample.get_or_insert(RoundTripSample { sequence: self.sent_sequence, sent_at: now });
         }
         let requested_bytes = requests_credit.then(|| self.estimate_backlog_bytes().try_into().unwrap_or(u32::MAX));
         Ok(Some(Segment { round: self.round, previous_sequence, discarded_sequence, requested_bytes }))
+    }
+
+    /// Returns whether the segment that [`Self::poll_segment`] has just returned may have left credit unused.
+    pub fn is_segment_full(&self, segment: Segment) -> bool {
+        self.sent_sequence - segment.previous_sequence == MAX_SEGMENT_MESSAGE_COUNT
     }
 
     /// Appends the messages of the segment that [`Self::poll_segment`] has just returned, and returns their count.

@@ -329,7 +329,13 @@ fn pressure_includes_the_receivers_queued_input_and_ends_when_that_is_unavailabl
 
     mesh.send_messages(0, 1, 5_000);
     mesh.run_steps(3);
-    assert!(get_pressure(&mesh) > 500);
+    assert!(get_pressure(&mesh) <= 70, "a queue that drains within milliseconds adds nothing");
+    mesh.send_messages(0, 1, 150_000);
+    for _ in 0..200 {
+        mesh.send_messages(0, 1, 400);
+        mesh.run_step();
+    }
+    assert!(get_pressure(&mesh) > 100);
 
     mesh.unreachable_index = Some(1);
     mesh.run_steps(1_100);

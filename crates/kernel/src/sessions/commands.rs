@@ -13,7 +13,7 @@ use kenvat_protocol::session::{
     MAX_SLOT_COUNT, ReceivedReference, SessionResponse,
 };
 use kenvat_protocol::state::StateError;
-use kenvat_protocol::{Role, Status};
+use kenvat_protocol::{AccountId, Role, Status, VatId};
 use smallvec::SmallVec;
 
 use super::session::Session;
@@ -21,7 +21,7 @@ use super::slots::{Slots, insert_reference};
 use crate::Context;
 use crate::admission::{Congestion, Flow, is_genuine_cancel};
 use crate::failure::{Failure, check_size};
-use crate::load_shedding::UPDATE_INTERVAL;
+use crate::load_shedding::{UNKNOWN_ACCOUNT, UPDATE_INTERVAL};
 use crate::services::Services;
 use crate::value::Value;
 use crate::vats::{MessageSink, Refusal};
@@ -124,17 +124,18 @@ impl ActiveSession<'_, '_> {
                 ClientHandle::Own(object_id) => ObjectReference::new(sender, object_id),
             }));
         }
-        self.session.is_sheddable = !is_built_in;
+        self.session.shedding_account = (!is_built_in).then(|| self.get_shedding_account(target.vat));
         self.send_advice();
         let (flow, method) = (Flow { target: target.vat, account }, Bytes::from(method));
         let congestion = if is_built_in { Congestion::None } else { self.get_local_congestion(flow, &method)? };
         // A trader's congestion must not block the cancel that it forwards. The caller's quota bounds these calls.
         let is_exempt = is_genuine_cancel(&method, &payload, &references)
-            && (flow.target.shard(), flow.target.role()) == (self.services.shard, Some(Role::Contract))
+            && self.is_local_contract(flow.target)
             && !self.services.vats.is_queue_quota_exceeded(flow, self.context.state)?;
         if !is_exempt {
             self.services.router.admit_call(flow, &method, congestion)?;
         }
+        self.services.router.pressure_samples.record_client_call(account);
         let reply = Some(ReplyTarget { vat: sender, call_id: sequence });
         let kind = MessageKind::Call { target, method, reply, is_pre_admitted: false };
         self.services.router.send(Message { sender, account, kind, references, payload });
@@ -142,10 +143,25 @@ impl ActiveSession<'_, '_> {
         Ok(())
     }
 
+    /// Returns the account whose messages leave this shard because of a call to `target`. A contract sends as its owner.
+    fn get_shedding_account(&self, target: VatId) -> AccountId {
+        if self.is_local_contract(target) {
+            return self.services.vats.find_loaded_owner(target).unwrap_or(UNKNOWN_ACCOUNT);
+        }
+        self.session.record.token.account
+    }
+
+    fn is_local_contract(&self, vat: VatId) -> bool {
+        vat.shard() == self.services.shard && vat.role() == Some(Role::Contract)
+    }
+
     /// Clients are where work enters, so their calls are also refused when their account has filled the shard's inboxes
     /// without congesting any single vat, or the worker is overloaded. A cancel is exempt, also on its way to a contract.
     fn get_local_congestion(&mut self, flow: Flow, method: &[u8]) -> Result<Congestion, StateError> {
-        if method != CANCEL_METHOD && !self.context.runtime.load_shedder.is_admitted(flow.account, self.context.clock) {
+        if method != CANCEL_METHOD
+            && let Some(account) = self.session.shedding_account
+            && !self.context.runtime.load_shedder.admit_call(account, self.context.clock)
+        {
             return Ok(Congestion::All);
         }
         let (vats, limit) = (&mut self.services.vats, self.context.runtime.options.max_client_backlog);
@@ -238,10 +254,10 @@ impl ActiveSession<'_, '_> {
     /// Both calls and events cause advice: events are late when an overload begins, and calls are few while it lasts.
     fn send_advice(&mut self) {
         let (session, now) = (&mut *self.session, self.context.clock.now);
-        if session.is_sheddable
+        if let Some(account) = session.shedding_account
             && session.next_advice <= now
             && let Some(address) = session.address
-            && let Some(window) = self.context.runtime.load_shedder.get_advice(session.record.token.account, now)
+            && let Some(window) = self.context.runtime.load_shedder.get_advice(account, now)
         {
             session.next_advice = now + UPDATE_INTERVAL;
             self.services.gate.push_response(address, SessionResponse::Throttled { session: session.id, window });

@@ -7,7 +7,7 @@ use kenvat_protocol::client::ClientAddress;
 use kenvat_protocol::codec::decode_value;
 use kenvat_protocol::session::{MAX_RESUME_BYTES, SessionKey, SessionResponse};
 use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
-use kenvat_protocol::{BatchId, Timestamp, VatId};
+use kenvat_protocol::{AccountId, BatchId, Timestamp, VatId};
 use serde::{Deserialize, Serialize};
 
 use super::tokens::TokenRecord;
@@ -69,8 +69,8 @@ pub struct Session {
     pub last_batch: BatchId,
     /// One lost command causes one report of the gap, however many commands follow it.
     pub next_gap_report: Timestamp,
-    /// Whether load shedding applied to the last call. An operator's calls to built-in objects must pass an overload.
-    pub is_sheddable: bool,
+    /// The account by which load shedding judged the last call. Calls to built-in objects, such as an operator's, have none.
+    pub shedding_account: Option<AccountId>,
     pub next_advice: Timestamp,
     event_sizes: VecDeque<u32>,
     saved_event_bytes: u64,
@@ -87,7 +87,7 @@ impl Session {
             is_dirty: false,
             last_batch: BatchId(0),
             next_gap_report: Timestamp::ZERO,
-            is_sheddable: false,
+            shedding_account: None,
             next_advice: Timestamp::ZERO,
             event_sizes: VecDeque::new(),
             saved_event_bytes: 0,

@@ -44,6 +44,11 @@ impl Vats {
             || (group_count > 0 && self.table.get(&escrow).is_some_and(|vat| is_backlogged(vat)))
     }
 
+    /// Returns the owner of `vat` if that is loaded on this shard.
+    pub fn find_loaded_owner(&self, vat: VatId) -> Option<AccountId> {
+        self.table.get(&vat).map(|vat| vat.record.account)
+    }
+
     /// Returns whether new calls of `account` to `target` should be refused. Index 0 stands for all vats of its role.
     pub fn is_congested(&self, target: VatId, account: AccountId) -> bool {
         let (shared, is_system) = (&self.shared, is_system_contract(target));

@@ -151,3 +151,21 @@ fn spread_overload_waits_outside_the_inboxes_and_is_refused_at_the_entry() {
     let [sender, receiver] = pairs[0];
     assert_eq!(harness.call(sender, "send_messages", &(receiver, 0, 40)), Ok(40));
 }
+
+#[test]
+fn spread_overload_of_calls_that_send_nothing_is_refused_before_requests_are_dropped() {
+    let mut harness = create_slow_harness(1, u64::MAX);
+    let mut checkers = Vec::new();
+    for index in 0..64 {
+        let home = harness.create_account(&format!("account-{index}"));
+        let checker = spawn_checker(&mut harness, home, 1).root;
+        let token = harness.export_token(home, checker).unwrap();
+        checkers.push(harness.open_session(token).unwrap());
+    }
+    for _ in 0..200 {
+        checkers.repeat(3).into_iter().for_each(|checker| _ = harness.start_call(checker, "get_counts", &NoArguments));
+        harness.advance_time(Duration::from_millis(5));
+    }
+    assert!(get_metric(&mut harness, 1, "overloaded_calls_total") > 10_000);
+    assert_eq!(get_metric(&mut harness, 1, "dropped_requests_total"), 0);
+}
