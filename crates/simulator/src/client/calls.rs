@@ -1,5 +1,7 @@
 //! Sessions, calls and operator requests as futures.
 
+use std::time::Duration;
+
 use futures::channel::oneshot;
 use kenvat_client::ClientError;
 use kenvat_interface::{Decode, Encode, Encoder, Handle, decode_payload, encode_payload};
@@ -10,6 +12,8 @@ use rand::Rng;
 
 use crate::Violation;
 use crate::simulation::Simulation;
+
+const OVERLOAD_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Debug, thiserror::Error)]
 #[error("{operation}: {error}")]
@@ -123,6 +127,22 @@ impl Object<'_> {
         let handles = handles.iter().map(|handle| ClientHandle::Slot(handle.value)).collect();
         let command = Command::Call { target_slot: self.slot, method: method.into(), payload: payload.into(), handles };
         self.session.submit_command(method, command)
+    }
+
+    /// Repeats a call that is refused as overloaded, which a backlog from faults can cause. The phase's timeout bounds it.
+    pub async fn call_until_admitted<T: for<'b> Decode<'b>>(
+        self,
+        method: &'static str,
+        arguments: &dyn Encode,
+    ) -> Result<T, CallError> {
+        loop {
+            match self.call(method, arguments).await {
+                Err(error) if error.status() == Some(Status::Overloaded) => {
+                    self.session.simulation.sleep(OVERLOAD_RETRY_DELAY).await;
+                }
+                result => return result,
+            }
+        }
     }
 
     /// Calls a method that returns a reference.

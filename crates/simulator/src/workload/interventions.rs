@@ -53,15 +53,15 @@ impl Workload<'_> {
     async fn suspend_briefly(&self, vat: VatId) -> std::result::Result<(), CallError> {
         self.administration.call::<()>("suspend_vat", &(vat.0,)).await?;
         self.simulation.sleep_randomly(100_000..2_000_000).await;
-        self.administration.call("resume_vat", &(vat.0,)).await
+        self.administration.call_until_admitted("resume_vat", &(vat.0,)).await
     }
 
     /// The trader sends a withdrawal for the first entry, and then panics on the malformed second one.
     async fn fail_turn_after_send(&self) -> Result {
         let trader = self.market.traders[0][0];
-        let purse = trader.fetch_object("get_purse", &(0_u64,)).await?;
+        let purse = trader.session.get_object(trader.call_until_admitted("get_purse", &(0_u64,)).await?);
         let entries = ((UNUSED_PURSE_KEY, purse, 1_u64), "malformed");
-        let error = trader.call::<()>("open_purses", &(entries,)).await.err();
+        let error = trader.call_until_admitted::<()>("open_purses", &(entries,)).await.err();
         let has_failed = error.as_ref().and_then(CallError::status) == Some(Status::TurnFailed);
         ensure!(has_failed, NoUnexpectedError, "a panicking turn gave the error {error:?}");
         Ok(())

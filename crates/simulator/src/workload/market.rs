@@ -110,11 +110,11 @@ impl<'a> Market<'a> {
     /// Checks each ledger's total, and returns the number of holds.
     pub async fn audit_ledgers(&self) -> Result<u64> {
         let hold_counts = try_join_all(self.auditors.iter().map(async |auditor| {
-            let mut audit: Audit = auditor.call("audit", &NoArguments).await?;
+            let mut audit: Audit = auditor.call_until_admitted("audit", &NoArguments).await?;
             let report = loop {
                 match audit.report {
                     Some(report) => break report,
-                    None => audit = auditor.call("audit", &(audit.run,)).await?,
+                    None => audit = auditor.call_until_admitted("audit", &(audit.run,)).await?,
                 }
             };
             let is_constant = report.is_balanced && report.purse_total + report.hold_total == SUPPLY_COUNT;
