@@ -57,8 +57,8 @@ impl Vats {
             }
         }
         let Shared { reclamation, epochs, overlay, shard, .. } = &mut self.shared;
-        if reclamation.is_runnable(epochs) {
-            reclamation.run_step(*shard, context.state, overlay, sink)?;
+        if reclamation.next_deadline(epochs) <= now {
+            reclamation.run_step(*shard, now, context.state, overlay, sink)?;
         }
         self.evict_vats(now, self.shared.counters.load_count - initial_load_count);
         Ok(())

@@ -273,15 +273,16 @@ impl Vats {
     /// Returns when [`Self::run_turns`] next has work: [`Timestamp::ZERO`] if it has some now.
     pub fn next_deadline(&self) -> Timestamp {
         let shared = &self.shared;
-        if shared.reclamation.is_runnable(&shared.epochs)
-            || shared.jobs.has_outcome()
-            || !shared.module_loads.validations.is_empty()
-        {
+        if shared.jobs.has_outcome() || !shared.module_loads.validations.is_empty() {
             return Timestamp::ZERO;
         }
         let wakeup_us = shared.wakeups.get_next_deadline_us();
         let wakeup = wakeup_us.map_or(Timestamp::MAX, |deadline_us| shared.clock.estimate_timestamp(deadline_us));
-        wakeup.min(shared.scheduler.next_deadline()).min(shared.next_retry).min(shared.resident_set.next_deadline())
+        wakeup
+            .min(shared.scheduler.next_deadline())
+            .min(shared.next_retry)
+            .min(shared.reclamation.next_deadline(&shared.epochs))
+            .min(shared.resident_set.next_deadline())
     }
 
     /// Returns the shard's time in microseconds since the Unix epoch. It never decreases, across leaders too.

@@ -18,8 +18,8 @@ const EFFECT_PENALTY_FUEL: u64 = 50_000;
 const BYTE_PENALTY_FUEL: u64 = 100;
 /// Unwinding, undoing and logging a failed turn take longer than its fuel shows.
 pub const FAILURE_PENALTY_FUEL: u64 = 500_000;
-/// At most this many accounts share one rate of penalties, so that a single failed turn never pauses an account.
-const MAX_SHARING_COUNT: usize = 64;
+/// Up to this factor, a single failed turn never pauses an account.
+const MAX_PENALTY_FACTOR: u64 = 64;
 /// An idle account saves up its rate for at most this long.
 const BURST_NS: u64 = 50_000_000;
 /// The longest pause for one turn.
@@ -65,8 +65,8 @@ impl Pacer {
         Timestamp(self.debts.get(&account).map_or(0, |debt| debt.fuel_paid_ns.max(debt.penalties_paid_ns) / 1000))
     }
 
-    /// An account pays `penalty` once for each account with recent penalties. Together they therefore get about the rate
-    /// and the burst that one would.
+    /// An account pays `penalty` twice more for each other account with recent penalties. Together they therefore get
+    /// about half the rate, and a few times the burst, that one would.
     pub fn charge_turn(&mut self, account: AccountId, fuel: u64, penalty: u64, fuel_per_second: u64, now: Timestamp) {
         if let Some((last_account, last_turn_at)) = self.last_turn.replace((account, now))
             && last_account != account
@@ -90,8 +90,8 @@ impl Pacer {
         add_debt(&mut debt.fuel_paid_ns, fuel.saturating_add(penalty));
         if penalty > 0 {
             self.penalized_accounts.insert(account);
-            let sharing_count = self.penalized_accounts.len().min(MAX_SHARING_COUNT);
-            add_debt(&mut debt.penalties_paid_ns, penalty.saturating_mul(sharing_count as u64));
+            let factor = (2 * self.penalized_accounts.len() as u64 - 1).min(MAX_PENALTY_FACTOR);
+            add_debt(&mut debt.penalties_paid_ns, penalty.saturating_mul(factor));
         }
     }
 }

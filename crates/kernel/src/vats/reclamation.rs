@@ -2,10 +2,11 @@
 
 use std::collections::VecDeque;
 use std::ops::{ControlFlow, RangeInclusive};
+use std::time::Duration;
 
 use kenvat_protocol::message::Message;
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
-use kenvat_protocol::{ShardId, VatId};
+use kenvat_protocol::{ShardId, Timestamp, VatId};
 
 use super::MessageSink;
 use super::accounts::SYSTEM_ACCOUNT;
@@ -19,6 +20,9 @@ use crate::overlay::StateOverlay;
 pub const ALL_SECTIONS: u64 = 0;
 const STEP_KEY_COUNT: usize = 512;
 const STEP_VALUE_BYTES: usize = 512 << 10;
+/// A step is followed by a pause of 1 ms for each this many replies. A vat may have collected unanswered calls for
+/// hours, and all of their replies at once would delay other accounts.
+const REPLIES_PER_MS: usize = 20;
 
 struct Job {
     key: StateKey,
@@ -30,6 +34,7 @@ struct Job {
 #[derive(Default)]
 pub struct Reclamation {
     jobs: VecDeque<Job>,
+    paused_until: Timestamp,
 }
 
 impl Reclamation {
@@ -62,15 +67,17 @@ impl Reclamation {
         self.jobs.len()
     }
 
-    pub fn is_runnable(&self, epochs: &Epochs) -> bool {
-        self.jobs.front().is_some_and(|job| epochs.is_committed(job.epoch))
+    pub fn next_deadline(&self, epochs: &Epochs) -> Timestamp {
+        let is_runnable = self.jobs.front().is_some_and(|job| epochs.is_committed(job.epoch));
+        if is_runnable { self.paused_until } else { Timestamp::MAX }
     }
 
-    /// Deletes some keys, if [`Self::is_runnable`]. The callers that wait on a c-list page are answered in the batch
-    /// that deletes it, and so exactly once.
+    /// Deletes some keys, once [`Self::next_deadline`] has passed. The callers that wait on a c-list page are answered
+    /// in the batch that deletes it, and so exactly once.
     pub fn run_step(
         &mut self,
         shard: ShardId,
+        now: Timestamp,
         state: &mut dyn StateReader,
         overlay: &mut StateOverlay,
         sink: &mut dyn MessageSink,
@@ -91,7 +98,9 @@ impl Reclamation {
             ControlFlow::Continue(())
         })?;
         let vat = decode_vat(shard, job.key.parts[1]);
-        for target in reply_targets.transpose()?.unwrap_or_default() {
+        let reply_targets = reply_targets.transpose()?.unwrap_or_default();
+        self.paused_until = now + Duration::from_millis((reply_targets.len() / REPLIES_PER_MS) as u64);
+        for target in reply_targets {
             let refusal = create_deleted_refusal(vat);
             sink.send(Message::new_error_reply(vat, SYSTEM_ACCOUNT, target, refusal.status, refusal.reason));
         }

@@ -157,6 +157,19 @@ fn deletion_answers_every_caller_once_and_proceeds_in_bounded_steps() {
 }
 
 #[test]
+fn deletion_spreads_the_replies_to_many_callers_over_time() {
+    let mut harness = Harness::new();
+    let vat = harness.spawn_contract(&[]);
+    (0..10_000)
+        .for_each(|_| harness.deliver(create_object_call(ObjectReference::new(vat, SILENT_OBJECT), &Program::new())));
+    harness.run_until_idle();
+    harness.apply(|vats, context| vats.delete(vat, context)).unwrap();
+    assert_eq!(harness.run_until_idle().len(), 2048);
+    harness.advance_time(SECOND_US / 5);
+    assert_eq!(harness.run_until_idle().len(), 2048);
+}
+
+#[test]
 fn module_is_kept_until_its_last_vat_is_deleted() {
     let mut harness = Harness::new();
     let code = build_module(&[]);
