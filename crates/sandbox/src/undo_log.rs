@@ -36,7 +36,7 @@ impl WriteHistory {
 }
 
 /// Returns the indexes of the set bits.
-fn iterate_bits(mut mask: u64) -> impl Iterator<Item = usize> {
+pub fn iterate_bits(mut mask: u64) -> impl Iterator<Item = usize> {
     std::iter::from_fn(move || {
         let index = (mask != 0).then(|| mask.trailing_zeros() as usize)?;
         mask &= mask - 1;

@@ -162,7 +162,7 @@ impl Dispatcher<'_, '_> {
             return Ok(false);
         };
         timers.update_timer(timer, None);
-        self.run_turn(Turn::new(Trigger::Timer(timer, account)))?;
+        self.run_turn(&Turn::new(Trigger::Timer(timer, account)))?;
         Ok(true)
     }
 
@@ -179,7 +179,7 @@ impl Dispatcher<'_, '_> {
         } else if self.vat.record.is_suspended {
             self.shared.enqueue_message(self.vat, InboxKind::Deferred, &message);
         } else if self.ensure_resident()? {
-            return self.run_turn(Turn::new(Trigger::Message(message, source))).map(|()| true);
+            return self.run_turn(&Turn::new(Trigger::Message(message, source))).map(|()| true);
         } else {
             self.shared.retain_message(self.vat, source, &message);
             return Ok(false);

@@ -274,7 +274,7 @@ impl Dispatcher<'_, '_> {
             let (message, source) = self.read_start_message()?;
             Trigger::Start(message, source)
         };
-        self.run_turn(Turn::new(trigger)).map(|()| true)
+        self.run_turn(&Turn::new(trigger)).map(|()| true)
     }
 
     /// Returns the message that [`Vats::spawn`] queued, and its inbox. Nobody can send another before it has run.

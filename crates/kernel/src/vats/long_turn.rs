@@ -161,7 +161,7 @@ impl Dispatcher<'_, '_> {
         self.charge_contract_turn(&outcome, outcome.get_scheduling_fuel());
         if is_admitted && !self.is_stopped() {
             let result = self.apply_outcome(account, outcome.turn);
-            return self.finish_turn(long_turn.turn, result);
+            return self.finish_turn(&long_turn.turn, result);
         }
         self.context.runtime.effects = TurnEffects::default();
         self.pace_load();

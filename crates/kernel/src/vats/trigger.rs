@@ -1,5 +1,6 @@
 //! What causes a turn, and what follows from the turn's result.
 
+use bytes::Bytes;
 use kenvat_protocol::abi::{InputKind, ROOT_OBJECT};
 use kenvat_protocol::message::Message;
 use kenvat_protocol::state::StateError;
@@ -15,6 +16,7 @@ use super::vat::{InboxKind, is_system_contract};
 
 const CBOR_EMPTY_ARRAY: &[u8] = &[0x80];
 
+#[derive(Clone)]
 pub enum Trigger {
     /// A message, and the inbox that still holds it.
     Message(Message, Option<InboxKind>),
@@ -28,12 +30,13 @@ pub enum Trigger {
     },
     Import {
         chunk_index: u64,
-        chunk: Vec<u8>,
+        chunk: Bytes,
         is_last: bool,
     },
 }
 
 /// Owns all that a turn and its consequences need, so that it can run on another thread.
+#[derive(Clone)]
 pub struct Turn {
     pub trigger: Trigger,
     /// The failure of the trigger's own turn, if this is the `Cleanup` turn that follows it.
@@ -75,36 +78,38 @@ impl Turn {
 impl Dispatcher<'_, '_> {
     /// Consumes the trigger of a turn that has ended, or keeps it for a retry.
     #[inline]
-    pub fn finish_turn(&mut self, turn: Turn, result: Result<(), TurnFailure>) -> Result<(), StateError> {
+    pub fn finish_turn(&mut self, turn: &Turn, result: Result<(), TurnFailure>) -> Result<(), StateError> {
         match result {
-            Ok(()) => self.consume_trigger(turn.trigger, turn.cleanup_reason.map_or(Ok(()), Err)),
+            Ok(()) => self.consume_trigger(&turn.trigger, turn.cleanup_reason.clone().map_or(Ok(()), Err)),
             Err(failure) => self.handle_failure(turn, &failure),
         }
     }
 
     #[inline]
-    fn consume_trigger(&mut self, trigger: Trigger, result: Result<(), String>) -> Result<(), StateError> {
+    fn consume_trigger(&mut self, trigger: &Trigger, result: Result<(), String>) -> Result<(), StateError> {
         let create_refusal = |reason| Refusal::new(Status::TurnFailed, reason);
         match trigger {
             Trigger::Message(message, source) => {
-                self.shared.consume_message(self.vat, source, message.account);
+                self.shared.consume_message(self.vat, *source, message.account);
                 if let Err(reason) = result {
-                    self.refuse_message(message, &create_refusal(reason));
+                    self.refuse_message(message.clone(), &create_refusal(reason));
                 }
             }
-            Trigger::Start(message, source) => self.finish_start(message, source, result.map_err(create_refusal))?,
+            Trigger::Start(message, source) => {
+                self.finish_start(message.clone(), *source, result.map_err(create_refusal))?
+            }
             Trigger::EscrowStart => self.finish_escrow_start(result),
             Trigger::Timer(..) => {}
-            Trigger::Export { chunk_index } => self.finish_export(chunk_index, result)?,
-            Trigger::Import { chunk_index, is_last, .. } => self.finish_import(chunk_index, is_last, result)?,
+            Trigger::Export { chunk_index } => self.finish_export(*chunk_index, result)?,
+            Trigger::Import { chunk_index, is_last, .. } => self.finish_import(*chunk_index, *is_last, result)?,
         }
         Ok(())
     }
 
     #[cold]
-    fn handle_failure(&mut self, turn: Turn, failure: &TurnFailure) -> Result<(), StateError> {
+    fn handle_failure(&mut self, turn: &Turn, failure: &TurnFailure) -> Result<(), StateError> {
         if !matches!(turn.trigger, Trigger::Message(..) | Trigger::Timer(..)) {
-            return self.consume_trigger(turn.trigger, Err(failure.to_string()));
+            return self.consume_trigger(&turn.trigger, Err(failure.to_string()));
         }
         let input = turn.to_input(self.vat.id, self.vat.get_charged_account());
         // The input is kept if nobody may lose it, or if the contract is not at fault.
@@ -120,9 +125,9 @@ impl Dispatcher<'_, '_> {
         self.shared.append_log(self.vat, LEVEL_ERROR, text);
         if matches!(input.kind, InputKind::Reply | InputKind::Timer) {
             // The contract frees the task that waited for the input, in the batch that consumes the input.
-            return self.run_turn(Turn { cleanup_reason: Some(failure.to_string()), ..turn });
+            return self.run_turn(&Turn { cleanup_reason: Some(failure.to_string()), ..turn.clone() });
         }
-        self.consume_trigger(turn.trigger, Err(turn.cleanup_reason.unwrap_or_else(|| failure.to_string())))
+        self.consume_trigger(&turn.trigger, Err(turn.cleanup_reason.clone().unwrap_or_else(|| failure.to_string())))
     }
 
     fn block_trigger(&mut self, trigger: &Trigger) {

@@ -38,7 +38,7 @@ const GUARANTEED_LIMITS: TurnLimits = TurnLimits {
 impl Dispatcher<'_, '_> {
     /// Runs `turn` in the resident vat and finishes it, unless it is long and must wait for a job.
     #[inline]
-    pub fn run_turn(&mut self, turn: Turn) -> Result<(), StateError> {
+    pub fn run_turn(&mut self, turn: &Turn) -> Result<(), StateError> {
         let input = turn.to_input(self.vat.id, self.vat.get_charged_account());
         let (account, outcome) = if is_system_contract(self.vat.id) {
             (input.account, Some(self.run_system_turn(&input)?))
@@ -46,7 +46,7 @@ impl Dispatcher<'_, '_> {
             (self.vat.record.account, self.attempt_contract_turn(&input)?)
         };
         let Some(outcome) = outcome else {
-            self.defer_turn(turn);
+            self.defer_turn(turn.clone());
             return Ok(());
         };
         let result = self.apply_outcome(account, outcome);

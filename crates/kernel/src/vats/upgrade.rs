@@ -140,13 +140,15 @@ impl Dispatcher<'_, '_> {
             let reason = format!("the state has more than the limit of {MAX_CHUNK_COUNT} chunks");
             return Ok(Err(Refusal::new(Status::LimitExceeded, reason)));
         }
-        self.run_turn(Turn::new(Trigger::Export { chunk_index })).map(Ok)
+        self.run_turn(&Turn::new(Trigger::Export { chunk_index })).map(Ok)
     }
 
     pub fn finish_export(&mut self, chunk_index: u64, result: Result<(), String>) -> Result<(), StateError> {
         let chunk = self.context.runtime.effects.state_chunk.take();
         match result.and_then(|()| chunk.ok_or_else(|| "the old code did not call WriteState".to_owned())) {
-            Ok((chunk, is_last)) => self.run_turn(Turn::new(Trigger::Import { chunk_index, chunk, is_last })),
+            Ok((chunk, is_last)) => {
+                self.run_turn(&Turn::new(Trigger::Import { chunk_index, chunk: chunk.into(), is_last }))
+            }
             Err(cause) => self.abort_transfer("export", chunk_index, &cause),
         }
     }

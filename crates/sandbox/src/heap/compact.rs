@@ -4,6 +4,7 @@
 use crate::cpu::prefetch_value;
 use crate::instrument::Image;
 use crate::layout::Block;
+use crate::undo_log::iterate_bits;
 
 struct StoredBlock {
     index: u32,
@@ -16,6 +17,8 @@ struct StoredBlock {
 pub struct CompactHeap {
     /// Ordered by index, except between `record_change` and `sort_blocks`.
     blocks: Vec<StoredBlock>,
+    /// Bit `position % 64` is set for each block with changed words. A drain finds the heap cold, and reads no others.
+    changed_positions: u64,
 }
 
 impl CompactHeap {
@@ -63,6 +66,7 @@ impl CompactHeap {
             Ok(position) => {
                 self.blocks[position].changed_words |= changed_words;
                 self.blocks[position].content = *content;
+                self.changed_positions |= 1 << (position % 64);
             }
             Err(_) => self.insert_block(self.blocks.len(), StoredBlock { index, changed_words, content: *content }),
         }
@@ -79,8 +83,14 @@ impl CompactHeap {
     /// Calls `visit` with the index, the changed words and the content of each changed block, in index order.
     #[inline]
     pub fn drain_changes(&mut self, mut visit: impl FnMut(u32, u16, &Block)) {
-        for block in self.blocks.iter_mut().filter(|block| block.changed_words != 0) {
-            visit(block.index, std::mem::take(&mut block.changed_words), &block.content);
+        let changed_positions = std::mem::take(&mut self.changed_positions);
+        for chunk in self.blocks.chunks_mut(64) {
+            for offset in iterate_bits(changed_positions & u64::MAX >> (64 - chunk.len())) {
+                let block = &mut chunk[offset];
+                if block.changed_words != 0 {
+                    visit(block.index, std::mem::take(&mut block.changed_words), &block.content);
+                }
+            }
         }
     }
 
@@ -90,5 +100,6 @@ impl CompactHeap {
             self.blocks.reserve_exact(8.max(self.blocks.len() / 4));
         }
         self.blocks.insert(position, block);
+        self.changed_positions = u64::MAX;
     }
 }
