@@ -26,6 +26,10 @@ const BURST_NS: u64 = 50_000_000;
 const MAX_PAUSE_NS: u64 = 10_000_000_000;
 /// An account is paced only if another one ran a turn on the worker this recently.
 const CONTENTION_WINDOW: Duration = Duration::from_secs(1);
+/// Bounds the ordinary work that an account needs to become light again.
+const MAX_EXCESS_PENALTY_FUEL: u64 = 50_000_000;
+/// Penalties are shared for this long after a light account's turn. Without one, sharing would only idle the worker.
+const SHARING_WINDOW: Duration = Duration::from_millis(100);
 const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Returns what a turn counts in addition to its `fuel`. It cannot be preempted, so the delay that it causes others
@@ -46,6 +50,8 @@ pub fn get_output_penalty(effect_count: u64, output_bytes: u64) -> u64 {
 struct Debt {
     fuel_paid_ns: u64,
     penalties_paid_ns: u64,
+    /// The account's recent penalties beyond half of its fuel. It is light if there are none.
+    excess_penalty_fuel: u64,
 }
 
 #[derive(Default)]
@@ -53,6 +59,7 @@ pub struct Pacer {
     debts: HashMap<AccountId, Debt>,
     /// The accounts that have not saved up a whole burst since their last penalty.
     penalized_accounts: HashSet<AccountId>,
+    sharing_until: Timestamp,
     next_expiry_check: Timestamp,
     last_turn: Option<(AccountId, Timestamp)>,
     /// When an account other than that of `last_turn` last ran a turn.
@@ -65,8 +72,8 @@ impl Pacer {
         Timestamp(self.debts.get(&account).map_or(0, |debt| debt.fuel_paid_ns.max(debt.penalties_paid_ns) / 1000))
     }
 
-    /// An account pays `penalty` twice more for each other account with recent penalties. Together they therefore get
-    /// about half the rate, and a few times the burst, that one would.
+    /// Beside a light account, an account pays `penalty` twice more for each other one with recent penalties. Together
+    /// they therefore get about half the rate, and a few times the burst, that one would.
     pub fn charge_turn(&mut self, account: AccountId, fuel: u64, penalty: u64, fuel_per_second: u64, now: Timestamp) {
         if let Some((last_account, last_turn_at)) = self.last_turn.replace((account, now))
             && last_account != account
@@ -88,7 +95,12 @@ impl Pacer {
         };
         let debt = self.debts.entry(account).or_default();
         add_debt(&mut debt.fuel_paid_ns, fuel.saturating_add(penalty));
-        if penalty > 0 {
+        debt.excess_penalty_fuel =
+            debt.excess_penalty_fuel.saturating_add(penalty).saturating_sub(fuel / 2).min(MAX_EXCESS_PENALTY_FUEL);
+        if debt.excess_penalty_fuel == 0 {
+            self.sharing_until = now + SHARING_WINDOW;
+        }
+        if penalty > 0 && now < self.sharing_until {
             self.penalized_accounts.insert(account);
             let factor = (2 * self.penalized_accounts.len() as u64 - 1).min(MAX_PENALTY_FACTOR);
             add_debt(&mut debt.penalties_paid_ns, penalty.saturating_mul(factor));

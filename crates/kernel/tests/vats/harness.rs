@@ -72,7 +72,7 @@ pub struct Harness {
     /// The messages of committed batches.
     pub output: Vec<Message>,
     pub are_jobs_paused: bool,
-    runtime: VatRuntime,
+    pub runtime: VatRuntime,
     /// Follows the committed batches, and is adopted by the next leader.
     pub standby: Option<Standby>,
     uncommitted_batches: VecDeque<(BatchId, Bytes, Vec<Message>)>,

@@ -108,3 +108,45 @@ fn measure_time_of_a_whole_fuel_limit() {
         println!("{name}: {durations:?}");
     }
 }
+
+/// Runs until idle. Returns the longest time of one quantum with its batch, which excludes the jobs.
+fn measure_longest_step_ms(harness: &mut Harness) -> f64 {
+    let mut longest_ms = 0.0;
+    harness.are_jobs_paused = true;
+    while harness.vats.next_deadline() <= harness.clock.now {
+        let start = Instant::now();
+        harness.run_slice();
+        harness.take_batch();
+        longest_ms = (start.elapsed().as_secs_f64() * 1000.0).max(longest_ms);
+        while harness.commit_batch() || harness.runtime.run_next_job() {}
+    }
+    longest_ms
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn measure_worker_stall_of_interpreted_turns() {
+    let fill_heap = |page_count: u64| Program::new().grow_memory(page_count).fill_memory(3 << 16, 1, page_count << 16);
+    for (name, program) in [
+        ("endless loop", Program::new().spin_loop(u32::MAX)),
+        ("endless growth", Program::new().grow_memory(16).repeat(1_000)),
+        ("stack overflow", Program::new().overflow_stack()),
+        ("2,000 messages", Program::new().report_word(Literal(1)).repeat(2_000)),
+        ("6 MiB written and undone", fill_heap(96).abort_turn("failure")),
+        ("6 MiB written", fill_heap(96)),
+    ] {
+        for max_inline_fuel in [u64::MAX, VatOptions::default().max_inline_fuel] {
+            let times_ms = [(); 3].map(|()| {
+                let options = VatOptions { max_inline_fuel, slice_fuel: 1, ..VatOptions::default() };
+                let mut harness = Harness::with_options(options, &[]);
+                let vat = harness.spawn_contract(&[]);
+                harness.deliver(create_call(vat, &program));
+                let turn_ms = measure_longest_step_ms(&mut harness);
+                harness.fail_over();
+                harness.deliver(create_call(vat, &Program::new()));
+                (turn_ms, measure_longest_step_ms(&mut harness))
+            });
+            println!("{name}, max_inline_fuel {max_inline_fuel}: (turn, reload) {times_ms:.1?} ms");
+        }
+    }
+}
