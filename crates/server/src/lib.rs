@@ -14,7 +14,6 @@ mod mailbox;
 mod membership;
 mod network;
 mod node;
-mod pacer;
 mod process;
 mod readiness;
 mod scheduling;
