@@ -265,21 +265,18 @@ impl Shard {
         }
     }
 
-    /// Returns whether [`Self::take_batch`] would return a batch.
-    pub fn has_changes(&self, now: Timestamp) -> bool {
-        self.services.get_open_bytes() > 0
-            || self.services.gate.needs_batch()
-            || self.sessions.has_changes()
-            || self.services.vats.has_changes()
-            || self.services.router.channels.has_changes(now)
-    }
-
     /// Returns the changes since the last batch. An empty batch fences reads and refusals, and must commit too.
     pub fn take_batch(&mut self, context: &mut Context<'_>) -> Option<(BatchId, Bytes)> {
-        if !self.has_changes(context.clock.now) {
+        let has_open_bytes = self.services.get_open_bytes() > 0;
+        let Services { vats, router, gate, overlay, batch, retained_bytes, .. } = &mut self.services;
+        let has_changes = has_open_bytes
+            || gate.needs_batch()
+            || self.sessions.has_changes()
+            || vats.has_changes()
+            || router.channels.has_changes(context.clock.now);
+        if !has_changes {
             return None;
         }
-        let Services { vats, router, gate, overlay, batch, retained_bytes, .. } = &mut self.services;
         assert!(router.immediate_messages.is_empty(), "immediate messages are delivered in the batch that sent them");
         let batch_id = gate.seal_batch();
         vats.write_changes(batch, batch_id, &mut context.as_vat_context());

@@ -8,14 +8,12 @@ mod clients;
 mod control_leader;
 mod frame;
 mod options;
-mod pacer;
 mod routing;
 mod worker;
 
 pub use kenvat_control::{ControlOptions, create_founding_map};
 pub use kenvat_kernel::{JobLane, JobQueues};
 pub use options::{RoutingOptions, WorkerOptions};
-pub use pacer::Pacer;
 pub use worker::{Worker, WorkerConfig, WorkerError};
 
 use kenvat_protocol::{ConnectionId, WorkerId};

@@ -99,7 +99,7 @@ impl Default for NodeConfig {
             machine: None,
             workers: None,
             cores: None,
-            loop_period_us: 250,
+            loop_period_us: 1000,
             vat_memory_mib: None,
             link_timeout_ms: const { NonZeroU32::new(3000).unwrap() },
             max_client_connections: const { NonZeroUsize::new(10_000).unwrap() },

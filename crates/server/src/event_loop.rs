@@ -13,10 +13,10 @@ use kenvat_sandbox::Engine;
 use crate::Faults;
 use crate::mailbox::Input;
 use crate::network::{Network, NetworkEvent};
+use crate::pacer::Pacer;
 use crate::process::{collect_process_metrics, read_clock, read_monotonic_time};
 use crate::readiness::Readiness;
 use crate::threads::{DiskThreads, LifecycleEvent, Supervisor};
-use kenvat_node::Pacer;
 
 /// How often readiness and the server's own metrics are refreshed.
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);

@@ -14,6 +14,7 @@ mod mailbox;
 mod membership;
 mod network;
 mod node;
+mod pacer;
 mod process;
 mod readiness;
 mod scheduling;

@@ -23,12 +23,12 @@ use crate::faults::SlowDisk;
 use crate::mailbox::{Input, Mailbox};
 use crate::membership::{check_descriptor, describe_node, join_cluster};
 use crate::network::{Acceptor, Network};
+use crate::pacer::Pacer;
 use crate::process::{get_file_limit, read_clock};
 use crate::readiness::Readiness;
 use crate::scheduling::avoid_disk_interrupt_core;
 use crate::threads::{DiskThreads, LifecycleEvent, Supervisor, run_compile_jobs, spawn_job_threads};
 use crate::{Address, Faults, JoinToken, NodeConfig, TlsMaterial};
-use kenvat_node::Pacer;
 
 /// Lets 1,000 nodes join at once. The kernel caps it at `net.core.somaxconn`.
 const LISTEN_BACKLOG: i32 = 4096;

@@ -101,71 +101,25 @@ impl Worker {
         });
     }
 
-    fn can_propose(&self, shard: ShardId) -> bool {
-        self.replicator.get_uncommitted(shard).0 < self.options.max_uncommitted_batches.get()
-    }
-
-    fn get_shard_deadline(&self, shard: ShardId, kernel: &Shard) -> Timestamp {
-        if kernel.has_changes(self.clock.now) && self.can_propose(shard) {
-            Timestamp::ZERO
-        } else {
-            kernel.next_deadline()
-        }
-    }
-
-    fn find_due_shard(&self, previous_shard: ShardId) -> Option<ShardId> {
-        let mut shards = self.led_shards.range(ShardId(previous_shard.0 + 1)..);
-        shards
-            .find(|(shard, led)| self.get_shard_deadline(**shard, &led.kernel) <= self.clock.now)
-            .map(|(&shard, _)| shard)
-    }
-
-    pub(super) fn get_round_deadline(&self) -> Timestamp {
-        if self.find_due_shard(self.round_cursor).is_some() {
-            return Timestamp::ZERO;
-        }
-        let deadlines = self.led_shards.iter().map(|(&shard, led)| self.get_shard_deadline(shard, &led.kernel));
-        let deadline = deadlines.min().unwrap_or(Timestamp::MAX);
-        if self.has_leftover_work { deadline } else { deadline.max(self.round_pacer.next_deadline()) }
-    }
-
-    /// Continues the current round of turns, or starts the next if that is due. Off a grid, a call runs one shard.
+    /// Gives each kernel one slice of turns, and proposes what it changed.
     pub(super) fn run_shards(&mut self) {
-        if self.find_due_shard(self.round_cursor).is_none() {
-            self.round_cursor = ShardId::MAX;
-            if self.clock.now < self.get_round_deadline() {
-                return;
+        let mut previous_shard = ShardId::CONTROL;
+        while let Some((&shard, _)) = self.led_shards.range(ShardId(previous_shard.0 + 1)..).next() {
+            previous_shard = shard;
+            let can_propose = self.replicator.get_uncommitted(shard).0 < self.options.max_uncommitted_batches.get();
+            let mut proposal = None;
+            self.call_kernel(shard, |kernel, context, output| {
+                kernel.run(context)?;
+                kernel.drain_output(context, output)?;
+                if can_propose {
+                    proposal = kernel.take_batch(context);
+                }
+                Ok(())
+            });
+            if let Some(((batch, data), led_shard)) = proposal.zip(self.led_shards.get_mut(&shard)) {
+                led_shard.proposal_times.push_back((batch, self.clock.now));
+                self.replicator.propose(shard, batch, data);
             }
-            self.round_pacer.record_iteration(self.clock.now);
-            (self.round_cursor, self.has_leftover_work) = (ShardId::CONTROL, false);
-        }
-        while let Some(shard) = self.find_due_shard(self.round_cursor) {
-            self.round_cursor = shard;
-            self.run_shard(shard);
-            if !self.router.uses_grid() && self.find_due_shard(shard).is_some() {
-                return;
-            }
-        }
-        self.round_cursor = ShardId::MAX;
-    }
-
-    /// Gives the kernel one slice of turns, and proposes what it changed.
-    fn run_shard(&mut self, shard: ShardId) {
-        let can_propose = self.can_propose(shard);
-        let (mut proposal, mut has_leftover_work) = (None, false);
-        self.call_kernel(shard, |kernel, context, output| {
-            kernel.run(context)?;
-            kernel.drain_output(context, output)?;
-            if can_propose {
-                proposal = kernel.take_batch(context);
-            }
-            has_leftover_work = kernel.next_deadline() == Timestamp::ZERO;
-            Ok(())
-        });
-        self.has_leftover_work |= has_leftover_work;
-        if let Some(((batch, data), led_shard)) = proposal.zip(self.led_shards.get_mut(&shard)) {
-            led_shard.proposal_times.push_back((batch, self.clock.now));
-            self.replicator.propose(shard, batch, data);
         }
     }
 

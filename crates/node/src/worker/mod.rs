@@ -33,7 +33,7 @@ use standby::StandbyShard;
 use crate::clients::Clients;
 use crate::control_leader::ControlLeader;
 use crate::routing::Router;
-use crate::{FrameSink, Pacer, WorkerOptions};
+use crate::{FrameSink, WorkerOptions};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -91,9 +91,6 @@ pub struct Worker {
     output_barrier: WriteSequence,
     /// The workers that were told a shard's leader during this tick.
     corrected_senders: HashSet<(WorkerId, ShardId)>,
-    round_pacer: Pacer,
-    round_cursor: ShardId,
-    has_leftover_work: bool,
     next_tick_at: Timestamp,
     last_report_at: Timestamp,
     process_metrics: Metrics,
@@ -138,9 +135,6 @@ impl Worker {
             has_conflicting_id: false,
             output_barrier: WriteSequence::default(),
             corrected_senders: HashSet::default(),
-            round_pacer: Pacer::new(Duration::from_millis(1)),
-            round_cursor: ShardId::MAX,
-            has_leftover_work: false,
             next_tick_at: clock.now,
             last_report_at: clock.now,
             process_metrics: Metrics::new(),
@@ -252,7 +246,11 @@ impl Worker {
         };
         let deadline = self.next_tick_at.min(self.replicator.next_deadline()).min(link_deadline);
         let standby_deadlines = self.standby_shards.values().map(|shard| shard.standby.next_deadline(self.clock.now));
-        standby_deadlines.fold(deadline.min(self.get_round_deadline()), Timestamp::min)
+        self.led_shards
+            .values()
+            .map(|shard| shard.kernel.next_deadline())
+            .chain(standby_deadlines)
+            .fold(deadline, Timestamp::min)
     }
 
     /// Sets measurements of the whole process, which every status of this worker includes.

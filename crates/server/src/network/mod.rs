@@ -213,19 +213,7 @@ impl FrameSink for Network {
 }
 
 /// Treats an interruption, as after SIGCONT, as a timeout.
-fn poll_events(poll: &mut Poll, events: &mut Events, mut timeout: Duration) -> io::Result<()> {
-    if !timeout.is_zero() && timeout < Duration::from_millis(5) {
-        // `mio` rounds a timeout up to whole milliseconds.
-        let precise_timeout = rustix::time::Timespec::try_from(std::mem::take(&mut timeout)).unwrap();
-        if rustix::event::poll(
-            &mut [rustix::event::PollFd::new(poll.registry(), rustix::event::PollFlags::IN)],
-            Some(&precise_timeout),
-        ) == Ok(0)
-        {
-            events.clear();
-            return Ok(());
-        }
-    }
+fn poll_events(poll: &mut Poll, events: &mut Events, timeout: Duration) -> io::Result<()> {
     match poll.poll(events, Some(timeout)) {
         Err(error) if error.kind() == ErrorKind::Interrupted => Ok(()),
         result => result,

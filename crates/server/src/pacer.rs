@@ -11,7 +11,7 @@ use kenvat_protocol::Timestamp;
 /// Enough for every step that one worker takes in a few swaps.
 const BURST_ITERATION_COUNT: u32 = 256;
 
-pub struct Pacer {
+pub(crate) struct Pacer {
     period: Duration,
     /// When the bucket is full again.
     refill_time: Timestamp,
@@ -26,11 +26,6 @@ impl Pacer {
         // The upper bound forgives iterations that ran without credit because work was left over.
         let empty_bucket_refill_time = start + self.period * (BURST_ITERATION_COUNT + 1);
         self.refill_time = (self.refill_time.max(start) + self.period).min(empty_bucket_refill_time);
-    }
-
-    /// Returns when the bucket next has a token.
-    pub fn next_deadline(&self) -> Timestamp {
-        Timestamp::ZERO + self.get_delay(Timestamp::ZERO)
     }
 
     /// Returns how long to sleep before the next iteration, at most one period.
