@@ -60,8 +60,9 @@ impl Flush {
 
     /// A key that is deleted and in no older table is dropped at once, so short-lived keys are never sorted or written.
     fn group_by_key(&self, batch_bytes: usize) -> Result<GroupedOperations<'_>, DecodeError> {
-        let mut group_indexes = HashMap::with_capacity_and_hasher(batch_bytes / 1024, Default::default());
-        let mut groups = Vec::<Group<'_>>::with_capacity(batch_bytes / 128);
+        let (mut group_indexes, mut groups) = (HashMap::default(), Vec::<Group<'_>>::new());
+        // Reusing the groups of short-lived keys keeps the working set within the core's cache.
+        let mut free_indexes = Vec::new();
         let mut patches = Vec::with_capacity(batch_bytes / 128);
         for batch in &self.batches {
             super::load_into_cache(batch);
@@ -69,20 +70,29 @@ impl Flush {
             while !reader.is_empty() {
                 let (key, operation) = read_operation(&mut reader)?;
                 if matches!(operation, Operation::Delete) && !self.may_be_stored(&key) {
-                    group_indexes.remove(&key);
+                    let group_index = group_indexes.remove(&key);
+                    free_indexes.extend(group_index.filter(|&index: &usize| groups[index].patch_bytes == 0));
                     continue;
                 }
-                let group_index = group_indexes.entry(key).or_insert(groups.len());
-                match (groups.get_mut(*group_index), operation) {
-                    (Some(group), Operation::Patch(patch)) if !matches!(group.first_operation, Operation::Delete) => {
-                        group.patch_bytes += patch.len();
-                        patches.push((*group_index, patch));
+                match (group_indexes.get(&key).map(|&index| (index, &mut groups[index])), operation) {
+                    (Some((_, group)), Operation::Patch(patch))
+                        if matches!(group.first_operation, Operation::Delete) =>
+                    {
+                        group.first_operation = Operation::Put(patch);
                     }
-                    (Some(deleted), Operation::Patch(patch)) => deleted.first_operation = Operation::Put(patch),
-                    (Some(group), _) if group.patch_bytes == 0 => group.first_operation = operation,
+                    (Some((group_index, group)), Operation::Patch(patch)) => {
+                        group.patch_bytes += patch.len();
+                        patches.push((group_index, patch));
+                    }
+                    (Some((_, group)), _) if group.patch_bytes == 0 => group.first_operation = operation,
                     _ => {
-                        *group_index = groups.len();
-                        groups.push(Group { first_operation: operation, patch_bytes: 0, next_offset: None });
+                        let group = Group { first_operation: operation, patch_bytes: 0, next_offset: None };
+                        let group_index = free_indexes.pop().unwrap_or(groups.len());
+                        match groups.get_mut(group_index) {
+                            Some(free_group) => *free_group = group,
+                            None => groups.push(group),
+                        }
+                        group_indexes.insert(key, group_index);
                     }
                 }
             }
