@@ -114,15 +114,6 @@ impl Dispatcher<'_, '_> {
             if !self.run_step()? {
                 return Ok(());
             }
-            if self.vat.is_dirty
-                && self.vat.wait.is_none()
-                && self.vat.long_turn.is_none()
-                && self.vat.upgrade.is_none()
-            {
-                let mut changes = std::mem::take(&mut self.shared.detached_changes);
-                self.shared.write_instance(self.vat, &mut changes, &mut self.context.runtime.executor);
-                self.shared.detached_changes = changes;
-            }
             self.fuel_used = self.fuel_used.max(initial_fuel + TURN_OVERHEAD_FUEL);
             if self.fuel_used >= QUANTUM_FUEL {
                 self.shared.schedule_vat(self.vat);
