@@ -9,6 +9,7 @@ mod error;
 pub mod json;
 pub mod objects;
 mod operator;
+mod private_file;
 mod profile;
 pub mod sans_io;
 mod typed;
@@ -18,6 +19,7 @@ pub use error::ClientError;
 pub use kenvat_interface as interface;
 pub use kenvat_protocol::{self as protocol, Status, Token};
 pub use operator::Operator;
+pub use private_file::write_private_file;
 pub use profile::{Profile, ProfileError};
 pub use typed::OwnObject;
 

@@ -1,11 +1,12 @@
 //! The connection profile: a TOML file that says where a cluster is, how to recognize it, and who the user is.
 
-use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use kenvat_protocol::Token;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::write_private_file;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -39,17 +40,9 @@ impl Profile {
         })
     }
 
-    /// Replaces `path` atomically with a file that only its owner can read.
+    /// Replaces `path` atomically and durably with a file that only its owner can read.
     pub fn save(&self, path: &Path) -> Result<(), ProfileError> {
-        let write_file = || {
-            let directory = path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
-            fs::create_dir_all(directory)?;
-            let mut file = tempfile::NamedTempFile::new_in(directory)?;
-            file.write_all(toml::to_string(self).map_err(io::Error::other)?.as_bytes())?;
-            file.as_file().sync_all()?;
-            file.persist(path)?;
-            Ok(())
-        };
+        let write_file = || write_private_file(path, toml::to_string(self).map_err(io::Error::other)?.as_bytes());
         write_file().map_err(|source| ProfileError::Write { path: path.into(), source })
     }
 

@@ -1,8 +1,7 @@
 //! A node's data directory: an `identity` file, and one subdirectory per worker.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use anyhow::{Context, Result, bail, ensure};
 use kenvat_protocol::cluster::{ClusterMap, ClusterSettings, NodeDescriptor};
@@ -78,7 +77,10 @@ impl DataDirectory {
 
     /// The name holds the cluster and the worker, so that even without the identity file no worker opens another's log.
     pub fn open_worker_directory(&self, worker: WorkerId) -> io::Result<OsFileSystem> {
-        OsFileSystem::new(self.path.join(format!("{WORKER_PREFIX}{}-{worker}", self.cluster_id)))
+        let directory = OsFileSystem::new(self.path.join(format!("{WORKER_PREFIX}{}-{worker}", self.cluster_id)))?;
+        // A killed process may have left this name, or that of the identity file, only in the page cache.
+        self.root.sync_directory()?;
+        Ok(directory)
     }
 
     fn check_worker_directories(&self, worker_id_prefix: &str, owner_kind: &str) -> Result<()> {
@@ -102,17 +104,9 @@ fn encode_identity(version: u32, identity: &Identity) -> Vec<u8> {
     [&Sha256::digest(&body)[..], &body].concat()
 }
 
-/// Replaces `path` atomically and durably with a file that only its owner can read.
+/// Like [`kenvat_client::write_private_file`], with `path` in the error.
 pub(crate) fn write_private_file(path: &Path, contents: &[u8]) -> Result<()> {
-    let write = || -> io::Result<()> {
-        let directory = path.with_file_name(".");
-        let mut file = tempfile::NamedTempFile::new_in(&directory)?;
-        file.write_all(contents)?;
-        file.as_file().sync_all()?;
-        file.persist(path)?;
-        File::open(directory)?.sync_all()
-    };
-    write().with_context(|| format!("cannot write {}", path.display()))
+    kenvat_client::write_private_file(path, contents).with_context(|| format!("cannot write {}", path.display()))
 }
 
 #[cfg(test)]
