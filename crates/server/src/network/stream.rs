@@ -122,7 +122,8 @@ impl FrameStream {
 
         let header = (frame.len() as u32).to_le_bytes();
         let parts = [IoSlice::new(&header), IoSlice::new(frame)];
-        let byte_count = self.tls.writer().write_vectored(&parts).expect("the TLS buffer has no limit");
+        // The write fails only after a TLS error, which `read_socket` has returned together with the frames before it.
+        let Ok(byte_count) = self.tls.writer().write_vectored(&parts) else { return };
         self.unsent_bytes += byte_count + byte_count.div_ceil(MAX_RECORD_BYTES) * RECORD_OVERHEAD_BYTES;
     }
 

@@ -10,7 +10,7 @@ use kenvat_protocol::NodeId;
 use kenvat_protocol::client::{CLIENT_ALPN, ClientHello, SERVER_NAME, ServerHello};
 use kenvat_protocol::cluster::{NodeDescriptor, NodeRecord, NodeState};
 use kenvat_protocol::codec::{WIRE_VERSION, decode_value, encode_value};
-use rustls::{ClientConnection, RootCertStore, StreamOwned};
+use rustls::{ClientConnection, RootCertStore, ServerConnection, StreamOwned};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -239,6 +239,31 @@ fn refuses_peers_without_a_certificate_of_the_cluster() {
     cluster.exchange_frames(b"genuine");
     let expected_events = [NetworkEvent::LinkOpened(SECOND), NetworkEvent::PeerFrame(SECOND, "genuine".into())];
     assert_eq!(cluster.workers[0].events, expected_events);
+}
+
+#[test]
+fn corrupt_record_behind_the_reply_to_a_hello_fails_only_the_link() {
+    let mut cluster = TestCluster::start(NodeConfig::default());
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    cluster.map.nodes[1].descriptor.address = listener.local_addr().unwrap().to_string();
+    let tls = ServerConnection::new(cluster.tls_material.build_acceptor_config().unwrap()).unwrap();
+    let peer = thread::spawn(move || {
+        let mut stream = StreamOwned::new(tls, listener.accept().unwrap().0);
+        stream.read_exact(&mut [0]).unwrap();
+        let reply = encode_value(&PeerReply::Accepted { last_dial: build_peer_hello().dial });
+        let reply_frame = [&(reply.len() as u32).to_le_bytes()[..], &reply].concat();
+        // rustls takes 4 KiB at a time, so it decrypts the reply before it has the whole second record.
+        for plaintext in [&reply_frame[..], &[0; 8192]] {
+            stream.conn.writer().write_all(plaintext).unwrap();
+        }
+        let mut ciphertext = Vec::new();
+        stream.conn.write_tls(&mut ciphertext).unwrap();
+        *ciphertext.last_mut().unwrap() ^= 1;
+        stream.sock.write_all(&ciphertext).unwrap();
+    });
+    cluster.workers[0].network.send_peer_frame(SECOND, b"queued until the link opens");
+    cluster.wait_until(|workers| workers[0].has_link_failure());
+    peer.join().unwrap();
 }
 
 #[test]
