@@ -122,7 +122,7 @@ impl Storage {
         let start = start.expect("no two merges share an input");
         replica.store.tables.splice(start..start + merge.inputs.len(), tables);
         replica.save_manifest(log, owner.shard);
-        self.retire_tables(&merge.inputs);
+        self.retire_tables(&merge.inputs, self.options.spare_file_retention);
     }
 
     fn find_install(&mut self, owner: Owner) -> Option<&mut Install> {

@@ -14,6 +14,7 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::{ControlFlow, RangeInclusive};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use health::Health;
@@ -197,10 +198,13 @@ impl Storage {
 
     /// Drops a replica whose removal or replacement the open frame records, and returns its metadata.
     fn discard_replica(&mut self, shard: ShardId) -> Option<SavedRecord> {
+        let is_damaged = self.health.get_mut().is_damaged(shard);
         self.health.get_mut().forget_replica(shard);
         let replica = self.replicas.remove(&shard)?;
         self.memtable_bytes -= replica.store.memtable.size_bytes();
-        self.retire_tables(&replica.store.tables);
+        // Overwriting part of a page reads the rest, so an unreadable sector in a spare file would fail a write.
+        let retention = if is_damaged { Duration::ZERO } else { self.options.spare_file_retention };
+        self.retire_tables(&replica.store.tables, retention);
         let merges: Vec<_> = self.merges.extract_if(.., |(owner, _)| owner.shard == shard).collect();
         self.discard_tables(merges.iter().map(|(_, merge)| merge.table_number));
         replica.metadata

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use kenvat_protocol::Timestamp;
 use kenvat_protocol::replica_storage::WriteSequence;
@@ -20,7 +21,7 @@ const SPARE_BYTES_DIVISOR: u64 = 3;
 #[derive(Default)]
 pub struct TableFiles {
     retired_tables: Vec<RetiredTable>,
-    /// From oldest to newest.
+    /// In the order of their expiry.
     spare_files: VecDeque<SpareFile>,
     /// The files, present or not, of tables that no manifest has named.
     discarded_numbers: Vec<u64>,
@@ -47,9 +48,10 @@ impl TableFiles {
 }
 
 impl Storage {
-    /// Frees the files of `tables` once the open frame, which drops them from their manifest, is durable.
-    pub(super) fn retire_tables(&mut self, tables: &[Arc<Table>]) {
-        let (sequence, expiry) = (self.log.last_sequence(), self.now + self.options.spare_file_retention);
+    /// Frees the files of `tables` once the open frame, which drops them from their manifest, is durable. New tables may
+    /// overwrite them during `retention`.
+    pub(super) fn retire_tables(&mut self, tables: &[Arc<Table>], retention: Duration) {
+        let (sequence, expiry) = (self.log.last_sequence(), self.now + retention);
         self.table_files.retired_tables.extend(tables.iter().map(|table| RetiredTable {
             file: SpareFile { number: table.descriptor.number, size_bytes: table.size_bytes(), expiry },
             sequence,
@@ -81,7 +83,7 @@ impl Storage {
             .extract_if(.., |retired| retired.sequence <= durable_sequence && retired.table.strong_count() == 0)
         {
             self.files.get_mut().close_file(FileName::Table(retired.file.number));
-            spare_files.push_back(retired.file);
+            spare_files.insert(spare_files.partition_point(|file| file.expiry <= retired.file.expiry), retired.file);
         }
         let live_bytes: u64 = self.replicas.values().map(|replica| sum_table_bytes(&replica.store.tables)).sum();
         let limit_bytes = self.options.total_memtable_bytes as u64 + live_bytes / SPARE_BYTES_DIVISOR;

@@ -155,6 +155,19 @@ fn scrubbing_reports_a_damaged_table_and_heals_a_damaged_log() {
 }
 
 #[test]
+fn removes_the_files_of_a_damaged_replica_instead_of_recycling_them() {
+    let mut harness = Harness::new(0);
+    apply_put(&mut harness.storage, SHARD, 0, 32 << 10);
+    harness.run_jobs();
+    let table_name = harness.file_system.copy_image().into_keys().find(|name| name.ends_with(".table")).unwrap();
+    edit_image(&harness, |image| image.get_mut(&table_name).unwrap()[0] ^= 1);
+    assert!(harness.read_state(SHARD).is_err());
+    harness.storage.remove_replica(SHARD);
+    harness.run_ticks(2);
+    assert!(!harness.file_system.copy_image().contains_key(&table_name));
+}
+
+#[test]
 fn only_the_first_scrubbing_pass_starts_before_the_interval() {
     let mut storage = Storage::open(Arc::new(SimulatedFileSystem::new(0)), StorageOptions::default()).unwrap();
     for (times_s, expected_pass_count) in [(0..9, 0), (9..15, 1), (15..600, 1), (600..630, 2)] {
