@@ -40,6 +40,8 @@ fn endless_loops_run_out_of_fuel() {
         "(loop (br 0))",
         "(loop (block (br_table 0 1 (i32.const 5))))",
         "(i32.const 0) (loop (param i32) (br 0))",
+        "(loop (block (result i32 i32 i32) (i32.const 0) (block (result i32 i32 i32)
+            (br_table 0 1 (memory.size) (memory.size) (memory.size) (global.get $count))) (drop)) (br 0))",
         "(loop (memory.fill (i32.const 0) (i32.const 1) (i32.const 131072)) (br 0))",
         "(loop (memory.copy (i32.const 0) (i32.const 1) (i32.const 65000)) (br 0))",
         "(loop (drop (memory.grow (i32.const 0))) (br 0))",
