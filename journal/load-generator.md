@@ -13,7 +13,12 @@ So issuers form blocks of 26, and a trader holds two blocks (a cell).
   then the busiest 5% of traders made 57% of the offers at scale 0.1, against 49% for Zipf 0.8, because the cells alone
   are too uneven.
 - Chosen: give traders true Zipf weights and pack them into cells greedily. The busiest 5% are within 3 points at scales
-  0.01, 0.1 and 1. The very busiest trader can get as little as 65% of its weight, since it takes one side of a swap only.
+  0.01, 0.1 and 1. At scale 1 the busiest trader got only 65% of its weight and the busiest ten 81%: a trader takes one
+  side of a swap only, and the largest cell had 2.3% of the swaps. At first the test's tolerance was doubled to pass.
+- Repair: a swap with issuer 0, or within one block, may use any cell of its block, so it now favors the heavy cells. No
+  issuer's share changes. With the second block drawn by weight to the power of 1.5, 1.7 and 2, the busiest trader gets 79%,
+  84% and 87%, and the largest cell 3.6%, 4.1% and 4.9% of the swaps. One load thread serves that cell, so the power is 1.7.
+  The tolerance is 20% again, and also covers the busiest 10, 100 and 1,000.
 
 Cells also divide the work. A thread owns whole cells, so it alone changes those purses and checks them exactly. That made
 two designs unnecessary that were considered first: exchanging per-purse changes between generators, and comparing linear

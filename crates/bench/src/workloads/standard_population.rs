@@ -24,6 +24,9 @@ const ISSUERS_PER_BLOCK: u32 = 26;
 pub const ZIPF_EXPONENT: f64 = 0.8;
 /// The fraction of swaps with issuer 0 on one side.
 const HOT_ISSUER_SHARE: f64 = 0.2;
+/// A swap within one block, or with issuer 0, may use any cell of that block. It draws the other block by this power of
+/// its weight, which favors the cells of the busiest traders. Those need twice their weight, as a trader takes one side.
+const SECOND_BLOCK_EXPONENT: f64 = 1.7;
 const MIN_INITIAL_UNITS: u64 = 1_000_000_000;
 /// Busy purses get enough items for about this many swaps in flight, since an item is in one offer at a time.
 const PROVISIONED_SWAP_COUNT: f64 = 200_000.0;
@@ -54,6 +57,7 @@ pub struct StandardPopulation {
     issuer_weights: Vec<f64>,
     issuer_distribution: WeightedAliasIndex<f64>,
     block_weights: Vec<f64>,
+    second_block_distribution: WeightedIndex<f64>,
     pub cells: Vec<Cell>,
     /// For each cell, the distribution of its traders.
     cell_distributions: Vec<WeightedIndex<f64>>,
@@ -75,12 +79,15 @@ impl StandardPopulation {
             issuer_distribution: WeightedAliasIndex::new(issuer_weights.clone()).expect("the weights are valid"),
             issuer_weights,
             block_weights: Vec::new(),
+            second_block_distribution: WeightedIndex::new([1.0]).expect("the weight is valid"),
             cells: Vec::new(),
             cell_distributions: Vec::new(),
             trader_cells: Vec::new(),
             trader_weights: compute_zipf_weights(trader_count, ZIPF_EXPONENT),
         };
         population.block_weights = population.sum_blocks(|weight| weight);
+        let second_block_weights = population.block_weights.iter().map(|weight| weight.powf(SECOND_BLOCK_EXPONENT));
+        population.second_block_distribution = WeightedIndex::new(second_block_weights).expect("the weights are valid");
         population.cells = population.create_cells();
         population.assign_traders();
         population
@@ -100,7 +107,7 @@ impl StandardPopulation {
         let first_block = self.get_block(first);
         let mut second_block = if is_hot { first_block } else { self.get_block(second) };
         while second_block == first_block {
-            second_block = self.get_block(draw_issuer());
+            second_block = self.second_block_distribution.sample(random) as u32;
         }
         let (low, high) = (first_block.min(second_block) as usize, first_block.max(second_block) as usize);
         (if is_reversed { [second, first] } else { [first, second] }, high * (high - 1) / 2 + low)
@@ -137,10 +144,15 @@ impl StandardPopulation {
     fn create_cells(&self) -> Vec<Cell> {
         let (weights, squares) = (&self.block_weights, self.sum_blocks(|weight| weight * weight));
         let pair_share = (1.0 - HOT_ISSUER_SHARE) / (1.0 - squares.iter().sum::<f64>());
+        let get_second_weight = |block| {
+            self.second_block_distribution.weight(block).expect("the block exists")
+                / self.second_block_distribution.total_weight()
+        };
         let get_ordered_weight = |first: usize, second: usize| {
             let single_block_weight =
                 HOT_ISSUER_SHARE * weights[first] + pair_share * (weights[first].powi(2) - squares[first]);
-            (pair_share * weights[first] + single_block_weight / (1.0 - weights[first])) * weights[second]
+            pair_share * weights[first] * weights[second]
+                + single_block_weight * get_second_weight(second) / (1.0 - get_second_weight(first))
         };
         let create_cell = |low: usize, high: usize| Cell {
             blocks: [low as u32, high as u32],
@@ -285,9 +297,11 @@ mod tests {
                 0.02,
                 "issuer skew",
             );
-            // At scale 1 the busiest trader is limited by its cell, since it can take only one side of each swap.
-            let top_share = trader_counts[0] / f64::from(2 * SWAP_COUNT);
-            assert_near(top_share / population.trader_weights[0], 1.0, 0.4, "the relative share of trader 0");
+            for top_count in [1, 10, 100, 1000] {
+                let share = trader_counts[..top_count].iter().sum::<f64>() / f64::from(2 * SWAP_COUNT);
+                let relative_share = share / population.trader_weights[..top_count].iter().sum::<f64>();
+                assert_near(relative_share, 1.0, 0.2, &format!("the relative share of the top {top_count} traders"));
+            }
             assert_near(measure_skew(trader_counts), get_zipf_skew(population.trader_count), 0.03, "trader skew");
             assert_near(
                 f64::from(first_cell_count) / f64::from(SWAP_COUNT),
