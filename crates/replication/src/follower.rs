@@ -106,8 +106,8 @@ impl Follower {
         progress.next_idx = progress.next_idx.max(progress.matched + 1);
         if let RaftMessage::AppendAccepted { index, placement_version, .. } = *response {
             self.placement_version = self.placement_version.max(placement_version);
-            // raft 0.7 ignores the success of a probe at `matched`.
-            if progress.state == ProgressState::Probe && index == progress.matched {
+            // raft 0.7 ignores the success of a probe at `matched`. Index 0 is its answer to an append of an earlier term.
+            if progress.state == ProgressState::Probe && index == progress.matched && index > 0 {
                 progress.become_replicate();
             }
         }

@@ -143,6 +143,8 @@ impl Consensus {
             log.store.append_position(get_position(entry), context);
         }
         log.stable_entries(last.index, last.term);
+        // `skip_bcast_commit` has no effect until the applied index reaches this one, and that index is never reported.
+        self.raft.pending_conf_index = 0;
         Some(first)
     }
 
