@@ -17,6 +17,15 @@ The native agents' replay started later, after compiling, and so had less compet
 The interpreter alone makes the shared modules 3 to 4 times slower. By extrapolation, Cranelift alone needs 146 s for 2,000
 agents, and the interpreter 2 to 4.4 s, plus 0.5 to 1 ms of lazy translation in each first turn. Both engines are kept.
 
+Both single-engine designs are on main, as `ExecutionMode::Interpreted` and `Compiled` (for example in commit `a441caf`), because the
+differential tests need them. On a saturated cluster (`--local-nodes 3 --workers-per-node 4 --scale 0.01`, a shared machine):
+
+| Engines | Swaps per CPU-second, 3 to 5 s after the load starts |
+|---|---|
+| Both | 8,260, 9,230, 7,990 |
+| Interpreter, in alternation with that | 4,620, 3,660, 4,710 |
+| Cranelift, one run with only 300 modules | 4,240, and 8,820 in the next 2 s. Its set-up took 5.1 s instead of 2.5. |
+
 ## Promotion
 
 In a running cluster, interpreted agents took 26 µs per turn and compiled ones 6, which suggested compiling early. That was

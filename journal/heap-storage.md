@@ -63,6 +63,17 @@ Merging saves less than expected, because few vats run twice in a batch, and aft
 first-level cache. It is kept because the saved bytes would be sent, logged and applied on three replicas. The same call
 gives deltas per turn.
 
+Commit `be7684f` encodes after each turn. On a saturated cluster (`--local-nodes 3 --workers-per-node 4 --scale 0.05`, a shared
+machine), a switch alternated the designs every 2 s:
+
+| Encoding | Swaps per CPU-second | kB of log per swap, all replicas, first two phases |
+|---|---|---|
+| Per batch | 5,900, 6,810, 6,940 | 5.6, 6.2 |
+| Per turn | 5,990, 6,660, 7,200 | 6.6, 6.6 |
+| After a vat's consecutive turns | 6,100, 6,710, 7,370 | 5.9, 5.8 |
+
+The CPU differences are smaller than the drift of the run, so the choice stands.
+
 ## Mistakes
 
 - The control memory first lay just below the guest memory. Wasmtime assumes a 4 GiB reservation for every memory, and

@@ -44,4 +44,6 @@ costs a swap about 20 ms, so 3 ms cannot meet a p99 of 50 ms; it can only suit t
 
 An idle node with 13 replicas used 0.8% of a core, with 36 wake-ups of its worker per second.
 
-The growing period was later removed; see `one-host-speed.md`.
+The growing period (commit `1ceb581`) was removed in `5e82137`; see `one-host-speed.md`. `commit-latency.md` compares pacing
+only the turns (commit `f8464a5`). No pacing, and one batch in flight, remain available as settings. Saturated, on a shared
+machine, periods of 1, 500 and 1,000 µs gave 6,610 to 6,750, 6,400 to 6,730 and 5,900 to 6,940 swaps per CPU-second.

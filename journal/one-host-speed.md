@@ -3,8 +3,8 @@
 ## Problem and roofline
 
 At 60,000 swaps/s, p50 was 44 to 52 ms, and p99 jumped between 80 and 1,200 ms from one second to the next. The targets
-are a p99 of 50 ms, an idle p50 of 5 ms, and 120,000 swaps/s at 6,000 per CPU-second. **The final runs miss all four**
-(`docs/performance.md`).
+are a p99 of 50 ms, an idle p50 of 5 ms, and 120,000 swaps/s at 6,000 per CPU-second. **The final runs miss all four.**
+`commit-latency.md` and `background-disk-writes.md` continue from here.
 
 A swap is 7 commits in sequence. With a sync of 0.18 ms and four wake-ups of 50 µs each, the idle floor is 2.7 ms. Under
 load a commit waits for about four iterations of 1 ms, so the paced floor is near 28 ms. The CPU estimate was 120 µs per

@@ -1,0 +1,56 @@
+# Keeping tables out of the log's way
+
+## Problem
+
+Saturated, six nodes settled 104,000 to 114,000 swaps/s with idle cores left. The load is a closed loop, so throughput is
+the inverse of latency, and the trace of [commit-latency.md](commit-latency.md) put most of a commit in the followers' logs.
+Their writes and syncs, by what any worker's background thread was doing when they started (14 s, 101,000 syncs):
+
+| Background work | Mean, ms | p99, ms |
+|---|---|---|
+| None | 0.9 | 5.3 |
+| Scrubbing | 1.3 | 5.9 |
+| Writing a table, 65% of the time | 2.5 | 12.9 |
+| Removing files, 30% of the time | 2.9 | 12.3 |
+| Both | 5.3 | 19.7 |
+
+The disk has one queue, and ext4 is mounted with `discard`, so a removal occupies it too. Tables took 290 to 385 MB/s beside
+520 MB/s of log. All figures here come from a machine that was shared with compilers and tests.
+
+## Options
+
+A throwaway C program ran 24 logs, each syncing 32 KiB every 2 ms, beside 270 MB/s of 3 MiB files. One run of 0.7 s each:
+
+| Files | Log sync p50, p90, p99, ms |
+|---|---|
+| None | 0.9, 1.6, 4.9 |
+| Created, synced and removed | 1.8, 5.3, 10.2 |
+| Overwritten and synced | 1.6, 4.2, 10.7 |
+| Overwritten, with `sync_file_range` after each 192 KiB | 1.6, 2.6, 5.9 |
+
+An earlier attempt used `fdatasync` for each piece, which also flushes the device, and gained nothing. Direct I/O would keep
+tables out of the page cache, where cold vats and merges read them, and was not built.
+
+A dump of four memtables showed what fills a table. Channel journal records were 52% of the log and 35% of the live bytes,
+although nearly all their messages had been acknowledged: a record was kept for a second, and a memtable lasted three.
+
+## Choice
+
+- A new table overwrites an obsolete one of similar size. It reuses the number, so there is no rename to order. The file is
+  spare only once the manifest that drops it is durable, and a manifest identifies its table by checksum.
+- Tables are written back in pieces of 256 KiB.
+- An acknowledged journal record is retired once the journal exceeds 2 KiB per channel. Retiring it at once would save
+  a channel's counters for nearly every message.
+- A memtable holds 16 MiB instead of 8, within the same total. The first read after a failover indexes twice as much.
+
+At 60,000 swaps/s a flush now writes about 0.45 MB, and tables take 10 to 25 MB/s instead of 170 to 320. A log write with
+its sync averages 0.5 to 0.7 ms instead of 2.1. Saturated, the cluster settled 160,000 swaps/s at 7,150 per CPU-second. The
+four changes were run on the cluster only together, and the machine's other load fell between the two measurements.
+
+Reusing the flush's groups of deleted keys then lowered the background CPU of `examples/swap_load` from 9.7, 10.7 and 9.9 µs
+per swap to 9.1, 8.7 and 9.4, in alternating runs.
+
+## Wrong guesses
+
+The flat profile suggested that throughput was bound by cache misses. An earlier diagnostic without merges or without removals
+had shown little, probably because it removed one cause at a time and looked at the median.
