@@ -161,7 +161,10 @@ impl ReplicaLog {
         if self.applied_index == self.commit_index {
             return Ok(());
         }
-        let indexes = self.applied_index + 1..self.commit_index + 1;
+        let indexes = self.applied_index + 1..context.prefetch_entries(self.applied_index, self.commit_index) + 1;
+        if indexes.is_empty() {
+            return Ok(());
+        }
         for entry in context.storage.read_entries(context.shard, indexes, MAX_APPLY_BYTES)? {
             if entry.kind == MEMBERSHIP_KIND {
                 self.applied_membership = self.unapplied_memberships.remove(0).1;

@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use crate::{Caching, File, FileSystem, StorageError};
@@ -85,6 +86,18 @@ impl DiskFile {
     pub fn read_range(&self, offset: u64, length: usize, buffer: &mut Vec<u8>) -> Result<(), StorageError> {
         buffer.resize(length, 0);
         self.file.read_exact_at(buffer, offset).map_err(|error| StorageError::from_read(self.name, error))
+    }
+
+    /// Replaces `buffer` with `range`. Only one small request is on the device at a time, because the operating
+    /// system's read-ahead would queue megabytes before the syncs of other workers.
+    pub fn read_in_steps(&self, range: Range<u64>, buffer: &mut Vec<u8>) -> Result<(), StorageError> {
+        const STEP_BYTES: usize = 256 << 10;
+        buffer.resize((range.end - range.start) as usize, 0);
+        range.step_by(STEP_BYTES).zip(buffer.chunks_mut(STEP_BYTES)).try_for_each(|(offset, step)| {
+            // A read of pages that are already requested starts no read-ahead.
+            self.prefetch_range(offset, step.len() as u64);
+            self.file.read_exact_at(step, offset).map_err(|error| StorageError::from_read(self.name, error))
+        })
     }
 
     pub fn prefetch_range(&self, offset: u64, length: u64) {

@@ -36,7 +36,7 @@ pub struct EntrySlot {
     pub address: LogAddress,
     /// `None` once the entry is durable and has left the cache.
     pub data: Option<Bytes>,
-    /// The disk thread has read the entry, so the operating system probably has it in memory.
+    /// Recovery or the disk thread has read the entry, so the operating system probably has it in memory.
     pub is_prefetched: bool,
 }
 

@@ -24,6 +24,8 @@ use crate::{StorageError, StorageOptions};
 
 /// How many truncated segments are kept for recycling.
 const MAX_RECYCLABLE_SEGMENT_COUNT: usize = 2;
+/// Reading this much between two entries costs the device less than another request.
+const MAX_PREFETCH_GAP_BYTES: u64 = 64 << 10;
 
 struct Segment {
     used_block_count: u32,
@@ -276,12 +278,15 @@ pub fn read_data(files: &mut FileCache, address: LogAddress, length: usize) -> R
 
 /// Reads and discards the data at each address, which leaves it in the operating system's cache.
 pub fn prefetch_data(disk: &Disk, locations: &[(LogAddress, u32)]) -> Result<(), StorageError> {
-    let mut files = FileCache::new(disk.clone(), 1);
-    // The requests overlap, whereas each read waits for its own.
-    for &(address, length) in locations {
-        let [start, end] = [address.offset, address.offset + u64::from(length)].map(get_block_index);
-        let file = files.open_file(FileName::Segment(address.segment))?;
-        file.prefetch_range(get_block_offset(start), get_block_offset(end + 1 - start));
+    let (mut files, mut buffer) = (FileCache::new(disk.clone(), 1), Vec::new());
+    let get_end = |&(address, length): &(LogAddress, u32)| address.offset + u64::from(length);
+    for run in locations.chunk_by(|previous, (next, _)| {
+        let gap_bytes = next.offset.checked_sub(get_end(previous));
+        next.segment == previous.0.segment && gap_bytes.is_some_and(|gap_bytes| gap_bytes <= MAX_PREFETCH_GAP_BYTES)
+    }) {
+        let [start, last] = [run[0].0.offset, get_end(&run[run.len() - 1]).saturating_sub(1)].map(get_block_index);
+        let file = files.open_file(FileName::Segment(run[0].0.segment))?;
+        file.read_in_steps(get_block_offset(start)..get_block_offset(last + 1), &mut buffer)?;
     }
-    locations.iter().try_for_each(|&(address, length)| read_data(&mut files, address, length as usize).map(drop))
+    Ok(())
 }

@@ -41,7 +41,7 @@ impl LogScan {
         for &number in numbers {
             let result = disk
                 .open_file(FileName::Segment(number), Caching::Buffered)
-                .and_then(|file| file.read_range(0, file.get_size()? as usize, &mut contents))
+                .and_then(|file| file.read_in_steps(0..file.get_size()?, &mut contents))
                 .and_then(|()| scan.scan_segment(number, contents.as_chunks().0, visitor));
             match result {
                 Err(error @ StorageError::Damaged { .. }) => scan.damage = Some((number, error)),

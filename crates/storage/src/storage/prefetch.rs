@@ -11,7 +11,7 @@ use crate::log::BLOCK_BYTES;
 use crate::replica::Replica;
 
 /// A request that has waited this long, behind slow writes, no longer delays its reader.
-const REQUEST_TIMEOUT: Duration = Duration::from_millis(200);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) struct PrefetchRequest {
     shard: ShardId,

@@ -140,7 +140,7 @@ impl RecordVisitor for RecoveredState {
         match change {
             ReplicaRecord::Entry { position: LogPosition { term, index }, kind } => {
                 let slot =
-                    EntrySlot { term, kind, length: data.len() as u32, address, data: None, is_prefetched: false };
+                    EntrySlot { term, kind, length: data.len() as u32, address, data: None, is_prefetched: true };
                 replay_entry(replica, index, slot)?;
             }
             ReplicaRecord::Metadata => replica.metadata = copy_record(),

@@ -180,3 +180,26 @@ fn writes_scrubs_and_reopens_a_real_directory() {
     apply_log(&mut storage, SHARD).unwrap();
     assert!(read_range(&mut storage.state_reader(SHARD), ALL_KEYS).unwrap() == expected_state);
 }
+
+#[test]
+fn old_entries_are_readable_after_a_prefetch_job_or_its_timeout() {
+    for is_disk_thread_stalled in [false, true] {
+        let mut harness = Harness::new(0);
+        harness.commit_puts(SHARD, 0..30);
+        assert_eq!(harness.storage.prefetch_entries(SHARD, 28..31), 31, "recent entries are in memory");
+        assert_eq!(harness.storage.prefetch_entries(SHARD, 1..31), 1);
+        if is_disk_thread_stalled {
+            (0..10).for_each(|_| harness.advance_time());
+        }
+        let mut next_index = 1;
+        while next_index < 31 {
+            if !is_disk_thread_stalled {
+                harness.run_jobs();
+            }
+            let end_index = harness.storage.prefetch_entries(SHARD, next_index..next_index + 1);
+            assert_eq!(end_index, next_index + 1);
+            harness.storage.prefetch_entries(SHARD, end_index..31);
+            next_index = end_index;
+        }
+    }
+}
