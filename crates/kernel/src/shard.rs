@@ -15,6 +15,7 @@ use kenvat_protocol::{BatchId, Role, ShardId, Timestamp};
 
 use crate::admission::{Congestion, CongestionReporter, Flow, Notice};
 use crate::built_in::BuiltInObjects;
+use crate::channels::RECOVERY_PERIOD;
 use crate::gate::GatedOutput;
 use crate::input_queue::InputQueue;
 use crate::services::Services;
@@ -29,6 +30,9 @@ const BATCH_OVERHEAD_BYTES: usize = 1 << 10;
 /// The messages after which input waits for the next slice. That slice could not run more, and the rest would cost a write
 /// to an inbox and a read. Input that waits is not acknowledged, which slows its senders.
 const MAX_SLICE_INPUT_COUNT: usize = 2048;
+/// Replaces that limit during [`RECOVERY_PERIOD`]. The backlog that awaits a new leader then gets the time that the worker's
+/// other shards leave, without lengthening their iterations. See `journal/recovery-latency.md`.
+const RECOVERY_SLICE_INPUT_COUNT: usize = 96;
 
 /// Receives a shard's output. Delivery may lose, duplicate and reorder it.
 pub trait Output {
@@ -52,6 +56,7 @@ pub struct Shard {
     packet_lead_bytes: usize,
     /// The messages that may still be delivered before the next slice.
     remaining_input_count: usize,
+    recovery_end: Timestamp,
     received_messages: Vec<Message>,
     uncommitted_sizes: VecDeque<(BatchId, usize)>,
     uncommitted_bytes: usize,
@@ -71,6 +76,7 @@ impl Shard {
     pub fn open(id: ShardId, standby: Option<Standby>, context: &mut Context<'_>) -> Result<Self, StateError> {
         let services = Services::open(id, standby, context)?;
         let sessions = Sessions::open(&services, context)?;
+        let recovery_end = if services.vats.is_empty() { Timestamp::ZERO } else { context.clock.now + RECOVERY_PERIOD };
         let options = &context.runtime.options;
         Ok(Self {
             services,
@@ -79,7 +85,8 @@ impl Shard {
             queued_packets: InputQueue::new(options.max_queued_input_bytes),
             queued_requests: InputQueue::new(options.max_queued_input_bytes),
             packet_lead_bytes: 0,
-            remaining_input_count: MAX_SLICE_INPUT_COUNT,
+            remaining_input_count: RECOVERY_SLICE_INPUT_COUNT,
+            recovery_end,
             received_messages: Vec::new(),
             uncommitted_sizes: VecDeque::new(),
             uncommitted_bytes: 0,
@@ -149,14 +156,18 @@ impl Shard {
             self.queued_packets.push_input(packet.len(), (to, Bytes::copy_from_slice(packet)), now);
         })?;
         self.process_queued_input(context)?;
-        let router = &mut self.services.router;
-        router.pressure_samples.request_pressure = self.queued_requests.get_pressure(now);
-        router.channels.input_pressure = self.queued_packets.get_pressure(now);
+        let is_recovering = now < self.recovery_end;
+        if !is_recovering {
+            let router = &mut self.services.router;
+            router.pressure_samples.request_pressure = self.queued_requests.get_pressure(now);
+            router.channels.input_pressure = self.queued_packets.get_pressure(now);
+        }
         if self.can_run_turns() {
             self.services.vats.run_turns(&mut context.as_vat_context(), &mut self.services.router)?;
             self.deliver_immediate_messages(context)?;
             context.runtime.credit.record_slice((MAX_SLICE_INPUT_COUNT - self.remaining_input_count) as u64);
-            self.remaining_input_count = if self.services.vats.is_behind() { 1 } else { MAX_SLICE_INPUT_COUNT };
+            let max_input_count = if is_recovering { RECOVERY_SLICE_INPUT_COUNT } else { MAX_SLICE_INPUT_COUNT };
+            self.remaining_input_count = if self.services.vats.is_behind() { 1 } else { max_input_count };
             self.sessions.run_maintenance(&mut self.services, context)?;
             for (peer, notice) in self.congestion.recheck_flows(now, |flow| self.services.get_congestion(flow, now)) {
                 self.services.gate.push_output(GatedOutput::Notice(peer, notice));

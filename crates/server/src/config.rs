@@ -146,6 +146,7 @@ impl NodeConfig {
                 read_memory_limit()? / 2 / count_cores() * node_core_count / usize::from(worker_count)
             }
         };
+        options.kernel.vats.standby_budget_bytes = options.kernel.vats.memory_budget_bytes / 3;
         Ok(options)
     }
 

@@ -28,6 +28,7 @@ use self::journal::{Entry, Journal};
 use self::outbox::{Outbox, SavedOutbox};
 use self::packet::PacketHeader;
 use self::receiver::{Feedback, Receiver};
+pub use self::sender::RECOVERY_PERIOD;
 use self::sender::{ProbeCause, Sender};
 use crate::load_shedding::Pressure;
 use crate::overlay::StateOverlay;
@@ -156,7 +157,7 @@ impl Channels {
             }
         })?;
         for (peer, channel) in (0..).map(ShardId).zip(&mut this.channels) {
-            channel.sender.finish_restore();
+            channel.sender.finish_restore(now);
             if channel.has_output() {
                 insert_peer(&mut this.ready_peers, &mut channel.is_ready, peer);
             }

@@ -21,6 +21,10 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(400);
 const MAX_QUEUED_ROUND_TRIPS: u64 = 16;
 /// A receiver delivers a packet whole, so a larger one would overflow its slice into the inboxes.
 const MAX_SEGMENT_MESSAGE_COUNT: u64 = 512;
+/// Replaces that limit while the receiver recovers, because its slices are then short.
+const RECOVERY_SEGMENT_MESSAGE_COUNT: u64 = 64;
+/// How long a new leader may take for the backlog of a failover before that counts as overload.
+pub const RECOVERY_PERIOD: Duration = Duration::from_millis(1_500);
 const GRANT_LIFETIME: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,6 +58,10 @@ pub struct Sender {
     input_pressure: Pressure,
     round_trip_sample: Option<RoundTripSample>,
     last_round_trip: Duration,
+    /// The receiver has acknowledged nothing since the last timeout.
+    has_timed_out: bool,
+    /// Until then, the backlog is attributed to the last outage of either end.
+    recovery_end: Timestamp,
     round: u8,
     is_credit_requested: bool,
 }
@@ -61,7 +69,8 @@ pub struct Sender {
 impl Sender {
     /// Resumes after a failover. A previous leader may have sent the whole outbox, so this one sends a single message
     /// and waits for the receiver's position and credit.
-    pub fn finish_restore(&mut self) {
+    pub fn finish_restore(&mut self, now: Timestamp) {
+        self.recovery_end = now + RECOVERY_PERIOD;
         self.outbox.finish_restore();
         self.committed_sequence = self.outbox.last_sequence();
         self.sent_sequence = self.outbox.acknowledged_sequence();
@@ -88,10 +97,11 @@ impl Sender {
     }
 
     /// Returns whether `account` sends faster than the receiver takes. The backlog of a receiver that grants no credit,
-    /// because it is unavailable, is limited by its size instead.
+    /// because it is unavailable, or that is recovering, is limited by its size instead.
     pub fn is_outpacing_receiver(&self, account: AccountId, now: Timestamp) -> bool {
         let max_bytes = MAX_QUEUED_ROUND_TRIPS * u64::from(self.granted_bytes.max(IMPLICIT_CREDIT_BYTES));
         self.has_grant(now)
+            && now >= self.recovery_end
             && (self.outbox.get_account_bytes(account) > max_bytes
                 || self.outbox.is_congested_by(account, 2 * max_bytes))
     }
@@ -104,8 +114,11 @@ impl Sender {
         self.outbox.message_count() * u64::from(self.mean_message_bytes)
     }
 
-    /// An unavailable receiver has no pressure, because refusing other calls would not help it.
+    /// An unavailable or recovering receiver has no pressure, because refusing other calls would not help it.
     pub fn get_pressure(&self, now: Timestamp) -> Pressure {
+        if now < self.recovery_end {
+            return 0;
+        }
         if !self.has_grant(now) {
             return self.input_pressure;
         }
@@ -121,6 +134,9 @@ impl Sender {
     }
 
     pub fn handle_leader_change(&mut self, now: Timestamp) {
+        if std::mem::take(&mut self.has_timed_out) {
+            self.recovery_end = now + RECOVERY_PERIOD;
+        }
         if self.has_messages_in_flight() {
             self.due_probe = Some(ProbeCause::LeaderChange);
             self.restart_probe_timer(now);
@@ -130,6 +146,7 @@ impl Sender {
     pub fn handle_tick(&mut self, now: Timestamp) {
         if self.has_messages_in_flight() && self.probe_deadline <= now {
             self.due_probe = Some(ProbeCause::Timeout);
+            self.has_timed_out = true;
             self.probe_deadline = now + PROBE_INTERVAL;
             self.input_pressure = 0;
         }
@@ -147,6 +164,7 @@ impl Sender {
         let (previous_sequence, sequence) = (self.outbox.acknowledged_sequence(), header.acknowledged_sequence);
         let mut needs_save = false;
         if sequence > previous_sequence {
+            self.has_timed_out = false;
             if sequence >= self.sent_sequence {
                 (self.sent_sequence, self.in_flight_bytes) = (sequence, 0);
             } else {
@@ -185,7 +203,9 @@ impl Sender {
         if !self.has_messages_in_flight() {
             self.restart_probe_timer(now);
         }
-        while self.has_unsent_messages() && self.sent_sequence - previous_sequence < MAX_SEGMENT_MESSAGE_COUNT {
+        let max_count =
+            if now < self.recovery_end { RECOVERY_SEGMENT_MESSAGE_COUNT } else { MAX_SEGMENT_MESSAGE_COUNT };
+        while self.has_unsent_messages() && self.sent_sequence - previous_sequence < max_count {
             let size_bytes =
                 self.outbox.load_message(self.sent_sequence + 1, peer, overlay, state)? + MESSAGE_OVERHEAD_BYTES;
             if self.has_messages_in_flight() && self.in_flight_bytes.saturating_add(size_bytes) > credit_bytes {
@@ -211,7 +231,7 @@ impl Sender {
 
     /// Returns whether the segment that [`Self::poll_segment`] has just returned may have left credit unused.
     pub fn is_segment_full(&self, segment: Segment) -> bool {
-        self.sent_sequence - segment.previous_sequence == MAX_SEGMENT_MESSAGE_COUNT
+        self.sent_sequence - segment.previous_sequence >= RECOVERY_SEGMENT_MESSAGE_COUNT
     }
 
     /// Appends the messages of the segment that [`Self::poll_segment`] has just returned, and returns their count.

@@ -489,3 +489,21 @@ fn measure_cost_per_message(endpoint_count: usize, messages_per_step: usize, ste
         states.map(|values| values.len()).sum::<usize>(),
     );
 }
+
+#[test]
+fn backlog_of_a_failover_is_no_overload_until_the_recovery_period_ends() {
+    let (mut mesh, peer) = (Mesh::new(2), ShardId(1));
+    mesh.unreachable_index = Some(1);
+    mesh.send_messages(0, 1, 100_000);
+    mesh.run_steps(500);
+    mesh.unreachable_index = None;
+    mesh.endpoints[0].channels.handle_leader_change(peer, mesh.now);
+    let recovery_end = mesh.now + RECOVERY_PERIOD;
+    for _ in 0..40 {
+        mesh.now = mesh.now + Duration::from_millis(50);
+        mesh.run_step();
+        let (channels, is_overload) = (&mesh.endpoints[0].channels, mesh.now >= recovery_end);
+        assert_eq!(channels.get_pressure(peer, mesh.now) > 0, is_overload);
+        assert_eq!(channels.is_outpacing_receiver(peer, AccountId(2), mesh.now), is_overload);
+    }
+}

@@ -229,6 +229,11 @@ impl Vats {
         Ok(())
     }
 
+    /// Returns whether the shard has no vat.
+    pub fn is_empty(&self) -> bool {
+        self.shared.vat_count == 0
+    }
+
     /// Returns whether a batch is needed.
     pub fn has_changes(&self) -> bool {
         let shared = &self.shared;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kenvat_harness::interface::{Amount, ByteString, LedgerOptions, Supply};
-use kenvat_harness::{Handle, Harness, HarnessOptions, NoArguments, Status};
+use kenvat_harness::{Handle, Harness, HarnessOptions, NoArguments, ShardId, Status};
 
 use crate::support::{Counts, assert_error, create_map, get_counts, spawn_checker};
 
@@ -175,4 +175,26 @@ fn spread_overload_of_calls_that_send_nothing_is_refused_before_requests_are_dro
     }
     assert!(get_metric(&mut harness, 1, "overloaded_calls_total") > 10_000);
     assert_eq!(get_metric(&mut harness, 1, "dropped_requests_total"), 0);
+}
+
+#[test]
+fn new_leader_runs_the_backlog_of_its_outage_in_short_slices() {
+    let mut harness = Harness::new(HarnessOptions { shard_count: 2, ..HarnessOptions::default() });
+    let home = harness.create_account("alice");
+    let [sender, receiver] = [1, 2].map(|shard| spawn_checker(&mut harness, home, shard).root);
+    harness.cluster().set_commits_paused(ShardId(1), true);
+    (0..40).for_each(|_| _ = harness.start_call(sender, "send_messages", &(receiver, 0, 25)));
+    harness.advance_time(Duration::from_millis(50));
+    harness.cluster().stop_shard(ShardId(2));
+    harness.cluster().set_commits_paused(ShardId(1), false);
+    harness.advance_time(Duration::from_millis(500));
+    harness.cluster().start_shard(ShardId(2));
+
+    let (mut turn_count, deadline) = (0, harness.cluster().clock().now + Duration::from_secs(1));
+    while turn_count < 1_000 {
+        assert!(harness.cluster().clock().now < deadline, "only {turn_count} turns have run");
+        harness.cluster().run_step(deadline);
+        let previous_count = std::mem::replace(&mut turn_count, get_metric(&mut harness, 2, "turns_total"));
+        assert!(turn_count - previous_count <= 160, "one slice ran turns {previous_count} to {turn_count}");
+    }
 }
