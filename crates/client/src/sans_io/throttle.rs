@@ -17,7 +17,8 @@ const MIN_WEIGHT_US: u64 = 1_000;
 
 #[derive(Default)]
 pub(super) struct Throttle {
-    mean_open_us: u64,
+    /// The mean is geometric, because the least congested workers would dominate an arithmetic one.
+    mean_log_open_us: f64,
     updated_at: Option<Timestamp>,
 }
 
@@ -25,12 +26,11 @@ impl Throttle {
     pub fn record_advice(&mut self, window: AdmissionWindow, now: Timestamp) {
         let elapsed_us =
             self.updated_at.replace(now).map_or(u64::MAX, |updated_at| (now - updated_at).as_micros() as u64);
-        let weight_us = elapsed_us.clamp(MIN_WEIGHT_US, SMOOTHING_US);
-        self.mean_open_us = (self.mean_open_us * (SMOOTHING_US - weight_us) + u64::from(window.open_us) * weight_us)
-            .div_ceil(SMOOTHING_US);
+        let weight = elapsed_us.clamp(MIN_WEIGHT_US, SMOOTHING_US) as f64 / SMOOTHING_US as f64;
+        self.mean_log_open_us += weight * (f64::from(window.open_us.max(1)).ln() - self.mean_log_open_us);
     }
 
     pub fn is_open(&self, now: Timestamp) -> bool {
-        AdmissionWindow { open_us: self.mean_open_us as u32 }.contains(now.0)
+        AdmissionWindow { open_us: self.mean_log_open_us.exp().ceil() as u32 }.contains(now.0)
     }
 }

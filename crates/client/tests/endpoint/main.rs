@@ -318,9 +318,9 @@ fn throttled_sessions_share_one_window_that_spares_cancels_and_expires() {
         let command = Command::Call { target_slot: 0, method: method.to_owned(), payload, handles };
         sessions.map(|session| table.submit_command(session, command.clone(), None, Timestamp(time_ms * 1000)).is_ok())
     };
-    assert_eq!(submit_calls("trade", 25), [true; 3]);
-    assert_eq!(submit_calls("trade", 35), [false, false, true]);
+    assert_eq!(submit_calls("trade", 20), [true; 3]);
+    assert_eq!(submit_calls("trade", 25), [false, false, true]);
     assert_eq!(submit_calls("cancel_offer", 35), [true; 3]);
-    assert_eq!(submit_calls("trade", 125), [true; 3]);
+    assert_eq!(submit_calls("trade", 120), [true; 3]);
     assert_eq!(submit_calls("trade", 535), [true; 3]);
 }
