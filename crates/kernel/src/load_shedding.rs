@@ -50,6 +50,8 @@ pub fn compute_pressure(length: u64, delay_us: u64) -> Pressure {
 pub struct PressureSamples {
     /// That of the shard's queued client requests.
     pub request_pressure: Pressure,
+    /// That of the shard's most congested channel.
+    pub max_channel_pressure: Pressure,
     message_count: u64,
     /// Omits the messages without pressure.
     pressures: Vec<(AccountId, Pressure)>,
@@ -81,6 +83,9 @@ pub struct LoadShedder {
     /// Each account's admitted calls since it was last in `pressure_sums`.
     call_counts: HashMap<AccountId, u64>,
     next_halving: Timestamp,
+    /// The highest pressure of any queue since the last update. It caps the mean, which would otherwise outlast the queues
+    /// while shedding keeps new messages away.
+    peak_pressure: Pressure,
     mean_pressure: u64,
     /// The only accounts that are refused. If there are none, all are refused alike, which keeps the two sides of a swap
     /// together.
@@ -96,7 +101,9 @@ impl LoadShedder {
             self.decay_sums(interval_count);
         }
         self.message_count += std::mem::take(&mut samples.message_count);
+        self.peak_pressure = self.peak_pressure.max(samples.request_pressure).max(samples.max_channel_pressure);
         for (account, pressure) in samples.pressures.drain(..) {
+            self.peak_pressure = self.peak_pressure.max(pressure);
             *self.pressure_sums.entry(account).or_default() += u64::from(pressure);
         }
         if interval_count > 0 {
@@ -123,7 +130,9 @@ impl LoadShedder {
         }
         let total_sum = self.pressure_sums.values().sum();
         self.heavy_accounts = self.find_heavy_accounts(total_sum);
-        (self.mean_pressure, self.updated_at) = (total_sum / (self.message_count + PRIOR_MESSAGE_COUNT), now);
+        let mean_pressure = total_sum / (self.message_count + PRIOR_MESSAGE_COUNT);
+        (self.mean_pressure, self.updated_at) =
+            (mean_pressure.min(std::mem::take(&mut self.peak_pressure).into()), now);
         if self.mean_pressure > ADVISED_PRESSURE {
             self.shedding_expiry = now + SHEDDING_TIMEOUT;
         }
@@ -188,12 +197,13 @@ mod tests {
         let (mut queued_count, mut admitted_ms) = (0u64, vec![0; rates.len()]);
         for time_ms in 0..10_000 {
             let clock = Clock { now: Timestamp(time_ms * 1000), unix_time_us: time_ms * 1000 };
+            let pressure = (100 * queued_count / ROUND_TRIP_MESSAGE_COUNT) as Pressure;
+            samples.max_channel_pressure = pressure;
             for (index, &rate) in rates.iter().enumerate() {
                 let account = AccountId(2 + index as u64);
                 let advice = shedder.get_advice(account, clock.now).filter(|_| is_cooperative);
                 if advice.is_none_or(|window| window.contains(clock.unix_time_us)) && shedder.admit_call(account, clock)
                 {
-                    let pressure = (100 * queued_count / ROUND_TRIP_MESSAGE_COUNT) as Pressure;
                     (0..rate).for_each(|_| samples.record_message(account, pressure));
                     queued_count += rate;
                     admitted_ms[index] += u64::from(time_ms >= 5_000);
@@ -229,6 +239,20 @@ mod tests {
     fn admits_an_account_whose_calls_send_no_messages() {
         let percentages = measure_admitted_percentages(&[vec![0], vec![4; 100]].concat(), true);
         assert!(percentages[0] == 100 && percentages[1] < 30, "{percentages:?}");
+    }
+
+    #[test]
+    fn window_reopens_when_the_queues_empty_without_further_messages() {
+        let (mut shedder, mut samples, account) = (LoadShedder::default(), PressureSamples::default(), AccountId(2));
+        (0..100_000).for_each(|_| samples.record_message(account, MAX_PRESSURE));
+        for (time_ms, channel_pressure, is_open) in
+            [(30, MAX_PRESSURE, false), (60, MAX_PRESSURE, false), (90, 0, true)]
+        {
+            let clock = Clock { now: Timestamp(time_ms * 1000), unix_time_us: time_ms * 1000 };
+            samples.max_channel_pressure = channel_pressure;
+            shedder.handle_samples(&mut samples, clock.now);
+            assert_eq!(shedder.admit_call(account, clock), is_open);
+        }
     }
 
     #[test]

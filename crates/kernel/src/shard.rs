@@ -150,6 +150,7 @@ impl Shard {
         let now = context.clock.now;
         let Services { shard, router, .. } = &mut self.services;
         router.now = now;
+        router.pressure_samples.max_channel_pressure = router.channels.max_pressure();
         context.runtime.load_shedder.handle_samples(&mut router.pressure_samples, now);
         self.mean_pressure = context.runtime.load_shedder.mean_pressure();
         router.channels.drain_packet(*shard, context.state, &context.runtime.credit, now, |to, _, packet| {

@@ -9,7 +9,7 @@ use kenvat_protocol::Timestamp;
 use kenvat_protocol::session::AdmissionWindow;
 
 /// A session is throttled for this long after its shard's latest advice.
-pub(super) const ADVICE_LIFETIME: Duration = Duration::from_millis(500);
+pub(super) const ADVICE_LIFETIME: Duration = Duration::from_millis(300);
 /// Advice replaces the mean if none has arrived for this long, and otherwise gets a proportional weight.
 const SMOOTHING_US: u64 = 32_000;
 /// The weight of advice that arrives together with other advice.

@@ -114,6 +114,7 @@ pub struct Channels {
     gated_updates: VecDeque<GatedUpdate>,
     committed_batch: BatchId,
     next_tick: Timestamp,
+    max_pressure: Pressure,
     buffer: Vec<u8>,
     counters: Counters,
 }
@@ -172,6 +173,11 @@ impl Channels {
             let outbox = &channel.sender.outbox;
             outbox.get_account_bytes(account).min(outbox.spilled_bytes()) + outbox.spilled_bytes() < max_backlog_bytes
         })
+    }
+
+    /// Returns the highest pressure of a channel at the last tick.
+    pub fn max_pressure(&self) -> Pressure {
+        self.max_pressure
     }
 
     /// Returns what a new message to `peer` meets.
@@ -331,6 +337,7 @@ impl Channels {
 
     fn handle_tick(&mut self, now: Timestamp) {
         self.next_tick = Timestamp((now.0 / TICK_US + 1) * TICK_US);
+        self.max_pressure = 0;
         self.ticking_peers.retain(|&peer| {
             let channel = &mut self.channels[peer.0 as usize];
             channel.sender.handle_tick(now);
@@ -338,6 +345,9 @@ impl Channels {
                 insert_peer(&mut self.ready_peers, &mut channel.is_ready, peer);
             }
             channel.is_ticking = channel.sender.has_messages_in_flight() && !channel.is_stopped;
+            if channel.is_ticking {
+                self.max_pressure = self.max_pressure.max(channel.sender.get_pressure(now));
+            }
             channel.is_ticking
         });
     }
