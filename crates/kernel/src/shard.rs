@@ -29,10 +29,13 @@ const MAX_RESERVED_BATCH_BYTES: usize = 64 << 10;
 const BATCH_OVERHEAD_BYTES: usize = 1 << 10;
 /// The messages after which input waits for the next slice. That slice could not run more, and the rest would cost a write
 /// to an inbox and a read. Input that waits is not acknowledged, which slows its senders.
-const MAX_SLICE_INPUT_COUNT: usize = 2048;
+const MAX_SLICE_INPUT_COUNT: i64 = 2048;
 /// Replaces that limit during [`RECOVERY_PERIOD`]. The backlog that awaits a new leader then gets the time that the worker's
 /// other shards leave, without lengthening their iterations. See `journal/recovery-latency.md`.
-const RECOVERY_SLICE_INPUT_COUNT: usize = 96;
+const RECOVERY_SLICE_INPUT_COUNT: i64 = 96;
+/// A shard that is behind takes one message for this much fuel of a slice. That is a fraction of what the slice runs, so its
+/// backlog shrinks, but busy vats cannot stop its input.
+const BEHIND_INPUT_FUEL: u64 = 80_000;
 
 /// Receives a shard's output. Delivery may lose, duplicate and reorder it.
 pub trait Output {
@@ -54,8 +57,8 @@ pub struct Shard {
     queued_requests: InputQueue<(ClientAddress, SessionRequest)>,
     /// The size of the queued requests that are due before the next queued packet.
     packet_lead_bytes: usize,
-    /// The messages that may still be delivered before the next slice.
-    remaining_input_count: usize,
+    /// The messages that may still be delivered before the next slice. The rest of a packet makes it negative.
+    remaining_input_count: i64,
     recovery_end: Timestamp,
     received_messages: Vec<Message>,
     uncommitted_sizes: VecDeque<(BatchId, usize)>,
@@ -166,15 +169,26 @@ impl Shard {
         if self.can_run_turns() {
             self.services.vats.run_turns(&mut context.as_vat_context(), &mut self.services.router)?;
             self.deliver_immediate_messages(context)?;
-            context.runtime.credit.record_slice((MAX_SLICE_INPUT_COUNT - self.remaining_input_count) as u64);
-            let max_input_count = if is_recovering { RECOVERY_SLICE_INPUT_COUNT } else { MAX_SLICE_INPUT_COUNT };
-            self.remaining_input_count = if self.services.vats.is_behind() { 1 } else { max_input_count };
+            self.renew_input_count(is_recovering, context.runtime);
             self.sessions.run_maintenance(&mut self.services, context)?;
             for (peer, notice) in self.congestion.recheck_flows(now, |flow| self.services.get_congestion(flow, now)) {
                 self.services.gate.push_output(GatedOutput::Notice(peer, notice));
             }
         }
         Ok(())
+    }
+
+    /// Decides after a slice how many messages the next one gets.
+    fn renew_input_count(&mut self, is_recovering: bool, runtime: &mut Runtime) {
+        runtime.credit.record_slice((MAX_SLICE_INPUT_COUNT - self.remaining_input_count) as u64);
+        self.remaining_input_count = if self.services.vats.is_behind() {
+            let added_count = runtime.options.vats.slice_fuel.div_ceil(BEHIND_INPUT_FUEL) as i64;
+            self.remaining_input_count.min(0) + added_count.min(MAX_SLICE_INPUT_COUNT)
+        } else if is_recovering {
+            RECOVERY_SLICE_INPUT_COUNT
+        } else {
+            MAX_SLICE_INPUT_COUNT
+        };
     }
 
     /// Turns get a margin above the input's limit, so that constant input cannot starve them.
@@ -266,7 +280,7 @@ impl Shard {
     }
 
     fn deliver_message(&mut self, message: Message, context: &mut Context<'_>) -> Result<(), StateError> {
-        self.remaining_input_count = self.remaining_input_count.saturating_sub(1);
+        self.remaining_input_count -= 1;
         let Self { services, sessions, .. } = self;
         match message.receiver().role() {
             Some(Role::Session) => sessions.deliver_message(message, services, context),

@@ -7,15 +7,11 @@ use kenvat_harness::{Handle, Harness, HarnessOptions, NoArguments, ShardId, Stat
 
 use crate::support::{Counts, assert_error, create_map, get_counts, spawn_checker};
 
-fn create_slow_options(slice_fuel: u64, max_client_backlog: u64) -> HarnessOptions {
+fn create_slow_harness(slice_fuel: u64, max_client_backlog: u64) -> Harness {
     let mut options = HarnessOptions { shard_count: 10, ..HarnessOptions::default() };
     options.kernel.vats.slice_fuel = slice_fuel;
     options.kernel.max_client_backlog = max_client_backlog;
-    options
-}
-
-fn create_slow_harness(slice_fuel: u64, max_client_backlog: u64) -> Harness {
-    Harness::new(create_slow_options(slice_fuel, max_client_backlog))
+    Harness::new(options)
 }
 
 fn get_metric(harness: &mut Harness, shard: u32, name: &str) -> u64 {
@@ -131,10 +127,7 @@ fn flood_of_modules_to_one_shard_is_refused_at_the_home() {
 /// No notice stops a load that is spread over many vats and accounts, so it would all be written to inboxes.
 #[test]
 fn spread_overload_waits_outside_the_inboxes_and_is_refused_at_the_entry() {
-    let mut options = create_slow_options(100_000, u64::MAX);
-    // Paced senders would make the load uneven, and the heavier accounts' inboxes would grow until a notice stops them.
-    options.kernel.vats.default_quotas.fuel_per_second = u64::MAX;
-    let mut harness = Harness::new(options);
+    let mut harness = create_slow_harness(100_000, u64::MAX);
     let mut pairs = Vec::new();
     for index in 0..64 {
         let home = harness.create_account(&format!("account-{index}"));
