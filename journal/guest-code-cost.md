@@ -43,6 +43,21 @@ The agent is 25.9 KB and the issuer 28.9 KB. Compressing relocations saved 8%. `
 agent 6% of its instructions for 2% more code, and the system contracts 2% for 5 to 11%. The examples use `"s"` and the
 system contracts 3. `std` costs less than expected: the counter, which uses it and `async`, is 26.3 KB.
 
+## Cache misses
+
+Compiled guest code takes 8.9 µs per swap when it is warm, but had 12.5% of the nodes' samples, and six addresses had a
+fifth of those. The guess was the walks through the escrow's offers and through each contract's accounts, so both maps
+now have buckets. In the same change the SDK stopped calling its executor in turns that woke no task, which saves 96
+instructions. Three runs of each, interleaved, on a shared host (3 nodes with 2 workers, scale 0.05):
+
+| | Compiled guest code, share of samples | Log bytes per swap | Swaps per CPU-second |
+|---|---|---|---|
+| Trees | 12.8%, 12.6%, 12.8% | 2,002, 2,000, 2,000 | 6,800, 6,220, 6,260 |
+| Buckets | 11.9%, 11.4%, 11.8% | 1,992, 1,994, 1,988 | 6,429, 6,783, 6,542 |
+
+The gain is about 1% of the CPU, which the last column cannot resolve. A trace of every instruction of the agent's turn
+showed no further waste of that size.
+
 ## What remains
 
 Reading and writing CBOR heads is about 30% of the remaining instructions, partly because Wasm has no byte-swap

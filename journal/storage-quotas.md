@@ -28,7 +28,8 @@ unanswered calls. The worst case is 1 MiB for each permitted call. With the defa
 
 `max_queued_messages` failed to bound one-way messages for three reasons. It omitted the inboxes of suspended vats. Its
 notices named one vat, so each further vat took a new burst. And only 1,024 idle notices were renewed, so the bursts
-repeated for ever.
+repeated for ever. In the test, with a quota of 2,000, all 18,000 messages to 1,500 suspended vats were saved; now fewer
+than 2,050 are.
 
 The exact remedy is to refuse the calls to one owner's vats, but a sender's shard does not know a vat's owner. An owner
 tag in the vat id would lengthen every key and message; a bitmap of vats in the notice needs an index by owner. Failing
@@ -37,7 +38,8 @@ the turns of an owner far over its quota would let a flood destroy an honest con
 So each shard also counts waiting calls by their sender's account, durably and by size, and one notice covers the shard.
 Only messages that reach an inbox are counted. The price is that a sender over its quota is refused by the shard's healthy
 contracts too. Three suspended agents would have done that to a busy account, so above half of the quota it can queue only
-64 messages for each vat, and it takes about 400 stalled vats.
+64 messages for each vat, and it takes about 400 stalled vats. The first version loaded the sender's quotas at every delivery. That
+function had 0.7% of the samples of swaps, so it now runs only for an account that has waiting calls.
 
 Reading the code showed one more unbounded queue: a contract that answers each reply with many calls fills its own inbox
 with replies, which are never refused. Far over its quota, its calls are refused instead.

@@ -48,6 +48,11 @@ impl PlannedOffer {
     }
 }
 
+/// The escrow declines an offer to a congested agent.
+fn is_declined_for_overload(receipt: &Receipt<Purse>) -> bool {
+    receipt.reason.as_deref().is_some_and(|reason| reason.starts_with("declined") && reason.contains("overloaded"))
+}
+
 fn get_initial_units(purse_index: usize) -> u64 {
     100 + purse_index as u64
 }
@@ -82,18 +87,41 @@ impl LargeMarket<'_> {
         let mut open_offers = Vec::with_capacity(unsent_offers.len());
         while !unsent_offers.is_empty() {
             let offers = unsent_offers.split_off(unsent_offers.len().saturating_sub(BULK_CALL_COUNT));
-            let receipts = Vec::from_iter(offers.iter().rev().map(|&offer| (offer, self.send_offer(offer))));
-            // Calls keep their order, so after this reply every refusal has arrived.
+            let mut batch = Vec::from_iter(offers.iter().rev().map(|&offer| (offer, self.send_offer(offer))));
+            // Calls keep their order, so after this reply every refusal of the ledger has arrived.
             retry_overloaded(|| self.purses[0].get_id()).await?;
-            for (offer, mut receipt) in receipts {
-                match tokio::task::unconstrained(&mut receipt).now_or_never() {
-                    None => open_offers.push((offer, receipt)),
-                    Some(Err(error)) if error.status() == Some(Status::Overloaded) => unsent_offers.push(offer),
-                    Some(result) => bail!("offer {} ended with {result:?}", offer.0),
-                }
+            unsent_offers.extend(self.remove_refused_offers(&mut batch)?);
+            open_offers.extend(batch);
+            if unsent_offers.is_empty() {
+                self.wait_for_escrow().await?;
+                unsent_offers = self.remove_refused_offers(&mut open_offers)?;
             }
         }
         Ok(open_offers)
+    }
+
+    /// An offer past its deadline is refunded on arrival, behind every earlier offer that the escrow has declined.
+    async fn wait_for_escrow(&self) -> Result<()> {
+        let terms = Terms::new(0, 0).with_deadline_us(1);
+        let send_offer = || self.purses[0].make_offer(u64::MAX, &self.agents[0], &self.payee, &terms);
+        check_receipt(&retry_overloaded(send_offer).await?, 0, Some("expired"))
+    }
+
+    /// Removes and returns the offers that overload has ended. Fails if any other has ended.
+    fn remove_refused_offers(&self, offers: &mut Vec<(PlannedOffer, PendingReceipt)>) -> Result<Vec<PlannedOffer>> {
+        let mut refused_offers = Vec::new();
+        for (offer, mut receipt) in std::mem::take(offers) {
+            match tokio::task::unconstrained(&mut receipt).now_or_never() {
+                None => offers.push((offer, receipt)),
+                Some(Err(error)) if error.status() == Some(Status::Overloaded) => refused_offers.push(offer),
+                Some(Ok(receipt)) if is_declined_for_overload(&receipt) => {
+                    self.suite.measurements.borrow_mut().add_count("declined_offer_count", 1);
+                    refused_offers.push(offer);
+                }
+                Some(result) => bail!("offer {} ended with {result:?}", offer.0),
+            }
+        }
+        Ok(refused_offers)
     }
 
     async fn check_hold_count(&self, expected_count: usize) -> Result<()> {
@@ -138,8 +166,7 @@ impl LargeMarket<'_> {
                 let [destination, source] = &self.counterparty;
                 let send_offer = || source.make_offer(offer.0, self.get_agent(offer), destination, &terms);
                 let mut other_receipt = retry_overloaded(send_offer).await?;
-                // The escrow declines an offer to a congested agent.
-                while other_receipt.reason.as_deref().is_some_and(|reason| reason.starts_with("declined")) {
+                while is_declined_for_overload(&other_receipt) {
                     other_receipt = retry_overloaded(send_offer).await?;
                 }
                 check_receipt(&other_receipt, give, None)?;
