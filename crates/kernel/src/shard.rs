@@ -167,8 +167,11 @@ impl Shard {
             router.channels.input_pressure = self.queued_packets.get_pressure(now);
         }
         if self.can_run_turns() {
+            let remaining_input_count = self.remaining_input_count;
             self.services.vats.run_turns(&mut context.as_vat_context(), &mut self.services.router)?;
             self.deliver_immediate_messages(context)?;
+            // What turns send to sessions is no input, or timers could keep the count negative.
+            self.remaining_input_count = remaining_input_count;
             self.renew_input_count(is_recovering, context.runtime);
             self.sessions.run_maintenance(&mut self.services, context)?;
             for (peer, notice) in self.congestion.recheck_flows(now, |flow| self.services.get_congestion(flow, now)) {
