@@ -7,7 +7,7 @@ use futures_util::future::try_join_all;
 use kenvat_client::objects::{Administration, Home, Ledger, Purse, SpawnedVat};
 use kenvat_protocol::ShardId;
 
-use super::hostile_modules::{spawn_slow_module, upload_large_module};
+use super::hostile_modules::{run_slow_module, upload_large_module};
 use crate::contracts::Hostile;
 use crate::deployment::{poll_until, retry_overloaded};
 use crate::generator::{Generator, spawn_controlled_vats};
@@ -107,7 +107,7 @@ pub async fn run_accounts(
 impl HostileAccount {
     async fn run_client_action(&self, shard_count: u32, action_index: u64) -> Result<()> {
         if self.behavior == SLOW_COMPILATION {
-            spawn_slow_module(&self.home, shard_count, action_index).await
+            run_slow_module(&self.home, shard_count, action_index).await
         } else {
             upload_large_module(&self.home, action_index).await
         }

@@ -1,38 +1,37 @@
 //! Hostile behaviors that attack a node's loader and compiler, with modules that it has never seen.
 
+use std::time::Duration;
+
 use anyhow::Result;
-use futures_util::future::join_all;
-use kenvat_client::ClientError;
-use kenvat_client::objects::{Code, Home, SpawnOptions};
+use futures_util::future::try_join_all;
+use kenvat_client::objects::Home;
 use kenvat_interface::ByteString;
-use kenvat_protocol::Status;
-use kenvat_protocol::abi::{MEMORY_EXPORT, TURN_EXPORT};
+use kenvat_protocol::ShardId;
+use kenvat_protocol::abi::{IMPORT_MODULE, MEMORY_EXPORT, SYSCALL_IMPORT, Syscall, TURN_EXPORT};
 use wasm_encoder::{
-    BlockType, CodeSection, ExportKind, ExportSection, Function, FunctionSection, MemArg, MemorySection, MemoryType,
-    Module, TypeSection, ValType,
+    BlockType, CodeSection, EntityType, ExportKind, ExportSection, Function, FunctionSection, ImportSection, MemArg,
+    MemorySection, MemoryType, Module, TypeSection, ValType,
 };
 
 use crate::deployment::retry_overloaded;
+use crate::generator::spawn_controlled_vats;
 
-/// With these counts, a function is just within the complexity that a node compiles. That takes seconds, and 300 MB.
+/// With these counts, a function is just within the complexity that a node compiles.
 const LOCAL_COUNT: u32 = 500;
-const BRANCH_COUNT: u32 = 4_000;
+const BRANCH_COUNT: u32 = 3_900;
 /// Makes a module of almost 1 MB.
 const UPLOADED_FUNCTION_COUNT: u32 = 36;
-/// Enough turns on each shard to earn the module's compilation.
-const SPAWNS_PER_VARIANT: u64 = 16;
+/// Keeps a turn short enough to have no penalty.
+const LOOP_ITERATION_COUNT: i32 = 3_000;
+/// Enough to earn the module's compilation.
+const VARIANT_LIFETIME: Duration = Duration::from_secs(1);
 
-/// Spawns a slowly compiling module on every shard. Its first turn exhausts its fuel, so no vat remains.
-pub async fn spawn_slow_module(home: &Home, shard_count: u32, action_index: u64) -> Result<()> {
-    let module = build_slow_module(action_index / SPAWNS_PER_VARIANT, 1);
-    let spawn_vat = async |shard| {
-        let options = SpawnOptions { shard: Some(shard), ..SpawnOptions::new(Code::Inline(&module)) };
-        retry_overloaded(|| home.spawn(options)).await.err()
-    };
-    let mut errors = join_all((1..=shard_count).map(spawn_vat)).await.into_iter().flatten();
-    errors
-        .find(|error| error.downcast_ref().and_then(ClientError::status) != Some(Status::TurnFailed))
-        .map_or(Ok(()), Err)
+/// Runs a slowly compiling module on every shard for a while.
+pub async fn run_slow_module(home: &Home, shard_count: u32, action_index: u64) -> Result<()> {
+    let shards = (1..=shard_count).map(|shard| Some(ShardId(shard)));
+    let vats = spawn_controlled_vats(home, &build_slow_module(action_index, 1), shards).await?;
+    tokio::time::sleep(VARIANT_LIFETIME).await;
+    try_join_all(vats.iter().map(|vat| retry_overloaded(|| vat.control.delete()))).await.map(drop)
 }
 
 /// Uploads a large module, and removes it again.
@@ -42,22 +41,34 @@ pub async fn upload_large_module(home: &Home, action_index: u64) -> Result<()> {
     Ok(retry_overloaded(|| home.remove_upload(&code_hash)).await?)
 }
 
-/// Returns a contract whose turns never end, with `function_count` further functions that are never called.
+/// Returns a contract whose every turn sets a timer that is due, with `function_count` further functions that are never called.
 fn build_slow_module(variant: u64, function_count: u32) -> Vec<u8> {
     let (mut types, mut memories, mut exports) = (TypeSection::new(), MemorySection::new(), ExportSection::new());
     types.ty().function([ValType::I32], []);
+    types.ty().function([ValType::I32; 2], [ValType::I64]);
+    let mut imports = ImportSection::new();
+    imports.import(IMPORT_MODULE, SYSCALL_IMPORT, EntityType::Function(1));
     memories.memory(MemoryType { minimum: 1, maximum: None, memory64: false, shared: false, page_size_log2: None });
-    exports.export(MEMORY_EXPORT, ExportKind::Memory, 0).export(TURN_EXPORT, ExportKind::Func, 0);
-    let (mut turn, slow_function) = (Function::new([]), build_slow_function());
-    turn.instructions().i64_const(variant.cast_signed()).drop().loop_(BlockType::Empty).br(0).end().end();
+    exports.export(MEMORY_EXPORT, ExportKind::Memory, 0).export(TURN_EXPORT, ExportKind::Func, 1);
+    let (turn, slow_function) = (build_turn_function(variant), build_slow_function());
     let (mut functions, mut code) = (FunctionSection::new(), CodeSection::new());
     for index in 0..=function_count {
         functions.function(0);
         code.function(if index == 0 { &turn } else { &slow_function });
     }
     let mut module = Module::new();
-    module.section(&types).section(&functions).section(&memories).section(&exports).section(&code);
+    module.section(&types).section(&imports).section(&functions).section(&memories).section(&exports).section(&code);
     module.finish()
+}
+
+fn build_turn_function(variant: u64) -> Function {
+    let mut function = Function::new([]);
+    let mut sink = function.instructions();
+    sink.i64_const(variant.cast_signed()).drop().i32_const(LOOP_ITERATION_COUNT).local_set(0);
+    sink.loop_(BlockType::Empty).local_get(0).i32_const(1).i32_sub().local_tee(0).br_if(0).end();
+    // Scratch memory holds zeros, which serve as the timer's id and deadline.
+    sink.i32_const(Syscall::SetTimer as i32).i32_const(0).call(0).drop().end();
+    function
 }
 
 /// Every local has changed, and is still needed, at each of many branches to one target.
@@ -72,4 +83,19 @@ fn build_slow_function() -> Function {
     (1..=LOCAL_COUNT).for_each(|local| _ = sink.i32_const(0).local_get(local).i32_store(get_address(local)));
     sink.end();
     function
+}
+
+#[cfg(test)]
+mod tests {
+    use kenvat_protocol::AccountId;
+    use kenvat_sandbox::{CompileLane, Engine, EngineOptions};
+
+    use super::*;
+
+    #[test]
+    fn slow_module_is_within_the_limits_of_the_compiler() {
+        let engine = Engine::new(EngineOptions::default());
+        engine.request_compilation(&engine.load_module(&build_slow_module(0, 1)).unwrap(), AccountId(1));
+        assert!(engine.poll_compile_job(CompileLane::Complex).is_some());
+    }
 }

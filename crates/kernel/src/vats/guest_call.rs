@@ -11,11 +11,13 @@ use super::MessageSink;
 use super::accounts::Accounts;
 use super::input::Input;
 use super::instance::Instance;
-use super::syscalls::{TurnEffects, TurnHost};
+use super::syscalls::{MESSAGE_FUEL, TurnEffects, TurnHost};
 use super::turn::TURN_OVERHEAD_FUEL;
 
 /// A timed turn counts at least this much fuel per nanosecond.
 const FUEL_PER_CPU_NS: u64 = 3;
+/// An instruction takes this many times as long on the interpreter.
+const INTERPRETER_FACTOR: u64 = 5;
 
 #[derive(Clone, Copy)]
 pub struct GuestCall {
@@ -39,15 +41,10 @@ pub struct GuestEnvironment<'a> {
 
 pub struct TimedOutcome {
     pub turn: TurnOutcome,
-    /// Zero if the turn was not timed.
-    cpu_time_ns: u64,
-}
-
-impl TimedOutcome {
-    /// Returns what the turn takes from its account's share.
-    pub fn get_scheduling_fuel(&self) -> u64 {
-        (self.turn.fuel_used + TURN_OVERHEAD_FUEL).max(self.cpu_time_ns * FUEL_PER_CPU_NS)
-    }
+    /// What the turn takes from its account's share.
+    pub scheduling_fuel: u64,
+    /// What it also takes from the account's rate, which would otherwise buy all of a worker's time on the interpreter.
+    pub interpreter_fuel: u64,
 }
 
 impl GuestCall {
@@ -64,7 +61,11 @@ impl GuestCall {
         if heap.size_bytes() > self.limits.max_heap_bytes {
             let (requested_bytes, limit_bytes) = (heap.size_bytes(), self.limits.max_heap_bytes);
             let result = Err(TurnFailure::HeapLimitExceeded { requested_bytes, limit_bytes });
-            return Ok(TimedOutcome { turn: TurnOutcome { fuel_used: 0, written_bytes: 0, result }, cpu_time_ns: 0 });
+            return Ok(TimedOutcome {
+                turn: TurnOutcome { fuel_used: 0, written_bytes: 0, result },
+                scheduling_fuel: TURN_OVERHEAD_FUEL,
+                interpreter_fuel: 0,
+            });
         }
         let mut host = TurnHost {
             vat: self.vat,
@@ -87,6 +88,11 @@ impl GuestCall {
         let start_ns = get_cpu_time_ns();
         host.import_references();
         let turn = executor.run_turn(heap, input.get_encoded_length() as u32, self.limits, &mut host);
-        host.state_error.map_or(Ok(TimedOutcome { turn, cpu_time_ns: get_cpu_time_ns().saturating_sub(start_ns) }), Err)
+        let cpu_fuel = get_cpu_time_ns().saturating_sub(start_ns) * FUEL_PER_CPU_NS;
+        let scheduling_fuel = (turn.fuel_used + TURN_OVERHEAD_FUEL).max(cpu_fuel);
+        let instruction_fuel = turn.fuel_used.saturating_sub(host.effects.messages.len() as u64 * MESSAGE_FUEL);
+        let is_counted = self.read_cpu_time.is_some() || heap.module().is_compiled();
+        let interpreter_fuel = if is_counted { 0 } else { (INTERPRETER_FACTOR - 1) * instruction_fuel };
+        host.state_error.map_or(Ok(TimedOutcome { turn, scheduling_fuel, interpreter_fuel }), Err)
     }
 }

@@ -158,7 +158,7 @@ impl Dispatcher<'_, '_> {
         let is_admitted =
             outcome.turn.result.is_err() || long_turn.admission.verify_calls(&effects.messages, self.sink);
         self.context.runtime.effects = effects;
-        self.charge_contract_turn(&outcome, outcome.get_scheduling_fuel());
+        self.charge_contract_turn(&outcome, outcome.scheduling_fuel);
         if is_admitted && !self.is_stopped() {
             let result = self.apply_outcome(account, outcome.turn);
             return self.finish_turn(&long_turn.turn, result);

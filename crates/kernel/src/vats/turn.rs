@@ -65,7 +65,7 @@ impl Dispatcher<'_, '_> {
         let outcome = self.call_guest(input, input.account, limits, false)?;
         // The size of guaranteed work can be another party's choice.
         if !input.is_guaranteed {
-            self.pace_account(input.account, get_long_turn_penalty(outcome.get_scheduling_fuel()), 0);
+            self.pace_account(input.account, get_long_turn_penalty(outcome.scheduling_fuel), 0);
         }
         Ok(outcome.turn)
     }
@@ -80,7 +80,7 @@ impl Dispatcher<'_, '_> {
         let is_timed = instance.charged_bytes > MIN_TIMED_RESIDENT_BYTES;
         let max_fuel = limits.max_fuel.min(self.context.runtime.options.max_inline_fuel);
         let outcome = self.call_guest(input, account, TurnLimits { max_fuel, ..limits }, is_timed)?;
-        let fuel = outcome.get_scheduling_fuel();
+        let fuel = outcome.scheduling_fuel;
         if matches!(outcome.turn.result, Err(TurnFailure::OutOfFuel { .. })) && max_fuel < limits.max_fuel {
             self.undo_effects();
             self.pace_account(account, fuel, get_long_turn_penalty(fuel));
@@ -118,7 +118,7 @@ impl Dispatcher<'_, '_> {
         let (accounts, state, sink) = (&mut self.shared.accounts, &mut *self.context.state, &mut *self.sink);
         let environment = GuestEnvironment { executor, effects, accounts, state, rng, sink };
         let outcome = call.run(self.vat.get_instance(), input, environment)?;
-        self.fuel_used += outcome.get_scheduling_fuel();
+        self.fuel_used += outcome.scheduling_fuel;
         Ok(outcome)
     }
 
@@ -128,7 +128,7 @@ impl Dispatcher<'_, '_> {
         // System contracts are never paced, so the sender pays in advance for their turns.
         let system_turn_count =
             effects.messages.iter().filter(|message| is_system_contract(message.receiver())).count();
-        let fuel = outcome.get_scheduling_fuel() + system_turn_count as u64 * TURN_OVERHEAD_FUEL;
+        let fuel = outcome.scheduling_fuel + outcome.interpreter_fuel + system_turn_count as u64 * TURN_OVERHEAD_FUEL;
         let failure_penalty = if outcome.turn.result.is_err() { FAILURE_PENALTY_FUEL } else { 0 };
         // A failure ends the quantum, since the pacer is consulted only between quanta.
         self.fuel_used += failure_penalty;

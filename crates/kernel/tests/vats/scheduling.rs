@@ -6,6 +6,7 @@ use std::time::Duration;
 use kenvat_kernel::vats::{VatCode, VatOptions};
 use kenvat_protocol::abi::InputKind;
 use kenvat_protocol::{AccountId, CodeHash, VatId};
+use kenvat_sandbox::{Engine, EngineOptions, ExecutionMode};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -164,4 +165,16 @@ fn many_hostile_accounts_share_one_burst_of_penalized_turns() {
     };
     let [single_count, shared_count] = [1, 30].map(count_failed_turns);
     assert!(shared_count < 5 * single_count, "{shared_count} turns of 30 accounts, and {single_count} of one");
+}
+
+#[test]
+fn rate_buys_fewer_instructions_on_the_interpreter() {
+    let [compiled_count, interpreted_count] = [ExecutionMode::Compiled, ExecutionMode::Interpreted].map(|mode| {
+        let engine = Engine::new(EngineOptions { mode, ..EngineOptions::default() });
+        let mut harness = Harness::with_engine(engine, VatOptions::default(), &[]);
+        let [_, vat] = [ALICE, BOB].map(|account| harness.spawn_for_account(account));
+        (0..2_000).for_each(|_| harness.deliver(create_call(vat, &Program::new().spin_loop(5_000))));
+        harness.run_until_idle().len()
+    });
+    assert!(3 * interpreted_count < compiled_count, "{interpreted_count} and {compiled_count} turns in one burst");
 }

@@ -24,7 +24,7 @@ use super::vat::is_system_contract;
 
 // The fuel for host work includes what follows the turn: encoding, logging and replicating its effects.
 const SYSCALL_FUEL: u64 = 200;
-const MESSAGE_FUEL: u64 = 4000;
+pub const MESSAGE_FUEL: u64 = 4000;
 const REFERENCE_FUEL: u64 = 400;
 const PAYLOAD_BYTE_FUEL: u64 = 2;
 const TIMER_FUEL: u64 = 2000;
