@@ -38,7 +38,7 @@ pub async fn run_slow_module(home: &Home, shard_count: u32, action_index: u64) -
 pub async fn upload_large_module(home: &Home, action_index: u64) -> Result<()> {
     let module = ByteString(build_slow_module(action_index, UPLOADED_FUNCTION_COUNT));
     let code_hash = retry_overloaded(|| home.upload(&module)).await?;
-    Ok(retry_overloaded(|| home.remove_upload(&code_hash)).await?)
+    retry_overloaded(|| home.remove_upload(&code_hash)).await
 }
 
 /// Returns a contract whose every turn sets a timer that is due, with `function_count` further functions that are never called.

@@ -28,8 +28,8 @@ const MAX_PAUSE_NS: u64 = 10_000_000_000;
 const CONTENTION_WINDOW: Duration = Duration::from_secs(1);
 /// Bounds the ordinary work that an account needs to become light again.
 const MAX_EXCESS_PENALTY_FUEL: u64 = 50_000_000;
-/// Penalties are shared for this long after a light account's turn. Without one, sharing would only idle the worker.
-const SHARING_WINDOW: Duration = Duration::from_millis(100);
+/// Above this [`Pacer::light_fuel`], which is a rate of about 200,000,000 per second, all penalties are shared.
+const BUSY_LIGHT_FUEL: u64 = 16_000_000;
 const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Returns what a turn counts in addition to its `fuel`. It cannot be preempted, so the delay that it causes others
@@ -52,6 +52,8 @@ struct Debt {
     penalties_paid_ns: u64,
     /// The account's recent penalties beyond half of its fuel. It is light if there are none.
     excess_penalty_fuel: u64,
+    /// Whether the account has exceeded its rate since it last had a whole burst.
+    is_throttled: bool,
 }
 
 #[derive(Default)]
@@ -59,7 +61,8 @@ pub struct Pacer {
     debts: HashMap<AccountId, Debt>,
     /// The accounts that have not saved up a whole burst since their last penalty.
     penalized_accounts: HashSet<AccountId>,
-    sharing_until: Timestamp,
+    /// The fuel of light accounts. It loses an eighth at each expiry check.
+    light_fuel: u64,
     next_expiry_check: Timestamp,
     last_turn: Option<(AccountId, Timestamp)>,
     /// When an account other than that of `last_turn` last ran a turn.
@@ -72,8 +75,8 @@ impl Pacer {
         Timestamp(self.debts.get(&account).map_or(0, |debt| debt.fuel_paid_ns.max(debt.penalties_paid_ns) / 1000))
     }
 
-    /// Beside a light account, an account pays `penalty` twice more for each other one with recent penalties. Together
-    /// they therefore get about half the rate, and a few times the burst, that one would.
+    /// A throttled account, and any account while light ones keep the worker busy, pays `penalty` twice more for each
+    /// other such account. Together they therefore get about half the rate, and a few times the burst, that one would.
     pub fn charge_turn(&mut self, account: AccountId, fuel: u64, penalty: u64, fuel_per_second: u64, now: Timestamp) {
         if let Some((last_account, last_turn_at)) = self.last_turn.replace((account, now))
             && last_account != account
@@ -87,6 +90,7 @@ impl Pacer {
         let burst_start_ns = now_ns.saturating_sub(BURST_NS);
         if self.next_expiry_check <= now {
             self.penalized_accounts.retain(|account| self.debts[account].penalties_paid_ns > burst_start_ns);
+            self.light_fuel -= self.light_fuel / 8;
             self.next_expiry_check = now + EXPIRY_CHECK_INTERVAL;
         }
         let add_debt = |paid_ns: &mut u64, fuel: u64| {
@@ -94,13 +98,15 @@ impl Pacer {
             *paid_ns = burst_start_ns.max(*paid_ns).saturating_add(pause_ns);
         };
         let debt = self.debts.entry(account).or_default();
+        debt.is_throttled &= debt.fuel_paid_ns.max(debt.penalties_paid_ns) > burst_start_ns;
         add_debt(&mut debt.fuel_paid_ns, fuel.saturating_add(penalty));
+        debt.is_throttled |= debt.fuel_paid_ns > now_ns;
         debt.excess_penalty_fuel =
             debt.excess_penalty_fuel.saturating_add(penalty).saturating_sub(fuel / 2).min(MAX_EXCESS_PENALTY_FUEL);
         if debt.excess_penalty_fuel == 0 {
-            self.sharing_until = now + SHARING_WINDOW;
+            self.light_fuel = self.light_fuel.saturating_add(fuel);
         }
-        if penalty > 0 && now < self.sharing_until {
+        if penalty > 0 && (debt.is_throttled || self.light_fuel > BUSY_LIGHT_FUEL) {
             self.penalized_accounts.insert(account);
             let factor = (2 * self.penalized_accounts.len() as u64 - 1).min(MAX_PENALTY_FACTOR);
             add_debt(&mut debt.penalties_paid_ns, penalty.saturating_mul(factor));

@@ -153,11 +153,13 @@ fn status_names_the_hottest_vats() {
 }
 
 #[test]
-fn many_hostile_accounts_share_one_burst_of_penalized_turns() {
+fn many_hostile_accounts_share_one_burst_of_penalties_beside_a_busy_account() {
     let count_failed_turns = |account_count: u64| {
         let mut harness = Harness::new();
-        harness.spawn_for_account(ALICE);
+        let honest_vat = harness.spawn_for_account(ALICE);
         let vats = Vec::from_iter((0..account_count).map(|index| harness.spawn_for_account(AccountId(100 + index))));
+        (0..1_200).for_each(|_| harness.deliver(create_report_message(honest_vat, 0)));
+        harness.run_until_idle();
         for &vat in &vats {
             (0..200).for_each(|_| harness.deliver(create_call(vat, &Program::new().abort_turn("failure"))));
         }

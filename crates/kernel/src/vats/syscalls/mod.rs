@@ -5,11 +5,10 @@ mod messages;
 
 use std::collections::BTreeMap;
 
-use bytes::{Bytes, BytesMut};
 use kenvat_protocol::abi::{Handle, InputKind, MAX_LOG_BYTES, MAX_PAYLOAD_BYTES, Quota, Syscall};
 use kenvat_protocol::message::{Message, ObjectReference};
 use kenvat_protocol::state::{StateError, StateReader};
-use kenvat_protocol::{AccountId, Role, Status, VatId};
+use kenvat_protocol::{AccountId, Status, VatId};
 use kenvat_sandbox::{Guest, Host, TurnFailure};
 use rand::RngCore;
 use rand_chacha::ChaCha12Rng;
@@ -31,8 +30,6 @@ const TIMER_FUEL: u64 = 2000;
 const LOG_FUEL: u64 = 10_000;
 const RANDOM_BYTE_FUEL: u64 = 8;
 
-const MESSAGE_BUFFER_BYTES: usize = 2 << 10;
-
 /// What a turn has requested. It is applied only if the turn succeeds.
 #[derive(Default)]
 pub struct TurnEffects {
@@ -45,23 +42,9 @@ pub struct TurnEffects {
     pub undo_log: UndoLog,
     /// The input's right to reply, followed by its references.
     input_handles: Vec<Handle>,
-    /// Holds small methods and payloads, and is reused once their messages are dropped. New allocations would be cold.
-    message_buffer: BytesMut,
 }
 
 impl TurnEffects {
-    /// Copies a part of a message for `receiver`. A session or the kernel may keep the message, and so the whole buffer.
-    fn copy_bytes(&mut self, bytes: &[u8], receiver: VatId) -> Bytes {
-        if bytes.len() > MESSAGE_BUFFER_BYTES / 4 || matches!(receiver.role(), Some(Role::Session | Role::Kernel)) {
-            return Bytes::copy_from_slice(bytes);
-        }
-        if !self.message_buffer.try_reclaim(bytes.len()) {
-            self.message_buffer = BytesMut::with_capacity(MESSAGE_BUFFER_BYTES);
-        }
-        self.message_buffer.extend_from_slice(bytes);
-        self.message_buffer.split().freeze()
-    }
-
     /// Returns the number of messages and timers.
     pub fn get_count(&self) -> u64 {
         (self.messages.len() + self.timers.len()) as u64
