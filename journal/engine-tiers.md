@@ -37,7 +37,9 @@ fuel, so a module is promoted after 2 fuel for each nanosecond of its estimated 
 `wasmi`'s `indirect-dispatch` feature shrinks its bytecode: agents went from 19.8, 19.1 and 20.2 µs to 17.9, 17.2 and 18.4.
 Building the contracts with `opt-level = 3`, or passing them through `wasm-opt -O3`, changed nothing outside the noise.
 
-Cold agent code is the largest remaining cost. Not tried: prefetching the bytecode, whose addresses `wasmi` does not expose,
+At scale 0.08, `wasmi` takes 8.4% of the saturated workers' samples. Of that, 2.5 points are in `call_internal`, waiting for the
+callee's entry and its first instruction. Sharing functions between modules cannot help the benchmark, whose variants differ in
+every function. Not tried: prefetching the bytecode, whose addresses `wasmi` does not expose,
 and huge pages for native code, which Wasmtime maps separately for each module.
 
 ## Modules built to compile slowly
@@ -55,6 +57,10 @@ Memory follows control flow edges times live values, at about 100 bytes per pair
 itself keeps the values alive. A function may now have 3 million pairs, counting every instruction result. A module that
 passes only when locals and operands alone are counted is compiled without optimization, which took 0.14 s for that row.
 Of 15 hostile shapes, the worst that still compile took 2.4 s and 291 MB. A module with many such functions can occupy the
-background thread for about a minute (extrapolated), which delays other promotions but no turn.
+background thread for about a minute (extrapolated).
+
+So there are two threads. At 1 µs per pair, a little above the worst measured cost, the example contracts could take 0.4 to 1.8 s.
+Modules above 2 s go to the second thread, and accounts share each queue by that bound. A child process with limits on time and
+memory would also stop shapes that the estimate misses. It was not built.
 
 The ledger has 5.4 million pairs. System contracts are trusted, and always optimized.

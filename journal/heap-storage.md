@@ -74,6 +74,30 @@ machine), a switch alternated the designs every 2 s:
 
 The CPU differences are smaller than the drift of the run, so the choice stands.
 
+## Later changes to the turn path
+
+Shares of the saturated workers' samples, in one profile before and one after all three, on a shared host. Swaps per CPU-second
+went from 7,230 to 7,030, which is within the noise, and other changes lay between the two.
+
+| Change | Before | After |
+|---|---|---|
+| A drain reads only the changed blocks of a compact heap | 2.6% | 1.8% |
+| A turn borrows its message instead of moving it (`memmove`) | 8.5% | 7.4% |
+| A reused buffer for methods and payloads (removed; commit `ee6023e` has it) | 1.2% in the allocator | 1.3% in reference counts |
+
+## Memory per vat
+
+`crates/kernel/tests/vats/memory_use.rs` counts what dropping 2,000 vats frees. Each has a reference and a timer. Storage's caches
+and the module, which is estimated at eight times its size, are not included.
+
+| Vat | Bytes | Beyond its heap |
+|---|---|---|
+| Evicted | 71 | |
+| Compact, with 16,000 bytes written | 22,458 | 6.3 KiB |
+| Mapped and interpreted, with two 64 KiB heap pages | 161,257 | 29 KiB |
+
+The interpreter touches every page of a mapping, so the last vat also pays for the one of its two pages that it never wrote.
+
 ## Mistakes
 
 - The control memory first lay just below the guest memory. Wasmtime assumes a 4 GiB reservation for every memory, and

@@ -18,7 +18,7 @@ changes were not measured separately. Stack overflows ran twenty times as often 
 a failed turn now has a penalty too.
 
 With that, at 5,000 swaps/s on a calmer host, nothing was rejected and throughput was unchanged, but p99 went from 37 to
-305 ms. By second it was 389, 41, 125, 39 and 39. **Not solved:** the first second, probably because every account starts
+305 ms. By second it was 389, 41, 125, 39 and 39. The first second stood out, probably because every account starts
 with a saved burst and a module that is still interpreted.
 
 ## The first second has long interpreted turns
@@ -32,8 +32,34 @@ such a turn on each.
 Runs with only `endless_loop` and `memory_exhaustion`, with only the other nine behaviors, and with fourfold penalties were too
 noisy to compare. At a load average of 50, p99 went from 179 to 1,245 ms at 13,900 swaps/s, and 955 swaps were rejected.
 
-**Not solved.** Pacing acts after a turn, so it cannot remove each worker's first stall. That needs interpreted turns that can be
-preempted, or postponed until their module is compiled. Neither was tried.
+Pacing acts after a turn, so it cannot remove each worker's first stall. [long-turns.md](long-turns.md) does.
+
+## Bursts added up too
+
+Each account had a whole burst before its penalties were shared. The runs below have jobs, and two more behaviors,
+`large_uploads` and `slow_compilation`. They used `--scale 0.03 --local-nodes 3 --workers-per-node 2 --warmup-s 6
+--duration-s 15 --threads 6`, on 16 cores of a host whose disk and other cores ran builds and other benchmarks. Saturated, that
+cluster settles 49,000 swaps/s. The versions were not alternated.
+
+| Penalties | `--rate` | Normal p99, ms | Hostile p99, ms | Set-up, s |
+|---|---|---|---|---|
+| As before, without jobs or the new behaviors | 22,400 | 105 | 1,897 rejected | 3.6 |
+| Always shared, *n* times | 22,400 | 46, 72 | 56, 76 | 7.0 |
+| The same, unless no account is light | 22,400 | 52 | 191, with 227 in the first second | 6.5 |
+| Always shared, 2*n* − 1 times | 24,000 | 58 | 77 | 9.6 |
+| The same unless no account is light, with `slow_compilation` running short turns | 24,000 | 71 | 146 | 9.4 |
+
+Two more runs are omitted, because their normal period already had a p99 of 680 ms or rejections.
+
+- **Honest bulk work looks like a flood.** Funding the market's purses sends 54 calls per turn, and sharing made it four times
+  slower. Two definitions of "share only beside a light account" gained nothing, probably because the issuers' policies are light
+  accounts that run during funding. Sharing now needs light accounts to be busy, or the account to have exceeded its own rate.
+- **Short interpreted turns had no penalty,** and at 1.3 ns per unit one account's rate was more than the whole worker. This was
+  found by reasoning. Such instructions now count five times. An account can still use about a quarter of each worker with
+  ordinary turns, and several such accounts are simply load.
+- **Deletion was a burst.** The second in which the hostile vats were deleted had a p99 of 121 and 92 ms, while 55,000 unanswered
+  calls failed at once. With those replies paced it had 58 and 72 ms, but 199 ms in the noisy fifth row.
+- The first `slow_compilation` module was 0.5% too complex to be compiled at all. A test now checks that it is.
 
 ## Two unbounded inboxes
 

@@ -39,4 +39,4 @@ These were found by reasoning about attacks, not by measurement. The first versi
 
 By fuel alone, the second contract would keep a worker busy all the time. `VatOptions::read_cpu_time` lets the server supply a thread CPU clock. Turns of vats over 512 KiB then count at least 3 fuel per nanosecond, and such a turn pauses its account for the maximum of 10 s. The clock is CPU time because wall time would punish a contract for the machine's load. It changes no turn's result.
 
-**Not solved:** that account still stalls the worker for 230 ms every 10 s, which breaks the p99 target. A longer pause would also hit honest contracts that rehash a large table once. The remedies are turns that can be suspended, or fuel for the first read of each cache line, both in the sandbox.
+That account still stalled the worker for 230 ms every 10 s. A longer pause would also hit honest contracts that rehash a large table once. Such turns now leave the worker ([long-turns.md](long-turns.md)).
