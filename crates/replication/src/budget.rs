@@ -7,17 +7,33 @@ use kenvat_protocol::{ShardId, Timestamp};
 
 /// The unused time that may be spent in one burst.
 const MAX_BURST: Duration = Duration::from_millis(4);
+/// What a worker with live traffic sends per commit latency. A slow network, disk or worker thus lowers the rate, and so
+/// does any queue that the catch-up itself causes. See `journal/recovery-latency.md`.
+const BYTES_PER_COMMIT_LATENCY: u64 = 64 << 10;
+/// A longer latency counts as this, which keeps the rate above 3 MiB/s.
+const MAX_COMMIT_LATENCY: Duration = Duration::from_millis(20);
+/// A worker that has committed nothing for this long has no live traffic to protect.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A token bucket, expressed as the time at which the bytes already sent are paid for. Groups take turns.
 pub struct CatchUpBudget {
     bytes_per_s: u64,
     paid_at: Timestamp,
+    /// A moving average over the groups that this worker leads.
+    commit_latency: Duration,
+    latency_expiry: Timestamp,
     waiting_shards: VecDeque<ShardId>,
 }
 
 impl CatchUpBudget {
     pub fn new(bytes_per_s: u64) -> Self {
-        Self { bytes_per_s, paid_at: Timestamp::ZERO, waiting_shards: VecDeque::new() }
+        Self {
+            bytes_per_s,
+            paid_at: Timestamp::ZERO,
+            commit_latency: Duration::ZERO,
+            latency_expiry: Timestamp::ZERO,
+            waiting_shards: VecDeque::new(),
+        }
     }
 
     /// Returns whether `shard` may send one message. If not, it is queued for [`Self::poll_waiting_shard`].
@@ -29,6 +45,9 @@ impl CatchUpBudget {
     }
 
     pub fn charge_bytes(&mut self, size_bytes: usize, now: Timestamp) {
+        if now >= self.latency_expiry {
+            self.commit_latency = Duration::ZERO;
+        }
         let earliest = now.0.saturating_sub(MAX_BURST.as_micros() as u64);
         self.paid_at = Timestamp(self.paid_at.0.max(earliest) + self.compute_cost_us(size_bytes));
     }
@@ -36,6 +55,11 @@ impl CatchUpBudget {
     /// Raises the budget by newly proposed bytes, so that a follower gains on a leader at any load.
     pub fn credit_bytes(&mut self, size_bytes: usize) {
         self.paid_at.0 = self.paid_at.0.saturating_sub(self.compute_cost_us(size_bytes));
+    }
+
+    pub fn record_commit(&mut self, latency: Duration, now: Timestamp) {
+        self.commit_latency = (self.commit_latency * 7 + latency.min(MAX_COMMIT_LATENCY)) / 8;
+        self.latency_expiry = now + IDLE_TIMEOUT;
     }
 
     pub fn poll_waiting_shard(&mut self, now: Timestamp) -> Option<ShardId> {
@@ -47,6 +71,35 @@ impl CatchUpBudget {
     }
 
     fn compute_cost_us(&self, size_bytes: usize) -> u64 {
-        size_bytes as u64 * 1_000_000 / self.bytes_per_s
+        let paced_us = size_bytes as u64 * self.commit_latency.as_micros() as u64 / BYTES_PER_COMMIT_LATENCY;
+        paced_us.max(size_bytes as u64 * 1_000_000 / self.bytes_per_s)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the rounded MiB sent in second `second`, during which each commit takes `latency_ms`.
+    fn measure_sent_mib(budget: &mut CatchUpBudget, second: u64, latency_ms: Option<u64>) -> usize {
+        let mut sent_bytes = 0;
+        for now in (0..1_000).map(|millisecond| Timestamp((second * 1_000 + millisecond) * 1_000)) {
+            latency_ms.inspect(|&latency_ms| budget.record_commit(Duration::from_millis(latency_ms), now));
+            while budget.request_send(ShardId(1), now) {
+                budget.charge_bytes(64 << 10, now);
+                sent_bytes += 64 << 10;
+            }
+        }
+        (sent_bytes + (1 << 19)) >> 20
+    }
+
+    #[test]
+    fn rate_falls_with_the_commit_latency_and_recovers_without_live_traffic() {
+        let mut budget = CatchUpBudget::new(48 << 20);
+        let cases = [(Some(1), 48), (Some(10), 6), (Some(500), 3), (None, 48)];
+        for (second, (latency_ms, expected_mib)) in (0..).step_by(2).zip(cases) {
+            measure_sent_mib(&mut budget, second, latency_ms);
+            assert_eq!(measure_sent_mib(&mut budget, second + 1, latency_ms), expected_mib);
+        }
     }
 }

@@ -13,7 +13,7 @@ pub struct ReplicationOptions {
     pub handover_delay_ticks: u32,
     /// How long a hand-over waits for the confirmation that its successor is prepared.
     pub preparation_timeout_ticks: u32,
-    /// The rate at which a worker sends old entries and snapshots, in addition to the rate of its own proposals.
+    /// The highest rate at which a worker sends old entries and snapshots, in addition to the rate of its own proposals.
     pub catch_up_bytes_per_s: u64,
     /// The target size of an append or a snapshot chunk. A larger entry travels alone.
     pub max_message_bytes: usize,
@@ -40,7 +40,7 @@ impl Default for ReplicationOptions {
             handover_delay_ticks: 10,
             preparation_timeout_ticks: 100,
             catch_up_bytes_per_s: 48 << 20,
-            max_message_bytes: 256 << 10,
+            max_message_bytes: 64 << 10,
             max_group_inflight_bytes: 4 << 20,
             max_peer_inflight_bytes: 8 << 20,
             max_download_count: 4,

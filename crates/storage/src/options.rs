@@ -37,7 +37,7 @@ impl Default for StorageOptions {
         Self {
             min_segment_bytes: 512 << 10,
             max_segment_bytes: 16 << 20,
-            min_log_bytes: 16 << 20,
+            min_log_bytes: 64 << 20,
             max_log_bytes: 384 << 20,
             log_retention: Duration::from_secs(10),
             entry_cache_bytes: 32 << 20,

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use kenvat_protocol::replica_storage::LogEntry;
 use kenvat_protocol::state::StateError;
-use kenvat_protocol::{BatchId, WorkerId};
+use kenvat_protocol::{BatchId, Timestamp, WorkerId};
 use maintenance::Handover;
 
 use crate::consensus::Consensus;
@@ -37,6 +37,7 @@ struct AppendedBatch {
     id: BatchId,
     index: u64,
     size_bytes: usize,
+    appended_at: Timestamp,
 }
 
 impl Leader {
@@ -106,7 +107,12 @@ impl Leader {
         while let Some((id, data)) = self.proposals.pop_front_if(|_| self.handover.is_none()) {
             let (position, size_bytes) = (consensus.append_entry(context), data.len());
             log.append_entries(&[LogEntry { position, kind: BATCH_KIND, data }], context)?;
-            self.appended_batches.push_back(AppendedBatch { id, index: position.index, size_bytes });
+            self.appended_batches.push_back(AppendedBatch {
+                id,
+                index: position.index,
+                size_bytes,
+                appended_at: context.now,
+            });
             context.worker.budget.credit_bytes(size_bytes);
             context.worker.counters.proposed_batches += 1;
             context.worker.counters.proposed_bytes += size_bytes as u64;
@@ -155,6 +161,7 @@ impl Leader {
         let mut last_batch = None;
         while let Some(batch) = self.appended_batches.pop_front_if(|batch| batch.index <= log.applied_index()) {
             self.uncommitted_bytes -= batch.size_bytes;
+            context.worker.budget.record_commit(context.now - batch.appended_at, context.now);
             last_batch = Some(batch.id);
         }
         if let Some(batch) = last_batch {

@@ -197,7 +197,7 @@ impl Log {
 
     /// Returns the segment to prepare next, if one is needed. It has no effect until `handle_segment_prepared`.
     pub fn plan_preparation(&self, options: &StorageOptions) -> Option<SegmentPreparation> {
-        let spare_count = if self.get_size_bytes() > 2 * options.min_log_bytes { 2 } else { 1 };
+        let spare_count = if self.get_size_bytes() > 2 * options.max_segment_bytes { 2 } else { 1 };
         (self.spare_block_counts.len() < spare_count).then(|| SegmentPreparation {
             number: self.active_segment() + 1 + self.spare_block_counts.len() as u64,
             block_count: self.choose_block_count(options),
