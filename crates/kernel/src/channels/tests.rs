@@ -507,3 +507,18 @@ fn backlog_of_a_failover_is_no_overload_until_the_recovery_period_ends() {
         assert_eq!(channels.is_outpacing_receiver(peer, AccountId(2), mesh.now), is_overload);
     }
 }
+
+#[test]
+fn retires_only_acknowledged_records_early() {
+    for (unreachable_index, expected_record_counts) in [(None, 1..100), (Some(1), 500..501)] {
+        let mut mesh = Mesh { unreachable_index, ..Mesh::new(2) };
+        for _ in 0..500 {
+            mesh.send_messages(0, 1, 10);
+            mesh.run_step();
+        }
+        let sender = &mesh.endpoints[0];
+        let record_count = sender.state.values.keys().filter(|key| key.table == crate::tables::CHANNEL_JOURNAL).count();
+        assert!(expected_record_counts.contains(&record_count), "record_count {record_count}");
+        assert_eq!(sender.get_status().metrics["outbox_spilled_bytes"], 0);
+    }
+}
