@@ -26,6 +26,7 @@ pub(crate) struct EventLoop {
     pub network: Network,
     pub disk_threads: DiskThreads,
     pub pacer: Pacer,
+    pub grid_pacer: Pacer,
     pub supervisor: Supervisor,
     /// Only one worker reports the shared engine, so that a sum over workers is correct.
     pub reported_engine: Option<Engine>,
@@ -61,7 +62,7 @@ impl EventLoop {
             let now = read_monotonic_time();
             statistics.iteration_count += 1;
             statistics.busy_time += now - clock.now;
-            self.pacer.record_iteration(clock.now);
+            self.select_pacer().record_iteration(clock.now);
             self.wait_for_work(now, self.worker.next_deadline().min(self.network.next_deadline()).min(next_report))?;
         }
     }
@@ -117,10 +118,14 @@ impl EventLoop {
         Ok(())
     }
 
+    fn select_pacer(&mut self) -> &mut Pacer {
+        if self.worker.uses_grid() { &mut self.grid_pacer } else { &mut self.pacer }
+    }
+
     fn wait_for_work(&mut self, now: Timestamp, deadline: Timestamp) -> Result<()> {
         // A plain sleep, unlike `epoll`, is not interrupted by packets or completions, so their senders wake nobody.
         let has_leftover_work = deadline == Timestamp::ZERO;
-        let delay = if has_leftover_work { Duration::ZERO } else { self.pacer.get_delay(now) };
+        let delay = if has_leftover_work { Duration::ZERO } else { self.select_pacer().get_delay(now) };
         thread::sleep(delay);
         Ok(self.network.wait_for_events(deadline - (now + delay))?)
     }

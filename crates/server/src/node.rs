@@ -164,7 +164,8 @@ impl Node {
         let disk_threads = DiskThreads::spawn(&supervisor, &mailboxes, id.index())?;
         let tls_config = tls_material.build_dialer_config()?;
         let network = Network::new(id, poll, mailboxes.clone(), tls_config, self.faults.clone(), &self.config)?;
-        let pacer = Pacer::new(Duration::from_micros(self.config.loop_period_us.into()));
+        let [pacer, grid_pacer] = [self.config.loop_period_us, self.config.grid_loop_period_us]
+            .map(|period_us| Pacer::new(Duration::from_micros(period_us.into())));
         let readiness = Readiness::new(worker_readiness[usize::from(id.index())].clone());
         let (engine, faults) = (self.engine.clone(), self.faults.clone());
         let reported_engine = (id.index() == 0).then(|| engine.clone());
@@ -176,7 +177,18 @@ impl Node {
             // Each worker recovers its log on its own thread, in parallel with the others.
             let worker = Worker::new(worker_config, file_system, engine.clone(), read_clock(faults.as_deref()))?;
             spawn_job_threads(&supervisor, worker.job_queues(), &engine, &mailboxes, id.index())?;
-            EventLoop { worker, network, disk_threads, pacer, supervisor, reported_engine, readiness, faults }.run()
+            EventLoop {
+                worker,
+                network,
+                disk_threads,
+                pacer,
+                grid_pacer,
+                supervisor,
+                reported_engine,
+                readiness,
+                faults,
+            }
+            .run()
         })
     }
 }

@@ -151,6 +151,11 @@ impl Worker {
         self.router.map()
     }
 
+    /// Returns whether the cluster has more than `max_direct_workers` workers.
+    pub fn uses_grid(&self) -> bool {
+        self.router.uses_grid()
+    }
+
     pub fn handle_link_opened(&mut self, peer: WorkerId, clock: Clock) {
         if !self.fenced_nodes.contains(&peer.node()) {
             self.router.links.send_probe(peer);
