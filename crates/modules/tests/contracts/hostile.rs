@@ -246,8 +246,8 @@ fn order_book_loses_no_order_when_cancels_race_its_settlements() -> Result {
 #[test]
 fn agent_retries_the_decisions_that_a_congested_escrow_refuses() -> Result {
     let mut options = HarnessOptions { shard_count: 1, ..HarnessOptions::default() };
-    // With little credit, the agent's proposals outpace the shard's channel to itself.
-    options.kernel.receive_credit_bytes = 32 << 10;
+    // With little credit, the agent's proposals outpace the shard's channel to itself. The budget grows to 32 KiB.
+    options.kernel.receive_credit_bytes = 4 << 10;
     let mut market = Market::new(options);
     let (purse, agent) = (market.open_ledger(Supply::Units(10_000)).treasury, market.spawn_example(SWAP_AGENT).root);
     let (administration, agent_vat) = (market.administration(), market.get_vat_id(agent).0);
