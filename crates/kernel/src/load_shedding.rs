@@ -13,10 +13,13 @@ use kenvat_protocol::{AccountId, Clock, HashMap, Timestamp};
 /// The length of the queue that a message joins, in percent of what its receiver takes in one round trip.
 pub type Pressure = u32;
 
-/// Above this mean, clients are asked to refuse calls themselves.
-const ADVISED_PRESSURE: u64 = 60;
+/// Shedding starts above this mean.
+const START_PRESSURE: u64 = 60;
+/// Once it has started, clients are asked to refuse calls above this mean. It is lower, so that a short stall refuses nothing
+/// and a lasting overload keeps short queues.
+const ADVISED_PRESSURE: u64 = 35;
 /// Above this mean, the worker refuses the calls of clients that have not done so.
-const ENFORCED_PRESSURE: u64 = 2 * ADVISED_PRESSURE;
+const ENFORCED_PRESSURE: u64 = 2 * START_PRESSURE;
 /// A message counts at most this much, so a receiver with a small share of the messages refuses only its own callers.
 const MAX_PRESSURE: Pressure = 400;
 /// A round trip is assumed to take at least this many messages, because a few large ones are no overload.
@@ -133,7 +136,7 @@ impl LoadShedder {
         let mean_pressure = total_sum / (self.message_count + PRIOR_MESSAGE_COUNT);
         (self.mean_pressure, self.updated_at) =
             (mean_pressure.min(std::mem::take(&mut self.peak_pressure).into()), now);
-        if self.mean_pressure > ADVISED_PRESSURE {
+        if self.mean_pressure > if now < self.shedding_expiry { ADVISED_PRESSURE } else { START_PRESSURE } {
             self.shedding_expiry = now + SHEDDING_TIMEOUT;
         }
     }
