@@ -17,8 +17,8 @@ const MAX_SHARE_COUNT: u32 = 128;
 const PERIOD_US: u64 = 250_000;
 /// Long round trips raise the budget by up to this factor.
 const MAX_BUDGET_FACTOR: u32 = 8;
-/// A worker has time to spare while the typical message is delivered among fewer than this many.
-const BUSY_SLICE_MESSAGE_COUNT: u64 = 256;
+/// A worker has time to spare while its slices average fewer messages than this.
+const BUSY_SLICE_MESSAGE_COUNT: u64 = 64;
 
 /// One channel's latest request for credit.
 #[derive(Debug, Default)]
@@ -40,8 +40,9 @@ struct PeriodTotal {
 pub struct CreditBudget {
     min_budget_bytes: u32,
     budget_bytes: u32,
-    /// The sum of each slice's message count in this period, and the sum of its square.
-    slice_sums: [u64; 2],
+    /// The slices of this period, and the messages delivered for them.
+    slice_count: u64,
+    delivered_count: u64,
     period: u64,
     /// Indexed by age in periods.
     totals: [PeriodTotal; 2],
@@ -49,21 +50,29 @@ pub struct CreditBudget {
 
 impl CreditBudget {
     pub fn new(budget_bytes: u32) -> Self {
-        Self { min_budget_bytes: budget_bytes, budget_bytes, slice_sums: [0; 2], period: 0, totals: Default::default() }
+        Self {
+            min_budget_bytes: budget_bytes,
+            budget_bytes,
+            slice_count: 0,
+            delivered_count: 0,
+            period: 0,
+            totals: Default::default(),
+        }
     }
 
     /// Records how many messages a shard has delivered for one slice of turns.
     pub fn record_slice(&mut self, message_count: u64) {
-        self.slice_sums[0] += message_count;
-        self.slice_sums[1] += message_count * message_count;
+        self.slice_count += 1;
+        self.delivered_count += message_count;
     }
 
     /// Doubles a budget that is in demand while the worker has time to spare, because slow disks or links then hold the
     /// credit. Halves it once the worker is busy, or most of it is unused.
     fn adapt_budget(&mut self) {
-        let [message_count, square_sum] = std::mem::take(&mut self.slice_sums);
+        let is_busy = self.delivered_count >= BUSY_SLICE_MESSAGE_COUNT * self.slice_count;
+        (self.slice_count, self.delivered_count) = (0, 0);
         let used_percent = 100 * self.get_backlog_bytes() / u64::from(self.budget_bytes.max(1));
-        if square_sum >= BUSY_SLICE_MESSAGE_COUNT * message_count || used_percent < 15 {
+        if is_busy || used_percent < 15 {
             self.budget_bytes = self.min_budget_bytes.max(self.budget_bytes / 2);
         } else if used_percent > 40 && self.budget_bytes / MAX_BUDGET_FACTOR < self.min_budget_bytes {
             self.budget_bytes = self.budget_bytes.saturating_mul(2);
@@ -125,7 +134,7 @@ mod tests {
     #[test]
     fn budget_grows_only_while_it_limits_a_worker_with_time_to_spare() {
         let (mut budget, mut demand) = (CreditBudget::new(1_000), Demand::default());
-        let periods = [100, 100, 100, 100, 100, 600, 600, 600, 600].into_iter().zip(0..);
+        let periods = [10, 10, 10, 10, 10, 600, 600, 600, 600].into_iter().zip(0..);
         let shares = periods.map(|(message_count, period)| {
             budget.record_slice(message_count);
             budget.record_request(&mut demand, u32::MAX, Timestamp(period * PERIOD_US));
