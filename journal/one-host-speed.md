@@ -62,7 +62,6 @@ queue, all its completions run on one core, and the scheduler leaves a worker th
   beside 50 and 78 ms for the defaults, which favour throughput and small machines.
 - Scale 1 at 60,000/s collapsed twice, to under 5,000 settled swaps/s, and did not recover within the run: once with a kill,
   and once before any fault on a contended host. With the final defaults and data in memory, a kill stalled a shard for
-  4.1 s and caused 51,829 rejections over 16 s, on a shared machine. The cause is not isolated. The fixed credit budget is
-  one candidate.
+  4.1 s and caused 51,829 rejections over 16 s, on a shared machine. [overload.md](overload.md) has the causes and their fixes.
 - Scale 1 makes 60,000 state reads per second in its first 16 s, against 200 at scale 0.1 after a warm-up.
 - A node's rejoin raises the p99 of unaffected swaps about fivefold for one or two seconds. It was not profiled.

@@ -73,3 +73,86 @@ recovered in 1 s, so its closed loop understates the peak.
 
 **Not solved:** swaps reach 74 to 86% of the peak measured at a similar host load, not 90%. Most of the loss is in the first
 second, while queues fill. A worker with under 10,000 client calls per second never sheds, so it gains nothing from these changes.
+
+The shedder above, its backlog reports and the 1 s cancel delay have since been removed. The rest of this entry says why.
+
+## The collapse at scale 1
+
+All runs below shared the host with builds and simulators, at load averages up to 80. Each row is one run.
+
+A saved scale-1 deployment was restarted cold under `--local-nodes 6 --rate 66500`, and the hot mint's node was killed midway.
+Every worker's counters were recorded each second. The first four rows got only 13 to 20 cores, so they were truly overloaded.
+
+| Build | Settled/s | Refunded swaps | Most in outboxes | Most in inboxes |
+|---|---|---|---|---|
+| Before | 450 | 986,515 | 3.2 million | 580,000 |
+| Credit by backlog, alone | 15,936 | 391,485 | 1.7 million | 681,000 |
+| Also shedding by pressure | 21,127 | 164,029 | 759,000 | 607,000 |
+| Also input that waits while a slice is behind (13 cores) | 15,750 | 92,477 | 559,000 | 96,000 |
+| Also background module loads and a damped balancer, on a quieter host | 56,689 | 261,084 | 222,000 | 47,000 |
+
+The last run stopped refusing 3 s after the cold start, and 13 s after the kill. A tenth of the workload is refunded by design.
+
+1. **Credit starved the busiest channel.** A shard's channel to itself carries the three messages between escrow and agent, about
+   30% of all. Its credit was half its share of the *delivered* messages. Once credit limited every channel, that share halved in
+   each period, down to an equal 1/96. Escrows then declined most offers after their holds, which costs nearly as much as
+   settling, so the saturation never ended. This was inferred from the code and the refusal counters; row 2 is the test.
+2. **Inboxes absorbed the backlog.** A receiver acknowledged whatever it could write to an inbox, so credit did not follow its CPU.
+   One escrow queued 125,000 messages. Notices per account and vat do not stop 1,445 light accounts, and refused the agents'
+   decisions instead. The first fix took one packet per slice, which could still exceed the slice. It now counts messages.
+3. **The shedder never ran,** at 5,500 calls per second and worker.
+4. **Balancing moved a leadership about every second.** Each move made a cold shard, and slow workers looked underloaded.
+
+Wrong guesses: client retries, session reopening and the compile queue. Nothing in the counters pointed to them, and none was changed.
+
+A later complete run with a kill and a pause, at a load average near 80 and with 15 cores for the nodes, settled 54,856/s, refused
+10% and checked all 20 million purses. Its worst second settled 26,630. **Scale 1 was not measured on a quiet host.**
+
+## Bursts
+
+A shard must replicate each refusal, and decides up to an iteration later than its neighbour, which separates the two sides of a
+swap. So shards now advise a window, and the client library refuses the other calls. In the benchmark one process makes both sides.
+Separate clients agree only as well as their clocks and their advice do, and that was not measured.
+
+`swap --scale 0.03 --local-nodes 3 --workers-per-node 2 --threads 4`, with a 5 s burst. The peak is that of `--in-flight 12000`; the
+default closed loop understates it. The old build ran after the new one at 80% of its rates, with the easier 1 s cancel delay.
+
+| Build | Peak | In the burst | Without its first second | Recovery | Old build |
+|---|---|---|---|---|---|
+| Arithmetic mean of the advice | 53,653 | 90% | 104% | 1 s | 35,693/s |
+| Geometric mean | 61,236 | 77% | 88% | 2 s | 37,958/s |
+| The same | 55,175 | 82% | 101% | 1 s | 32,906/s |
+| Also a threshold of 35% once shedding has started | 52,952 | 91% | 105% | 2 s | |
+| The final build | 51,723 | 93% | 110% | 1 s | |
+
+Another run of the final build settled 54,024/s in its burst, but its peak run was disturbed (39,099/s, with 2,928 refusals), so
+that burst was only about threefold.
+
+The geometric mean cut the shards' own refusals about fivefold, with no visible gain in throughput. The first second fills the queues
+with work that settles after the burst. The largest node had about 900 MB, against 800 MB at the peak.
+
+`hot-mint --local-nodes 3 --workers-per-node 3`, as a share of its closed loop:
+
+| Pressure is | In the burst | Why |
+|---|---|---|
+| Backlog over credit | 45% | The mint drains a whole credit in 10 ms, and idled while the window was closed. |
+| Also limited by the measured wait | 86% | A measured wait lags. Without the channel limit, 1.4 million messages queued. |
+| Limited by backlog times round trip, judged by the session's account | About 75% | A contract sends as its owner, so the session's account looked harmless. |
+| The same, judged by the contract's owner | 104%, 116% | |
+| With the threshold of 35% | 86%, 107% | The closed loops gave 559,000 and 419,000/s. |
+
+Fair shares per account were not built. With Zipf traffic they give the two sides of most swaps different windows. The price is
+that more than sixteen accounts that overload the cluster together get other accounts' calls refused too.
+
+## Refusals below capacity
+
+With `--sync-delay-ms 100 --rate 20000` on six workers, a fixed budget per round trip was the limit, with workers 25% busy.
+
+| Build | Settled/s, of 18,000 |
+|---|---|
+| Before | 933 |
+| The budget grows while the typical *message* arrives in a small slice | 9,884. Slow commits deliver in clumps, so it did not grow. |
+| The budget grows while the mean *slice* is small | About 18,300, with refusals only in the first 4 s |
+
+A mint with a policy and 18,432 transfers in flight settled 69,000 to 82,000/s, and refused 31,000 in the last run. With 3,000 in flight an earlier build settled 120,000/s.
+Packets of at most 512 messages emptied its inbox but did not close that gap. The runs on 200 and 1,000 nodes were not repeated.
