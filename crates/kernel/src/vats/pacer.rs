@@ -30,6 +30,8 @@ const CONTENTION_WINDOW: Duration = Duration::from_secs(1);
 const MAX_EXCESS_PENALTY_FUEL: u64 = 50_000_000;
 /// Above this [`Pacer::light_fuel`], which is a rate of about 200,000,000 per second, all penalties are shared.
 const BUSY_LIGHT_FUEL: u64 = 16_000_000;
+/// A throttled account keeps at least one part in this many of its rate for ordinary turns.
+const MAX_FUEL_FACTOR: u64 = 4;
 const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Returns what a turn counts in addition to its `fuel`. It cannot be preempted, so the delay that it causes others
@@ -103,10 +105,16 @@ impl Pacer {
         debt.is_throttled |= debt.fuel_paid_ns > now_ns;
         debt.excess_penalty_fuel =
             debt.excess_penalty_fuel.saturating_add(penalty).saturating_sub(fuel / 2).min(MAX_EXCESS_PENALTY_FUEL);
-        if debt.excess_penalty_fuel == 0 {
+        if debt.excess_penalty_fuel == 0 && !debt.is_throttled {
             self.light_fuel = self.light_fuel.saturating_add(fuel);
         }
-        if penalty > 0 && (debt.is_throttled || self.light_fuel > BUSY_LIGHT_FUEL) {
+        let is_busy = self.light_fuel > BUSY_LIGHT_FUEL;
+        // A whole rate of ordinary turns, on top of the shared penalties, would saturate a busy worker.
+        if debt.is_throttled && is_busy {
+            let factor = (self.penalized_accounts.len() as u64).min(MAX_FUEL_FACTOR);
+            add_debt(&mut debt.penalties_paid_ns, fuel.saturating_mul(factor));
+        }
+        if penalty > 0 && (debt.is_throttled || is_busy) {
             self.penalized_accounts.insert(account);
             let factor = (2 * self.penalized_accounts.len() as u64 - 1).min(MAX_PENALTY_FACTOR);
             add_debt(&mut debt.penalties_paid_ns, penalty.saturating_mul(factor));
