@@ -189,6 +189,15 @@ fn every_other_operation_gives_its_expected_result() {
 }
 
 #[test]
+fn offers_to_congested_agents_are_refunded_and_repeated() {
+    let report = run_benchmark(
+        "operations --local-nodes 3 --groups ledger --large-count 1000 --open-offers 40000 --expiry-s 30 --period-ms 1 \
+         --suspend-agents",
+    );
+    assert!(report["declined_offer_count"].as_u64() > Some(0) && report["open_offer_count"] == 40_000, "{report}");
+}
+
+#[test]
 fn swaps_complete_beside_every_hostile_behavior() {
     let report = run_benchmark("swap --local-nodes 3 --scale 0.001 --rate 100 --duration-s 6 --hostile");
     assert!(report["rejected_count"] == 0 && report["hostile_cheating_agent_count"].as_u64() > Some(0), "{report}");

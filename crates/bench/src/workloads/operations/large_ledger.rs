@@ -85,6 +85,10 @@ impl LargeMarket<'_> {
     async fn open_offers(&self) -> Result<Vec<(PlannedOffer, PendingReceipt)>> {
         let mut unsent_offers = Vec::from_iter((0..self.suite.options.open_offers as u64).rev().map(PlannedOffer));
         let mut open_offers = Vec::with_capacity(unsent_offers.len());
+        let mut are_agents_suspended = self.suite.options.suspend_agents && !unsent_offers.is_empty();
+        if are_agents_suspended {
+            self.set_agents_suspended(true).await?;
+        }
         while !unsent_offers.is_empty() {
             let offers = unsent_offers.split_off(unsent_offers.len().saturating_sub(BULK_CALL_COUNT));
             let mut batch = Vec::from_iter(offers.iter().rev().map(|&offer| (offer, self.send_offer(offer))));
@@ -95,9 +99,31 @@ impl LargeMarket<'_> {
             if unsent_offers.is_empty() {
                 self.wait_for_escrow().await?;
                 unsent_offers = self.remove_refused_offers(&mut open_offers)?;
+                if std::mem::take(&mut are_agents_suspended) {
+                    // Each offer has either a hold or a receipt.
+                    self.check_hold_count(open_offers.len()).await?;
+                    self.set_agents_suspended(false).await?;
+                }
             }
         }
         Ok(open_offers)
+    }
+
+    async fn open_administration(&self) -> Result<Administration> {
+        let generator = self.suite.generator;
+        Ok(Administration(generator.client.open_session(&generator.run.admin_token).await?.root()))
+    }
+
+    async fn set_agents_suspended(&self, is_suspended: bool) -> Result<()> {
+        let administration = self.open_administration().await?;
+        for vat in self.agents.iter().map(|agent| agent.vat().0) {
+            if is_suspended {
+                retry_overloaded(|| administration.suspend_vat(vat)).await?;
+            } else {
+                retry_overloaded(|| administration.resume_vat(vat)).await?;
+            }
+        }
+        Ok(administration.0.session().close().await?)
     }
 
     /// An offer past its deadline is refunded on arrival, behind every earlier offer that the escrow has declined.
@@ -115,6 +141,7 @@ impl LargeMarket<'_> {
                 None => offers.push((offer, receipt)),
                 Some(Err(error)) if error.status() == Some(Status::Overloaded) => refused_offers.push(offer),
                 Some(Ok(receipt)) if is_declined_for_overload(&receipt) => {
+                    check_receipt(&receipt, offer.get_amounts().0, receipt.reason.as_deref())?;
                     self.suite.measurements.borrow_mut().add_count("declined_offer_count", 1);
                     refused_offers.push(offer);
                 }
@@ -141,7 +168,7 @@ impl LargeMarket<'_> {
         if generator.run.get_local_cluster().is_err() {
             return Ok(());
         }
-        let administration = Administration(generator.client.open_session(&generator.run.admin_token).await?.root());
+        let administration = self.open_administration().await?;
         let escrow = administration.get_escrow(self.agents[0].vat().shard().0).await?;
         for (name, vat, module) in [
             ("upgrade_large_ledger", self.purses[0].0.vat().0, kenvat_modules::LEDGER),

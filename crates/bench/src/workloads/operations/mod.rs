@@ -48,6 +48,9 @@ pub struct Operations {
     /// A third of the open offers expires this long after the first was made
     #[arg(long, value_name = "S", default_value_t = 120)]
     expiry_s: u16,
+    /// Suspend the agents until every open offer has been sent once, so that the escrow declines those beyond their queues
+    #[arg(long)]
+    suspend_agents: bool,
     /// Vats with distinct modules that are called after a restart of a local cluster
     #[arg(long, value_name = "N", default_value_t = 2_000, value_parser = parse_count(100_000))]
     cold_vats: usize,
