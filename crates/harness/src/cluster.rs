@@ -94,6 +94,14 @@ impl Cluster {
         self.get_host(shard).are_commits_paused = is_paused;
     }
 
+    /// Tells every running shard that its disk is nearly full, or with `None` that it no longer is.
+    pub fn set_spare_disk_bytes(&mut self, spare_bytes: Option<u64>) {
+        self.hosts
+            .iter_mut()
+            .flat_map(|host| &mut host.shard)
+            .for_each(|shard| shard.set_spare_disk_bytes(spare_bytes));
+    }
+
     /// Discards the memory of `shard` and some of its uncommitted batches. Input to it is lost until it starts again.
     pub fn stop_shard(&mut self, shard: ShardId) {
         self.hosts[shard.0 as usize - 1].stop_shard(&mut self.network.rng);

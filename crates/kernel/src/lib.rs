@@ -18,6 +18,7 @@ mod runtime;
 mod services;
 mod sessions;
 mod shard;
+mod storage_allowance;
 mod tables;
 mod value;
 pub mod vats;

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::KernelOptions;
 use crate::overlay::StateOverlay;
+use crate::storage_allowance::StorageAllowance;
 use crate::tables::{QUOTA_OVERRIDES, create_key};
 use crate::vats::{Quotas, Refusal};
 
@@ -20,17 +21,21 @@ pub type NamedValues = BTreeMap<String, u64>;
 pub struct AccountQuota {
     name: &'static str,
     default_limit: u64,
+    /// The disk space that one unit of the quota is assumed to need.
+    item_bytes: u64,
 }
 
 /// Applies on each shard.
-pub const MAX_SESSIONS: AccountQuota = AccountQuota { name: "max_sessions", default_limit: 200_000 };
-pub const MAX_TOKENS: AccountQuota = AccountQuota { name: "max_tokens", default_limit: 1_000_000 };
+pub const MAX_SESSIONS: AccountQuota =
+    AccountQuota { name: "max_sessions", default_limit: 200_000, item_bytes: 64 << 10 };
+pub const MAX_TOKENS: AccountQuota = AccountQuota { name: "max_tokens", default_limit: 1_000_000, item_bytes: 1024 };
 /// Named references and directory entries together.
-pub const MAX_NAMES: AccountQuota = AccountQuota { name: "max_names", default_limit: 1_000_000 };
-pub const MAX_UPLOADED_BYTES: AccountQuota = AccountQuota { name: "max_uploaded_bytes", default_limit: 4 << 30 };
+pub const MAX_NAMES: AccountQuota = AccountQuota { name: "max_names", default_limit: 1_000_000, item_bytes: 1024 };
+pub const MAX_UPLOADED_BYTES: AccountQuota =
+    AccountQuota { name: "max_uploaded_bytes", default_limit: 4 << 30, item_bytes: 1 };
 /// The modules that the account's vats have brought to one shard, inline or from an upload.
 pub const MAX_SHARD_MODULE_BYTES: AccountQuota =
-    AccountQuota { name: "max_shard_module_bytes", default_limit: 8 << 30 };
+    AccountQuota { name: "max_shard_module_bytes", default_limit: 8 << 30, item_bytes: 1 };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct QuotaOverrides(pub NamedValues);
@@ -40,9 +45,10 @@ impl QuotaOverrides {
         Ok(overlay.read_record(state, create_key(QUOTA_OVERRIDES, account.0))?.unwrap_or_default())
     }
 
-    /// Fails if `usage` exceeds `quota`.
-    pub fn check_usage(&self, quota: AccountQuota, usage: u64) -> Result<(), Refusal> {
-        check_limit(quota.name, self.0.get(quota.name).copied().unwrap_or(quota.default_limit), usage)
+    /// Fails if `usage` exceeds `quota`, as lowered by `allowance`.
+    pub fn check_usage(&self, quota: AccountQuota, allowance: StorageAllowance, usage: u64) -> Result<(), Refusal> {
+        let limit = self.0.get(quota.name).copied().unwrap_or(quota.default_limit);
+        check_limit(quota.name, allowance.lower_limit(limit, quota.item_bytes), usage)
     }
 
     /// Returns every quota with its effective limit.

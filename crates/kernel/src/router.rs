@@ -1,6 +1,6 @@
 //! Takes every message that this shard's vats, sessions and built-in objects send.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use kenvat_protocol::defect::{Defect, is_injected};
 use kenvat_protocol::message::{Message, MessageKind};
@@ -9,6 +9,7 @@ use kenvat_protocol::{AccountId, Role, ShardId, Status, Timestamp, VatId};
 use crate::admission::{AdmissionControl, Congestion, Flow};
 use crate::channels::Channels;
 use crate::load_shedding::PressureSamples;
+use crate::storage_allowance::StorageAllowance;
 use crate::vats::{MessageSink, Refusal, refuse_message};
 
 /// A new call was refused before it was saved.
@@ -17,6 +18,9 @@ pub struct Overloaded;
 pub struct Router {
     shard: ShardId,
     max_backlog_bytes: u64,
+    pub storage_allowance: StorageAllowance,
+    /// The accounts that have sent to a session while their backlog for its shard exceeded the storage allowance.
+    pub backlogged_accounts: BTreeSet<AccountId>,
     pub channels: Channels,
     pub admission: AdmissionControl,
     /// Messages for this shard that must be delivered within the open batch.
@@ -33,6 +37,8 @@ impl Router {
         Self {
             shard,
             max_backlog_bytes,
+            storage_allowance: StorageAllowance::default(),
+            backlogged_accounts: BTreeSet::new(),
             channels,
             admission,
             immediate_messages,
@@ -50,7 +56,7 @@ impl Router {
             congestion < Congestion::All && has_capacity(self.max_backlog_bytes.saturating_mul(2))
         } else {
             congestion == Congestion::None
-                && has_capacity(self.max_backlog_bytes)
+                && has_capacity(self.storage_allowance.lower_limit(self.max_backlog_bytes, 1))
                 && !self.channels.is_outpacing_receiver(flow.target.shard(), flow.account, self.now)
         };
         self.refused_call_count += u64::from(!is_admitted);
@@ -85,6 +91,12 @@ impl MessageSink for Router {
             self.immediate_messages.push_back(message);
         } else if !(is_injected(Defect::DroppedPayout) && is_sampled_payout(&message)) {
             self.channels.send_message(&message);
+            if let Some(max_bytes) = self.storage_allowance.get_bytes()
+                && message.receiver().role() == Some(Role::Session)
+                && self.channels.get_account_bytes(message.receiver().shard(), message.account) > max_bytes
+            {
+                self.backlogged_accounts.insert(message.account);
+            }
             let pressure = self.channels.get_pressure(message.receiver().shard(), self.now);
             self.pressure_samples.record_message(message.account, pressure);
         }

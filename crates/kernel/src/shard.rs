@@ -13,13 +13,14 @@ use kenvat_protocol::state::{StateError, WriteBatch};
 use kenvat_protocol::status::{ShardStatus, add_metric};
 use kenvat_protocol::{BatchId, Role, ShardId, Timestamp};
 
-use crate::admission::{Congestion, CongestionReporter, Flow, Notice};
+use crate::admission::{Congestion, CongestionReporter, Flow, NOTICE_LEASE, Notice};
 use crate::built_in::BuiltInObjects;
 use crate::channels::RECOVERY_PERIOD;
 use crate::gate::GatedOutput;
 use crate::input_queue::InputQueue;
 use crate::services::Services;
 use crate::sessions::{Sessions, get_request_bytes, send_saved_events};
+use crate::storage_allowance::StorageAllowance;
 use crate::vats::{Standby, StandbyRole, WorkingSet};
 use crate::{Context, Runtime};
 
@@ -143,6 +144,13 @@ impl Shard {
         self.services.router.channels.handle_operator_request(peer, request, context.state)
     }
 
+    /// Lowers the quotas to `spare_bytes`, the space left on the fullest disk of the shard's replicas. `None` restores them.
+    pub fn set_spare_disk_bytes(&mut self, spare_bytes: Option<u64>) {
+        let allowance = StorageAllowance::from_spare_bytes(spare_bytes);
+        self.services.vats.set_storage_allowance(allowance);
+        self.services.router.storage_allowance = allowance;
+    }
+
     /// Probes `peer` at once, because it has a new leader or route.
     pub fn handle_leader_change(&mut self, peer: ShardId, now: Timestamp) {
         self.services.router.channels.handle_leader_change(peer, now);
@@ -173,6 +181,10 @@ impl Shard {
             // What turns send to sessions is no input, or timers could keep the count negative.
             self.remaining_input_count = remaining_input_count;
             self.renew_input_count(is_recovering, context.runtime);
+            // The receiver's notice would come only after it had saved this backlog.
+            while let Some(account) = self.services.router.backlogged_accounts.pop_first() {
+                self.services.vats.restrict_replies(account, now + NOTICE_LEASE);
+            }
             self.sessions.run_maintenance(&mut self.services, context)?;
             for (peer, notice) in self.congestion.recheck_flows(now, |flow| self.services.get_congestion(flow, now)) {
                 self.services.gate.push_output(GatedOutput::Notice(peer, notice));
@@ -247,7 +259,9 @@ impl Shard {
             self.services.retained_bytes += size_of::<Message>() + message.payload.len();
             self.deliver_message(message, context)?;
             self.deliver_immediate_messages(context)?;
-            if is_call {
+            if self.services.vats.has_excess_events(flow) {
+                self.report_congestion(flow.widen_to_shard(), from, context.clock.now);
+            } else if is_call {
                 self.report_congestion(flow, from, context.clock.now);
                 if self.services.vats.is_queue_quota_exceeded(flow, context.state)? {
                     self.report_congestion(flow.widen_to_shard(), from, context.clock.now);
@@ -270,6 +284,9 @@ impl Shard {
         let (router, now) = (&mut self.services.router, context.clock.now);
         if let Some(notice) = Notice::decode(packet)? {
             router.admission.handle_notice(notice, now);
+            if notice.flow.target.role() == Some(Role::Session) && notice.congestion == Congestion::All {
+                self.services.vats.restrict_replies(notice.flow.account, now + NOTICE_LEASE);
+            }
             return Ok(());
         }
         router.channels.handle_packet(from, packet, &mut context.runtime.credit, now, &mut self.received_messages)

@@ -67,6 +67,10 @@ pub(crate) enum LinkMessage {
     SuccessorPrepared {
         shard: ShardId,
     },
+    /// To the workers with which the sender shares a shard.
+    DiskNearlyFull {
+        spare_bytes: u64,
+    },
 }
 
 /// The body of [`Content::Worker`].

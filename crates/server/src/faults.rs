@@ -6,7 +6,7 @@ use std::time::Duration;
 use std::{io, thread};
 
 use kenvat_protocol::NodeId;
-use kenvat_storage::{Caching, File, FileSystem, OsFileSystem};
+use kenvat_storage::{Caching, DiskSpace, File, FileSystem, OsFileSystem};
 use parking_lot::RwLock;
 
 #[derive(Debug, Default)]
@@ -76,6 +76,10 @@ impl FileSystem for SlowDisk<OsFileSystem> {
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
         self.inner.remove_file(name)
+    }
+
+    fn read_space(&self) -> io::Result<DiskSpace> {
+        self.inner.read_space()
     }
 
     fn sync_directory(&self) -> io::Result<()> {

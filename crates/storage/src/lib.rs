@@ -15,7 +15,7 @@ mod store;
 
 pub use error::StorageError;
 pub use file_system::{
-    Caching, DIRECT_ALIGNMENT_BYTES, DiskImage, File, FileSystem, OsFileSystem, SimulatedFileSystem,
+    Caching, DIRECT_ALIGNMENT_BYTES, DiskImage, DiskSpace, File, FileSystem, OsFileSystem, SimulatedFileSystem,
 };
 pub use job::{DiskCompletion, DiskJob, DiskQueue};
 pub use options::StorageOptions;

@@ -193,7 +193,11 @@ impl BuiltInObjects<'_, '_> {
             CodeUse::Upgrade(_) => OPERATOR_ACCOUNT,
         };
         let used_bytes = self.services.vats.read_module_bytes(account, &mut self.context.as_vat_context())?;
-        self.read_quotas(account)?.check_usage(MAX_SHARD_MODULE_BYTES, used_bytes + size_bytes)?;
+        self.read_quotas(account)?.check_usage(
+            MAX_SHARD_MODULE_BYTES,
+            self.services.vats.storage_allowance(),
+            used_bytes + size_bytes,
+        )?;
         Ok(Some((account, size_bytes)))
     }
 
@@ -256,7 +260,11 @@ pub fn upload_module(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> M
     if !objects.has_record(key)? {
         let mut record = objects.read_account(account)?;
         record.uploaded_bytes += size_bytes + UPLOAD_OVERHEAD_BYTES;
-        objects.read_quotas(account)?.check_usage(MAX_UPLOADED_BYTES, record.uploaded_bytes)?;
+        objects.read_quotas(account)?.check_usage(
+            MAX_UPLOADED_BYTES,
+            objects.services.vats.storage_allowance(),
+            record.uploaded_bytes,
+        )?;
         objects.store_module(call, hash, code)?;
         let mut upload = UploadRecord { hash, size_bytes, shard_bitmap: Vec::new() };
         upload.insert_shard(objects.services.shard);

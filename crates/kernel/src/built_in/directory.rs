@@ -41,7 +41,11 @@ impl BuiltInObjects<'_, '_> {
         if !self.has_record(key)? {
             let mut record = self.read_account(account)?;
             record.name_count += 1;
-            self.read_quotas(account)?.check_usage(MAX_NAMES, record.name_count)?;
+            self.read_quotas(account)?.check_usage(
+                MAX_NAMES,
+                self.services.vats.storage_allowance(),
+                record.name_count,
+            )?;
             self.save_account(account, &record);
         }
         let entry = NamedReference { name, reference };

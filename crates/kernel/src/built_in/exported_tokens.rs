@@ -117,7 +117,11 @@ pub fn export_token(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> Me
     let (target, hash, label): (ObjectReference, TokenHash, Option<String>) = call.decode_arguments()?;
     let account = call.owner_account();
     let mut record = objects.read_account(account)?;
-    objects.read_quotas(account)?.check_usage(MAX_TOKENS, record.token_count + 1)?;
+    objects.read_quotas(account)?.check_usage(
+        MAX_TOKENS,
+        objects.services.vats.storage_allowance(),
+        record.token_count + 1,
+    )?;
     objects.check_token_hash_unused(account, hash)?;
     if target.vat == account.home_vat() {
         objects.charge_work(call, SCAN_COST);

@@ -10,7 +10,7 @@ use kenvat_protocol::message::{
 };
 use kenvat_protocol::session::{
     CANCEL_METHOD, ClientHandle, Command, Event, EventKind, MAX_BUILT_IN_PAYLOAD_BYTES, MAX_DROPPED_SLOT_COUNT,
-    MAX_SLOT_COUNT, ReceivedReference, SessionResponse,
+    ReceivedReference, SessionResponse,
 };
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{AccountId, Role, Status, VatId};
@@ -23,6 +23,7 @@ use crate::admission::{Congestion, Flow, is_genuine_cancel};
 use crate::failure::{Failure, check_size};
 use crate::load_shedding::{UNKNOWN_ACCOUNT, UPDATE_INTERVAL};
 use crate::services::Services;
+use crate::storage_allowance::StorageAllowance;
 use crate::value::Value;
 use crate::vats::{MessageSink, Refusal};
 use crate::work_budget::{LOOKUP_COST, WorkBudget};
@@ -87,13 +88,6 @@ impl ActiveSession<'_, '_> {
         })
     }
 
-    fn check_slot_count(&self) -> Result<(), Refusal> {
-        if self.session.progress.slot_count < MAX_SLOT_COUNT {
-            return Ok(());
-        }
-        Err(Refusal::new(Status::QuotaExceeded, format!("the session holds its limit of {MAX_SLOT_COUNT} references")))
-    }
-
     fn send_call(
         &mut self,
         sequence: u64,
@@ -111,9 +105,15 @@ impl ActiveSession<'_, '_> {
         )?;
         check_size("method name length", method.len(), MAX_METHOD_BYTES)?;
         check_size("reference count", handles.len(), MAX_REFERENCE_COUNT)?;
-        self.check_slot_count()?;
-        self.check_pending_call_quota(method.as_bytes())?;
         let (sender, account) = (self.session.id, self.session.record.token.account);
+        let flow = Flow { target: target.vat, account };
+        let allowance = if flow.is_ledger_cancel(method.as_bytes()) {
+            StorageAllowance::default()
+        } else {
+            self.services.vats.storage_allowance()
+        };
+        self.check_slot_count(allowance)?;
+        self.check_pending_call_quota(method.as_bytes(), allowance)?;
         if handles.len() > FREE_LOOKUP_COUNT {
             self.charge_work(LOOKUP_COST * handles.len() as u32);
         }
@@ -126,7 +126,7 @@ impl ActiveSession<'_, '_> {
         }
         self.session.shedding_account = (!is_built_in).then(|| self.get_shedding_account(target.vat));
         self.send_advice();
-        let (flow, method) = (Flow { target: target.vat, account }, Bytes::from(method));
+        let method = Bytes::from(method);
         let congestion = if is_built_in { Congestion::None } else { self.get_local_congestion(flow, &method)? };
         // A trader's congestion must not block the cancel that it forwards. The caller's quota bounds these calls.
         let is_exempt = is_genuine_cancel(&method, &payload, &references)
@@ -182,7 +182,7 @@ impl ActiveSession<'_, '_> {
         methods: Option<Vec<String>>,
         expiry_us: Option<u64>,
     ) -> Result<(), Failure> {
-        self.check_slot_count()?;
+        self.check_slot_count(self.services.vats.storage_allowance())?;
         let narrowed = self.get_reference(slot)?.attenuate(methods, expiry_us).map_err(|status| {
             let limits = format!("{MAX_RESTRICTION_METHOD_COUNT} methods of at most {MAX_METHOD_BYTES} bytes");
             Failure::new_refusal(status, format!("a restriction lists at most {limits}"))
@@ -228,7 +228,7 @@ impl ActiveSession<'_, '_> {
         if self.is_full()? {
             return Err(Failure::new_refusal(Status::Overloaded, "the client has too many unconfirmed events"));
         }
-        Ok(self.check_slot_count()?)
+        self.check_slot_count(self.services.vats.storage_allowance())
     }
 
     /// Emits an event that ends no pending call.

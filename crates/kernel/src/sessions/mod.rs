@@ -186,8 +186,11 @@ impl Sessions {
         }
         let count_key = create_key(SESSION_COUNTS, token.account.0);
         let session_count = services.overlay.read_record(context.state, count_key)?.unwrap_or(0) + 1;
-        QuotaOverrides::read(token.account, &services.overlay, context.state)?
-            .check_usage(MAX_SESSIONS, session_count)?;
+        QuotaOverrides::read(token.account, &services.overlay, context.state)?.check_usage(
+            MAX_SESSIONS,
+            services.vats.storage_allowance(),
+            session_count,
+        )?;
 
         let id = VatId::new(services.shard, Role::Session, services.allocate_serial());
         let record = SessionRecord::new(token, key);

@@ -1,5 +1,6 @@
 //! Each account's quotas and usage on one shard.
 
+use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use kenvat_protocol::{AccountId, HashMap, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::keys::TABLE_ACCOUNT;
+use crate::storage_allowance::StorageAllowance;
 
 /// Owns the escrows, and is charged for the memory of all system contracts. No real account has this id.
 pub const SYSTEM_ACCOUNT: AccountId = AccountId(0);
@@ -103,6 +105,9 @@ pub struct Accounts {
     has_changes: bool,
     /// The accounts whose `queued_message_count` is not zero.
     backlogged_count: u64,
+    pub allowance: StorageAllowance,
+    /// The accounts whose events for another shard's sessions exceed an allowance, each with the restriction's expiry.
+    pub reply_restrictions: BTreeMap<AccountId, Timestamp>,
 }
 
 pub fn get_account_key(account: AccountId) -> StateKey {
@@ -119,6 +124,8 @@ impl Accounts {
             next_counter_write: Timestamp::ZERO,
             has_changes: false,
             backlogged_count: 0,
+            allowance: StorageAllowance::default(),
+            reply_restrictions: BTreeMap::new(),
         }
     }
 
@@ -134,16 +141,42 @@ impl Accounts {
     /// Returns a copy that holds only `account`, for a job.
     pub fn copy_account(&self, account: AccountId) -> Self {
         let accounts = HashMap::from_iter([(account, self.accounts[&account].clone())]);
-        Self { accounts, ..Self::new(self.default_quotas) }
+        let (allowance, reply_restrictions) = (self.allowance, self.reply_restrictions.clone());
+        Self { accounts, allowance, reply_restrictions, ..Self::new(self.default_quotas) }
     }
 
-    pub fn get_quotas(&self, account: AccountId) -> &Quotas {
+    /// Returns the quotas as lowered by the storage allowance.
+    #[inline]
+    pub fn get_quotas(&self, account: AccountId) -> Quotas {
         self.find_quotas(account).expect("the account is loaded")
     }
 
     /// Returns `None` if `account` is not loaded.
-    pub fn find_quotas(&self, account: AccountId) -> Option<&Quotas> {
-        Some(self.accounts.get(&account)?.quotas.as_ref().unwrap_or(&self.default_quotas))
+    #[inline]
+    pub fn find_quotas(&self, account: AccountId) -> Option<Quotas> {
+        let Account { quotas, usage, .. } = self.accounts.get(&account)?;
+        Some(self.allowance.lower_quotas(quotas.as_ref().unwrap_or(&self.default_quotas), usage))
+    }
+
+    /// Returns whether the session events of `account` exceed the storage allowance.
+    pub fn has_excess_events(&self, account: AccountId) -> bool {
+        self.allowance.get_bytes().is_some_and(|bytes| {
+            self.accounts.get(&account).is_some_and(|account| account.usage.session_event_bytes > bytes)
+        })
+    }
+
+    /// Returns whether the contracts of `account` can send only small replies, because every reply that is sent is saved.
+    pub fn are_replies_restricted(&self, account: AccountId) -> bool {
+        self.has_excess_events(account) || self.reply_restrictions.contains_key(&account)
+    }
+
+    /// Returns the loaded accounts whose heaps, ledger growth or session events have reached the storage allowance.
+    pub fn list_exhausted_accounts(&self) -> BTreeMap<AccountId, Usage> {
+        let Some(bytes) = self.allowance.get_bytes() else { return BTreeMap::new() };
+        let usages = self.accounts.iter().map(|(&id, account)| (id, account.usage));
+        BTreeMap::from_iter(usages.filter(|(id, usage)| {
+            *id != SYSTEM_ACCOUNT && usage.heap_bytes.max(usage.ledger_bytes).max(usage.session_event_bytes) >= bytes
+        }))
     }
 
     pub fn get_usage(&self, account: AccountId) -> &Usage {
@@ -155,7 +188,7 @@ impl Accounts {
     }
 
     pub fn set_quotas(&mut self, account: AccountId, quotas: Quotas) {
-        if *self.get_quotas(account) != quotas {
+        if self.accounts[&account].quotas.unwrap_or(self.default_quotas) != quotas {
             self.has_changes = true;
             self.modify_account(account).quotas = Some(quotas);
         }

@@ -75,6 +75,7 @@ use self::waiting_calls::WaitingCalls;
 use self::wakeups::Wakeups;
 pub use self::working_set::{StandbyRole, WorkingSet};
 use crate::overlay::StateOverlay;
+use crate::storage_allowance::StorageAllowance;
 
 /// Takes the output of turns, including messages to vats of the same shard.
 pub trait MessageSink {
@@ -309,7 +310,20 @@ impl Vats {
 
     pub fn get_quotas(&mut self, account: AccountId, context: &mut VatContext) -> Result<Quotas, StateError> {
         self.shared.accounts.load_account(account, context.state)?;
-        Ok(*self.shared.accounts.get_quotas(account))
+        Ok(self.shared.accounts.get_quotas(account))
+    }
+
+    pub(crate) fn storage_allowance(&self) -> StorageAllowance {
+        self.shared.accounts.allowance
+    }
+
+    pub(crate) fn set_storage_allowance(&mut self, allowance: StorageAllowance) {
+        self.shared.accounts.allowance = allowance;
+    }
+
+    /// Refuses the large replies of the contracts of `account` to sessions until `expiry`.
+    pub(crate) fn restrict_replies(&mut self, account: AccountId, expiry: Timestamp) {
+        self.shared.accounts.reply_restrictions.insert(account, expiry);
     }
 
     /// Returns the usage of `account` for a change that goes into the next batch.

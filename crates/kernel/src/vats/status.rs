@@ -79,6 +79,17 @@ impl Vats {
                 .map(|activity| VatActivity { inbox_message_count: self.get_inbox_length(activity.vat), ..*activity }),
         );
         sort_by_activity(&mut status.hottest_vats);
+        let exhausted_accounts = shared.accounts.list_exhausted_accounts();
+        status.alarms.extend(exhausted_accounts.iter().take(MAX_ALARM_COUNT).map(|(account, usage)| {
+            format!(
+                "account {account} cannot grow, because a disk is nearly full: heap_bytes {}, ledger_bytes {}, \
+                 session_event_bytes {}",
+                usage.heap_bytes, usage.ledger_bytes, usage.session_event_bytes
+            )
+        }));
+        if let Some(bytes) = shared.accounts.allowance.get_bytes() {
+            add_metric(&mut status.metrics, "storage_allowance_bytes", bytes);
+        }
         status.alarms.extend(shared.retry_causes.iter().take(MAX_ALARM_COUNT).map(|(vat, cause)| {
             format!("vat {vat} cannot run an input, which is kept and retried every second: {cause}")
         }));

@@ -78,6 +78,7 @@ impl Worker {
                 self.handle_working_set(from, shard, role, working_set)
             }
             LinkMessage::SuccessorPrepared { shard } => self.replicator.confirm_successor(shard, from),
+            LinkMessage::DiskNearlyFull { spare_bytes } => self.record_disk_report(from, spare_bytes),
             LinkMessage::LeaderAnnouncement(hint) => {
                 self.handle_leader_hint(hint);
                 if hint.leader == from {

@@ -197,6 +197,7 @@ impl Worker {
                 proposal_times: VecDeque::new(),
             },
         );
+        self.apply_disk_reports();
         Ok(())
     }
 

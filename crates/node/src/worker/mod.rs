@@ -1,19 +1,21 @@
 //! The worker's state and its loop iteration.
 
 mod control;
+mod disk_space;
 mod dispatch;
 mod leadership;
 mod membership;
 mod operator;
 mod standby;
 #[cfg(test)]
-mod stopped_shard_tests;
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use disk_space::DiskReports;
 use kenvat_kernel::{JobQueues, Runtime, SystemModules};
 use kenvat_protocol::client::GRID_CLIENT_FRAME_INTERVAL;
 use kenvat_protocol::cluster::{ClusterMap, ClusterSettings};
@@ -91,6 +93,7 @@ pub struct Worker {
     output_barrier: WriteSequence,
     /// The workers that were told a shard's leader during this tick.
     corrected_senders: HashSet<(WorkerId, ShardId)>,
+    disk_reports: DiskReports,
     next_tick_at: Timestamp,
     last_report_at: Timestamp,
     process_metrics: Metrics,
@@ -135,6 +138,7 @@ impl Worker {
             has_conflicting_id: false,
             output_barrier: WriteSequence::default(),
             corrected_senders: HashSet::default(),
+            disk_reports: DiskReports::new(),
             next_tick_at: clock.now,
             last_report_at: clock.now,
             process_metrics: Metrics::new(),
@@ -295,6 +299,7 @@ impl Worker {
         self.next_tick_at = now + TICK_INTERVAL;
         self.corrected_senders.clear();
         self.storage.handle_tick(now);
+        self.check_disk_space();
         self.send_due_working_set();
         if now - self.last_report_at >= self.options.control.report_interval {
             self.retry_stopped_shards();

@@ -20,6 +20,12 @@ impl Worker {
         alarms.extend(self.stopped_shards.iter().map(|(shard, error)| {
             format!("shard {shard} is stopped and its data is kept: {error}; run the release that wrote it")
         }));
+        if let Some(report) = self.disk_reports.get(&self.id) {
+            alarms.push(format!(
+                "the disk is nearly full, with {} MiB to spare, so quotas are lowered; delete data or add space",
+                report.spare_bytes >> 20
+            ));
+        }
         if self.fenced_nodes.contains(&self.id.node()) {
             alarms.push(format!("node {} is removed from the cluster; stop it", self.id.node()));
         }

@@ -1,4 +1,4 @@
-//! Shard state that passes its checksums, but that the kernel cannot decode. All durations are virtual time.
+//! Three workers with state that the kernel cannot decode, or with a nearly full disk. All durations are virtual time.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use kenvat_protocol::replica_storage::ReplicaStorage;
 use kenvat_protocol::state::{Operation, StateError, StateKey, WriteBatch};
 use kenvat_protocol::{BatchId, Clock, ConnectionId, NodeId, ShardId, Timestamp, WorkerId};
 use kenvat_sandbox::{Engine, EngineOptions};
-use kenvat_storage::SimulatedFileSystem;
+use kenvat_storage::{DiskSpace, SimulatedFileSystem};
 
 use crate::{FrameSink, Worker, WorkerConfig};
 
@@ -33,12 +33,13 @@ impl FrameSink for PeerFrames {
 
 struct Cluster {
     workers: Vec<Worker>,
+    disks: [SimulatedFileSystem; 3],
     clock: Clock,
 }
 
 impl Cluster {
-    /// Starts three workers, of which the first leads `SHARD` and has failed to open it.
-    fn start_with_stopped_shard() -> Self {
+    /// Starts three workers, of which the first leads `SHARD`.
+    fn start_workers() -> Self {
         let nodes = Vec::from_iter((1..=3).map(|id| NodeRecord {
             id: NodeId(id),
             descriptor: NodeDescriptor { address: id.to_string(), machine: id.to_string(), worker_count: 1 },
@@ -48,7 +49,8 @@ impl Cluster {
         let placement = Placement { replicas: ids.clone(), version: 1, ..Placement::default() };
         let map = ClusterMap { version: 1, nodes, placements: vec![placement; 2], ..ClusterMap::default() };
         let (engine, clock) = (Engine::new(EngineOptions::default()), Clock { now: Timestamp::ZERO, unix_time_us: 0 });
-        let workers = ids.into_iter().map(|id| {
+        let disks = [0; 3].map(SimulatedFileSystem::new);
+        let workers = ids.into_iter().zip(disks.clone()).map(|(id, disk)| {
             let (settings, join_token_hashes, options) = Default::default();
             let config = WorkerConfig {
                 id,
@@ -58,11 +60,17 @@ impl Cluster {
                 seed: [id.node().0 as u8; 32],
                 options,
             };
-            Worker::new(config, Arc::new(SimulatedFileSystem::new(0)), engine.clone(), clock).unwrap()
+            Worker::new(config, Arc::new(disk), engine.clone(), clock).unwrap()
         });
-        let mut cluster = Self { workers: workers.collect(), clock };
+        let mut cluster = Self { workers: workers.collect(), disks, clock };
         cluster.run_for_ms(5_000);
         assert!(cluster.workers[0].led_shards.contains_key(&SHARD));
+        cluster
+    }
+
+    /// As [`Self::start_workers`], but the leader has failed to open `SHARD`.
+    fn start_with_stopped_shard() -> Self {
+        let mut cluster = Self::start_workers();
         // The write is uncommitted when the kernel stops, so a retry that does not wait for it would succeed.
         cluster.workers[0].call_kernel(SHARD, |_, _, _| Err(StateError("injected".into())));
         cluster.propose_journal_write(0, Operation::Put(TRUNCATED_VARINT));
@@ -148,4 +156,27 @@ fn deposed_leader_does_not_retry_a_stopped_shard() {
     worker.retry_stopped_shards();
     assert!(worker.led_shards.is_empty());
     assert!(worker.router.get_leader_hint(SHARD).is_none_or(|hint| hint == expected_hint || hint.leader != worker.id));
+}
+
+#[test]
+fn nearly_full_disk_of_a_follower_lowers_the_quotas_of_each_leader() {
+    let mut cluster = Cluster::start_workers();
+    let list_allowances = |cluster: &mut Cluster| {
+        cluster.run_for_ms(5_000);
+        let shards = cluster.workers.iter().flat_map(|worker| worker.get_status().shards);
+        Vec::from_iter(
+            shards.map(|shard| shard.metrics.get("storage_allowance_bytes").map(|bytes| bytes.div_ceil(1 << 20))),
+        )
+    };
+    cluster.disks[2].set_reported_space(DiskSpace { available_bytes: 150 << 20, total_bytes: 800 << 20 });
+    assert_eq!(list_allowances(&mut cluster), [Some(50)]);
+    assert_eq!(cluster.count_alarms(), [0, 0, 1]);
+
+    cluster.workers[0].begin_shutdown();
+    assert_eq!(list_allowances(&mut cluster), [Some(50)]);
+    assert!(cluster.workers[0].led_shards.is_empty());
+
+    cluster.disks[2].set_reported_space(DiskSpace { available_bytes: 400 << 20, total_bytes: 800 << 20 });
+    assert_eq!(list_allowances(&mut cluster), [None]);
+    assert_eq!(cluster.count_alarms(), [0, 0, 0]);
 }

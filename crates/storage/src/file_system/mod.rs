@@ -19,6 +19,13 @@ pub enum Caching {
     Direct,
 }
 
+/// The size of a file system, without the blocks that only the superuser can use.
+#[derive(Clone, Copy, Debug)]
+pub struct DiskSpace {
+    pub available_bytes: u64,
+    pub total_bytes: u64,
+}
+
 /// One directory. A created, renamed or removed name survives a power loss only after `sync_directory`.
 pub trait FileSystem: Send + Sync {
     fn list_files(&self) -> io::Result<Vec<String>>;
@@ -33,6 +40,8 @@ pub trait FileSystem: Send + Sync {
     fn remove_file(&self, name: &str) -> io::Result<()>;
 
     fn sync_directory(&self) -> io::Result<()>;
+
+    fn read_space(&self) -> io::Result<DiskSpace>;
 }
 
 /// An open file. A write survives a power loss only after `sync_data`.

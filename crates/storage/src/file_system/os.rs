@@ -6,7 +6,7 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use super::{AlignedBuffer, Caching, DIRECT_ALIGNMENT_BYTES, File, FileSystem};
+use super::{AlignedBuffer, Caching, DIRECT_ALIGNMENT_BYTES, DiskSpace, File, FileSystem};
 
 /// A directory that this value holds an exclusive lock on.
 pub struct OsFileSystem {
@@ -74,6 +74,13 @@ impl FileSystem for OsFileSystem {
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
         fs::remove_file(self.path.join(name))
+    }
+
+    fn read_space(&self) -> io::Result<DiskSpace> {
+        let statistics = rustix::fs::fstatvfs(&self.directory)?;
+        let available_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
+        let used_bytes = statistics.f_blocks.saturating_sub(statistics.f_bfree).saturating_mul(statistics.f_frsize);
+        Ok(DiskSpace { available_bytes, total_bytes: available_bytes.saturating_add(used_bytes) })
     }
 
     fn sync_directory(&self) -> io::Result<()> {

@@ -9,7 +9,7 @@ use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::{Caching, File, FileSystem};
+use super::{Caching, DiskSpace, File, FileSystem};
 
 /// The unit that a torn write keeps or loses.
 const SECTOR_BYTES: usize = 512;
@@ -34,6 +34,7 @@ struct Disk {
     operations_until_crash: Option<u64>,
     is_next_sync_failing: bool,
     is_full: bool,
+    reported_space: DiskSpace,
 }
 
 /// An atomic creation, removal or rename.
@@ -63,6 +64,7 @@ impl SimulatedFileSystem {
             operations_until_crash: None,
             is_next_sync_failing: false,
             is_full: false,
+            reported_space: DiskSpace { available_bytes: u64::MAX, total_bytes: u64::MAX },
         };
         Self { disk: Arc::new(Mutex::new(disk)) }
     }
@@ -97,6 +99,11 @@ impl SimulatedFileSystem {
     /// While the disk is full, no file can be created or extended.
     pub fn set_full(&self, is_full: bool) {
         lock(&self.disk).is_full = is_full;
+    }
+
+    /// Sets the result of `read_space`. It makes no write fail.
+    pub fn set_reported_space(&self, space: DiskSpace) {
+        lock(&self.disk).reported_space = space;
     }
 
     /// Flips one bit of a random non-empty file, and returns the file's name.
@@ -239,6 +246,10 @@ impl FileSystem for SimulatedFileSystem {
         disk.get_inode(name)?;
         disk.change_directory(DirectoryChange { removed: Some(name.to_owned()), added: None });
         Ok(())
+    }
+
+    fn read_space(&self) -> io::Result<DiskSpace> {
+        Ok(lock(&self.disk).reported_space)
     }
 
     fn sync_directory(&self) -> io::Result<()> {

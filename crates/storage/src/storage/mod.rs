@@ -1,6 +1,7 @@
 //! The state machine that joins the log and the page stores.
 
 mod completion;
+mod disk_space;
 mod health;
 mod prefetch;
 mod recovery;

@@ -1,0 +1,84 @@
+//! One account fills the disk under default quotas.
+
+use std::time::Duration;
+
+use kenvat_harness::{ShardId, SpawnOptions};
+use kenvat_interface::{ByteString, Handle, NoArguments, Result, Status};
+use kenvat_modules::REGISTRY;
+
+use crate::market::{Market, UNITS, assert_error, create_payout_receipt, create_refund_receipt, create_terms};
+
+const SHARD: ShardId = ShardId(1);
+const DISK_BYTES: u64 = 48 << 20;
+
+/// Reports what the state of [`SHARD`] leaves of the disk, as its worker would.
+fn report_spare_bytes(market: &mut Market) {
+    let used_bytes: usize = market.cluster().get_state(SHARD).values.values().map(Vec::len).sum();
+    let spare_bytes = DISK_BYTES.checked_sub(used_bytes as u64).expect("the state fits on the disk");
+    market.cluster().set_spare_disk_bytes(Some(spare_bytes));
+}
+
+fn store_value(market: &mut Market, registry: Handle, key: u32) -> Result {
+    report_spare_bytes(market);
+    market.call(registry, "put", &(key.to_string(), ByteString(vec![7; 500_000]), Vec::<Handle>::new()))
+}
+
+fn list_alarms(market: &mut Market) -> Vec<String> {
+    market.cluster().get_statuses().flat_map(|status| status.alarms).collect()
+}
+
+#[test]
+fn largest_account_stops_growing_until_it_deletes_data() -> Result {
+    let mut market = Market::default();
+    let homes = [market.home, market.home, market.create_account("bob")];
+    let [large_vat, second_vat, bob_vat] = homes.map(|home| {
+        let options = SpawnOptions { shard: Some(SHARD), ..SpawnOptions::default() };
+        market.spawn_with_options(home, REGISTRY, &NoArguments, options).unwrap()
+    });
+    let result = (0..200).try_for_each(|key| store_value(&mut market, large_vat.root, key));
+    assert_error(result, Status::TurnFailed, "heap");
+    assert_error(store_value(&mut market, second_vat.root, 0), Status::TurnFailed, "heap");
+
+    (0..8).try_for_each(|key| store_value(&mut market, bob_vat.root, key))?;
+    let (alarms, account) = (list_alarms(&mut market), kenvat_protocol::AccountId(market.get_vat_id(homes[0]).0));
+    assert!(matches!(&alarms[..], [alarm] if alarm.contains(&format!("account {account} cannot grow"))), "{alarms:?}");
+
+    market.call::<()>(large_vat.root, "remove", &("0",))?;
+    market.call::<()>(large_vat.control, "delete", &NoArguments)?;
+    market.advance_time(Duration::from_secs(30));
+    store_value(&mut market, second_vat.root, 0)?;
+    assert_eq!(list_alarms(&mut market), [""; 0]);
+    Ok(())
+}
+
+#[test]
+fn open_offers_end_when_the_disk_has_nothing_to_spare() -> Result {
+    let mut market = Market::default();
+    let ledgers = [market.open_ledger(UNITS), market.open_ledger(UNITS)];
+    let ([purse, other_purse], agent) =
+        (ledgers.map(|ledger| ledger.treasury), market.spawn_example(kenvat_modules::SWAP_AGENT).root);
+    let [settled, cancelled, expired] = [0u64, 1, 2]
+        .map(|swap_id| market.make_offer(purse, agent, other_purse, create_terms(10, 20).with_data(&swap_id)));
+    for swap_id in 3..10_000u64 {
+        market.make_offer(purse, agent, other_purse, create_terms(0, 1).with_data(&swap_id));
+        if swap_id.is_multiple_of(500) {
+            market.run_until_idle();
+        }
+    }
+    let bob = market.create_account("bob");
+    let [source, bob_agent, destination] =
+        [other_purse, agent, purse].map(|handle| market.share_reference(handle, bob).unwrap());
+    market.cluster().set_spare_disk_bytes(Some(0));
+
+    let refused = market.make_offer(purse, agent, other_purse, create_terms(1, 1));
+    assert_error(market.wait_for_receipt(refused), Status::QuotaExceeded, "max_pending_calls");
+    market.cancel_offer(cancelled)?;
+    assert_eq!(market.wait_for_receipt(cancelled)?, create_refund_receipt(10, "cancelled"));
+    let bob_offer = market.make_offer(source, bob_agent, destination, create_terms(20, 10).with_data(&0u64));
+    assert_eq!(market.wait_for_receipt(bob_offer)?, create_payout_receipt(10));
+    assert_eq!(market.wait_for_receipt(settled)?, create_payout_receipt(20));
+    assert_eq!(market.wait_for_receipt(expired)?, create_refund_receipt(10, "expired"));
+    market.advance_time(Duration::from_secs(30));
+    assert_eq!(ledgers.map(|ledger| market.audit_ledger(ledger).hold_count), [0, 0]);
+    Ok(())
+}
