@@ -48,12 +48,20 @@ cluster settles 49,000 swaps/s. The versions were not alternated.
 | The same, unless no account is light | 22,400 | 52 | 191, with 227 in the first second | 6.5 |
 | Always shared, 2*n* − 1 times | 24,000 | 58 | 77 | 9.6 |
 | The same unless no account is light, with `slow_compilation` running short turns | 24,000 | 71 | 146 | 9.4 |
+| Shared only if throttled, or if light accounts are busy | 24,000 | 55, 89, 108 | 162, 198, 195 | 4.6 to 5.1 |
+| Also a quarter of the rate for a throttled account (kept) | 24,000 | 268, 139, 541 | 169, 356, 119 | 4.9 to 6.3 |
+| The same with the data on tmpfs, since the shared disk hid the effect | 24,000 | 41, 43, 41 | 89, 84, 90 | 4.0 to 4.9 |
+| The same with a burst of 15 ms instead of 50, after other changes (dropped) | 24,000 | 30, 34, 30 | 52, 103, 73 | 4.1 to 4.4 |
 
 Two more runs are omitted, because their normal period already had a p99 of 680 ms or rejections.
+
+**Not solved:** the kept version is at 2.0 to 2.2 times the normal p99. Its first hostile second has 102 to 114 ms, and the others
+45 to 85. The saved bursts were the suspect, but shorter ones did not clearly help. No single stall was traced in these runs.
 
 - **Honest bulk work looks like a flood.** Funding the market's purses sends 54 calls per turn, and sharing made it four times
   slower. Two definitions of "share only beside a light account" gained nothing, probably because the issuers' policies are light
   accounts that run during funding. Sharing now needs light accounts to be busy, or the account to have exceeded its own rate.
+  Funding is still about half as fast as it was. The senders of `bench backlog` probably still share, since their receivers are light.
 - **Short interpreted turns had no penalty,** and at 1.3 ns per unit one account's rate was more than the whole worker. This was
   found by reasoning. Such instructions now count five times. An account can still use about a quarter of each worker with
   ordinary turns, and several such accounts are simply load.
