@@ -97,3 +97,15 @@ The first, at e9b30f4, had 44 failures: 39 of the availability check above, and 
 
 The second, at 573fd02, had four liveness failures, all of the last two kinds. A change shifts the schedule of a seed, so a
 seed that passes afterwards proves little. The fixes for 70 and 42547 have directed tests.
+
+## After the membership fixes
+
+The last two kinds are fixed in the system, and have scripted tests (`cluster-formation.md`). Seeds 0 to 75,999 then ran in
+seven consecutive ranges, each on the newest commit, from 7a60d0f to acd7b17. One failed.
+
+In seed 53555 (at 5223a43), with 8 KiB of credit, a backlog from faults started load shedding, and the workload took the
+documented refusal for an error. The four kinds of call that must succeed during the load now repeat after `Overloaded`, and
+must still give their expected results.
+
+The profile is flat: disk jobs are about 21%, turns 13% and page faults 12%. `MIMALLOC_PURGE_DELAY=-1` removes about half of the
+system time. In two alternating pairs on a shared machine, 60 seeds took 11.9 CPU-seconds with it, and 13.2 and 13.0 without.
