@@ -115,6 +115,13 @@ impl Deployment {
         Ok(Token { shard: ShardId(account.with_context(|| format!("cannot create account {name}"))?.shard), secret })
     }
 
+    /// Exempts an account that [`Self::create_account`] has created from pacing.
+    pub async fn raise_fuel_quota(&self, administration: &Administration, name_suffix: &str) -> Result<()> {
+        let arguments = serde_json::json!([format!("{}{name_suffix}", self.name), { "fuel_per_second": 1_u64 << 50 }]);
+        retry_overloaded(|| administration.0.call_json("set_quotas", &arguments)).await?;
+        Ok(())
+    }
+
     pub async fn open_main_store(&self, client: &Client) -> Result<Store> {
         self.open_store(client, &self.main_token).await
     }

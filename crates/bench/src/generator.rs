@@ -173,6 +173,17 @@ impl Generator {
         Ok(map_concurrently(group.list_accounts(), CONCURRENT_SESSION_COUNT, read_account).await?.concat())
     }
 
+    /// Exempts the accounts that own the vats `vat_indexes` of `group` from pacing.
+    pub async fn raise_fuel_quotas(&self, group: VatGroup, vat_indexes: Range<u32>) -> Result<()> {
+        let administration = Administration(self.client.open_session(&self.run.admin_token).await?.root());
+        let owners =
+            group.list_accounts().filter(|(_, owned)| owned.start < vat_indexes.end && vat_indexes.start < owned.end);
+        let raise_quota =
+            async |(name, _): (String, _)| self.run.deployment.raise_fuel_quota(&administration, &name).await;
+        map_concurrently(owners, CONCURRENT_ACCOUNT_COUNT, raise_quota).await?;
+        Ok(administration.0.session().close().await?)
+    }
+
     /// Opens a session on each shard that has one of `vats`, and gives it those vats and all `shared_references`.
     pub async fn localize_vats(&self, vats: &[Reference], shared_references: &[Reference]) -> Result<Vec<LocalVat>> {
         let mut shard_vats: BTreeMap<ShardId, Vec<Reference>> = BTreeMap::new();

@@ -12,7 +12,7 @@ use kenvat_local_cluster::LocalCluster;
 use kenvat_protocol::cluster::ClusterMap;
 use kenvat_protocol::{NodeId, ShardId};
 
-use super::messages::{check_deliveries, deploy_checkers, read_counts};
+use super::messages::{check_deliveries, deploy_checkers, describe_checkers, read_counts};
 use crate::contracts::SequenceChecker;
 use crate::deployment::retry_overloaded;
 use crate::generator::{Generator, LocalVat};
@@ -91,6 +91,8 @@ impl Workload for Backlog {
             Some(shards[index as usize % shards.len()])
         };
         let checkers = deploy_checkers(generator, 2 * self.vats + UNRELATED_VAT_COUNT, get_shard).await?;
+        // Paced senders would lower the normal peak with which the drain is compared. The receivers keep their defaults.
+        generator.raise_fuel_quotas(describe_checkers(2 * self.vats), self.vats..2 * self.vats).await?;
         let vat_count = self.vats as usize;
         let local_vats = generator.localize_vats(&checkers, &checkers[..vat_count]).await?;
         let (receivers, other_vats) = local_vats.split_at(vat_count);

@@ -43,11 +43,15 @@ pub(super) async fn deploy_checkers(
     vat_count: u32,
     get_shard: impl Fn(u32) -> Option<ShardId>,
 ) -> Result<Vec<Reference>> {
-    let group = VatGroup { name: "checkers", progress_label: "checkers spawned", vat_count, vats_per_account: 8 };
+    let group = describe_checkers(vat_count);
     let spawn_checkers = async |store: &Store, indexes: Range<u32>| {
         spawn_vats(&store.home, kenvat_modules::SEQUENCE_CHECKER, indexes.map(&get_shard)).await
     };
     generator.deploy_group(group, spawn_checkers).await
+}
+
+pub(super) fn describe_checkers(vat_count: u32) -> VatGroup {
+    VatGroup { name: "checkers", progress_label: "checkers spawned", vat_count, vats_per_account: 8 }
 }
 
 pub(super) async fn read_counts(vat: &LocalVat) -> Result<MessageCounts> {

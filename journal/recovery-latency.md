@@ -1,0 +1,83 @@
+# The latency of bystanders during recovery
+
+Every run shared its 32-core host and its one disk with builds and other benchmarks, at a load average of 25 to 98. Compare
+figures only within a table. Other parts of the system changed between the tables.
+
+## Problem
+
+With the hot mint's node killed or paused for 3 s, swaps that did not involve it had a p99 of 480 to 565 ms, against 135.
+On 200 machines, handing the leadership back was worse than the failover.
+
+Temporary spans recorded each worker's time per 250 ms (6 nodes of 2 workers, 30,000 swaps/s, a kill):
+
+| Cause | Cost |
+|---|---|
+| A new leader loads modules | 40 to 100 ms per 250 ms, in iterations of up to 120 ms |
+| It reads vats and session slots | 40 to 90 ms per 250 ms |
+| Successors lead three shards instead of two | Saturated until the hand-back, 8 to 10.6 s after the kill |
+| Those workers read old entries for the catch-up | Blocked for 15 to 25% of their time, for 2.5 s |
+
+Wrong guesses: dropping a kernel took only 5 to 11 ms, and the hand-backs were already spread over seconds.
+
+## Standbys
+
+Followers that mirror every vat would decode and apply every batch twice more, for an estimated 5% of a swap's CPU and
+three times the memory. That was not built. A follower holds only busy modules and large heaps, and a successor holds
+everything, for about a second. The hand-back delay fell from 3 s to 1 s, because saturated survivors cost more than a warm
+hand-over.
+
+6 nodes of 1 worker, scale 0.03, `--rate 18000`, a kill for 3 s, alternating, with working sets ignored or used:
+
+| | Ignored | Used |
+|---|---|---|
+| p99 of all swaps in the worst second of the hand-back, ms | 733, 393, 366 | 80, 78, 84 |
+| Unaffected p99 in the second of the kill, ms | 126, 154, 94 | 135, 179, 149 |
+| Unaffected p99 of the whole run, ms | 393, 103, 64 | 81, 139, 94 |
+| Longest stall, ms | 281, 154, 94 | 122, 139, 150 |
+
+The normal p99 was 47 to 73 ms. The hand-back no longer shows. The failover gained nothing at this scale, where modules
+already load off the worker and no heap reaches 8 MiB. The followers' share of the gain at scale 1 is unmeasured.
+
+To test the simulator's coverage, a standby was made to skip its batches: 30 of 100 seeds failed.
+
+A miss in the session slot cache now reads 64 adjacent slots. That was not measured by itself.
+
+## The burst after a failover
+
+After a pause, half a second of input awaits the new leader, which ran it in iterations of 25 to 48 ms. The same set-up with
+a pause, alternating:
+
+| Messages per slice | 2,048 | 128 |
+|---|---|---|
+| Unaffected p99 in the second of the failover, ms | 228, over 1% rejected, 286 | 100, 174, 145 |
+
+Both still rejected 171 to 1,719 swaps, because the shedder took the backlog for overload. Exempting only the senders'
+channels was not enough. With the new leader's own queues exempt too, slices of 96, packets of 64 messages, and a shedder
+that had meanwhile been rewritten, two runs rejected nothing and gave 97 and 157 ms.
+
+## Catch-up
+
+The disk thread now reads entries into the page cache before the worker needs them. With hundreds of small requests at once,
+syncs on the shared disk went from 0.8 to 3.4 ms. One coalesced request at a time was no better (7 to 9 ms, for a shorter
+time), but is kept: single entries, one at a time, would not outrun a busy log on a slow device. Falling back to a blocking
+read after 200 ms stalled a worker for 131 ms, so that timeout is 1 s.
+
+A restarting node's scan of its log slows other nodes' syncs on the same disk. With 8 MiB of read-ahead the longest took 33
+to 122 ms, and in steps of 256 KiB 13 to 17 ms. Their mean still rises from 1 to between 3 and 4 ms.
+
+On 20 two-core machines with a software network, 48 MiB/s of catch-up raised the unaffected p99 from 135 to 405 ms for 3 s.
+The rate is now 64 KiB per commit latency of the sender, and 64 MiB of log are kept whatever their age.
+
+## Backlogs
+
+`kenvat bench backlog --local-nodes 6 --workers-per-node 2`, single runs: unrelated calls had a p99 of 16 and 21 ms during
+the drain, against 9 and 7 ms when idle. Iterations then average 0.2 ms; the slowest syncs took 5 to 46 ms.
+
+With 10 million messages and three workers, a node's memory stayed between 560 and 620 MiB while its spilled backlog grew
+from 38 to 147 MiB. It follows the storage caches and flushes, at about 55 MiB per worker, and not the backlog. A limit per
+node would have to shrink the memtables of large nodes, and was not built.
+
+With four workers per node and 16 MiB memtables, two runs grew by 325 and 281 MiB, which misses the target of 256. The first
+had paced senders, whose fault-free peak was 432,000 messages/s. The benchmark now raises their quota. In the second,
+receivers with default quotas drained 2.2 million messages/s against a peak of 3.2 million, and the unrelated p99 was 23 ms,
+against 17 ms when idle and 111 ms at that peak.
