@@ -48,7 +48,7 @@ impl<T> Reply<T> {
         Reply::new(mem::take(&mut self.handle))
     }
 
-    /// Answers with `value`. If the kernel refuses it, for example for its size, the caller gets that error.
+    /// Answers with `value`. If the kernel refuses it, for example for its size, the caller gets an `Application` error.
     #[inline]
     pub fn send_value(&mut self, value: impl EncodeAs<T>) {
         if self.is_expected() {
@@ -97,7 +97,8 @@ fn invoke_reply(handle: Handle, status: Status, payload: &[u8], handles: &[Handl
 fn send_encoded(handle: &mut Handle, encoder: &Encoder<'_>) {
     match check_result(invoke_reply(*handle, Status::Ok, encoder.bytes(), encoder.handles()), "reply") {
         Ok(_) => *handle = Handle::NONE,
-        Err(error) => send_error(handle, error),
+        // The method has run, so the status of the refusal would wrongly tell the caller that it had no effect.
+        Err(error) => send_message(mem::take(handle), Status::Application, error.message().as_bytes()),
     }
 }
 

@@ -22,6 +22,14 @@ fn start_arguments_are_checked() {
 }
 
 #[test]
+fn oversized_reply_does_not_report_that_the_call_had_no_effect() {
+    let mut market = Market::default();
+    let root = market.spawn_fixture().root;
+    assert_error(market.call::<String>(root, "add_with_long_reply", &(5, 1_100_000)), Status::Application, "reply");
+    assert_eq!(market.call(root, "add", &(0,)), Ok(5u64));
+}
+
+#[test]
 fn errors_list_expected_methods_and_arguments() {
     let mut market = Market::default();
     let root = market.spawn_fixture().root;
