@@ -56,3 +56,11 @@ The third run stopped because the ledger had 1,952,539 holds after the last offe
 had counted an offer as open once the ledger accepted it, although the escrow still declines offers to a congested agent.
 That is the likely cause, but the receipts were not kept, and eight runs that printed them had no shortfall. The benchmark
 now waits for the escrow, repeats declined offers, and fails on any other receipt.
+
+Eight more runs on a loaded machine had no decline and no missing hold. Three were confined to 3 to 6 cores, and four had
+each node paused in turn for 2 or 3 s. Four of the eight used the earlier runtime of `c041c25`. So a slow
+shard alone has not caused a decline.
+
+Stalled agents do. With `--suspend-agents` and 80,000 offers, the escrow declined 35,743. Each receipt was a full refund, the
+audit counted exactly one hold for each offer without a receipt, and every purse was right after the repeats. That reproduces
+the symptom, but why the agents of that one run would have stalled is unknown.
