@@ -10,6 +10,8 @@ use crate::frame::LinkMessage;
 
 /// A worker repeats its report at every tick while its disk is nearly full.
 const REPORT_LEASE: Duration = Duration::from_secs(3);
+/// An alarm makes the cluster degraded, so with at least this much to spare, only an account that cannot grow raises one.
+pub(super) const ALARM_SPARE_BYTES: u64 = 1 << 30;
 
 pub(super) struct DiskReport {
     pub spare_bytes: u64,

@@ -6,6 +6,7 @@ use kenvat_protocol::status::{WorkerStatus, add_metric};
 use kenvat_protocol::{NodeId, ShardId, TokenHash};
 
 use super::Worker;
+use super::disk_space::ALARM_SPARE_BYTES;
 use crate::frame::{Content, ControlMessage, WorkerMessage};
 
 impl Worker {
@@ -20,7 +21,7 @@ impl Worker {
         alarms.extend(self.stopped_shards.iter().map(|(shard, error)| {
             format!("shard {shard} is stopped and its data is kept: {error}; run the release that wrote it")
         }));
-        if let Some(report) = self.disk_reports.get(&self.id) {
+        if let Some(report) = self.disk_reports.get(&self.id).filter(|report| report.spare_bytes < ALARM_SPARE_BYTES) {
             alarms.push(format!(
                 "the disk is nearly full, with {} MiB to spare, so quotas are lowered; delete data or add space",
                 report.spare_bytes >> 20

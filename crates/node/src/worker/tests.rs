@@ -168,6 +168,10 @@ fn nearly_full_disk_of_a_follower_lowers_the_quotas_of_each_leader() {
             shards.map(|shard| shard.metrics.get("storage_allowance_bytes").map(|bytes| bytes.div_ceil(1 << 20))),
         )
     };
+    cluster.disks[2].set_reported_space(DiskSpace { available_bytes: 20 << 30, total_bytes: 256 << 30 });
+    assert_eq!(list_allowances(&mut cluster), [Some(12 << 10)]);
+    assert_eq!(cluster.count_alarms(), [0, 0, 0]);
+
     cluster.disks[2].set_reported_space(DiskSpace { available_bytes: 150 << 20, total_bytes: 800 << 20 });
     assert_eq!(list_allowances(&mut cluster), [Some(50)]);
     assert_eq!(cluster.count_alarms(), [0, 0, 1]);
