@@ -3,6 +3,7 @@
 //! A request is written before it is sent, and a response after it is received. So if one call's response is on an
 //! earlier line than another call's request, the first call ended before the second began.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::path::Path;
@@ -28,6 +29,8 @@ pub enum Entry {
     FaultEnded(String),
     /// A node crashed, the cluster did not recover, or a workload could not continue.
     Failure(String),
+    /// How much some counters of the nodes grew, by metric name.
+    NodeMetrics(BTreeMap<String, u64>),
     /// The last line of a complete record.
     End,
 }
@@ -52,6 +55,16 @@ pub enum Operation {
     ReadCount {
         counter: u64,
     },
+    /// Permits `QuotaExceeded` as the response to the counter's adds.
+    LowerQuotas {
+        counter: u64,
+    },
+    /// Returns how many of the vat's checksums have been wrong.
+    VerifyHeap {
+        vat: u64,
+    },
+    /// A turn that adds, sends and then traps. The checks of its counter and stream find any effect.
+    Trap,
     /// Makes one vat send `count` numbered messages to another, and returns how many it sent.
     SendMessages {
         stream: u64,
@@ -149,6 +162,9 @@ pub enum DenialReason {
     UnknownToken,
     RevokedToken,
     RevokedSession,
+    RotatedToken,
+    /// A session that was opened with a token before its rotation.
+    RotatedSession,
     ClosedSession,
     WrongSessionKey,
 }

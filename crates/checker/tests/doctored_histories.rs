@@ -60,6 +60,11 @@ fn create_messaging_script() -> Script {
         ("interrupted add", numbered_add.clone(), Response::Interrupted),
         ("repeated add", numbered_add, create_result(1)),
         ("count after crash", Operation::ReadCount { counter: 2 }, create_result(1)),
+        ("quotas", Operation::LowerQuotas { counter: 4 }, create_result(())),
+        ("add at a quota", Operation::Add { counter: 4, writer: Some(1) }, create_rejection("QuotaExceeded")),
+        ("count at a quota", Operation::ReadCount { counter: 4 }, create_result(0)),
+        ("trap", Operation::Trap, Response::Failed("call failed (TurnFailed)".to_owned())),
+        ("verification", Operation::VerifyHeap { vat: 1 }, create_result(0)),
         ("send", Operation::SendMessages { stream: 1, count: 5 }, create_result(5)),
         ("early receiver", Operation::ReadReceiver { stream: 1 }, create_counts(0, 3, 0)),
         ("sender", Operation::ReadSender { stream: 1 }, create_counts(5, 0, 0)),
@@ -178,6 +183,18 @@ fn detects_an_effect_of_a_rejected_call() {
     assert_detected("count", create_result(3), Guarantee::ExactlyOnce, "only 2 adds");
     assert_detected("guarded count", create_result(1), Guarantee::ExactlyOnce, "only 0 adds");
     assert_detected("funding", create_rejection("Overloaded"), Guarantee::Conservation, "receipts give");
+}
+
+#[test]
+fn detects_a_quota_rejection_that_has_an_effect_or_no_cause() {
+    assert_detected("count at a quota", create_result(1), Guarantee::ExactlyOnce, "only 0 adds");
+    assert_detected("rejected add", create_rejection("QuotaExceeded"), Guarantee::Liveness, "a valid call failed");
+}
+
+#[test]
+fn detects_a_corrupt_heap_and_a_committed_trap() {
+    assert_detected("verification", create_result(1), Guarantee::Durability, "differs from its checksums");
+    assert_detected("trap", create_result(()), Guarantee::ExactlyOnce, "did not fail");
 }
 
 #[test]

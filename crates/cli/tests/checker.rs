@@ -24,7 +24,9 @@ fn history_under_faults_has_no_violation() -> anyhow::Result<()> {
 
     let report = check_history(&read_history(&history_path)?);
     assert!(report.violations.is_empty(), "{report}");
-    for name in ["faults", "counter adds", "messages between vats", "offers", "refusals", "audits"] {
+    for name in
+        ["faults", "counter adds", "messages between vats", "offers", "refusals", "audits", "heap verifications"]
+    {
         assert!(report.counts.iter().any(|(key, &count)| key.starts_with(name) && count > 0), "no {name}:\n{report}");
     }
     Ok(())

@@ -70,6 +70,9 @@ pub fn pair_calls<'a>(lines: &'a [Line], report: &mut Report) -> Vec<Call<'a>> {
                 report.add_count("faults", 1);
                 report.add_count(format!("faults: {}", fault.split([' ', '(']).next().unwrap_or_default()), 1);
             }
+            Entry::NodeMetrics(metrics) => {
+                metrics.iter().for_each(|(name, &value)| report.add_count(format!("nodes: {name}"), value));
+            }
             Entry::Failure(description) => failures.push((line_number, description.clone())),
             Entry::FaultEnded(_) | Entry::End => {}
         }

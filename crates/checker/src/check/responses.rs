@@ -1,14 +1,41 @@
 //! Checks that each call has a response of a kind that its operation permits.
 
+use std::collections::BTreeSet;
+
 use super::calls::Call;
 use super::{Guarantee, Report};
 use crate::history::{DenialReason, Operation, Response};
 
+/// Tells the client library's own refusals from the cluster's, for the counts only.
+const LOCAL_REFUSAL_MESSAGE: &str = "the cluster is overloaded; retry later";
+
 pub fn check_responses(calls: &[Call<'_>], report: &mut Report) {
+    let mut counters_with_small_quotas = BTreeSet::new();
     for call in calls {
         match (call.operation, call.response) {
             (_, None) => report.add_violation(Guarantee::Liveness, call, "the call was never answered"),
-            _ if call.is_rejected_with("Overloaded") => report.add_count("calls rejected as overloaded", 1),
+            (_, Some(Response::Rejected { message, .. })) if call.is_rejected_with("Overloaded") => {
+                let origin = if message == LOCAL_REFUSAL_MESSAGE { "client" } else { "cluster" };
+                report.add_count(format!("calls rejected as overloaded by the {origin}"), 1);
+            }
+            (Operation::LowerQuotas { counter }, Some(Response::Ok(_))) => {
+                counters_with_small_quotas.insert(counter);
+            }
+            (Operation::Add { counter, .. }, _)
+                if call.is_rejected_with("QuotaExceeded") && counters_with_small_quotas.contains(counter) =>
+            {
+                report.add_count("calls rejected at a quota", 1);
+            }
+            (Operation::VerifyHeap { .. }, Some(Response::Ok(mismatch_count))) => {
+                report.add_count("heap verifications", 1);
+                if *mismatch_count != 0 {
+                    report.add_violation(Guarantee::Durability, call, "the heap differs from its checksums");
+                }
+            }
+            (Operation::Trap, Some(Response::Failed(message))) if message.contains("TurnFailed") => {
+                report.add_count("trapped turns", 1);
+            }
+            (Operation::Trap, _) => report.add_violation(Guarantee::ExactlyOnce, call, "the turn did not fail"),
             (Operation::Prepare { .. } | Operation::Unauthorized(_), Some(Response::Unavailable(_))) => {}
             (Operation::Unauthorized(reason), _) if is_refused(*reason, call) => {
                 report.add_count(format!("refusals: {reason:?}"), 1);
@@ -42,11 +69,11 @@ fn is_refused(reason: DenialReason, call: &Call<'_>) -> bool {
     match reason {
         NeverGivenTarget | NeverGivenArgument | Dropped => call.is_rejected_with("InvalidReference"),
         Narrowed | Widened | NarrowedAndRelayed | NarrowedArgument | Expired | ReadOnlyFacet | UnknownToken
-        | RevokedToken => call.is_rejected_with("Forbidden"),
+        | RevokedToken | RotatedToken => call.is_rejected_with("Forbidden"),
         ExceededSpendingLimit => call.is_rejected_with("InvalidArgument"),
         RevokedFacet => call.is_rejected_with("Retired"),
         // A call in an ended session gets no reply. The final read of its counter shows that it had no effect.
-        RevokedSession | ClosedSession | WrongSessionKey => {
+        RevokedSession | RotatedSession | ClosedSession | WrongSessionKey => {
             matches!(call.response, Some(Response::SessionEnded(_) | Response::OutcomeUnknown(_)))
         }
     }

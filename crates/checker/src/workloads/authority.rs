@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures_util::future::join_all;
 use kenvat_client::objects::hash_secret;
+use kenvat_client::protocol::VatId;
 use kenvat_client::protocol::session::{ReceivedReference, SessionKey};
 use kenvat_client::{Reference, SavedSession, Status, Token};
 use rand::seq::IndexedRandom;
@@ -28,6 +29,8 @@ pub struct AuthorityProbes {
     registry: Reference,
     treasury: Reference,
     empty_purse: Reference,
+    /// The home of another account, whose token is rotated.
+    rotated_home: VatId,
 }
 
 enum Probe {
@@ -74,6 +77,7 @@ impl AuthorityProbes {
             counter: context.spawn_vat(&home, kenvat_modules::COUNTER).await?.root,
             registry: context.spawn_vat(&home, kenvat_modules::REGISTRY).await?.root,
             empty_purse: context.fetch_reference(&treasury, "withdraw", json!([0])).await?,
+            rotated_home: context.create_home().await?.vat(),
             treasury,
             home,
         })
@@ -92,6 +96,7 @@ impl AuthorityProbes {
                 add_probes(self.create_expired_probes(context).await?).await;
                 add_probes(self.create_facet_probes(context).await?).await;
                 add_probes(self.create_session_probes(context).await?).await;
+                add_probes(self.create_rotation_probes(context).await?).await;
             }
             let chosen_probes = probes.choose_multiple(&mut rand::rng(), PROBES_PER_ROUND);
             join_all(chosen_probes.map(|probe| send_probe(context, probe))).await;
@@ -165,6 +170,16 @@ impl AuthorityProbes {
                 DenialReason::NarrowedArgument,
                 Probe::Call { target: self.empty_purse.clone(), method: "deposit", arguments },
             ),
+        ])
+    }
+
+    async fn create_rotation_probes(&self, context: &Context) -> Result<Probes> {
+        let rotated_token = context.rotate_token(self.rotated_home).await?;
+        let rotated_session = context.open_session(&rotated_token).await?.save();
+        context.rotate_token(self.rotated_home).await?;
+        Ok(vec![
+            (DenialReason::RotatedToken, Probe::OpenSession(rotated_token)),
+            (DenialReason::RotatedSession, Probe::ResumeSession(rotated_session)),
         ])
     }
 

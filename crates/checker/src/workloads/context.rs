@@ -5,10 +5,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
-use kenvat_client::json::convert_bytes;
+use kenvat_client::json::{convert_bytes, convert_integer};
 use kenvat_client::objects::{SpawnedVat, hash_secret};
-use kenvat_client::protocol::ShardId;
-use kenvat_client::{Client, ClientError, ClientOptions, Profile, Reference, Reply, Session, Status, Token};
+use kenvat_client::protocol::{ShardId, VatId};
+use kenvat_client::{Client, ClientError, ClientOptions, Operator, Profile, Reference, Reply, Session, Status, Token};
 use serde_json::{Value, json};
 
 use super::LoadOptions;
@@ -20,6 +20,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 pub struct Context {
     pub recorder: Arc<Recorder>,
     pub client: Client,
+    pub operator: Operator,
     pub profile: Profile,
     pub options: LoadOptions,
     administration: Reference,
@@ -51,7 +52,8 @@ impl Context {
         let client = Client::connect_lazily(&profile, ClientOptions::default())?;
         let admin_token = profile.token.context("the profile has no token; the checker needs the administrator's")?;
         let administration = client.open_session(&admin_token).await?.root();
-        Ok(Self { recorder, client, profile, options, administration, is_stopped: AtomicBool::new(false) })
+        let operator = Operator { client: client.clone(), token: admin_token };
+        Ok(Self { recorder, client, operator, profile, options, administration, is_stopped: AtomicBool::new(false) })
     }
 
     pub fn stop_workloads(&self) {
@@ -98,6 +100,16 @@ impl Context {
         let name = format!("checker-{:016x}", rand::random::<u64>());
         let token = self.request_token(&self.administration, "create_account", json!(name)).await?;
         Ok(self.open_session(&token).await?.root())
+    }
+
+    /// Replaces all tokens of `home`, and ends their sessions.
+    pub async fn rotate_token(&self, home: VatId) -> Result<Token> {
+        self.request_token(&self.administration, "rotate_token", convert_integer(home.0)).await
+    }
+
+    pub async fn set_quotas(&self, operation: Operation, home: &Reference, quotas: Value) -> Result<()> {
+        let arguments = json!([convert_integer(home.vat().0), quotas]);
+        self.require_call(operation, &self.administration, "set_quotas", arguments).await.map(drop)
     }
 
     pub async fn export_token(&self, reference: &Reference) -> Result<Token> {

@@ -18,6 +18,11 @@ pub struct SharedCounter {
 impl SharedCounter {
     pub async fn deploy(context: &Context) -> Result<Self> {
         let counter = context.spawn_vat(&context.create_home().await?, kenvat_modules::COUNTER).await?.root;
+        Self::connect(context, counter).await
+    }
+
+    /// Opens two more sessions for `counter`, which is in a home's session.
+    pub async fn connect(context: &Context, counter: Reference) -> Result<Self> {
         let in_other_account = context.share_reference(&counter, &context.create_home().await?).await?;
         // This session is on the counter's shard, so its calls use no channel.
         let on_same_shard = context.open_session(&context.export_token(&counter).await?).await?.root();

@@ -4,19 +4,25 @@ mod agents;
 mod authority;
 mod context;
 mod counters;
+mod coverage;
 mod crashing_client;
+mod heaps;
 mod market;
+mod overload;
 mod streams;
 mod swaps;
 
 use anyhow::Result;
+use futures_util::FutureExt;
 use futures_util::future::try_join_all;
 
 use self::authority::AuthorityProbes;
 pub(crate) use self::context::Context;
 use self::counters::SharedCounter;
 use self::crashing_client::CrashingClient;
+use self::heaps::ChecksummedHeap;
 use self::market::Market;
+use self::overload::OverloadedCounter;
 use self::streams::Streams;
 
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -32,6 +38,8 @@ pub struct LoadOptions {
 pub(crate) struct Workloads {
     counters: Vec<SharedCounter>,
     crashing_clients: Vec<CrashingClient>,
+    heaps: Vec<ChecksummedHeap>,
+    overloaded_counters: Vec<OverloadedCounter>,
     probes: Vec<AuthorityProbes>,
     streams: Streams,
     market: Market,
@@ -41,26 +49,37 @@ impl Workloads {
     pub async fn deploy(context: &Context) -> Result<Self> {
         /// Each one has a thread, and makes new connections after every crash.
         const MAX_CRASHING_CLIENT_COUNT: usize = 4;
+        /// Half of them have heaps of over 8 MiB.
+        const MAX_HEAP_COUNT: usize = 8;
+        const MAX_OVERLOADED_COUNTER_COUNT: usize = 3;
         let scale = usize::from(context.options.scale);
-        let (counters, crashing_clients, probes, streams, market) = tokio::try_join!(
+        let (counters, crashing_clients, heaps, overloaded_counters, probes, streams, market) = tokio::try_join!(
             try_join_all((0..scale).map(|_| SharedCounter::deploy(context))),
             try_join_all(
                 (0..scale.min(MAX_CRASHING_CLIENT_COUNT)).map(|index| CrashingClient::deploy(context, index % 2 == 0))
+            ),
+            try_join_all((0..scale.min(MAX_HEAP_COUNT)).map(|index| ChecksummedHeap::deploy(context, index % 2 == 0))),
+            try_join_all(
+                (0..scale.min(MAX_OVERLOADED_COUNTER_COUNT))
+                    .map(|index| OverloadedCounter::deploy(context, index % 2 == 1))
             ),
             try_join_all((0..scale).map(|_| AuthorityProbes::deploy(context))),
             Streams::deploy(context, 2 * scale),
             Market::deploy(context, 2 * scale),
         )?;
-        Ok(Self { counters, crashing_clients, probes, streams, market })
+        Ok(Self { counters, crashing_clients, heaps, overloaded_counters, probes, streams, market })
     }
 
     pub async fn run_until_stopped(&self, context: &Context) -> Result<()> {
         tokio::try_join!(
             try_join_all(self.counters.iter().map(|counter| counter.run_until_stopped(context))),
             try_join_all(self.crashing_clients.iter().map(|client| client.run_until_stopped(context))),
+            try_join_all(self.heaps.iter().map(|heap| heap.run_until_stopped(context))),
+            try_join_all(self.overloaded_counters.iter().map(|counter| counter.run_until_stopped(context))),
             try_join_all(self.probes.iter().map(|probes| probes.run_until_stopped(context))),
             self.streams.run_until_stopped(context),
             self.market.run_until_stopped(context),
+            coverage::record_node_metrics(context).map(Ok),
         )?;
         Ok(())
     }

@@ -13,7 +13,7 @@ const STREAMS_PER_VAT: usize = 2;
 
 pub struct Streams(Vec<Stream>);
 
-struct Stream {
+pub struct Stream {
     id: u64,
     sender: Reference,
     /// In the sender's session.
@@ -30,9 +30,7 @@ impl Streams {
         let connect_stream = async |index: usize| {
             let sender = vats[index % vat_count].root.clone();
             let receiver = &vats.choose(&mut rand::rng()).context("vat_count is 0")?.root;
-            let receiver_argument = context.share_reference(receiver, &sender.session().root()).await?;
-            let receiver = context.open_session(&context.export_token(receiver).await?).await?.root();
-            anyhow::Ok(Stream { id: index as u64, sender, receiver_argument, receiver })
+            Stream::connect(context, index as u64, sender, receiver).await
         };
         Ok(Self(try_join_all((0..vat_count * STREAMS_PER_VAT).map(connect_stream)).await?))
     }
@@ -43,7 +41,14 @@ impl Streams {
 }
 
 impl Stream {
-    async fn run_until_stopped(&self, context: &Context) -> Result<()> {
+    /// Both references must be in sessions of homes.
+    pub async fn connect(context: &Context, id: u64, sender: Reference, receiver: &Reference) -> Result<Self> {
+        let receiver_argument = context.share_reference(receiver, &sender.session().root()).await?;
+        let receiver = context.open_session(&context.export_token(receiver).await?).await?.root();
+        Ok(Self { id, sender, receiver_argument, receiver })
+    }
+
+    pub async fn run_until_stopped(&self, context: &Context) -> Result<()> {
         let send_bursts = async {
             while context.wait_for_next_round().await {
                 self.send_burst(context).await?;

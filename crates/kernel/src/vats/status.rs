@@ -19,6 +19,9 @@ pub struct Counters {
     pub long_turn_count: u64,
     pub load_count: u64,
     pub eviction_count: u64,
+    /// What the leader took over from its standby.
+    pub adopted_vat_count: u64,
+    pub adopted_bytes: u64,
     /// Maintained turn by turn, so that a status request scans no table.
     hottest_vats: Vec<VatActivity>,
     /// A vat with no more turns than this is not among `hottest_vats`.
@@ -61,6 +64,8 @@ impl Vats {
             ("fuel_total", counters.fuel_used),
             ("vat_loads_total", counters.load_count),
             ("vat_evictions_total", counters.eviction_count),
+            ("adopted_vats_total", counters.adopted_vat_count),
+            ("adopted_vat_bytes_total", counters.adopted_bytes),
             ("vats", shared.vat_count),
             ("resident_vats", shared.resident_set.get_vat_count() as u64),
             ("resident_vat_bytes", shared.resident_set.resident_bytes() as u64),

@@ -72,6 +72,7 @@ impl Storage {
             .filter(|&(_, size_bytes)| size_bytes <= MAX_FILE_SIZE_RATIO * expected_bytes)
             .min_by_key(|&(_, size_bytes)| size_bytes.abs_diff(expected_bytes));
         let file = closest.and_then(|(index, _)| spare_files.remove(index));
+        self.counters.recycled_table_count += u64::from(file.is_some());
         file.map_or_else(|| self.numbers.allocate_number(), |file| file.number)
     }
 
