@@ -291,7 +291,12 @@ fn recovers_from_a_crash_at_every_disk_operation() {
         let mut run = Run::new(1);
         run.harness.file_system.set_crash_point(Some(crash_point));
         if run.run_steps(2000).is_ok() {
-            for name in ["storage_flushes_total", "storage_merges_total", "storage_installs_total"] {
+            for name in [
+                "storage_flushes_total",
+                "storage_merges_total",
+                "storage_installs_total",
+                "storage_recycled_tables_total",
+            ] {
                 assert!(get_metric(&run.harness.storage, name) > 0, "the workload does not cover {name}");
             }
             assert!(get_metric(&run.harness.storage, "log_disk_bytes_total") > 1 << 20, "no segment was recycled");
