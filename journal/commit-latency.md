@@ -50,6 +50,29 @@ Paced rounds were expected to win, because only they separate the cheap steps fr
 itself expensive on this virtual machine, and the log is then always busy, so an entry waits for the previous sync instead of
 the next iteration.
 
+## The tail was the load generator
+
+On a quiet machine, p99 still moved between 46 and 113 ms from second to second, whatever the period. In a phase with a p99 of 91
+and 112 ms, the 99.9th percentile of a hop was only 10 ms, so the delay was outside the nodes. The log's rate fell by about a
+quarter for 40 to 50 ms at a time and then overshot, as if one of the four generator threads had stalled. Workers avoid the core that
+handles the disk's interrupts, but generators did not. Now they do. Latency still runs from the schedule.
+
+Three phases of 2 s for each row, on the quiet machine:
+
+| Generators avoid that core | Period, µs | Batches in flight | p50, ms | p99 of each second, ms | Swaps per CPU-second |
+|---|---|---|---|---|---|
+| No | 600 | 2 | 33, 31, 34 | 53, 57; 101, 61; 83, 92 | 2,960 to 3,110 |
+| Yes | 600 | 2 | 30, 30, 40¹ | 42, 46; 44, 41; 52¹, 78¹ | 2,990 to 3,020 |
+| Yes | 1,000 | 2 | 34, 35, 49¹ | 47, 46; 49, 44; 85¹, 81¹ | 3,120 to 3,290 |
+| Yes | 1,000 | 4 | 33, 31, 35 | 44, 48; 44, 41; 50, 45 | 3,030 to 3,070 |
+| Yes | 600 | 4 | 34¹, 31, 30 | 51¹, 60¹; 47, 48; 45, 51 | 2,840 to 2,920 |
+
+¹ The host took 0.6 to 1.9 cores from the virtual machine.
+
+The second row is the default. It has more margin than the third for 5% more CPU at this load, and costs nothing when saturated,
+whereas four batches in flight cost 4 to 8% in [one-host-speed.md](one-host-speed.md). A period of 400 µs gained no more. A grid keeps
+1,000 µs, because its frames are expensive.
+
 ## The idle cluster
 
 p50 in ms at 50 swaps/s, three phases of 1 s each:

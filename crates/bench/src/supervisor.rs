@@ -49,6 +49,8 @@ fn spawn_generator<W: Workload>(
     let (mut sender, receiver) = oneshot::channel();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let run_thread = async move || {
+        // On that core a generator falls 50 ms behind its schedule. If this hint fails, latencies can only be higher.
+        let _ = kenvat_server::avoid_disk_interrupt_core();
         let run_generator = async {
             let generator = Generator::connect(run, thread_index).await?;
             let measurements = workload.run_generator(&generator).await?;

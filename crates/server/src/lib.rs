@@ -27,3 +27,4 @@ pub use faults::Faults;
 pub use membership::{ClusterCredentials, RotatedCredentials, create_cluster, rotate_join_token};
 pub use node::{Node, NodeHandle};
 pub use process::raise_file_limit;
+pub use scheduling::avoid_disk_interrupt_core;

@@ -27,9 +27,9 @@ pub(crate) fn request_short_time_slice() -> io::Result<()> {
 
 /// Removes the core with most of the disk completions, if there is one, from the calling thread's affinity.
 ///
-/// Under load the interrupts of a single-queue disk take half of that core. A worker that runs there falls behind, and
-/// so does every request that passes through it. See `journal/one-host-speed.md`.
-pub(crate) fn avoid_disk_interrupt_core() -> io::Result<()> {
+/// Under load the interrupts of a single-queue disk take half of that core. A busy thread that runs there falls behind,
+/// and so does every request that passes through it. See `journal/one-host-speed.md`.
+pub fn avoid_disk_interrupt_core() -> io::Result<()> {
     let mut cores = sched_getaffinity(None)?;
     if cores.count() >= MIN_CORE_COUNT
         && let Some(core_index) = find_disk_interrupt_core(&fs::read_to_string("/proc/softirqs")?)
