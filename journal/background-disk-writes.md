@@ -47,6 +47,17 @@ At 60,000 swaps/s a flush now writes about 0.45 MB, and tables take 10 to 25 MB/
 its sync averages 0.5 to 0.7 ms instead of 2.1. Saturated, the cluster settled 160,000 swaps/s at 7,150 per CPU-second. The
 four changes were run on the cluster only together, and the machine's other load fell between the two measurements.
 
+A fair comparison shows much less. On the quiet machine, without link-time optimization, in alternation with seeds 2 to 4:
+
+| Commit | Swaps/s, saturated | Per CPU-second |
+|---|---|---|
+| `3d6f23b`, before | 115,000, 125,000, 127,000 | 5,570, 5,890, 5,730 |
+| `b8fbcca`, with these changes, node relays, and new admission and quota code | 137,000, 156,000, 124,000 | 5,960, 6,460, 5,910 |
+
+The gap to 7,150 is not explained. Part of it is the measurement: at 60,000 swaps/s the same settings gave 3,900 swaps per
+CPU-second beside compilers and 3,200 alone, presumably because waking an idle virtual core is expensive. The other changes
+between the two measurements may account for the rest, and were not bisected.
+
 Reusing the flush's groups of deleted keys then lowered the background CPU of `examples/swap_load` from 9.7, 10.7 and 9.9 µs
 per swap to 9.1, 8.7 and 9.4, in alternating runs.
 

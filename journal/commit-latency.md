@@ -73,6 +73,9 @@ The second row is the default. It has more margin than the third for 5% more CPU
 whereas four batches in flight cost 4 to 8% in [one-host-speed.md](one-host-speed.md). A period of 400 µs gained no more. A grid keeps
 1,000 µs, because its frames are expensive.
 
+Three whole runs with these defaults, when the machine was shared again, had a p50 of 35, 39 and 33 ms and a p99 of 56, 73 and 69 ms.
+The limit of 50 ms has so far been met only in phases, not in a whole run.
+
 ## The idle cluster
 
 p50 in ms at 50 swaps/s, three phases of 1 s each:
