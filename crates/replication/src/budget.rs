@@ -14,6 +14,9 @@ const BYTES_PER_COMMIT_LATENCY: u64 = 64 << 10;
 const MAX_COMMIT_LATENCY: Duration = Duration::from_millis(20);
 /// A worker that has committed nothing for this long has no live traffic to protect.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Credit expires this long after its last renewal, so that the next catch-up does not start with a burst.
+const CREDIT_LIFETIME: Duration = Duration::from_millis(250);
+const MAX_CREDIT_BYTES: usize = 256 << 20;
 
 /// A token bucket, expressed as the time at which the bytes already sent are paid for. Groups take turns.
 pub struct CatchUpBudget {
@@ -22,6 +25,9 @@ pub struct CatchUpBudget {
     /// A moving average over the groups that this worker leads.
     commit_latency: Duration,
     latency_expiry: Timestamp,
+    /// Proposed bytes that may be sent at no cost. They are separate from `paid_at`, because one batch can exceed `MAX_BURST`.
+    credit_bytes: usize,
+    credit_expiry: Timestamp,
     waiting_shards: VecDeque<ShardId>,
 }
 
@@ -32,12 +38,15 @@ impl CatchUpBudget {
             paid_at: Timestamp::ZERO,
             commit_latency: Duration::ZERO,
             latency_expiry: Timestamp::ZERO,
+            credit_bytes: 0,
+            credit_expiry: Timestamp::ZERO,
             waiting_shards: VecDeque::new(),
         }
     }
 
     /// Returns whether `shard` may send one message. If not, it is queued for [`Self::poll_waiting_shard`].
     pub fn request_send(&mut self, shard: ShardId, now: Timestamp) -> bool {
+        self.renew_credit(now);
         if self.paid_at > now && !self.waiting_shards.contains(&shard) {
             self.waiting_shards.push_back(shard);
         }
@@ -49,12 +58,22 @@ impl CatchUpBudget {
             self.commit_latency = Duration::ZERO;
         }
         let earliest = now.0.saturating_sub(MAX_BURST.as_micros() as u64);
-        self.paid_at = Timestamp(self.paid_at.0.max(earliest) + self.compute_cost_us(size_bytes));
+        let credited_bytes = size_bytes.min(self.credit_bytes);
+        self.credit_bytes -= credited_bytes;
+        self.paid_at = Timestamp(self.paid_at.0.max(earliest) + self.compute_cost_us(size_bytes - credited_bytes));
     }
 
     /// Raises the budget by newly proposed bytes, so that a follower gains on a leader at any load.
     pub fn credit_bytes(&mut self, size_bytes: usize) {
-        self.paid_at.0 = self.paid_at.0.saturating_sub(self.compute_cost_us(size_bytes));
+        self.credit_bytes = (self.credit_bytes + size_bytes).min(MAX_CREDIT_BYTES);
+    }
+
+    /// Records that a catch-up is in progress, although it may be waiting for its receiver.
+    pub fn renew_credit(&mut self, now: Timestamp) {
+        if now >= self.credit_expiry {
+            self.credit_bytes = 0;
+        }
+        self.credit_expiry = now.max(self.paid_at) + CREDIT_LIFETIME;
     }
 
     pub fn record_commit(&mut self, latency: Duration, now: Timestamp) {
@@ -91,6 +110,15 @@ mod tests {
             }
         }
         (sent_bytes + (1 << 19)) >> 20
+    }
+
+    #[test]
+    fn burst_of_proposals_is_credited_in_full_but_only_during_a_catch_up() {
+        let mut budget = CatchUpBudget::new(3 << 20);
+        for (second, expected_mib) in [(0, 3), (1, 23), (2, 23), (4, 3)] {
+            budget.credit_bytes(20 << 20);
+            assert_eq!(measure_sent_mib(&mut budget, second, None), expected_mib, "second {second}");
+        }
     }
 
     #[test]

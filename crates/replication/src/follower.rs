@@ -66,6 +66,9 @@ impl Follower {
         self.update_reachability(progress, context);
         let previous_index = progress.next_idx - 1;
         let is_catch_up = previous_index < log.commit_index();
+        if is_catch_up && self.is_reachable && progress.state == ProgressState::Replicate {
+            context.worker.budget.renew_credit(context.now);
+        }
         let mut last_index = if log.is_sole_survivor(context) { log.last().index } else { log.get_send_limit(self.id) };
         let may_send = previous_index < last_index
             && self.is_reachable
