@@ -68,6 +68,16 @@ to 122 ms, and in steps of 256 KiB 13 to 17 ms. Their mean still rises from 1 to
 On 20 two-core machines with a software network, 48 MiB/s of catch-up raised the unaffected p99 from 135 to 405 ms for 3 s.
 The rate is now 64 KiB per commit latency of the sender, and 64 MiB of log are kept whatever their age.
 
+The history checker, with bursts of 32 MiB of calls, then found a replica that was still a learner after 90 s. The credit for
+proposals shared the token bucket's burst limit of 4 ms, which is 12 KiB at the lowest rate, so large batches lost much of it.
+One leader proposed 229 MiB in 10 s and sent 191 MiB of catch-up. The credit is now a separate balance that lasts as long as
+the catch-up.
+
+That is not the only limit. With four clusters on one shared disk (490 MiB/s, 100% busy), leaders rarely waited for the budget
+and still sent less than they proposed. With a balance that expired while the follower's window was full, one of two such runs
+again missed the 90 s. With twice the credit, the slowest recovery of two runs took 55 s; that was not kept, since its effect on
+live latency is unmeasured. A follower whose disk is as busy as the leader's gains only if the leader slows down, which is not built.
+
 ## Backlogs
 
 `kenvat bench backlog --local-nodes 6 --workers-per-node 2`, single runs: unrelated calls had a p99 of 16 and 21 ms during
