@@ -91,3 +91,38 @@ With four workers per node and 16 MiB memtables, two runs grew by 325 and 281 Mi
 had paced senders, whose fault-free peak was 432,000 messages/s. The benchmark now raises their quota. In the second,
 receivers with default quotas drained 2.2 million messages/s against a peak of 3.2 million, and the unrelated p99 was 23 ms,
 against 17 ms when idle and 111 ms at that peak.
+
+## A memtable budget per node
+
+The same benchmark, with each node's gauges sampled (load average 35 to 63). Nearly all growth came while the backlog was
+written, not while it drained. One node went from 444 to 724 MiB although its memtables fell from 180 to 120 MiB, its entry
+cache stayed at about 126 and its outboxes held 6. No gauge accounts for the growth. About half of it is free memory that the
+allocator retains, since it disappears when the allocator purges at once.
+
+| Variant, per worker | Largest growth, MiB | Drain / normal peak, million messages/s |
+|---|---|---|
+| 64 MiB of memtables, 32 MiB entry cache | 289 | 2.7 / 3.9 |
+| `MIMALLOC_PURGE_DELAY=100` | 261 | 3.2 / 4.3 |
+| `MIMALLOC_PURGE_DELAY=0` | 147 | 2.7 / 3.3 |
+| 8 MiB entry cache | 235 | 3.7 / 4.1 |
+| **32 MiB of memtables** | 200 | 2.8 / 3.7 |
+| 32 MiB of memtables, 16 MiB entry cache | 183 | 2.9 / 4.3 |
+| A flush buffers 4 MiB instead of its whole table | 302 | 3.4 / 4.4 |
+| The same with a 16 MiB entry cache | 284 | 2.4 / 4.0 |
+| The same with 48 MiB of memtables and a 24 MiB entry cache | 244 | 3.3 / 4.1 |
+| The same with 32 MiB of memtables | 183 | 3.0 / 4.2 |
+
+The flush's buffer was a wrong guess, and that change was dropped. A node now divides 128 MiB of memtables among its workers,
+within 32 to 64 MiB each. Beyond four workers the growth therefore still rises with their number, which is unmeasured. The
+floor exists because smaller memtables cost disk writes. With `kenvat bench swap --local-nodes 6 --scale 0.1 --warmup-s 8
+--duration-s 6`, alternating, at a load average of 59 to 88:
+
+| Memtables per worker | 64 MiB | 32 MiB |
+|---|---|---|
+| Thousand swaps/s | 99, 77, 102 | 101, 107, 115 |
+| Swaps per CPU-s | 5,913, 5,245, 5,437 | 5,793, 5,822, 5,748 |
+| Flushed and merged, MB | 329, 195, 321 | 650, 675, 745 |
+| Largest node, MB | 1,232, 1,183, 1,244 | 1,133, 1,096, 1,144 |
+
+The differences in throughput are within the host's noise. Table writes per swap doubled, and no commit waited for them.
+Scale 1 and slower disks were not compared.

@@ -12,6 +12,12 @@ use serde::Deserialize;
 use crate::Address;
 use crate::process::{count_cores, read_memory_limit, read_thread_cpu_time};
 
+/// Divided among the workers. The memory that a node gains under a burst of writes follows the size of its memtables.
+/// See `journal/recovery-latency.md`.
+const NODE_MEMTABLE_BYTES: usize = 128 << 20;
+/// The lowest share of one worker, because smaller memtables write more and smaller tables.
+const MIN_WORKER_MEMTABLE_BYTES: usize = 32 << 20;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum LogLevel {
@@ -150,6 +156,8 @@ impl NodeConfig {
             }
         };
         options.kernel.vats.standby_budget_bytes = options.kernel.vats.memory_budget_bytes / 3;
+        let memtable_share_bytes = (NODE_MEMTABLE_BYTES / usize::from(worker_count)).max(MIN_WORKER_MEMTABLE_BYTES);
+        options.storage.total_memtable_bytes = options.storage.total_memtable_bytes.min(memtable_share_bytes);
         Ok(options)
     }
 
@@ -192,6 +200,14 @@ mod tests {
         assert_eq!(config.get_worker_count(), 2);
         assert_eq!(config.data_directory, Some(directory.path().join("data")));
         assert_eq!(config.join_token_file, Some("/t".into()));
+    }
+
+    #[test]
+    fn workers_share_the_memtable_budget_of_the_node() {
+        for (worker_count, expected_mib) in [(1, 64), (2, 64), (3, 42), (4, 32), (24, 32)] {
+            let options = NodeConfig::default().build_worker_options(worker_count).unwrap();
+            assert_eq!(options.storage.total_memtable_bytes >> 20, expected_mib);
+        }
     }
 
     #[test]
