@@ -126,3 +126,27 @@ floor exists because smaller memtables cost disk writes. With `kenvat bench swap
 
 The differences in throughput are within the host's noise. Table writes per swap doubled, and no commit waited for them.
 Scale 1 and slower disks were not compared.
+
+Three runs of the final build grew by 212, 203 and 220 MiB, and drained at 94%, 52% and 96% of their normal peaks. The
+unrelated p99 was 18, 14 and 13 ms, against 7, 6 and 8 ms when idle and 91, 33 and 70 ms at those peaks. Growth is measured
+from after that peak, when the caches are already filled.
+
+## Failover at 66,500 swaps/s
+
+`kenvat bench swap --local-nodes 6 --scale 0.1 --rate 66500 --warmup-s 15 --duration-s 15`, with the hot mint's node faulted
+for 3 s. Times are in ms. The first run had 64 MiB of memtables per worker.
+
+| Fault | Load average | Unaffected p99 | Before the fault | Failover second | Worst of 3 s after the return | Stall | Rejected |
+|---|---|---|---|---|---|---|---|
+| Pause | 28 | 136 | 65-77 | 188 | 165 | 798 | 0 |
+| None | 85 | 99 | | | | | 0 |
+| Kill | 101 | 303 | 136-161 | 222 | 440 | 314 | 0 |
+| Pause | 104 | 272 | 91-107 | 212 | 327 | 896 | 2,120 |
+| Kill | 57 | 148 | 68-76 | 167 | 200 | 233 | 557 |
+| None | 50 | 90 | | | | | 0 |
+| Pause | 61 | 220 | 77-87 | 188 | 250 | 813 | 0 |
+
+Two of five runs stayed within twice the fault-free p99. The return is now as slow as the failover; whether the catch-up or
+the hand-back causes that is unknown. Other work on the host doubled the p99 before any fault, which would hide a small gain,
+so nothing was changed. A shorter election timeout would shorten the stall and its backlog, but risks needless elections, and
+is untried.
