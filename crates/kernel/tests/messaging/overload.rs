@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kenvat_harness::interface::{Amount, ByteString, LedgerOptions, Supply};
-use kenvat_harness::{Handle, Harness, HarnessOptions, NoArguments, ShardId, Status};
+use kenvat_harness::{Handle, Harness, HarnessOptions, NoArguments, ShardId, Status, create_own_handle};
 
 use crate::support::{Counts, assert_error, create_map, get_counts, spawn_checker};
 
@@ -168,6 +168,30 @@ fn spread_overload_of_calls_that_send_nothing_is_refused_before_requests_are_dro
     }
     assert!(get_metric(&mut harness, 1, "overloaded_calls_total") > 10_000);
     assert_eq!(get_metric(&mut harness, 1, "dropped_requests_total"), 0);
+}
+
+/// Such turns keep a shard behind without any input, and each sends a message that the same slice delivers.
+#[test]
+fn shard_that_is_behind_takes_input_while_timers_send_to_its_sessions() {
+    let mut options = HarnessOptions { shard_count: 1, ..HarnessOptions::default() };
+    options.kernel.vats.slice_fuel = 100_000;
+    let mut harness = Harness::new(options);
+    let light_home = harness.create_account("light");
+    let checker = spawn_checker(&mut harness, light_home, 1).root;
+    let module = wat::parse_str(include_str!("timer_sender.wat")).unwrap();
+    let homes = Vec::from_iter((0..64).map(|index| harness.create_account(&format!("account-{index}"))));
+    let senders = Vec::from_iter(homes.iter().map(|&home| harness.spawn(home, &module, &NoArguments).unwrap().root));
+    for sender in senders {
+        harness.start_call(sender, "start_timer", &(create_own_handle(1),));
+    }
+    harness.advance_time(Duration::from_millis(50));
+
+    let call = harness.start_call(checker, "get_counts", &NoArguments);
+    harness.advance_time(Duration::from_millis(50));
+    harness.poll_reply::<Counts>(call).expect("the shard has delivered get_counts within 50 ms").unwrap();
+    for home in homes {
+        assert!(harness.poll_message(home).is_some(), "no timer has sent to the session of {home:?}");
+    }
 }
 
 #[test]
