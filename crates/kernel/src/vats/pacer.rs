@@ -30,7 +30,7 @@ const CONTENTION_WINDOW: Duration = Duration::from_secs(1);
 const MAX_EXCESS_PENALTY_FUEL: u64 = 50_000_000;
 /// Above this [`Pacer::light_fuel`], which is a rate of about 200,000,000 per second, all penalties are shared.
 const BUSY_LIGHT_FUEL: u64 = 16_000_000;
-/// A throttled account keeps at least one part in this many of its rate for ordinary turns.
+/// A throttled account keeps at least one part in this many of its rate and its burst for ordinary turns.
 const MAX_FUEL_FACTOR: u64 = 4;
 const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -109,10 +109,13 @@ impl Pacer {
             self.light_fuel = self.light_fuel.saturating_add(fuel);
         }
         let is_busy = self.light_fuel > BUSY_LIGHT_FUEL;
-        // A whole rate of ordinary turns, on top of the shared penalties, would saturate a busy worker.
-        if debt.is_throttled && is_busy {
+        // A whole rate or burst of ordinary turns, on top of the shared penalties, would saturate a busy worker.
+        if is_busy && !self.penalized_accounts.is_empty() {
             let factor = (self.penalized_accounts.len() as u64).min(MAX_FUEL_FACTOR);
-            add_debt(&mut debt.penalties_paid_ns, fuel.saturating_mul(factor));
+            debt.is_throttled |= debt.fuel_paid_ns > now_ns.saturating_sub(BURST_NS - BURST_NS / factor);
+            if debt.is_throttled {
+                add_debt(&mut debt.penalties_paid_ns, fuel.saturating_mul(factor));
+            }
         }
         if penalty > 0 && (debt.is_throttled || is_busy) {
             self.penalized_accounts.insert(account);

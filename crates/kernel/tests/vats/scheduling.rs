@@ -170,6 +170,24 @@ fn many_hostile_accounts_share_one_burst_of_penalties_beside_a_busy_account() {
 }
 
 #[test]
+fn burst_of_ordinary_turns_shrinks_beside_penalized_accounts_on_a_busy_worker() {
+    let count_ordinary_turns = |penalized_count: u64| {
+        let mut harness = Harness::new();
+        let [busy_vat, vat] = [ALICE, BOB].map(|account| harness.spawn_for_account(account));
+        (0..1_200).for_each(|_| harness.deliver(create_report_message(busy_vat, 0)));
+        harness.run_until_idle();
+        for index in 0..penalized_count {
+            let failing_vat = harness.spawn_for_account(AccountId(100 + index));
+            harness.run_message(create_call(failing_vat, &Program::new().abort_turn("failure")));
+        }
+        (0..5_000).for_each(|_| harness.deliver(create_report_message(vat, 0)));
+        harness.run_until_idle().len()
+    };
+    let [whole_count, reduced_count] = [0, 4].map(count_ordinary_turns);
+    assert!(3 * reduced_count < 2 * whole_count, "{reduced_count} turns beside 4 accounts, {whole_count} beside none");
+}
+
+#[test]
 fn rate_buys_fewer_instructions_on_the_interpreter() {
     let [compiled_count, interpreted_count] = [ExecutionMode::Compiled, ExecutionMode::Interpreted].map(|mode| {
         let engine = Engine::new(EngineOptions { mode, ..EngineOptions::default() });
