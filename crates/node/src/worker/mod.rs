@@ -299,6 +299,8 @@ impl Worker {
         self.next_tick_at = now + TICK_INTERVAL;
         self.corrected_senders.clear();
         self.storage.handle_tick(now);
+        // Otherwise a rare read, such as that of a spawn, would index seconds of batches at once.
+        self.led_shards.keys().for_each(|&shard| self.storage.index_memtable(shard));
         self.check_disk_space();
         self.send_due_working_set();
         if now - self.last_report_at >= self.options.control.report_interval {

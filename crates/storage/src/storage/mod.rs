@@ -132,6 +132,16 @@ impl Storage {
         ReplicaReader { storage: self, shard }
     }
 
+    /// Does the indexing that the next read of `shard` would do, which takes milliseconds for a full memtable. A failure
+    /// is reported by [`Self::poll_damaged_replica`].
+    pub fn index_memtable(&mut self, shard: ShardId) {
+        if let Some(replica) = self.replicas.get_mut(&shard)
+            && let Err(error) = replica.store.memtable.update_index()
+        {
+            self.health.get_mut().handle_read_error(Some(shard), error);
+        }
+    }
+
     /// Call this about every 100 ms.
     pub fn handle_tick(&mut self, now: Timestamp) {
         self.now = now;

@@ -80,8 +80,13 @@ impl Memtable {
         removed_bytes
     }
 
+    /// Links the operations that have been applied since the last call or read.
+    pub fn update_index(&mut self) -> Result<(), StorageError> {
+        self.index.link_batches(&self.batches).map_err(super::describe_malformed_batch)
+    }
+
     pub(super) fn open_run(&mut self, range: RangeInclusive<StateKey>) -> Result<impl Run, StorageError> {
-        self.index.link_batches(&self.batches).map_err(super::describe_malformed_batch)?;
+        self.update_index()?;
         for newest_node in self.index.take_unsorted_prefixes(&range) {
             self.index.sort_prefix(&self.batches, newest_node);
         }

@@ -8,7 +8,7 @@ use kenvat_storage::{DiskImage, SimulatedFileSystem, Storage, StorageError, Stor
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::harness::{Harness, OTHER_SHARD, SHARD, apply_put, get_metric, open_storage, run_jobs};
+use crate::harness::{Harness, OTHER_SHARD, SHARD, append_batch, apply_put, get_metric, open_storage, run_jobs};
 
 const BLOCK_BYTES: usize = 4096;
 const FIRST_SEGMENT: &str = "0000000001.segment";
@@ -53,6 +53,21 @@ fn opens_a_log_with_malformed_records_under_valid_checksums() {
         harness.commit_puts(unused_shard, 0..2);
         assert_eq!(harness.read_state(unused_shard).unwrap().len(), 2);
     }
+}
+
+#[test]
+fn indexing_a_memtable_preserves_its_state_and_detects_a_malformed_batch() {
+    let mut harness = Harness::new(0);
+    for key_index in 0..3 {
+        harness.storage.index_memtable(SHARD);
+        apply_put(&mut harness.storage, SHARD, key_index, 10);
+    }
+    assert_eq!(harness.read_state(SHARD).unwrap().len(), 3);
+    let entry = append_batch(&mut harness.storage, SHARD, vec![0xff].into());
+    harness.storage.apply_entry(SHARD, entry.position, entry.data);
+    assert_eq!(harness.storage.poll_damaged_replica(), None);
+    harness.storage.index_memtable(SHARD);
+    assert_eq!(harness.storage.poll_damaged_replica(), Some(SHARD));
 }
 
 #[test]
