@@ -28,6 +28,11 @@ const MAPPING_BYTES: usize = CONTROL_OFFSET + CONTROL_BYTES;
 const MAPPING_FLAGS: MapFlags = MapFlags::PRIVATE.union(MapFlags::NORESERVE);
 /// From this size on, guest memory asks for huge pages.
 const MIN_HUGE_PAGE_COUNT: u32 = 64;
+const FREE_STEP_BYTES: usize = 2 << 20;
+#[cfg(target_os = "linux")]
+const FREE_ADVICE: mm::Advice = mm::Advice::LinuxDontNeed;
+#[cfg(not(target_os = "linux"))]
+const FREE_ADVICE: mm::Advice = mm::Advice::DontNeed;
 
 /// Each mapping takes 3 of the 65,530 memory areas that Linux allows a process by default. Native code and the
 /// allocator need the rest.
@@ -120,6 +125,7 @@ impl GuestMemory {
         if new_end > old_end {
             self.allow_access(old_end..new_end)?;
         } else {
+            self.free_pages(new_end..old_end);
             self.replace_with_zeros(new_end..old_end, ProtFlags::empty())?;
         }
         self.page_count = page_count;
@@ -186,6 +192,16 @@ impl GuestMemory {
         // SAFETY: the range lies within the mapping.
         unsafe { mm::mprotect(self.get_pointer(range.start), range.len(), MprotectFlags::READ | MprotectFlags::WRITE) }
             .map_err(|error| describe_error("mprotect", error))
+    }
+
+    /// Frees the physical pages of `range` in steps. `mmap` would hold the address space's lock for all of them, and so
+    /// block every thread that maps or grows a heap meanwhile.
+    fn free_pages(&mut self, range: Range<usize>) {
+        for start in range.clone().step_by(FREE_STEP_BYTES) {
+            let length = FREE_STEP_BYTES.min(range.end - start);
+            // SAFETY: the range lies within the mapping, and the mutable borrow excludes references into it.
+            _ = unsafe { mm::madvise(self.get_pointer(start), length, FREE_ADVICE) };
+        }
     }
 
     fn replace_with_zeros(&mut self, range: Range<usize>, protection: ProtFlags) -> Result<(), TurnFailure> {
