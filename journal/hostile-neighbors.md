@@ -55,7 +55,7 @@ cluster settles 49,000 swaps/s. The versions were not alternated.
 
 Two more runs are omitted, because their normal period already had a p99 of 680 ms or rejections.
 
-**Not solved:** the kept version is at 2.0 to 2.2 times the normal p99. Its first hostile second has 102 to 114 ms, and the others
+That version was at 2.0 to 2.2 times the normal p99. Its first hostile second has 102 to 114 ms, and the others
 45 to 85. The saved bursts were the suspect, but shorter ones did not clearly help. No single stall was traced in these runs.
 
 - **Honest bulk work looks like a flood.** Funding the market's purses sends 54 calls per turn, and sharing made it four times
@@ -68,6 +68,34 @@ Two more runs are omitted, because their normal period already had a p99 of 680 
 - **Deletion was a burst.** The second in which the hostile vats were deleted had a p99 of 121 and 92 ms, while 55,000 unanswered
   calls failed at once. With those replies paced it had 58 and 72 ms, but 199 ms in the noisy fifth row.
 - The first `slow_compilation` module was 0.5% too complex to be compiled at all. A test now checks that it is.
+
+## The first 200 ms, traced
+
+The runs below used `--rate 24000 --warmup-s 10`, the data on tmpfs, a shared host, and a temporary trace of each worker's time
+by account in steps of 100 ms. Workers were 75 to 88% busy before the hostile load, and saturated for its first 200 to 300 ms.
+The trace and one profile showed four causes:
+
+| Cause | Size | Change |
+|---|---|---|
+| `slow_compilation` has no penalties, so it spent a whole burst before it was throttled | 17 to 19 ms of each worker in 100 ms, against 5 later | Beside *n* penalized accounts, throttling starts after 1/*n* of a burst, down to a quarter. That left 10 ms. |
+| The first read after seconds without one indexed a whole memtable | About 6 ms per worker | Leaders index on every tick, for an estimated 0.5% of CPU time. |
+| Workers waited for the address space's lock, probably while jobs unmapped the growth of `memory_exhaustion` | Three waits of about 7 ms | `madvise` frees those pages first, in steps of 2 MiB. |
+| The operating system zeroed new pages for a worker | Ten stalls of 7 to 18 ms | None |
+
+The last look like single huge-page faults of the allocator, on memory that the virtual machine's host had yet to provide. That
+was not confirmed. Large checkpoints were a wrong guess, since this load has none: no batch of the first 300 ms exceeded 1 MB.
+
+| Alternated runs | Normal p99, ms | Hostile p99, ms | Its first second, ms |
+|---|---|---|---|
+| Before | 28, 69, 104 | 104, 154, 146 | 137, 189, 180 |
+| With the three changes | 26, 29, 28 | 59, 62, 57 | 64, 93, 63 |
+
+The second and third runs without the changes were noisy before the hostile load began. An earlier one had 30, 81 and 103 ms.
+The changes were not measured one by one. Without the third, and with a tenth of the burst, one run had 26, 96 and 142 ms, and
+one that also omitted `memory_exhaustion` had 28, 57 and 68 ms.
+
+**Not solved:** p99 is 2.0 to 2.3 times its normal value, which has meanwhile fallen from 41 ms. The smaller burst also throttles
+an honest account sooner while hostile ones run. One that is close to its rate was not measured.
 
 ## Two unbounded inboxes
 
