@@ -119,6 +119,9 @@ tunnel about 60%. Of the worker's time, guest code took 20%, the Linux kernel 21
 function had more than 3.5%. Excusing a hot worker from relaying was considered and not built: its row sends it the same
 frames anyway, and a relayed record is one copy.
 
+After the work in `one-host-speed.md` and `overload.md`, and built with link-time optimization, the mint ran 105,000 turns/s on
+200 machines. That was another machine, so the gain cannot be attributed.
+
 ## Failure detection
 
 Heartbeats on every grid link would cost an idle node 2√N packets per interval. Instead, a frame with routed records expects
