@@ -53,12 +53,12 @@ impl Fixture {
         Err(format_error!(Overloaded, "the total became {}", self.add(amount)))
     }
 
-    /// Adds `amount` to `target` after `delay_ms`, and then adds the result to this vat's total.
     pub fn add_with_long_reply(&mut self, amount: u64, reply_bytes: u32) -> String {
         self.add(amount);
         "x".repeat(reply_bytes as usize)
     }
 
+    /// Adds `amount` to `target` after `delay_ms`, and then adds the result to this vat's total.
     pub async fn relay_add(this: Shared<Self>, target: AccountRef, amount: u64, delay_ms: u64) -> Result<u64> {
         kenvat::sleep(Duration::from_millis(delay_ms)).await?;
         let target_total = target.add(amount).await?;
