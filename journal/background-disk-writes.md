@@ -42,6 +42,8 @@ although nearly all their messages had been acknowledged: a record was kept for 
 - An acknowledged journal record is retired once the journal exceeds 2 KiB per channel. Retiring it at once would save
   a channel's counters for nearly every message.
 - A memtable holds 16 MiB instead of 8, within the same total. The first read after a failover indexes twice as much.
+  Later, the total became a budget per node ([recovery-latency.md](recovery-latency.md#a-memtable-budget-per-node)), and leaders
+  began to index on every tick ([hostile-neighbors.md](hostile-neighbors.md#the-first-200-ms-traced)).
 
 At 60,000 swaps/s a flush now writes about 0.45 MB, and tables take 10 to 25 MB/s instead of 170 to 320. A log write with
 its sync averages 0.5 to 0.7 ms instead of 2.1. Saturated, the cluster settled 160,000 swaps/s at 7,150 per CPU-second. The

@@ -13,6 +13,7 @@ is about 31 log bytes per message and 96 operations per swap. This is a count; t
 One journal record per batch holds every sent message and accepted sequence number. It is deleted a second later. Only
 then are counters saved, at most once per channel and second, and only messages that are still unacknowledged are copied
 into per-channel chunks. The same step bounds memory, so spilling needs no mechanism of its own.
+Acknowledged records are now deleted earlier ([background-disk-writes.md](background-disk-writes.md)).
 
 Deleting the whole journal at a checkpoint would make sequence numbers implicit, but would copy every message that is
 waiting for a lazy acknowledgment. Records therefore carry their sequence numbers and retire one by one.

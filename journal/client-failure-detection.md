@@ -19,7 +19,7 @@ weeks. A short timer for each session would meet the first need and fail the oth
 | A partitioned node still answers pings, so its clients never left it. | Reading the code against the fault list | Each unanswered probe takes another gateway, and up to three more are dialed. |
 | Any event postponed a session's timer, so steady events hid a lost command. | The same | Only progress on admission postpones it. |
 | The node list was refreshed every 30 s only. | The simulator, 1 seed in 1,200: two of three nodes were replaced within 20 s and the third was isolated. | A closed connection or an unknown leader refreshes it. |
-| Silent connections were kept for 10 s, and some delays kept their backoff after an outage. | On 20 machines, the last swaps after a power loss on all ended 2.5 s after the bulk. TCP's retransmission backoff is the suspected cause. | Redial after 2 s, and reset the delays. Not yet measured again. |
+| Silent connections were kept for 10 s, and some delays kept their backoff after an outage. | On 20 machines, the last swaps after a power loss on all ended 2.5 s after the bulk. TCP's retransmission backoff is the suspected cause. | Redial after 2 s, and reset the delays. Not measured by itself; [docs/performance.md](../docs/performance.md#many-machines) has a later power loss on 200 machines. |
 
 ## Cost
 

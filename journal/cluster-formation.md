@@ -17,7 +17,8 @@ Nodes get their ids from the control group, and the control group needs three no
 
 The third. A rolled-back founder has no group to form, and adopts the newer map from the first frame that it receives.
 
-One gap remained, which "Ids come only from a formed map" closes. A founder that is rolled back to its first state can give a new node an id that is in use. That node stops
+One gap remained, which [Ids come only from a formed map](#ids-come-only-from-a-formed-map) closes. A founder that was
+rolled back to its first state could give a new node an id that was in use. Such a node stops
 when it sees the real map. The simulator routes frames by id, not by address, so there such a node also takes the real one's
 traffic, which is the probable cause of a rare liveness failure (seed 42284 at 573fd02).
 

@@ -1,6 +1,7 @@
 # Credit and admission control
 
-All times were taken on a 32-core host shared with other builds and benchmarks, at a load average of about 40.
+All times were taken on a 32-core host shared with other builds and benchmarks, at a load average of about 40. Credit has since
+been divided by backlog, and its budget can grow ([overload.md](overload.md#the-collapse-at-scale-1)).
 
 ## Credit by bytes alone was too generous
 
@@ -22,7 +23,8 @@ It wrote the rest to inboxes and read them back. Each message now also counts 25
 
 The fault-free flood lost 15 to 32%, probably because senders now outrun their credit and spill. Recovery is twice as
 fast and disturbs others less, so the overhead stays. Memory growth follows the worker count: with bytes only it was
-341 MB at two workers per node and 527 MB at three. How much of that is the storage caches was not measured.
+341 MB at two workers per node and 527 MB at three. How much of that is the storage caches was not measured here; see
+[recovery-latency.md](recovery-latency.md#a-memtable-budget-per-node).
 
 The spilling showed a gap. If credit is the bottleneck, no inbox is congested, so nothing was refused until the outbox
 reached its disk limit. An account is now refused once it has queued 16 times the credit of a live channel. With that,

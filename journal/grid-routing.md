@@ -81,7 +81,8 @@ CPU and was slower, which gave the cause away: throughput fell with the round tr
 about 6,000 messages, so the hot mint received at most that many per round trip. That probably also explains the multi-second
 p99 values in the first table. A channel's share now stops shrinking at 1/128 of the budget. This is half of what an idle
 channel may send unasked, so the bound on memory is unchanged. With that, credit weighted by demand and a loop period of
-10 ms, the 1,000 nodes settled 58,000 swaps/s and the hot mint ran 25,000 turns/s.
+10 ms, the 1,000 nodes settled 58,000 swaps/s and the hot mint ran 25,000 turns/s. The budget now also grows with
+long round trips ([overload.md](overload.md#refusals-below-capacity)).
 
 ## From a p99 of 285 ms to below 250
 

@@ -31,4 +31,4 @@ were not built: in a profile of a saturated 3-node cluster (scale 0.02, shared h
 A joining node needs the certificate authority to verify its seed, and a certificate of its own. Signing requests would
 need the authority's key on running nodes, stored and replicated, and a new node would get a certificate for the join
 token anyway. So the key is derived from the token, and each node signs its own certificate at start. The price is that
-the token can never be rotated.
+rotating the token also replaces the authority ([token-rotation.md](token-rotation.md#the-join-token)).

@@ -58,4 +58,4 @@ shard. They run only with faults, since they add load.
 
 Opening 2 million offers first seemed to hang. The client's own limit of 1,048,576 unanswered calls was refusing the rest.
 With that raised, it took 242 s against 11 s for 600,000 offers. The profile showed the agent's worker in the page store's
-range scan, called from the refill of a durable inbox.
+range scan, called from the refill of a durable inbox. [scans-over-deleted-keys.md](scans-over-deleted-keys.md) has the fix.

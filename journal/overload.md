@@ -71,10 +71,11 @@ At a load average of 40 to 52, it settled 10,070 and 14,940 of a burst of 111,20
 `bench hot-mint` saturated at 179,031 transfers/s. With `--rate 83000 --burst-rate 664000` it completed 263,338 per second and
 recovered in 1 s, so its closed loop understates the peak.
 
-**Not solved:** swaps reach 74 to 86% of the peak measured at a similar host load, not 90%. Most of the loss is in the first
+**Not solved by this design:** swaps reach 74 to 86% of the peak measured at a similar host load, not 90%. Most of the loss is in the first
 second, while queues fill. A worker with under 10,000 client calls per second never sheds, so it gains nothing from these changes.
 
-The shedder above, its backlog reports and the 1 s cancel delay have since been removed. The rest of this entry says why.
+The shedder above, its backlog reports and the 1 s cancel delay have since been removed. The rest of this entry says why,
+and [Bursts](#bursts) has the results of the replacement.
 
 ## The collapse at scale 1
 
@@ -155,4 +156,5 @@ With `--sync-delay-ms 100 --rate 20000` on six workers, a fixed budget per round
 | The budget grows while the mean *slice* is small | About 18,300, with refusals only in the first 4 s |
 
 A mint with a policy and 18,432 transfers in flight settled 69,000 to 82,000/s, and refused 31,000 in the last run. With 3,000 in flight an earlier build settled 120,000/s.
-Packets of at most 512 messages emptied its inbox but did not close that gap. The runs on 200 and 1,000 nodes were not repeated.
+Packets of at most 512 messages emptied its inbox but did not close that gap. The later runs on 200 and 1,000 nodes are in
+[docs/performance.md](../docs/performance.md#many-machines).

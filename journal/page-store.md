@@ -39,7 +39,8 @@ Wrong guesses:
   cold batches and per-key groups.
 - Filling the page cache was assumed to be nearly free. This machine returns free pages to its host, and clearing a fresh
   page took a fifth of the background thread's time. Writing tables with direct I/O would avoid that, but then every cold
-  vat after a failover would wait for the disk. Recycling table files might avoid both, and was not tried.
+  vat after a failover would wait for the disk. Recycling table files might avoid both. It was built later
+  ([background-disk-writes.md](background-disk-writes.md)).
 
 ## Against the budget
 

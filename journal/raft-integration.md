@@ -54,3 +54,5 @@ between the start and the first rejoin, and 100 to 450 ms more until each shard 
 
 A voter was at first demoted after 5 s without an acknowledgment, even if only its disk was slow. That reduced the group
 to two voters and gained nothing, since such a replica still answers rejoin queries. It now stays a voter.
+
+[recovery-latency.md](recovery-latency.md) continues with failover under load.

@@ -85,7 +85,7 @@ the drain, against 9 and 7 ms when idle. Iterations then average 0.2 ms; the slo
 
 With 10 million messages and three workers, a node's memory stayed between 560 and 620 MiB while its spilled backlog grew
 from 38 to 147 MiB. It follows the storage caches and flushes, at about 55 MiB per worker, and not the backlog. A limit per
-node would have to shrink the memtables of large nodes, and was not built.
+node would have to shrink the memtables of large nodes. It was [built later](#a-memtable-budget-per-node).
 
 With four workers per node and 16 MiB memtables, two runs grew by 325 and 281 MiB, which misses the target of 256. The first
 had paced senders, whose fault-free peak was 432,000 messages/s. The benchmark now raises their quota. In the second,

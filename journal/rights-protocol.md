@@ -27,7 +27,8 @@ That path ran by accident: the first profiler returned zeros as random bytes, an
 A B-tree insertion shifts about half a node, and a hash table sometimes rewrites itself; all of that is replicated. A
 treap keyed by caller-chosen offer keys could be unbalanced on purpose. `IdMap` is a digital search tree over a
 multiplicative hash: one pointer changes per insertion, the depth is at most 65 for any keys, and an empty map is 4 bytes,
-so every 32-byte purse record has its own map of offers.
+so every 32-byte purse record has its own map of offers. The escrow's offers and each contract's accounts were later divided
+into buckets ([guest-code-cost.md](guest-code-cost.md#cache-misses)).
 
 Fuel of all turns of an operation, with every offer in one purse and one escrow (`scale.rs`):
 
@@ -60,4 +61,4 @@ metering per purse, made that 734,000, so a call now reads 2,048 records.
 A cursor-based export needs a hand-written state machine for each collection. The SDK instead polls one future per side,
 so the ledger's export is a list of loops. A ledger with 4 million purses and 2 million holds was upgraded in 17.3 s, and
 its escrow in 15.3 s (one run, in the harness, interpreted, development profile, on a heavily shared machine). The vat
-serves nothing during that time.
+serves nothing during that time. [large-ledgers.md](large-ledgers.md#two-million-open-offers) has the times on a cluster.

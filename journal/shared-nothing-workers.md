@@ -31,4 +31,5 @@ Two consequences:
 - Shard state is a key-value map, and a log entry is a write batch. Followers need no kernel, and the control group is
   just another shard with one key.
 - The kernel exists on the leader only and is dropped whole when leadership ends. Discarding speculation needs no code,
-  so no cache can stay stale.
+  so no cache can stay stale. Followers now hold standbys, which contain only committed state
+  ([recovery-latency.md](recovery-latency.md#standbys)).

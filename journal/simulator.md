@@ -34,7 +34,8 @@ node or link stays faulty found far more.
 
 ## What it found
 
-No seed has violated P1 to P5. All findings were stalls.
+No seed of the first runs violated P1 to P5, and all their findings were stalls. A [later run](#two-runs-of-100000-seeds)
+found one safety failure.
 
 | Stall | Seeds | Fix |
 |---|---|---|
@@ -92,8 +93,8 @@ The first, at e9b30f4, had 44 failures: 39 of the availability check above, and 
 | 70 | The balancer moved a replica between two workers of one machine, which then held two of four voters and was destroyed. | Balancing never moves a replica within a machine. |
 | 37015 | The simulated operator switched off a machine that had meanwhile joined as a new member. | The scenario was wrong, and now keeps that machine. |
 | 42547 | A founder rolled back to its first state formed a second cluster with two new nodes. This was the only safety failure. | Formation is an operator's request (`cluster-formation.md`). |
-| 56599 | Such a founder gave a new node an id that was in use. | None. The first guess, a deadlock in the log's backpressure, was wrong: a change there left the failure as it was. |
-| 71438 | A new shard was placed on a node that joined and then did not run. | None. Placing shards only on nodes that have reported would avoid it. |
+| 56599 | Such a founder gave a new node an id that was in use. | [Fixed later](#after-the-membership-fixes). The first guess, a deadlock in the log's backpressure, was wrong: a change there left the failure as it was. |
+| 71438 | A new shard was placed on a node that joined and then did not run. | [Fixed later](#after-the-membership-fixes): shards go only to nodes that have reported. |
 
 The second, at 573fd02, had four liveness failures, all of the last two kinds. A change shifts the schedule of a seed, so a
 seed that passes afterwards proves little. The fixes for 70 and 42547 have directed tests.

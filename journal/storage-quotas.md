@@ -19,6 +19,7 @@ collects rights to reply first.
 Now every reply is saved, and two quotas of the account on the shard stop commands instead: saved event bytes and
 unanswered calls. The worst case is 1 MiB for each permitted call. With the default of 3 million, which a client with
 2 million open offers needs, that is still terabytes; the operator can now lower it without losing a reply.
+It also falls as a disk fills ([nearly-full-disks.md](nearly-full-disks.md)).
 
 - The pending count is the difference between a saved number of expected events and the last event, so a reply adds no write.
 - A session updates its account's totals only after a change of 32 calls or 32 KiB. It can always use that much, so an

@@ -18,11 +18,11 @@ The expected worst case was the turn that burns its whole limit. A flood of tiny
 
 ## Choice
 
-Fair shares per account, plus a token bucket per account and worker. A turn of fuel *f* costs *f* + *f*² / 500,000, because the mean wait behind a non-preemptible job grows with the square of its length. The bucket applies only while a second account has used the worker within a second, so a lone account gets the whole core. The price is that followers on that worker do not count as neighbours.
+Fair shares per account, plus a token bucket per account and worker. A turn of fuel *f* costs *f* + *f*² / 500,000, because the mean wait behind a non-preemptible job grows with the square of its length. The bucket applies only while a second account has used the worker within a second, so a lone account gets the whole core. The price is that followers on that worker do not count as neighbours. [hostile-neighbors.md](hostile-neighbors.md) adds further penalties, and shares them among accounts.
 
 ## Designs that were replaced
 
-These were found by reasoning about attacks, not by measurement. The first version is in the commit "Add the vats of a shard".
+These were found by reasoning about attacks, not by measurement. The first version is in commit `4dd45ea`.
 
 - All system contracts formed one group. An account with 1,000 ledgers would have had 1,000 shares within it. Each account's ledgers are now a group.
 - Ledger turns were charged to the bucket of the calling account. Nothing slows those turns, so the debt of a hot mint's users could grow without bound and starve their contracts on that worker. Senders now pay a flat amount per message, and only the quadratic term of ledger turns is counted, in a separate bucket that feeds admission control.
