@@ -11,6 +11,9 @@ use crate::connection::ConnectionArguments;
 use crate::output::{Output, escape_control_characters, format_table};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// The workers' statuses are not simultaneous, so a shard can appear leaderless during an ordinary hand-over. It is
+/// reported as unavailable only if that persists for this long.
+const CONFIRMATION_PERIOD: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -59,6 +62,7 @@ pub async fn run(Arguments { shards, wait, connection }: Arguments, output: Outp
                 Ok(health) if wait.is_some_and(|state| !state.is_reached(health)) => {
                     progress.set_message(format_summary(health))
                 }
+                Ok(health) if health.condition == Condition::Unavailable && start.elapsed() < CONFIRMATION_PERIOD => {}
                 Err(ClientError::Unavailable { .. }) if wait.is_some() => {}
                 _ => return Ok(()),
             }
