@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use kenvat_protocol::cluster::{AdminToken, ClusterMap, NodeDescriptor, NodeRecord, NodeState};
-use kenvat_protocol::{NodeId, TokenHash};
+use kenvat_protocol::{NodeId, ShardId, TokenHash};
 
 use crate::REPLICA_COUNT;
 
@@ -63,11 +63,13 @@ pub(crate) fn drain_node(map: &mut ClusterMap, node: NodeId) -> Result<(), Strin
 }
 
 pub(crate) fn remove_node(map: &mut ClusterMap, node: NodeId) -> Result<(), String> {
-    if !map.is_formed() && node == NodeId::FOUNDER {
-        return Err(format!("node {node} holds the cluster map until the cluster is formed"));
-    }
+    // The other nodes get their ids and their first map from the founder, so it must outlast the formation.
+    let has_control_group = map.get_placement(ShardId::CONTROL).is_some_and(|placement| placement.is_initialized);
     let members = map.placements.iter().flat_map(|placement| placement.members());
     match members.filter(|worker| worker.node() == node).count() {
+        0 if node == NodeId::FOUNDER && !has_control_group => {
+            Err(format!("node {node} holds the cluster map until the cluster is formed"))
+        }
         0 => set_node_state(map, node, NodeState::Removed),
         replica_count => Err(format!("node {node} still holds {replica_count} replicas; drain it first")),
     }

@@ -355,3 +355,15 @@ fn repair_copies_no_replica_to_a_hot_worker() {
     cluster.run_seconds(120);
     assert_eq!([5, 7].map(|node| cluster.count_replicas(NodeId(node))), [0, expected_replica_count]);
 }
+
+#[test]
+fn drained_founder_is_removed_only_once_the_control_group_runs() {
+    let mut cluster = TestCluster::join_nodes(3, 1, 1);
+    cluster.send_request(ControlRequest::Join(describe_node(3, 3, 1))).unwrap();
+    cluster.send_request(ControlRequest::Drain(NodeId::FOUNDER)).unwrap();
+    cluster.send_request(ControlRequest::Form).unwrap();
+    let reason = cluster.send_request(ControlRequest::Remove(NodeId::FOUNDER)).unwrap_err();
+    assert!(reason.contains("holds the cluster map"), "{reason}");
+    cluster.run_seconds(1);
+    cluster.send_request(ControlRequest::Remove(NodeId::FOUNDER)).unwrap();
+}
