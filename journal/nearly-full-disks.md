@@ -28,36 +28,5 @@ full disk on the sender's shard too. Returning an error from the syscall was wro
 tell the caller that the call had no effect. The turn fails instead, and only for the account's own contracts, so that a
 client cannot end the tasks of another account's contract.
 
-## One rule for all large replies
-
-That rule missed replies from another account's contract, replies to a stalled contract, and those of ledgers and built-in
-objects (a description has up to 512 KiB). It is replaced by a rule per receiving shard, in `large_replies.rs`. A right to reply
-does not name its account, and a rule per receiving vat is evaded with many vats. The signal is a congestion notice, because a
-packet flag goes stale on an idle channel: it would either block retries for ever, or expire and admit another burst.
-
-Only the turn of the call itself fails for good. A later turn is retried, so a client still cannot end another account's task.
-The threshold rose from 256 bytes to 4 KiB, because the reason of a failed turn can have about 3 KiB anyway. The kernel's own
-error replies are truncated to it.
-
-With 100 kB replies from another account and shard, and 16 MiB above the reserve, the caller's shard saved, in MB:
-
-| Calls | 1,500 | 3,000 | 24,000 |
-|---|---|---|---|
-| Unconfirmed session, no rule | 150 | not run | not run |
-| Unconfirmed session | 52 | 65 | 67 |
-| Suspended contract, no rule | 145 | not run | not run |
-| Suspended contract, notices queued like other packets | 61 | 119 | 291 |
-| Suspended contract | 44 | 51 | 34 |
-
-Two assumptions were wrong. The notice waited behind the very calls that it should stop, so it now skips the input queue. And the
-outbox's estimate of an account's backlog omits the first 256 messages, which can be 256 MiB, so large replies have their own
-count. The overshoot is one round trip, the 50 ms between notices and 8 MiB of backlog, for each sending shard.
-
-Not covered:
-
-- Replies of up to 4 KiB, which is 12 GB for 3 million calls, and receipts.
-- A backlog that formed while neither disk was nearly full, or while the receiver could not renew its notice.
-- The sum of many senders' overshoots, and of many accounts' minimums.
-- An account that holds a disk at the reserve gets large replies to its neighbors refused too.
-
+Not covered are replies from other accounts' contracts, replies to a stalled contract, and the sum of many accounts' minimums.
 The tests use reported sizes; no real disk was filled.

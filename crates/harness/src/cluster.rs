@@ -102,11 +102,6 @@ impl Cluster {
             .for_each(|shard| shard.set_spare_disk_bytes(spare_bytes));
     }
 
-    /// Like [`Self::set_spare_disk_bytes`], for `shard` alone.
-    pub fn set_shard_spare_disk_bytes(&mut self, shard: ShardId, spare_bytes: Option<u64>) {
-        self.get_host(shard).shard.iter_mut().for_each(|shard| shard.set_spare_disk_bytes(spare_bytes));
-    }
-
     /// Discards the memory of `shard` and some of its uncommitted batches. Input to it is lost until it starts again.
     pub fn stop_shard(&mut self, shard: ShardId) {
         self.hosts[shard.0 as usize - 1].stop_shard(&mut self.network.rng);

@@ -9,7 +9,6 @@ mod channels;
 mod failure;
 mod gate;
 mod input_queue;
-mod large_replies;
 mod load_shedding;
 mod object_ids;
 mod overlay;

@@ -1,6 +1,6 @@
 //! Takes every message that this shard's vats, sessions and built-in objects send.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use kenvat_protocol::defect::{Defect, is_injected};
 use kenvat_protocol::message::{Message, MessageKind};
@@ -8,7 +8,6 @@ use kenvat_protocol::{AccountId, Role, ShardId, Status, Timestamp, VatId};
 
 use crate::admission::{AdmissionControl, Congestion, Flow};
 use crate::channels::Channels;
-use crate::large_replies::{get_reply_congestion, get_reply_flow};
 use crate::load_shedding::PressureSamples;
 use crate::storage_allowance::StorageAllowance;
 use crate::vats::{MessageSink, Refusal, refuse_message};
@@ -20,6 +19,8 @@ pub struct Router {
     shard: ShardId,
     max_backlog_bytes: u64,
     pub storage_allowance: StorageAllowance,
+    /// The accounts that have sent to a session while their backlog for its shard exceeded the storage allowance.
+    pub backlogged_accounts: BTreeSet<AccountId>,
     pub channels: Channels,
     pub admission: AdmissionControl,
     /// Messages for this shard that must be delivered within the open batch.
@@ -37,6 +38,7 @@ impl Router {
             shard,
             max_backlog_bytes,
             storage_allowance: StorageAllowance::default(),
+            backlogged_accounts: BTreeSet::new(),
             channels,
             admission,
             immediate_messages,
@@ -83,26 +85,18 @@ impl MessageSink for Router {
         self.admit_call(Flow { target, account }, method, Congestion::None).map_err(|Overloaded| Status::Overloaded)
     }
 
-    fn admits_large_reply(&self, reply: &Message) -> bool {
-        let (peer, local_congestion) = (reply.receiver().shard(), get_reply_congestion(self.storage_allowance));
-        let peer_congestion = if peer == self.shard {
-            local_congestion
-        } else {
-            self.admission.get_congestion(get_reply_flow(peer), self.now)
-        };
-        match (peer_congestion, local_congestion) {
-            (Congestion::None, Congestion::None) => true,
-            (Congestion::All, _) => false,
-            _ => self.channels.has_reply_capacity(peer, reply.account),
-        }
-    }
-
     fn send(&mut self, message: Message) {
         self.admission.inspect_message(&message);
         if self.is_immediate(&message) {
             self.immediate_messages.push_back(message);
         } else if !(is_injected(Defect::DroppedPayout) && is_sampled_payout(&message)) {
             self.channels.send_message(&message);
+            if let Some(max_bytes) = self.storage_allowance.get_bytes()
+                && message.receiver().role() == Some(Role::Session)
+                && self.channels.get_account_bytes(message.receiver().shard(), message.account) > max_bytes
+            {
+                self.backlogged_accounts.insert(message.account);
+            }
             let pressure = self.channels.get_pressure(message.receiver().shard(), self.now);
             self.pressure_samples.record_message(message.account, pressure);
         }

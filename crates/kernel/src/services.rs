@@ -9,7 +9,6 @@ use crate::Context;
 use crate::admission::{Congestion, Flow, MAX_INBOX_LENGTH_FOR_CANCELS};
 use crate::channels::Channels;
 use crate::gate::OutputGate;
-use crate::large_replies::{get_reply_congestion, get_reply_flow};
 use crate::overlay::StateOverlay;
 use crate::router::Router;
 use crate::tables::{LAST_SERIAL, create_key};
@@ -72,9 +71,7 @@ impl Services {
     pub fn get_congestion(&self, Flow { target, account }: Flow, now: Timestamp) -> Congestion {
         match target.role() {
             Some(Role::Kernel | Role::Account) if !self.work_budget.has_budget(account, now) => Congestion::All,
-            Some(Role::Session) if Flow { target, account } == get_reply_flow(self.shard) => {
-                get_reply_congestion(self.router.storage_allowance)
-            }
+            _ if self.vats.has_excess_events(Flow { target, account }) => Congestion::All,
             _ if !self.vats.is_congested(target, account) => Congestion::None,
             _ if self.vats.get_inbox_length(target) < MAX_INBOX_LENGTH_FOR_CANCELS => Congestion::AllButCancels,
             _ => Congestion::All,

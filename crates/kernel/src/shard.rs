@@ -13,12 +13,11 @@ use kenvat_protocol::state::{StateError, WriteBatch};
 use kenvat_protocol::status::{ShardStatus, add_metric};
 use kenvat_protocol::{BatchId, Role, ShardId, Timestamp};
 
-use crate::admission::{Congestion, CongestionReporter, Flow, Notice};
+use crate::admission::{Congestion, CongestionReporter, Flow, NOTICE_LEASE, Notice};
 use crate::built_in::BuiltInObjects;
 use crate::channels::RECOVERY_PERIOD;
 use crate::gate::GatedOutput;
 use crate::input_queue::InputQueue;
-use crate::large_replies::{get_reply_flow, is_large_reply};
 use crate::services::Services;
 use crate::sessions::{Sessions, get_request_bytes, send_saved_events};
 use crate::storage_allowance::StorageAllowance;
@@ -115,10 +114,7 @@ impl Shard {
 
     /// Handles a packet that shard `from` passed to [`Output::send_packet`].
     pub fn handle_packet(&mut self, from: ShardId, packet: Bytes, context: &mut Context<'_>) -> Result<(), StateError> {
-        // A notice about replies must overtake the queued calls that would cause them.
-        let is_reply_notice =
-            || matches!(Notice::decode(&packet), Ok(Some(notice)) if notice.flow == get_reply_flow(from));
-        if (!self.has_queued_input() && self.can_take_input()) || is_reply_notice() {
+        if !self.has_queued_input() && self.can_take_input() {
             return self.process_packet(from, &packet, context);
         }
         self.queued_packets.push_input(packet.len(), (from, packet), context.clock.now);
@@ -185,6 +181,10 @@ impl Shard {
             // What turns send to sessions is no input, or timers could keep the count negative.
             self.remaining_input_count = remaining_input_count;
             self.renew_input_count(is_recovering, context.runtime);
+            // The receiver's notice would come only after it had saved this backlog.
+            while let Some(account) = self.services.router.backlogged_accounts.pop_first() {
+                self.services.vats.restrict_replies(account, now + NOTICE_LEASE);
+            }
             self.sessions.run_maintenance(&mut self.services, context)?;
             for (peer, notice) in self.congestion.recheck_flows(now, |flow| self.services.get_congestion(flow, now)) {
                 self.services.gate.push_output(GatedOutput::Notice(peer, notice));
@@ -256,13 +256,12 @@ impl Shard {
         for message in messages.drain(..) {
             let flow = Flow { target: message.receiver(), account: message.account };
             let is_call = matches!(message.kind, MessageKind::Call { .. });
-            if is_large_reply(&message) {
-                self.report_congestion(get_reply_flow(self.services.shard), from, context.clock.now);
-            }
             self.services.retained_bytes += size_of::<Message>() + message.payload.len();
             self.deliver_message(message, context)?;
             self.deliver_immediate_messages(context)?;
-            if is_call {
+            if self.services.vats.has_excess_events(flow) {
+                self.report_congestion(flow.widen_to_shard(), from, context.clock.now);
+            } else if is_call {
                 self.report_congestion(flow, from, context.clock.now);
                 if self.services.vats.is_queue_quota_exceeded(flow, context.state)? {
                     self.report_congestion(flow.widen_to_shard(), from, context.clock.now);
@@ -285,6 +284,9 @@ impl Shard {
         let (router, now) = (&mut self.services.router, context.clock.now);
         if let Some(notice) = Notice::decode(packet)? {
             router.admission.handle_notice(notice, now);
+            if notice.flow.target.role() == Some(Role::Session) && notice.congestion == Congestion::All {
+                self.services.vats.restrict_replies(notice.flow.account, now + NOTICE_LEASE);
+            }
             return Ok(());
         }
         router.channels.handle_packet(from, packet, &mut context.runtime.credit, now, &mut self.received_messages)

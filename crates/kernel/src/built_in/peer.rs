@@ -16,8 +16,7 @@ use super::usage::Survey;
 use super::{BuiltInObjects, Call, MethodResult, Outcome, REPLY_NULL};
 use crate::admission::{Congestion, Flow};
 use crate::failure::Failure;
-use crate::large_replies::{describe_refused_reply, is_large_reply};
-use crate::object_ids::{KERNEL_PEER_OBJECT, OPERATOR_ACCOUNT, get_kernel_vat};
+use crate::object_ids::{KERNEL_PEER_OBJECT, get_kernel_vat};
 use crate::quotas::{NamedValues, QuotaOverrides};
 use crate::tables::{PENDING_CALLS, create_key};
 use crate::value::{References, Value};
@@ -112,17 +111,9 @@ impl BuiltInObjects<'_, '_> {
 
     pub(super) fn answer_caller(&mut self, caller: Caller, result: &Value) {
         if let Some(reply) = caller.reply {
-            let mut message = result.to_reply(get_kernel_vat(self.services.shard), caller.account, reply);
+            let message = result.to_reply(get_kernel_vat(self.services.shard), caller.account, reply);
             let cost = PAYLOAD_BYTE_COST * message.payload.len() as u32;
             self.services.work_budget.charge_work(caller.account, cost, self.context.clock.now);
-            // Only methods without effects have large results.
-            if is_large_reply(&message)
-                && caller.account != OPERATOR_ACCOUNT
-                && !self.services.router.admits_large_reply(&message)
-            {
-                let reason = describe_refused_reply(&message);
-                message = Message::new_error_reply(message.sender, caller.account, reply, Status::Overloaded, reason);
-            }
             self.services.router.send(message);
         }
     }

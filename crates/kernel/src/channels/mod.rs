@@ -30,7 +30,6 @@ use self::packet::PacketHeader;
 use self::receiver::{Feedback, Receiver};
 pub use self::sender::RECOVERY_PERIOD;
 use self::sender::{ProbeCause, Sender};
-use crate::large_replies::is_large_reply;
 use crate::load_shedding::Pressure;
 use crate::overlay::StateOverlay;
 use crate::tables::{CHANNEL_COUNTERS, create_key};
@@ -176,11 +175,9 @@ impl Channels {
         })
     }
 
-    /// Returns whether the unacknowledged large replies of `account` for `peer` are below their bound.
-    pub fn has_reply_capacity(&self, peer: ShardId, account: AccountId) -> bool {
-        let channel = self.channels.get(peer.0 as usize);
-        let replies = channel.and_then(|channel| channel.sender.outbox.large_replies.as_ref());
-        replies.is_none_or(|replies| replies.has_capacity(account))
+    /// Returns an estimate of the part of the backlog for `peer` that `account` has sent.
+    pub fn get_account_bytes(&self, peer: ShardId, account: AccountId) -> u64 {
+        self.channels.get(peer.0 as usize).map_or(0, |channel| channel.sender.outbox.get_account_bytes(account))
     }
 
     /// Returns the highest pressure of a channel at the last tick.
@@ -204,10 +201,6 @@ impl Channels {
         let outbox = &mut channel.sender.outbox;
         let location = self.journal.append_message(peer, outbox.last_sequence() + 1, message);
         outbox.push_message(location, message.account);
-        if is_large_reply(message) {
-            let (sequence, size_bytes) = (outbox.last_sequence(), location.size_bytes.into());
-            outbox.large_replies.get_or_insert_default().record_reply(sequence, message.account, size_bytes);
-        }
         insert_peer(&mut self.dirty_peers, &mut channel.is_dirty, peer);
         self.counters.sent_messages += 1;
     }

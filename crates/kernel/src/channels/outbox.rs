@@ -10,7 +10,6 @@ use serde::{Deserialize, Serialize};
 
 use super::credit::MESSAGE_OVERHEAD_BYTES;
 use super::journal::{Journal, MessageLocation, discard_front};
-use crate::large_replies::ReplyBacklog;
 use crate::overlay::StateOverlay;
 use crate::tables::OUTBOX_CHUNKS;
 
@@ -61,7 +60,6 @@ pub struct Outbox {
     bytes_by_account: HashMap<AccountId, u64>,
     /// The sum of `bytes_by_account`.
     accounted_bytes: u64,
-    pub large_replies: Option<Box<ReplyBacklog>>,
 }
 
 fn create_chunk_key(peer: ShardId, chunk_index: u64) -> StateKey {
@@ -239,7 +237,6 @@ impl Outbox {
         let recent_count = sequence.saturating_sub(self.get_last_older_sequence());
         discard_front(&mut self.recent_messages, recent_count as usize);
         let discarded_count = sequence - std::mem::replace(&mut self.acknowledged_sequence, sequence);
-        self.large_replies.take_if(|replies| replies.discard_replies(sequence));
         let remaining_count = self.message_count();
         self.accounted_bytes = 0;
         self.bytes_by_account.retain(|_, bytes| {

@@ -11,7 +11,6 @@ use serde::{Deserialize, Serialize};
 use super::commands::ActiveSession;
 use crate::Context;
 use crate::failure::Failure;
-use crate::large_replies::MAX_SMALL_REPLY_BYTES;
 use crate::quotas::check_limit;
 use crate::services::Services;
 use crate::storage_allowance::{ENTRY_BYTES, MIN_ENTRY_COUNT, StorageAllowance};
@@ -20,6 +19,8 @@ use crate::tables::{SESSION_COUNTS, create_key};
 /// What a session can use whatever the account's other sessions use, so that an abandoned one stops no other. A smaller
 /// change is not added to the account's usage either, which saves most calls a write.
 const GUARANTEED_USAGE: SessionUsage = SessionUsage { pending_call_count: 32, event_bytes: 32 << 10 };
+/// The disk space that a pending call is assumed to need.
+const REPLY_BYTES: u64 = 4096;
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct SessionUsage {
@@ -92,8 +93,8 @@ impl ActiveSession<'_, '_> {
         let (account, context) = (self.session.record.token.account, &mut self.context.as_vat_context());
         let other_call_count = self.services.vats.get_usage(account, context)?.pending_call_count
             - self.session.progress.charged_usage.pending_call_count;
-        let limit = allowance
-            .lower_limit(self.services.vats.get_quotas(account, context)?.max_pending_calls, MAX_SMALL_REPLY_BYTES);
+        let limit =
+            allowance.lower_limit(self.services.vats.get_quotas(account, context)?.max_pending_calls, REPLY_BYTES);
         Ok(check_limit("max_pending_calls", limit.saturating_mul(factor), other_call_count + call_count)?)
     }
 }

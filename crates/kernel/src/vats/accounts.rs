@@ -106,6 +106,8 @@ pub struct Accounts {
     /// The accounts whose `queued_message_count` is not zero.
     backlogged_count: u64,
     pub allowance: StorageAllowance,
+    /// The accounts whose events for another shard's sessions exceed an allowance, each with the restriction's expiry.
+    pub reply_restrictions: BTreeMap<AccountId, Timestamp>,
 }
 
 pub fn get_account_key(account: AccountId) -> StateKey {
@@ -123,6 +125,7 @@ impl Accounts {
             has_changes: false,
             backlogged_count: 0,
             allowance: StorageAllowance::default(),
+            reply_restrictions: BTreeMap::new(),
         }
     }
 
@@ -138,7 +141,8 @@ impl Accounts {
     /// Returns a copy that holds only `account`, for a job.
     pub fn copy_account(&self, account: AccountId) -> Self {
         let accounts = HashMap::from_iter([(account, self.accounts[&account].clone())]);
-        Self { accounts, allowance: self.allowance, ..Self::new(self.default_quotas) }
+        let (allowance, reply_restrictions) = (self.allowance, self.reply_restrictions.clone());
+        Self { accounts, allowance, reply_restrictions, ..Self::new(self.default_quotas) }
     }
 
     /// Returns the quotas as lowered by the storage allowance.
@@ -152,6 +156,18 @@ impl Accounts {
     pub fn find_quotas(&self, account: AccountId) -> Option<Quotas> {
         let Account { quotas, usage, .. } = self.accounts.get(&account)?;
         Some(self.allowance.lower_quotas(quotas.as_ref().unwrap_or(&self.default_quotas), usage))
+    }
+
+    /// Returns whether the session events of `account` exceed the storage allowance.
+    pub fn has_excess_events(&self, account: AccountId) -> bool {
+        self.allowance.get_bytes().is_some_and(|bytes| {
+            self.accounts.get(&account).is_some_and(|account| account.usage.session_event_bytes > bytes)
+        })
+    }
+
+    /// Returns whether the contracts of `account` can send only small replies, because every reply that is sent is saved.
+    pub fn are_replies_restricted(&self, account: AccountId) -> bool {
+        self.has_excess_events(account) || self.reply_restrictions.contains_key(&account)
     }
 
     /// Returns the loaded accounts whose heaps, ledger growth or session events have reached the storage allowance.

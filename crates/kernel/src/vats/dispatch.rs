@@ -33,6 +33,7 @@ impl Vats {
     pub fn run_turns(&mut self, context: &mut VatContext, sink: &mut dyn MessageSink) -> Result<(), StateError> {
         let now = context.clock.now;
         let initial_load_count = self.shared.counters.load_count;
+        self.shared.accounts.reply_restrictions.retain(|_, expiry| now < *expiry);
         self.wake_vats(context)?;
         if now >= self.shared.next_retry {
             self.retry_blocked_inputs(context)?;

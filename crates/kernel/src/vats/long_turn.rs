@@ -3,7 +3,7 @@
 //! The first attempt on the worker has been undone. The job takes the vat's instance, and the vat runs nothing else until
 //! it is back. The turn's input stays first in its queue meanwhile, and is consumed in the batch that holds the turn.
 //!
-//! A job cannot ask admission control, so it presumes that its messages are admitted, and the worker checks them afterwards.
+//! A job cannot ask admission control, so it presumes that its calls are admitted, and the worker checks them afterwards.
 //! If one is refused, the instance is discarded, and the turn runs again from the stored state with that answer.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,7 +24,6 @@ use super::jobs::{JobCost, JobOutcome, Waiter};
 use super::syscalls::TurnEffects;
 use super::trigger::{Trigger, Turn};
 use super::vat::{VatState, Wait};
-use crate::large_replies::is_large_reply;
 
 /// After this many runs that were discarded for a refused call, the next run finds all of its calls refused.
 const MAX_DISCARDED_RUN_COUNT: u32 = 3;
@@ -50,7 +49,6 @@ pub struct FinishedTurn {
 struct PresumedAdmission {
     refused_methods: BTreeMap<VatId, BTreeSet<Bytes>>,
     discarded_run_count: u32,
-    are_large_replies_refused: bool,
 }
 
 impl MessageSink for PresumedAdmission {
@@ -60,18 +58,14 @@ impl MessageSink for PresumedAdmission {
         if is_refused { Err(Status::Overloaded) } else { Ok(()) }
     }
 
-    fn admits_large_reply(&self, _reply: &Message) -> bool {
-        !self.are_large_replies_refused
-    }
-
     fn send(&mut self, _message: Message) {
         unreachable!("a turn's messages are sent after it has ended");
     }
 }
 
 impl PresumedAdmission {
-    /// Returns whether `sink` admits all `messages`, and records those that it refuses.
-    fn verify_messages(&mut self, messages: &[Message], sink: &mut dyn MessageSink) -> bool {
+    /// Returns whether `sink` admits all calls among `messages`, and records those that it refuses.
+    fn verify_calls(&mut self, messages: &[Message], sink: &mut dyn MessageSink) -> bool {
         let mut is_admitted = true;
         for message in messages {
             if let MessageKind::Call { target, method, .. } = &message.kind
@@ -79,8 +73,6 @@ impl PresumedAdmission {
             {
                 self.refused_methods.entry(target.vat).or_default().insert(method.clone());
                 is_admitted = false;
-            } else if is_large_reply(message) && !sink.admits_large_reply(message) {
-                (self.are_large_replies_refused, is_admitted) = (true, false);
             }
         }
         self.discarded_run_count += u32::from(!is_admitted);
@@ -164,7 +156,7 @@ impl Dispatcher<'_, '_> {
         self.fuel_used += effects.get_count() * EFFECT_FUEL
             + (effects.get_payload_bytes() + outcome.turn.written_bytes) * OUTPUT_BYTE_FUEL;
         let is_admitted =
-            outcome.turn.result.is_err() || long_turn.admission.verify_messages(&effects.messages, self.sink);
+            outcome.turn.result.is_err() || long_turn.admission.verify_calls(&effects.messages, self.sink);
         self.context.runtime.effects = effects;
         self.charge_contract_turn(&outcome, outcome.scheduling_fuel);
         if is_admitted && !self.is_stopped() {

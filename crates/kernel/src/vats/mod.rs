@@ -53,7 +53,6 @@ use kenvat_protocol::{AccountId, BatchId, Clock, HashMap, Role, ShardId, Status,
 use self::accounts::{Accounts, SYSTEM_ACCOUNT};
 pub use self::accounts::{Quotas, Usage};
 use self::arrivals::Arrivals;
-pub(crate) use self::clist::{BYTES_PER_WEIGHT, get_weight};
 use self::clock::ShardClock;
 use self::epochs::{Epoch, Epochs};
 use self::eviction::ResidentSet;
@@ -82,9 +81,6 @@ use crate::storage_allowance::StorageAllowance;
 pub trait MessageSink {
     /// Decides whether a new call may be sent. The turn that asks can still fail, and then sends nothing.
     fn admit(&mut self, sender: VatId, account: AccountId, target: VatId, method: &[u8]) -> Result<(), Status>;
-
-    /// Returns whether the disks have space for `reply`, which is large.
-    fn admits_large_reply(&self, reply: &Message) -> bool;
 
     fn send(&mut self, message: Message);
 }
@@ -323,6 +319,11 @@ impl Vats {
 
     pub(crate) fn set_storage_allowance(&mut self, allowance: StorageAllowance) {
         self.shared.accounts.allowance = allowance;
+    }
+
+    /// Refuses the large replies of the contracts of `account` to sessions until `expiry`.
+    pub(crate) fn restrict_replies(&mut self, account: AccountId, expiry: Timestamp) {
+        self.shared.accounts.reply_restrictions.insert(account, expiry);
     }
 
     /// Returns the usage of `account` for a change that goes into the next batch.

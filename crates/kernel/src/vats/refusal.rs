@@ -3,8 +3,6 @@
 use kenvat_protocol::Status;
 use kenvat_protocol::message::{Message, MessageKind, Reference};
 
-use crate::large_replies::MAX_SMALL_REPLY_BYTES;
-
 /// Why a request had no effect.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Refusal {
@@ -20,10 +18,8 @@ impl Refusal {
 
 /// Consumes `message` and answers every right to reply in it, so that no caller waits for ever.
 pub fn refuse_message(message: Message, refusal: &Refusal, mut send: impl FnMut(Message)) {
-    // These replies cannot be refused, and a reason can quote a long restriction.
-    let reason = &refusal.reason[..refusal.reason.floor_char_boundary(MAX_SMALL_REPLY_BYTES as usize)];
     let mut send_error = |target, status| {
-        send(Message::new_error_reply(message.receiver(), message.account, target, status, reason));
+        send(Message::new_error_reply(message.receiver(), message.account, target, status, refusal.reason.as_str()));
     };
     if let MessageKind::Call { reply: Some(target), .. } = message.kind {
         send_error(target, refusal.status);

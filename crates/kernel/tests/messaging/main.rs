@@ -3,7 +3,6 @@
 mod accounts;
 mod built_in_objects;
 mod delivery;
-mod large_replies;
 mod overload;
 mod queue_quotas;
 mod sessions;

@@ -5,12 +5,10 @@ use std::time::Duration;
 use kenvat_harness::interface::ByteString;
 use kenvat_harness::{Handle, Harness, NoArguments, ShardId, SpawnOptions, Status};
 use kenvat_modules::{HOSTILE, REGISTRY};
-use kenvat_protocol::session::SessionKey;
+use kenvat_protocol::Token;
+use kenvat_protocol::session::{Command, ROOT_SLOT, SessionCredential, SessionKey, SessionRequest, SessionResponse};
 
-use crate::support::{
-    Counts, assert_error, call_without_confirming, get_counts, get_usage, measure_settled_state, set_quota,
-    spawn_checker,
-};
+use crate::support::{Counts, assert_error, get_counts, get_usage, measure_settled_state, set_quota, spawn_checker};
 
 const VALUE_BYTES: usize = 100_000;
 
@@ -23,6 +21,39 @@ fn spawn_registry(harness: &mut Harness, home: Handle) -> Handle {
     let registry = harness.spawn_with_options(home, REGISTRY, &NoArguments, options).unwrap().root;
     harness.call::<()>(registry, "put", &("key", ByteString(vec![7; VALUE_BYTES]), Vec::<Handle>::new())).unwrap();
     registry
+}
+
+/// Calls `get("key")` from a new session that never confirms an event. A reference in a reply becomes the target.
+fn call_without_confirming(harness: &mut Harness, token: Token, key: SessionKey, call_count: u64, burst_length: u64) {
+    let send_request = |harness: &mut Harness, request| {
+        let cluster = harness.cluster();
+        let deadline = cluster.clock().now + Duration::from_millis(200);
+        cluster.send_request(token.shard, request);
+        while cluster.clock().now < deadline {
+            cluster.run_step(deadline);
+        }
+        std::iter::from_fn(|| cluster.poll_response()).collect::<Vec<_>>()
+    };
+    let request = SessionRequest::Open { request_id: 1, token_secret: token.secret, key };
+    let Some(SessionResponse::Opened { session, .. }) = send_request(harness, request).pop() else {
+        panic!("the session did not open");
+    };
+    let mut target_slot = ROOT_SLOT;
+    for sequence in 1..=call_count {
+        let (method, payload) = ("get".into(), kenvat_harness::interface::encode_payload(&("key",)).0.into());
+        let command = Command::Call { target_slot, method, payload, handles: Default::default() };
+        let credential = SessionCredential { session, key };
+        let request = SessionRequest::Submit { credential, sequence, confirmed_event: 0, command };
+        if !(sequence - 1).is_multiple_of(burst_length) {
+            harness.cluster().send_request(token.shard, request);
+            continue;
+        }
+        for response in send_request(harness, request) {
+            if let SessionResponse::Event { event, .. } = response {
+                target_slot = event.references.first().map_or(target_slot, |reference| reference.slot);
+            }
+        }
+    }
 }
 
 #[test]
@@ -59,6 +90,30 @@ fn more_sessions_gain_no_event_quota() {
     harness.call::<()>(home, "revoke_token", &(token_hash,)).unwrap();
     harness.advance_time(Duration::from_secs(1));
     assert_eq!(get_usage(&mut harness, home)["session_event_bytes"], 0);
+}
+
+#[test]
+fn replies_to_admitted_calls_do_not_fill_a_nearly_full_disk() {
+    const CALL_COUNT: u64 = 1_500;
+    // The session is on shard 1.
+    for shard in [1, 2].map(ShardId) {
+        let mut harness = Harness::default();
+        let home = harness.create_account("alice");
+        let options = SpawnOptions { shard: Some(shard), ..SpawnOptions::default() };
+        let registry = harness.spawn_with_options(home, REGISTRY, &NoArguments, options).unwrap();
+        let value = ByteString(vec![7; VALUE_BYTES]);
+        harness.call::<()>(registry.root, "put", &("key", &value, Vec::<Handle>::new())).unwrap();
+        let options = SpawnOptions { shard: Some(ShardId(1)), ..SpawnOptions::default() };
+        let directory = harness.spawn_with_options(home, REGISTRY, &NoArguments, options).unwrap().root;
+        harness.call::<()>(directory, "put", &("key", ByteString(Vec::new()), vec![registry.root])).unwrap();
+        let token = harness.export_token(home, directory).unwrap();
+        harness.cluster().set_spare_disk_bytes(Some(10 << 20));
+        call_without_confirming(&mut harness, token, SessionKey([0; 16]), CALL_COUNT, CALL_COUNT);
+        harness.advance_time(Duration::from_secs(30));
+        let usage = get_usage(&mut harness, home);
+        assert!((10 << 20..40 << 20).contains(&usage["session_event_bytes"]), "{usage:?}");
+        assert!(usage["pending_call_count"] < 32, "{usage:?}");
+    }
 }
 
 #[test]

@@ -7,8 +7,6 @@ use std::time::Duration;
 use kenvat_harness::interface::{Decode, Encode};
 use kenvat_harness::{Handle, Harness, NoArguments, Result, ShardId, SpawnOptions, SpawnedVat, Status};
 use kenvat_modules::SEQUENCE_CHECKER;
-use kenvat_protocol::Token;
-use kenvat_protocol::session::{Command, ROOT_SLOT, SessionCredential, SessionKey, SessionRequest, SessionResponse};
 
 pub type NamedValues = BTreeMap<String, u64>;
 
@@ -96,43 +94,4 @@ pub fn measure_settled_state(harness: &mut Harness) -> (usize, usize) {
         let values = &cluster.get_state(shard).values;
         (record_count + values.len(), size_bytes + values.values().map(Vec::len).sum::<usize>())
     })
-}
-
-/// Calls `get("key")` from a new session that never confirms an event. A reference in a reply becomes the target.
-pub fn call_without_confirming(
-    harness: &mut Harness,
-    token: Token,
-    key: SessionKey,
-    call_count: u64,
-    burst_length: u64,
-) {
-    let send_request = |harness: &mut Harness, request| {
-        let cluster = harness.cluster();
-        let deadline = cluster.clock().now + Duration::from_millis(200);
-        cluster.send_request(token.shard, request);
-        while cluster.clock().now < deadline {
-            cluster.run_step(deadline);
-        }
-        std::iter::from_fn(|| cluster.poll_response()).collect::<Vec<_>>()
-    };
-    let request = SessionRequest::Open { request_id: 1, token_secret: token.secret, key };
-    let Some(SessionResponse::Opened { session, .. }) = send_request(harness, request).pop() else {
-        panic!("the session did not open");
-    };
-    let mut target_slot = ROOT_SLOT;
-    for sequence in 1..=call_count {
-        let (method, payload) = ("get".into(), kenvat_harness::interface::encode_payload(&("key",)).0.into());
-        let command = Command::Call { target_slot, method, payload, handles: Default::default() };
-        let credential = SessionCredential { session, key };
-        let request = SessionRequest::Submit { credential, sequence, confirmed_event: 0, command };
-        if !(sequence - 1).is_multiple_of(burst_length) {
-            harness.cluster().send_request(token.shard, request);
-            continue;
-        }
-        for response in send_request(harness, request) {
-            if let SessionResponse::Event { event, .. } = response {
-                target_slot = event.references.first().map_or(target_slot, |reference| reference.slot);
-            }
-        }
-    }
 }

@@ -39,10 +39,6 @@ impl MessageSink for Sink {
         if self.is_overloaded { Err(Status::Overloaded) } else { Ok(()) }
     }
 
-    fn admits_large_reply(&self, _: &Message) -> bool {
-        true
-    }
-
     fn send(&mut self, message: Message) {
         self.messages.push(message);
     }

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use kenvat_harness::{ShardId, SpawnOptions};
-use kenvat_interface::{Amount, ByteString, Handle, NoArguments, Result, Status};
+use kenvat_interface::{ByteString, Handle, NoArguments, Result, Status};
 use kenvat_modules::REGISTRY;
 
-use crate::market::{ITEMS, Market, UNITS, assert_error, create_payout_receipt, create_refund_receipt, create_terms};
+use crate::market::{Market, UNITS, assert_error, create_payout_receipt, create_refund_receipt, create_terms};
 
 const SHARD: ShardId = ShardId(1);
 const DISK_BYTES: u64 = 48 << 20;
@@ -80,23 +80,5 @@ fn open_offers_end_when_the_disk_has_nothing_to_spare() -> Result {
     assert_eq!(market.wait_for_receipt(expired)?, create_refund_receipt(10, "expired"));
     market.advance_time(Duration::from_secs(30));
     assert_eq!(ledgers.map(|ledger| market.audit_ledger(ledger).hold_count), [0, 0]);
-    Ok(())
-}
-
-#[test]
-fn large_balance_is_refused_but_large_receipt_is_delivered() -> Result {
-    let mut market = Market::default();
-    let (ledger, agent) = (market.open_ledger(ITEMS), market.spawn_example(kenvat_modules::SWAP_AGENT).root);
-    let items = Amount::from_items((1..=1_000).map(|index| index << 40));
-    let purse = market.open_purse(ledger, items.clone());
-    market.cluster().set_spare_disk_bytes(Some(0));
-    // A sender on another shard gets its notice after its first large reply.
-    _ = market.call::<Amount>(purse, "get_balance", &NoArguments);
-    market.advance_time(Duration::from_secs(5));
-    assert_error(market.call::<Amount>(purse, "get_balance", &NoArguments), Status::TurnFailed, "nearly full");
-    let offer =
-        market.make_offer(purse, agent, purse, create_terms(items.clone(), Amount::from_items([1])).with_data(&0u64));
-    market.cancel_offer(offer)?;
-    assert_eq!(market.wait_for_receipt(offer)?, create_refund_receipt(items, "cancelled"));
     Ok(())
 }

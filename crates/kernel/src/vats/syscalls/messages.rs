@@ -1,21 +1,22 @@
 //! The syscalls that send calls and replies.
 
 use bytes::Bytes;
-use kenvat_protocol::Status;
 use kenvat_protocol::abi::{
     Handle, MAX_MESSAGE_REFERENCES, MAX_METHOD_BYTES, MAX_PAYLOAD_BYTES, SEND_ADMIT_NOW, SEND_PRE_ADMITTED,
     SYSTEM_LIMIT_FACTOR,
 };
 use kenvat_protocol::message::{Message, MessageKind, Reference, ReplyTarget};
+use kenvat_protocol::{Role, Status};
 use kenvat_sandbox::{Guest, TurnFailure};
 use smallvec::SmallVec;
 
 use super::{MESSAGE_FUEL, PAYLOAD_BYTE_FUEL, SyscallResult, TurnHost, charge_reference, check_condition};
-use crate::large_replies::{describe_refused_reply, is_large_reply};
 use crate::vats::vat::is_system_contract;
 
 /// The most message bytes that one turn can send, whatever its fuel.
 const MAX_TURN_SENT_BYTES: u64 = 16 << 20;
+/// The largest reply to a session while the account's replies are restricted.
+const MAX_RESTRICTED_REPLY_BYTES: u64 = 256;
 
 impl TurnHost<'_> {
     pub(super) fn send_call(&mut self, words: [u64; 12], guest: &mut Guest) -> SyscallResult {
@@ -57,25 +58,20 @@ impl TurnHost<'_> {
     ) -> SyscallResult {
         let status = u32::try_from(status).ok().and_then(Status::from_code).ok_or(Status::InvalidArgument)?;
         let target = self.take_reply_target([kind, value])?;
+        let initial_sent_bytes = self.sent_bytes;
         let message = self.read_message(MessageKind::Reply { target, status }, body, guest)?;
-        if is_large_reply(&message) && !self.sink.admits_large_reply(&message) {
-            self.refuse_reply(target, describe_refused_reply(&message))?;
+        let is_refused = self.sent_bytes - initial_sent_bytes > MAX_RESTRICTED_REPLY_BYTES
+            && target.vat.role() == Some(Role::Session)
+            && !is_system_contract(self.vat)
+            && self.accounts.are_replies_restricted(self.account);
+        if is_refused {
+            // An error code would let the turn commit while its caller is told that the call had no effect.
+            return Err(TurnFailure::Aborted(format!(
+                "the reply exceeds {MAX_RESTRICTED_REPLY_BYTES} bytes while the account's unconfirmed events fill a disk"
+            )).into());
         }
         self.effects.messages.push(message);
         Ok(0)
-    }
-
-    /// Fails the turn, unless the reply ends work that a system contract has accepted, as a receipt does. An error code
-    /// would let the turn commit while its caller is told that the call had no effect.
-    fn refuse_reply(&self, target: ReplyTarget, reason: String) -> Result<(), TurnFailure> {
-        if self.input.reply == Some(target) && !self.input.is_guaranteed {
-            Err(TurnFailure::Aborted(reason))
-        } else if is_system_contract(self.vat) {
-            Ok(())
-        } else {
-            // Earlier turns of the call have committed, so the input is kept for a retry.
-            Err(TurnFailure::Internal(reason))
-        }
     }
 
     fn read_message(&mut self, kind: MessageKind, body: [u64; 4], guest: &mut Guest) -> SyscallResult<Message> {
