@@ -30,3 +30,18 @@ client cannot end the tasks of another account's contract.
 
 Not covered are replies from other accounts' contracts, replies to a stalled contract, and the sum of many accounts' minimums.
 The tests use reported sizes; no real disk was filled.
+
+## Refusing large replies per shard
+
+Commit `c014b73` refused any reply above 4 KiB at its sender while the destination had under 128 MiB to spare. It covered other
+accounts' contracts, and also ledgers and built-in objects, whose large results have the same gap. In the harness, with 1,500
+replies of 100 kB, the saved bytes fell from 150 to 52 MB for an unconfirmed session, and from 145 to 44 MB for a suspended
+contract. It was removed for three reasons:
+
+- An account that holds a disk at the reserve makes every account's large replies to that shard fail.
+- A reply from a later turn cannot fail, so that turn was retried, which blocked an honest contract's input from that sender.
+- It was no bound: 3 million replies of 4 KiB are 12 GB, and a backlog from before the notice is delivered in full. Its test also
+  allowed 64 MiB where the present one allows 40.
+
+A remedy must act on the calling account alone. Two are untried: reserving a reply's space when its call is admitted, and ending
+the sessions of an account that is far above its allowance, as an expiry would.
