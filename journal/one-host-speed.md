@@ -3,7 +3,7 @@
 ## Problem and roofline
 
 At 60,000 swaps/s, p50 was 44 to 52 ms, and p99 jumped between 80 and 1,200 ms from one second to the next. The targets
-are a p99 of 50 ms, an idle p50 of 5 ms, and 120,000 swaps/s at 6,000 per CPU-second. **The final runs miss all four.**
+are a p99 of 50 ms, an idle p50 of 5 ms, and 120,000 swaps/s at 6,000 per CPU-second. **Commit `3d6f23b` missed all four.**
 `commit-latency.md` and `background-disk-writes.md` continue from here.
 
 A swap is 7 commits in sequence. With a sync of 0.18 ms and four wake-ups of 50 µs each, the idle floor is 2.7 ms. Under
@@ -57,11 +57,29 @@ queue, all its completions run on one core, and the scheduler leaves a worker th
 
 ## Open
 
-- The final runs had a p99 of 101 to 160 ms at 60,000/s, and the same settings 78 ms on another host. The final host was
-  contended: its cores waited 375 s for 8,048 s of CPU. Three workers with four batches in flight gave p50 41 and p99 79 ms,
-  beside 50 and 78 ms for the defaults, which favour throughput and small machines.
-- Scale 1 at 60,000/s collapsed twice, to under 5,000 settled swaps/s, and did not recover within the run: once with a kill,
-  and once before any fault on a contended host. With the final defaults and data in memory, a kill stalled a shard for
-  4.1 s and caused 51,829 rejections over 16 s, on a shared machine. [overload.md](overload.md) has the causes and their fixes.
-- Scale 1 makes 60,000 state reads per second in its first 16 s, against 200 at scale 0.1 after a warm-up.
-- A node's rejoin raises the p99 of unaffected swaps about fivefold for one or two seconds. It was not profiled.
+[commit-latency.md](commit-latency.md) has the later work on latency, [recovery-latency.md](recovery-latency.md) that on
+failover and rejoin, and [overload.md](overload.md) that on the collapse at scale 1. Afterwards, commit `be76170` alternated
+with this entry's `3d6f23b` on an otherwise idle virtual machine. [docs/performance.md](../docs/performance.md#one-host) has
+the commands, and says how the two load generators differ.
+
+| Seeds 2, 3 and 4 | Target | `3d6f23b` | `be76170` |
+|---|---|---|---|
+| Saturated swaps/s | 120,000 | 114,632; 117,829; 115,807 | 153,041; 140,946; 122,877 |
+| Per CPU-second | 6,000 | 5,684; 5,190; 5,165 | 5,992; 5,737; 5,152 |
+| p99 at 60,000/s, ms | 50 | 79, 89, 117 | 45, 41, 52 |
+| Per CPU-second at 60,000/s | | 3,321; 3,163; 3,144 | 2,969; 2,987; 2,943 |
+| Idle p50, ms | 5 | 7.4, in an earlier run | 6.1, 6.1, 7.1 |
+
+The cores waited for the host for 12, 17 and 38 s in the three rounds of `be76170`, of about 1,500 s of CPU each. None of these
+runs was profiled.
+
+- The median swap takes 174 µs of CPU at saturation, against the target's 167 and the estimate of 120. At 60,000/s it
+  takes 7% more than before.
+- The idle p50 is 3.4 ms above its floor of 2.7 ms.
+- A kill triples the p99 of unaffected swaps, from 43 to 132 ms, and a pause raises it to 96 ms. The limit is twice.
+- Scale 1 did not collapse, but a kill caused 7,034 rejections and three seconds with a p99 of 840 ms or more.
+- `--hostile` on six nodes at half of capacity rejected 5,787 honest swaps in one run, and raised the p99 4.7 times in
+  another. That is much worse than at the lower rates of [hostile-neighbors.md](hostile-neighbors.md). The cause is unknown.
+- A fourfold burst settled 72% of the peak, and 82% without its first second, against up to 93% in
+  [overload.md](overload.md). The peak was higher here, and the burst was four times the offered rate with its refunds.
+- While the host withheld a quarter of the CPU time, one run at 60,000/s rejected 82,106 swaps, nearly all in its warm-up.
