@@ -110,3 +110,7 @@ must still give their expected results.
 
 The profile is flat: disk jobs are about 21%, turns 13% and page faults 12%. `MIMALLOC_PURGE_DELAY=-1` removes about half of the
 system time. In two alternating pairs on a shared machine, 60 seeds took 11.9 CPU-seconds with it, and 13.2 and 13.0 without.
+
+Seed 22794 (at 0429255) drained the founder before the formation, and removed it in the same map change that formed the cluster.
+No other node ever received that map. The founder now stays until the control group runs. That run was stopped for the fix.
+Seeds 0 to 99,999 then passed at 089a612: 15 simulated days, in 16 minutes.
