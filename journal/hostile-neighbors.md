@@ -106,3 +106,24 @@ an honest account sooner while hostile ones run. One that is close to its rate w
 
 The first test of the second fix assumed a bound of 30,000 waiting messages. The backlog levels off near 15,000, but an
 unpaced agent first has 76,000 in flight. The test now uses a small quota and a paced agent.
+
+## On a busy host, by behavior
+
+The tuning above used three two-worker nodes. Six default nodes at half of their capacity leave far less idle CPU, and there the
+target is clearly missed. Each row is one run at `44edabc` on an otherwise idle machine, of
+`kenvat bench swap --local-nodes 6 --scale 0.1 --rate 77000 --warmup-s 12 --duration-s 15 --hostile BEHAVIORS`.
+None had a violation or an unfinished swap.
+
+| Behaviors | Normal p99, ms | Disturbed p99, ms | Honest swaps rejected |
+|---|---|---|---|
+| All | 57 | 471 | 677 |
+| `trap_after_send`, `message_flood`, `timer_flood`, `unanswered_calls` | 53 | 63 | 0 |
+| `endless_loop`, `stack_overflow`, `memory_exhaustion` | 42 | 173; normal after the first second | 0 |
+| `heap_writes`, `large_messages`, `large_uploads` | 43 | 336, throughout | 0 |
+| `slow_compilation` | 105 | 518, throughout | 0 |
+| `ledger_flood` | 83 | 254 | 0 |
+| `cheating_agent` | 82 | Over 1% rejected | 58,439 |
+| The last two together | 49 | Over 1% rejected | 18,885 |
+
+These runs were not profiled. `cheating_agent` comes first: one account's flood of offers gets other accounts refused. Its offers
+pass through issuer 0 and the escrows as system messages, so the attribution of that congestion is the first suspect.

@@ -150,3 +150,6 @@ Two of five runs stayed within twice the fault-free p99. The return is now as sl
 the hand-back causes that is unknown. Other work on the host doubled the p99 before any fault, which would hide a small gain,
 so nothing was changed. A shorter election timeout would shorten the stall and its backlog, but risks needless elections, and
 is untried.
+
+The checker's four clusters on one disk ran again at 089a612, with the final catch-up credit and seeds 11 to 13. All passed, with 45
+faults each. Leaders still do not slow down for a replica that cannot gain.
