@@ -1,4 +1,4 @@
-//! A counter and a sender of numbered messages, whose turns also write to a checksummed heap of any size.
+//! An upgradable counter, sender and receiver of numbered messages, whose turns also write to a checksummed heap of any size.
 //!
 //! Verifying a segment takes more fuel than a turn may use on its worker. Each method changes state before it verifies,
 //! so a first attempt that is not undone completely shows in a count, a message or a checksum.
@@ -6,10 +6,12 @@
 use std::hint::black_box;
 use std::time::Duration;
 
-use kenvat::{ByteString, Encode, Encoded, Reference, Result, Shared};
+use kenvat::{ByteString, Encode, Encoded, Reference, Result, Shared, StateReader, StateWriter, Upgrade};
 
 /// 512 KiB.
 const SEGMENT_WORD_COUNT: usize = 1 << 16;
+/// Keeps each turn of an upgrade within the default fuel limit.
+const WORDS_PER_RECORD: usize = 1 << 12;
 const WRITES_PER_TURN: usize = 8;
 const ADDS_PER_LONG_TURN: u64 = 16;
 
@@ -21,6 +23,8 @@ struct Segment {
 #[derive(Encode)]
 struct Counts {
     sent_count: u64,
+    received_count: u64,
+    violation_count: u64,
 }
 
 #[derive(Default)]
@@ -29,6 +33,9 @@ struct HeapChecker {
     random_state: u64,
     count: u64,
     sent_count: u64,
+    received_count: u64,
+    /// Received messages whose number was not the next one.
+    violation_count: u64,
     mismatch_count: u64,
     /// The stream, and the reference that the previous `send_messages` received. Using it tests the saved c-list.
     receiver: Option<(u64, Reference)>,
@@ -87,8 +94,15 @@ impl HeapChecker {
         self.sent_count - first_number
     }
 
+    pub fn receive_message(&mut self, _stream: u64, number: u64, _padding: Encoded<'_, ByteString>) {
+        self.violation_count += u64::from(number != self.received_count);
+        self.received_count += 1;
+    }
+
+    /// Returns the counts of the vat's only outgoing stream and its only incoming one.
     pub fn get_counts(&self, _stream: u64) -> Counts {
-        Counts { sent_count: self.sent_count }
+        let Self { sent_count, received_count, violation_count, .. } = *self;
+        Counts { sent_count, received_count, violation_count }
     }
 
     /// Adds, sends and writes in a long turn that fails.
@@ -132,4 +146,32 @@ impl HeapChecker {
     }
 }
 
-kenvat::export_contract!(HeapChecker: Default);
+/// The checksums are transferred instead of recomputed, so a verification finds a lost or repeated chunk.
+impl Upgrade for HeapChecker {
+    async fn export_state(&self, writer: &mut StateWriter) {
+        writer.write_record(&(self.random_state, self.count, self.mismatch_count, &self.receiver)).await;
+        writer.write_record(&(self.sent_count, self.received_count, self.violation_count)).await;
+        writer.write_sequence(self.segments.iter().map(|segment| segment.checksum)).await;
+        for segment in &self.segments {
+            writer.write_sequence(segment.words.chunks(WORDS_PER_RECORD)).await;
+        }
+    }
+
+    async fn import_state(reader: &mut StateReader) -> Result<Self> {
+        let mut state = Self::default();
+        (state.random_state, state.count, state.mismatch_count, state.receiver) = reader.read_record().await?;
+        (state.sent_count, state.received_count, state.violation_count) = reader.read_record().await?;
+        while let Some(checksum) = reader.read_element().await? {
+            state.segments.push(Segment { words: Vec::new(), checksum });
+        }
+        for segment in &mut state.segments {
+            segment.words.reserve_exact(SEGMENT_WORD_COUNT);
+            while let Some(words) = reader.read_element::<Vec<u64>>().await? {
+                segment.words.extend(words);
+            }
+        }
+        Ok(state)
+    }
+}
+
+kenvat::export_contract!(HeapChecker: Default + Upgrade);

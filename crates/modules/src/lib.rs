@@ -15,7 +15,7 @@ pub const SWAP_AGENT: &[u8] = include_bytes!("../wasm/swap-agent.wasm");
 pub const CURRENCY_ISSUER: &[u8] = include_bytes!("../wasm/currency-issuer.wasm");
 /// Sends numbered messages, and counts those that arrive out of sequence.
 pub const SEQUENCE_CHECKER: &[u8] = include_bytes!("../wasm/sequence-checker.wasm");
-/// Counts and sends numbered messages in long turns over a checksummed heap.
+/// Counts, sends and receives numbered messages in long turns over a checksummed heap. It is upgradable.
 pub const HEAP_CHECKER: &[u8] = include_bytes!("../wasm/heap-checker.wasm");
 /// Stores bytes and references under string keys.
 pub const REGISTRY: &[u8] = include_bytes!("../wasm/registry.wasm");
