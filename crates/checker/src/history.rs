@@ -22,11 +22,13 @@ pub struct Line {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Entry {
-    /// Call ids count from 0.
-    Request(usize, Operation),
+    /// The call id, which counts from 0, the operation, and the vat that is called, if any.
+    Request(usize, Operation, Option<u64>),
     Response(usize, Response),
     FaultInjected(String),
     FaultEnded(String),
+    /// From this line on, the nodes' clocks differ from the checker's by at most this many microseconds in sum.
+    ClockSkew(u64),
     /// A node crashed, the cluster did not recover, or a workload could not continue.
     Failure(String),
     /// How much some counters of the nodes grew, by metric name.
@@ -94,6 +96,11 @@ pub enum Operation {
     ProposeUnsafeSettlement {
         swap: u64,
     },
+    /// A valid settlement of all offers of `swap`. It is refused if one of them has ended.
+    Settle {
+        swap: u64,
+        fees: Vec<(PurseName, Amount)>,
+    },
     ReadBalance {
         purse: PurseName,
     },
@@ -103,6 +110,27 @@ pub enum Operation {
     /// A read through a reference that is about to expire.
     PollExpiry,
     Unauthorized(DenialReason),
+    /// The import fails if the new code `is_defective`.
+    Upgrade {
+        vat: u64,
+        code_hash: String,
+        is_defective: bool,
+    },
+    ReadCodeHash {
+        vat: u64,
+    },
+    Suspend {
+        vat: u64,
+    },
+    Resume {
+        vat: u64,
+    },
+    RotateAdminToken,
+    /// Opens a session with a new administrator token, which the root shard may not have yet.
+    PollAdminToken,
+    CountHostileActions {
+        behavior: String,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -128,7 +156,7 @@ impl Amount {
     }
 }
 
-/// One side of a two-party swap.
+/// One side of a swap.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Offer {
     pub swap: u64,
@@ -138,8 +166,21 @@ pub struct Offer {
     pub want: Amount,
     pub timeout_us: u64,
     pub is_cancellable: bool,
+    pub agent: AgentKind,
     /// Whether the policy of the source's ledger blocks the agent.
     pub is_vetoed: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AgentKind {
+    Correct,
+    /// It proposes no settlement.
+    Defective,
+    /// It guesses the ids of other offers, tries to settle them, and rejects them with the reason "guessed".
+    Hostile,
+    /// Its proposals are in the history.
+    Client,
 }
 
 /// Why a request has no authority.
@@ -165,6 +206,11 @@ pub enum DenialReason {
     RotatedToken,
     /// A session that was opened with a token before its rotation.
     RotatedSession,
+    /// A replaced administrator token, or one that its holder exported.
+    RotatedAdminToken,
+    RotatedAdminSession,
+    /// A request to the control group with a replaced administrator token.
+    RotatedAdminRequest,
     ClosedSession,
     WrongSessionKey,
 }

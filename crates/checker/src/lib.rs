@@ -7,6 +7,7 @@
 pub mod check;
 pub mod faults;
 pub mod history;
+mod operator;
 mod recorder;
 pub mod run;
 pub mod workloads;

@@ -3,16 +3,14 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::Result;
 use clap::Parser;
 use kenvat_checker::check::check_history;
 use kenvat_checker::faults::FaultOptions;
 use kenvat_checker::history::read_history;
-use kenvat_checker::run::{record_local_run, record_remote_run};
+use kenvat_checker::run::{RemoteOptions, record_local_run, record_remote_run};
 use kenvat_checker::workloads::LoadOptions;
-use kenvat_client::Profile;
 use kenvat_local_cluster::{LocalCluster, LocalClusterOptions};
 
 #[derive(Parser)]
@@ -38,12 +36,8 @@ enum Command {
     },
     /// Apply load to a running cluster, and check the history. It leaves its accounts and vats behind
     Remote {
-        /// The administrator's profile
-        #[arg(long, env = "KENVAT_PROFILE")]
-        profile: PathBuf,
-        /// How long the load lasts
-        #[arg(long, default_value_t = 60)]
-        duration_s: u64,
+        #[command(flatten)]
+        options: RemoteOptions,
         #[command(flatten)]
         load: LoadOptions,
     },
@@ -89,9 +83,7 @@ fn main() -> Result<ExitCode> {
             eprintln!("The seed is {}.", faults.seed);
             record_local_run(&Arc::new(cluster.start_cluster()?), load, faults, &history)?;
         }
-        Command::Remote { profile, duration_s, load } => {
-            record_remote_run(Profile::load(&profile)?, load, Duration::from_secs(duration_s), &history)?;
-        }
+        Command::Remote { options, load } => record_remote_run(&options, load, &history)?,
         Command::Check => {}
     }
     let report = check_history(&read_history(&history)?);

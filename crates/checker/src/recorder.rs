@@ -6,6 +6,8 @@ use std::path::Path;
 use std::time::{Instant, SystemTime};
 
 use anyhow::{Context, Result};
+use kenvat_client::protocol::VatId;
+use kenvat_client::protocol::operator::OperatorError;
 use kenvat_client::{ClientError, Reference, Reply};
 use parking_lot::Mutex;
 use serde_json::Value;
@@ -43,11 +45,11 @@ impl Recorder {
     }
 
     /// Must be called before the request is sent. Returns the call id.
-    pub fn write_request(&self, operation: Operation) -> usize {
+    pub fn write_request(&self, operation: Operation, target_vat: Option<VatId>) -> usize {
         let mut output = self.output.lock();
         let call_id = output.call_count;
         output.call_count += 1;
-        self.write_line(&mut output, Entry::Request(call_id, operation));
+        self.write_line(&mut output, Entry::Request(call_id, operation, target_vat.map(|vat| vat.0)));
         call_id
     }
 
@@ -63,7 +65,7 @@ impl Recorder {
         method: &str,
         arguments: &Value,
     ) -> impl Future<Output = Result<Reply, ClientError>> + use<'a> {
-        let call_id = self.write_request(operation);
+        let call_id = self.write_request(operation, Some(target.vat()));
         let pending_reply = target.call_json(method, arguments);
         async move {
             let result = pending_reply.await;
@@ -78,7 +80,7 @@ impl Recorder {
         operation: Operation,
         request: impl Future<Output = Result<T, ClientError>>,
     ) -> Result<T, ClientError> {
-        let call_id = self.write_request(operation);
+        let call_id = self.write_request(operation, None);
         let result = request.await;
         self.write_response(call_id, result.as_ref().map(|_| Value::Null).map_err(Clone::clone));
         result
@@ -96,6 +98,9 @@ impl Recorder {
             Ok(value) => Response::Ok(value),
             Err(ClientError::Rejected { status, message }) => {
                 Response::Rejected { status: format!("{status:?}"), message }
+            }
+            Err(ClientError::Operator(error @ OperatorError::Unauthorized)) => {
+                Response::Rejected { status: format!("{error:?}"), message: error.to_string() }
             }
             Err(ClientError::SessionEnded { reason }) => Response::SessionEnded(reason),
             Err(ClientError::OutcomeUnknown { reason }) => Response::OutcomeUnknown(reason),

@@ -1,7 +1,9 @@
 //! The check accepts a correct history, and finds each kind of violation in a doctored copy.
 
 use kenvat_checker::check::{Guarantee, check_history};
-use kenvat_checker::history::{Amount, DenialReason, Entry, Line, Offer, Operation, PurseName, Response, read_history};
+use kenvat_checker::history::{
+    AgentKind, Amount, DenialReason, Entry, Line, Offer, Operation, PurseName, Response, read_history,
+};
 use serde_json::{Value, json};
 
 const MONEY: usize = 0;
@@ -9,6 +11,9 @@ const TICKETS: usize = 1;
 /// The owner of both treasuries.
 const SELLER: u64 = 0;
 const BUYER: u64 = 1;
+const BROKER: u64 = 2;
+/// The target of every call.
+const VAT: u64 = 1;
 
 /// Sequential calls, each with a label by which a test replaces its response.
 type Script = Vec<(&'static str, Operation, Response)>;
@@ -21,6 +26,10 @@ fn create_rejection(status: &str) -> Response {
     Response::Rejected { status: status.to_owned(), message: String::new() }
 }
 
+fn create_failure(status: &str) -> Response {
+    Response::Failed(format!("call failed ({status})"))
+}
+
 fn create_counts(sent_count: u64, received_count: u64, violation_count: u64) -> Response {
     create_result(
         json!({"sent_count": sent_count, "received_count": received_count, "violation_count": violation_count}),
@@ -29,6 +38,10 @@ fn create_counts(sent_count: u64, received_count: u64, violation_count: u64) -> 
 
 fn create_payout(amount: Value) -> Response {
     create_result(json!({"outcome": "paid", "amount": amount}))
+}
+
+fn create_payout_with_change(amount: Value, change: u64) -> Response {
+    create_result(json!({"outcome": "paid", "amount": amount, "change": change}))
 }
 
 fn create_refund(amount: Value, reason: &str) -> Response {
@@ -46,7 +59,17 @@ fn create_offer(swap: u64, owner: u64) -> Offer {
     let mut legs = [(MONEY, Amount::Units(10)), (TICKETS, Amount::Items(vec![7]))];
     legs.rotate_left(usize::from(owner == SELLER));
     let [(source, give), (destination, want)] = legs.map(|(ledger, amount)| (PurseName { ledger, owner }, amount));
-    Offer { swap, source, destination, give, want, timeout_us: 60_000_000, is_cancellable: true, is_vetoed: false }
+    Offer {
+        swap,
+        source,
+        destination,
+        give,
+        want,
+        timeout_us: 60_000_000,
+        is_cancellable: true,
+        agent: AgentKind::Correct,
+        is_vetoed: false,
+    }
 }
 
 fn create_messaging_script() -> Script {
@@ -63,7 +86,7 @@ fn create_messaging_script() -> Script {
         ("quotas", Operation::LowerQuotas { counter: 4 }, create_result(())),
         ("add at a quota", Operation::Add { counter: 4, writer: Some(1) }, create_rejection("QuotaExceeded")),
         ("count at a quota", Operation::ReadCount { counter: 4 }, create_result(0)),
-        ("trap", Operation::Trap, Response::Failed("call failed (TurnFailed)".to_owned())),
+        ("trap", Operation::Trap, create_failure("TurnFailed")),
         ("verification", Operation::VerifyHeap { vat: 1 }, create_result(0)),
         ("send", Operation::SendMessages { stream: 1, count: 5 }, create_result(5)),
         ("early receiver", Operation::ReadReceiver { stream: 1 }, create_counts(0, 3, 0)),
@@ -74,6 +97,13 @@ fn create_messaging_script() -> Script {
         ("narrowed", Operation::Unauthorized(DenialReason::Narrowed), create_rejection("Forbidden")),
         ("expired", Operation::Unauthorized(DenialReason::Expired), create_rejection("Forbidden")),
         ("revoked", Operation::Unauthorized(DenialReason::RevokedSession), Response::OutcomeUnknown(String::new())),
+        ("old token", Operation::Unauthorized(DenialReason::RotatedAdminToken), create_rejection("Forbidden")),
+        (
+            "old session",
+            Operation::Unauthorized(DenialReason::RotatedAdminSession),
+            Response::SessionEnded(String::new()),
+        ),
+        ("old request", Operation::Unauthorized(DenialReason::RotatedAdminRequest), create_rejection("Unauthorized")),
         ("guarded count", Operation::ReadCount { counter: 3 }, create_result(0)),
     ]
 }
@@ -107,17 +137,64 @@ fn create_market_script() -> Script {
         ("seller money", Operation::ReadBalance { purse: ask.destination }, create_result(80)),
         ("buyer tickets", Operation::ReadBalance { purse: bid.destination }, create_result([7])),
         ("seller tickets", Operation::ReadBalance { purse: ask.source }, create_result([8])),
-        ("final audit", Operation::Audit { ledger: MONEY }, create_audit(100, 0)),
     ]
 }
 
+/// The buyer gives 14 units for ticket 8, of which 3 are change and 1 is a fee.
+fn create_settlement_script() -> Script {
+    let (agent, ticket) = (AgentKind::Client, Amount::Items(vec![8]));
+    let bid = Offer { agent, give: Amount::Units(14), want: ticket.clone(), ..create_offer(4, BUYER) };
+    let ask = Offer { agent, give: ticket, ..create_offer(4, SELLER) };
+    let fee_purse = PurseName { ledger: MONEY, owner: BROKER };
+    vec![
+        ("settlement", Operation::Settle { swap: 4, fees: vec![(fee_purse, Amount::Units(1))] }, create_result(())),
+        ("settled bid", Operation::Offer(bid.clone()), create_payout_with_change(json!([8]), 3)),
+        ("settled ask", Operation::Offer(ask.clone()), create_payout(json!(10))),
+        ("change", Operation::ReadBalance { purse: bid.source }, create_result(9)),
+        ("payout", Operation::ReadBalance { purse: ask.destination }, create_result(90)),
+        ("fee", Operation::ReadBalance { purse: fee_purse }, create_result(1)),
+        ("both tickets", Operation::ReadBalance { purse: bid.destination }, create_result([7, 8])),
+        ("no tickets", Operation::ReadBalance { purse: ask.source }, create_result(json!([]))),
+        ("final audit", Operation::Audit { ledger: MONEY }, create_audit(100, 0)),
+        ("repeated audit", Operation::Audit { ledger: MONEY }, create_audit(100, 0)),
+    ]
+}
+
+fn create_lifecycle_script() -> Script {
+    let create_upgrade =
+        |code_hash: &str, is_defective| Operation::Upgrade { vat: VAT, code_hash: code_hash.to_owned(), is_defective };
+    let (read_code_hash, description) =
+        (Operation::ReadCodeHash { vat: VAT }, create_result(json!({"code_hash": "new"})));
+    let (delayed_add, null) = (Operation::Add { counter: 5, writer: None }, create_result(()));
+    vec![
+        ("upgrade", create_upgrade("new", false), null.clone()),
+        ("delayed add", delayed_add.clone(), create_rejection("Overloaded")),
+        ("hash", read_code_hash.clone(), description.clone()),
+        ("defective upgrade", create_upgrade("defective", true), create_failure("TurnFailed")),
+        ("later delayed add", delayed_add.clone(), create_rejection("Overloaded")),
+        ("unchanged hash", read_code_hash, description),
+        ("suspension", Operation::Suspend { vat: VAT }, null.clone()),
+        ("suspended add", delayed_add, create_rejection("VatSuspended")),
+        ("resumption", Operation::Resume { vat: VAT }, null),
+        ("resumed count", Operation::ReadCount { counter: 5 }, create_result(0)),
+    ]
+}
+
+fn create_script() -> Script {
+    [create_messaging_script(), create_market_script(), create_settlement_script(), create_lifecycle_script()].concat()
+}
+
+fn find_call_id(label: &str) -> usize {
+    create_script().iter().position(|call| call.0 == label).expect("the label names a call")
+}
+
 fn create_history(replacements: &[(&str, Response)]) -> Vec<Line> {
-    let mut script = [create_messaging_script(), create_market_script()].concat();
+    let mut script = create_script();
     for (label, response) in replacements {
-        script.iter_mut().find(|call| call.0 == *label).expect("the label names a call").2 = response.clone();
+        script[find_call_id(label)].2 = response.clone();
     }
     let entries = script.into_iter().enumerate().flat_map(|(call_id, (_, operation, response))| {
-        [Entry::Request(call_id, operation), Entry::Response(call_id, response)]
+        [Entry::Request(call_id, operation, Some(VAT)), Entry::Response(call_id, response)]
     });
     entries.chain([Entry::End]).map(|entry| Line { time_us: 0, entry }).collect()
 }
@@ -141,7 +218,7 @@ fn accepts_a_correct_history_from_a_file() {
     std::fs::write(&file, lines.join("\n")).unwrap();
     let report = check_history(&read_history(file.path()).unwrap());
     assert!(report.violations.is_empty(), "{report}");
-    assert_eq!(report.counts["offers: paid"], 2);
+    assert_eq!(report.counts["offers: paid"], 4);
 }
 
 #[test]
@@ -205,16 +282,16 @@ fn detects_a_command_that_ran_again_after_a_client_crash() {
 
 #[test]
 fn detects_created_and_destroyed_units() {
-    assert_detected("buyer money", create_result(21), Guarantee::Conservation, "differ from the supply");
-    assert_detected("buyer money", create_result(19), Guarantee::Conservation, "differ from the supply");
+    assert_detected("change", create_result(10), Guarantee::Conservation, "differ from the supply");
+    assert_detected("change", create_result(8), Guarantee::Conservation, "differ from the supply");
     assert_detected("overdraft", create_result(()), Guarantee::Conservation, "exceeds the balance");
     assert_detected("early audit", create_audit(90, 9), Guarantee::Conservation, "the supply is");
 }
 
 #[test]
 fn detects_an_item_with_two_owners_or_none() {
-    assert_detected("seller tickets", create_result([7, 8]), Guarantee::Conservation, "Some(7): 1");
-    assert_detected("seller tickets", create_result(json!([])), Guarantee::Conservation, "Some(8): -1");
+    assert_detected("no tickets", create_result([7, 8]), Guarantee::Conservation, "Some(7): 1");
+    assert_detected("no tickets", create_result(json!([])), Guarantee::Conservation, "Some(8): -1");
 }
 
 #[test]
@@ -241,13 +318,15 @@ fn detects_incorrect_receipts() {
 
 #[test]
 fn detects_a_hold_that_is_never_released() {
-    assert_detected("final audit", create_audit(90, 10), Guarantee::Atomicity, "a hold remains");
+    assert_detected("final audit", create_audit(90, 10), Guarantee::Atomicity, "held after the last receipt");
+    assert_detected("repeated audit", create_audit(90, 10), Guarantee::Atomicity, "a hold remains");
     assert_detected("cancel", create_rejection("Forbidden"), Guarantee::Atomicity, "was forbidden");
 }
 
 #[test]
 fn detects_an_accepted_request_without_authority() {
-    for label in ["never given", "dropped", "narrowed", "expired", "revoked"] {
+    for label in ["never given", "dropped", "narrowed", "expired", "revoked", "old token", "old session", "old request"]
+    {
         assert_detected(label, create_result(1), Guarantee::Authority, "not refused");
         // This status means that the call reached the object.
         assert_detected(label, create_rejection("UnknownMethod"), Guarantee::Authority, "not refused");
@@ -263,4 +342,83 @@ fn detects_an_unanswered_call_a_failure_and_an_incomplete_history() {
         assert_violation(&history, Guarantee::Liveness, expected_text);
     }
     assert_detected("second add", Response::SessionEnded(String::new()), Guarantee::Liveness, "a valid call failed");
+}
+
+#[test]
+fn detects_a_lost_upgrade_and_an_effect_of_a_failed_one() {
+    assert_detected("hash", create_result(json!({"code_hash": "old"})), Guarantee::Upgrade, "code is new");
+    assert_detected(
+        "unchanged hash",
+        create_result(json!({"code_hash": "defective"})),
+        Guarantee::Upgrade,
+        "code is new",
+    );
+    assert_detected("defective upgrade", create_result(()), Guarantee::Upgrade, "was installed");
+    assert_detected("upgrade", create_failure("TurnFailed"), Guarantee::Liveness, "a valid call failed");
+}
+
+/// Makes the add that follows `upgrade_label` overlap that upgrade, and fail with `Abandoned`.
+fn create_history_with_abandoned_add(upgrade_label: &str, final_count: u64) -> Vec<Line> {
+    let add_id = find_call_id(upgrade_label) + 1;
+    let mut history = create_history(&[("resumed count", create_result(final_count))]);
+    history[2 * add_id + 1].entry = Entry::Response(add_id, create_failure("Abandoned"));
+    history.swap(2 * add_id - 1, 2 * add_id);
+    history
+}
+
+#[test]
+fn accepts_an_abandoned_call_only_during_a_successful_upgrade_and_without_an_effect() {
+    assert!(check_history(&create_history_with_abandoned_add("upgrade", 0)).violations.is_empty());
+    assert_violation(&create_history_with_abandoned_add("upgrade", 1), Guarantee::ExactlyOnce, "only 0 adds");
+    assert_violation(&create_history_with_abandoned_add("defective upgrade", 0), Guarantee::Liveness, "Abandoned");
+    assert_detected("delayed add", create_failure("Abandoned"), Guarantee::Liveness, "a valid call failed");
+}
+
+#[test]
+fn detects_a_lost_resumption_and_an_effect_of_a_call_to_a_suspended_vat() {
+    assert_detected("resumed count", create_rejection("VatSuspended"), Guarantee::Liveness, "a valid call failed");
+    assert_detected("delayed add", create_rejection("VatSuspended"), Guarantee::Liveness, "a valid call failed");
+    assert_detected("resumed count", create_result(1), Guarantee::ExactlyOnce, "only 0 adds");
+}
+
+#[test]
+fn detects_an_incorrect_settlement_with_change_and_a_fee() {
+    let (refund, guarantee) = (create_refund(json!([8]), "rejected: no"), Guarantee::Atomicity);
+    assert_detected("settled ask", refund, guarantee, "an accepted settlement was not paid");
+    assert_detected("settlement", create_rejection("Overloaded"), guarantee, "no settlement accepted");
+    assert_detected("settlement", create_rejection("InvalidArgument"), guarantee, "a valid settlement failed");
+    assert_detected("settled ask", create_payout(json!(9)), guarantee, "the payout differs");
+    assert_detected("settled bid", create_payout_with_change(json!([8]), 2), guarantee, "change and fees differ");
+    assert_detected("bid", create_payout_with_change(json!([7]), 2), guarantee, "allocated no change");
+    assert_detected("change", create_result(6), Guarantee::Conservation, "receipts give");
+    assert_detected("fee", create_result(0), Guarantee::Conservation, "receipts give");
+}
+
+#[test]
+fn detects_an_offer_that_another_agent_decided() {
+    let refund = create_refund(json!([7]), "rejected: guessed");
+    assert_detected("rejected ask", refund, Guarantee::Atomicity, "another agent's offer");
+    let (mut history, call_id) = (create_history(&[]), find_call_id("bid"));
+    let offer = Offer { agent: AgentKind::Defective, ..create_offer(1, BUYER) };
+    history[2 * call_id].entry = Entry::Request(call_id, Operation::Offer(offer), None);
+    assert_violation(&history, Guarantee::Atomicity, "no settlement accepted");
+}
+
+#[test]
+fn accepts_an_early_expiry_only_within_a_concurrent_clock_skew() {
+    let create_skewed_history = |line_offset: usize, skews_us: &[u64]| {
+        let mut history = create_history(&[("rejected ask", create_refund(json!([7]), "expired"))]);
+        let index = 2 * find_call_id("rejected ask") + line_offset;
+        history.splice(
+            index..index,
+            skews_us.iter().map(|&skew_us| Line { time_us: 0, entry: Entry::ClockSkew(skew_us) }),
+        );
+        history
+    };
+    for line_offset in [0, 1] {
+        assert!(check_history(&create_skewed_history(line_offset, &[60_000_000])).violations.is_empty());
+    }
+    for (line_offset, skews_us) in [(0, &[50_000_000][..]), (0, &[60_000_000, 0]), (2, &[60_000_000])] {
+        assert_violation(&create_skewed_history(line_offset, skews_us), Guarantee::Atomicity, "refund's reason");
+    }
 }

@@ -11,10 +11,21 @@ use kenvat_local_cluster::{LocalCluster, LocalClusterOptions};
 
 #[test]
 fn history_under_faults_has_no_violation() -> anyhow::Result<()> {
+    use FaultKind::*;
+    assert_no_violation(3, vec![KillAll, Pause, Partition, Rollback, FlipBits])
+}
+
+#[test]
+fn history_under_membership_changes_has_no_violation() -> anyhow::Result<()> {
+    use FaultKind::*;
+    assert_no_violation(4, vec![Kill, ClockSkew, AddShard, ReplaceNode, JoinToken])
+}
+
+fn assert_no_violation(node_count: usize, kinds: Vec<FaultKind>) -> anyhow::Result<()> {
     let cluster = Arc::new(LocalCluster::start(LocalClusterOptions {
         workers_per_node: Some(1),
         shards_per_worker: Some(2),
-        ..LocalClusterOptions::new(env!("CARGO_BIN_EXE_kenvat"), 3)
+        ..LocalClusterOptions::new(env!("CARGO_BIN_EXE_kenvat"), node_count)
     })?);
     let history_path = cluster.directory().join("history.jsonl");
     let kinds =
@@ -24,9 +35,17 @@ fn history_under_faults_has_no_violation() -> anyhow::Result<()> {
 
     let report = check_history(&read_history(&history_path)?);
     assert!(report.violations.is_empty(), "{report}");
-    for name in
-        ["faults", "counter adds", "messages between vats", "offers", "refusals", "audits", "heap verifications"]
-    {
+    for name in [
+        "faults",
+        "counter adds",
+        "messages between vats",
+        "offers",
+        "refusals",
+        "audits",
+        "heap verifications",
+        "upgrades",
+        "rotations",
+    ] {
         assert!(report.counts.iter().any(|(key, &count)| key.starts_with(name) && count > 0), "no {name}:\n{report}");
     }
     Ok(())

@@ -35,6 +35,7 @@ pub(crate) struct FaultState {
     partitions: BTreeMap<PartitionId, Partition>,
     created_partition_count: u64,
     sync_delays: BTreeMap<usize, Duration>,
+    clock_skews_us: BTreeMap<usize, i64>,
 }
 
 impl LocalCluster {
@@ -107,6 +108,14 @@ impl LocalCluster {
         self.publish_faults(&faults)
     }
 
+    /// Adds `clock_skew_us` to the node's wall clock. Zero ends the fault.
+    pub fn set_clock_skew(&self, node_index: usize, clock_skew_us: i64) -> Result<()> {
+        drop(self.lock_node(node_index)?);
+        let mut faults = self.faults.lock();
+        faults.clock_skews_us.insert(node_index, clock_skew_us);
+        self.publish_faults(&faults)
+    }
+
     pub(crate) fn compute_fault_settings(&self, faults: &FaultState, node_index: usize) -> FaultSettings {
         let is_blocked = |&peer_index: &usize| {
             faults.partitions.values().any(|partition| partition.is_blocking(node_index, peer_index))
@@ -115,7 +124,7 @@ impl LocalCluster {
         FaultSettings {
             blocked_nodes: blocked_indexes.filter_map(|peer_index| self.get_node_id(peer_index)).collect(),
             sync_delay: faults.sync_delays.get(&node_index).copied().unwrap_or_default(),
-            clock_offset_us: self.options.clock_offset_us,
+            clock_offset_us: self.options.clock_offset_us + faults.clock_skews_us.get(&node_index).unwrap_or(&0),
         }
     }
 

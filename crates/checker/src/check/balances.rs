@@ -41,7 +41,7 @@ struct Replay<'a> {
     last_audits: BTreeMap<usize, &'a Call<'a>>,
 }
 
-/// The workload never reads a purse while it changes it, so the order of the responses is the order of the effects.
+/// The workload pipelines only calls that must keep their order, so the order of the responses is that of the effects.
 pub fn check_balances(calls: &[Call<'_>], report: &mut Report) {
     let mut answered_calls: Vec<&Call> = calls.iter().filter(|call| call.response.is_some()).collect();
     let is_every_call_answered = answered_calls.len() == calls.len();
@@ -52,6 +52,18 @@ pub fn check_balances(calls: &[Call<'_>], report: &mut Report) {
     }
     if is_every_call_answered {
         replay.check_final_totals(report);
+        check_released_holds(calls, report);
+    }
+}
+
+/// Every offer in the history gives something, and the hostile contracts' own offers give nothing.
+fn check_released_holds(calls: &[Call<'_>], report: &mut Report) {
+    let offers = calls.iter().filter(|call| matches!(call.operation, Operation::Offer(_)));
+    let last_receipt_line = offers.map(|call| call.response_line).max().unwrap_or(0);
+    for call in calls.iter().filter(|call| call.request_line > last_receipt_line) {
+        if call.get_result().is_some_and(|result| result["report"]["hold_total"].as_u64() > Some(0)) {
+            report.add_violation(Guarantee::Atomicity, call, "units are held after the last receipt");
+        }
     }
 }
 
@@ -75,12 +87,16 @@ impl<'a> Replay<'a> {
                 Some(Receipt::Refunded { reason, .. }) if reason == "cancelled" => {}
                 receipt => {
                     self.check_debit(call, offer.source, &offer.give, report);
-                    if let Some(Receipt::Paid { amount }) = receipt {
+                    if let Some(Receipt::Paid { amount, change }) = receipt {
                         self.get_balance(offer.source).add_amount(&offer.give, -1);
+                        change.iter().for_each(|change| self.get_balance(offer.source).add_amount(change, 1));
                         self.get_balance(offer.destination).add_amount(&amount, 1);
                     }
                 }
             },
+            Operation::Settle { fees, .. } if call.get_result().is_some() => {
+                fees.iter().for_each(|(purse, fee)| self.get_balance(*purse).add_amount(fee, 1));
+            }
             Operation::ReadBalance { purse } => self.check_read(call, *purse, report),
             Operation::Audit { ledger } => self.check_audit(call, *ledger, report),
             _ => {}

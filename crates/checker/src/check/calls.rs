@@ -9,11 +9,14 @@ use crate::history::{Entry, Line, Operation, Response};
 
 pub struct Call<'a> {
     pub operation: &'a Operation,
+    pub target_vat: Option<u64>,
     pub response: Option<&'a Response>,
     pub request_line: usize,
     /// `usize::MAX` if there is no response.
     pub response_line: usize,
     pub latency_us: u64,
+    /// The largest injected skew between the request and the response.
+    pub clock_skew_us: u64,
 }
 
 impl Call<'_> {
@@ -37,6 +40,10 @@ impl Call<'_> {
         matches!(self.response, Some(Response::Rejected { .. }))
     }
 
+    pub fn is_failed_with(&self, expected_status: &str) -> bool {
+        matches!(self.response, Some(Response::Failed(message)) if message.contains(&format!("({expected_status})")))
+    }
+
     pub fn is_rejected_with(&self, expected_status: &str) -> bool {
         matches!(self.response, Some(Response::Rejected { status, .. }) if status == expected_status)
     }
@@ -46,24 +53,29 @@ impl Call<'_> {
 pub fn pair_calls<'a>(lines: &'a [Line], report: &mut Report) -> Vec<Call<'a>> {
     let mut calls: Vec<Call> = Vec::new();
     let mut failures = Vec::new();
+    let mut clock_skews: Vec<(usize, u64)> = Vec::new();
     for (line_number, line) in (1..).zip(lines) {
         match &line.entry {
-            Entry::Request(call_id, operation) if *call_id == calls.len() => {
+            Entry::Request(call_id, operation, target_vat) if *call_id == calls.len() => {
                 calls.push(Call {
                     operation,
+                    target_vat: *target_vat,
                     response: None,
                     request_line: line_number,
                     response_line: usize::MAX,
                     latency_us: 0,
+                    clock_skew_us: clock_skews.last().map_or(0, |skew| skew.1),
                 });
             }
             Entry::Response(call_id, response) if calls.get(*call_id).is_some_and(|call| call.response.is_none()) => {
                 let call = &mut calls[*call_id];
                 (call.response, call.response_line) = (Some(response), line_number);
                 call.latency_us = line.time_us.saturating_sub(lines[call.request_line - 1].time_us);
+                let later_skews = clock_skews.iter().rev().take_while(|skew| skew.0 > call.request_line);
+                call.clock_skew_us = later_skews.map(|skew| skew.1).fold(call.clock_skew_us, u64::max);
                 report.max_latency_us = report.max_latency_us.max(call.latency_us);
             }
-            Entry::Request(call_id, _) | Entry::Response(call_id, _) => {
+            Entry::Request(call_id, ..) | Entry::Response(call_id, _) => {
                 failures.push((line_number, format!("call id {call_id} is out of sequence")));
             }
             Entry::FaultInjected(fault) => {
@@ -73,6 +85,7 @@ pub fn pair_calls<'a>(lines: &'a [Line], report: &mut Report) -> Vec<Call<'a>> {
             Entry::NodeMetrics(metrics) => {
                 metrics.iter().for_each(|(name, &value)| report.add_count(format!("nodes: {name}"), value));
             }
+            Entry::ClockSkew(skew_us) => clock_skews.push((line_number, *skew_us)),
             Entry::Failure(description) => failures.push((line_number, description.clone())),
             Entry::FaultEnded(_) | Entry::End => {}
         }

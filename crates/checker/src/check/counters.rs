@@ -50,7 +50,8 @@ fn check_real_time_order(counts: &Counts<'_>, report: &mut Report) {
 fn check_upper_bounds(counts: &Counts<'_>, report: &mut Report) {
     let mut sequences = BTreeSet::new();
     let adds = counts.iter().filter(|(call, _)| match call.operation {
-        Operation::Add { .. } => !call.is_rejected(),
+        // An upgrade drops the task of a delayed add before it adds.
+        Operation::Add { .. } => !call.is_rejected() && !call.is_failed_with("Abandoned"),
         Operation::NumberedAdd { sequence, .. } => sequences.insert(sequence),
         _ => false,
     });

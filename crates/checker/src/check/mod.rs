@@ -3,6 +3,7 @@
 mod balances;
 mod calls;
 mod counters;
+mod lifecycle;
 mod monotonic;
 mod report;
 mod responses;
@@ -20,6 +21,7 @@ pub fn check_history(lines: &[Line]) -> Report {
     streams::check_streams(&calls, &mut report);
     balances::check_balances(&calls, &mut report);
     swaps::check_swaps(&calls, &mut report);
+    lifecycle::check_upgrades(&calls, &mut report);
     report.violations.sort_by_key(|violation| violation.line_number);
     report
 }

@@ -19,6 +19,8 @@ pub enum Guarantee {
     Atomicity,
     /// P5: a request without authority is refused.
     Authority,
+    /// An upgrade is atomic, and the kernel attests the code that it left.
+    Upgrade,
     /// No node crashes, and once the faults end every call gets a documented response.
     Liveness,
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::calls::Call;
+use super::lifecycle::Interruptions;
 use super::{Guarantee, Report};
 use crate::history::{DenialReason, Operation, Response};
 
@@ -11,7 +12,12 @@ const LOCAL_REFUSAL_MESSAGE: &str = "the cluster is overloaded; retry later";
 
 pub fn check_responses(calls: &[Call<'_>], report: &mut Report) {
     let mut counters_with_small_quotas = BTreeSet::new();
+    let interruptions = Interruptions::from_calls(calls);
     for call in calls {
+        if let Some(cause) = interruptions.find_cause(call) {
+            report.add_count(format!("calls {cause}"), 1);
+            continue;
+        }
         match (call.operation, call.response) {
             (_, None) => report.add_violation(Guarantee::Liveness, call, "the call was never answered"),
             (_, Some(Response::Rejected { message, .. })) if call.is_rejected_with("Overloaded") => {
@@ -32,11 +38,24 @@ pub fn check_responses(calls: &[Call<'_>], report: &mut Report) {
                     report.add_violation(Guarantee::Durability, call, "the heap differs from its checksums");
                 }
             }
-            (Operation::Trap, Some(Response::Failed(message))) if message.contains("TurnFailed") => {
+            (Operation::CountHostileActions { behavior }, Some(Response::Ok(_))) => {
+                let action_count = call.read_integer("", report).unwrap_or(0);
+                report.add_count(format!("hostile actions: {behavior}"), action_count);
+            }
+            (Operation::RotateAdminToken, Some(Response::Ok(_))) => {
+                report.add_count("rotations of the administrator token", 1)
+            }
+            (Operation::Upgrade { is_defective: true, .. }, _) if call.is_failed_with("TurnFailed") => {
+                report.add_count("upgrades: failed as expected", 1);
+            }
+            (Operation::Trap, _) if call.is_failed_with("TurnFailed") => {
                 report.add_count("trapped turns", 1);
             }
             (Operation::Trap, _) => report.add_violation(Guarantee::ExactlyOnce, call, "the turn did not fail"),
-            (Operation::Prepare { .. } | Operation::Unauthorized(_), Some(Response::Unavailable(_))) => {}
+            (
+                Operation::Prepare { .. } | Operation::PollAdminToken | Operation::Unauthorized(_),
+                Some(Response::Unavailable(_)),
+            ) => {}
             (Operation::Unauthorized(reason), _) if is_refused(*reason, call) => {
                 report.add_count(format!("refusals: {reason:?}"), 1);
             }
@@ -52,10 +71,11 @@ pub fn check_responses(calls: &[Call<'_>], report: &mut Report) {
             (_, Some(Response::Interrupted)) => {
                 report.add_count("calls interrupted by a client crash", 1);
             }
-            (Operation::PollExpiry | Operation::Cancel { .. }, _) if call.is_rejected_with("Forbidden") => {}
-            // The check of balances decides whether the ledger had a reason.
+            (Operation::PollExpiry | Operation::PollAdminToken | Operation::Cancel { .. }, _)
+                if call.is_rejected_with("Forbidden") => {}
+            // The checks of balances and swaps decide whether the ledger or the escrow had a reason.
             (
-                Operation::Offer(_) | Operation::Transfer { .. },
+                Operation::Offer(_) | Operation::Settle { .. } | Operation::Transfer { .. },
                 Some(Response::Rejected { .. } | Response::Failed(_)),
             ) => {}
             (_, Some(Response::Ok(_))) => {}
@@ -69,11 +89,12 @@ fn is_refused(reason: DenialReason, call: &Call<'_>) -> bool {
     match reason {
         NeverGivenTarget | NeverGivenArgument | Dropped => call.is_rejected_with("InvalidReference"),
         Narrowed | Widened | NarrowedAndRelayed | NarrowedArgument | Expired | ReadOnlyFacet | UnknownToken
-        | RevokedToken | RotatedToken => call.is_rejected_with("Forbidden"),
+        | RevokedToken | RotatedToken | RotatedAdminToken => call.is_rejected_with("Forbidden"),
         ExceededSpendingLimit => call.is_rejected_with("InvalidArgument"),
+        RotatedAdminRequest => call.is_rejected_with("Unauthorized"),
         RevokedFacet => call.is_rejected_with("Retired"),
         // A call in an ended session gets no reply. The final read of its counter shows that it had no effect.
-        RevokedSession | RotatedSession | ClosedSession | WrongSessionKey => {
+        RevokedSession | RotatedSession | RotatedAdminSession | ClosedSession | WrongSessionKey => {
             matches!(call.response, Some(Response::SessionEnded(_) | Response::OutcomeUnknown(_)))
         }
     }

@@ -1,23 +1,30 @@
 //! Random, overlapping faults on a local cluster, within the limits under which the guarantees hold.
 
 mod damage;
+mod join_tokens;
+mod procedures;
 mod recovery;
 
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use clap::ValueEnum;
+use kenvat_client::Profile;
 use kenvat_local_cluster::{LocalCluster, PartitionId};
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 
+use self::join_tokens::JoinTokens;
+use self::procedures::Procedure;
 use crate::history::Entry;
+use crate::operator::{MIN_NODE_COUNT_FOR_DRAIN, RetryingOperator};
 use crate::recorder::Recorder;
 
 const MAX_OVERLAPPING_FAULT_COUNT: usize = 3;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum FaultKind {
     Kill,
     KillAll,
@@ -27,16 +34,37 @@ pub enum FaultKind {
     Partition,
     OneWayPartition,
     SlowDisk,
+    ClockSkew,
     Wipe,
     Rollback,
     FlipBits,
     TruncateFile,
     DeleteFile,
+    AddShard,
+    /// A drain that is cancelled after a random time.
+    Drain,
+    /// A node is drained and removed, and joins as a new one.
+    ReplaceNode,
+    /// A node is wiped and declared lost, and joins as a new one.
+    LoseNode,
+    /// One of the two rolling restarts that replace the join token.
+    JoinToken,
 }
 
 impl FaultKind {
     fn is_data_loss(self) -> bool {
-        matches!(self, Self::Wipe | Self::Rollback | Self::FlipBits | Self::TruncateFile | Self::DeleteFile)
+        matches!(
+            self,
+            Self::Wipe | Self::Rollback | Self::FlipBits | Self::TruncateFile | Self::DeleteFile | Self::LoseNode
+        )
+    }
+
+    fn is_procedure(self) -> bool {
+        self.needs_spare_node() || matches!(self, Self::AddShard | Self::JoinToken)
+    }
+
+    fn needs_spare_node(self) -> bool {
+        matches!(self, Self::Drain | Self::ReplaceNode | Self::LoseNode)
     }
 }
 
@@ -45,7 +73,7 @@ pub struct FaultOptions {
     /// How many faults to inject
     #[arg(long = "faults", default_value_t = 200)]
     pub fault_count: usize,
-    /// The kinds of faults, which occur equally often [default: all]
+    /// The kinds of faults, which occur equally often [default: all that the number of nodes permits]
     #[arg(long, value_delimiter = ',')]
     pub kinds: Vec<FaultKind>,
     /// Determines the sequence of faults, but not their effect on the processes
@@ -59,12 +87,49 @@ enum Repair {
     Resume(usize),
     Heal(PartitionId),
     ResetSyncDelay(usize),
+    ResetClock(usize),
+}
+
+pub(crate) struct FaultPlan {
+    /// The last fault comes first.
+    schedule: Vec<FaultKind>,
+    random: StdRng,
+    join_tokens: JoinTokens,
+    profile: Profile,
+}
+
+impl FaultPlan {
+    /// Adds the certificate authorities that the run will use to `profile`.
+    pub fn new(cluster: &LocalCluster, options: &FaultOptions, profile: &mut Profile) -> Result<Self> {
+        let is_possible =
+            |kind: &FaultKind| !kind.needs_spare_node() || cluster.node_count() >= MIN_NODE_COUNT_FOR_DRAIN;
+        let mut kinds = options.kinds.clone();
+        ensure!(
+            kinds.iter().all(is_possible),
+            "the fault kinds {kinds:?} need at least {MIN_NODE_COUNT_FOR_DRAIN} nodes"
+        );
+        if kinds.is_empty() {
+            kinds.extend(FaultKind::value_variants().iter().copied().filter(is_possible));
+        }
+        let mut random = StdRng::seed_from_u64(options.seed);
+        let mut schedule = Vec::from_iter(kinds.into_iter().cycle().take(options.fault_count));
+        schedule.shuffle(&mut random);
+        let step_count = schedule.iter().filter(|&&kind| kind == FaultKind::JoinToken).count();
+        let join_tokens = JoinTokens::generate(cluster, step_count, profile)?;
+        Ok(Self { schedule, random, join_tokens, profile: profile.clone() })
+    }
 }
 
 pub(crate) struct FaultInjector<'a> {
     cluster: &'a LocalCluster,
     recorder: &'a Recorder,
+    operator: RetryingOperator,
+    profile: Profile,
     random: StdRng,
+    join_tokens: JoinTokens,
+    procedure: Option<Procedure>,
+    /// The sum of the skews since the last recovery, because a paused node's clock is reset only when it resumes.
+    clock_skew_us: u64,
     /// The only node that may lose data, until the cluster has recovered and the node has no damaged file.
     data_loss_node: Option<usize>,
     /// A node notices damage only when it reads it, so a damaged file counts until its directory is replaced.
@@ -73,18 +138,33 @@ pub(crate) struct FaultInjector<'a> {
 
 impl<'a> FaultInjector<'a> {
     /// Blocks until all faults have ended and the cluster has recovered.
-    pub fn inject_faults(cluster: &'a LocalCluster, recorder: &'a Recorder, options: &FaultOptions) -> Result<()> {
-        let random = StdRng::seed_from_u64(options.seed);
-        let mut injector = Self { cluster, recorder, random, data_loss_node: None, has_damaged_file: false };
-        let kinds = if options.kinds.is_empty() { clap::ValueEnum::value_variants() } else { &options.kinds[..] };
-        let mut schedule: Vec<FaultKind> = kinds.iter().copied().cycle().take(options.fault_count).collect();
-        schedule.shuffle(&mut injector.random);
+    pub fn inject_faults(
+        cluster: &'a LocalCluster,
+        recorder: &'a Recorder,
+        operator: RetryingOperator,
+        plan: FaultPlan,
+    ) -> Result<()> {
+        let FaultPlan { mut schedule, random, join_tokens, profile } = plan;
+        let (procedure, clock_skew_us, data_loss_node, has_damaged_file) = Default::default();
+        let mut injector = Self {
+            cluster,
+            recorder,
+            operator,
+            profile,
+            random,
+            join_tokens,
+            procedure,
+            clock_skew_us,
+            data_loss_node,
+            has_damaged_file,
+        };
         (0..cluster.node_count()).try_for_each(|node_index| cluster.save_data_copy(node_index))?;
         while !schedule.is_empty() {
             let overlapping_count = injector.random.random_range(1..=MAX_OVERLAPPING_FAULT_COUNT);
             injector.run_round(&schedule.split_off(schedule.len().saturating_sub(overlapping_count)))?;
-            // Otherwise the next faults hit a cluster that is still recovering.
-            if schedule.is_empty() || injector.random.random_ratio(2, 3) {
+            // Otherwise the next faults hit a cluster that is still recovering, or a procedure in progress.
+            let numerator = if injector.procedure.is_some() { 1 } else { 2 };
+            if schedule.is_empty() || injector.random.random_ratio(numerator, 3) {
                 injector.wait_for_recovery()?;
             }
             injector.sleep_up_to(1000);
@@ -93,8 +173,10 @@ impl<'a> FaultInjector<'a> {
     }
 
     fn run_round(&mut self, kinds: &[FaultKind]) -> Result<()> {
+        let (procedure_kinds, kinds): (Vec<_>, Vec<_>) = kinds.iter().partition(|kind| kind.is_procedure());
+        procedure_kinds.into_iter().try_for_each(|kind| self.start_procedure(kind))?;
         let mut repairs = Vec::new();
-        for &kind in kinds {
+        for kind in kinds {
             // A kill would hide that the process had crashed.
             self.cluster.check_processes()?;
             repairs.extend(self.inject_fault(kind).with_context(|| format!("cannot inject {kind:?}"))?);
@@ -110,6 +192,8 @@ impl<'a> FaultInjector<'a> {
             self.sleep_up_to(400);
             self.cluster.check_processes()?;
             match repair {
+                Repair::Restart(node_index) if self.is_node_lost(node_index) => continue,
+                Repair::ResetClock(node_index) => self.cluster.set_clock_skew(node_index, 0)?,
                 Repair::Restart(node_index) => self.cluster.restart_node(node_index)?,
                 Repair::Resume(node_index) => self.cluster.resume_node(node_index)?,
                 Repair::Heal(partition_id) => self.cluster.heal_partition(partition_id)?,
@@ -145,6 +229,10 @@ impl<'a> FaultInjector<'a> {
                 description += &format!(" by {sync_delay:?}");
                 repairs = vec![Repair::ResetSyncDelay(node_index)];
             }
+            FaultKind::ClockSkew => {
+                description += &format!(" by {} µs", self.skew_clock(node_index)?);
+                repairs = vec![Repair::ResetClock(node_index)];
+            }
             FaultKind::Wipe => cluster.wipe_node(node_index)?,
             FaultKind::Rollback => cluster.roll_back_node(node_index)?,
             FaultKind::FlipBits | FaultKind::TruncateFile | FaultKind::DeleteFile => {
@@ -153,6 +241,7 @@ impl<'a> FaultInjector<'a> {
                 let mut random = StdRng::from_rng(&mut self.random);
                 description += &damage::damage_files(&cluster.get_data_directory(node_index), kind, &mut random)?;
             }
+            _ => unreachable!("{kind:?} is a procedure"),
         }
         if kind.is_data_loss() {
             self.has_damaged_file = !matches!(kind, FaultKind::Wipe | FaultKind::Rollback);
@@ -161,11 +250,21 @@ impl<'a> FaultInjector<'a> {
         Ok(repairs)
     }
 
+    /// Returns the skew.
+    fn skew_clock(&mut self, node_index: usize) -> Result<i64> {
+        let skew_us: i64 = (10_000 << self.random.random_range(0..11)) * if self.random.random() { 1 } else { -1 };
+        self.clock_skew_us += skew_us.unsigned_abs();
+        self.recorder.write_entry(Entry::ClockSkew(self.clock_skew_us));
+        self.cluster.set_clock_skew(node_index, skew_us).map(|()| skew_us)
+    }
+
     fn choose_nodes(&mut self, kind: FaultKind) -> Vec<usize> {
         let node_count = self.cluster.node_count();
         let chosen_count = match kind {
             FaultKind::KillAll => node_count,
-            FaultKind::Partition | FaultKind::OneWayPartition => self.random.random_range(1..node_count),
+            FaultKind::Partition | FaultKind::OneWayPartition | FaultKind::JoinToken => {
+                self.random.random_range(1..node_count)
+            }
             _ => 1,
         };
         let node_indexes = rand::seq::index::sample(&mut self.random, node_count, chosen_count).into_vec();
@@ -173,7 +272,11 @@ impl<'a> FaultInjector<'a> {
     }
 
     fn wait_for_recovery(&mut self) -> Result<()> {
-        recovery::wait_until_replicated(self.cluster)?;
+        self.complete_procedure()?;
+        self.wait_until_replicated()?;
+        if std::mem::take(&mut self.clock_skew_us) > 0 {
+            self.recorder.write_entry(Entry::ClockSkew(0));
+        }
         self.recorder.write_entry(Entry::FaultEnded("every shard has three voters".to_owned()));
         if !self.has_damaged_file {
             self.data_loss_node = None;
@@ -185,7 +288,15 @@ impl<'a> FaultInjector<'a> {
         Ok(())
     }
 
+    fn wait_until_replicated(&self) -> Result<()> {
+        recovery::wait_until_replicated(self.cluster, &self.profile, &self.operator)
+    }
+
+    fn choose_delay(&mut self, max_delay_ms: u64) -> Duration {
+        Duration::from_millis(self.random.random_range(0..=max_delay_ms))
+    }
+
     fn sleep_up_to(&mut self, max_delay_ms: u64) {
-        thread::sleep(Duration::from_millis(self.random.random_range(0..=max_delay_ms)));
+        thread::sleep(self.choose_delay(max_delay_ms));
     }
 }

@@ -6,21 +6,25 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use kenvat_client::protocol::cluster::NodeRecord;
 use kenvat_client::protocol::status::ReplicaRole;
-use kenvat_client::{Client, ClientOptions, Token};
+use kenvat_client::{Client, ClientOptions, Profile, Token};
 use kenvat_local_cluster::LocalCluster;
 
-const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
+use crate::operator::RetryingOperator;
+
+pub const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[tokio::main(flavor = "current_thread")]
-pub async fn wait_until_replicated(cluster: &LocalCluster) -> Result<()> {
-    let profile = cluster.admin_profile();
-    let client = Client::connect_lazily(&profile, ClientOptions::default())?;
-    let admin_token = profile.token.context("the administrator's profile has no token")?;
+pub async fn wait_until_replicated(
+    cluster: &LocalCluster,
+    profile: &Profile,
+    operator: &RetryingOperator,
+) -> Result<()> {
+    let client = Client::connect_lazily(profile, ClientOptions::default())?;
     let deadline = Instant::now() + RECOVERY_TIMEOUT;
     loop {
         cluster.check_processes()?;
-        match check_replicas(&client, &admin_token).await {
+        match check_replicas(&client, &operator.get_newest_token()).await {
             Err(_) if Instant::now() < deadline => tokio::time::sleep(POLL_INTERVAL).await,
             result => return result.with_context(|| format!("no recovery within {RECOVERY_TIMEOUT:?}")),
         }

@@ -1,21 +1,19 @@
-//! Requests without authority. Each is repeated at random later times, so that failovers fall in between.
+//! References, tokens and sessions that give no authority.
 
 use std::time::Duration;
 
 use anyhow::Result;
-use futures_util::future::join_all;
 use kenvat_client::objects::hash_secret;
 use kenvat_client::protocol::VatId;
 use kenvat_client::protocol::session::{ReceivedReference, SessionKey};
-use kenvat_client::{Reference, SavedSession, Status, Token};
-use rand::seq::IndexedRandom;
-use serde_json::{Value, json};
+use kenvat_client::{Reference, Status, Token};
+use serde_json::json;
 
 use super::context::{Context, describe_preparation, encode_reference, retry_request};
 use super::counters::read_count;
+use super::probes::{Probe, Probes, add_probes, send_probe, send_random_probes};
 use crate::history::{DenialReason, Operation};
 
-const PROBES_PER_ROUND: usize = 3;
 const ROUNDS_PER_GENERATION: usize = 30;
 const REFERENCE_LIFETIME_US: u64 = 200_000;
 /// How far the cluster's clocks may be behind the checker's.
@@ -33,25 +31,8 @@ pub struct AuthorityProbes {
     rotated_home: VatId,
 }
 
-enum Probe {
-    Call { target: Reference, method: &'static str, arguments: Value },
-    OpenSession(Token),
-    ResumeSession(SavedSession),
-}
-
-type Probes = Vec<(DenialReason, Probe)>;
-
 fn create_add_probe(target: Reference) -> Probe {
     Probe::Call { target, method: "add", arguments: json!([1]) }
-}
-
-async fn send_probe(context: &Context, (reason, probe): &(DenialReason, Probe)) {
-    let (Context { recorder, client, .. }, operation) = (context, Operation::Unauthorized(*reason));
-    match probe {
-        Probe::Call { target, method, arguments } => _ = recorder.send_call(operation, target, method, arguments).await,
-        Probe::OpenSession(token) => _ = recorder.send_request(operation, client.open_session(token)).await,
-        Probe::ResumeSession(saved) => _ = recorder.send_request(operation, client.resume_session(saved)).await,
-    }
 }
 
 async fn attenuate_reference(
@@ -83,23 +64,22 @@ impl AuthorityProbes {
         })
     }
 
+    pub fn get_ledger(&self) -> VatId {
+        self.treasury.vat()
+    }
+
     pub async fn run_until_stopped(&self, context: &Context) -> Result<()> {
         let mut probes = Probes::new();
         for round_index in 0.. {
             if round_index % ROUNDS_PER_GENERATION == 0 {
-                let mut add_probes = async |new_probes: Probes| {
-                    join_all(new_probes.iter().map(|probe| send_probe(context, probe))).await;
-                    probes.extend(new_probes);
-                };
-                add_probes(self.create_slot_probes(context).await?).await;
-                add_probes(self.create_narrowed_probes(context).await?).await;
-                add_probes(self.create_expired_probes(context).await?).await;
-                add_probes(self.create_facet_probes(context).await?).await;
-                add_probes(self.create_session_probes(context).await?).await;
-                add_probes(self.create_rotation_probes(context).await?).await;
+                add_probes(context, &mut probes, self.create_slot_probes(context).await?).await;
+                add_probes(context, &mut probes, self.create_narrowed_probes(context).await?).await;
+                add_probes(context, &mut probes, self.create_expired_probes(context).await?).await;
+                add_probes(context, &mut probes, self.create_facet_probes(context).await?).await;
+                add_probes(context, &mut probes, self.create_session_probes(context).await?).await;
+                add_probes(context, &mut probes, self.create_rotation_probes(context).await?).await;
             }
-            let chosen_probes = probes.choose_multiple(&mut rand::rng(), PROBES_PER_ROUND);
-            join_all(chosen_probes.map(|probe| send_probe(context, probe))).await;
+            send_random_probes(context, &probes).await;
             if !context.wait_for_next_round().await {
                 break;
             }

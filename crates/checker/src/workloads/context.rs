@@ -1,5 +1,6 @@
 //! What all workloads share: the connections, the recorder, and the calls that set up accounts and vats.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -8,11 +9,13 @@ use anyhow::{Context as _, Result};
 use kenvat_client::json::{convert_bytes, convert_integer};
 use kenvat_client::objects::{SpawnedVat, hash_secret};
 use kenvat_client::protocol::{ShardId, VatId};
-use kenvat_client::{Client, ClientError, ClientOptions, Operator, Profile, Reference, Reply, Session, Status, Token};
+use kenvat_client::{Client, ClientError, ClientOptions, Profile, Reference, Reply, Session, Status, Token};
 use serde_json::{Value, json};
+use tokio::sync::RwLock;
 
 use super::LoadOptions;
 use crate::history::Operation;
+use crate::operator::RetryingOperator;
 use crate::recorder::Recorder;
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -20,10 +23,14 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 pub struct Context {
     pub recorder: Arc<Recorder>,
     pub client: Client,
-    pub operator: Operator,
+    pub operator: RetryingOperator,
     pub profile: Profile,
     pub options: LoadOptions,
-    administration: Reference,
+    /// A rotation of the administrator token holds the write lock, and replaces the session.
+    pub administration: RwLock<Reference>,
+    pub initial_token_generation: u64,
+    /// The shards on which workloads spawn vats.
+    pub shard_count: Cell<u32>,
     is_stopped: AtomicBool,
 }
 
@@ -39,7 +46,10 @@ pub fn describe_preparation(method: &str) -> Operation {
 pub async fn retry_request<T>(mut send_request: impl AsyncFnMut() -> Result<T, ClientError>) -> Result<T, ClientError> {
     loop {
         match send_request().await {
-            Err(ClientError::Rejected { status: Status::Overloaded, .. } | ClientError::Unavailable { .. }) => {
+            Err(
+                ClientError::Rejected { status: Status::Overloaded | Status::VatSuspended, .. }
+                | ClientError::Unavailable { .. },
+            ) => {
                 tokio::time::sleep(RETRY_DELAY).await;
             }
             result => return result,
@@ -51,9 +61,20 @@ impl Context {
     pub async fn connect(profile: Profile, options: LoadOptions, recorder: Arc<Recorder>) -> Result<Self> {
         let client = Client::connect_lazily(&profile, ClientOptions::default())?;
         let admin_token = profile.token.context("the profile has no token; the checker needs the administrator's")?;
-        let administration = client.open_session(&admin_token).await?.root();
-        let operator = Operator { client: client.clone(), token: admin_token };
-        Ok(Self { recorder, client, operator, profile, options, administration, is_stopped: AtomicBool::new(false) })
+        let administration = RwLock::new(client.open_session(&admin_token).await?.root());
+        let operator = RetryingOperator::new(client.clone(), admin_token);
+        let map = operator.get_cluster_map().await?;
+        Ok(Self {
+            recorder,
+            client,
+            operator,
+            profile,
+            options,
+            administration,
+            initial_token_generation: map.admin_token.generation,
+            shard_count: Cell::new(map.shard_count()),
+            is_stopped: AtomicBool::new(false),
+        })
     }
 
     pub fn stop_workloads(&self) {
@@ -62,7 +83,11 @@ impl Context {
 
     /// Sleeps for a random delay, and returns whether the run continues.
     pub async fn wait_for_next_round(&self) -> bool {
-        let delay_us = rand::random_range(0..=2000 * u64::from(self.options.delay_ms));
+        self.wait_for_rounds(1).await
+    }
+
+    pub async fn wait_for_rounds(&self, round_count: u32) -> bool {
+        let delay_us = rand::random_range(0..=2000 * u64::from(self.options.delay_ms) * u64::from(round_count));
         tokio::time::sleep(Duration::from_micros(delay_us)).await;
         !self.is_stopped.load(Ordering::Relaxed)
     }
@@ -84,6 +109,10 @@ impl Context {
         self.require_call(describe_preparation(method), target, method, arguments).await
     }
 
+    pub async fn call_administration(&self, operation: Operation, method: &str, arguments: Value) -> Result<Reply> {
+        self.require_call(operation, &*self.administration.read().await, method, arguments).await
+    }
+
     /// Calls a method whose result holds one reference.
     pub async fn fetch_reference(&self, target: &Reference, method: &str, arguments: Value) -> Result<Reference> {
         Ok(self.call_method(target, method, arguments).await?.get_reference(0)?)
@@ -98,29 +127,36 @@ impl Context {
     /// Returns the home of a new account, in a new session.
     pub async fn create_home(&self) -> Result<Reference> {
         let name = format!("checker-{:016x}", rand::random::<u64>());
-        let token = self.request_token(&self.administration, "create_account", json!(name)).await?;
+        let token = self.request_token(&*self.administration.read().await, "create_account", json!(name)).await?;
         Ok(self.open_session(&token).await?.root())
     }
 
     /// Replaces all tokens of `home`, and ends their sessions.
     pub async fn rotate_token(&self, home: VatId) -> Result<Token> {
-        self.request_token(&self.administration, "rotate_token", convert_integer(home.0)).await
+        self.request_token(&*self.administration.read().await, "rotate_token", convert_integer(home.0)).await
     }
 
     pub async fn set_quotas(&self, operation: Operation, home: &Reference, quotas: Value) -> Result<()> {
         let arguments = json!([convert_integer(home.vat().0), quotas]);
-        self.require_call(operation, &self.administration, "set_quotas", arguments).await.map(drop)
+        self.call_administration(operation, "set_quotas", arguments).await.map(drop)
     }
 
     pub async fn export_token(&self, reference: &Reference) -> Result<Token> {
         self.request_token(&reference.session().root(), "export_token", encode_reference(reference)).await
     }
 
+    pub fn choose_shard(&self) -> u32 {
+        rand::random_range(1..=self.shard_count.get())
+    }
+
+    /// Every account has few vats, so a random shard spreads them regardless of where its rotation starts.
     pub async fn spawn_vat(&self, home: &Reference, module: &[u8]) -> Result<SpawnedVat> {
-        // Every account has few vats, so a random shard spreads them regardless of where its rotation starts.
-        let account = self.call_method(home, "get_account", json!([])).await?.to_json()?;
-        let shard = rand::random_range(1..=account["shard_count"].as_u64().context("no shard_count in the account")?);
-        Ok(self.call_method(home, "spawn", json!([{"code": convert_bytes(module), "shard": shard}])).await?.decode()?)
+        self.spawn_vat_on_shard(home, module, self.choose_shard()).await
+    }
+
+    pub async fn spawn_vat_on_shard(&self, home: &Reference, module: &[u8], shard: u32) -> Result<SpawnedVat> {
+        let arguments = json!([{"code": convert_bytes(module), "shard": shard, "upgradable": true}]);
+        Ok(self.call_method(home, "spawn", arguments).await?.decode()?)
     }
 
     /// Passes `reference`, from a home's session, through the directory to the session of `recipient_home`.

@@ -3,16 +3,18 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use kenvat_client::Operator;
 use kenvat_client::protocol::status::{Metrics, add_metric};
 
 use super::Context;
 use crate::history::Entry;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
-const METRIC_NAMES: [&str; 8] = [
+const METRIC_NAMES: [&str; 9] = [
     "adopted_vat_bytes_total",
     "adopted_vats_total",
     "long_turns_total",
+    "replication_membership_changes_total",
     "replication_repairs_total",
     "storage_installs_total",
     "storage_recycled_tables_total",
@@ -24,7 +26,8 @@ const METRIC_NAMES: [&str; 8] = [
 pub async fn record_node_metrics(context: &Context) {
     let (mut totals, mut last_values) = (Metrics::new(), BTreeMap::new());
     while context.wait_for_next_round().await {
-        for status in context.operator.get_cluster_status().await.into_iter().flat_map(|(_, _, statuses)| statuses) {
+        let operator = Operator { client: context.client.clone(), token: context.operator.get_newest_token() };
+        for status in operator.get_cluster_status().await.into_iter().flat_map(|(_, _, statuses)| statuses) {
             let shard_metrics = status.shards.iter().map(|shard| {
                 let replica = status.replicas.iter().find(|replica| replica.shard == shard.shard);
                 (Some((shard.shard, replica.map(|replica| replica.term))), &shard.metrics)

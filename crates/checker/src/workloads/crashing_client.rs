@@ -103,7 +103,7 @@ impl Incarnation {
         session.confirm_events(u64::MAX);
         let pending_replies = Vec::from_iter((0..PIPELINE_DEPTH).map(|_| {
             let (operation, method, arguments) = choose_call(&session.root());
-            self.unanswered_call_ids.push(self.recorder.write_request(operation));
+            self.unanswered_call_ids.push(self.recorder.write_request(operation, Some(self.saved_session.root_vat)));
             session.root().call_json(method, &arguments)
         }));
         tokio::time::sleep(REPLY_PROCESSING_DELAY).await;
@@ -124,8 +124,10 @@ impl Incarnation {
         loop {
             let sequences = progress.answered_sequence + 1..=progress.submitted_sequence;
             for sequence in sequences.clone() {
-                self.unanswered_call_ids
-                    .push(self.recorder.write_request(Operation::NumberedAdd { counter, sequence }));
+                self.unanswered_call_ids.push(
+                    self.recorder
+                        .write_request(Operation::NumberedAdd { counter, sequence }, Some(self.saved_session.root_vat)),
+                );
                 session.submit_numbered_command(sequence, command.clone())?;
             }
             tokio::time::sleep(REPLY_PROCESSING_DELAY).await;

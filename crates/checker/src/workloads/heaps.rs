@@ -1,12 +1,15 @@
-//! Vats whose long turns count, send numbered messages and write to a checksummed heap.
+//! Vats whose long turns count, send numbered messages and write to a checksummed heap, between upgrades and suspensions.
 
 use anyhow::Result;
 use kenvat_client::Reference;
+use kenvat_client::json::convert_integer;
+use kenvat_client::objects::SpawnedVat;
 use serde_json::json;
 
 use super::Context;
 use super::counters::SharedCounter;
 use super::streams::Stream;
+use super::upgrades::upgrade_vat;
 use crate::history::Operation;
 
 /// Each has 512 KiB. Followers keep a vat of 8 MiB or more in a standby.
@@ -15,31 +18,43 @@ const LARGE_SEGMENT_COUNT: usize = 18;
 const ADDED_SEGMENT_COUNT: usize = 8;
 const ROUNDS_PER_ADDED_SEGMENT: u32 = 200;
 const ROUNDS_PER_TRAP: u32 = 8;
+/// An upgrade discards the vat's standbys, so a large one is upgraded less often than they are rebuilt.
+const ROUNDS_PER_UPGRADED_SEGMENT: u32 = 30;
+const ROUNDS_PER_SUSPENSION: u32 = 80;
+const SUSPENDED_ROUND_COUNT: u32 = 4;
 
 pub struct ChecksummedHeap {
     vat: Reference,
+    control: Reference,
     initial_segment_count: usize,
     counter: SharedCounter,
-    stream: Stream,
+    outgoing: Stream,
+    incoming: Stream,
 }
 
 impl ChecksummedHeap {
     pub async fn deploy(context: &Context, is_large: bool) -> Result<Self> {
-        let vat = context.spawn_vat(&context.create_home().await?, kenvat_modules::HEAP_CHECKER).await?.root;
+        let SpawnedVat { root: vat, control } =
+            context.spawn_vat(&context.create_home().await?, kenvat_modules::HEAP_CHECKER).await?;
         let initial_segment_count = if is_large { LARGE_SEGMENT_COUNT } else { 1 };
         for _ in 0..initial_segment_count {
             context.call_method(&vat, "add_segment", json!([])).await?;
         }
-        let receiver = context.spawn_vat(&context.create_home().await?, kenvat_modules::SEQUENCE_CHECKER).await?.root;
-        let stream = Stream::connect(context, vat.vat().0, vat.clone(), &receiver).await?;
-        Ok(Self { counter: SharedCounter::connect(context, vat.clone()).await?, stream, vat, initial_segment_count })
+        let peer = context.spawn_vat(&context.create_home().await?, kenvat_modules::SEQUENCE_CHECKER).await?.root;
+        let outgoing = Stream::connect(context, vat.vat().0, vat.clone(), &peer).await?;
+        let incoming = Stream::connect(context, peer.vat().0, peer, &vat).await?;
+        let counter = SharedCounter::connect(context, vat.clone()).await?;
+        Ok(Self { vat, control: control.0, counter, outgoing, incoming, initial_segment_count })
     }
 
     pub async fn run_until_stopped(&self, context: &Context) -> Result<()> {
         let (segment_count, ..) = tokio::try_join!(
             self.run_rounds(context),
             self.counter.run_until_stopped(context),
-            self.stream.run_until_stopped(context),
+            self.outgoing.run_until_stopped(context),
+            self.incoming.run_until_stopped(context),
+            self.repeat_upgrades(context),
+            self.repeat_suspensions(context),
         )?;
         for index in 0..segment_count {
             self.verify_segment(context, index).await?;
@@ -63,6 +78,29 @@ impl ChecksummedHeap {
             }
         }
         Ok(segment_count)
+    }
+
+    async fn repeat_upgrades(&self, context: &Context) -> Result<()> {
+        while context.wait_for_next_round().await {
+            if rand::random_ratio(1, ROUNDS_PER_UPGRADED_SEGMENT * self.initial_segment_count as u32) {
+                upgrade_vat(context, self.vat.vat(), Some(&self.control), kenvat_modules::HEAP_CHECKER).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A suspension also ends an upgrade that has transferred only part of the state.
+    async fn repeat_suspensions(&self, context: &Context) -> Result<()> {
+        let vat = self.vat.vat().0;
+        while context.wait_for_next_round().await {
+            if rand::random_ratio(1, ROUNDS_PER_SUSPENSION) {
+                let arguments = json!([convert_integer(vat)]);
+                context.call_administration(Operation::Suspend { vat }, "suspend_vat", arguments.clone()).await?;
+                context.wait_for_rounds(SUSPENDED_ROUND_COUNT).await;
+                context.call_administration(Operation::Resume { vat }, "resume_vat", arguments).await?;
+            }
+        }
+        Ok(())
     }
 
     async fn verify_segment(&self, context: &Context, index: usize) -> Result<()> {

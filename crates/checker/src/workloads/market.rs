@@ -1,15 +1,18 @@
 //! Ledgers, the traders that hold their purses, and audits.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::future::try_join_all;
 use kenvat_client::Reference;
 use kenvat_client::json::convert_integer;
+use kenvat_client::protocol::VatId;
 use serde_json::{Value, json};
 
-use super::agents::Agents;
+use super::agents::{Agents, ClientAgent};
 use super::context::{Context, encode_reference};
+use super::rings::{RING_SIZE, TraderRing};
 use super::swaps::TraderPair;
 use crate::history::{Amount, Operation, PurseName};
 
@@ -22,6 +25,7 @@ const AUDIT_INTERVAL: Duration = Duration::from_millis(100);
 pub struct Market {
     ledgers: Vec<Ledger>,
     pairs: Vec<TraderPair>,
+    ring: TraderRing,
 }
 
 pub struct Ledger {
@@ -47,7 +51,7 @@ pub fn has_policy(ledger_index: usize) -> bool {
 }
 
 /// Returns what the traders with these indexes start with.
-fn get_allocation(ledger_index: usize, trader_indexes: std::ops::Range<u64>) -> Amount {
+fn get_allocation(ledger_index: usize, trader_indexes: Range<u64>) -> Amount {
     match ledger_index % 2 {
         0 => Amount::Units((trader_indexes.end - trader_indexes.start) * UNITS_PER_TRADER),
         _ => Amount::Items((trader_indexes.start * ITEMS_PER_TRADER..trader_indexes.end * ITEMS_PER_TRADER).collect()),
@@ -56,7 +60,7 @@ fn get_allocation(ledger_index: usize, trader_indexes: std::ops::Range<u64>) -> 
 
 impl Market {
     pub async fn deploy(context: &Context, pair_count: usize) -> Result<Self> {
-        let trader_count = 2 * pair_count as u64;
+        let trader_count = (2 * pair_count + RING_SIZE) as u64;
         let ledgers = try_join_all((0..LEDGER_COUNT).map(|index| Ledger::deploy(context, index, trader_count))).await?;
         let deploy_pair = async |pair_index: u64| {
             let home = context.create_home().await?;
@@ -73,7 +77,17 @@ impl Market {
             anyhow::Ok(TraderPair { traders: [first, second], agents })
         };
         let pairs = try_join_all((0..pair_count as u64).map(deploy_pair)).await?;
-        Ok(Self { ledgers, pairs })
+        let ring = deploy_ring(context, &ledgers, 2 * pair_count as u64..trader_count).await?;
+        Ok(Self { ledgers, pairs, ring })
+    }
+
+    pub fn list_ledgers(&self) -> impl Iterator<Item = VatId> {
+        self.ledgers.iter().map(|ledger| ledger.auditor.vat())
+    }
+
+    /// Returns a purse of the fungible ledger without a policy.
+    pub async fn create_empty_purse(&self, context: &Context, home: &Reference) -> Result<Purse> {
+        self.ledgers[0].withdraw_purse(context, home, home.vat(), Amount::Units(0)).await
     }
 
     pub async fn run_until_stopped(&self, context: &Context) -> Result<()> {
@@ -85,13 +99,28 @@ impl Market {
             }
             Ok(())
         };
-        tokio::try_join!(try_join_all(self.pairs.iter().map(|pair| pair.run_until_stopped(context))), repeat_audits)?;
+        let run_pairs = try_join_all(self.pairs.iter().map(|pair| pair.run_until_stopped(context)));
+        tokio::try_join!(run_pairs, self.ring.run_until_stopped(context), repeat_audits)?;
 
-        let trader_purses = self.pairs.iter().flat_map(|pair| &pair.traders).flat_map(|trader| &trader.purses);
+        let traders = self.pairs.iter().flat_map(|pair| &pair.traders).chain(&self.ring.traders);
+        let trader_purses = traders.flat_map(|trader| &trader.purses).chain(&self.ring.fee_purses);
         let purses = trader_purses.chain(self.ledgers.iter().map(|ledger| &ledger.treasury));
         try_join_all(purses.map(|purse| purse.read_balance(context))).await?;
-        audit_ledgers().await.map(drop)
+        // The hostile contracts' empty holds remain until their deadlines.
+        while audit_ledgers().await?.iter().any(|report| report["hold_count"] != 0) {
+            tokio::time::sleep(AUDIT_INTERVAL).await;
+        }
+        Ok(())
     }
+}
+
+async fn deploy_ring(context: &Context, ledgers: &[Ledger], trader_indexes: Range<u64>) -> Result<TraderRing> {
+    let home = context.create_home().await?;
+    let traders = try_join_all(trader_indexes.map(|index| Trader::deploy(context, &home, ledgers, index))).await?;
+    let agent = ClientAgent::deploy(context, &home).await?;
+    let fee_purses =
+        ledgers.iter().map(|ledger| ledger.withdraw_purse(context, &agent.home, agent.home.vat(), Amount::Units(0)));
+    Ok(TraderRing { traders, fee_purses: try_join_all(fee_purses).await?, agent })
 }
 
 impl Ledger {
@@ -118,13 +147,24 @@ impl Ledger {
         Ok(Self { index, policy, treasury, auditor: context.fetch_reference(&mint, "get_auditor", json!([])).await? })
     }
 
-    async fn run_audit(&self, context: &Context) -> Result<()> {
+    /// Moves `amount` from the treasury into a new purse, in the session of `home`.
+    async fn withdraw_purse(&self, context: &Context, home: &Reference, owner: VatId, amount: Amount) -> Result<Purse> {
+        let name = PurseName { ledger: self.index, owner: owner.0 };
+        let treasury = context.share_reference(&self.treasury.reference, home).await?;
+        let arguments = json!([amount]);
+        let operation = Operation::Transfer { source: self.treasury.name, destination: name, amount };
+        let reference = context.require_call(operation, &treasury, "withdraw", arguments).await?.get_reference(0)?;
+        Ok(Purse { name, reference })
+    }
+
+    /// Returns the report.
+    async fn run_audit(&self, context: &Context) -> Result<Value> {
         let mut progress = Value::Null;
         while progress["report"].is_null() {
             let (operation, arguments) = (Operation::Audit { ledger: self.index }, json!([progress["run"]]));
             progress = context.require_call(operation, &self.auditor, "audit", arguments).await?.to_json()?;
         }
-        Ok(())
+        Ok(progress["report"].take())
     }
 }
 
@@ -132,15 +172,10 @@ impl Trader {
     async fn deploy(context: &Context, home: &Reference, ledgers: &[Ledger], trader_index: u64) -> Result<Self> {
         let vat = context.spawn_vat(home, kenvat_modules::TRADER).await?.root;
         let open_purse = async |ledger: &Ledger| {
-            let name = PurseName { ledger: ledger.index, owner: vat.vat().0 };
             let amount = get_allocation(ledger.index, trader_index..trader_index + 1);
-            let treasury = context.share_reference(&ledger.treasury.reference, home).await?;
-            let arguments = json!([amount]);
-            let operation = Operation::Transfer { source: ledger.treasury.name, destination: name, amount };
-            let reference =
-                context.require_call(operation, &treasury, "withdraw", arguments).await?.get_reference(0)?;
-            context.call_method(&vat, "add_purse", json!([ledger.index, encode_reference(&reference)])).await?;
-            anyhow::Ok(Purse { name, reference })
+            let purse = ledger.withdraw_purse(context, home, vat.vat(), amount).await?;
+            context.call_method(&vat, "add_purse", json!([ledger.index, encode_reference(&purse.reference)])).await?;
+            anyhow::Ok(purse)
         };
         let purses = try_join_all(ledgers.iter().map(open_purse)).await?;
         Ok(Self { vat, purses })

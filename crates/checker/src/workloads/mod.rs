@@ -1,5 +1,7 @@
 //! The clients of a run. Each loops until the run stops, and then reads its final state.
 
+mod added_shards;
+mod admin_token;
 mod agents;
 mod authority;
 mod context;
@@ -7,20 +9,26 @@ mod counters;
 mod coverage;
 mod crashing_client;
 mod heaps;
+mod hostile;
 mod market;
 mod overload;
+mod probes;
+mod rings;
 mod streams;
 mod swaps;
+mod upgrades;
 
 use anyhow::Result;
 use futures_util::FutureExt;
 use futures_util::future::try_join_all;
 
+pub(crate) use self::admin_token::repeat_admin_token_rotations;
 use self::authority::AuthorityProbes;
 pub(crate) use self::context::Context;
 use self::counters::SharedCounter;
 use self::crashing_client::CrashingClient;
 use self::heaps::ChecksummedHeap;
+use self::hostile::HostileAccount;
 use self::market::Market;
 use self::overload::OverloadedCounter;
 use self::streams::Streams;
@@ -43,6 +51,7 @@ pub(crate) struct Workloads {
     probes: Vec<AuthorityProbes>,
     streams: Streams,
     market: Market,
+    hostile_account: HostileAccount,
 }
 
 impl Workloads {
@@ -67,10 +76,13 @@ impl Workloads {
             Streams::deploy(context, 2 * scale),
             Market::deploy(context, 2 * scale),
         )?;
-        Ok(Self { counters, crashing_clients, heaps, overloaded_counters, probes, streams, market })
+        let hostile_account = HostileAccount::deploy(context, &market).await?;
+        Ok(Self { counters, crashing_clients, heaps, overloaded_counters, probes, streams, market, hostile_account })
     }
 
     pub async fn run_until_stopped(&self, context: &Context) -> Result<()> {
+        let ledgers =
+            Vec::from_iter(self.market.list_ledgers().chain(self.probes.iter().map(AuthorityProbes::get_ledger)));
         tokio::try_join!(
             try_join_all(self.counters.iter().map(|counter| counter.run_until_stopped(context))),
             try_join_all(self.crashing_clients.iter().map(|client| client.run_until_stopped(context))),
@@ -79,6 +91,9 @@ impl Workloads {
             try_join_all(self.probes.iter().map(|probes| probes.run_until_stopped(context))),
             self.streams.run_until_stopped(context),
             self.market.run_until_stopped(context),
+            self.hostile_account.run_until_stopped(context),
+            upgrades::upgrade_system_contracts(context, &ledgers),
+            added_shards::run_until_stopped(context),
             coverage::record_node_metrics(context).map(Ok),
         )?;
         Ok(())

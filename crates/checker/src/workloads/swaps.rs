@@ -2,35 +2,36 @@
 //!
 //! A pair runs one swap at a time and nobody else uses its purses, so the history determines every balance it reads.
 
-use std::cell::Cell;
 use std::time::Duration;
 
 use anyhow::Result;
 use kenvat_client::Reference;
 use rand::seq::IndexedRandom;
 use serde_json::json;
+use tokio::sync::Notify;
 
 use super::agents::Agents;
 use super::context::{Context, encode_reference};
 use super::market::{LEDGER_COUNT, Purse, Trader, has_policy};
-use crate::history::{Amount, Offer, Operation};
+use crate::history::{AgentKind, Amount, Offer, Operation};
 
 /// For offers that are expected to settle. It bounds the wait if the other side is refused with `Overloaded`.
-const LONG_TIMEOUT_US: u64 = 3_000_000;
+pub const LONG_TIMEOUT_US: u64 = 3_000_000;
 /// About the latency of a swap, so that each side of a race wins sometimes.
 const RACE_WINDOW_US: u64 = 60_000;
+const ROUNDS_PER_AGENT: u32 = 200;
 
 pub struct TraderPair {
     pub traders: [Trader; 2],
     pub agents: Agents,
 }
 
-fn choose_race_delay_us() -> u64 {
+pub fn choose_race_delay_us() -> u64 {
     rand::random_range(1..=RACE_WINDOW_US >> rand::random_range(0..4))
 }
 
 /// Returns a random part of `balance`, which is empty only if `balance` is.
-fn choose_part(balance: &Amount) -> Amount {
+pub fn choose_part(balance: &Amount) -> Amount {
     match balance {
         Amount::Units(unit_count) => Amount::Units(rand::random_range(1..1000).min(*unit_count)),
         Amount::Items(items) => {
@@ -52,15 +53,18 @@ fn create_excessive_amount(amount: &Amount) -> Amount {
 
 impl TraderPair {
     pub async fn run_until_stopped(&self, context: &Context) -> Result<()> {
-        let is_finished = Cell::new(false);
+        let end = Notify::new();
         let run_rounds = async {
             while context.wait_for_next_round().await {
                 self.run_round(context).await?;
+                if rand::random_ratio(1, ROUNDS_PER_AGENT) {
+                    self.agents.replace_correct_agent(context).await?;
+                }
             }
-            is_finished.set(true);
+            end.notify_one();
             Ok(())
         };
-        tokio::try_join!(run_rounds, self.agents.run_dishonest_agent(context, || is_finished.get())).map(drop)
+        tokio::try_join!(run_rounds, self.agents.run_dishonest_agent(context, end.notified())).map(drop)
     }
 
     async fn run_round(&self, context: &Context) -> Result<()> {
@@ -72,13 +76,14 @@ impl TraderPair {
             self.run_swap(context, ledgers, &gives).await;
         } else {
             let side = rand::random_range(0..2);
-            send_transfer(context, sources[side], &self.traders[1 - side].purses[ledgers[side]], &gives[side]).await;
+            let destination = &self.traders[1 - side].purses[ledgers[side]];
+            send_transfers(context, sources[side], destination, [&balances.0, &balances.1][side]).await;
         }
         Ok(())
     }
 
     async fn run_swap(&self, context: &Context, ledgers: [usize; 2], gives: &[Amount; 2]) {
-        let (agent, is_agent_correct) = self.agents.choose_agent();
+        let (agent, agent_kind, is_agent_correct) = self.agents.choose_agent();
         let swap = rand::random_range(0..1 << 53);
         let is_racing = !is_agent_correct || rand::random_ratio(1, 2);
         let run_side = async |side: usize| {
@@ -91,6 +96,7 @@ impl TraderPair {
                 want: gives[1 - side].clone(),
                 timeout_us: if is_racing { 3 * choose_race_delay_us() } else { LONG_TIMEOUT_US },
                 is_cancellable: rand::random_ratio(9, 10),
+                agent: agent_kind,
                 is_vetoed: has_policy(ledgers[side]) && agent.vat() == self.agents.blocked.vat(),
             };
             let mut cancel_delay = None;
@@ -102,21 +108,31 @@ impl TraderPair {
                 Some(8..10) => tokio::time::sleep(Duration::from_micros(choose_race_delay_us())).await,
                 _ => {}
             }
-            send_offer(context, trader, agent, offer, cancel_delay).await;
+            send_offer(context, trader, &agent, offer, cancel_delay).await;
         };
         tokio::join!(run_side(0), run_side(1));
     }
 }
 
-async fn send_transfer(context: &Context, source: &Purse, destination: &Purse, amount: &Amount) {
-    let amount = if rand::random_ratio(1, 4) { create_excessive_amount(amount) } else { amount.clone() };
-    let arguments = json!([encode_reference(&destination.reference), amount]);
-    let operation = Operation::Transfer { source: source.name, destination: destination.name, amount };
-    _ = context.recorder.send_call(operation, &source.reference, "transfer", &arguments).await;
+/// Pipelines transfers and reads, and records their responses in call order, in which they must take effect even if
+/// only some wait for a policy. The second transfer spends the units or items of the first again.
+async fn send_transfers(context: &Context, source: &Purse, destination: &Purse, balance: &Amount) {
+    let send_call =
+        |operation, method, arguments| context.recorder.send_call(operation, &source.reference, method, &arguments);
+    let mut pending_replies = Vec::new();
+    for amount in [choose_part(balance), balance.clone(), create_excessive_amount(balance), choose_part(balance)] {
+        let arguments = json!([encode_reference(&destination.reference), amount]);
+        let operation = Operation::Transfer { source: source.name, destination: destination.name, amount };
+        pending_replies.push(send_call(operation, "transfer", arguments));
+        pending_replies.push(send_call(Operation::ReadBalance { purse: source.name }, "get_balance", json!([])));
+    }
+    for pending_reply in pending_replies {
+        _ = pending_reply.await;
+    }
 }
 
 /// Makes the offer through the trader vat or directly on the purse, and cancels it along the same path.
-async fn send_offer(
+pub async fn send_offer(
     context: &Context,
     trader: &Trader,
     agent: &Reference,
@@ -128,7 +144,8 @@ async fn send_offer(
     let terms = json!({
         "give": offer.give,
         "want": offer.want,
-        "data": swap,
+        // The hostile agent accepts no data.
+        "data": (offer.agent != AgentKind::Hostile).then_some(swap),
         "timeout_us": offer.timeout_us,
         "is_cancellable": offer.is_cancellable,
     });

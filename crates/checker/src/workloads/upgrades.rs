@@ -1,0 +1,46 @@
+//! Upgrades of vats that other workloads use meanwhile. Those workloads' checks find any state that an upgrade loses.
+
+use anyhow::{Context as _, Result};
+use kenvat_client::Reference;
+use kenvat_client::json::{convert_bytes, convert_integer};
+use kenvat_client::protocol::{CodeHash, VatId};
+use rand::seq::IndexedRandom;
+use serde_json::json;
+
+use super::context::{Context, describe_preparation};
+use crate::history::Operation;
+
+const VARIANT_COUNT: u8 = 4;
+const ROUNDS_PER_SYSTEM_UPGRADE: u32 = 6;
+const UPGRADES_PER_DEFECTIVE_UPGRADE: u32 = 4;
+
+/// Upgrades `ledgers` and the escrows of all shards, one at a time.
+pub async fn upgrade_system_contracts(context: &Context, ledgers: &[VatId]) -> Result<()> {
+    while context.wait_for_rounds(ROUNDS_PER_SYSTEM_UPGRADE).await {
+        if rand::random() {
+            let ledger = *ledgers.choose(&mut rand::rng()).context("`ledgers` is empty")?;
+            upgrade_vat(context, ledger, None, kenvat_modules::LEDGER).await?;
+        } else {
+            let (method, arguments) = ("get_escrow", json!([context.choose_shard()]));
+            let reply = context.call_administration(describe_preparation(method), method, arguments).await?;
+            upgrade_vat(context, reply.get_reference(0)?.vat(), None, kenvat_modules::ESCROW).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Upgrades `vat` to a variant of its `module`, or to code that cannot import its state, and reads its code hash.
+/// A system contract has no `control`.
+pub async fn upgrade_vat(context: &Context, vat: VatId, control: Option<&Reference>, module: &[u8]) -> Result<()> {
+    let is_defective = rand::random_ratio(1, UPGRADES_PER_DEFECTIVE_UPGRADE);
+    // A custom section, with the name "v" and one byte of content, changes only the code hash.
+    let custom_section = [0, 3, 1, b'v', rand::random_range(0..VARIANT_COUNT)];
+    let code = [if is_defective { kenvat_modules::COUNTER } else { module }, &custom_section].concat();
+    let operation = Operation::Upgrade { vat: vat.0, code_hash: CodeHash::from_code(&code).to_string(), is_defective };
+    let (vat_id, options) = (convert_integer(vat.0), json!({"code": convert_bytes(&code)}));
+    _ = match control {
+        Some(control) => context.require_call(operation, control, "upgrade", json!([options])).await,
+        None => context.call_administration(operation, "upgrade_system_contract", json!([vat_id, options])).await,
+    };
+    context.call_administration(Operation::ReadCodeHash { vat: vat.0 }, "describe_vat", json!([vat_id])).await.map(drop)
+}
