@@ -290,8 +290,8 @@ fn detects_created_and_destroyed_units() {
 
 #[test]
 fn detects_an_item_with_two_owners_or_none() {
-    assert_detected("no tickets", create_result([7, 8]), Guarantee::Conservation, "Some(7): 1");
-    assert_detected("no tickets", create_result(json!([])), Guarantee::Conservation, "Some(8): -1");
+    assert_detected("no tickets", create_result([7]), Guarantee::Conservation, "Some(7): 1");
+    assert_detected("both tickets", create_result([7]), Guarantee::Conservation, "Some(8): -1");
 }
 
 #[test]

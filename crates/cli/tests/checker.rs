@@ -28,8 +28,6 @@ fn assert_no_violation(node_count: usize, kinds: Vec<FaultKind>) -> anyhow::Resu
         ..LocalClusterOptions::new(env!("CARGO_BIN_EXE_kenvat"), node_count)
     })?);
     let history_path = cluster.directory().join("history.jsonl");
-    let kinds =
-        vec![FaultKind::KillAll, FaultKind::Pause, FaultKind::Partition, FaultKind::Rollback, FaultKind::FlipBits];
     let faults = FaultOptions { fault_count: kinds.len(), kinds, seed: 1 };
     record_local_run(&cluster, LoadOptions { scale: 2, delay_ms: 20 }, faults, &history_path)?;
 
