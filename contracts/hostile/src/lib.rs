@@ -91,9 +91,7 @@ impl Hostile {
             Behavior::MessageFlood => flood(&|_| send_bytes(0)),
             Behavior::LargeMessages => _ = send_bytes(LARGE_BYTES),
             Behavior::TimerFlood => flood(&|id| kenvat::set_timer(id, get_time_us() + id % 2 * 1_000_000)),
-            Behavior::UnansweredCalls => {
-                flood(&|id| peer.create_request::<_, ()>("withhold_reply", NoArguments).send_with_id(id));
-            }
+            Behavior::UnansweredCalls => flood(&|id| request_withheld_reply(peer, id)),
             Behavior::LedgerFlood => flood(&|id| purse.transfer(purse, 0, None::<&str>).send_with_id(id)),
             Behavior::CheatingAgent => {
                 let terms = Terms { timeout_us: Some(1_000_000), ..Terms::new(0, 1) };
@@ -108,9 +106,39 @@ impl Hostile {
         self.unanswered_calls.push(reply.take());
     }
 
+    /// Answers up to `count` withheld calls with `size_bytes` each, and returns how many remain.
+    pub fn answer_calls(&mut self, count: usize, size_bytes: usize) -> usize {
+        let value = ByteString(vec![1; size_bytes]);
+        let remaining_count = self.unanswered_calls.len().saturating_sub(count);
+        for reply in self.unanswered_calls.drain(remaining_count..) {
+            reply.cast::<ByteString>().send_value(&value);
+        }
+        remaining_count
+    }
+
+    /// Calls `withhold_reply` of `peer` up to `count` times, and returns how many calls were sent.
+    pub fn send_calls(&self, peer: Reference, count: u64) -> usize {
+        (1..=count).take_while(|&id| request_withheld_reply(&peer, id).is_ok()).count()
+    }
+
+    /// Grows the heap without writing to it, which stores nothing yet.
+    pub fn reserve_buffer(&mut self, size_bytes: usize) {
+        self.buffer.reserve_exact(size_bytes);
+    }
+
+    /// Writes to the next part of the reserved buffer, and returns the size of the rest.
+    pub fn fill_buffer(&mut self) -> usize {
+        self.buffer.resize(self.buffer.capacity().min(self.buffer.len() + (1 << 20)), 1);
+        self.buffer.capacity() - self.buffer.len()
+    }
+
     fn is_active(&self) -> bool {
         self.plan.as_ref().is_none_or(|plan| get_time_us() < plan.end_time_us)
     }
+}
+
+fn request_withheld_reply(peer: &Reference, call_id: u64) -> Result {
+    peer.create_request::<_, ()>("withhold_reply", NoArguments).send_with_id(call_id)
 }
 
 fn loop_forever() {

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use kenvat_kernel::{Runtime, Shard};
+use kenvat_kernel::{Runtime, Shard, StorageAllowance};
 use kenvat_protocol::client::ClientAddress;
 use kenvat_protocol::session::{SessionRequest, SessionResponse};
 use kenvat_protocol::state::MemoryState;
@@ -96,10 +96,12 @@ impl Cluster {
 
     /// Tells every running shard that its disk is nearly full, or with `None` that it no longer is.
     pub fn set_spare_disk_bytes(&mut self, spare_bytes: Option<u64>) {
-        self.hosts
-            .iter_mut()
-            .flat_map(|host| &mut host.shard)
-            .for_each(|shard| shard.set_spare_disk_bytes(spare_bytes));
+        self.set_storage_allowance(StorageAllowance { spare_bytes, ..StorageAllowance::default() });
+    }
+
+    /// Describes the disk to every running shard.
+    pub fn set_storage_allowance(&mut self, allowance: StorageAllowance) {
+        self.hosts.iter_mut().flat_map(|host| &mut host.shard).for_each(|shard| shard.set_storage_allowance(allowance));
     }
 
     /// Discards the memory of `shard` and some of its uncommitted batches. Input to it is lost until it starts again.

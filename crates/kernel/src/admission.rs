@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 /// The first byte of a notice. No channel packet starts with it.
 const NOTICE_MARKER: u8 = 0x80;
-pub const NOTICE_LEASE: Duration = Duration::from_secs(1);
+const NOTICE_LEASE: Duration = Duration::from_secs(1);
 /// Calls that were already in flight do not repeat a notice within this time.
 const NOTICE_INTERVAL: Duration = Duration::from_millis(50);
 const RECHECK_INTERVAL: Duration = Duration::from_millis(2);

@@ -13,6 +13,7 @@ mod load_shedding;
 mod object_ids;
 mod overlay;
 mod quotas;
+mod reply_windows;
 mod router;
 mod runtime;
 mod services;
@@ -26,4 +27,5 @@ mod work_budget;
 
 pub use runtime::{Context, KernelOptions, Runtime};
 pub use shard::{Output, Shard};
+pub use storage_allowance::{MIN_SHARD_RESERVE_BYTES, StorageAllowance};
 pub use vats::{JobLane, JobQueues, SystemModules};

@@ -1,6 +1,6 @@
 //! Takes every message that this shard's vats, sessions and built-in objects send.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
 use kenvat_protocol::defect::{Defect, is_injected};
 use kenvat_protocol::message::{Message, MessageKind};
@@ -9,6 +9,7 @@ use kenvat_protocol::{AccountId, Role, ShardId, Status, Timestamp, VatId};
 use crate::admission::{AdmissionControl, Congestion, Flow};
 use crate::channels::Channels;
 use crate::load_shedding::PressureSamples;
+use crate::reply_windows::{MAX_SMALL_REPLY_BYTES, ReplyCharge, ReplyFlow, ReplyWindows};
 use crate::storage_allowance::StorageAllowance;
 use crate::vats::{MessageSink, Refusal, refuse_message};
 
@@ -19,8 +20,7 @@ pub struct Router {
     shard: ShardId,
     max_backlog_bytes: u64,
     pub storage_allowance: StorageAllowance,
-    /// The accounts that have sent to a session while their backlog for its shard exceeded the storage allowance.
-    pub backlogged_accounts: BTreeSet<AccountId>,
+    pub reply_windows: ReplyWindows,
     pub channels: Channels,
     pub admission: AdmissionControl,
     /// Messages for this shard that must be delivered within the open batch.
@@ -29,22 +29,30 @@ pub struct Router {
     pub now: Timestamp,
     pub pressure_samples: PressureSamples,
     pub refused_call_count: u64,
+    pub discarded_reply_count: u64,
 }
 
 impl Router {
-    pub fn new(shard: ShardId, channels: Channels, max_backlog_bytes: u64, now: Timestamp) -> Self {
+    pub fn new(
+        shard: ShardId,
+        channels: Channels,
+        reply_windows: ReplyWindows,
+        max_backlog_bytes: u64,
+        now: Timestamp,
+    ) -> Self {
         let (admission, immediate_messages, pressure_samples) = Default::default();
         Self {
             shard,
             max_backlog_bytes,
             storage_allowance: StorageAllowance::default(),
-            backlogged_accounts: BTreeSet::new(),
+            reply_windows,
             channels,
             admission,
             immediate_messages,
             now,
             pressure_samples,
             refused_call_count: 0,
+            discarded_reply_count: 0,
         }
     }
 
@@ -68,6 +76,30 @@ impl Router {
         refuse_message(message, refusal, |reply| self.send(reply));
     }
 
+    /// Returns `reply` if its window has room, and otherwise a small reply that tells the caller what became of it.
+    #[cold]
+    fn fit_reply_to_window(&mut self, reply: Message, charge: ReplyCharge) -> Message {
+        if self.reply_windows.can_send_reply(charge.flow, self.storage_allowance.get_reply_window_bytes()) {
+            self.reply_windows.add_charge(charge);
+            return reply;
+        }
+        let MessageKind::Reply { target, status } = reply.kind else { unreachable!("only a reply has a charge") };
+        let (status, mut text) = if status == Status::Ok {
+            let (size_bytes, cause) = (charge.size_bytes, describe_full_window(target.account));
+            (
+                Status::Abandoned,
+                format!("the call has run, but its result of {size_bytes} bytes was discarded: {cause}"),
+            )
+        } else {
+            (status, String::from_utf8_lossy(&reply.payload).into_owned())
+        };
+        text.truncate(text.floor_char_boundary(MAX_SMALL_REPLY_BYTES as usize));
+        let small_reply = Message::new_error_reply(reply.sender, reply.account, target, status, text.as_str());
+        self.discarded_reply_count += 1;
+        self.refuse_message(reply, &Refusal::new(status, "the right to reply was in a result that was discarded"));
+        small_reply
+    }
+
     /// A vat sees another vat's turn only after it has committed, so such messages take a channel even within a shard.
     /// A client's call comes from no turn, and a session or the kernel shows what it receives only to gated output.
     fn is_immediate(&self, message: &Message) -> bool {
@@ -85,22 +117,33 @@ impl MessageSink for Router {
         self.admit_call(Flow { target, account }, method, Congestion::None).map_err(|Overloaded| Status::Overloaded)
     }
 
-    fn send(&mut self, message: Message) {
+    #[inline]
+    fn check_reply_window(&mut self, caller: AccountId, callee: AccountId) -> Result<(), Refusal> {
+        let window_bytes = self.storage_allowance.lower_limit(self.storage_allowance.get_reply_window_bytes(), 1);
+        if self.reply_windows.can_run_call(ReplyFlow { caller, callee }, window_bytes) {
+            return Ok(());
+        }
+        self.refused_call_count += 1;
+        Err(Refusal::new(Status::Overloaded, format!("{}; retry later", describe_full_window(caller))))
+    }
+
+    fn send(&mut self, mut message: Message) {
+        if let Some(charge) = ReplyCharge::from_message(&message) {
+            message = self.fit_reply_to_window(message, charge);
+        }
         self.admission.inspect_message(&message);
         if self.is_immediate(&message) {
             self.immediate_messages.push_back(message);
         } else if !(is_injected(Defect::DroppedPayout) && is_sampled_payout(&message)) {
             self.channels.send_message(&message);
-            if let Some(max_bytes) = self.storage_allowance.get_bytes()
-                && message.receiver().role() == Some(Role::Session)
-                && self.channels.get_account_bytes(message.receiver().shard(), message.account) > max_bytes
-            {
-                self.backlogged_accounts.insert(message.account);
-            }
             let pressure = self.channels.get_pressure(message.receiver().shard(), self.now);
             self.pressure_samples.record_message(message.account, pressure);
         }
     }
+}
+
+fn describe_full_window(caller: AccountId) -> String {
+    format!("account {caller} has too many unconsumed replies above {MAX_SMALL_REPLY_BYTES} bytes")
 }
 
 /// Selects about a quarter of the messages from escrows to ledgers.

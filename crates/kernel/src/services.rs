@@ -7,9 +7,11 @@ use rand::Rng;
 
 use crate::Context;
 use crate::admission::{Congestion, Flow, MAX_INBOX_LENGTH_FOR_CANCELS};
+use crate::built_in::WithheldReleases;
 use crate::channels::Channels;
 use crate::gate::OutputGate;
 use crate::overlay::StateOverlay;
+use crate::reply_windows::ReplyWindows;
 use crate::router::Router;
 use crate::tables::{LAST_SERIAL, create_key};
 use crate::vats::{Refusal, Standby, Vats};
@@ -20,6 +22,7 @@ pub struct Services {
     pub vats: Vats,
     pub router: Router,
     pub gate: OutputGate,
+    pub withheld_releases: WithheldReleases,
     /// For writes that may be read again before they commit.
     pub overlay: StateOverlay,
     /// The open batch, for all other writes.
@@ -37,11 +40,19 @@ impl Services {
     pub fn open(shard: ShardId, standby: Option<Standby>, context: &mut Context<'_>) -> Result<Self, StateError> {
         let overlay = StateOverlay::default();
         let channels = Channels::open(context.state, context.clock.now)?;
+        let reply_windows = ReplyWindows::open(context.state)?;
         Ok(Self {
             shard,
             vats: Vats::open(shard, standby, &mut context.as_vat_context())?,
-            router: Router::new(shard, channels, context.runtime.options.max_outbox_bytes, context.clock.now),
+            router: Router::new(
+                shard,
+                channels,
+                reply_windows,
+                context.runtime.options.max_outbox_bytes,
+                context.clock.now,
+            ),
             gate: OutputGate::default(),
+            withheld_releases: WithheldReleases::open(context.state)?,
             batch: WriteBatch::default(),
             retained_bytes: 0,
             work_budget: WorkBudget::default(),
@@ -71,7 +82,6 @@ impl Services {
     pub fn get_congestion(&self, Flow { target, account }: Flow, now: Timestamp) -> Congestion {
         match target.role() {
             Some(Role::Kernel | Role::Account) if !self.work_budget.has_budget(account, now) => Congestion::All,
-            _ if self.vats.has_excess_events(Flow { target, account }) => Congestion::All,
             _ if !self.vats.is_congested(target, account) => Congestion::None,
             _ if self.vats.get_inbox_length(target) < MAX_INBOX_LENGTH_FOR_CANCELS => Congestion::AllButCancels,
             _ => Congestion::All,

@@ -13,11 +13,12 @@ use kenvat_protocol::state::{StateError, WriteBatch};
 use kenvat_protocol::status::{ShardStatus, add_metric};
 use kenvat_protocol::{BatchId, Role, ShardId, Timestamp};
 
-use crate::admission::{Congestion, CongestionReporter, Flow, NOTICE_LEASE, Notice};
+use crate::admission::{Congestion, CongestionReporter, Flow, Notice};
 use crate::built_in::BuiltInObjects;
 use crate::channels::RECOVERY_PERIOD;
 use crate::gate::GatedOutput;
 use crate::input_queue::InputQueue;
+use crate::reply_windows::ReplyCharge;
 use crate::services::Services;
 use crate::sessions::{Sessions, get_request_bytes, send_saved_events};
 use crate::storage_allowance::StorageAllowance;
@@ -144,11 +145,17 @@ impl Shard {
         self.services.router.channels.handle_operator_request(peer, request, context.state)
     }
 
-    /// Lowers the quotas to `spare_bytes`, the space left on the fullest disk of the shard's replicas. `None` restores them.
-    pub fn set_spare_disk_bytes(&mut self, spare_bytes: Option<u64>) {
-        let allowance = StorageAllowance::from_spare_bytes(spare_bytes);
-        self.services.vats.set_storage_allowance(allowance);
-        self.services.router.storage_allowance = allowance;
+    /// Adapts the quotas and the reply windows to the disks of the shard's replicas.
+    pub fn set_storage_allowance(&mut self, allowance: StorageAllowance) {
+        if std::mem::replace(&mut self.services.router.storage_allowance, allowance) != allowance {
+            self.services.vats.set_storage_allowance(allowance);
+            self.services.withheld_releases.handle_allowance_change();
+        }
+    }
+
+    /// Returns the disk space that the shard's accounts can fill without passing a quota again.
+    pub fn granted_bytes(&self) -> u64 {
+        self.services.vats.granted_bytes()
     }
 
     /// Probes `peer` at once, because it has a new leader or route.
@@ -177,14 +184,12 @@ impl Shard {
         if self.can_run_turns() {
             let remaining_input_count = self.remaining_input_count;
             self.services.vats.run_turns(&mut context.as_vat_context(), &mut self.services.router)?;
+            BuiltInObjects { services: &mut self.services, sessions: &mut self.sessions, context }
+                .send_withheld_releases()?;
             self.deliver_immediate_messages(context)?;
             // What turns send to sessions is no input, or timers could keep the count negative.
             self.remaining_input_count = remaining_input_count;
             self.renew_input_count(is_recovering, context.runtime);
-            // The receiver's notice would come only after it had saved this backlog.
-            while let Some(account) = self.services.router.backlogged_accounts.pop_first() {
-                self.services.vats.restrict_replies(account, now + NOTICE_LEASE);
-            }
             self.sessions.run_maintenance(&mut self.services, context)?;
             for (peer, notice) in self.congestion.recheck_flows(now, |flow| self.services.get_congestion(flow, now)) {
                 self.services.gate.push_output(GatedOutput::Notice(peer, notice));
@@ -257,11 +262,9 @@ impl Shard {
             let flow = Flow { target: message.receiver(), account: message.account };
             let is_call = matches!(message.kind, MessageKind::Call { .. });
             self.services.retained_bytes += size_of::<Message>() + message.payload.len();
-            self.deliver_message(message, context)?;
+            self.deliver_message(from, message, context)?;
             self.deliver_immediate_messages(context)?;
-            if self.services.vats.has_excess_events(flow) {
-                self.report_congestion(flow.widen_to_shard(), from, context.clock.now);
-            } else if is_call {
+            if is_call {
                 self.report_congestion(flow, from, context.clock.now);
                 if self.services.vats.is_queue_quota_exceeded(flow, context.state)? {
                     self.report_congestion(flow.widen_to_shard(), from, context.clock.now);
@@ -284,9 +287,6 @@ impl Shard {
         let (router, now) = (&mut self.services.router, context.clock.now);
         if let Some(notice) = Notice::decode(packet)? {
             router.admission.handle_notice(notice, now);
-            if notice.flow.target.role() == Some(Role::Session) && notice.congestion == Congestion::All {
-                self.services.vats.restrict_replies(notice.flow.account, now + NOTICE_LEASE);
-            }
             return Ok(());
         }
         router.channels.handle_packet(from, packet, &mut context.runtime.credit, now, &mut self.received_messages)
@@ -294,21 +294,30 @@ impl Shard {
 
     fn deliver_immediate_messages(&mut self, context: &mut Context<'_>) -> Result<(), StateError> {
         while let Some(message) = self.services.router.immediate_messages.pop_front() {
-            self.deliver_message(message, context)?;
+            self.deliver_message(self.services.shard, message, context)?;
         }
         Ok(())
     }
 
-    fn deliver_message(&mut self, message: Message, context: &mut Context<'_>) -> Result<(), StateError> {
+    fn deliver_message(
+        &mut self,
+        from: ShardId,
+        message: Message,
+        context: &mut Context<'_>,
+    ) -> Result<(), StateError> {
         self.remaining_input_count -= 1;
         let Self { services, sessions, .. } = self;
-        match message.receiver().role() {
+        let (receiver, charge) = (message.receiver(), ReplyCharge::from_message(&message));
+        match receiver.role() {
             Some(Role::Session) => sessions.deliver_message(message, services, context),
             Some(Role::Kernel | Role::Account) => {
                 BuiltInObjects { services, sessions, context }.deliver_message(message)
             }
             _ => services.vats.deliver(message, &mut context.as_vat_context()),
-        }
+        }?;
+        charge.map_or(Ok(()), |charge| {
+            BuiltInObjects { services, sessions, context }.release_reply(from, receiver, charge)
+        })
     }
 
     /// Returns the changes since the last batch. An empty batch fences reads and refusals, and must commit too.
@@ -327,6 +336,7 @@ impl Shard {
         let batch_id = gate.seal_batch();
         vats.write_changes(batch, batch_id, &mut context.as_vat_context());
         router.channels.write_changes(batch, batch_id, context.clock.now);
+        router.reply_windows.write_changes(batch);
         self.sessions.write_changes(batch);
         overlay.write_changes(batch, batch_id);
 
@@ -390,6 +400,9 @@ impl Shard {
         if !self.can_run_turns() {
             return output_deadline;
         }
+        if self.services.withheld_releases.is_due() {
+            return Timestamp::ZERO;
+        }
         let write_deadline = Some(router.channels.next_write_deadline()).filter(|_| self.uncommitted_sizes.is_empty());
         let work_deadline =
             vats.next_deadline().min(self.sessions.next_deadline()).min(self.congestion.next_deadline());
@@ -411,6 +424,7 @@ impl Shard {
             ("runnable_messages", self.services.vats.get_backlog()),
             ("resident_sessions", self.sessions.resident_count() as u64),
             ("overloaded_calls_total", self.services.router.refused_call_count),
+            ("discarded_replies_total", self.services.router.discarded_reply_count),
             ("dropped_packets_total", self.queued_packets.dropped_count()),
             ("pressure_percent", self.mean_pressure),
             ("dropped_requests_total", self.queued_requests.dropped_count()),

@@ -1,44 +1,71 @@
-//! Lowers every account's quotas while a disk of the shard is nearly full.
+//! Derives limits from the disks of the shard's replicas.
 //!
-//! No quota then permits more bytes than the disk has to spare. The accounts that store the most reach their quotas
-//! first, and whatever a quota never refuses, such as a refund or a deletion, continues.
+//! While one is nearly full, no quota permits more bytes than it has to spare. The accounts that store the most reach
+//! their quotas first, and whatever a quota never refuses, such as a refund or a deletion, continues. Space that an
+//! account can fill without passing a quota again does not count as spare.
 
+use std::ops::RangeInclusive;
+
+use crate::reply_windows::MAX_SMALL_REPLY_BYTES;
 use crate::vats::{Quotas, Usage};
 
+/// The part of a disk's reserve that each shard of the cluster should have, for the smallest windows and allowances.
+pub const MIN_SHARD_RESERVE_BYTES: u64 = 32 << 20;
 /// What each quota permits however full the disk is, so that small accounts continue.
-const MIN_ALLOWANCE_BYTES: u64 = 8 << 20;
+const MIN_ALLOWANCE_BYTES: RangeInclusive<u64> = 1 << 20..=8 << 20;
+const REPLY_WINDOW_BYTES: RangeInclusive<u64> = 2 << 20..=64 << 20;
 
-/// The estimated size of a reference, a session's slot or a timer.
-pub const ENTRY_BYTES: u64 = 64;
-/// A vat or a session can always hold this many of them.
-pub const MIN_ENTRY_COUNT: u64 = 1024;
+/// The estimated size of a reference or a timer.
+const ENTRY_BYTES: u64 = 64;
+/// A vat can always hold this many of each. They fit into its stack, which counts as heap but is never stored.
+const MIN_ENTRY_COUNT: u64 = 400;
 const OFFER_BYTES: u64 = 1024;
-/// A larger call counts as several.
-const QUEUED_MESSAGE_BYTES: u64 = 4096;
+/// A larger message counts as several.
+pub const QUEUED_MESSAGE_BYTES: u64 = 4096;
+/// A small reply with its key and header.
+const SAVED_REPLY_BYTES: u64 = MAX_SMALL_REPLY_BYTES + 64;
 
-/// The bytes that each quota of an account permits on one shard.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct StorageAllowance(Option<u64>);
+/// What a worker knows about the disks of one shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StorageAllowance {
+    /// The space left on the fullest disk, or `None` unless one is nearly full.
+    pub spare_bytes: Option<u64>,
+    /// A disk's reserve divided by the cluster's shard count. An account's two reply windows take half of it, and the
+    /// minimums of its quotas the other half.
+    pub shard_reserve_bytes: u64,
+}
+
+impl Default for StorageAllowance {
+    fn default() -> Self {
+        Self { spare_bytes: None, shard_reserve_bytes: u64::MAX }
+    }
+}
 
 impl StorageAllowance {
-    /// `spare_bytes` is `None` if no disk is nearly full, which lowers no quota.
-    pub fn from_spare_bytes(spare_bytes: Option<u64>) -> Self {
-        Self(spare_bytes.map(|bytes| bytes.max(MIN_ALLOWANCE_BYTES)))
+    fn divide_reserve(self, divisor: u64, range: RangeInclusive<u64>) -> u64 {
+        (self.shard_reserve_bytes / divisor).clamp(*range.start(), *range.end())
     }
 
-    pub fn get_bytes(self) -> Option<u64> {
-        self.0
+    /// Returns the bytes that each quota of an account permits on the shard, if a disk is nearly full.
+    #[inline]
+    pub(crate) fn get_bytes(self) -> Option<u64> {
+        self.spare_bytes.map(|bytes| bytes.max(self.divide_reserve(32, MIN_ALLOWANCE_BYTES)))
+    }
+
+    #[inline]
+    pub(crate) fn get_reply_window_bytes(self) -> u64 {
+        self.divide_reserve(4, REPLY_WINDOW_BYTES)
     }
 
     /// Lowers `limit`, which counts items of `item_bytes` each.
-    pub fn lower_limit(self, limit: u64, item_bytes: u64) -> u64 {
-        self.0.map_or(limit, |bytes| limit.min(bytes / item_bytes))
+    pub(crate) fn lower_limit(self, limit: u64, item_bytes: u64) -> u64 {
+        self.get_bytes().map_or(limit, |bytes| limit.min(bytes / item_bytes))
     }
 
-    /// Returns the quotas that apply to an account with `usage`. Sessions lower `max_pending_calls`, to exempt cancels.
+    /// Returns the quotas that apply to an account with `usage`. Callers lower `max_pending_calls`, to exempt cancels.
     #[inline]
-    pub fn lower_quotas(self, quotas: &Quotas, usage: &Usage) -> Quotas {
-        let Some(bytes) = self.0 else { return *quotas };
+    pub(crate) fn lower_quotas(self, quotas: &Quotas, usage: &Usage) -> Quotas {
+        let Some(bytes) = self.get_bytes() else { return *quotas };
         let max_entry_count = (bytes / ENTRY_BYTES / usage.vat_count.max(1)).max(MIN_ENTRY_COUNT);
         Quotas {
             max_shard_heap_bytes: quotas.max_shard_heap_bytes.min(bytes),
@@ -51,4 +78,11 @@ impl StorageAllowance {
             ..*quotas
         }
     }
+}
+
+/// Returns the space that an account has been granted and can fill later: its heaps, of which only written words are
+/// stored, and a small reply for each pending call. The disk's reserve covers a small account.
+pub fn get_granted_bytes(usage: &Usage) -> u64 {
+    let reply_bytes = (usage.pending_call_count + usage.contract_call_count) * SAVED_REPLY_BYTES;
+    (usage.heap_bytes + usage.ledger_bytes + reply_bytes).saturating_sub(*MIN_ALLOWANCE_BYTES.end())
 }

@@ -9,8 +9,12 @@ pub const CHANNEL_JOURNAL: u8 = 32;
 pub const CHANNEL_COUNTERS: u8 = 33;
 /// `[peer shard, chunk index]`: consecutive unacknowledged messages.
 pub const OUTBOX_CHUNKS: u8 = 34;
-/// `[]`: the last serial number given to a session, token or pending call.
+/// `[]`: the last serial number given to a session, token, pending call or withheld release.
 pub const LAST_SERIAL: u8 = 35;
+/// `[caller's account, callee's account]`: the size of the large replies that were sent and not released.
+pub const REPLY_WINDOWS: u8 = 36;
+/// `[receiver's account, 1 for a session, serial]`: the sender's shard and the charge of a large reply.
+pub const WITHHELD_RELEASES: u8 = 37;
 /// On the root shard, `[]`: the administrator token that it has adopted.
 pub const ADMIN_TOKEN: u8 = 39;
 
@@ -30,8 +34,6 @@ pub const SESSION_EVENTS: u8 = 45;
 pub const SESSION_SLOTS: u8 = 46;
 /// `[session index]`: an ended session whose events and slots are not all deleted.
 pub const ENDED_SESSIONS: u8 = 47;
-/// `[account]`: the number of the account's sessions on this shard.
-pub const SESSION_COUNTS: u8 = 48;
 
 /// `[account]`: an account whose home is on this shard.
 pub const ACCOUNTS: u8 = 50;

@@ -71,6 +71,11 @@ pub(crate) enum LinkMessage {
     DiskNearlyFull {
         spare_bytes: u64,
     },
+    /// From a shard's leader to its replicas, and from those to the other workers of their nodes.
+    GrantedDiskSpace {
+        shard: ShardId,
+        granted_bytes: u64,
+    },
 }
 
 /// The body of [`Content::Worker`].

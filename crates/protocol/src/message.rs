@@ -23,6 +23,8 @@ const FLAG_HAS_REPLY_TARGET: u8 = 1 << 2;
 /// The reply goes to a vat other than the sender.
 const FLAG_HAS_REPLY_VAT: u8 = 1 << 3;
 const FLAG_HAS_REFERENCES: u8 = 1 << 4;
+/// The account of the reply target is not that of the message.
+const FLAG_HAS_REPLY_ACCOUNT: u8 = 1 << 5;
 
 /// A limit on the use of a reference. It only ever narrows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +39,8 @@ pub struct Restriction {
 pub struct ReplyTarget {
     pub vat: VatId,
     pub call_id: u64,
+    /// The account that made the call, and is charged for a large reply.
+    pub account: AccountId,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -141,6 +145,7 @@ impl Reference {
                 output.push(REFERENCE_IS_REPLY);
                 write_varint(output, target.vat.0);
                 write_varint(output, target.call_id);
+                write_varint(output, target.account.0);
             }
         }
     }
@@ -149,7 +154,10 @@ impl Reference {
     pub fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
         let (kind, vat, id) = (reader.read_u8()?, VatId(reader.read_varint()?), reader.read_varint()?);
         let restriction = match kind {
-            REFERENCE_IS_REPLY => return Ok(Self::Reply(ReplyTarget { vat, call_id: id })),
+            REFERENCE_IS_REPLY => {
+                let account = AccountId(reader.read_varint()?);
+                return Ok(Self::Reply(ReplyTarget { vat, call_id: id, account }));
+            }
             REFERENCE_IS_UNRESTRICTED => None,
             REFERENCE_IS_RESTRICTED => Some(reader.read_value()?),
             _ => return Err(DecodeError::InvalidValue { field: "reference kind", value: kind.into() }),
@@ -189,6 +197,12 @@ impl Message {
         output.push(flags);
         write_varint(output, self.sender.0);
         write_varint(output, self.account.0);
+        if let MessageKind::Call { reply: Some(target), .. } | MessageKind::Reply { target, .. } = &self.kind
+            && target.account != self.account
+        {
+            flags |= FLAG_HAS_REPLY_ACCOUNT;
+            write_varint(output, target.account.0);
+        }
         match &self.kind {
             MessageKind::Call { target, method, reply, is_pre_admitted } => {
                 target.encode(output);
@@ -236,6 +250,8 @@ impl Message {
         let mut reader = Reader::new(encoded);
         let flags = reader.read_u8()?;
         let (sender, account) = (VatId(reader.read_varint()?), AccountId(reader.read_varint()?));
+        let reply_account =
+            if flags & FLAG_HAS_REPLY_ACCOUNT == 0 { account } else { AccountId(reader.read_varint()?) };
         let kind = if flags & FLAG_IS_REPLY == 0 {
             let target = ObjectReference::decode(&mut reader)?;
             let method = buffer.slice_ref(reader.read_bytes()?);
@@ -243,11 +259,12 @@ impl Message {
             if flags & FLAG_HAS_REPLY_TARGET != 0 {
                 let call_id = reader.read_varint()?;
                 let vat = if flags & FLAG_HAS_REPLY_VAT == 0 { sender } else { VatId(reader.read_varint()?) };
-                reply = Some(ReplyTarget { vat, call_id });
+                reply = Some(ReplyTarget { vat, call_id, account: reply_account });
             }
             MessageKind::Call { target, method, reply, is_pre_admitted: flags & FLAG_IS_PRE_ADMITTED != 0 }
         } else {
-            let target = ReplyTarget { vat: VatId(reader.read_varint()?), call_id: reader.read_varint()? };
+            let (vat, call_id) = (VatId(reader.read_varint()?), reader.read_varint()?);
+            let target = ReplyTarget { vat, call_id, account: reply_account };
             let code = reader.read_u8()?;
             let status = Status::from_code(code.into());
             let status = status.ok_or(DecodeError::InvalidValue { field: "status", value: code.into() })?;

@@ -14,6 +14,7 @@ mod exported_tokens;
 mod home;
 mod paging;
 mod peer;
+mod reply_releases;
 mod spawn;
 mod system_contracts;
 mod usage;
@@ -30,6 +31,7 @@ use serde::de::DeserializeOwned;
 
 use self::arguments::{Argument, ArgumentReader};
 use self::peer::{Caller, PeerRequest};
+pub use self::reply_releases::WithheldReleases;
 use crate::Context;
 use crate::failure::Failure;
 use crate::object_ids::{ADMINISTRATION, KERNEL_PEER_OBJECT};

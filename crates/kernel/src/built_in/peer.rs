@@ -18,9 +18,10 @@ use crate::admission::{Congestion, Flow};
 use crate::failure::Failure;
 use crate::object_ids::{KERNEL_PEER_OBJECT, get_kernel_vat};
 use crate::quotas::{NamedValues, QuotaOverrides};
+use crate::reply_windows::ReplyCharge;
 use crate::tables::{PENDING_CALLS, create_key};
 use crate::value::{References, Value};
-use crate::vats::{MessageSink, VatCode};
+use crate::vats::{MessageSink, SYSTEM_ACCOUNT, VatCode};
 use crate::work_budget::PAYLOAD_BYTE_COST;
 
 /// Outboxes store the encoding, so new variants go at the end.
@@ -48,6 +49,7 @@ pub enum PeerRequest {
     CancelAccount { name: String, token_hash: TokenHash },
     ListVats { account: AccountId, start: VatId },
     GrantControl { account: AccountId, vat: VatId },
+    ReleaseReply(ReplyCharge),
 }
 
 /// Who waits for the result of a built-in method.
@@ -183,12 +185,17 @@ impl BuiltInObjects<'_, '_> {
             PeerRequest::ReleaseVat(account) => self.release_vat(account),
             PeerRequest::OperateOnVat(vat, operation) => self.run_operation(vat, operation),
             PeerRequest::CancelAccount { name, token_hash } => self.cancel_account(&name, token_hash),
+            PeerRequest::ReleaseReply(charge) => {
+                self.services.router.reply_windows.release_charge(charge);
+                REPLY_NULL
+            }
         }
     }
 
     /// Returns a reply target whose replies reach the pending call that is saved under its `call_id`.
     pub(super) fn allocate_reply_target(&mut self) -> ReplyTarget {
-        ReplyTarget { vat: get_kernel_vat(self.services.shard), call_id: self.services.allocate_serial() }
+        let call_id = self.services.allocate_serial();
+        ReplyTarget { vat: get_kernel_vat(self.services.shard), call_id, account: SYSTEM_ACCOUNT }
     }
 
     pub(super) fn save_pending_call(&mut self, call_id: u64, pending_call: &PendingCall) {

@@ -8,7 +8,7 @@ use super::peer::{Caller, Continuation, PendingCall};
 use super::{BuiltInObjects, Call, MethodResult, Outcome, PeerRequest, data_map};
 use crate::failure::Failure;
 use crate::quotas::{NamedValues, QuotaOverrides, convert_fields};
-use crate::tables::{QUOTA_OVERRIDES, SESSION_COUNTS, create_key};
+use crate::tables::{QUOTA_OVERRIDES, create_key};
 use crate::value::Value;
 use crate::work_budget::MESSAGE_COST;
 
@@ -52,7 +52,6 @@ impl BuiltInObjects<'_, '_> {
         self.save_quotas(account, quotas)?;
         let vat_usage = self.services.vats.get_usage(account, &mut self.context.as_vat_context())?;
         let mut usage: NamedValues = convert_fields(&vat_usage);
-        usage.insert("session_count".into(), self.read_record(create_key(SESSION_COUNTS, account.0))?.unwrap_or(0));
         let module_bytes = self.services.vats.read_module_bytes(account, &mut self.context.as_vat_context())?;
         usage.insert("module_bytes".into(), module_bytes);
         Ok(Outcome::Reply(Value::from_data(usage)))

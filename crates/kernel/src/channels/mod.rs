@@ -175,11 +175,6 @@ impl Channels {
         })
     }
 
-    /// Returns an estimate of the part of the backlog for `peer` that `account` has sent.
-    pub fn get_account_bytes(&self, peer: ShardId, account: AccountId) -> u64 {
-        self.channels.get(peer.0 as usize).map_or(0, |channel| channel.sender.outbox.get_account_bytes(account))
-    }
-
     /// Returns the highest pressure of a channel at the last tick.
     pub fn max_pressure(&self) -> Pressure {
         self.max_pressure

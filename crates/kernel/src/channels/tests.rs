@@ -48,7 +48,7 @@ impl Endpoint {
         let sent_count = self.counts.sent.entry(to).or_default();
         for call_id in *sent_count..*sent_count + count {
             let create_vat = |shard: usize| VatId::new(ShardId(shard as u32), Role::Contract, call_id);
-            let target = ReplyTarget { vat: create_vat(to), call_id };
+            let target = ReplyTarget { vat: create_vat(to), call_id, account: AccountId(0) };
             let message = Message::new_reply(create_vat(self.index), AccountId(2), target, Status::Ok, payload.clone());
             self.channels.send_message(&message);
         }

@@ -23,9 +23,8 @@ use crate::admission::{Congestion, Flow, is_genuine_cancel};
 use crate::failure::{Failure, check_size};
 use crate::load_shedding::{UNKNOWN_ACCOUNT, UPDATE_INTERVAL};
 use crate::services::Services;
-use crate::storage_allowance::StorageAllowance;
 use crate::value::Value;
-use crate::vats::{MessageSink, Refusal};
+use crate::vats::{MessageSink, Refusal, get_content_bytes};
 use crate::work_budget::{LOOKUP_COST, WorkBudget};
 
 /// Stands for a right to reply in an event. A client cannot hold one, so this slot is always empty.
@@ -107,13 +106,11 @@ impl ActiveSession<'_, '_> {
         check_size("reference count", handles.len(), MAX_REFERENCE_COUNT)?;
         let (sender, account) = (self.session.id, self.session.record.token.account);
         let flow = Flow { target: target.vat, account };
-        let allowance = if flow.is_ledger_cancel(method.as_bytes()) {
-            StorageAllowance::default()
-        } else {
-            self.services.vats.storage_allowance()
-        };
-        self.check_slot_count(allowance)?;
-        self.check_pending_call_quota(method.as_bytes(), allowance)?;
+        // The reply to a ledger's cancel has no reference.
+        if !flow.is_ledger_cancel(method.as_bytes()) {
+            self.check_slot_count()?;
+        }
+        self.check_pending_call_quota(flow, method.as_bytes())?;
         if handles.len() > FREE_LOOKUP_COUNT {
             self.charge_work(LOOKUP_COST * handles.len() as u32);
         }
@@ -136,7 +133,7 @@ impl ActiveSession<'_, '_> {
             self.services.router.admit_call(flow, &method, congestion)?;
         }
         self.services.router.pressure_samples.record_client_call(account);
-        let reply = Some(ReplyTarget { vat: sender, call_id: sequence });
+        let reply = Some(ReplyTarget { vat: sender, call_id: sequence, account });
         let kind = MessageKind::Call { target, method, reply, is_pre_admitted: false };
         self.services.router.send(Message { sender, account, kind, references, payload });
         self.session.progress.expected_event_count += 1;
@@ -182,7 +179,7 @@ impl ActiveSession<'_, '_> {
         methods: Option<Vec<String>>,
         expiry_us: Option<u64>,
     ) -> Result<(), Failure> {
-        self.check_slot_count(self.services.vats.storage_allowance())?;
+        self.check_slot_count()?;
         let narrowed = self.get_reference(slot)?.attenuate(methods, expiry_us).map_err(|status| {
             let limits = format!("{MAX_RESTRICTION_METHOD_COUNT} methods of at most {MAX_METHOD_BYTES} bytes");
             Failure::new_refusal(status, format!("a restriction lists at most {limits}"))
@@ -209,7 +206,7 @@ impl ActiveSession<'_, '_> {
                 self.emit_expected_event(kind, message.payload, &message.references);
             }
             MessageKind::Call { target, method, reply, .. } => {
-                if let Err(failure) = self.check_received_call(target, method) {
+                if let Err(failure) = self.check_received_call(target, method, get_content_bytes(&message)) {
                     self.services.router.refuse_message(message, &failure.into_refusal()?);
                     return Ok(());
                 }
@@ -223,12 +220,12 @@ impl ActiveSession<'_, '_> {
         self.charge_usage()
     }
 
-    fn check_received_call(&mut self, target: &ObjectReference, method: &[u8]) -> Result<(), Failure> {
+    fn check_received_call(&mut self, target: &ObjectReference, method: &[u8], size_bytes: u64) -> Result<(), Failure> {
         self.services.check_restriction(target, method, self.context.clock)?;
-        if self.is_full()? {
+        if self.is_full(size_bytes)? {
             return Err(Failure::new_refusal(Status::Overloaded, "the client has too many unconfirmed events"));
         }
-        self.check_slot_count(self.services.vats.storage_allowance())
+        self.check_slot_count()
     }
 
     /// Emits an event that ends no pending call.

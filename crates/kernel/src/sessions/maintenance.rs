@@ -13,8 +13,8 @@ use super::usage::{SessionUsage, replace_charged_usage};
 use crate::Context;
 use crate::services::Services;
 use crate::tables::{
-    ENDED_SESSIONS, REVOKED_TOKENS, SESSION_COUNTS, SESSION_EVENTS, SESSION_PROGRESS, SESSION_SLOTS, SESSIONS,
-    TOKEN_SESSIONS, create_key,
+    ENDED_SESSIONS, REVOKED_TOKENS, SESSION_EVENTS, SESSION_PROGRESS, SESSION_SLOTS, SESSIONS, TOKEN_SESSIONS,
+    create_key,
 };
 
 const SECONDS_PER_DAY: u64 = 24 * 3600;
@@ -108,11 +108,7 @@ impl Sessions {
         for key in [record_key, record.index_key(), progress_key] {
             overlay.delete(key);
         }
-        let count_key = create_key(SESSION_COUNTS, record.token.account.0);
-        match overlay.read_record::<u64>(context.state, count_key)? {
-            Some(count @ 2..) => overlay.put_record(count_key, &(count - 1)),
-            _ => overlay.delete(count_key),
-        }
+        services.vats.modify_usage(record.token.account, &mut context.as_vat_context())?.session_count -= 1;
         replace_charged_usage(record.token.account, [charged_usage, SessionUsage::default()], services, context)?;
         services.batch.put(create_key(ENDED_SESSIONS, index), &[]);
         self.schedule_cleanup(services);

@@ -19,7 +19,7 @@ use kenvat_protocol::session::{
     SessionResponse,
 };
 use kenvat_protocol::state::{StateError, StateKey, WriteBatch};
-use kenvat_protocol::{BatchId, HashMap, Role, Status, Timestamp, TokenHash, VatId};
+use kenvat_protocol::{AccountId, BatchId, HashMap, Role, Status, Timestamp, TokenHash, VatId};
 
 use self::commands::ActiveSession;
 use self::maintenance::{Maintenance, get_current_day};
@@ -32,7 +32,7 @@ use crate::failure::Failure;
 use crate::gate::GatedOutput;
 use crate::quotas::{MAX_SESSIONS, QuotaOverrides};
 use crate::services::Services;
-use crate::tables::{REVOKED_TOKENS, SESSION_COUNTS, SESSION_PROGRESS, SESSIONS, create_key};
+use crate::tables::{REVOKED_TOKENS, SESSION_PROGRESS, SESSIONS, create_key};
 use crate::vats::Refusal;
 use crate::work_budget::{PAYLOAD_BYTE_COST, WorkBudget};
 
@@ -77,6 +77,10 @@ impl Sessions {
 
     pub fn resident_count(&self) -> usize {
         self.resident.len()
+    }
+
+    pub fn find_resident_account(&self, id: VatId) -> Option<AccountId> {
+        self.resident.get(&id.index()).map(|session| session.record.token.account)
     }
 
     /// Loads session `id`, unless it does not exist on this shard or its token is revoked.
@@ -184,8 +188,7 @@ impl Sessions {
         if let Some(index) = services.overlay.read_record(context.state, index_key)? {
             return Ok((VatId::new(services.shard, Role::Session, index), root_vat));
         }
-        let count_key = create_key(SESSION_COUNTS, token.account.0);
-        let session_count = services.overlay.read_record(context.state, count_key)?.unwrap_or(0) + 1;
+        let session_count = services.vats.get_usage(token.account, &mut context.as_vat_context())?.session_count + 1;
         QuotaOverrides::read(token.account, &services.overlay, context.state)?.check_usage(
             MAX_SESSIONS,
             services.vats.storage_allowance(),
@@ -194,7 +197,7 @@ impl Sessions {
 
         let id = VatId::new(services.shard, Role::Session, services.allocate_serial());
         let record = SessionRecord::new(token, key);
-        services.overlay.put_record(count_key, &session_count);
+        services.vats.modify_usage(record.token.account, &mut context.as_vat_context())?.session_count = session_count;
         services.overlay.put_record(index_key, &id.index());
         services.overlay.put_record(create_key(SESSIONS, id.index()), &record);
         self.resident.insert(id.index(), Session::new(id, record, Progress::default()));
@@ -251,7 +254,7 @@ impl ActiveSession<'_, '_> {
         let (next_sequence, now) = (self.session.progress.admitted_sequence + 1, self.context.clock.now);
         let max_skipped_count = if matches!(command, Command::Fence) { MAX_FENCED_SEQUENCE_COUNT } else { 0 };
         let is_next = sequence.checked_sub(next_sequence).is_some_and(|count| count <= max_skipped_count);
-        if is_next && !self.is_full()? && self.has_budget() {
+        if is_next && !self.is_full(0)? && self.has_budget() {
             self.session.next_gap_report = Timestamp::ZERO;
             self.execute_command(sequence, command)?;
         } else if sequence >= next_sequence && self.session.next_gap_report <= now {

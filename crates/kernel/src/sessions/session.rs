@@ -14,6 +14,7 @@ use super::tokens::TokenRecord;
 use super::usage::SessionUsage;
 use crate::overlay::StateOverlay;
 use crate::tables::{SESSION_EVENTS, SESSION_PROGRESS, SESSIONS, TOKEN_SESSIONS, create_key, create_name_key};
+use crate::vats::BYTES_PER_WEIGHT;
 
 #[derive(Serialize, Deserialize)]
 pub struct SessionRecord {
@@ -51,6 +52,7 @@ pub struct Progress {
     /// The session's part of its account's usage.
     pub charged_usage: SessionUsage,
     pub last_slot: u64,
+    /// A restricted reference counts as several, as in a vat.
     pub slot_count: u64,
     /// Days since the Unix epoch.
     pub last_request_day: u64,
@@ -122,7 +124,8 @@ impl Session {
 
     pub fn get_usage(&self) -> SessionUsage {
         let pending_call_count = self.progress.expected_event_count.saturating_sub(self.last_event());
-        SessionUsage { pending_call_count, event_bytes: self.saved_event_bytes }
+        let slot_bytes = self.progress.slot_count * BYTES_PER_WEIGHT;
+        SessionUsage { pending_call_count, event_bytes: self.saved_event_bytes, slot_bytes }
     }
 
     fn count_event(&mut self, encoded: &[u8]) {

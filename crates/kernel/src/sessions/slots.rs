@@ -8,15 +8,18 @@ use kenvat_protocol::{HashMap, VatId};
 use super::session::Session;
 use crate::overlay::StateOverlay;
 use crate::tables::SESSION_SLOTS;
+use crate::vats::get_weight;
 
-/// The cache is emptied at this size, which takes about 10 MiB.
-const MAX_CACHED_SLOT_COUNT: usize = 220_000;
+/// The cache is emptied at this size, which takes 10 to 20 MiB. A restricted reference counts as several.
+const MAX_CACHED_SLOT_COUNT: u64 = 220_000;
 /// A miss reads this many adjacent slots, which costs little more than one and fills a new leader's cache sooner.
 const READ_SLOT_COUNT: u64 = 64;
 
 #[derive(Default)]
 pub struct Slots {
     cache: HashMap<(VatId, u64), ObjectReference>,
+    /// The weight of the restrictions that were read since the cache was last emptied.
+    restriction_weight: u64,
     /// The slots do not all fit, so adjacent ones would displace those in use.
     has_overflowed: bool,
 }
@@ -28,7 +31,7 @@ fn create_slot_key(session: &Session, slot: u64) -> StateKey {
 /// Returns the new slot of `reference`. The caller saves the session's progress.
 pub fn insert_reference(session: &mut Session, reference: &ObjectReference, overlay: &mut StateOverlay) -> u64 {
     session.progress.last_slot += 1;
-    session.progress.slot_count += 1;
+    session.progress.slot_count += get_weight(reference.restriction.as_deref());
     overlay.put_record(create_slot_key(session, session.progress.last_slot), reference);
     session.progress.last_slot
 }
@@ -47,14 +50,17 @@ impl Slots {
         if let Some(reference) = self.cache.get(&(session.id, slot)) {
             return Ok(Some(reference.clone()));
         }
-        if self.cache.len() >= MAX_CACHED_SLOT_COUNT {
+        if self.cache.len() as u64 + self.restriction_weight >= MAX_CACHED_SLOT_COUNT {
             self.cache.clear();
+            self.restriction_weight = 0;
             self.has_overflowed = true;
         }
         let index_mask = if self.has_overflowed { 0 } else { READ_SLOT_COUNT - 1 };
         let range = create_slot_key(session, slot & !index_mask)..=create_slot_key(session, slot | index_mask);
-        let records = overlay.scan_records(state, range, usize::MAX)?;
-        self.cache.extend(records.into_iter().map(|(key, reference)| ((session.id, key.parts[1]), reference)));
+        for (key, reference) in overlay.scan_records::<ObjectReference>(state, range, usize::MAX)? {
+            self.restriction_weight += get_weight(reference.restriction.as_deref()) - get_weight(None);
+            self.cache.insert((session.id, key.parts[1]), reference);
+        }
         Ok(self.cache.get(&(session.id, slot)).cloned())
     }
 
@@ -67,9 +73,10 @@ impl Slots {
         state: &mut dyn StateReader,
     ) -> Result<(), StateError> {
         let key = create_slot_key(session, slot);
-        if self.cache.remove(&(session.id, slot)).is_some() || overlay.read_bytes(state, key)?.is_some() {
+        let cached = self.cache.remove(&(session.id, slot));
+        if let Some(reference) = if cached.is_some() { cached } else { overlay.read_record(state, key)? } {
             overlay.delete(key);
-            session.progress.slot_count -= 1;
+            session.progress.slot_count -= get_weight(reference.restriction.as_deref());
         }
         Ok(())
     }

@@ -9,8 +9,8 @@ use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
 use kenvat_protocol::{AccountId, HashMap, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::keys::TABLE_ACCOUNT;
-use crate::storage_allowance::StorageAllowance;
+use super::keys::{GRANTED_BYTES_KEY, TABLE_ACCOUNT};
+use crate::storage_allowance::{StorageAllowance, get_granted_bytes};
 
 /// Owns the escrows, and is charged for the memory of all system contracts. No real account has this id.
 pub const SYSTEM_ACCOUNT: AccountId = AccountId(0);
@@ -40,9 +40,9 @@ pub struct Quotas {
     /// The messages that wait for the account's contracts on one shard, and the calls of the account that wait for any
     /// contracts there, and for any ledgers.
     pub max_queued_messages: u64,
-    /// The unanswered calls of the account's sessions on one shard.
+    /// The unanswered calls of the account's sessions on one shard, and of one contract. Its contracts share twice that.
     pub max_pending_calls: u64,
-    /// The unconfirmed events of the account's sessions on one shard.
+    /// The unconfirmed events of the account's sessions on one shard, and separately their references.
     pub max_session_event_bytes: u64,
     /// The account's purses in one ledger.
     pub max_purses: u64,
@@ -79,9 +79,15 @@ pub struct Usage {
     /// It never decreases, because a ledger cannot be deleted and does not return memory.
     pub ledger_bytes: u64,
     pub queued_message_count: u64,
-    /// This and `session_event_bytes` omit small changes of each session.
+    /// The replies in the inboxes of the account's contracts. Like `queued_message_count`, opening the shard counts it again.
+    pub queued_reply_bytes: u64,
+    /// The unanswered calls of the account's contracts.
+    pub contract_call_count: u64,
+    pub session_count: u64,
+    /// This and the next two omit small changes of each session.
     pub pending_call_count: u64,
     pub session_event_bytes: u64,
+    pub session_slot_bytes: u64,
     pub turn_count: u64,
     pub fuel_used: u64,
     pub written_bytes: u64,
@@ -92,6 +98,8 @@ struct Account {
     /// `None` follows the default quotas.
     quotas: Option<Quotas>,
     usage: Usage,
+    /// The result of [`get_granted_bytes`] when the account was last written.
+    granted_bytes: u64,
     #[serde(skip)]
     is_dirty: bool,
 }
@@ -106,8 +114,8 @@ pub struct Accounts {
     /// The accounts whose `queued_message_count` is not zero.
     backlogged_count: u64,
     pub allowance: StorageAllowance,
-    /// The accounts whose events for another shard's sessions exceed an allowance, each with the restriction's expiry.
-    pub reply_restrictions: BTreeMap<AccountId, Timestamp>,
+    /// The sum of [`Account::granted_bytes`] over all accounts, loaded or not.
+    granted_bytes: u64,
 }
 
 pub fn get_account_key(account: AccountId) -> StateKey {
@@ -115,7 +123,7 @@ pub fn get_account_key(account: AccountId) -> StateKey {
 }
 
 impl Accounts {
-    pub fn new(default_quotas: Quotas) -> Self {
+    fn new(default_quotas: Quotas) -> Self {
         let (accounts, dirty_accounts) = Default::default();
         Self {
             default_quotas,
@@ -125,15 +133,27 @@ impl Accounts {
             has_changes: false,
             backlogged_count: 0,
             allowance: StorageAllowance::default(),
-            reply_restrictions: BTreeMap::new(),
+            granted_bytes: 0,
         }
+    }
+
+    pub fn open(default_quotas: Quotas, state: &mut dyn StateReader) -> Result<Self, StateError> {
+        let granted_bytes = state.read_value(GRANTED_BYTES_KEY)?.map_or(Ok(0), |value| decode_value(&value))?;
+        let mut accounts = Self { granted_bytes, ..Self::new(default_quotas) };
+        accounts.load_account(SYSTEM_ACCOUNT, state)?;
+        Ok(accounts)
+    }
+
+    pub fn granted_bytes(&self) -> u64 {
+        self.granted_bytes
     }
 
     /// Must precede every other use of `account`.
     pub fn load_account(&mut self, account: AccountId, state: &mut dyn StateReader) -> Result<(), StateError> {
         if let Entry::Vacant(entry) = self.accounts.entry(account) {
             let stored = state.read_value(get_account_key(account))?.map(|value| decode_value(&value)).transpose()?;
-            entry.insert(stored.unwrap_or_default()).usage.queued_message_count = 0;
+            let usage = &mut entry.insert(stored.unwrap_or_default()).usage;
+            (usage.queued_message_count, usage.queued_reply_bytes) = (0, 0);
         }
         Ok(())
     }
@@ -141,8 +161,7 @@ impl Accounts {
     /// Returns a copy that holds only `account`, for a job.
     pub fn copy_account(&self, account: AccountId) -> Self {
         let accounts = HashMap::from_iter([(account, self.accounts[&account].clone())]);
-        let (allowance, reply_restrictions) = (self.allowance, self.reply_restrictions.clone());
-        Self { accounts, allowance, reply_restrictions, ..Self::new(self.default_quotas) }
+        Self { accounts, allowance: self.allowance, ..Self::new(self.default_quotas) }
     }
 
     /// Returns the quotas as lowered by the storage allowance.
@@ -156,18 +175,6 @@ impl Accounts {
     pub fn find_quotas(&self, account: AccountId) -> Option<Quotas> {
         let Account { quotas, usage, .. } = self.accounts.get(&account)?;
         Some(self.allowance.lower_quotas(quotas.as_ref().unwrap_or(&self.default_quotas), usage))
-    }
-
-    /// Returns whether the session events of `account` exceed the storage allowance.
-    pub fn has_excess_events(&self, account: AccountId) -> bool {
-        self.allowance.get_bytes().is_some_and(|bytes| {
-            self.accounts.get(&account).is_some_and(|account| account.usage.session_event_bytes > bytes)
-        })
-    }
-
-    /// Returns whether the contracts of `account` can send only small replies, because every reply that is sent is saved.
-    pub fn are_replies_restricted(&self, account: AccountId) -> bool {
-        self.has_excess_events(account) || self.reply_restrictions.contains_key(&account)
     }
 
     /// Returns the loaded accounts whose heaps, ledger growth or session events have reached the storage allowance.
@@ -213,6 +220,11 @@ impl Accounts {
         self.backlogged_count += u64::from(*count > 0);
     }
 
+    pub fn update_queued_reply_bytes(&mut self, account: AccountId, difference: i64) {
+        let bytes = &mut self.accounts.get_mut(&account).expect("the account is loaded").usage.queued_reply_bytes;
+        *bytes = bytes.strict_add_signed(difference);
+    }
+
     pub fn backlogged_count(&self) -> u64 {
         self.backlogged_count
     }
@@ -234,14 +246,22 @@ impl Accounts {
             return;
         }
         self.next_counter_write = now + COUNTER_WRITE_INTERVAL;
+        let previous_granted_bytes = self.granted_bytes;
         for id in self.dirty_accounts.drain(..) {
             let account = self.accounts.get_mut(&id).expect("a dirty account is loaded");
             account.is_dirty = false;
+            // The ledgers' heaps are counted for the accounts that grew them.
+            let granted_bytes = if id == SYSTEM_ACCOUNT { 0 } else { get_granted_bytes(&account.usage) };
+            self.granted_bytes += granted_bytes;
+            self.granted_bytes -= std::mem::replace(&mut account.granted_bytes, granted_bytes);
             if account.quotas.is_none() && account.usage == Usage::default() {
                 batch.delete(get_account_key(id));
             } else {
                 batch.put(get_account_key(id), &encode_value(account));
             }
+        }
+        if self.granted_bytes != previous_granted_bytes {
+            batch.put(GRANTED_BYTES_KEY, &encode_value(&self.granted_bytes));
         }
     }
 }

@@ -5,20 +5,21 @@
 
 use std::sync::Arc;
 
-use kenvat_protocol::VatId;
 use kenvat_protocol::abi::Handle;
 use kenvat_protocol::codec::{decode_value, encode_value};
-use kenvat_protocol::message::{ObjectReference, Reference, ReplyTarget, Restriction};
+use kenvat_protocol::message::{Message, ObjectReference, Reference, ReplyTarget, Restriction};
 use kenvat_protocol::patch::{BLOCK_BYTES, PAGE_BYTES, WORD_BYTES, read_record, write_record};
 use kenvat_protocol::state::{StateError, StateKey, WriteBatch};
+use kenvat_protocol::{AccountId, VatId};
 use smallvec::SmallVec;
 
 use super::keys::{SECTION_CLIST, SECTION_RESTRICTION, get_data_key};
 
-/// An entry holds `target`, `id` and `generation`, each at a multiple of 8 bytes.
+/// An entry holds `target`, `id`, `generation` and for a right to reply `account`, each at a multiple of 8 bytes.
 const ENTRY_BYTES: usize = 32;
 const ENTRIES_PER_PAGE: usize = PAGE_BYTES / ENTRY_BYTES;
 const ENTRY_WORD_MASK: u16 = 0b1_1111;
+const ACCOUNT_WORD_MASK: u16 = 0b1100_0000;
 const GENERATION_WORD_MASK: u16 = 0b1_0000;
 /// Keeps a slot name positive as a syscall result.
 const MAX_GENERATION: u32 = i32::MAX as u32;
@@ -30,12 +31,24 @@ pub fn get_weight(restriction: Option<&Restriction>) -> u64 {
     restriction.map_or(1, |restriction| 2 + restriction.methods.as_ref().map_or(0, Vec::len) as u64)
 }
 
+/// Returns an upper bound of the space that the payload and the references of `message` need.
+#[inline]
+pub fn get_content_bytes(message: &Message) -> u64 {
+    let weights = message.references.iter().map(|reference| match reference {
+        Reference::Object(object) => get_weight(object.restriction.as_deref()),
+        Reference::Reply(_) => get_weight(None),
+    });
+    message.payload.len() as u64 + weights.sum::<u64>() * BYTES_PER_WEIGHT
+}
+
 #[derive(Clone, Default)]
 struct Slot {
     /// A vat id, with [`Handle::REPLY_FLAG`] for a right to reply.
     target: u64,
     /// The object id or call id.
     id: u64,
+    /// That of a right to reply.
+    account: AccountId,
     restriction: Option<Arc<Restriction>>,
     /// The upper half of the slot's name, which tells it from earlier uses of the index. Zero marks a free slot.
     generation: u32,
@@ -56,21 +69,23 @@ impl Slot {
         if self.target & Handle::REPLY_FLAG == 0 {
             Reference::Object(ObjectReference { vat, object_id: self.id, restriction: self.restriction.clone() })
         } else {
-            Reference::Reply(ReplyTarget { vat, call_id: self.id })
+            Reference::Reply(ReplyTarget { vat, call_id: self.id, account: self.account })
         }
     }
 
     /// Returns a block that holds this slot's entry at `block_offset`.
     fn encode_block(&self, block_offset: usize) -> [u8; BLOCK_BYTES] {
-        let fields = [self.target, self.id, self.generation.into(), 0].map(u64::to_le_bytes);
+        let fields = [self.target, self.id, self.generation.into(), self.account.0].map(u64::to_le_bytes);
         let mut block = [0; BLOCK_BYTES];
         block[block_offset..][..ENTRY_BYTES].copy_from_slice(fields.as_flattened());
         block
     }
 
     fn decode_entry(&mut self, entry: &[u8]) {
-        let [target, id, generation] = std::array::from_fn(|index| u64::from_le_bytes(entry.as_chunks().0[index]));
+        let [target, id, generation, account] =
+            std::array::from_fn(|index| u64::from_le_bytes(entry.as_chunks().0[index]));
         (self.target, self.id, self.generation) = (target, id, generation as u32);
+        self.account = AccountId(account);
         self.stored.is_occupied = generation != 0;
     }
 
@@ -169,16 +184,16 @@ impl CList {
 
     /// Returns the name of a new slot that holds `reference`.
     pub fn insert_reference(&mut self, reference: Reference, undo_log: &mut UndoLog) -> u64 {
-        let (target, id, restriction) = match reference {
-            Reference::Object(object) => (object.vat.0, object.object_id, object.restriction),
-            Reference::Reply(reply) => (reply.vat.0 | Handle::REPLY_FLAG, reply.call_id, None),
+        let (target, id, account, restriction) = match reference {
+            Reference::Object(object) => (object.vat.0, object.object_id, AccountId::default(), object.restriction),
+            Reference::Reply(reply) => (reply.vat.0 | Handle::REPLY_FLAG, reply.call_id, reply.account, None),
         };
         let index = self.free_indexes.pop().unwrap_or_else(|| {
             self.slots.push(Slot::default());
             self.slots.len() as u32 - 1
         });
         self.last_generation = self.last_generation % MAX_GENERATION + 1;
-        let slot = Slot { target, id, restriction, generation: self.last_generation, stored: StoredState::default() };
+        let slot = Slot { target, id, account, restriction, generation: self.last_generation, ..Slot::default() };
         undo_log.0.push((index, self.replace_slot(index, slot)));
         u64::from(self.last_generation) << 32 | u64::from(index)
     }
@@ -255,6 +270,7 @@ fn encode_entry(index: u32, slot: &Slot, patch: &mut Vec<u8>) {
     let page_offset = index as usize % ENTRIES_PER_PAGE * ENTRY_BYTES;
     let block_offset = page_offset % BLOCK_BYTES;
     let block = slot.encode_block(block_offset);
-    let word_mask = if slot.generation == 0 { GENERATION_WORD_MASK } else { ENTRY_WORD_MASK };
+    let account_mask = if slot.target & Handle::REPLY_FLAG == 0 { 0 } else { ACCOUNT_WORD_MASK };
+    let word_mask = if slot.generation == 0 { GENERATION_WORD_MASK } else { ENTRY_WORD_MASK | account_mask };
     write_record(patch, (page_offset / BLOCK_BYTES) as u16, word_mask << (block_offset / WORD_BYTES), &block);
 }

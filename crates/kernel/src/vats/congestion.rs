@@ -44,11 +44,6 @@ impl Vats {
             || (group_count > 0 && self.table.get(&escrow).is_some_and(|vat| is_backlogged(vat)))
     }
 
-    /// Returns whether `flow` leads to a session, and its account's session events exceed the storage allowance.
-    pub(crate) fn has_excess_events(&self, flow: Flow) -> bool {
-        flow.target.role() == Some(Role::Session) && self.shared.accounts.has_excess_events(flow.account)
-    }
-
     /// Returns the owner of `vat` if that is loaded on this shard.
     pub fn find_loaded_owner(&self, vat: VatId) -> Option<AccountId> {
         self.table.get(&vat).map(|vat| vat.record.account)

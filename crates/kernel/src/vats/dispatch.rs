@@ -16,6 +16,7 @@ use super::trigger::{Trigger, Turn};
 use super::turn::TURN_OVERHEAD_FUEL;
 use super::vat::{InboxKind, Vat, VatState, Wait};
 use super::{MessageSink, Refusal, Shared, VatContext, Vats};
+use crate::admission::is_genuine_cancel;
 
 /// A vat keeps running until it has used this much fuel, while its memory is in the cache.
 const QUANTUM_FUEL: u64 = 250_000;
@@ -33,7 +34,6 @@ impl Vats {
     pub fn run_turns(&mut self, context: &mut VatContext, sink: &mut dyn MessageSink) -> Result<(), StateError> {
         let now = context.clock.now;
         let initial_load_count = self.shared.counters.load_count;
-        self.shared.accounts.reply_restrictions.retain(|_, expiry| now < *expiry);
         self.wake_vats(context)?;
         if now >= self.shared.next_retry {
             self.retry_blocked_inputs(context)?;
@@ -189,7 +189,7 @@ impl Dispatcher<'_, '_> {
         Ok(true)
     }
 
-    fn find_refusal(&self, message: &Message) -> Option<Refusal> {
+    fn find_refusal(&mut self, message: &Message) -> Option<Refusal> {
         if self.vat.record.state == VatState::Deleted {
             return Some(create_deleted_refusal(self.vat.id));
         }
@@ -199,8 +199,14 @@ impl Dispatcher<'_, '_> {
             return Some(Refusal::new(Status::Forbidden, describe_restriction(target, method, time_us)));
         }
         // Only a caller that hears of the refusal can repeat its message. The others wait until the vat resumes.
-        (self.vat.record.is_suspended && reply.is_some() && !is_pre_admitted)
-            .then(|| create_suspended_refusal(self.vat.id))
+        let caller = reply.filter(|_| !is_pre_admitted)?.account;
+        if self.vat.record.is_suspended {
+            return Some(create_suspended_refusal(self.vat.id));
+        }
+        if is_genuine_cancel(method, &message.payload, &message.references) {
+            return None;
+        }
+        self.sink.check_reply_window(caller, self.vat.get_charged_account()).err()
     }
 
     pub fn refuse_message(&mut self, message: Message, refusal: &Refusal) {

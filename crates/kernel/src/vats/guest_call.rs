@@ -25,6 +25,7 @@ pub struct GuestCall {
     /// The account that is charged for the turn.
     pub account: AccountId,
     pub time_us: u64,
+    pub pending_call_count: u64,
     pub limits: TurnLimits,
     pub read_cpu_time: Option<fn() -> Duration>,
 }
@@ -76,6 +77,7 @@ impl GuestCall {
             clist,
             timers,
             timer_count: timers.map_or(0, |timers| timers.get_loaded_count() as u64),
+            pending_call_count: self.pending_call_count,
             sent_bytes: 0,
             effects,
             accounts,

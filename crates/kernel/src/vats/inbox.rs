@@ -36,6 +36,12 @@ pub struct InboxCounters {
     next_sequence: u64,
 }
 
+impl InboxCounters {
+    pub fn get_reply_bytes(&self) -> i64 {
+        (self.encoded_bytes - self.call_bytes) as i64
+    }
+}
+
 #[derive(Clone)]
 struct QueuedMessage {
     sender: VatId,
@@ -353,7 +359,8 @@ mod tests {
         for sender_count in [1, 3, 50] {
             let (mut inbox, mut epochs, mut store) = (Inbox::default(), Epochs::default(), UncompactedState::default());
             for call_id in 0..MESSAGE_COUNT {
-                let (sender, target) = (VatId(call_id % sender_count), ReplyTarget { vat: VatId(0), call_id });
+                let sender = VatId(call_id % sender_count);
+                let target = ReplyTarget { vat: VatId(0), call_id, account: AccountId(0) };
                 let payload = Bytes::copy_from_slice(&(call_id / sender_count).to_le_bytes());
                 inbox.push_message(
                     &Message::new_reply(sender, AccountId(0), target, Status::Ok, payload),

@@ -42,6 +42,8 @@ pub const TIME_LIMIT_KEY: StateKey = StateKey::new(TABLE_SHARD, [0; 3]);
 /// The index of the newest vat.
 pub const LAST_VAT_INDEX_KEY: StateKey = StateKey::new(TABLE_SHARD, [1, 0, 0]);
 pub const VAT_COUNT_KEY: StateKey = StateKey::new(TABLE_SHARD, [2, 0, 0]);
+/// The disk space that the shard's accounts can fill without passing a quota again.
+pub const GRANTED_BYTES_KEY: StateKey = StateKey::new(TABLE_SHARD, [3, 0, 0]);
 
 /// Indexed by the position in the ring of log entries.
 pub const SECTION_LOG: u64 = 1;

@@ -236,6 +236,7 @@ impl Shared {
 
     fn delete_record(&mut self, vat: &mut Vat, context: &mut VatContext) -> Result<(), StateError> {
         self.update_heap_size(vat, 0);
+        self.update_pending_call_count(vat, 0);
         self.update_vat_count(vat.record.account, -1);
         self.overlay.delete(get_vat_key(TABLE_RECORD, vat.id));
         self.wakeups.remove_vat(vat.id, &mut self.overlay);
@@ -251,6 +252,14 @@ impl Shared {
             *count = count.strict_add_signed(difference);
         }
         self.overlay.put_record(VAT_COUNT_KEY, &self.vat_count);
+    }
+
+    /// Saves the record of `vat` with a new number of unanswered calls.
+    pub fn update_pending_call_count(&mut self, vat: &mut Vat, call_count: u64) {
+        let usage = self.accounts.modify_allocation(vat.record.account);
+        usage.contract_call_count = usage.contract_call_count + call_count - vat.record.pending_call_count;
+        vat.record.pending_call_count = call_count;
+        self.save_record(vat);
     }
 
     /// Saves the record of `vat` with a new heap size.

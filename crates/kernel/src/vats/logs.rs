@@ -48,7 +48,12 @@ impl Vats {
 }
 
 impl Shared {
+    /// Discards the entry if full logs of all of the owner's vats would exceed the storage allowance.
     pub fn append_log(&mut self, vat: &mut Vat, level: u8, mut text: String) {
+        let max_vat_count = self.accounts.allowance.lower_limit(u64::MAX, RETAINED_ENTRY_COUNT * MAX_LOG_BYTES as u64);
+        if self.accounts.get_usage(vat.record.account).vat_count > max_vat_count {
+            return;
+        }
         text.truncate(text.floor_char_boundary(MAX_LOG_BYTES));
         vat.record.log_entry_count += 1;
         let entry = LogEntry { index: vat.record.log_entry_count, time_us: self.clock.time_us(), level, text };

@@ -46,13 +46,15 @@ mod working_set;
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 
-use kenvat_protocol::message::Message;
+use kenvat_protocol::message::{Message, MessageKind};
 use kenvat_protocol::state::{StateError, WriteBatch};
 use kenvat_protocol::{AccountId, BatchId, Clock, HashMap, Role, ShardId, Status, Timestamp, VatId};
 
-use self::accounts::{Accounts, SYSTEM_ACCOUNT};
+use self::accounts::Accounts;
+pub(crate) use self::accounts::SYSTEM_ACCOUNT;
 pub use self::accounts::{Quotas, Usage};
 use self::arrivals::Arrivals;
+pub(crate) use self::clist::{BYTES_PER_WEIGHT, get_content_bytes, get_weight};
 use self::clock::ShardClock;
 use self::epochs::{Epoch, Epochs};
 use self::eviction::ResidentSet;
@@ -81,6 +83,11 @@ use crate::storage_allowance::StorageAllowance;
 pub trait MessageSink {
     /// Decides whether a new call may be sent. The turn that asks can still fail, and then sends nothing.
     fn admit(&mut self, sender: VatId, account: AccountId, target: VatId, method: &[u8]) -> Result<(), Status>;
+
+    /// Decides whether a delivered call of `caller` may run in a vat that is charged to `callee`, given that it requests a reply.
+    fn check_reply_window(&mut self, _caller: AccountId, _callee: AccountId) -> Result<(), Refusal> {
+        Ok(())
+    }
 
     fn send(&mut self, message: Message);
 }
@@ -161,13 +168,11 @@ impl Vats {
     /// `standby` must have followed every batch of that state.
     pub fn open(shard: ShardId, standby: Option<Standby>, context: &mut VatContext) -> Result<Self, StateError> {
         let (state, options, overlay) = (&mut *context.state, &context.runtime.options, StateOverlay::default());
-        let mut accounts = Accounts::new(options.default_quotas);
-        accounts.load_account(SYSTEM_ACCOUNT, state)?;
         let shared = Shared {
             shard,
             clock: ShardClock::open(state, context.clock)?,
             epochs: Epochs::default(),
-            accounts,
+            accounts: Accounts::open(options.default_quotas, state)?,
             scheduler: Scheduler::default(),
             system_pacer: Pacer::default(),
             wakeups: Wakeups::open(shard, state)?,
@@ -220,6 +225,9 @@ impl Vats {
     pub fn deliver(&mut self, message: Message, context: &mut VatContext) -> Result<(), StateError> {
         let (vat, shared) = self.load_vat(message.receiver(), context)?;
         shared.delivered_count += 1;
+        if vat.record.pending_call_count > 0 && matches!(message.kind, MessageKind::Reply { .. }) {
+            shared.update_pending_call_count(vat, vat.record.pending_call_count - 1);
+        }
         if vat.inboxes[InboxKind::Backlog as usize].is_some() {
             shared.enqueue_message(vat, InboxKind::Backlog, &message);
         } else {
@@ -321,9 +329,13 @@ impl Vats {
         self.shared.accounts.allowance = allowance;
     }
 
-    /// Refuses the large replies of the contracts of `account` to sessions until `expiry`.
-    pub(crate) fn restrict_replies(&mut self, account: AccountId, expiry: Timestamp) {
-        self.shared.accounts.reply_restrictions.insert(account, expiry);
+    pub(crate) fn granted_bytes(&self) -> u64 {
+        self.shared.accounts.granted_bytes()
+    }
+
+    /// Returns the account whose usage includes the inboxes of `vat`, if that is loaded.
+    pub(crate) fn find_charged_account(&self, vat: VatId) -> Option<AccountId> {
+        self.table.get(&vat).map(|vat| vat.get_charged_account())
     }
 
     /// Returns the usage of `account` for a change that goes into the next batch.

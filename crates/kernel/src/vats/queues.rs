@@ -38,6 +38,7 @@ impl Vats {
             let kind = if inbox_id & 1 == 0 { InboxKind::Backlog } else { InboxKind::Deferred };
             vat.inboxes[kind as usize] = Some(Box::new(Inbox::new(inbox_id, counters)));
             shared.update_queued_count(vat, kind, 0, counters.message_count);
+            shared.accounts.update_queued_reply_bytes(vat.get_charged_account(), counters.get_reply_bytes());
             shared.schedule_vat(vat);
         }
         Ok(())
@@ -59,10 +60,13 @@ impl Shared {
         let inbox = &mut vat.inboxes[kind as usize];
         let inbox = inbox.get_or_insert_with(|| Box::new(Inbox::new(inbox_id, InboxCounters::default())));
         let (previous_count, previous_bytes) = (inbox.counters().message_count, inbox.get_memory_bytes());
+        let previous_reply_bytes = inbox.counters().get_reply_bytes();
         let result = update(inbox, &self.epochs);
         self.inbox_memory_bytes = self.inbox_memory_bytes + inbox.get_memory_bytes() - previous_bytes;
         let message_count = inbox.counters().message_count;
         if message_count != previous_count {
+            let reply_difference = inbox.counters().get_reply_bytes() - previous_reply_bytes;
+            self.accounts.update_queued_reply_bytes(vat.get_charged_account(), reply_difference);
             self.update_queued_count(vat, kind, previous_count, message_count);
             self.mark_dirty(vat);
         }

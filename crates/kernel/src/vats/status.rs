@@ -69,6 +69,7 @@ impl Vats {
             ("vats", shared.vat_count),
             ("resident_vats", shared.resident_set.get_vat_count() as u64),
             ("resident_vat_bytes", shared.resident_set.resident_bytes() as u64),
+            ("granted_disk_bytes", shared.accounts.granted_bytes()),
             ("blocked_vats", shared.retry_causes.len() as u64),
             ("inbox_messages", self.get_backlog()),
             ("deferred_messages", shared.inbox_message_counts[InboxKind::Deferred as usize]),

@@ -38,6 +38,8 @@ pub struct VatRecord {
     /// The section of the latest upgrade attempt. None is reused, because it may still be being deleted.
     pub last_heap_section: u64,
     pub log_entry_count: u64,
+    /// The calls of a contract whose replies have not arrived. System contracts do not maintain it.
+    pub pending_call_count: u64,
 }
 
 /// Selects one of a vat's inboxes.

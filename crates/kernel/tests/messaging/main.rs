@@ -5,6 +5,7 @@ mod built_in_objects;
 mod delivery;
 mod overload;
 mod queue_quotas;
+mod reply_windows;
 mod sessions;
 mod spawning;
 mod support;

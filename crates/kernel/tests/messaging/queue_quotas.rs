@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kenvat_harness::interface::ByteString;
+use kenvat_harness::interface::{ByteString, Encode, encode_payload};
 use kenvat_harness::{Handle, Harness, NoArguments, ShardId, SpawnOptions, Status};
 use kenvat_modules::{HOSTILE, REGISTRY};
 use kenvat_protocol::Token;
@@ -23,8 +23,15 @@ fn spawn_registry(harness: &mut Harness, home: Handle) -> Handle {
     registry
 }
 
-/// Calls `get("key")` from a new session that never confirms an event. A reference in a reply becomes the target.
-fn call_without_confirming(harness: &mut Harness, token: Token, key: SessionKey, call_count: u64, burst_length: u64) {
+/// Calls `method` from a new session that never confirms an event. A reference in a reply becomes the target.
+pub fn call_without_confirming(
+    harness: &mut Harness,
+    token: Token,
+    key: SessionKey,
+    (method, arguments): (&str, &impl Encode),
+    call_count: u64,
+    burst_length: u64,
+) {
     let send_request = |harness: &mut Harness, request| {
         let cluster = harness.cluster();
         let deadline = cluster.clock().now + Duration::from_millis(200);
@@ -40,7 +47,7 @@ fn call_without_confirming(harness: &mut Harness, token: Token, key: SessionKey,
     };
     let mut target_slot = ROOT_SLOT;
     for sequence in 1..=call_count {
-        let (method, payload) = ("get".into(), kenvat_harness::interface::encode_payload(&("key",)).0.into());
+        let (method, payload) = (method.into(), encode_payload(arguments).0.into());
         let command = Command::Call { target_slot, method, payload, handles: Default::default() };
         let credential = SessionCredential { session, key };
         let request = SessionRequest::Submit { credential, sequence, confirmed_event: 0, command };
@@ -77,7 +84,7 @@ fn more_sessions_gain_no_event_quota() {
     let token = harness.export_token(home, registry).unwrap();
     set_quota(&mut harness, "max_session_event_bytes", QUOTA_BYTES);
     for index in 0..SESSION_COUNT {
-        call_without_confirming(&mut harness, token, SessionKey([index; 16]), 30, 1);
+        call_without_confirming(&mut harness, token, SessionKey([index; 16]), ("get", &("key",)), 30, 1);
         harness.crash_all_shards();
     }
     let event_bytes = get_usage(&mut harness, home)["session_event_bytes"];
@@ -108,10 +115,10 @@ fn replies_to_admitted_calls_do_not_fill_a_nearly_full_disk() {
         harness.call::<()>(directory, "put", &("key", ByteString(Vec::new()), vec![registry.root])).unwrap();
         let token = harness.export_token(home, directory).unwrap();
         harness.cluster().set_spare_disk_bytes(Some(10 << 20));
-        call_without_confirming(&mut harness, token, SessionKey([0; 16]), CALL_COUNT, CALL_COUNT);
+        call_without_confirming(&mut harness, token, SessionKey([0; 16]), ("get", &("key",)), CALL_COUNT, CALL_COUNT);
         harness.advance_time(Duration::from_secs(30));
         let usage = get_usage(&mut harness, home);
-        assert!((10 << 20..40 << 20).contains(&usage["session_event_bytes"]), "{usage:?}");
+        assert!((5 << 20..20 << 20).contains(&usage["session_event_bytes"]), "{usage:?}");
         assert!(usage["pending_call_count"] < 32, "{usage:?}");
     }
 }

@@ -286,7 +286,7 @@ impl Harness {
 }
 
 pub fn create_reply_target(call_id: u64) -> ReplyTarget {
-    ReplyTarget { vat: CALLER, call_id }
+    ReplyTarget { vat: CALLER, call_id, account: BOB }
 }
 
 /// Returns an object of [`CALLER`].

@@ -91,7 +91,13 @@ fn failed_resumption_runs_a_cleanup_turn() {
     let wait = Program::new().copy_bytes(HEAP_ADDRESS, REPLY_ADDRESS, 16).set_timer(Literal(8), START_TIME_US + 1);
     assert_eq!(harness.run_message(create_object_call(ObjectReference::new(vat, SILENT_OBJECT), &wait)), []);
 
-    let reply = Message::new_reply(CALLER, BOB, ReplyTarget { vat, call_id: 7 }, Status::Ok, Default::default());
+    let reply = Message::new_reply(
+        CALLER,
+        BOB,
+        ReplyTarget { vat, call_id: 7, account: ALICE },
+        Status::Ok,
+        Default::default(),
+    );
     let output = harness.run_message(reply);
     assert_eq!(get_reports(&output), [7]);
     assert_error(&output[1..], Status::TurnFailed, "boom");

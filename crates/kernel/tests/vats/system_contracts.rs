@@ -104,7 +104,7 @@ fn third_party_cannot_block_a_system_contract() {
     ] {
         assert_error(&harness.run_message(call), Status::TurnFailed, "bad input");
     }
-    let target = ReplyTarget { vat: ledger, call_id: 1 };
+    let target = ReplyTarget { vat: ledger, call_id: 1, account: ALICE };
     harness.run_message(Message::new_reply(REMOTE_LEDGER, BOB, target, Status::Ok, Default::default()));
     assert_eq!(
         ["failed_turns_total", "inbox_messages", "blocked_vats"].map(|name| harness.get_metric(name)),

@@ -79,6 +79,7 @@ impl Worker {
             }
             LinkMessage::SuccessorPrepared { shard } => self.replicator.confirm_successor(shard, from),
             LinkMessage::DiskNearlyFull { spare_bytes } => self.record_disk_report(from, spare_bytes),
+            LinkMessage::GrantedDiskSpace { shard, granted_bytes } => self.record_grant(from, shard, granted_bytes),
             LinkMessage::LeaderAnnouncement(hint) => {
                 self.handle_leader_hint(hint);
                 if hint.leader == from {

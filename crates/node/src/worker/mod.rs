@@ -138,7 +138,7 @@ impl Worker {
             has_conflicting_id: false,
             output_barrier: WriteSequence::default(),
             corrected_senders: HashSet::default(),
-            disk_reports: DiskReports::new(),
+            disk_reports: DiskReports::default(),
             next_tick_at: clock.now,
             last_report_at: clock.now,
             process_metrics: Metrics::new(),

@@ -21,10 +21,10 @@ impl Worker {
         alarms.extend(self.stopped_shards.iter().map(|(shard, error)| {
             format!("shard {shard} is stopped and its data is kept: {error}; run the release that wrote it")
         }));
-        if let Some(report) = self.disk_reports.get(&self.id).filter(|report| report.spare_bytes < ALARM_SPARE_BYTES) {
+        if let Some(spare_bytes @ ..ALARM_SPARE_BYTES) = self.disk_reports.get_spare_bytes(self.id) {
             alarms.push(format!(
                 "the disk is nearly full, with {} MiB to spare, so quotas are lowered; delete data or add space",
-                report.spare_bytes >> 20
+                spare_bytes >> 20
             ));
         }
         if self.fenced_nodes.contains(&self.id.node()) {

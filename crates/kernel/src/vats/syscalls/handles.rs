@@ -49,7 +49,11 @@ impl TurnHost<'_> {
             Handle::OWN => Ok(Reference::Object(ObjectReference::new(self.vat, value))),
             _ if !is_system_contract(self.vat) || vat.role().is_none() => Err(Status::InvalidReference),
             _ if kind == vat.0 => Ok(Reference::Object(ObjectReference::new(vat, value))),
-            _ => Ok(Reference::Reply(ReplyTarget { vat, call_id: value })),
+            _ => {
+                // The handle has no room for the caller's account, so a right from an earlier turn gets the current one.
+                let input_target = self.input.reply.filter(|target| (target.vat, target.call_id) == (vat, value));
+                Ok(Reference::Reply(input_target.unwrap_or(ReplyTarget { vat, call_id: value, account: self.account })))
+            }
         }
     }
 

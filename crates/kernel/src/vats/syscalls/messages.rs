@@ -1,22 +1,22 @@
 //! The syscalls that send calls and replies.
 
 use bytes::Bytes;
+use kenvat_protocol::Status;
 use kenvat_protocol::abi::{
     Handle, MAX_MESSAGE_REFERENCES, MAX_METHOD_BYTES, MAX_PAYLOAD_BYTES, SEND_ADMIT_NOW, SEND_PRE_ADMITTED,
     SYSTEM_LIMIT_FACTOR,
 };
 use kenvat_protocol::message::{Message, MessageKind, Reference, ReplyTarget};
-use kenvat_protocol::{Role, Status};
-use kenvat_sandbox::{Guest, TurnFailure};
+use kenvat_sandbox::Guest;
 use smallvec::SmallVec;
 
 use super::{MESSAGE_FUEL, PAYLOAD_BYTE_FUEL, SyscallResult, TurnHost, charge_reference, check_condition};
+use crate::admission::Flow;
+use crate::storage_allowance::QUEUED_MESSAGE_BYTES;
 use crate::vats::vat::is_system_contract;
 
 /// The most message bytes that one turn can send, whatever its fuel.
 const MAX_TURN_SENT_BYTES: u64 = 16 << 20;
-/// The largest reply to a session while the account's replies are restricted.
-const MAX_RESTRICTED_REPLY_BYTES: u64 = 256;
 
 impl TurnHost<'_> {
     pub(super) fn send_call(&mut self, words: [u64; 12], guest: &mut Guest) -> SyscallResult {
@@ -27,7 +27,7 @@ impl TurnHost<'_> {
         check_condition(method_length <= MAX_METHOD_BYTES as u64, Status::LimitExceeded)?;
         let target = self.resolve_object([kind, value])?;
         let reply = if reply_kind == Handle::NONE.kind {
-            (call_id != 0).then_some(ReplyTarget { vat: self.vat, call_id })
+            (call_id != 0).then_some(ReplyTarget { vat: self.vat, call_id, account: self.account })
         } else {
             check_condition(call_id == 0, Status::InvalidArgument)?;
             Some(self.take_reply_target([reply_kind, reply_value])?)
@@ -39,16 +39,25 @@ impl TurnHost<'_> {
         if flags != SEND_PRE_ADMITTED {
             self.sink.admit(self.vat, self.account, message.receiver(), guest.read(method_pointer, method_length)?)?;
         }
-        check_condition(call_id == 0 || self.can_queue_reply(), Status::Overloaded)?;
+        if call_id != 0 && !is_system_contract(self.vat) {
+            let flow = Flow { target: message.receiver(), account: self.account };
+            self.reserve_reply(flow.is_ledger_cancel(guest.read(method_pointer, method_length)?))?;
+        }
         self.effects.messages.push(message);
         Ok(0)
     }
 
-    /// A reply is never refused, so the call is. The factor leaves a margin for contracts whose callers fill the quota.
-    fn can_queue_reply(&self) -> bool {
-        is_system_contract(self.vat)
-            || self.accounts.get_usage(self.account).queued_message_count / 4
-                <= self.accounts.get_quotas(self.account).max_queued_messages
+    /// A small reply is never refused, so its call is.
+    fn reserve_reply(&mut self, is_ledger_cancel: bool) -> Result<(), Status> {
+        let (usage, quotas) = (self.accounts.get_usage(self.account), self.accounts.get_quotas(self.account));
+        // The factor leaves a margin for contracts whose callers fill the quota.
+        check_condition(usage.queued_message_count / 4 <= quotas.max_queued_messages, Status::Overloaded)?;
+        // A vat gets half of what the account's others leave, so one whose callees never answer stops no other.
+        let call_count = (usage.contract_call_count + self.pending_call_count) / 2 + self.effects.call_count;
+        let limit = self.accounts.allowance.lower_limit(quotas.max_pending_calls, QUEUED_MESSAGE_BYTES);
+        check_condition(call_count < limit || is_ledger_cancel, Status::QuotaExceeded)?;
+        self.effects.call_count += 1;
+        Ok(())
     }
 
     pub(super) fn send_reply(
@@ -58,18 +67,7 @@ impl TurnHost<'_> {
     ) -> SyscallResult {
         let status = u32::try_from(status).ok().and_then(Status::from_code).ok_or(Status::InvalidArgument)?;
         let target = self.take_reply_target([kind, value])?;
-        let initial_sent_bytes = self.sent_bytes;
         let message = self.read_message(MessageKind::Reply { target, status }, body, guest)?;
-        let is_refused = self.sent_bytes - initial_sent_bytes > MAX_RESTRICTED_REPLY_BYTES
-            && target.vat.role() == Some(Role::Session)
-            && !is_system_contract(self.vat)
-            && self.accounts.are_replies_restricted(self.account);
-        if is_refused {
-            // An error code would let the turn commit while its caller is told that the call had no effect.
-            return Err(TurnFailure::Aborted(format!(
-                "the reply exceeds {MAX_RESTRICTED_REPLY_BYTES} bytes while the account's unconfirmed events fill a disk"
-            )).into());
-        }
         self.effects.messages.push(message);
         Ok(0)
     }

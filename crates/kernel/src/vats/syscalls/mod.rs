@@ -34,6 +34,8 @@ const RANDOM_BYTE_FUEL: u64 = 8;
 #[derive(Default)]
 pub struct TurnEffects {
     pub messages: Vec<Message>,
+    /// The messages of a contract that request a `Reply` turn.
+    pub call_count: u64,
     /// Whether each timer ends up set or cancelled.
     pub timers: BTreeMap<Timer, bool>,
     pub log_entries: Vec<(u8, String)>,
@@ -56,6 +58,7 @@ impl TurnEffects {
 
     pub fn discard_requests(&mut self) {
         self.messages.clear();
+        self.call_count = 0;
         self.timers.clear();
         self.log_entries.clear();
         self.state_chunk = None;
@@ -98,6 +101,8 @@ pub struct TurnHost<'a> {
     pub timers: Option<&'a Timers>,
     /// The number of timers if the turn ended now. System contracts have no quota and do not maintain it.
     pub timer_count: u64,
+    /// The vat's unanswered calls before the turn.
+    pub pending_call_count: u64,
     pub sent_bytes: u64,
     pub effects: &'a mut TurnEffects,
     pub accounts: &'a mut Accounts,

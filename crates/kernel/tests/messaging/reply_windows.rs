@@ -1,0 +1,146 @@
+//! Replies to calls that were admitted earlier are bounded, at the expense of the account that does not consume them.
+
+use std::time::Duration;
+
+use kenvat_harness::interface::ByteString;
+use kenvat_harness::{Handle, Harness, NoArguments, Result, ShardId, SpawnOptions, SpawnedVat, Status};
+use kenvat_kernel::StorageAllowance;
+use kenvat_modules::HOSTILE;
+use kenvat_protocol::session::SessionKey;
+
+use crate::queue_quotas::call_without_confirming;
+use crate::support::{assert_error, get_usage, measure_settled_state, set_quota};
+
+const REPLY_BYTES: usize = 200_000;
+const WINDOW_BYTES: usize = 2 << 20;
+const QUOTA_BYTES: usize = 4 << 20;
+
+fn use_small_windows(harness: &mut Harness) {
+    let allowance = StorageAllowance { spare_bytes: None, shard_reserve_bytes: 4 * WINDOW_BYTES as u64 };
+    harness.cluster().set_storage_allowance(allowance);
+}
+
+fn spawn_hostile(harness: &mut Harness, home: Handle, shard: u32) -> SpawnedVat {
+    let options = SpawnOptions { shard: Some(ShardId(shard)), ..SpawnOptions::default() };
+    harness.spawn_with_options(home, HOSTILE, &NoArguments, options).unwrap()
+}
+
+fn answer_all_calls(harness: &mut Harness, callee: Handle) {
+    while harness.call::<usize>(callee, "answer_calls", &(5, REPLY_BYTES)).unwrap() > 0 {
+        harness.run_until_idle();
+    }
+}
+
+/// Calls `target`, and has it answered through `callee`, which is another reference to it. Returns the result's size.
+fn request_large_reply(harness: &mut Harness, target: Handle, callee: Handle) -> Result<usize> {
+    let call = harness.start_call(target, "withhold_reply", &NoArguments);
+    harness.run_until_idle();
+    answer_all_calls(harness, callee);
+    harness.wait_for_reply::<ByteString>(call).map(|value| value.0.len())
+}
+
+#[track_caller]
+fn assert_bounded_growth(harness: &mut Harness, initial_bytes: usize) {
+    let added_bytes = measure_settled_state(harness).1 - initial_bytes;
+    let expected_bytes = QUOTA_BYTES + WINDOW_BYTES;
+    assert!(added_bytes.abs_diff(expected_bytes) < 2 * REPLY_BYTES, "the state grew by {added_bytes} bytes");
+}
+
+#[test]
+fn colluding_callee_cannot_fill_an_unconfirmed_session() {
+    let mut harness = Harness::default();
+    let [alice, bob] = ["alice", "bob"].map(|name| harness.create_account(name));
+    set_quota(&mut harness, "max_session_event_bytes", QUOTA_BYTES as u64);
+    let callee = spawn_hostile(&mut harness, bob, 1).root;
+    let target = harness.share_reference(callee, alice).unwrap();
+    let token = harness.export_token(alice, target).unwrap();
+    use_small_windows(&mut harness);
+    call_without_confirming(&mut harness, token, SessionKey([0; 16]), ("withhold_reply", &NoArguments), 300, 299);
+    let initial_bytes = measure_settled_state(&mut harness).1;
+    answer_all_calls(&mut harness, callee);
+    assert_bounded_growth(&mut harness, initial_bytes);
+
+    assert_error(request_large_reply(&mut harness, target, callee), Status::Overloaded, "unconsumed replies");
+    assert_eq!(request_large_reply(&mut harness, callee, callee), Ok(REPLY_BYTES));
+
+    let token_hash = ByteString(kenvat_protocol::TokenHash::from_secret(&token.secret).0.into());
+    harness.call::<()>(alice, "revoke_token", &(token_hash,)).unwrap();
+    harness.advance_time(Duration::from_secs(1));
+    assert_eq!(request_large_reply(&mut harness, target, callee), Ok(REPLY_BYTES));
+}
+
+#[test]
+fn replies_to_a_suspended_contract_are_bounded_across_failovers() {
+    let mut harness = Harness::default();
+    let [alice, bob, carol] = ["alice", "bob", "carol"].map(|name| harness.create_account(name));
+    set_quota(&mut harness, "max_queued_messages", QUOTA_BYTES as u64 / 4096);
+    let [caller, callee, other_callee] =
+        [(alice, 1), (bob, 2), (carol, 2)].map(|(home, shard)| spawn_hostile(&mut harness, home, shard).root);
+    let [target, other_target] = [callee, other_callee].map(|callee| harness.share_reference(callee, alice).unwrap());
+    assert_eq!(harness.call(caller, "send_calls", &(target, 300)), Ok(300));
+    let (administration, vat) = (harness.administration(), harness.get_vat_id(caller).0);
+    harness.call::<()>(administration, "suspend_vat", &(vat,)).unwrap();
+    request_large_reply(&mut harness, other_target, other_callee).unwrap();
+    harness.call::<usize>(callee, "answer_calls", &(1, REPLY_BYTES)).unwrap();
+    let initial_bytes = measure_settled_state(&mut harness).1 - REPLY_BYTES;
+    for _ in 0..60 {
+        harness.crash_all_shards();
+        use_small_windows(&mut harness);
+        harness.call::<usize>(callee, "answer_calls", &(5, REPLY_BYTES)).unwrap();
+    }
+    assert_bounded_growth(&mut harness, initial_bytes);
+    assert_eq!(get_usage(&mut harness, alice)["contract_call_count"], 0, "every call has its one reply");
+    assert_error(request_large_reply(&mut harness, target, callee), Status::Overloaded, "unconsumed replies");
+    for _ in 0..20 {
+        assert_eq!(request_large_reply(&mut harness, other_target, other_callee), Ok(REPLY_BYTES));
+    }
+
+    harness.call::<()>(administration, "resume_vat", &(vat,)).unwrap();
+    harness.advance_time(Duration::from_secs(5));
+    assert_eq!(get_usage(&mut harness, alice)["queued_reply_bytes"], 0);
+    assert_eq!(request_large_reply(&mut harness, target, callee), Ok(REPLY_BYTES));
+}
+
+#[test]
+fn backlog_of_replies_for_an_unavailable_shard_is_bounded() {
+    let mut harness = Harness::default();
+    let [alice, bob] = ["alice", "bob"].map(|name| harness.create_account(name));
+    let [alice_shard, bob_shard] = [alice, bob].map(|home| harness.get_vat_id(home).shard());
+    assert_ne!(alice_shard, bob_shard);
+    let callee = spawn_hostile(&mut harness, bob, bob_shard.0).root;
+    let target = harness.share_reference(callee, alice).unwrap();
+    use_small_windows(&mut harness);
+    let calls = [(); 100].map(|()| harness.start_call(target, "withhold_reply", &NoArguments));
+    harness.run_until_idle();
+    harness.cluster().set_commits_paused(alice_shard, true);
+    while harness.call::<usize>(callee, "answer_calls", &(5, REPLY_BYTES)).unwrap() > 0 {}
+    harness.cluster().set_commits_paused(alice_shard, false);
+
+    let results = calls.map(|call| harness.wait_for_reply::<ByteString>(call));
+    let (delivered, discarded): (Vec<_>, Vec<_>) = results.into_iter().partition(Result::is_ok);
+    assert_eq!(delivered.len(), WINDOW_BYTES.div_ceil(REPLY_BYTES));
+    discarded.into_iter().for_each(|result| assert_error(result, Status::Abandoned, "the call has run"));
+}
+
+#[test]
+fn unanswered_calls_of_contracts_are_bounded_and_reserve_disk_space() {
+    let mut harness = Harness::default();
+    let home = harness.create_account("alice");
+    set_quota(&mut harness, "max_pending_calls", 20_000);
+    let [first, second, callee] = [1, 1, 2].map(|shard| spawn_hostile(&mut harness, home, shard));
+    let send_until_refused = |harness: &mut Harness, caller| {
+        let counts = std::iter::repeat_with(|| harness.call::<u64>(caller, "send_calls", &(callee.root, 500)).unwrap());
+        counts.take_while(|&count| count > 0).sum::<u64>()
+    };
+    assert_eq!(send_until_refused(&mut harness, first.root), 20_000);
+    harness.crash_all_shards();
+    assert_eq!(send_until_refused(&mut harness, second.root), 10_000);
+    assert_eq!(harness.cluster().sum_metric("granted_disk_bytes") >> 20, 8);
+
+    harness.call::<()>(first.control, "delete", &NoArguments).unwrap();
+    assert_eq!(get_usage(&mut harness, home)["contract_call_count"], 10_000);
+    harness.call::<()>(callee.control, "delete", &NoArguments).unwrap();
+    harness.advance_time(Duration::from_secs(10));
+    assert_eq!(get_usage(&mut harness, home)["contract_call_count"], 0);
+    assert_eq!(harness.cluster().sum_metric("granted_disk_bytes"), 0);
+}
