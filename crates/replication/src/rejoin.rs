@@ -44,21 +44,14 @@ pub fn create_report(log: &ReplicaLog, placement: &Placement) -> Report {
 }
 
 impl Rejoin {
-    pub fn new(context: &mut Context) -> Self {
+    pub fn new(reports: Vec<(WorkerId, Report)>, context: &mut Context) -> Self {
         Self {
             nonce: context.worker.random.random(),
-            reports: Vec::new(),
+            reports,
             queried_peers: BTreeSet::new(),
             awaited_peers: WorkerList::new(),
             copy: None,
         }
-    }
-
-    /// Records the reports that the peers would have given when the shard was created, when all were empty. This is valid
-    /// only for the first rejoin of a process that is older than the shard.
-    pub fn assume_empty_peers(&mut self, placement: &Placement, id: WorkerId) {
-        let peers = placement.replicas.iter().filter(|&&peer| peer != id);
-        self.reports = peers.map(|&peer| (peer, Report::default())).collect();
     }
 
     /// Queries `peer` unless that was done before. A stale disk and a stale placement may not name the current members.

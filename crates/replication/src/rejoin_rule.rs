@@ -29,6 +29,14 @@ pub enum RejoinStep {
     Finish { term: u64 },
 }
 
+/// Returns the reports with which the first rejoin of a process starts. A process that is older than the group cannot have
+/// forgotten any of it, so it may use the reports that its peers would have given at the creation, when all were empty.
+pub fn list_initial_reports(id: WorkerId, incarnation: u64, placement: &Placement) -> Vec<(WorkerId, Report)> {
+    let is_founder = placement.is_founding_incarnation(id, incarnation);
+    let peers = placement.replicas.iter().filter(|&&peer| is_founder && peer != id);
+    peers.map(|&peer| (peer, Report::default())).collect()
+}
+
 /// Decides from the replica's `own` state and the `reports` that its current incarnation has received.
 pub fn decide_rejoin_step(
     id: WorkerId,

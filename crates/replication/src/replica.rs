@@ -12,6 +12,7 @@ use crate::log::ReplicaLog;
 use crate::message::{Fitness, GroupMessage, RaftMessage};
 use crate::participant::Participant;
 use crate::rejoin::{Rejoin, create_report};
+use crate::rejoin_rule::list_initial_reports;
 use crate::snapshot::{Download, DownloadState};
 use crate::source::Source;
 
@@ -31,11 +32,8 @@ enum Phase {
 impl Replica {
     /// Returns an empty replica, on which [`Self::load_log`] is due. `incarnation` is that of the worker.
     pub fn new(placement: Placement, incarnation: u64, context: &mut Context) -> Self {
-        let mut rejoin = Rejoin::new(context);
-        if placement.is_founding_incarnation(context.worker.id, incarnation) {
-            rejoin.assume_empty_peers(&placement, context.worker.id);
-        }
-        let phase = Phase::Rejoining(Box::new(rejoin));
+        let reports = list_initial_reports(context.worker.id, incarnation, &placement);
+        let phase = Phase::Rejoining(Box::new(Rejoin::new(reports, context)));
         Self { placement, log: ReplicaLog::default(), phase, source: Source::default(), download: None }
     }
 
@@ -235,7 +233,7 @@ impl Replica {
         if let Phase::Participating(participant) = &mut self.phase {
             participant.end_leadership(context);
         }
-        self.phase = Phase::Rejoining(Box::new(Rejoin::new(context)));
+        self.phase = Phase::Rejoining(Box::new(Rejoin::new(Vec::new(), context)));
     }
 
     fn handle_query(&mut self, from: WorkerId, nonce: u64, context: &mut Context) {

@@ -1,4 +1,4 @@
-//! One Raft group with restarts, disk faults, snapshots and membership changes.
+//! One Raft group with its formation, restarts, disk faults, snapshots and membership changes.
 //!
 //! Raft is abstracted to atomic steps between two replicas. The rejoin decision and the membership steps are the
 //! product's own functions.
@@ -10,7 +10,7 @@ use std::sync::Arc;
 use kenvat_protocol::WorkerId;
 use kenvat_protocol::cluster::Placement;
 use kenvat_replication::membership::{MemberHealth, Membership};
-use kenvat_replication::rejoin_rule::{RejoinStep, decide_rejoin_step};
+use kenvat_replication::rejoin_rule::{RejoinStep, decide_rejoin_step, list_initial_reports};
 use state::{Entry, Role};
 pub use state::{Replica, State};
 use stateright::{Model, Property};
@@ -18,6 +18,9 @@ use stateright::{Model, Property};
 pub const KEEPS_COMMITTED_ENTRIES: &str = "no committed entry is lost";
 pub const HAS_ONE_LEADER_PER_TERM: &str = "no term has two leaders";
 pub const CAN_RECOVER: &str = "after a restart of all replicas, all rejoin and one can be elected";
+
+/// The incarnation of every process until its first restart or disk fault.
+pub const FIRST_INCARNATION: u64 = 0;
 
 /// The product's rule, or a simpler one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,13 +40,18 @@ pub enum Rule {
     NoTransitional,
     /// The transitional replica may campaign.
     TransitionalCampaigns,
+    /// Any process of a new group may assume that its peers are empty, not only one that is older than the group.
+    AnyIncarnationFounds,
 }
 
 #[derive(Clone)]
 pub struct RejoinModel {
     pub rule: Rule,
-    /// Worker ids are the indexes of the replicas. Replica 0 leads at first.
+    /// Worker ids are the indexes of the replicas.
     pub initial_membership: Membership,
+    /// The placement that the replicas hold for the whole run. If it is initialized, replica 0 leads at first. Otherwise all
+    /// start empty, and never learn from it that the group has formed.
+    pub placement: Placement,
     pub budget: Budget,
 }
 
@@ -96,15 +104,21 @@ fn get_id(index: usize) -> WorkerId {
 }
 
 impl RejoinModel {
+    fn start_process(&self, state: &mut State, index: usize, incarnation: u64) {
+        let incarnation = if self.rule == Rule::AnyIncarnationFounds { FIRST_INCARNATION } else { incarnation };
+        let reports = list_initial_reports(get_id(index), incarnation, &self.placement);
+        state.get_replica_mut(index).role = Role::Rejoining { reports };
+    }
+
     fn decide_step(&self, index: usize, replica: &Replica) -> RejoinStep {
         let Role::Rejoining { reports } = &replica.role else { unreachable!("only a rejoining replica decides") };
-        let (mut own, mut reports) = (replica.create_report(), reports.clone());
+        let (mut own, mut reports) = (replica.create_report(&self.placement), reports.clone());
         if self.rule == Rule::NoTransitional {
             own.membership.transitional = None;
             reports.iter_mut().for_each(|(_, report)| report.membership.transitional = None);
         }
         let is_satisfied = matches!(self.rule, Rule::AnyReport | Rule::LeaderReport) && !reports.is_empty();
-        match (self.rule, decide_rejoin_step(get_id(index), &own, &reports, &Placement::default(), |_| is_satisfied)) {
+        match (self.rule, decide_rejoin_step(get_id(index), &own, &reports, &self.placement, |_| is_satisfied)) {
             (Rule::NoRejoin, _) => RejoinStep::Finish { term: own.term },
             (Rule::NoCopy, RejoinStep::Copy { term, .. }) => RejoinStep::Finish { term },
             (_, step) => step,
@@ -113,7 +127,12 @@ impl RejoinModel {
 
     fn advance_rejoin(&self, state: &mut State, index: usize) -> Option<()> {
         match self.decide_step(index, &state.replicas[index]) {
-            RejoinStep::Await(_) | RejoinStep::Form => return None,
+            RejoinStep::Await(_) => return None,
+            RejoinStep::Form => {
+                let replica = state.get_replica_mut(index);
+                replica.term = replica.term.max(1);
+                replica.log.push(Entry::create_first(&self.initial_membership));
+            }
             RejoinStep::Copy { term, source, target } => {
                 let source = source.0 as usize;
                 state.replicas[source].log.get(target.index as usize - 1).filter(|entry| entry.term == target.term)?;
@@ -134,14 +153,15 @@ impl RejoinModel {
             .replicas
             .iter()
             .enumerate()
-            .map(|(index, replica)| (get_id(index), replica.create_report()))
+            .map(|(index, replica)| (get_id(index), replica.create_report(&self.placement)))
             .collect();
         let (_, highest) = reports.iter().max_by_key(|(_, report)| report.last).expect("the group has replicas");
         // Every replica then holds the highest log, so any of its voters gets every vote.
-        reports.iter().all(|(id, own)| match decide_rejoin_step(*id, own, &reports, &Placement::default(), |_| false) {
+        reports.iter().all(|(id, own)| match decide_rejoin_step(*id, own, &reports, &self.placement, |_| false) {
             RejoinStep::Copy { target, .. } => target == highest.last,
             RejoinStep::Finish { .. } => own.last == highest.last,
-            RejoinStep::Await(_) | RejoinStep::Form => false,
+            RejoinStep::Form => highest.last.index == 0,
+            RejoinStep::Await(_) => false,
         })
     }
 }
@@ -197,7 +217,14 @@ impl Model for RejoinModel {
     type Action = (usize, Action);
 
     fn init_states(&self) -> Vec<State> {
-        vec![State::new(&self.initial_membership, self.budget)]
+        let replica_count = self.initial_membership.members().count();
+        let mut state = State::new(replica_count, self.budget);
+        if self.placement.is_initialized {
+            state.commit_first_entry(&self.initial_membership);
+        } else {
+            (0..replica_count).for_each(|index| self.start_process(&mut state, index, FIRST_INCARNATION));
+        }
+        vec![state]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Self::Action>) {
@@ -223,9 +250,15 @@ impl Model for RejoinModel {
             Action::Replicate { leader } => state.replicate_entry(leader, index)?,
             Action::Commit { is_own_log_synced } => state.advance_commit(index, is_own_log_synced)?,
             Action::InstallSnapshot { length } => state.install_snapshot(index, length),
-            Action::Restart => state.restart_replica(index),
-            Action::RollBack { length } => state.roll_back_replica(index, length),
-            Action::Query { peer } => state.query_peer(index, peer),
+            Action::Restart => {
+                state.drop_unsynced_entries(index);
+                self.start_process(&mut state, index, FIRST_INCARNATION + 1);
+            }
+            Action::RollBack { length } => {
+                state.roll_back_disk(index, length);
+                self.start_process(&mut state, index, FIRST_INCARNATION + 1);
+            }
+            Action::Query { peer } => state.query_peer(index, peer, &self.placement),
             Action::AdvanceRejoin => self.advance_rejoin(&mut state, index)?,
         }
         Some(state)

@@ -3,6 +3,7 @@
 use std::sync::{Arc, LazyLock};
 
 use kenvat_protocol::WorkerId;
+use kenvat_protocol::cluster::Placement;
 use kenvat_protocol::replica_storage::LogPosition;
 use kenvat_replication::membership::Membership;
 use kenvat_replication::rejoin_rule::Report;
@@ -15,6 +16,12 @@ const MAX_REPLICA_COUNT: usize = 4;
 pub struct Entry {
     pub term: u64,
     pub membership: Option<Arc<Membership>>,
+}
+
+impl Entry {
+    pub fn create_first(membership: &Membership) -> Self {
+        Self { term: 1, membership: Some(Arc::new(membership.clone())) }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -52,8 +59,9 @@ impl Replica {
         self.log.iter().rev().find_map(|entry| entry.membership.as_deref()).unwrap_or(&EMPTY)
     }
 
-    pub(super) fn create_report(&self) -> Report {
-        Report { term: self.term, last: self.last(), membership: self.membership().clone(), reached_version: Some(0) }
+    pub(super) fn create_report(&self, placement: &Placement) -> Report {
+        let reached_version = placement.is_initialized.then_some(placement.reached_version);
+        Report { term: self.term, last: self.last(), membership: self.membership().clone(), reached_version }
     }
 
     fn last(&self) -> LogPosition {
@@ -74,23 +82,28 @@ pub struct State {
 }
 
 impl State {
-    pub(super) fn new(membership: &Membership, budget: Budget) -> Self {
-        let log = vec![Entry { term: 1, membership: Some(Arc::new(membership.clone())) }];
-        let create_replica = |index| {
+    /// Returns empty replicas that have no reports.
+    pub(super) fn new(replica_count: usize, budget: Budget) -> Self {
+        let replica = Arc::new(Replica { term: 0, log: Vec::new(), role: Role::Rejoining { reports: Vec::new() } });
+        Self {
+            replicas: vec![replica; replica_count],
+            budget,
+            damaged_replica: None,
+            committed: Vec::new(),
+            has_conflicting_commit: false,
+            elected_terms: Vec::new(),
+        }
+    }
+
+    /// Skips the formation: all replicas hold the first entry, and replica 0 leads.
+    pub(super) fn commit_first_entry(&mut self, membership: &Membership) {
+        (self.committed, self.elected_terms) = (vec![Entry::create_first(membership)], vec![1]);
+        for (index, replica) in self.replicas.iter_mut().enumerate() {
             let role = match index {
                 0 => Role::Leader { matched_lengths: [1; MAX_REPLICA_COUNT], commit_length: 1 },
                 _ => Role::Follower { has_voted: true },
             };
-            Arc::new(Replica { term: 1, log: log.clone(), role })
-        };
-        let replicas = (0..membership.members().count()).map(create_replica).collect();
-        Self {
-            replicas,
-            budget,
-            damaged_replica: None,
-            committed: log,
-            has_conflicting_commit: false,
-            elected_terms: vec![1],
+            *replica = Arc::new(Replica { term: 1, log: self.committed.clone(), role });
         }
     }
 
@@ -200,26 +213,25 @@ impl State {
         }
     }
 
-    pub(super) fn restart_replica(&mut self, index: usize) {
+    pub(super) fn drop_unsynced_entries(&mut self, index: usize) {
         self.budget.restarts -= 1;
         let replica = self.get_replica_mut(index);
         if let Role::Leader { matched_lengths, .. } = replica.role {
             replica.log.truncate(matched_lengths[index]);
         }
-        replica.role = Role::Rejoining { reports: Vec::new() };
     }
 
-    pub(super) fn roll_back_replica(&mut self, index: usize, length: usize) {
+    pub(super) fn roll_back_disk(&mut self, index: usize, length: usize) {
         self.budget.disk_faults -= 1;
         self.damaged_replica = Some(index);
         let replica = self.get_replica_mut(index);
         replica.log.truncate(length);
-        (replica.term, replica.role) = (replica.last().term, Role::Rejoining { reports: Vec::new() });
+        replica.term = replica.last().term;
     }
 
-    pub(super) fn query_peer(&mut self, index: usize, peer: usize) {
+    pub(super) fn query_peer(&mut self, index: usize, peer: usize, placement: &Placement) {
         self.set_matched_length(peer, index, 0);
-        let report = self.replicas[peer].create_report();
+        let report = self.replicas[peer].create_report(placement);
         if let Role::Rejoining { reports } = &mut self.get_replica_mut(index).role {
             reports.retain(|(reporter, _)| *reporter != get_id(peer));
             reports.push((get_id(peer), report));

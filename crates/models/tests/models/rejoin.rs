@@ -1,5 +1,8 @@
-use kenvat_models::rejoin::{Budget, HAS_ONE_LEADER_PER_TERM, KEEPS_COMMITTED_ENTRIES, RejoinModel, Rule};
+use kenvat_models::rejoin::{
+    Budget, FIRST_INCARNATION, HAS_ONE_LEADER_PER_TERM, KEEPS_COMMITTED_ENTRIES, RejoinModel, Rule,
+};
 use kenvat_protocol::WorkerId;
+use kenvat_protocol::cluster::Placement;
 use kenvat_replication::membership::Membership;
 
 use crate::{assert_properties, assert_violation};
@@ -11,7 +14,18 @@ const ALL: &[u32] = &[0, 1, 2];
 fn create_model(voters: &[u32], target: &[u32], budget: Budget) -> RejoinModel {
     let [voters, target] = [voters, target].map(|ids| ids.iter().copied().map(WorkerId).collect());
     let initial_membership = Membership { voters, transitional: None, target, placement_version: 1 };
-    RejoinModel { rule: Rule::Complete, initial_membership, budget }
+    let placement = Placement { is_initialized: true, ..Placement::default() };
+    RejoinModel { rule: Rule::Complete, initial_membership, placement, budget }
+}
+
+/// Returns three empty replicas, of which the first `founder_count` run in processes that are older than the group.
+fn create_new_group(founder_count: usize, budget: Budget) -> RejoinModel {
+    let placement = Placement {
+        replicas: ALL.iter().copied().map(WorkerId).collect(),
+        founding_incarnations: vec![FIRST_INCARNATION; founder_count],
+        ..Placement::default()
+    };
+    RejoinModel { rule: Rule::Complete, initial_membership: Membership::from_placement(&placement), placement, budget }
 }
 
 fn create_variant(rule: Rule) -> RejoinModel {
@@ -41,6 +55,21 @@ fn rule_is_safe_during_the_promotion_of_a_fourth_voter() {
     let mut model = create_model(ALL, &[0, 1, 3], Budget { membership_changes: 1, ..ONE_FAULT });
     model.initial_membership.transitional = Some(WorkerId(3));
     assert_properties(model);
+}
+
+#[test]
+fn new_group_is_safe_with_and_without_founders() {
+    for founder_count in [0, 3] {
+        assert_properties(create_new_group(founder_count, Budget { campaigns: 2, ..ONE_FAULT }));
+    }
+}
+
+#[test]
+#[ignore = "takes several minutes"]
+fn new_group_is_safe_within_larger_bounds() {
+    assert_properties(create_new_group(3, Budget { campaigns: 2, restarts: 1, ..ONE_FAULT }));
+    assert_properties(create_new_group(3, Budget { campaigns: 2, disk_faults: 2, ..ONE_FAULT }));
+    assert_properties(create_new_group(3, Budget { campaigns: 2, membership_changes: 2, ..ONE_FAULT }));
 }
 
 #[test]
@@ -93,4 +122,12 @@ fn ignoring_the_transitional_replica_loses_entries() {
 fn campaign_of_the_transitional_replica_loses_entries() {
     let model = create_model(ALL, &[0, 1, 3], Budget { membership_changes: 2, ..ONE_FAULT });
     assert_violation(RejoinModel { rule: Rule::TransitionalCampaigns, ..model }, KEEPS_COMMITTED_ENTRIES);
+}
+
+#[test]
+fn founding_a_group_from_a_later_process_loses_entries() {
+    let model = create_new_group(3, Budget { campaigns: 2, ..ONE_FAULT });
+    assert_violation(RejoinModel { rule: Rule::AnyIncarnationFounds, ..model.clone() }, HAS_ONE_LEADER_PER_TERM);
+    let budget = Budget { proposals: 1, ..model.budget };
+    assert_violation(RejoinModel { rule: Rule::AnyIncarnationFounds, budget, ..model }, KEEPS_COMMITTED_ENTRIES);
 }

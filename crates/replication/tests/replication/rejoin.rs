@@ -49,6 +49,25 @@ fn group_forms_only_with_all_its_replicas() {
 }
 
 #[test]
+fn two_founders_start_a_group_but_a_wiped_one_cannot_start_it_again() {
+    let mut cluster = Cluster::new(1, 3, 0);
+    cluster.start_all();
+    cluster.machines[2].is_paused = true;
+    cluster.add_shard(&[0, 1, 2]);
+    cluster.run_for(seconds(2));
+    assert!(cluster.history().commit_count() > 0);
+
+    cluster.kill_worker(0);
+    cluster.wipe_worker(1);
+    cluster.start_worker(1);
+    cluster.machines[2].is_paused = false;
+    cluster.assert_unavailable();
+    assert_eq!(cluster.get_status(1).awaited_peers, [get_worker_id(0)]);
+    cluster.start_worker(0);
+    cluster.assert_recovery();
+}
+
+#[test]
 fn initialized_group_never_forms_again() {
     let mut cluster = Cluster::with_one_shard(3);
     cluster.run_for(milliseconds(100));

@@ -154,6 +154,18 @@ impl Cluster {
         self.environment.network.blocked_links.clear();
     }
 
+    /// Adds a shard whose founders are the processes that now run on `replicas`.
+    pub fn add_shard(&mut self, replicas: &[usize]) {
+        let get_incarnation =
+            |&index: &usize| self.machines[index].process.as_ref().map_or(0, |process| process.incarnation);
+        let placement = Placement {
+            replicas: replicas.iter().copied().map(get_worker_id).collect(),
+            founding_incarnations: replicas.iter().map(get_incarnation).collect(),
+            ..Placement::default()
+        };
+        self.placements.insert(ShardId(self.placements.len() as u32 + 1), placement);
+    }
+
     pub fn move_shard(&mut self, shard: ShardId, replicas: &[usize]) {
         let placement = self.placements.get_mut(&shard).unwrap();
         assert!(placement.is_initialized);
@@ -316,6 +328,7 @@ impl Cluster {
                     && machine.placements[shard].version == placement.version
                 {
                     placement.outgoing.clear();
+                    placement.founding_incarnations.clear();
                     (placement.is_initialized, placement.reached_version) = (true, placement.version);
                 }
             }

@@ -28,6 +28,7 @@ pub struct Environment {
 
 pub struct Process {
     id: WorkerId,
+    pub incarnation: u64,
     pub replicator: Replicator,
     pub storage: Storage,
     pub leaderships: BTreeMap<ShardId, Leadership>,
@@ -67,6 +68,7 @@ impl Process {
     ) -> Self {
         Self {
             id,
+            incarnation,
             replicator: Replicator::new(id, incarnation, options, now),
             storage: Storage::open(Arc::new(disk.clone()), StorageOptions::for_simulation()).unwrap(),
             leaderships: BTreeMap::new(),
