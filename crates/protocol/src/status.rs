@@ -76,8 +76,17 @@ pub struct ReplicaStatus {
     pub applied_index: u64,
     pub voters: Vec<WorkerId>,
     pub learners: Vec<WorkerId>,
+    /// On a leader, the voters and learners that have been behind for 5 s. They are not a current copy of the shard.
+    pub lagging_followers: Vec<WorkerId>,
     /// The peers whose answers a rejoining replica still needs.
     pub awaited_peers: Vec<WorkerId>,
+}
+
+impl ReplicaStatus {
+    /// Returns the voters that have caught up. Only a leader knows this.
+    pub fn list_current_voters(&self) -> impl Iterator<Item = &WorkerId> {
+        self.voters.iter().filter(|voter| !self.lagging_followers.contains(voter))
+    }
 }
 
 /// Counters start at zero with each leadership.

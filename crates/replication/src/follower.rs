@@ -17,6 +17,8 @@ const PROBE_TICKS: u32 = 2;
 const COMMIT_FLUSH_TICKS: u32 = 5;
 /// The ticks without a response after which a follower is no longer in sync.
 const LAGGING_TICKS: u32 = 10;
+/// The ticks without being in sync after which a follower is [`MemberHealth::Slow`].
+const CATCH_UP_TIMEOUT_TICKS: u32 = 50;
 
 pub struct Follower {
     pub id: WorkerId,
@@ -29,6 +31,7 @@ pub struct Follower {
     unanswered_ticks: u32,
     pub has_responded_since_tick: bool,
     pub in_sync_ticks: u32,
+    out_of_sync_ticks: u32,
     /// The ticks for which it is not chosen as a successor, after a hand-over to it failed.
     pub handover_backoff_ticks: u32,
     /// The ticks for which it has been the chosen successor.
@@ -49,6 +52,7 @@ impl Follower {
             unanswered_ticks: 0,
             has_responded_since_tick: false,
             in_sync_ticks: 0,
+            out_of_sync_ticks: 0,
             handover_backoff_ticks: 0,
             preparation_ticks: 0,
             confirmation_ticks: 0,
@@ -126,6 +130,11 @@ impl Follower {
         self.handover_backoff_ticks = self.handover_backoff_ticks.saturating_sub(1);
         let is_in_sync = self.get_health(progress, log, context) == MemberHealth::InSync;
         self.in_sync_ticks = if is_in_sync { self.in_sync_ticks.saturating_add(1) } else { 0 };
+        self.out_of_sync_ticks = if is_in_sync { 0 } else { self.out_of_sync_ticks.saturating_add(1) };
+    }
+
+    pub fn is_catch_up_overdue(&self, progress: &Progress, log: &ReplicaLog) -> bool {
+        self.out_of_sync_ticks >= CATCH_UP_TIMEOUT_TICKS && !is_streaming(progress, log)
     }
 
     /// Returns whether the follower has confirmed everything that the leader knows.
@@ -149,9 +158,14 @@ impl Follower {
         }
         // A worker with an older placement may still be told to erase its replica, so it is not promoted.
         let is_placed = self.placement_version >= membership.placement_version || membership.voters.contains(&self.id);
-        let is_streaming = progress.state == ProgressState::Replicate && progress.next_idx > log.commit_index();
-        let is_in_sync = is_reachable && is_placed && is_streaming && self.unanswered_ticks < LAGGING_TICKS;
-        if is_in_sync { MemberHealth::InSync } else { MemberHealth::Lagging }
+        let is_responsive = is_reachable && is_placed && self.unanswered_ticks < LAGGING_TICKS;
+        if is_responsive && is_streaming(progress, log) {
+            MemberHealth::InSync
+        } else if is_responsive && self.is_catch_up_overdue(progress, log) {
+            MemberHealth::Slow
+        } else {
+            MemberHealth::Lagging
+        }
     }
 
     /// Stops counting the appends through `index` as in flight.
@@ -186,4 +200,9 @@ impl Follower {
         self.release_window(u64::MAX, context);
         self.in_sync_ticks = 0;
     }
+}
+
+/// Returns whether every committed entry has been sent to the follower.
+fn is_streaming(progress: &Progress, log: &ReplicaLog) -> bool {
+    progress.state == ProgressState::Replicate && progress.next_idx > log.commit_index()
 }

@@ -28,6 +28,8 @@ pub struct Membership {
 pub enum MemberHealth {
     InSync,
     Lagging,
+    /// It responds, but has been behind for so long that it may not catch up at this load.
+    Slow,
     /// It has not responded for the demotion timeout, or is declared lost.
     Silent,
 }
@@ -88,9 +90,12 @@ impl Membership {
     /// The leader may append it only after this membership and an entry of its own term are committed.
     pub fn plan_change(&self, leader: WorkerId, get_health: impl Fn(WorkerId) -> MemberHealth) -> Option<Self> {
         let is_in_sync = |id| id == leader || get_health(id) == MemberHealth::InSync;
+        // A third voter leaves the quorum at two, so it delays no commit, and lets the group survive a failure.
+        let is_promotable =
+            |id| is_in_sync(id) || self.voters.len() == MIN_VOTER_COUNT && get_health(id) == MemberHealth::Slow;
         if let Some(id) = self.transitional {
             let mut next = Self { transitional: None, ..self.clone() };
-            if self.target.contains(&id) && is_in_sync(id) {
+            if self.target.contains(&id) && is_promotable(id) {
                 next.voters.push(id);
             }
             return Some(next);
@@ -100,7 +105,7 @@ impl Membership {
             .filter(|&id| id != leader && self.voters.len() > MIN_VOTER_COUNT)
             .filter(|&id| get_health(id) == MemberHealth::Silent || has_surplus && !self.target.contains(&id))
             .min_by_key(|&id| get_health(id) != MemberHealth::Silent);
-        let id = demotion.or_else(|| self.learners().find(|&id| !has_surplus && is_in_sync(id)))?;
+        let id = demotion.or_else(|| self.learners().find(|&id| !has_surplus && is_promotable(id)))?;
         let mut next = Self { transitional: Some(id), ..self.clone() };
         next.voters.retain(|voter| *voter != id);
         next.has_quorum(is_in_sync).then_some(next)

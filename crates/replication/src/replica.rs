@@ -201,6 +201,8 @@ impl Replica {
                 StateRole::Follower => ReplicaRole::Learner,
             },
         };
+        let lagging_followers = (self.participant().zip(self.leader()))
+            .map(|(participant, leader)| leader.list_lagging_followers(&participant.consensus, &self.log));
         ReplicaStatus {
             shard,
             role,
@@ -210,6 +212,7 @@ impl Replica {
             applied_index: self.log.applied_index(),
             voters: membership.voters.to_vec(),
             learners: membership.learners().collect(),
+            lagging_followers: lagging_followers.unwrap_or_default(),
             awaited_peers,
         }
     }

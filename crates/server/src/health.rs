@@ -53,7 +53,7 @@ pub struct ShardHealth {
     pub condition: Condition,
     pub leader: Option<WorkerId>,
     pub replicas: Vec<WorkerId>,
-    /// The reachable voters that follow `leader`, itself included. A new replica votes only after it has caught up.
+    /// The reachable voters that follow `leader` and have caught up, itself included.
     pub healthy_replica_count: usize,
 }
 
@@ -160,17 +160,20 @@ fn diagnose_shard(
     // A deposed leader may not know it yet, so only one that a majority of its voters follows counts.
     let leadership = replicas.iter().find_map(|(&worker, replica)| {
         let follower_count = replica.voters.iter().filter(|voter| is_following(voter, worker)).count();
-        (replica.role == ReplicaRole::Leader && 2 * follower_count > replica.voters.len())
-            .then_some((worker, follower_count))
+        (replica.role == ReplicaRole::Leader && 2 * follower_count > replica.voters.len()).then_some((worker, replica))
     });
-    let (leader, healthy_replica_count) = leadership.map_or((None, 0), |(leader, count)| (Some(leader), count));
+    let leader = leadership.map(|(leader, _)| leader);
+    let healthy_replicas = leadership.map_or_else(Vec::new, |(leader, replica)| {
+        replica.list_current_voters().filter(|voter| is_following(voter, leader)).collect()
+    });
+    let healthy_replica_count = healthy_replicas.len();
 
     let is_unreachable = |worker: &WorkerId| !workers.contains_key(worker);
     let unreachable_nodes: BTreeSet<_> = placement.members().filter(is_unreachable).map(WorkerId::node).collect();
     let awaited_peers = replicas.values().flat_map(|replica| replica.awaited_peers.iter().copied());
     let awaited_nodes: BTreeSet<_> = awaited_peers.filter(is_unreachable).map(WorkerId::node).collect();
     let cause = match leader {
-        Some(leader) if placement.replicas.iter().all(|worker| is_following(worker, leader)) => None,
+        Some(_) if placement.replicas.iter().all(|worker| healthy_replicas.contains(&worker)) => None,
         None if unreachable_nodes.len() > 1 => Some(ShardCause::QuorumLost(unreachable_nodes)),
         _ if !awaited_nodes.is_empty() => Some(ShardCause::RejoinBlocked(awaited_nodes)),
         None => Some(ShardCause::NoLeader),

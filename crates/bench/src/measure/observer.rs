@@ -100,7 +100,7 @@ impl ClusterView {
             && replicas.all(|replica| {
                 matches!(replica.role, ReplicaRole::Leader | ReplicaRole::Follower)
                     && replica.leader.is_some()
-                    && replica.voters.len() >= 3
+                    && replica.list_current_voters().count() >= 3
             })
     }
 }

@@ -49,7 +49,7 @@ async fn check_replicas(client: &Client, admin_token: &Token) -> Result<()> {
                 let is_active = replicas.get(worker).is_some_and(|replica| {
                     replica.term == leader.term && matches!(replica.role, ReplicaRole::Leader | ReplicaRole::Follower)
                 });
-                is_active && leader.voters.contains(worker)
+                is_active && leader.list_current_voters().any(|voter| voter == worker)
             })
         });
         ensure!(is_replicated && placement.outgoing.is_empty(), "shard {shard} has {placement:?} and {replicas:?}");

@@ -97,6 +97,11 @@ impl Leader {
         self.followers.iter_mut().find(|follower| follower.id == id)
     }
 
+    pub fn list_lagging_followers(&self, consensus: &Consensus, log: &ReplicaLog) -> Vec<WorkerId> {
+        let is_overdue = |follower: &&Follower| follower.is_catch_up_overdue(consensus.get_progress(follower.id), log);
+        self.followers.iter().filter(is_overdue).map(|follower| follower.id).collect()
+    }
+
     /// Moves the proposals into the log. During a hand-over they wait, so none is dropped if it fails.
     pub fn append_proposals(
         &mut self,

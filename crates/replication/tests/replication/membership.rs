@@ -2,7 +2,7 @@
 
 use kenvat_protocol::replica_storage::ReplicaStorage;
 
-use crate::harness::{Cluster, SHARD, milliseconds, seconds};
+use crate::harness::{Cluster, SHARD, get_worker_id, milliseconds, seconds};
 
 #[test]
 fn group_moves_to_other_workers_under_load() {
@@ -80,4 +80,45 @@ fn leader_failure_at_any_step_of_a_move_stalls_the_group_only_for_an_election() 
         cluster.kill_worker(0);
         assert!(cluster.measure_stall(seconds(2)) < seconds(1), "after {delay_ms} ms");
     }
+}
+
+/// Makes the shard write faster than `slow_worker` acknowledges, at one append per sync.
+fn start_saturated_cluster(worker_count: usize, slow_worker: usize) -> Cluster {
+    let mut cluster = Cluster::new(1, worker_count, 1);
+    (cluster.options.max_message_bytes, cluster.options.max_group_inflight_bytes) = (1000, 1);
+    cluster.start_all();
+    cluster.wait_until_converged();
+    cluster.machines[slow_worker].sync_duration = milliseconds(50);
+    cluster
+}
+
+#[test]
+fn learner_that_cannot_catch_up_becomes_the_third_voter_and_delays_no_commit() {
+    for failed_worker in [0, 1] {
+        let mut cluster = start_saturated_cluster(3, 2);
+        cluster.machines[2].is_paused = true;
+        cluster.run_for(seconds(6));
+        assert_eq!(cluster.get_voters(0), [0, 1]);
+        cluster.machines[2].is_paused = false;
+        assert!(cluster.measure_stall(seconds(20)) < milliseconds(15));
+        assert_eq!(cluster.get_status(0).lagging_followers, [get_worker_id(2)]);
+        assert_eq!(cluster.get_voters(0), [0, 1, 2]);
+
+        cluster.kill_worker(failed_worker);
+        cluster.run_for(milliseconds(100));
+        let commit_count = cluster.history().commit_count();
+        cluster.wait_until(|cluster| cluster.history().commit_count() > commit_count);
+        assert!(!cluster.get_status(1 - failed_worker).lagging_followers.contains(&get_worker_id(2)));
+        cluster.start_worker(failed_worker);
+        cluster.assert_recovery();
+    }
+}
+
+#[test]
+fn learner_that_cannot_catch_up_does_not_become_a_fourth_voter() {
+    let mut cluster = start_saturated_cluster(4, 3);
+    cluster.move_shard(SHARD, &[0, 1, 3]);
+    assert!(cluster.measure_stall(seconds(20)) < milliseconds(15));
+    assert_eq!(cluster.get_status(0).lagging_followers, [get_worker_id(3)]);
+    assert_eq!(cluster.get_voters(0), [0, 1, 2]);
 }

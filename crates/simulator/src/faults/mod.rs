@@ -169,8 +169,9 @@ pub fn inject_single_fault(cluster: &mut Cluster, end: Timestamp) -> bool {
     let is_running =
         |&worker: &WorkerId| cluster.find_node_index(worker).is_some_and(|index| cluster.nodes[index].is_running());
     let is_degraded = cluster.iter_workers().map(|(_, worker)| worker.get_status()).any(|status| {
-        status.replicas.iter().any(|replica| replica.voters.len() != 3 || !replica.voters.iter().all(is_running))
-            || status.alarms.iter().any(|alarm| alarm.contains("disk is full"))
+        status.replicas.iter().any(|replica| {
+            replica.voters.len() != 3 || !replica.lagging_followers.is_empty() || !replica.voters.iter().all(is_running)
+        }) || status.alarms.iter().any(|alarm| alarm.contains("disk is full"))
     });
     if is_degraded {
         return false;
