@@ -44,6 +44,18 @@ impl AwaitedState {
     }
 }
 
+/// Measures from the first answer that showed an outage. A query alone takes seconds if a node is unreachable.
+#[derive(Default)]
+struct OutageTimer {
+    first_observed_at: Option<Instant>,
+}
+
+impl OutageTimer {
+    fn needs_confirmation(&mut self, condition: Condition, now: Instant) -> bool {
+        condition == Condition::Unavailable && now - *self.first_observed_at.get_or_insert(now) < CONFIRMATION_PERIOD
+    }
+}
+
 #[derive(serde::Serialize)]
 struct StatusResult<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -57,12 +69,13 @@ pub async fn run(Arguments { shards, wait, connection }: Arguments, output: Outp
     let progress = output.start_progress("Asking the nodes", None);
     let (start, mut last_result) = (Instant::now(), None);
     let poll_health = async {
+        let mut outage_timer = OutageTimer::default();
         loop {
             match last_result.insert(get_health(&operator).await) {
                 Ok(health) if wait.is_some_and(|state| !state.is_reached(health)) => {
                     progress.set_message(format_summary(health))
                 }
-                Ok(health) if health.condition == Condition::Unavailable && start.elapsed() < CONFIRMATION_PERIOD => {}
+                Ok(health) if outage_timer.needs_confirmation(health.condition, Instant::now()) => {}
                 Err(ClientError::Unavailable { .. }) if wait.is_some() => {}
                 _ => return Ok(()),
             }
@@ -133,4 +146,40 @@ fn format_health(health: &ClusterHealth, includes_shards: bool) -> String {
         escape_control_characters(&format!("{}\nwhy: {}\nfix: {}", problem.summary, problem.cause, problem.remedy))
     }));
     sections.join("\n\n")
+}
+
+#[cfg(test)]
+mod tests {
+    use Condition::{Degraded, Healthy, Unavailable};
+
+    use super::*;
+
+    /// Returns the first of `answers` that is reported. Each has its time in milliseconds since the command started.
+    fn find_reported_answer(answers: &[(u64, Condition)]) -> Option<(u64, Condition)> {
+        let (start, mut timer) = (Instant::now(), OutageTimer::default());
+        let mut answers = answers.iter().copied();
+        answers
+            .find(|&(time_ms, condition)| !timer.needs_confirmation(condition, start + Duration::from_millis(time_ms)))
+    }
+
+    #[test]
+    fn reports_an_available_cluster_at_once() {
+        assert_eq!(find_reported_answer(&[(0, Degraded), (500, Healthy)]), Some((0, Degraded)));
+    }
+
+    #[test]
+    fn does_not_report_a_handover_as_an_outage() {
+        assert_eq!(find_reported_answer(&[(0, Unavailable), (500, Healthy)]), Some((500, Healthy)));
+    }
+
+    #[test]
+    fn time_spent_waiting_for_an_unreachable_node_confirms_no_outage() {
+        assert_eq!(find_reported_answer(&[(3000, Unavailable), (6500, Degraded)]), Some((6500, Degraded)));
+    }
+
+    #[test]
+    fn reports_an_outage_that_lasts_for_the_confirmation_period() {
+        let answers = [100, 600, 2099, 2100, 2600].map(|time_ms| (time_ms, Unavailable));
+        assert_eq!(find_reported_answer(&answers), Some((2100, Unavailable)));
+    }
 }
