@@ -67,9 +67,10 @@ pub(crate) fn remove_node(map: &mut ClusterMap, node: NodeId) -> Result<(), Stri
     let has_control_group = map.get_placement(ShardId::CONTROL).is_some_and(|placement| placement.is_initialized);
     let members = map.placements.iter().flat_map(|placement| placement.members());
     match members.filter(|worker| worker.node() == node).count() {
-        0 if node == NodeId::FOUNDER && !has_control_group => {
-            Err(format!("node {node} holds the cluster map until the cluster is formed"))
-        }
+        0 if node == NodeId::FOUNDER && !has_control_group => Err(format!(
+            "node {node} holds the cluster map until the control group runs; \
+             run `kenvat cluster form` and `kenvat status --wait` first"
+        )),
         0 => set_node_state(map, node, NodeState::Removed),
         replica_count => Err(format!("node {node} still holds {replica_count} replicas; drain it first")),
     }
