@@ -110,7 +110,7 @@ impl Replicator {
     }
 
     /// Fences `node` and stops waiting for it. It must have stopped for good. Repeat the call after every start.
-    pub fn declare_lost(&mut self, node: NodeId, _now: Timestamp) {
+    pub fn declare_lost(&mut self, node: NodeId) {
         self.has_new_lost_node |= self.worker.peers.declare_lost(node);
     }
 
@@ -135,12 +135,12 @@ impl Replicator {
         }
     }
 
-    pub fn handle_link_opened(&mut self, peer: WorkerId, _now: Timestamp) {
+    pub fn handle_link_opened(&mut self, peer: WorkerId) {
         self.worker.peers.set_link_closed(peer, false);
     }
 
     /// Treats `peer` as failed until its link opens or a message from it arrives.
-    pub fn handle_link_closed(&mut self, peer: WorkerId, _now: Timestamp) {
+    pub fn handle_link_closed(&mut self, peer: WorkerId) {
         self.worker.peers.set_link_closed(peer, true);
     }
 

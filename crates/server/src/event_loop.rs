@@ -72,7 +72,7 @@ impl EventLoop {
         inputs.drain(..).try_for_each(|input| self.handle_input(input, clock))?;
         for event in self.network.read_sockets(clock.now) {
             match event {
-                NetworkEvent::LinkOpened(peer) => self.worker.handle_link_opened(peer, clock),
+                NetworkEvent::LinkOpened(peer) => self.worker.handle_link_opened(peer),
                 NetworkEvent::LinkClosed(peer) => self.worker.handle_link_closed(peer, clock),
                 NetworkEvent::PeerFrame(peer, frame) => self.worker.handle_peer_frame(peer, frame, clock),
                 NetworkEvent::ClientFrame(connection, frame) => {

@@ -93,7 +93,7 @@ impl Worker {
 
     fn fence_node(&mut self, node: NodeId) {
         if self.fenced_nodes.insert(node) {
-            self.replicator.declare_lost(node, self.clock.now);
+            self.replicator.declare_lost(node);
         }
     }
 

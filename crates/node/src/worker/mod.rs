@@ -160,10 +160,10 @@ impl Worker {
         self.router.uses_grid()
     }
 
-    pub fn handle_link_opened(&mut self, peer: WorkerId, clock: Clock) {
+    pub fn handle_link_opened(&mut self, peer: WorkerId) {
         if !self.fenced_nodes.contains(&peer.node()) {
             self.router.links.send_probe(peer);
-            self.replicator.handle_link_opened(peer, clock.now);
+            self.replicator.handle_link_opened(peer);
         }
     }
 
@@ -171,7 +171,7 @@ impl Worker {
     pub fn handle_link_closed(&mut self, peer: WorkerId, clock: Clock) {
         if !self.fenced_nodes.contains(&peer.node()) {
             self.router.links.handle_failure(peer, clock.now);
-            self.replicator.handle_link_closed(peer, clock.now);
+            self.replicator.handle_link_closed(peer);
         }
     }
 

@@ -98,7 +98,7 @@ impl WorkerThread {
         let worker = &mut self.worker;
         for input in self.inputs.drain(..) {
             match input {
-                WorkerInput::LinkOpened(peer) => worker.handle_link_opened(peer, clock),
+                WorkerInput::LinkOpened(peer) => worker.handle_link_opened(peer),
                 WorkerInput::LinkClosed(peer) => worker.handle_link_closed(peer, clock),
                 WorkerInput::PeerFrame(peer, frame) => worker.handle_peer_frame(peer, frame, clock),
                 WorkerInput::ClientFrame(connection, frame) => worker.handle_client_frame(connection, frame, clock),

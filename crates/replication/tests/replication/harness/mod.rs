@@ -109,7 +109,7 @@ impl Cluster {
         }
         let mut process =
             Process::start(get_worker_id(index), self.random.random(), &machine.disk, self.options.clone(), now);
-        self.lost_workers.iter().for_each(|&lost| process.replicator.declare_lost(get_worker_id(lost).node(), now));
+        self.lost_workers.iter().for_each(|&lost| process.replicator.declare_lost(get_worker_id(lost).node()));
         process.set_placements(&machine.placements, now);
         machine.process = Some(process);
         while self.environment.network.poll_input(get_worker_id(index), now).is_some() {}
@@ -142,7 +142,7 @@ impl Cluster {
     pub fn declare_lost(&mut self, index: usize) {
         self.lost_workers.push(index);
         for process in self.machines.iter_mut().flat_map(|machine| &mut machine.process) {
-            process.replicator.declare_lost(get_worker_id(index).node(), self.environment.now);
+            process.replicator.declare_lost(get_worker_id(index).node());
         }
     }
 

@@ -103,8 +103,8 @@ impl Process {
         while let Some((from, input)) = environment.network.poll_input(self.id, now) {
             match input {
                 Input::Message(message) => self.replicator.handle_message(from, message, now, &mut self.storage),
-                Input::LinkOpened => self.replicator.handle_link_opened(from, now),
-                Input::LinkClosed => self.replicator.handle_link_closed(from, now),
+                Input::LinkOpened => self.replicator.handle_link_opened(from),
+                Input::LinkClosed => self.replicator.handle_link_closed(from),
             }
         }
         for queue in &mut self.disk_queues {
