@@ -13,7 +13,7 @@ If one fails, the shard waits for it or for an operator, although two of its rep
 | The leader proposes less than the learner accepts | Not built. Only this guarantees a catch-up, and it gives the shard the speed of its slowest disk. |
 | The same with a lower bound, such as half of each tick | Not built. It guarantees nothing for a disk below the bound. Batches grow while they wait, so the rate falls only once calls are refused. One account's large writes could start it, and each of a swap's seven commits could then wait for a pause. The learner's disk also serves other leaders, which would not slow down. |
 | More catch-up budget | Tried earlier: the slowest recovery took 55 s. It cannot help once the follower's disk is the limit. |
-| Promote the learner although it is behind | Chosen. |
+| Promote the learner once it has stored everything that was committed when it returned | Chosen. |
 
 The first guess was that the catch-up itself had to be guaranteed. But a replica that is slower than the shard's writes falls
 behind again right after its promotion, and a voter that does so was always tolerated. What differed was only whether it could
@@ -21,8 +21,8 @@ vote when another replica failed.
 
 Two voters and three have the same quorum, so the promotion delays no commit. From three to four the quorum grows, so a
 move still waits for its new replica. Safety never depended on a promoted replica's log: the model's leader has always taken
-replicas to be in sync whatever they held. A replica with an old or empty disk still copies the highest log in its rejoin,
-before it responds to the leader at all.
+replicas to be in sync whatever they held. The first version therefore promoted any learner that responded. That let a
+replica vote before it had copied its backlog, so the target is now the commit index at its return, which does not move.
 
 ## Result
 
@@ -37,5 +37,5 @@ one.
 ## What remains
 
 The time until the third copy is current has no bound while the load exceeds that replica's speed. A learner that loses the
-log behind each of its snapshots before it has installed that snapshot accepts no append. After a move it is then not promoted,
-because the leader learns its placement version from accepted appends.
+log behind each of its snapshots before it has installed that snapshot accepts no append, and is not promoted. That takes
+768 MiB of the leader's log during one transfer.

@@ -17,7 +17,7 @@ const PROBE_TICKS: u32 = 2;
 const COMMIT_FLUSH_TICKS: u32 = 5;
 /// The ticks without a response after which a follower is no longer in sync.
 const LAGGING_TICKS: u32 = 10;
-/// The ticks without being in sync after which a follower is [`MemberHealth::Slow`].
+/// The ticks without being in sync after which a follower is reported as lagging, and may be [`MemberHealth::Slow`].
 const CATCH_UP_TIMEOUT_TICKS: u32 = 50;
 
 pub struct Follower {
@@ -32,6 +32,8 @@ pub struct Follower {
     pub has_responded_since_tick: bool,
     pub in_sync_ticks: u32,
     out_of_sync_ticks: u32,
+    /// The commit index at the first tick after it was added, restarted or last silent. Its backlog ends there.
+    return_index: Option<u64>,
     /// The ticks for which it is not chosen as a successor, after a hand-over to it failed.
     pub handover_backoff_ticks: u32,
     /// The ticks for which it has been the chosen successor.
@@ -53,6 +55,7 @@ impl Follower {
             has_responded_since_tick: false,
             in_sync_ticks: 0,
             out_of_sync_ticks: 0,
+            return_index: None,
             handover_backoff_ticks: 0,
             preparation_ticks: 0,
             confirmation_ticks: 0,
@@ -128,7 +131,9 @@ impl Follower {
         self.is_probe_due |= self.unanswered_ticks >= if is_acknowledged { COMMIT_FLUSH_TICKS } else { PROBE_TICKS };
         self.has_responded_since_tick = false;
         self.handover_backoff_ticks = self.handover_backoff_ticks.saturating_sub(1);
-        let is_in_sync = self.get_health(progress, log, context) == MemberHealth::InSync;
+        let health = self.get_health(progress, log, context);
+        self.return_index = self.return_index.or(Some(log.commit_index())).filter(|_| health != MemberHealth::Silent);
+        let is_in_sync = health == MemberHealth::InSync;
         self.in_sync_ticks = if is_in_sync { self.in_sync_ticks.saturating_add(1) } else { 0 };
         self.out_of_sync_ticks = if is_in_sync { 0 } else { self.out_of_sync_ticks.saturating_add(1) };
     }
@@ -159,9 +164,11 @@ impl Follower {
         // A worker with an older placement may still be told to erase its replica, so it is not promoted.
         let is_placed = self.placement_version >= membership.placement_version || membership.voters.contains(&self.id);
         let is_responsive = is_reachable && is_placed && self.unanswered_ticks < LAGGING_TICKS;
+        let has_copied_backlog = progress.state == ProgressState::Replicate
+            && self.return_index.is_some_and(|index| progress.matched >= index);
         if is_responsive && is_streaming(progress, log) {
             MemberHealth::InSync
-        } else if is_responsive && self.is_catch_up_overdue(progress, log) {
+        } else if is_responsive && has_copied_backlog && self.is_catch_up_overdue(progress, log) {
             MemberHealth::Slow
         } else {
             MemberHealth::Lagging

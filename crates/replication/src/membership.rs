@@ -28,7 +28,7 @@ pub struct Membership {
 pub enum MemberHealth {
     InSync,
     Lagging,
-    /// It responds, but has been behind for so long that it may not catch up at this load.
+    /// It has stored everything that was committed when it returned, but stays behind the later entries.
     Slow,
     /// It has not responded for the demotion timeout, or is declared lost.
     Silent,

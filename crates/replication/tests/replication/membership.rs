@@ -100,6 +100,9 @@ fn learner_that_cannot_catch_up_becomes_the_third_voter_and_delays_no_commit() {
         cluster.run_for(seconds(6));
         assert_eq!(cluster.get_voters(0), [0, 1]);
         cluster.machines[2].is_paused = false;
+        let return_index = cluster.get_status(0).applied_index;
+        cluster.wait_until(|cluster| cluster.get_voters(0).len() == 3);
+        assert!(cluster.get_status(2).last_index >= return_index, "it was promoted before it had copied its backlog");
         assert!(cluster.measure_stall(seconds(20)) < milliseconds(15));
         assert_eq!(cluster.get_status(0).lagging_followers, [get_worker_id(2)]);
         assert_eq!(cluster.get_voters(0), [0, 1, 2]);
