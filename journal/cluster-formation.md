@@ -84,8 +84,12 @@ seed, but not a node that dies just after its report.
 
 A process that reported before the shard existed knows that no earlier process was in the group, which is all that the rejoin
 rule protects against. Its rejoin starts with the empty reports that its peers would have given at the creation, so the rule
-itself is unchanged. This is an argument; the model checker was not extended. A restarted process has another incarnation and
-waits as before.
+itself is unchanged. A restarted process has another incarnation and waits as before.
+
+This was at first only an argument. The model now starts from three empty replicas too, and [finds no violation](rejoin-rule.md#states-checked).
+If restarted processes may use the empty reports, it finds two leaders of one term in 12 steps and a lost entry in 14.
+Adding four shards to each run of the random fault test passed 4,000 seeds. But its usual 100 seeds also passed with that flaw,
+because a shard is uninitialized only briefly, so it was replaced by a scripted test that withholds the newer placement.
 
 The shards of the formation have no such incarnations, because their workers have not started. A machine that is lost in those
 seconds needs `declare-lost`, which `kenvat status` names. Each case has a scripted simulator test, and with the three fixes

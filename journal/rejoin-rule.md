@@ -50,6 +50,10 @@ Every run has one disk fault and one campaign unless stated. All passed.
 | 2 voters, 1 learner | 3 membership changes, 1 restart | 3,450,189 |
 | 4 voters | 2 membership changes | 7,277,963 |
 | 3 voters, 1 learner | 3 membership changes | 28,608,804 |
+| 3 empty replicas, none older than the group | 2 campaigns | 670,477 |
+| 3 empty replicas, all older than the group | 2 campaigns, 1 restart | 7,541,725 |
+| The same | 2 campaigns, 2 disk faults | 1,662,702 |
+| The same | 2 campaigns, 2 membership changes | 12,147,266 |
 
 ## The price of demotion
 

@@ -54,7 +54,7 @@ impl Scenario {
 
     fn inject_fault(&mut self) {
         let [worker, peer] = [(); 2].map(|()| self.cluster.random.random_range(0..WORKER_COUNT));
-        let shard = ShardId(self.cluster.random.random_range(1..=self.cluster.placements.len() as u32));
+        let shard = ShardId(self.cluster.random.random_range(1..=SHARD_COUNT as u32));
         match self.cluster.random.random_range(0..28) {
             0 | 1 => self.cluster.kill_worker(worker),
             2 => self.cluster.cut_power(worker),
@@ -114,17 +114,12 @@ impl Scenario {
         }
     }
 
-    fn choose_replicas(&mut self) -> Vec<usize> {
+    fn move_shard(&mut self, shard: ShardId) {
         let mut workers: Vec<_> =
             (0..WORKER_COUNT).filter(|index| !self.cluster.lost_workers.contains(index)).collect();
         workers.shuffle(&mut self.cluster.random);
-        workers[..3].to_vec()
-    }
-
-    fn move_shard(&mut self, shard: ShardId) {
-        let replicas = self.choose_replicas();
         if self.cluster.placements[&shard].is_initialized {
-            self.cluster.move_shard(shard, &replicas);
+            self.cluster.move_shard(shard, &workers[..3]);
         }
     }
 
@@ -136,7 +131,7 @@ impl Scenario {
             0 if can_destroy => {
                 self.cluster.wipe_worker(worker);
                 self.cluster.declare_lost(worker);
-                (1..=self.cluster.placements.len() as u32).for_each(|shard| self.move_shard(ShardId(shard)));
+                (1..=SHARD_COUNT as u32).for_each(|shard| self.move_shard(ShardId(shard)));
             }
             0..=2 => self.cluster.wipe_worker(worker),
             3..=5 => self.cluster.repair_replica(worker, shard),
@@ -164,14 +159,9 @@ impl Scenario {
     }
 }
 
-/// Adds a shard just before each fault whose index is in `growth_indexes`.
-fn run_seed(seed: u64, growth_indexes: &[usize]) {
+fn run_seed(seed: u64) {
     let mut scenario = Scenario::new(seed);
-    for fault_index in 0..FAULT_COUNT {
-        if growth_indexes.contains(&fault_index) {
-            let replicas = scenario.choose_replicas();
-            scenario.cluster.add_shard(&replicas);
-        }
+    for _ in 0..FAULT_COUNT {
         let max_delay_ms = scenario.choose_value(&[5, 30, 200, 1000, 2000]);
         let delay = milliseconds(scenario.cluster.random.random_range(0..=max_delay_ms));
         scenario.cluster.run_for(delay);
@@ -193,26 +183,15 @@ fn get_seeds() -> Range<u64> {
     parse_range().unwrap_or_else(|| panic!("REPLICATION_SEEDS is {text:?}; expected START..END"))
 }
 
-fn assert_seeds_pass(growth_indexes: &[usize]) {
-    let failed_seeds: Vec<_> =
-        get_seeds().filter(|&seed| catch_unwind(|| run_seed(seed, growth_indexes)).is_err()).take(3).collect();
-    assert!(failed_seeds.is_empty(), "seeds {failed_seeds:?} failed");
-}
-
 #[test]
 fn keeps_committed_entries_and_recovers_from_random_faults() {
-    assert_seeds_pass(&[]);
-}
-
-#[test]
-fn keeps_committed_entries_of_shards_that_are_added_during_random_faults() {
-    assert_seeds_pass(&[25, 35, 45, 55]);
+    let failed_seeds: Vec<_> = get_seeds().filter(|&seed| catch_unwind(|| run_seed(seed)).is_err()).take(3).collect();
+    assert!(failed_seeds.is_empty(), "seeds {failed_seeds:?} failed");
 }
 
 #[test]
 fn random_faults_detect_a_vote_from_a_rolled_back_disk() {
     inject_defect(Some(Defect::VoteFromRolledBackDisk));
-    let mut failures =
-        (0..2000).filter_map(|seed| catch_unwind(|| run_seed(seed, &[])).err()?.downcast::<String>().ok());
+    let mut failures = (0..2000).filter_map(|seed| catch_unwind(|| run_seed(seed)).err()?.downcast::<String>().ok());
     assert!(failures.any(|message| message.contains("is lost")));
 }

@@ -52,15 +52,18 @@ fn group_forms_only_with_all_its_replicas() {
 fn two_founders_start_a_group_but_a_wiped_one_cannot_start_it_again() {
     let mut cluster = Cluster::new(1, 3, 0);
     cluster.start_all();
-    cluster.machines[2].is_paused = true;
+    [(0, 2), (1, 2), (2, 0), (2, 1)].into_iter().for_each(|(from, to)| cluster.block_link(from, to));
     cluster.add_shard(&[0, 1, 2]);
+    cluster.run_for(milliseconds(1));
+    // No worker learns from its placement that the group has formed.
+    cluster.machines.iter_mut().for_each(|machine| machine.receives_placements = false);
     cluster.run_for(seconds(2));
     assert!(cluster.history().commit_count() > 0);
 
     cluster.kill_worker(0);
     cluster.wipe_worker(1);
     cluster.start_worker(1);
-    cluster.machines[2].is_paused = false;
+    cluster.heal_network();
     cluster.assert_unavailable();
     assert_eq!(cluster.get_status(1).awaited_peers, [get_worker_id(0)]);
     cluster.start_worker(0);
