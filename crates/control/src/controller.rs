@@ -117,6 +117,11 @@ impl Controller {
         self.map.admin_token.generation
     }
 
+    /// Includes added shards that have not committed yet.
+    pub fn shard_count(&self) -> u32 {
+        self.map.shard_count()
+    }
+
     /// Returns whether `request` must wait, because it would leave out nodes that have had no time to report yet. The
     /// caller drops such a request, and its client repeats it.
     pub fn is_premature(&self, request: &ControlRequest, now: Timestamp) -> bool {

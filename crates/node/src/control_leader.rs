@@ -13,12 +13,20 @@ use crate::frame::ControlMessage;
 const MIN_PROPOSAL_INTERVAL: Duration = Duration::from_millis(100);
 /// Further requests are dropped, and their clients repeat them.
 const MAX_PENDING_ANSWER_COUNT: usize = 4096;
+/// Anyone can present a token, so refusals leave room for the answers to operators.
+const MAX_ANSWER_COUNT_FOR_TOKENS: usize = 256;
 
 pub(crate) struct ControlAnswer {
     pub client: ClientAddress,
     pub request_id: u64,
+    pub decision: Decision,
+}
+
+pub(crate) enum Decision {
     /// The id of a node that joined, or the reason for a refusal.
-    pub result: Result<Option<NodeId>, String>,
+    Operator(Result<Option<NodeId>, String>),
+    /// A token's shard does not exist.
+    RefuseToken { reason: String },
 }
 
 /// What one batch decides. A batch without a map proves that its answers came from the current leader.
@@ -52,7 +60,16 @@ impl ControlLeader {
             ControlMessage::Request { connection, request_id, request, .. } => {
                 let (client, result) =
                     (ClientAddress { worker: origin, connection }, self.controller.handle_request(&request, now));
-                self.answers.push(ControlAnswer { client, request_id, result });
+                self.answers.push(ControlAnswer { client, request_id, decision: Decision::Operator(result) });
+            }
+            ControlMessage::UnknownShard { connection, request_id, shard } => {
+                let shard_count = self.controller.shard_count();
+                if !(1..=shard_count).contains(&shard.0) && self.answers.len() < MAX_ANSWER_COUNT_FOR_TOKENS {
+                    let reason =
+                        format!("the token names shard {shard}, but the cluster has shards 1 to {shard_count}");
+                    let client = ClientAddress { worker: origin, connection };
+                    self.answers.push(ControlAnswer { client, request_id, decision: Decision::RefuseToken { reason } });
+                }
             }
         }
     }

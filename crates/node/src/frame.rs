@@ -112,6 +112,12 @@ pub(crate) enum ControlMessage {
         token_generation: u64,
         request: ControlRequest,
     },
+    /// Asks for the refusal of a token whose shard is not in the sender's map, which may be old.
+    UnknownShard {
+        connection: ConnectionId,
+        request_id: u64,
+        shard: ShardId,
+    },
 }
 
 /// What the body of a routed record is.

@@ -1,15 +1,17 @@
 //! The worker's dealings with the control group: it reports to the group's leader, and may be that leader.
 
 use kenvat_control::{Controller, LeaderReport, WorkerReport};
-use kenvat_protocol::ShardId;
+use kenvat_protocol::client::ClientResponse;
 use kenvat_protocol::cluster::ClusterMap;
 use kenvat_protocol::codec::{decode_value, encode_value};
 use kenvat_protocol::operator::{OperatorError, OperatorResponse};
 use kenvat_protocol::replica_storage::ReplicaStorage;
+use kenvat_protocol::session::SessionResponse;
 use kenvat_protocol::state::{StateError, StateKey, WriteBatch};
+use kenvat_protocol::{ShardId, Status};
 
 use super::Worker;
-use crate::control_leader::ControlLeader;
+use crate::control_leader::{ControlAnswer, ControlLeader, Decision};
 use crate::frame::{Content, ControlMessage};
 
 /// The control group's only key.
@@ -56,10 +58,21 @@ impl Worker {
         {
             self.output_barrier = write;
         }
-        for answer in proposal.answers {
-            let result = answer.result.map_err(OperatorError::Refused);
-            let result = result.map(|node| node.map_or(OperatorResponse::Done, |node| self.build_join_response(node)));
-            self.send_operator_result(answer.client, answer.request_id, result);
+        proposal.answers.into_iter().for_each(|answer| self.send_control_answer(answer));
+    }
+
+    fn send_control_answer(&mut self, ControlAnswer { client, request_id, decision }: ControlAnswer) {
+        match decision {
+            Decision::Operator(result) => {
+                let result =
+                    result.map(|node| node.map_or(OperatorResponse::Done, |node| self.build_join_response(node)));
+                self.send_operator_result(client, request_id, result.map_err(OperatorError::Refused));
+            }
+            Decision::RefuseToken { reason } => {
+                let response =
+                    SessionResponse::OpenRefused { request_id, status: Status::InvalidReference as u32, reason };
+                self.route_response(client, ClientResponse::Session { leader: self.id, response });
+            }
         }
     }
 

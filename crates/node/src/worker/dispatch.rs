@@ -3,11 +3,11 @@
 use bytes::Bytes;
 use kenvat_protocol::client::{ClientAddress, ClientRequest, ClientResponse, NodeEndpoint};
 use kenvat_protocol::codec::{DecodeError, Reader, decode_value};
-use kenvat_protocol::session::{SessionRequest, SessionResponse};
-use kenvat_protocol::{Clock, ConnectionId, ShardId, Status, WorkerId};
+use kenvat_protocol::session::SessionRequest;
+use kenvat_protocol::{Clock, ConnectionId, ShardId, WorkerId};
 
 use super::Worker;
-use crate::frame::{self, Content, FrameHeader, LinkMessage, Record, RoutedRecord, WorkerMessage};
+use crate::frame::{self, Content, ControlMessage, FrameHeader, LinkMessage, Record, RoutedRecord, WorkerMessage};
 
 /// Above the largest module upload, and small enough that a forwarded request always fits a peer frame.
 const MAX_CLIENT_REQUEST_BYTES: usize = 16 << 20;
@@ -184,10 +184,9 @@ impl Worker {
         } else if let SessionRequest::Open { request_id, .. } = *request
             && shard_count > 0
         {
-            // Only an open is refused: it has had no effect, whereas a session may be on a shard newer than this map.
-            let reason = format!("the token names shard {shard}, but the cluster has shards 1 to {shard_count}");
-            let response = SessionResponse::OpenRefused { request_id, status: Status::InvalidReference as u32, reason };
-            self.clients.send_response(connection, &ClientResponse::Session { leader: self.id, response });
+            // If the shard does exist, the client repeats its request through another worker.
+            self.router
+                .send_to_leader(Content::Control, &ControlMessage::UnknownShard { connection, request_id, shard });
         }
     }
 }

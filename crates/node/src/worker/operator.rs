@@ -144,7 +144,10 @@ impl Worker {
         request_id: u64,
         result: Result<OperatorResponse, OperatorError>,
     ) {
-        let response = ClientResponse::Operator { request_id, result: result.map(Box::new) };
+        self.route_response(client, ClientResponse::Operator { request_id, result: result.map(Box::new) });
+    }
+
+    pub(super) fn route_response(&mut self, client: ClientAddress, response: ClientResponse) {
         self.router
             .send_to_worker(client.worker, &WorkerMessage::ClientResponse { connection: client.connection, response });
     }

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use kenvat_protocol::NodeId;
 use kenvat_protocol::cluster::NodeDescriptor;
 use kenvat_protocol::operator::{ControlRequest, OperatorRequest};
 use kenvat_protocol::status::ReplicaRole;
+use kenvat_protocol::{NodeId, ShardId, Status, Timestamp, Token};
 use kenvat_storage::DiskImage;
 
 use super::run_script_with_seed;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Partition};
 use crate::configuration::{ADMIN_TOKEN, JOIN_SECRET};
 use crate::scenario::{form_cluster, set_up_workloads};
 use crate::simulation::Simulation;
@@ -93,6 +93,26 @@ fn new_shards_start_and_are_repaired_when_a_chosen_node_is_destroyed_at_once() {
         }
         simulation.wait_until(|cluster| is_fully_replicated(cluster, 15)).await;
         workloads[0].run_probe().await
+    });
+}
+
+#[test]
+fn worker_with_an_old_map_refuses_no_token_of_an_added_shard() {
+    run_script(4, async |simulation| {
+        form_cluster(simulation).await;
+        simulation.wait_until(Cluster::is_ready).await;
+        // The last node serves clients, but receives no map.
+        let partition = Partition { senders: (0..3).collect(), receivers: [3].into(), end: Timestamp::MAX };
+        simulation.cluster.borrow_mut().network.partitions.push(partition);
+        simulation.sleep(Duration::from_secs(10)).await;
+        send_control_request(simulation, ControlRequest::GrowShards { shard_count: 16 }).await;
+        for shard in 9..=17 {
+            let result = simulation.open_session(&Token { shard: ShardId(shard), secret: [0; 32] }).await;
+            // Only the token's own shard answers `Forbidden`.
+            let expected_status = if shard <= 16 { Status::Forbidden } else { Status::InvalidReference };
+            assert_eq!(result.err().and_then(|error| error.status()), Some(expected_status), "shard {shard}");
+        }
+        Ok(())
     });
 }
 
