@@ -1,6 +1,6 @@
 //! Copyset placement of new shards.
 //!
-//! Workers form a ring on which neighbours are on different machines. A shard's followers are the next two workers
+//! Workers form a ring on which neighbors are on different machines. A shard's followers are the next two workers
 //! on one side of its leader, so a worker shares shards with four others, and its failure spreads over all four.
 
 use std::collections::BTreeMap;

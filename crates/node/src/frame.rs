@@ -55,7 +55,7 @@ pub(crate) struct LeaderHint {
 pub(crate) enum LinkMessage {
     MapRequest,
     Map(Box<ClusterMap>),
-    /// A new leader is serving. Its grid neighbours pass this on to theirs.
+    /// A new leader is serving. Its grid neighbors pass this on to theirs.
     LeaderAnnouncement(LeaderHint),
     /// From a shard's leader to another of its replicas.
     WorkingSet {

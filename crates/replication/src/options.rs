@@ -1,3 +1,5 @@
+//! The timeouts and limits of one worker's replication.
+
 use std::time::Duration;
 
 /// Timeouts count ticks. A stalled worker counts at most one tick for its stall, so it does not suspect its peers.

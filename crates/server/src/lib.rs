@@ -1,7 +1,6 @@
 //! A node process: the threads, sockets, TLS and data directory around the sans-IO [`kenvat_node::Worker`].
 //!
-//! Each worker has three threads: its event loop, a log thread and a background disk thread. The process adds one
-//! thread that accepts connections and one that compiles busy modules.
+//! `docs/architecture.md` lists the threads.
 
 mod address;
 mod config;

@@ -81,9 +81,9 @@ impl EventPage {
     pub fn new(session: &Session, after_index: u64) -> Self {
         let mut size_bytes = 0;
         let events = session.list_events(after_index, MAX_PAGE_EVENT_COUNT).into_iter().take_while(|event| {
-            let has_room = size_bytes < FULL_PAGE_BYTES;
+            let is_within_limit = size_bytes < FULL_PAGE_BYTES;
             size_bytes += event.payload.len();
-            has_room
+            is_within_limit
         });
         Self { events: events.map(EventBody::new).collect(), admitted_sequence: session.position().admitted_sequence }
     }

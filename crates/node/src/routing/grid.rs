@@ -10,7 +10,7 @@ use kenvat_protocol::{HashMap, HashSet, WorkerId};
 pub(crate) struct Grid {
     row: Vec<WorkerId>,
     column: Vec<WorkerId>,
-    /// The preferred and the alternative relay for each worker that is not a neighbour.
+    /// The preferred and the alternative relay for each worker that is not a neighbor.
     relays: HashMap<WorkerId, [WorkerId; 2]>,
 }
 
@@ -51,12 +51,12 @@ impl Grid {
         !self.column.is_empty()
     }
 
-    pub fn neighbours(&self) -> impl Iterator<Item = WorkerId> + Clone {
+    pub fn neighbors(&self) -> impl Iterator<Item = WorkerId> + Clone {
         self.row.iter().chain(&self.column).copied()
     }
 
-    /// Returns the neighbours to which a broadcast by neighbour `origin` is passed on.
-    pub fn get_crossing_neighbours(&self, origin: WorkerId) -> &[WorkerId] {
+    /// Returns the neighbors to which a broadcast by neighbor `origin` is passed on.
+    pub fn get_crossing_neighbors(&self, origin: WorkerId) -> &[WorkerId] {
         if self.column.contains(&origin) { &self.row } else { &self.column }
     }
 
@@ -82,10 +82,10 @@ mod tests {
         for worker_count in [3, 5, 7, 16, 17, 200] {
             let grids = build_grids(worker_count);
             for (source, grid) in (0..).zip(&grids) {
-                assert!(grid.neighbours().count() <= 2 * worker_count.isqrt() as usize);
+                assert!(grid.neighbors().count() <= 2 * worker_count.isqrt() as usize);
                 for destination in (0..worker_count).filter(|&index| index != source).map(WorkerId) {
                     for hop in grid.get_next_hops(destination) {
-                        assert!(grid.neighbours().any(|neighbour| neighbour == hop));
+                        assert!(grid.neighbors().any(|neighbor| neighbor == hop));
                         assert_eq!(grids[hop.0 as usize].get_next_hops(destination), [destination; 2]);
                     }
                 }
@@ -110,9 +110,9 @@ mod tests {
         for worker_count in [3, 5, 7, 16, 17, 200] {
             let grids = build_grids(worker_count);
             for (origin, grid) in (0..).map(WorkerId).zip(&grids) {
-                let mut reached: BTreeSet<_> = grid.neighbours().collect();
-                for neighbour in grid.neighbours() {
-                    reached.extend(grids[neighbour.0 as usize].get_crossing_neighbours(origin));
+                let mut reached: BTreeSet<_> = grid.neighbors().collect();
+                for neighbor in grid.neighbors() {
+                    reached.extend(grids[neighbor.0 as usize].get_crossing_neighbors(origin));
                 }
                 assert_eq!(reached.len() as u32, worker_count - 1);
             }

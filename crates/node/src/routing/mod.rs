@@ -73,7 +73,7 @@ impl Router {
         self.grid.has_several_rows()
     }
 
-    /// Routes by `map` from now on, and lets the neighbours know its version.
+    /// Routes by `map` from now on, and lets the neighbors know its version.
     pub fn set_map(&mut self, map: ClusterMap) {
         // Every join reshapes the grid, so none is built while the initial nodes are joining.
         if !map.placements.is_empty() {
@@ -92,8 +92,8 @@ impl Router {
         self.links.retain_peers(|peer| map.get_node(peer.node()).is_none_or(|node| node.state != NodeState::Removed));
         self.map = map;
         self.next_map_request_at = Timestamp::ZERO;
-        for neighbour in self.grid.neighbours() {
-            self.links.send_probe(neighbour);
+        for neighbor in self.grid.neighbors() {
+            self.links.send_probe(neighbor);
         }
     }
 
@@ -106,13 +106,13 @@ impl Router {
         }
     }
 
-    /// Probes the next neighbour in turn. This keeps links open and spreads a map whose notification was lost.
-    pub fn probe_next_neighbour(&mut self) {
+    /// Probes the next neighbor in turn. This keeps links open and spreads a map whose notification was lost.
+    pub fn probe_next_neighbor(&mut self) {
         self.probe_count += 1;
-        let mut neighbours = self.grid.neighbours();
-        let index = self.probe_count % neighbours.clone().count().max(1);
-        if let Some(neighbour) = neighbours.nth(index) {
-            self.links.send_probe(neighbour);
+        let mut neighbors = self.grid.neighbors();
+        let index = self.probe_count % neighbors.clone().count().max(1);
+        if let Some(neighbor) = neighbors.nth(index) {
+            self.links.send_probe(neighbor);
         }
     }
 
@@ -135,13 +135,13 @@ impl Router {
         known.map(|known| (known.leader, known.term) = (Some(hint.leader), hint.term)).is_some()
     }
 
-    /// Sends `hint` to all neighbours if this worker is the leader, and otherwise passes it on across the grid.
+    /// Sends `hint` to all neighbors if this worker is the leader, and otherwise passes it on across the grid.
     pub fn broadcast_leader(&mut self, hint: LeaderHint) {
         let send = |peer| self.links.send_link_message(peer, &LinkMessage::LeaderAnnouncement(hint));
         if hint.leader == self.own_id {
-            self.grid.neighbours().for_each(send);
+            self.grid.neighbors().for_each(send);
         } else {
-            self.grid.get_crossing_neighbours(hint.leader).iter().copied().for_each(send);
+            self.grid.get_crossing_neighbors(hint.leader).iter().copied().for_each(send);
         }
     }
 
@@ -230,9 +230,9 @@ impl Router {
         let is_usable = |relay: &WorkerId| {
             ![self.own_id.node(), destination.node()].contains(&relay.node()) && !self.links.is_failed(*relay)
         };
-        let mut relays = self.grid.neighbours().filter(is_usable);
-        let neighbour = relays.nth(self.probe_count % relays.clone().count().max(1));
-        neighbour.or_else(|| self.map.members().flat_map(|node| node.workers()).find(is_usable)).unwrap_or(destination)
+        let mut relays = self.grid.neighbors().filter(is_usable);
+        let neighbor = relays.nth(self.probe_count % relays.clone().count().max(1));
+        neighbor.or_else(|| self.map.members().flat_map(|node| node.workers()).find(is_usable)).unwrap_or(destination)
     }
 
     fn send_value(&mut self, destination: WorkerId, content: Content, value: &impl Serialize) {

@@ -306,7 +306,7 @@ impl Worker {
         if now - self.last_report_at >= self.options.control.report_interval {
             self.retry_stopped_shards();
             self.send_report();
-            self.router.probe_next_neighbour();
+            self.router.probe_next_neighbor();
         }
     }
 

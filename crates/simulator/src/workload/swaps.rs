@@ -40,7 +40,7 @@ pub async fn run_swap(market: &Market<'_>, open_offer_count: &Cell<u64>) -> Resu
         Side { trader_index, ledger_index, give: market.debit_random_amount(trader_index, ledger_index) }
     });
     let [has_short_timeout, is_cancelled, is_one_sided] =
-        [4, 5, 12].map(|odds| simulation.random().random_ratio(1, odds));
+        [4, 5, 12].map(|denominator| simulation.random().random_ratio(1, denominator));
     let timeout_us = if has_short_timeout { 1000..500_000 } else { 1_000_000..4_000_000 };
     let timeout = simulation.random().draw_duration(timeout_us);
     let agent_index = simulation.random().random_range(0..AGENT_COUNT);
