@@ -1,0 +1,91 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their measurements, the wrong guesses and the choice.
+Sections are in order of time, so a later one can overturn an earlier one. Figures belong to the code of their time.
+[Architecture](../docs/architecture.md) describes the present design, and [Performance](../docs/performance.md) has the
+current figures.
+
+## Contracts and the sandbox
+
+| Entry | Subject |
+|---|---|
+| [write-barrier](write-barrier.md) | How a turn's writes are found, and how fuel is counted |
+| [engine-tiers](engine-tiers.md) | When a module is interpreted, and when it is compiled |
+| [heap-storage](heap-storage.md) | Why a vat is bytes and not an engine instance |
+| [guest-code-cost](guest-code-cost.md) | The size and cache misses of the SDK and the system contracts |
+| [rights-protocol](rights-protocol.md) | The messages and data structures of the ledger and the escrow |
+| [large-ledgers](large-ledgers.md) | Large bundles, audits and millions of open offers |
+
+## Vats and accounts
+
+| Entry | Subject |
+|---|---|
+| [vat-state](vat-state.md) | How references, inboxes and timers are stored |
+| [vat-scheduling](vat-scheduling.md) | Why accounts are paced as well as given fair shares |
+| [long-turns](long-turns.md) | Which work leaves the worker thread |
+| [hostile-neighbors](hostile-neighbors.md) | What hostile contracts cost honest ones |
+| [storage-quotas](storage-quotas.md) | What bounds replies, queued calls and modules |
+| [nearly-full-disks](nearly-full-disks.md) | What happens before a disk fills |
+| [scans-over-deleted-keys](scans-over-deleted-keys.md) | Why a queue does not scan its deleted keys |
+
+## Messages and overload
+
+| Entry | Subject |
+|---|---|
+| [channel-storage](channel-storage.md) | How channels store messages and counters |
+| [flow-control](flow-control.md) | Credit between shards, and admission to a congested vat |
+| [overload](overload.md) | Where an overloaded cluster refuses work |
+| [reopening-channels](reopening-channels.md) | How an operator resumes a stopped channel |
+
+## Storage
+
+| Entry | Subject |
+|---|---|
+| [write-ahead-log](write-ahead-log.md) | The layout of recycled segments |
+| [page-store](page-store.md) | Why state is in a log-structured store |
+| [background-disk-writes](background-disk-writes.md) | How flushes avoid delaying the log |
+| [data-directory-fixture](data-directory-fixture.md) | How later versions are tested against saved data |
+
+## Replication and control
+
+| Entry | Subject |
+|---|---|
+| [raft-integration](raft-integration.md) | What the `raft` crate decides, and what it does not |
+| [rejoin-rule](rejoin-rule.md) | How a replica with an old or empty disk returns |
+| [lagging-replicas](lagging-replicas.md) | Why a leader does not wait for a slow replica |
+| [recovery-latency](recovery-latency.md) | Standbys, catch-up rates and backlogs |
+| [cluster-formation](cluster-formation.md) | How the first nodes and new shards start |
+| [balancing](balancing.md) | When leaders and replicas move |
+| [token-rotation](token-rotation.md) | How the administrator and join tokens are replaced |
+
+## Network and clients
+
+| Entry | Subject |
+|---|---|
+| [links](links.md) | Connections and TLS between workers |
+| [node-relays](node-relays.md) | Routing in a small cluster |
+| [grid-routing](grid-routing.md) | Routing and pacing on many machines |
+| [column-gateway-fallback](column-gateway-fallback.md) | When a client leaves its entry worker |
+| [client-failure-detection](client-failure-detection.md) | How a client notices a failover |
+| [http-gateway](http-gateway.md) | Exactly-once calls over HTTP |
+
+## Speed
+
+| Entry | Subject |
+|---|---|
+| [baseline](baseline.md) | The commit with which later versions are compared |
+| [shared-nothing-workers](shared-nothing-workers.md) | Why each worker has its own log and sockets |
+| [loop-pacing](loop-pacing.md) | Why a worker limits its rate of iterations |
+| [commit-latency](commit-latency.md) | Where a commit waits |
+| [one-host-speed](one-host-speed.md) | The roofline and the profile of one host |
+| [allocator](allocator.md) | The allocator and huge pages |
+| [load-generator](load-generator.md) | How the benchmark creates load |
+
+## Verification
+
+| Entry | Subject |
+|---|---|
+| [simulator](simulator.md) | The seeded cluster simulator, and what it found |
+| [history-checker](history-checker.md) | The check of what real clients saw |
+| [library-assumptions](library-assumptions.md) | What the code assumes of its libraries and of Linux |
+| [design-review](design-review.md) | A review of structure, dead code, names and input files |
