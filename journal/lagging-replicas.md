@@ -32,7 +32,7 @@ killed, commits resume without an operator. The effect on real disks was not mea
 
 Three voters no longer imply three current copies, and for a slow voter they never did. The leader now reports followers that
 have been behind for 5 s, and `kenvat status`, the benchmark and the checker do not count them. A new leader needs 5 s to notice
-one.
+one. `/readyz` knows only its own node, and answers 200 once the replica has stored its promotion.
 
 ## What remains
 

@@ -121,6 +121,7 @@ impl Samples {
             self.add_sample("replica_is_leader", &labels, (replica.role == ReplicaRole::Leader).into());
             self.add_sample("replica_has_leader", &labels, replica.leader.is_some().into());
             self.add_sample("replica_is_catching_up", &labels, is_catching_up.into());
+            self.add_sample("replica_lagging_followers", &labels, replica.lagging_followers.len() as u64);
             self.add_sample("replica_term", &labels, replica.term);
             self.add_sample("replica_applied_index", &labels, replica.applied_index);
         }
