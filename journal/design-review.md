@@ -12,7 +12,7 @@ It read the replication crate and the worker closely, and checked the rest with 
 | Dependencies between crates | All follow the order of the [crate table](../docs/architecture.md#crates). No dependency is unused. Fifteen libraries had their version in several manifests, and now have it in one. |
 | Sizes | The longest file outside tests had 493 lines. One function, a test, had more than 62. |
 | Unused items | No public function, field, variant or configuration key is unused, apart from API for contract authors. Three methods of `Replicator` took a time that they ignored. |
-| Repeated code | Of 101 pairs that share six lines, 92 share only their shape, mostly lists of constants. The other nine are signatures, imports, getters and declarations. |
+| Repeated code | Of 101 pairs that share six lines, 92 share only their shape, mostly lists of constants. The other nine are signatures, imports, getters and declarations. Reading found two operator responses that the client decoded in two places. |
 | Names | Routing wrote `neighbour` where other code writes `neighbor`. |
 | Documents | Every link and anchor resolves. Some channel metrics were not described, and the journal had no index. |
 

@@ -29,26 +29,17 @@ impl Operator {
         &self,
         requests: impl Iterator<Item = OperatorRequest>,
     ) -> Vec<Option<OperatorResponse>> {
-        let query_worker =
-            async |request| tokio::time::timeout(WORKER_TIMEOUT, self.send_request(request)).await.ok()?.ok();
-        join_all(requests.map(query_worker)).await
+        join_all(requests.map(|request| await_answer(self.send_request(request)))).await
     }
 
     pub async fn get_cluster_map(&self) -> Result<(ClusterSettings, ClusterMap), ClientError> {
-        match self.send_request(OperatorRequest::GetClusterMap).await? {
-            OperatorResponse::ClusterMap { settings, map, .. } => Ok((settings, map)),
-            _ => Err(ClientError::UnexpectedReply { reason: "the response is not a cluster map".to_owned() }),
-        }
+        self.client.request_cluster_map(&self.token).await.map(|(settings, map, _)| (settings, map))
     }
 
     /// Omits the unreachable workers.
     pub async fn get_worker_statuses(&self, workers: impl Iterator<Item = WorkerId>) -> Vec<WorkerStatus> {
-        let responses = self.query_workers(workers.map(|worker| OperatorRequest::GetWorkerStatus { worker })).await;
-        let statuses = responses.into_iter().filter_map(|response| match response? {
-            OperatorResponse::WorkerStatus(status) => Some(status),
-            _ => None,
-        });
-        statuses.collect()
+        let queries = workers.map(|worker| await_answer(self.client.get_worker_status(&self.token, worker)));
+        join_all(queries).await.into_iter().flatten().collect()
     }
 
     /// Returns the settings, the map and the statuses of all reachable workers.
@@ -59,14 +50,25 @@ impl Operator {
     }
 }
 
+async fn await_answer<T>(request: impl Future<Output = Result<T, ClientError>>) -> Option<T> {
+    tokio::time::timeout(WORKER_TIMEOUT, request).await.ok()?.ok()
+}
+
 impl Client {
     /// Returns one worker's cluster map, and the leaders that it has heard of, indexed by shard id.
     pub async fn get_cluster_map(
         &self,
         admin_token: &Token,
     ) -> Result<(ClusterMap, Vec<Option<WorkerId>>), ClientError> {
+        self.request_cluster_map(admin_token).await.map(|(_, map, leaders)| (map, leaders))
+    }
+
+    async fn request_cluster_map(
+        &self,
+        admin_token: &Token,
+    ) -> Result<(ClusterSettings, ClusterMap, Vec<Option<WorkerId>>), ClientError> {
         match self.send_operator_request(admin_token.secret, OperatorRequest::GetClusterMap).await? {
-            OperatorResponse::ClusterMap { map, leaders, .. } => Ok((map, leaders)),
+            OperatorResponse::ClusterMap { settings, map, leaders } => Ok((settings, map, leaders)),
             _ => Err(ClientError::from_unexpected_reply("the response is not a cluster map")),
         }
     }
