@@ -128,6 +128,8 @@ pub enum Operation {
     RotateAdminToken,
     /// Opens a session with a new administrator token, which the root shard may not have yet.
     PollAdminToken,
+    /// Names an added shard to the root shard, which may not know of it yet.
+    PollShard,
     CountHostileActions {
         behavior: String,
     },

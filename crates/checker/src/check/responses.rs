@@ -73,6 +73,7 @@ pub fn check_responses(calls: &[Call<'_>], report: &mut Report) {
             }
             (Operation::PollExpiry | Operation::PollAdminToken | Operation::Cancel { .. }, _)
                 if call.is_rejected_with("Forbidden") => {}
+            (Operation::PollShard, _) if call.is_rejected_with("InvalidArgument") => {}
             // The checks of balances and swaps decide whether the ledger or the escrow had a reason.
             (
                 Operation::Offer(_) | Operation::Settle { .. } | Operation::Transfer { .. },

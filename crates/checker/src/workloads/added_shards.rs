@@ -2,10 +2,12 @@
 
 use anyhow::Result;
 use futures_util::{TryStreamExt, stream};
+use serde_json::json;
 
 use super::Context;
 use super::counters::SharedCounter;
 use super::streams::Stream;
+use crate::history::Operation;
 
 const ROUNDS_PER_POLL: u32 = 5;
 
@@ -23,6 +25,9 @@ pub async fn run_until_stopped(context: &Context) -> Result<()> {
 }
 
 async fn load_shard(context: &Context, shard: u32) -> Result<()> {
+    while context.call_administration(Operation::PollShard, "get_escrow", json!([shard])).await.is_err() {
+        context.wait_for_next_round().await;
+    }
     let home = context.create_home().await?;
     let spawn_vat = async |module| anyhow::Ok(context.spawn_vat_on_shard(&home, module, shard).await?.root);
     let counter = SharedCounter::connect(context, spawn_vat(kenvat_modules::COUNTER).await?).await?;

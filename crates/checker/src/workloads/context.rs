@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result};
 use kenvat_client::json::{convert_bytes, convert_integer};
-use kenvat_client::objects::{SpawnedVat, hash_secret};
+use kenvat_client::objects::{AccountInfo, SpawnedVat, hash_secret};
 use kenvat_client::protocol::{ShardId, VatId};
 use kenvat_client::{Client, ClientError, ClientOptions, Profile, Reference, Reply, Session, Status, Token};
 use serde_json::{Value, json};
@@ -155,6 +155,11 @@ impl Context {
     }
 
     pub async fn spawn_vat_on_shard(&self, home: &Reference, module: &[u8], shard: u32) -> Result<SpawnedVat> {
+        // A home that is cut off from the control group does not know of an added shard.
+        while self.call_method(home, "get_account", json!([])).await?.decode::<AccountInfo>()?.shard_count < Some(shard)
+        {
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
         let arguments = json!([{"code": convert_bytes(module), "shard": shard, "upgradable": true}]);
         Ok(self.call_method(home, "spawn", arguments).await?.decode()?)
     }

@@ -18,14 +18,15 @@ const LARGE_SEGMENT_COUNT: usize = 18;
 const ADDED_SEGMENT_COUNT: usize = 8;
 const ROUNDS_PER_ADDED_SEGMENT: u32 = 200;
 const ROUNDS_PER_TRAP: u32 = 8;
-/// An upgrade discards the vat's standbys, so a large one is upgraded less often than they are rebuilt.
-const ROUNDS_PER_UPGRADED_SEGMENT: u32 = 30;
+const ROUNDS_PER_UPGRADE: u32 = 30;
 const ROUNDS_PER_SUSPENSION: u32 = 80;
 const SUSPENDED_ROUND_COUNT: u32 = 4;
 
 pub struct ChecksummedHeap {
     vat: Reference,
     control: Reference,
+    /// Whether the vat is upgraded and suspended, which leaves time for few other calls. It then does not grow.
+    is_interrupted: bool,
     initial_segment_count: usize,
     counter: SharedCounter,
     outgoing: Stream,
@@ -33,7 +34,7 @@ pub struct ChecksummedHeap {
 }
 
 impl ChecksummedHeap {
-    pub async fn deploy(context: &Context, is_large: bool) -> Result<Self> {
+    pub async fn deploy(context: &Context, is_large: bool, is_interrupted: bool) -> Result<Self> {
         let SpawnedVat { root: vat, control } =
             context.spawn_vat(&context.create_home().await?, kenvat_modules::HEAP_CHECKER).await?;
         let initial_segment_count = if is_large { LARGE_SEGMENT_COUNT } else { 1 };
@@ -44,7 +45,7 @@ impl ChecksummedHeap {
         let outgoing = Stream::connect(context, vat.vat().0, vat.clone(), &peer).await?;
         let incoming = Stream::connect(context, peer.vat().0, peer, &vat).await?;
         let counter = SharedCounter::connect(context, vat.clone()).await?;
-        Ok(Self { vat, control: control.0, counter, outgoing, incoming, initial_segment_count })
+        Ok(Self { vat, control: control.0, is_interrupted, counter, outgoing, incoming, initial_segment_count })
     }
 
     pub async fn run_until_stopped(&self, context: &Context) -> Result<()> {
@@ -70,7 +71,8 @@ impl ChecksummedHeap {
                 _ = context.recorder.send_call(Operation::Trap, &self.vat, "trap_after_writes", &json!([])).await;
                 self.verify_segment(context, rand::random_range(0..segment_count)).await?;
             }
-            if segment_count < self.initial_segment_count + ADDED_SEGMENT_COUNT
+            if !self.is_interrupted
+                && segment_count < self.initial_segment_count + ADDED_SEGMENT_COUNT
                 && rand::random_ratio(1, ROUNDS_PER_ADDED_SEGMENT)
             {
                 context.call_method(&self.vat, "add_segment", json!([])).await?;
@@ -81,10 +83,8 @@ impl ChecksummedHeap {
     }
 
     async fn repeat_upgrades(&self, context: &Context) -> Result<()> {
-        while context.wait_for_next_round().await {
-            if rand::random_ratio(1, ROUNDS_PER_UPGRADED_SEGMENT * self.initial_segment_count as u32) {
-                upgrade_vat(context, self.vat.vat(), Some(&self.control), kenvat_modules::HEAP_CHECKER).await?;
-            }
+        while self.wait_for_interruption(context, ROUNDS_PER_UPGRADE).await {
+            upgrade_vat(context, self.vat.vat(), Some(&self.control), kenvat_modules::HEAP_CHECKER).await?;
         }
         Ok(())
     }
@@ -92,15 +92,23 @@ impl ChecksummedHeap {
     /// A suspension also ends an upgrade that has transferred only part of the state.
     async fn repeat_suspensions(&self, context: &Context) -> Result<()> {
         let vat = self.vat.vat().0;
-        while context.wait_for_next_round().await {
-            if rand::random_ratio(1, ROUNDS_PER_SUSPENSION) {
-                let arguments = json!([convert_integer(vat)]);
-                context.call_administration(Operation::Suspend { vat }, "suspend_vat", arguments.clone()).await?;
-                context.wait_for_rounds(SUSPENDED_ROUND_COUNT).await;
-                context.call_administration(Operation::Resume { vat }, "resume_vat", arguments).await?;
-            }
+        while self.wait_for_interruption(context, ROUNDS_PER_SUSPENSION).await {
+            let arguments = json!([convert_integer(vat)]);
+            context.call_administration(Operation::Suspend { vat }, "suspend_vat", arguments.clone()).await?;
+            context.wait_for_rounds(SUSPENDED_ROUND_COUNT).await;
+            context.call_administration(Operation::Resume { vat }, "resume_vat", arguments).await?;
         }
         Ok(())
+    }
+
+    /// Returns false if there is no further one. The wait grows with the heap, as does the duration of an upgrade.
+    async fn wait_for_interruption(&self, context: &Context, rounds_per_segment: u32) -> bool {
+        while self.is_interrupted && context.wait_for_next_round().await {
+            if rand::random_ratio(1, rounds_per_segment * self.initial_segment_count as u32) {
+                return true;
+            }
+        }
+        false
     }
 
     async fn verify_segment(&self, context: &Context, index: usize) -> Result<()> {

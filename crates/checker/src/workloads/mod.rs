@@ -58,16 +58,22 @@ impl Workloads {
     pub async fn deploy(context: &Context) -> Result<Self> {
         /// Each one has a thread, and makes new connections after every crash.
         const MAX_CRASHING_CLIENT_COUNT: usize = 4;
-        /// Half of them have heaps of over 8 MiB.
+        /// Half of them have heaps of over 8 MiB. Half as many again are upgraded and suspended.
         const MAX_HEAP_COUNT: usize = 8;
         const MAX_OVERLOADED_COUNTER_COUNT: usize = 3;
         let scale = usize::from(context.options.scale);
+        let heap_count = scale.min(MAX_HEAP_COUNT);
+        let deploy_heap = |index: usize| match index.checked_sub(heap_count) {
+            None => ChecksummedHeap::deploy(context, index.is_multiple_of(2), false),
+            // Upgrading a large heap takes seconds, so only the second of these has one.
+            Some(index) => ChecksummedHeap::deploy(context, index == 1, true),
+        };
         let (counters, crashing_clients, heaps, overloaded_counters, probes, streams, market) = tokio::try_join!(
             try_join_all((0..scale).map(|_| SharedCounter::deploy(context))),
             try_join_all(
                 (0..scale.min(MAX_CRASHING_CLIENT_COUNT)).map(|index| CrashingClient::deploy(context, index % 2 == 0))
             ),
-            try_join_all((0..scale.min(MAX_HEAP_COUNT)).map(|index| ChecksummedHeap::deploy(context, index % 2 == 0))),
+            try_join_all((0..heap_count + heap_count.div_ceil(2)).map(deploy_heap)),
             try_join_all(
                 (0..scale.min(MAX_OVERLOADED_COUNTER_COUNT))
                     .map(|index| OverloadedCounter::deploy(context, index % 2 == 1))

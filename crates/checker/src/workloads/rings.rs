@@ -11,10 +11,12 @@ use serde_json::{Value, json};
 use super::agents::ClientAgent;
 use super::context::{Context, encode_reference};
 use super::market::{LEDGER_COUNT, Purse, Trader};
-use super::swaps::{LONG_TIMEOUT_US, choose_part, choose_race_delay_us, send_offer};
+use super::swaps::{choose_part, choose_race_delay_us, send_offer};
 use crate::history::{AgentKind, Amount, Offer, Operation};
 
 pub const RING_SIZE: usize = 3;
+/// Bounds the wait for the other receipts after one offer has ended.
+const TIMEOUT_US: u64 = 400_000;
 const UNITS_PER_CHANGE_UNIT: u64 = 4;
 const UNITS_PER_FEE_UNIT: u64 = 8;
 
@@ -61,7 +63,7 @@ impl TraderRing {
                 destination: trader.purses[sources[next_index].name.ledger].name,
                 give: gives[index].clone(),
                 want: compute_payout(&gives[next_index]),
-                timeout_us: if rand::random_ratio(1, 8) { choose_race_delay_us() } else { LONG_TIMEOUT_US },
+                timeout_us: if rand::random_ratio(1, 8) { choose_race_delay_us() } else { TIMEOUT_US },
                 is_cancellable: true,
                 agent: AgentKind::Client,
                 is_vetoed: false,

@@ -38,9 +38,9 @@ pub async fn upgrade_vat(context: &Context, vat: VatId, control: Option<&Referen
     let code = [if is_defective { kenvat_modules::COUNTER } else { module }, &custom_section].concat();
     let operation = Operation::Upgrade { vat: vat.0, code_hash: CodeHash::from_code(&code).to_string(), is_defective };
     let (vat_id, options) = (convert_integer(vat.0), json!({"code": convert_bytes(&code)}));
-    _ = match control {
-        Some(control) => context.require_call(operation, control, "upgrade", json!([options])).await,
-        None => context.call_administration(operation, "upgrade_system_contract", json!([vat_id, options])).await,
-    };
+    match control {
+        Some(control) => _ = context.recorder.send_call(operation, control, "upgrade", &json!([options])).await,
+        None => _ = context.call_administration(operation, "upgrade_system_contract", json!([vat_id, options])).await,
+    }
     context.call_administration(Operation::ReadCodeHash { vat: vat.0 }, "describe_vat", json!([vat_id])).await.map(drop)
 }
