@@ -52,7 +52,8 @@ impl Vats {
     /// Returns whether new calls of `account` to `target` should be refused. Index 0 stands for all vats of its role.
     pub fn is_congested(&self, target: VatId, account: AccountId) -> bool {
         let (shared, is_system) = (&self.shared, is_system_contract(target));
-        if is_system && shared.system_pacer.get_resume_time(account) - shared.clock.updated_at() > SYSTEM_BURST {
+        let has_long_turns = || shared.system_pacer.get_resume_time(account) - shared.clock.updated_at() > SYSTEM_BURST;
+        if is_system && (shared.system_load.is_excessive(account) || has_long_turns()) {
             return true;
         }
         if target.index() == 0 && self.exceeds_queue_quota(Flow { target, account }, 1) {

@@ -34,6 +34,8 @@ impl Vats {
     pub fn run_turns(&mut self, context: &mut VatContext, sink: &mut dyn MessageSink) -> Result<(), StateError> {
         let now = context.clock.now;
         let initial_load_count = self.shared.counters.load_count;
+        let Shared { system_load, accounts, .. } = &mut self.shared;
+        system_load.update_rates(now, |account| accounts.get_quotas(account).fuel_per_second);
         self.wake_vats(context)?;
         if now >= self.shared.next_retry {
             self.retry_blocked_inputs(context)?;

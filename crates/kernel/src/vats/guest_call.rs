@@ -16,8 +16,8 @@ use super::turn::TURN_OVERHEAD_FUEL;
 
 /// A timed turn counts at least this much fuel per nanosecond.
 const FUEL_PER_CPU_NS: u64 = 3;
-/// An instruction takes this many times as long on the interpreter.
-const INTERPRETER_FACTOR: u64 = 5;
+/// An instruction takes up to this many times as long on the interpreter.
+const INTERPRETER_FACTOR: u64 = 10;
 
 #[derive(Clone, Copy)]
 pub struct GuestCall {

@@ -15,7 +15,7 @@ use super::jobs::{JobCost, JobOutcome, Waiter};
 use super::keys::{
     HEAP_HEADER_INDEX, SECTION_CLIST, SECTION_RESTRICTION, TABLE_TIMER, encode_vat, get_data_key, get_section_range,
 };
-use super::pacer::get_long_turn_penalty;
+use super::pacer::{TurnCost, get_long_turn_penalty};
 use super::vat::{VatState, Wait, is_system_contract};
 
 /// What loading a vat takes from the slice, beside its keys and bytes.
@@ -159,7 +159,7 @@ impl Dispatcher<'_, '_> {
     /// Makes the vat's account pay for one load of its instance.
     pub fn pace_load(&mut self) {
         let fuel = LOAD_FUEL + self.vat.get_instance().charged_bytes as u64;
-        self.pace_account(self.vat.get_charged_account(), get_long_turn_penalty(fuel), 0);
+        self.pace_account(self.vat.get_charged_account(), TurnCost::from_fuel(get_long_turn_penalty(fuel)));
     }
 }
 

@@ -34,6 +34,7 @@ mod scheduler;
 mod standby;
 mod status;
 mod syscalls;
+mod system_load;
 mod timers;
 mod trigger;
 mod turn;
@@ -72,6 +73,7 @@ pub use self::runtime::{SystemModules, VatContext, VatOptions, VatRuntime};
 use self::scheduler::Scheduler;
 pub use self::standby::Standby;
 use self::status::Counters;
+use self::system_load::SystemLoad;
 use self::vat::{InboxKind, Vat, Wait};
 use self::waiting_calls::WaitingCalls;
 use self::wakeups::Wakeups;
@@ -110,6 +112,7 @@ struct Shared {
     scheduler: Scheduler,
     /// Measures the long turns that each account causes in the shard's system contracts.
     system_pacer: Pacer,
+    system_load: SystemLoad,
     wakeups: Wakeups,
     arrivals: Arrivals,
     resident_set: ResidentSet,
@@ -175,6 +178,7 @@ impl Vats {
             accounts: Accounts::open(options.default_quotas, state)?,
             scheduler: Scheduler::default(),
             system_pacer: Pacer::default(),
+            system_load: SystemLoad::default(),
             wakeups: Wakeups::open(shard, state)?,
             arrivals: Arrivals::default(),
             resident_set: ResidentSet::new(context.runtime.memory_budget.clone()),

@@ -8,14 +8,19 @@ use std::time::Duration;
 use kenvat_protocol::{AccountId, HashMap, HashSet, Timestamp};
 
 /// A turn of up to this much fuel has no penalty for its length.
-const SHORT_TURN_FUEL: u64 = 100_000;
+pub const SHORT_TURN_FUEL: u64 = 100_000;
 /// A turn of this much fuel counts twice.
 const LONG_TURN_FUEL: u64 = 500_000;
-/// What a turn can send and write before [`get_output_penalty`] applies. The turns of a swap stay within these.
+/// What a turn can send and write without a penalty. The turns of a swap stay within these.
 const FREE_EFFECT_COUNT: u64 = 2;
 const FREE_OUTPUT_BYTES: u64 = 2048;
 const EFFECT_PENALTY_FUEL: u64 = 50_000;
 const BYTE_PENALTY_FUEL: u64 = 100;
+/// Beside busy light accounts, the penalty of a written byte counts at least this many times, since all workers of a
+/// machine share one disk.
+const MIN_BUSY_WRITE_FACTOR: u64 = 4;
+/// The same for a sent byte, which is also transmitted, and often stored a second time.
+const MIN_BUSY_SEND_FACTOR: u64 = 8;
 /// Unwinding, undoing and logging a failed turn take longer than its fuel shows.
 pub const FAILURE_PENALTY_FUEL: u64 = 500_000;
 /// Up to this factor, a single failed turn never pauses an account.
@@ -40,11 +45,35 @@ pub fn get_long_turn_penalty(fuel: u64) -> u64 {
     if fuel <= SHORT_TURN_FUEL { 0 } else { fuel.saturating_mul(fuel) / LONG_TURN_FUEL }
 }
 
-/// Returns what a turn counts for its `effect_count` messages and timers, and for the bytes that it sent and wrote. They
-/// occupy the log, the followers and the receivers for far longer than the turn occupies its worker.
-pub fn get_output_penalty(effect_count: u64, output_bytes: u64) -> u64 {
+/// Returns what a turn counts for its `effect_count` messages and timers. They occupy the log, the followers and the
+/// receivers for far longer than the turn occupies its worker.
+pub fn get_effect_penalty(effect_count: u64) -> u64 {
     effect_count.saturating_sub(FREE_EFFECT_COUNT) * EFFECT_PENALTY_FUEL
-        + output_bytes.saturating_sub(FREE_OUTPUT_BYTES) * BYTE_PENALTY_FUEL
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct TurnCost {
+    pub fuel: u64,
+    /// That for the turn's length, its failure and the number of its effects.
+    pub penalty: u64,
+    pub sent_bytes: u64,
+    pub written_bytes: u64,
+}
+
+impl TurnCost {
+    pub fn from_fuel(fuel: u64) -> Self {
+        Self { fuel, ..Self::default() }
+    }
+
+    /// Returns all penalties, each multiplied by `factor` or by its minimum on a busy worker.
+    fn scale_penalties(&self, factor: u64, is_busy: bool) -> u64 {
+        let excess_bytes = (self.sent_bytes + self.written_bytes).saturating_sub(FREE_OUTPUT_BYTES);
+        let excess_sent_bytes = self.sent_bytes.saturating_sub(FREE_OUTPUT_BYTES);
+        let get_factor = |min_busy_factor| if is_busy { factor.max(min_busy_factor) } else { factor };
+        let weighted_bytes = excess_sent_bytes * get_factor(MIN_BUSY_SEND_FACTOR)
+            + (excess_bytes - excess_sent_bytes) * get_factor(MIN_BUSY_WRITE_FACTOR);
+        self.penalty.saturating_mul(factor).saturating_add(weighted_bytes * BYTE_PENALTY_FUEL)
+    }
 }
 
 /// The monotonic times at which an account has paid for its past turns.
@@ -79,7 +108,7 @@ impl Pacer {
 
     /// A throttled account, and any account while light ones keep the worker busy, pays `penalty` twice more for each
     /// other such account. Together they therefore get about half the rate, and a few times the burst, that one would.
-    pub fn charge_turn(&mut self, account: AccountId, fuel: u64, penalty: u64, fuel_per_second: u64, now: Timestamp) {
+    pub fn charge_turn(&mut self, account: AccountId, cost: TurnCost, fuel_per_second: u64, now: Timestamp) {
         if let Some((last_account, last_turn_at)) = self.last_turn.replace((account, now))
             && last_account != account
         {
@@ -88,6 +117,7 @@ impl Pacer {
         if self.other_turn_at.is_none_or(|other_turn_at| now - other_turn_at > CONTENTION_WINDOW) {
             return;
         }
+        let (fuel, penalty) = (cost.fuel, cost.scale_penalties(1, false));
         let now_ns = now.0.saturating_mul(1000);
         let burst_start_ns = now_ns.saturating_sub(BURST_NS);
         if self.next_expiry_check <= now {
@@ -120,7 +150,7 @@ impl Pacer {
         if penalty > 0 && (debt.is_throttled || is_busy) {
             self.penalized_accounts.insert(account);
             let factor = (2 * self.penalized_accounts.len() as u64 - 1).min(MAX_PENALTY_FACTOR);
-            add_debt(&mut debt.penalties_paid_ns, penalty.saturating_mul(factor));
+            add_debt(&mut debt.penalties_paid_ns, cost.scale_penalties(factor, is_busy));
         }
     }
 }

@@ -9,7 +9,7 @@ use super::accounts::SYSTEM_ACCOUNT;
 use super::dispatch::Dispatcher;
 use super::guest_call::{GuestCall, GuestEnvironment, TimedOutcome};
 use super::input::Input;
-use super::pacer::{FAILURE_PENALTY_FUEL, get_long_turn_penalty, get_output_penalty};
+use super::pacer::{FAILURE_PENALTY_FUEL, SHORT_TURN_FUEL, TurnCost, get_effect_penalty, get_long_turn_penalty};
 use super::runtime::VatRuntime;
 use super::trigger::Turn;
 use super::vat::is_system_contract;
@@ -64,8 +64,13 @@ impl Dispatcher<'_, '_> {
             if input.is_guaranteed { GUARANTEED_LIMITS } else { TurnLimits { max_heap_bytes, ..SYSTEM_LIMITS } };
         let outcome = self.call_guest(input, input.account, limits, false)?;
         // The size of guaranteed work can be another party's choice.
+        if input.account != SYSTEM_ACCOUNT {
+            self.shared.system_load.record_turn(input.account, outcome.scheduling_fuel.min(SHORT_TURN_FUEL));
+        }
         if !input.is_guaranteed {
-            self.pace_account(input.account, get_long_turn_penalty(outcome.scheduling_fuel), 0);
+            let cost = TurnCost::from_fuel(get_long_turn_penalty(outcome.scheduling_fuel));
+            let sent_bytes = self.context.runtime.effects.get_payload_bytes();
+            self.pace_account(input.account, TurnCost { sent_bytes, ..cost });
         }
         Ok(outcome.turn)
     }
@@ -83,7 +88,7 @@ impl Dispatcher<'_, '_> {
         let fuel = outcome.scheduling_fuel;
         if matches!(outcome.turn.result, Err(TurnFailure::OutOfFuel { .. })) && max_fuel < limits.max_fuel {
             self.undo_effects();
-            self.pace_account(account, fuel, get_long_turn_penalty(fuel));
+            self.pace_account(account, TurnCost { fuel, penalty: get_long_turn_penalty(fuel), ..TurnCost::default() });
             return Ok(None);
         }
         self.charge_contract_turn(&outcome, get_long_turn_penalty(fuel));
@@ -133,10 +138,9 @@ impl Dispatcher<'_, '_> {
         let failure_penalty = if outcome.turn.result.is_err() { FAILURE_PENALTY_FUEL } else { 0 };
         // A failure ends the quantum, since the pacer is consulted only between quanta.
         self.fuel_used += failure_penalty;
-        let penalty = penalty
-            + get_output_penalty(effects.get_count(), effects.get_payload_bytes() + outcome.turn.written_bytes)
-            + failure_penalty;
-        self.pace_account(self.vat.record.account, fuel, penalty);
+        let penalty = penalty + get_effect_penalty(effects.get_count()) + failure_penalty;
+        let (sent_bytes, written_bytes) = (effects.get_payload_bytes(), outcome.turn.written_bytes);
+        self.pace_account(self.vat.record.account, TurnCost { fuel, penalty, sent_bytes, written_bytes });
     }
 
     /// Counts a turn that has ended. After a failure, the heap, the c-list and the timers are as before.
@@ -168,12 +172,12 @@ impl Dispatcher<'_, '_> {
         effects.discard_requests();
     }
 
-    pub fn pace_account(&mut self, account: AccountId, fuel: u64, shared_penalty: u64) {
+    pub fn pace_account(&mut self, account: AccountId, cost: TurnCost) {
         if account != SYSTEM_ACCOUNT {
             let fuel_per_second = self.shared.accounts.get_quotas(account).fuel_per_second;
             let is_system = is_system_contract(self.vat.id);
             let pacer = if is_system { &mut self.shared.system_pacer } else { &mut self.context.runtime.pacer };
-            pacer.charge_turn(account, fuel, shared_penalty, fuel_per_second, self.context.clock.now);
+            pacer.charge_turn(account, cost, fuel_per_second, self.context.clock.now);
         }
     }
 

@@ -198,3 +198,19 @@ fn rate_buys_fewer_instructions_on_the_interpreter() {
     });
     assert!(3 * interpreted_count < compiled_count, "{interpreted_count} and {compiled_count} turns in one burst");
 }
+
+#[test]
+fn rate_buys_fewer_bytes_beside_a_busy_account() {
+    let count_large_messages = |neighbour_turn_count| {
+        let mut harness = Harness::new();
+        let [neighbour, vat] = [ALICE, BOB].map(|account| harness.spawn_for_account(account));
+        (0..neighbour_turn_count).for_each(|_| harness.deliver(create_report_message(neighbour, 0)));
+        harness.run_until_idle();
+        let target = create_own_handle(Literal(SILENT_OBJECT));
+        let program = Program::new().send_call(Send { payload: [Literal(0), Literal(16_000)], ..Send::to(target) });
+        (0..100).for_each(|_| harness.deliver(create_call(vat, &program)));
+        harness.run_until_idle().len()
+    };
+    let [whole_count, reduced_count] = [0, 1_200].map(count_large_messages);
+    assert!(3 * reduced_count < whole_count, "{reduced_count} messages beside a busy account, otherwise {whole_count}");
+}
