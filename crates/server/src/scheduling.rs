@@ -11,14 +11,24 @@ const MIN_TIME_SLICE_NS: u64 = 100_000;
 
 /// Lets the calling thread preempt others when it wakes, without a larger share of the CPU or any privilege. Otherwise
 /// it may wait for a timer tick. Linux ignores the request before version 6.12. See `journal/commit-latency.md`.
-#[allow(unsafe_code)]
 pub(crate) fn request_short_time_slice() -> io::Result<()> {
+    update_attributes(|attributes| attributes.sched_runtime = MIN_TIME_SLICE_NS)
+}
+
+/// Gives the calling thread almost only the time that no other wants. Unlike with a nice value, its core counts as idle, so
+/// a thread that wakes takes that core instead of waiting behind a worker. See `journal/hostile-neighbors.md`.
+pub(crate) fn request_idle_policy() -> io::Result<()> {
+    update_attributes(|attributes| attributes.sched_policy = libc::SCHED_IDLE.cast_unsigned())
+}
+
+#[allow(unsafe_code)]
+fn update_attributes(update: impl FnOnce(&mut libc::sched_attr)) -> io::Result<()> {
     let size_bytes = size_of::<libc::sched_attr>();
     // SAFETY: `sched_attr` holds only integers, and each call accesses at most `size_bytes` of it.
     let is_accepted = unsafe {
         let mut attributes: libc::sched_attr = std::mem::zeroed();
         libc::syscall(libc::SYS_sched_getattr, 0, &raw mut attributes, size_bytes, 0) == 0 && {
-            attributes.sched_runtime = MIN_TIME_SLICE_NS;
+            update(&mut attributes);
             libc::syscall(libc::SYS_sched_setattr, 0, &raw mut attributes, 0) == 0
         }
     };

@@ -12,7 +12,7 @@ use kenvat_storage::{DiskJob, DiskQueue};
 use tracing::warn;
 
 use crate::mailbox::{Input, Mailbox};
-use crate::scheduling::request_short_time_slice;
+use crate::scheduling::{request_idle_policy, request_short_time_slice};
 
 /// About a tenth of a contended core. The lowest priority would starve long turns, and the compilation that relieves a
 /// busy node.
@@ -130,6 +130,11 @@ fn lower_thread_priority() {
 
 pub(crate) fn run_compile_jobs(engine: &Engine, lane: CompileLane) -> ! {
     lower_thread_priority();
+    if lane == CompileLane::Complex
+        && let Err(error) = request_idle_policy()
+    {
+        warn!(%error, "cannot give the compiler thread the idle scheduling policy");
+    }
     loop {
         match engine.poll_compile_job(lane) {
             Some(job) => job.run(),
