@@ -12,6 +12,7 @@ mod shard_host;
 pub use cluster::Cluster;
 pub use harness::{Harness, PendingCall, SpawnOptions, SpawnedVat, create_own_handle};
 pub use kenvat_interface::{self as interface, Error, Handle, NoArguments, Result, Status};
+pub use kenvat_kernel::StorageAllowance;
 pub use kenvat_protocol::{ShardId, VatId};
 pub use options::{Faults, HarnessOptions};
 pub use session::{Payload, ReceivedMessage};

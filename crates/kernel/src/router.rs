@@ -3,15 +3,21 @@
 use std::collections::VecDeque;
 
 use kenvat_protocol::defect::{Defect, is_injected};
-use kenvat_protocol::message::{Message, MessageKind};
+use kenvat_protocol::message::{Message, MessageKind, ReplyTarget};
+use kenvat_protocol::state::{StateError, StateReader};
 use kenvat_protocol::{AccountId, Role, ShardId, Status, Timestamp, VatId};
 
 use crate::admission::{AdmissionControl, Congestion, Flow};
 use crate::channels::Channels;
 use crate::load_shedding::PressureSamples;
-use crate::reply_windows::{MAX_SMALL_REPLY_BYTES, ReplyCharge, ReplyFlow, ReplyWindows};
+use crate::reply_windows::{MAX_SMALL_REPLY_BYTES, ReplyCharge, ReplyFlow, ReplyWindows, Stage};
 use crate::storage_allowance::StorageAllowance;
-use crate::vats::{MessageSink, Refusal, refuse_message};
+use crate::vats::{MessageSink, Refusal, get_content_bytes, refuse_message};
+
+/// One step sends about this much of the held messages.
+const HELD_STEP_BYTES: u64 = 1 << 20;
+/// What examining a held message counts towards that.
+const MIN_HELD_MESSAGE_BYTES: u64 = 2 << 10;
 
 /// A new call was refused before it was saved.
 pub struct Overloaded;
@@ -76,16 +82,46 @@ impl Router {
         refuse_message(message, refusal, |reply| self.send(reply));
     }
 
-    /// Returns `reply` if its window has room, and otherwise a small reply that tells the caller what became of it.
-    #[cold]
-    fn fit_reply_to_window(&mut self, reply: Message, charge: ReplyCharge) -> Message {
-        if self.reply_windows.can_send_reply(charge.flow, self.storage_allowance.get_reply_window_bytes()) {
-            self.reply_windows.add_charge(charge);
-            return reply;
+    /// Sends a bounded part of the held messages whose windows have room again.
+    pub fn send_held_messages(&mut self, state: &mut dyn StateReader) -> Result<(), StateError> {
+        let mut step_bytes = 0;
+        while self.reply_windows.has_due_flows() && step_bytes < HELD_STEP_BYTES {
+            step_bytes += MIN_HELD_MESSAGE_BYTES;
+            if let Some(message) =
+                self.reply_windows.poll_message(self.storage_allowance.get_reply_window_bytes(), state)?
+            {
+                step_bytes += get_content_bytes(&message);
+                self.route_message(ReplyCharge::from_message(&message), message);
+            }
         }
+        Ok(())
+    }
+
+    fn get_max_held_bytes(&self) -> u64 {
+        self.storage_allowance.lower_limit(self.max_backlog_bytes, 1)
+    }
+
+    fn admit_to_flow(&mut self, flow: ReplyFlow) -> Result<(), Overloaded> {
+        let is_admitted = self.reply_windows.admits_calls(flow, self.get_max_held_bytes());
+        self.refused_call_count += u64::from(!is_admitted);
+        if is_admitted { Ok(()) } else { Err(Overloaded) }
+    }
+
+    #[cold]
+    fn hold_message(&mut self, flow: ReplyFlow, charge: Option<ReplyCharge>, message: Message) {
+        match charge {
+            Some(charge) if !self.reply_windows.has_room(flow, Stage::Held, self.get_max_held_bytes()) => {
+                self.discard_result(message, charge);
+            }
+            _ => self.reply_windows.hold_message(flow, &message),
+        }
+    }
+
+    /// Sends a small reply in place of `reply`, which has not been saved.
+    fn discard_result(&mut self, reply: Message, charge: ReplyCharge) {
         let MessageKind::Reply { target, status } = reply.kind else { unreachable!("only a reply has a charge") };
         let (status, mut text) = if status == Status::Ok {
-            let (size_bytes, cause) = (charge.size_bytes, describe_full_window(target.account));
+            let (size_bytes, cause) = (charge.size_bytes, describe_backlog(charge.flow));
             (
                 Status::Abandoned,
                 format!("the call has run, but its result of {size_bytes} bytes was discarded: {cause}"),
@@ -94,10 +130,23 @@ impl Router {
             (status, String::from_utf8_lossy(&reply.payload).into_owned())
         };
         text.truncate(text.floor_char_boundary(MAX_SMALL_REPLY_BYTES as usize));
-        let small_reply = Message::new_error_reply(reply.sender, reply.account, target, status, text.as_str());
+        self.send(Message::new_error_reply(reply.sender, reply.account, target, status, text));
         self.discarded_reply_count += 1;
         self.refuse_message(reply, &Refusal::new(status, "the right to reply was in a result that was discarded"));
-        small_reply
+    }
+
+    #[inline]
+    fn route_message(&mut self, charge: Option<ReplyCharge>, message: Message) {
+        if let Some(charge) = charge {
+            self.reply_windows.add_charge(charge);
+        }
+        if self.is_immediate(&message) {
+            self.immediate_messages.push_back(message);
+        } else if !(is_injected(Defect::DroppedPayout) && is_sampled_payout(&message)) {
+            self.channels.send_message(&message);
+            let pressure = self.channels.get_pressure(message.receiver().shard(), self.now);
+            self.pressure_samples.record_message(message.account, pressure);
+        }
     }
 
     /// A vat sees another vat's turn only after it has committed, so such messages take a channel even within a shard.
@@ -113,37 +162,34 @@ impl Router {
 }
 
 impl MessageSink for Router {
-    fn admit(&mut self, _sender: VatId, account: AccountId, target: VatId, method: &[u8]) -> Result<(), Status> {
+    fn admit(&mut self, sender: VatId, account: AccountId, target: VatId, method: &[u8]) -> Result<(), Status> {
+        if let Some(flow) = self.reply_windows.find_holding_flow(sender, target) {
+            self.admit_to_flow(flow).map_err(|Overloaded| Status::Overloaded)?;
+        }
         self.admit_call(Flow { target, account }, method, Congestion::None).map_err(|Overloaded| Status::Overloaded)
     }
 
     #[inline]
-    fn check_reply_window(&mut self, caller: AccountId, callee: AccountId) -> Result<(), Refusal> {
-        let window_bytes = self.storage_allowance.lower_limit(self.storage_allowance.get_reply_window_bytes(), 1);
-        if self.reply_windows.can_run_call(ReplyFlow { caller, callee }, window_bytes) {
-            return Ok(());
-        }
-        self.refused_call_count += 1;
-        Err(Refusal::new(Status::Overloaded, format!("{}; retry later", describe_full_window(caller))))
+    fn check_reply_space(&mut self, vat: VatId, account: AccountId, target: ReplyTarget) -> Result<(), Refusal> {
+        let flow = ReplyFlow::new(vat, account, target);
+        self.admit_to_flow(flow).map_err(|Overloaded| Refusal::new(Status::Overloaded, describe_backlog(flow)))
     }
 
-    fn send(&mut self, mut message: Message) {
-        if let Some(charge) = ReplyCharge::from_message(&message) {
-            message = self.fit_reply_to_window(message, charge);
-        }
+    fn send(&mut self, message: Message) {
         self.admission.inspect_message(&message);
-        if self.is_immediate(&message) {
-            self.immediate_messages.push_back(message);
-        } else if !(is_injected(Defect::DroppedPayout) && is_sampled_payout(&message)) {
-            self.channels.send_message(&message);
-            let pressure = self.channels.get_pressure(message.receiver().shard(), self.now);
-            self.pressure_samples.record_message(message.account, pressure);
+        let (windows, charge) = (&self.reply_windows, ReplyCharge::from_message(&message));
+        let is_full =
+            |&flow: &ReplyFlow| !windows.has_room(flow, Stage::Sent, self.storage_allowance.get_reply_window_bytes());
+        let holding_flow = windows.find_holding_flow(message.sender, message.receiver());
+        match holding_flow.or_else(|| charge.map(|charge| charge.flow).filter(is_full)) {
+            Some(flow) => self.hold_message(flow, charge, message),
+            None => self.route_message(charge, message),
         }
     }
 }
 
-fn describe_full_window(caller: AccountId) -> String {
-    format!("account {caller} has too many unconsumed replies above {MAX_SMALL_REPLY_BYTES} bytes")
+fn describe_backlog(ReplyFlow { caller, .. }: ReplyFlow) -> String {
+    format!("account {caller} has too many unconsumed replies; confirm its sessions' events, or resume its contracts")
 }
 
 /// Selects about a quarter of the messages from escrows to ledgers.

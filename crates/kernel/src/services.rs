@@ -90,6 +90,7 @@ impl Services {
 
     /// Returns the size of the open batch, apart from the changes that the vats have yet to write.
     pub fn get_open_bytes(&self) -> usize {
-        self.batch.len() + self.overlay.dirty_bytes() + self.router.channels.open_bytes() + self.retained_bytes
+        let router_bytes = self.router.channels.open_bytes() + self.router.reply_windows.overlay.dirty_bytes();
+        self.batch.len() + self.overlay.dirty_bytes() + router_bytes + self.retained_bytes
     }
 }

@@ -22,7 +22,7 @@ use crate::reply_windows::ReplyCharge;
 use crate::services::Services;
 use crate::sessions::{Sessions, get_request_bytes, send_saved_events};
 use crate::storage_allowance::StorageAllowance;
-use crate::vats::{Standby, StandbyRole, WorkingSet};
+use crate::vats::{Standby, StandbyRole, WorkingSet, get_content_bytes};
 use crate::{Context, Runtime};
 
 /// The most capacity that a new batch reserves on the evidence of the last one.
@@ -186,6 +186,7 @@ impl Shard {
             self.services.vats.run_turns(&mut context.as_vat_context(), &mut self.services.router)?;
             BuiltInObjects { services: &mut self.services, sessions: &mut self.sessions, context }
                 .send_withheld_releases()?;
+            self.services.router.send_held_messages(context.state)?;
             self.deliver_immediate_messages(context)?;
             // What turns send to sessions is no input, or timers could keep the count negative.
             self.remaining_input_count = remaining_input_count;
@@ -213,7 +214,9 @@ impl Shard {
 
     /// Turns get a margin above the input's limit, so that constant input cannot starve them.
     fn can_run_turns(&self) -> bool {
-        self.services.get_open_bytes() / 2 < self.max_batch_bytes && self.uncommitted_bytes < self.max_uncommitted_bytes
+        self.services.get_open_bytes() / 2 < self.max_batch_bytes
+            && self.services.vats.estimate_unwritten_bytes() / 4 < self.max_batch_bytes
+            && self.uncommitted_bytes < self.max_uncommitted_bytes
     }
 
     fn has_queued_input(&self) -> bool {
@@ -261,7 +264,7 @@ impl Shard {
         for message in messages.drain(..) {
             let flow = Flow { target: message.receiver(), account: message.account };
             let is_call = matches!(message.kind, MessageKind::Call { .. });
-            self.services.retained_bytes += size_of::<Message>() + message.payload.len();
+            self.services.retained_bytes += size_of::<Message>() + get_content_bytes(&message) as usize;
             self.deliver_message(from, message, context)?;
             self.deliver_immediate_messages(context)?;
             if is_call {
@@ -307,17 +310,15 @@ impl Shard {
     ) -> Result<(), StateError> {
         self.remaining_input_count -= 1;
         let Self { services, sessions, .. } = self;
-        let (receiver, charge) = (message.receiver(), ReplyCharge::from_message(&message));
-        match receiver.role() {
+        let charge = ReplyCharge::from_message(&message);
+        match message.receiver().role() {
             Some(Role::Session) => sessions.deliver_message(message, services, context),
             Some(Role::Kernel | Role::Account) => {
                 BuiltInObjects { services, sessions, context }.deliver_message(message)
             }
             _ => services.vats.deliver(message, &mut context.as_vat_context()),
         }?;
-        charge.map_or(Ok(()), |charge| {
-            BuiltInObjects { services, sessions, context }.release_reply(from, receiver, charge)
-        })
+        charge.map_or(Ok(()), |charge| BuiltInObjects { services, sessions, context }.release_reply(from, charge))
     }
 
     /// Returns the changes since the last batch. An empty batch fences reads and refusals, and must commit too.
@@ -336,7 +337,7 @@ impl Shard {
         let batch_id = gate.seal_batch();
         vats.write_changes(batch, batch_id, &mut context.as_vat_context());
         router.channels.write_changes(batch, batch_id, context.clock.now);
-        router.reply_windows.write_changes(batch);
+        router.reply_windows.overlay.write_changes(batch, batch_id);
         self.sessions.write_changes(batch);
         overlay.write_changes(batch, batch_id);
 
@@ -359,6 +360,7 @@ impl Shard {
         }
         self.services.vats.handle_commit(batch);
         self.services.router.channels.handle_commit(batch);
+        self.services.router.reply_windows.overlay.handle_commit(batch);
         self.services.overlay.handle_commit(batch);
         self.services.gate.release_output(batch);
         self.sessions.handle_commit(batch);
@@ -400,7 +402,7 @@ impl Shard {
         if !self.can_run_turns() {
             return output_deadline;
         }
-        if self.services.withheld_releases.is_due() {
+        if self.services.withheld_releases.is_due() || router.reply_windows.has_due_flows() {
             return Timestamp::ZERO;
         }
         let write_deadline = Some(router.channels.next_write_deadline()).filter(|_| self.uncommitted_sizes.is_empty());
@@ -424,6 +426,7 @@ impl Shard {
             ("runnable_messages", self.services.vats.get_backlog()),
             ("resident_sessions", self.sessions.resident_count() as u64),
             ("overloaded_calls_total", self.services.router.refused_call_count),
+            ("held_reply_bytes", self.services.router.reply_windows.sum_held_bytes()),
             ("discarded_replies_total", self.services.router.discarded_reply_count),
             ("dropped_packets_total", self.queued_packets.dropped_count()),
             ("pressure_percent", self.mean_pressure),

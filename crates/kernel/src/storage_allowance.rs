@@ -13,7 +13,7 @@ use crate::vats::{Quotas, Usage};
 pub const MIN_SHARD_RESERVE_BYTES: u64 = 32 << 20;
 /// What each quota permits however full the disk is, so that small accounts continue.
 const MIN_ALLOWANCE_BYTES: RangeInclusive<u64> = 1 << 20..=8 << 20;
-const REPLY_WINDOW_BYTES: RangeInclusive<u64> = 2 << 20..=64 << 20;
+const REPLY_WINDOW_BYTES: RangeInclusive<u64> = 512 << 10..=16 << 20;
 
 /// The estimated size of a reference or a timer.
 const ENTRY_BYTES: u64 = 64;
@@ -30,7 +30,7 @@ const SAVED_REPLY_BYTES: u64 = MAX_SMALL_REPLY_BYTES + 64;
 pub struct StorageAllowance {
     /// The space left on the fullest disk, or `None` unless one is nearly full.
     pub spare_bytes: Option<u64>,
-    /// A disk's reserve divided by the cluster's shard count. An account's two reply windows take half of it, and the
+    /// A disk's reserve divided by the cluster's shard count. An account's reply windows take half of it, and the
     /// minimums of its quotas the other half.
     pub shard_reserve_bytes: u64,
 }
@@ -54,7 +54,7 @@ impl StorageAllowance {
 
     #[inline]
     pub(crate) fn get_reply_window_bytes(self) -> u64 {
-        self.divide_reserve(4, REPLY_WINDOW_BYTES)
+        self.lower_limit(self.divide_reserve(8, REPLY_WINDOW_BYTES), 1)
     }
 
     /// Lowers `limit`, which counts items of `item_bytes` each.

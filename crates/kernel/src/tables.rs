@@ -11,10 +11,14 @@ pub const CHANNEL_COUNTERS: u8 = 33;
 pub const OUTBOX_CHUNKS: u8 = 34;
 /// `[]`: the last serial number given to a session, token, pending call or withheld release.
 pub const LAST_SERIAL: u8 = 35;
-/// `[caller's account, callee's account]`: the size of the large replies that were sent and not released.
+/// `[caller's account, callee's account, receivers]`: the sizes of a flow's unreleased and held replies.
 pub const REPLY_WINDOWS: u8 = 36;
 /// `[receiver's account, 1 for a session, serial]`: the sender's shard and the charge of a large reply.
 pub const WITHHELD_RELEASES: u8 = 37;
+/// `[queue id, index]`: a message that waits for a reply window.
+pub const HELD_MESSAGES: u8 = 38;
+/// `[sender, receiver]`: the position of their last message in [`HELD_MESSAGES`].
+pub const HELD_PAIRS: u8 = 48;
 /// On the root shard, `[]`: the administrator token that it has adopted.
 pub const ADMIN_TOKEN: u8 = 39;
 
@@ -59,6 +63,8 @@ pub const LEDGERS: u8 = 59;
 pub const PUBLISHED_REFERENCES: u8 = 60;
 /// On the root shard, `[]`: the index of the newest account.
 pub const ACCOUNT_COUNT: u8 = 61;
+/// `[account, code hash; 2]`: this shard holds the module for an upload of the account.
+pub const UPLOAD_COPIES: u8 = 62;
 
 pub const fn create_key(table: u8, first_part: u64) -> StateKey {
     StateKey::new(table, [first_part, 0, 0])

@@ -24,6 +24,8 @@ pub struct AccountRecord {
     pub token_count: u64,
     pub name_count: u64,
     pub uploaded_bytes: u64,
+    /// What the uploads count that wait for their validation, including repeated and removed ones.
+    pub unvalidated_bytes: u64,
 }
 
 #[derive(Serialize, Deserialize)]

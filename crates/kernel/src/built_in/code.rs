@@ -16,13 +16,25 @@ use super::{BuiltInObjects, Call, MethodResult, Outcome, PeerRequest, REPLY_NULL
 use crate::failure::{Failure, check_size};
 use crate::object_ids::OPERATOR_ACCOUNT;
 use crate::quotas::{MAX_SHARD_MODULE_BYTES, MAX_UPLOADED_BYTES};
-use crate::tables::{UPLOADS, create_hash_key};
+use crate::tables::{UPLOAD_COPIES, UPLOADS, create_hash_key};
 use crate::value::Value;
 use crate::vats::{Validation, VatCode};
 use crate::work_budget::VALIDATED_BYTE_COST;
 
 /// What an upload counts towards its quota besides the module, so that the number of uploads is bounded too.
 const UPLOAD_OVERHEAD_BYTES: u64 = 4096;
+/// An account's uploads are refused while this much of them waits for validation.
+const MAX_UNVALIDATED_BYTES: u64 = 256 << 20;
+/// What each counts at least, which bounds their number.
+const MIN_UNVALIDATED_BYTES: u64 = 64 << 10;
+
+/// An upload that waits for its validation.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct PendingUpload {
+    account: AccountId,
+    hash: CodeHash,
+    unvalidated_bytes: u64,
+}
 
 /// How a caller names a module.
 #[derive(Serialize, Deserialize)]
@@ -63,7 +75,7 @@ pub enum CodeTransfer {
     /// An earlier message on the same channel carried the upload.
     Stored(CodeHash),
     /// The shard keeps the module until the upload is removed.
-    Upload(CodeHash, Bytes),
+    Upload(AccountId, CodeHash, Bytes),
     /// The shard keeps the module only while a vat runs it.
     Inline(Bytes),
 }
@@ -90,6 +102,12 @@ impl UploadRecord {
         let is_new = !self.has_shard(shard);
         self.shard_bitmap[byte_index] |= 1 << (shard.0 % 8);
         is_new
+    }
+
+    fn remove_shard(&mut self, shard: ShardId) {
+        if let Some(byte) = self.shard_bitmap.get_mut(shard.0 as usize / 8) {
+            *byte &= !(1 << (shard.0 % 8));
+        }
     }
 
     fn has_shard(&self, shard: ShardId) -> bool {
@@ -142,30 +160,73 @@ impl BuiltInObjects<'_, '_> {
         }
         self.services.overlay.put_record(key, &upload);
         let code = self.services.vats.read_module(hash, &mut self.context.as_vat_context())?;
-        Ok(CodeTransfer::Upload(hash, code.ok_or_else(|| StateError(format!("uploaded module {hash} is missing")))?))
+        Ok(CodeTransfer::Upload(
+            account,
+            hash,
+            code.ok_or_else(|| StateError(format!("uploaded module {hash} is missing")))?,
+        ))
     }
 
-    fn store_module(&mut self, call: &Call<'_>, hash: CodeHash, code: Bytes) -> Result<CodeHash, StateError> {
+    fn store_module(&mut self, call: &Call<'_>, hash: CodeHash, code: Bytes) -> Result<(), StateError> {
         self.charge_work(call, VALIDATED_BYTE_COST * code.len() as u32);
-        self.services.vats.store_module(hash, code, &mut self.context.as_vat_context()).map(|()| hash)
+        self.services.vats.store_module(hash, code, &mut self.context.as_vat_context())
     }
 
-    /// Stores the module, and charges the vat's account if this is the module's first use on the shard. An upload is
-    /// stored even if its use is refused, because its home has counted it and will release it.
+    /// Holds the module until [`Self::release_upload`]. Both are idempotent, because a home learns late of a refusal.
+    fn store_upload(
+        &mut self,
+        call: &Call<'_>,
+        account: AccountId,
+        hash: CodeHash,
+        code: Bytes,
+    ) -> Result<(), StateError> {
+        let key = create_hash_key(UPLOAD_COPIES, account.0, &hash.0);
+        if !self.has_record(key)? {
+            self.services.overlay.put_record(key, &());
+            self.store_module(call, hash, code)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn release_upload(&mut self, account: AccountId, hash: CodeHash) -> MethodResult {
+        let key = create_hash_key(UPLOAD_COPIES, account.0, &hash.0);
+        if self.has_record(key)? {
+            self.services.overlay.delete(key);
+            self.services.vats.release_module(hash, &mut self.context.as_vat_context())?;
+        }
+        REPLY_NULL
+    }
+
+    /// Makes the upload's next use on `shard` carry the module again.
+    pub(super) fn unlist_refused_upload(&mut self, account: AccountId, hash: CodeHash, shard: ShardId) -> MethodResult {
+        let (key, mut upload) = self.read_upload(account, hash)?;
+        upload.remove_shard(shard);
+        self.services.overlay.put_record(key, &upload);
+        REPLY_NULL
+    }
+
+    /// Stores the module, and charges the vat's account if this is the module's first use on the shard.
     fn accept_module(
         &mut self,
         call: &Call<'_>,
         transfer: CodeTransfer,
         code_use: &CodeUse,
     ) -> Result<CodeHash, Failure> {
-        let (hash, inline_code) = match transfer {
-            CodeTransfer::Stored(hash) => (hash, None),
-            CodeTransfer::Upload(hash, code) => (self.store_module(call, hash, code)?, None),
-            CodeTransfer::Inline(code) => (CodeHash::from_code(&code), Some(code)),
+        let (hash, code, uploader) = match transfer {
+            CodeTransfer::Stored(hash) => (hash, None, None),
+            CodeTransfer::Upload(account, hash, code) => (hash, Some(code), Some(account)),
+            CodeTransfer::Inline(code) => (CodeHash::from_code(&code), Some(code), None),
         };
-        let charge = self.check_module_quota(hash, inline_code.as_ref(), code_use)?;
-        if let Some(code) = inline_code {
-            self.store_module(call, hash, code)?;
+        let charge = self.check_module_quota(hash, code.as_ref(), code_use).inspect_err(|_| {
+            if let Some(account) = uploader {
+                let request = PeerRequest::UnlistRefusedUpload { account, hash, shard: self.services.shard };
+                self.send_request(account, account.home_vat().shard(), &request, None);
+            }
+        })?;
+        match (code, uploader) {
+            (Some(code), Some(account)) => self.store_upload(call, account, hash, code)?,
+            (Some(code), None) => self.store_module(call, hash, code)?,
+            (None, _) => {}
         }
         if let Some((account, size_bytes)) = charge {
             self.services.vats.charge_module(hash, account, size_bytes, &mut self.context.as_vat_context())?;
@@ -177,11 +238,11 @@ impl BuiltInObjects<'_, '_> {
     fn check_module_quota(
         &mut self,
         hash: CodeHash,
-        inline_code: Option<&Bytes>,
+        transferred_code: Option<&Bytes>,
         code_use: &CodeUse,
     ) -> Result<Option<(AccountId, u64)>, Failure> {
         let (vats, context) = (&self.services.vats, &mut self.context.as_vat_context());
-        let code = match inline_code {
+        let code = match transferred_code {
             _ if vats.is_module_charged(hash, context)? => None,
             Some(code) => Some(code.clone()),
             None => vats.read_module(hash, context)?,
@@ -222,20 +283,23 @@ impl BuiltInObjects<'_, '_> {
     }
 
     /// Answers an upload whose validation has ended with `status`, and removes it if the module is invalid.
+    /// A refusal means that the account has removed it already.
     pub(super) fn finish_upload(
         &mut self,
-        (account, hash): (AccountId, CodeHash),
+        PendingUpload { account, hash, unvalidated_bytes }: PendingUpload,
         caller: Caller,
         status: Status,
         outcome: &Message,
-    ) -> Result<(), StateError> {
+    ) -> Result<(), Failure> {
+        let mut record = self.read_account(account)?;
+        record.unvalidated_bytes -= unvalidated_bytes;
+        self.save_account(account, &record);
         if status == Status::Ok {
             self.answer_caller(caller, &Value::from_data(hash.to_string()));
             return Ok(());
         }
         self.forward_error(caller, status, outcome);
-        // The account may have removed it already.
-        self.delete_upload(account, hash).or_else(|failure| failure.into_refusal().map(drop))
+        self.delete_upload(account, hash)
     }
 
     fn delete_upload(&mut self, account: AccountId, hash: CodeHash) -> Result<(), Failure> {
@@ -245,7 +309,7 @@ impl BuiltInObjects<'_, '_> {
         self.save_account(account, &record);
         self.services.overlay.delete(key);
         for shard in upload.shards() {
-            self.send_request(account, shard, &PeerRequest::ReleaseModule(hash), None);
+            self.send_request(account, shard, &PeerRequest::ReleaseUpload(account, hash), None);
         }
         Ok(())
     }
@@ -257,26 +321,31 @@ pub fn upload_module(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> M
     check_size("size of the module", code.len(), MAX_MODULE_BYTES)?;
     let (account, hash, size_bytes) = (call.owner_account(), CodeHash::from_code(&code), code.len() as u64);
     let key = create_hash_key(UPLOADS, account.0, &hash.0);
+    let (mut record, unvalidated_bytes) = (objects.read_account(account)?, size_bytes.max(MIN_UNVALIDATED_BYTES));
+    if record.unvalidated_bytes >= objects.services.vats.storage_allowance().lower_limit(MAX_UNVALIDATED_BYTES, 1) {
+        return Err(Failure::new_refusal(Status::Overloaded, "too many uploads wait for validation; retry later"));
+    }
+    record.unvalidated_bytes += unvalidated_bytes;
     if !objects.has_record(key)? {
-        let mut record = objects.read_account(account)?;
         record.uploaded_bytes += size_bytes + UPLOAD_OVERHEAD_BYTES;
         objects.read_quotas(account)?.check_usage(
             MAX_UPLOADED_BYTES,
             objects.services.vats.storage_allowance(),
             record.uploaded_bytes,
         )?;
-        objects.store_module(call, hash, code)?;
+        objects.store_upload(call, account, hash, code)?;
         let mut upload = UploadRecord { hash, size_bytes, shard_bitmap: Vec::new() };
         upload.insert_shard(objects.services.shard);
         objects.services.overlay.put_record(key, &upload);
-        objects.save_account(account, &record);
     }
+    objects.save_account(account, &record);
     let reply = objects.allocate_reply_target();
     objects
         .services
         .vats
         .validate_module(Validation { hash, account, reply }, &mut objects.context.as_vat_context())?;
-    objects.save_pending_call(reply.call_id, &PendingCall::new(call, Continuation::Upload(account, hash)));
+    let continuation = Continuation::Upload(PendingUpload { account, hash, unvalidated_bytes });
+    objects.save_pending_call(reply.call_id, &PendingCall::new(call, continuation));
     Ok(Outcome::Deferred)
 }
 

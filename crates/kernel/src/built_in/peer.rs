@@ -7,7 +7,7 @@ use kenvat_protocol::state::StateError;
 use kenvat_protocol::{AccountId, CodeHash, ShardId, Status, TokenHash, VatId};
 use serde::{Deserialize, Serialize};
 
-use super::code::{CodeSource, CodeTransfer, CodeUse};
+use super::code::{CodeSource, CodeTransfer, CodeUse, PendingUpload};
 use super::control::VatOperation;
 use super::directory::NamedReference;
 use super::paging::Cursor;
@@ -41,7 +41,7 @@ pub enum PeerRequest {
     ListDirectory(Cursor),
     UseCode(CodeTransfer, CodeUse),
     SendUpgrade { account: AccountId, hash: CodeHash, vat: VatId },
-    ReleaseModule(CodeHash),
+    ReleaseUpload(AccountId, CodeHash),
     StartLedger(VatParameters),
     RegisterLedger { vat: VatId, account: AccountId },
     ReleaseVat(AccountId),
@@ -50,6 +50,7 @@ pub enum PeerRequest {
     ListVats { account: AccountId, start: VatId },
     GrantControl { account: AccountId, vat: VatId },
     ReleaseReply(ReplyCharge),
+    UnlistRefusedUpload { account: AccountId, hash: CodeHash, shard: ShardId },
 }
 
 /// Who waits for the result of a built-in method.
@@ -65,8 +66,7 @@ pub enum Continuation {
     /// Waits for the first turn of a vat of this account.
     Spawn(AccountId),
     Survey(Survey),
-    /// Waits for the validation of an upload of this account.
-    Upload(AccountId, CodeHash),
+    Upload(PendingUpload),
 }
 
 /// A built-in method that waits for replies.
@@ -171,9 +171,9 @@ impl BuiltInObjects<'_, '_> {
             PeerRequest::SendUpgrade { account, hash, vat } => {
                 self.send_code(call, account, CodeSource::Uploaded(hash), vat.shard(), CodeUse::Upgrade(vat))
             }
-            PeerRequest::ReleaseModule(hash) => {
-                self.services.vats.release_module(hash, &mut self.context.as_vat_context())?;
-                REPLY_NULL
+            PeerRequest::ReleaseUpload(account, hash) => self.release_upload(account, hash),
+            PeerRequest::UnlistRefusedUpload { account, hash, shard } => {
+                self.unlist_refused_upload(account, hash, shard)
             }
             PeerRequest::StartLedger(parameters) => {
                 self.start_vat(call, Ok(VatCode::Ledger), parameters)??;
@@ -213,9 +213,9 @@ impl BuiltInObjects<'_, '_> {
         self.services.overlay.delete(key);
         match &mut pending_call.continuation {
             Continuation::Spawn(account) => self.finish_spawn(*account, pending_call.caller, status, reply),
-            Continuation::Upload(account, hash) => {
-                self.finish_upload((*account, *hash), pending_call.caller, status, reply)?
-            }
+            Continuation::Upload(upload) => self
+                .finish_upload(*upload, pending_call.caller, status, reply)
+                .or_else(|failure| failure.into_refusal().map(drop))?,
             Continuation::Survey(survey) => {
                 if !self.continue_survey(survey, pending_call.caller, &reply.payload) {
                     self.save_pending_call(call_id, &pending_call);

@@ -6,13 +6,14 @@
 use std::collections::BTreeMap;
 
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
-use kenvat_protocol::{AccountId, Role, ShardId, VatId};
+use kenvat_protocol::{AccountId, Role, ShardId};
 
 use super::{BuiltInObjects, PeerRequest};
 use crate::overlay::StateOverlay;
 use crate::reply_windows::ReplyCharge;
 use crate::storage_allowance::QUEUED_MESSAGE_BYTES;
 use crate::tables::WITHHELD_RELEASES;
+use crate::vats::SYSTEM_ACCOUNT;
 
 const STEP_RELEASE_COUNT: usize = 256;
 
@@ -59,21 +60,17 @@ impl WithheldReleases {
 }
 
 impl BuiltInObjects<'_, '_> {
-    /// Must follow the delivery of a large reply from shard `from` to `receiver`.
-    pub fn release_reply(&mut self, from: ShardId, receiver: VatId, charge: ReplyCharge) -> Result<(), StateError> {
-        let are_sessions = receiver.role() == Some(Role::Session);
-        let account = if are_sessions {
-            self.sessions.find_resident_account(receiver)
+    /// Must follow the delivery of a large reply from shard `from`.
+    pub fn release_reply(&mut self, from: ShardId, charge: ReplyCharge) -> Result<(), StateError> {
+        let role = charge.flow.receivers.role();
+        let account = if role.is_some_and(Role::is_system_contract) { SYSTEM_ACCOUNT } else { charge.flow.caller };
+        let receivers = Receivers { account, are_sessions: role == Some(Role::Session) };
+        if self.is_over_quota(receivers)? {
+            let serial = self.services.allocate_serial();
+            self.services.overlay.put_record(receivers.create_key(serial), &(from, charge));
+            self.services.withheld_releases.first_serials.entry(receivers).or_insert(serial);
         } else {
-            self.services.vats.find_charged_account(receiver)
-        };
-        match account.map(|account| Receivers { account, are_sessions }) {
-            Some(receivers) if self.is_over_quota(receivers)? => {
-                let serial = self.services.allocate_serial();
-                self.services.overlay.put_record(receivers.create_key(serial), &(from, charge));
-                self.services.withheld_releases.first_serials.entry(receivers).or_insert(serial);
-            }
-            _ => self.send_release(from, charge),
+            self.send_release(from, charge);
         }
         Ok(())
     }

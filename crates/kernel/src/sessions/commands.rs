@@ -135,7 +135,10 @@ impl ActiveSession<'_, '_> {
         self.services.router.pressure_samples.record_client_call(account);
         let reply = Some(ReplyTarget { vat: sender, call_id: sequence, account });
         let kind = MessageKind::Call { target, method, reply, is_pre_admitted: false };
-        self.services.router.send(Message { sender, account, kind, references, payload });
+        let message = Message { sender, account, kind, references, payload };
+        // A slot can stand for a reference that is a thousand times larger.
+        self.services.retained_bytes += get_content_bytes(&message) as usize - message.payload.len();
+        self.services.router.send(message);
         self.session.progress.expected_event_count += 1;
         Ok(())
     }

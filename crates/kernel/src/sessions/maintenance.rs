@@ -8,7 +8,7 @@ use kenvat_protocol::state::{StateError, StateKey};
 use kenvat_protocol::{BatchId, Clock, Timestamp};
 
 use super::Sessions;
-use super::session::{Progress, SessionRecord};
+use super::session::{Progress, Session, SessionRecord};
 use super::usage::{SessionUsage, replace_charged_usage};
 use crate::Context;
 use crate::services::Services;
@@ -19,6 +19,8 @@ use crate::tables::{
 
 const SECONDS_PER_DAY: u64 = 24 * 3600;
 const STEP_KEY_COUNT: usize = 256;
+/// A record counts as one more key for each multiple of this size.
+const BYTES_PER_KEY: usize = 16 << 10;
 const FIRST_SWEEP_DELAY: Duration = Duration::from_secs(600);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(6 * 3600);
 const SWEEP_STEP_INTERVAL: Duration = Duration::from_millis(20);
@@ -82,7 +84,7 @@ impl Sessions {
         if self.maintenance.next_sweep_step <= now {
             self.end_expired_sessions(services, context)?;
         }
-        if self.resident.len() > context.runtime.options.max_resident_sessions && self.maintenance.next_eviction <= now
+        if self.resident_weight > context.runtime.options.max_resident_sessions && self.maintenance.next_eviction <= now
         {
             self.maintenance.next_eviction = now + EVICTION_INTERVAL;
             self.evict_sessions();
@@ -112,9 +114,9 @@ impl Sessions {
         replace_charged_usage(record.token.account, [charged_usage, SessionUsage::default()], services, context)?;
         services.batch.put(create_key(ENDED_SESSIONS, index), &[]);
         self.schedule_cleanup(services);
-        if let Some(session) = self.resident.remove(&index)
-            && let Some((to, key)) = session.address.zip(session.verified_key)
-        {
+        let Some(session) = self.resident.remove(&index) else { return Ok(()) };
+        self.resident_weight -= session.get_resident_weight();
+        if let Some((to, key)) = session.address.zip(session.verified_key) {
             services.gate.push_response(to, SessionResponse::Ended { session: session.id, key, reason: reason.into() });
         }
         Ok(())
@@ -162,6 +164,7 @@ impl Sessions {
         let mut batches: Vec<_> = self.resident.values().map(|session| session.last_batch).collect();
         let median_batch = *batches.select_nth_unstable(self.resident.len() / 2).1;
         self.resident.retain(|_, session| session.last_batch > median_batch.min(self.committed_batch));
+        self.resident_weight = self.resident.values().map(Session::get_resident_weight).sum();
     }
 
     /// Deletes events and slots of ended sessions, and returns whether there were any. It reads committed state only,
@@ -172,13 +175,13 @@ impl Sessions {
         context: &mut Context<'_>,
     ) -> Result<bool, StateError> {
         let mut key_budget = STEP_KEY_COUNT;
-        for marker in list_keys(StateKey::get_prefix_range(ENDED_SESSIONS, &[]), STEP_KEY_COUNT, context)? {
+        for (marker, _) in list_keys(StateKey::get_prefix_range(ENDED_SESSIONS, &[]), STEP_KEY_COUNT, context)? {
             for table in [SESSION_EVENTS, SESSION_SLOTS, ENDED_SESSIONS] {
                 let range = get_remaining_range(table, marker.parts[0], self.maintenance.deletion_cursor);
-                for key in list_keys(range, key_budget, context)? {
+                for (key, weight) in list_keys(range, key_budget, context)? {
                     services.batch.delete(key);
                     self.maintenance.deletion_cursor = key;
-                    key_budget -= 1;
+                    key_budget = key_budget.saturating_sub(weight);
                 }
                 if key_budget == 0 {
                     return Ok(true);
@@ -196,19 +199,21 @@ fn get_remaining_range(table: u8, owner: u64, cursor: StateKey) -> RangeInclusiv
     if cursor.parts[0] == owner { start.max(cursor)..=end } else { start..=end }
 }
 
-/// Returns the first `limit` committed keys in `range`. `limit` is positive.
+/// Returns committed keys in `range` with their weights, until those reach `limit`, which is positive.
 fn list_keys(
     range: RangeInclusive<StateKey>,
     limit: usize,
     context: &mut Context<'_>,
-) -> Result<Vec<StateKey>, StateError> {
-    let mut keys = Vec::new();
+) -> Result<Vec<(StateKey, usize)>, StateError> {
+    let (mut keys, mut total_weight) = (Vec::new(), 0);
     if range.is_empty() {
         return Ok(keys);
     }
-    context.state.scan_range(range, &mut |key, _| {
-        keys.push(key);
-        if keys.len() < limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    context.state.scan_range(range, &mut |key, value| {
+        let weight = 1 + value.len() / BYTES_PER_KEY;
+        keys.push((key, weight));
+        total_weight += weight;
+        if total_weight < limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
     })?;
     Ok(keys)
 }

@@ -19,7 +19,7 @@ use kenvat_protocol::session::{
     SessionResponse,
 };
 use kenvat_protocol::state::{StateError, StateKey, WriteBatch};
-use kenvat_protocol::{AccountId, BatchId, HashMap, Role, Status, Timestamp, TokenHash, VatId};
+use kenvat_protocol::{BatchId, HashMap, Role, Status, Timestamp, TokenHash, VatId};
 
 use self::commands::ActiveSession;
 use self::maintenance::{Maintenance, get_current_day};
@@ -42,6 +42,8 @@ const UNKNOWN_SESSION_REASON: &str = "the session is closed, expired, revoked or
 pub struct Sessions {
     /// By session index.
     resident: HashMap<u64, Session>,
+    /// The sum of [`Session::get_resident_weight`].
+    resident_weight: usize,
     slots: Slots,
     dirty_indexes: Vec<u64>,
     /// The serials in [`REVOKED_TOKENS`].
@@ -65,6 +67,7 @@ impl Sessions {
         let revoked_tokens = services.overlay.scan_bytes(context.state, range, usize::MAX)?;
         Ok(Self {
             resident: HashMap::default(),
+            resident_weight: 0,
             slots: Slots::default(),
             dirty_indexes: Vec::new(),
             revoked_tokens: revoked_tokens.iter().map(|(key, _)| key.parts[0]).collect(),
@@ -79,10 +82,6 @@ impl Sessions {
         self.resident.len()
     }
 
-    pub fn find_resident_account(&self, id: VatId) -> Option<AccountId> {
-        self.resident.get(&id.index()).map(|session| session.record.token.account)
-    }
-
     /// Loads session `id`, unless it does not exist on this shard or its token is revoked.
     fn find_session<'a, 'context>(
         &'a mut self,
@@ -93,11 +92,14 @@ impl Sessions {
         if id != VatId::new(services.shard, Role::Session, id.index()) {
             return Ok(None);
         }
-        let Self { resident, slots, dirty_indexes, work_budget, buffer, revoked_tokens, .. } = self;
+        let Self { resident, resident_weight, slots, dirty_indexes, work_budget, buffer, revoked_tokens, .. } = self;
         let session = match resident.entry(id.index()) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => match Session::load(id, &services.overlay, context.state)? {
-                Some(session) => entry.insert(session),
+                Some(session) => {
+                    *resident_weight += session.get_resident_weight();
+                    entry.insert(session)
+                }
                 None => return Ok(None),
             },
         };
@@ -200,7 +202,9 @@ impl Sessions {
         services.vats.modify_usage(record.token.account, &mut context.as_vat_context())?.session_count = session_count;
         services.overlay.put_record(index_key, &id.index());
         services.overlay.put_record(create_key(SESSIONS, id.index()), &record);
-        self.resident.insert(id.index(), Session::new(id, record, Progress::default()));
+        let session = Session::new(id, record, Progress::default());
+        self.resident_weight += session.get_resident_weight();
+        self.resident.insert(id.index(), session);
         self.serve_request(from, SessionCredential { session: id, key }, services, context, |active| {
             active.mark_dirty();
             Ok(())
@@ -244,7 +248,7 @@ impl Sessions {
 
 impl ActiveSession<'_, '_> {
     fn confirm_events(&mut self, confirmed_event: u64) -> Result<(), StateError> {
-        if self.session.confirm_events(confirmed_event, &mut self.services.batch) {
+        if self.session.confirm_events(confirmed_event, self.context.state, &mut self.services.batch)? {
             self.mark_dirty();
         }
         self.charge_usage()

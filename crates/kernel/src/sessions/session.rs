@@ -14,7 +14,14 @@ use super::tokens::TokenRecord;
 use super::usage::SessionUsage;
 use crate::overlay::StateOverlay;
 use crate::tables::{SESSION_EVENTS, SESSION_PROGRESS, SESSIONS, TOKEN_SESSIONS, create_key, create_name_key};
-use crate::vats::BYTES_PER_WEIGHT;
+use crate::vats::{BYTES_PER_WEIGHT, get_weight};
+
+/// What an event counts besides its encoding. It also bounds the number of events, and so the memory for their sizes.
+const EVENT_OVERHEAD_BYTES: usize = 128;
+/// The newest events whose sizes stay in memory, and the most that one request confirms.
+const MAX_RECENT_EVENT_COUNT: usize = 1 << 16;
+/// One request confirms this much of the older events, which must be read. The client repeats it for the rest.
+const MAX_CONFIRMED_READ_BYTES: u64 = 8 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub struct SessionRecord {
@@ -42,11 +49,14 @@ fn create_event_key(session: VatId, event_index: u64) -> StateKey {
     StateKey::new(SESSION_EVENTS, [session.index(), event_index, 0])
 }
 
-/// The index of the last event follows from the saved events, so that an event needs no second write.
+/// An event needs no second write, so a load counts the few that are newer than the saved progress.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Progress {
     pub admitted_sequence: u64,
     pub confirmed_event: u64,
+    last_event: u64,
+    /// The size of the unconfirmed events.
+    event_bytes: u64,
     /// The events so far, plus the calls that wait for their replies. The arrival of a reply does not change it.
     pub expected_event_count: u64,
     /// The session's part of its account's usage.
@@ -74,8 +84,8 @@ pub struct Session {
     /// The account by which load shedding judged the last call. Calls to built-in objects, such as an operator's, have none.
     pub shedding_account: Option<AccountId>,
     pub next_advice: Timestamp,
+    /// The sizes of the newest unconfirmed events.
     event_sizes: VecDeque<u32>,
-    saved_event_bytes: u64,
 }
 
 impl Session {
@@ -92,7 +102,6 @@ impl Session {
             shedding_account: None,
             next_advice: Timestamp::ZERO,
             event_sizes: VecDeque::new(),
-            saved_event_bytes: 0,
         }
     }
 
@@ -101,12 +110,17 @@ impl Session {
         let progress = overlay.read_record(state, create_key(SESSION_PROGRESS, id.index()))?;
         let progress = progress.ok_or_else(|| StateError(format!("session {id} has no progress record")))?;
         let mut session = Self::new(id, record, progress);
-        let range = create_event_key(id, session.progress.confirmed_event + 1)..=create_event_key(id, u64::MAX);
+        let range = create_event_key(id, session.last_event() + 1)..=create_event_key(id, u64::MAX);
         state.scan_range(range, &mut |_, encoded| {
             session.count_event(encoded);
             ControlFlow::Continue(())
         })?;
         Ok(Some(session))
+    }
+
+    /// Returns what the session counts towards `max_resident_sessions`. Its root's restriction can be ten times its size.
+    pub fn get_resident_weight(&self) -> usize {
+        get_weight(self.record.token.target.restriction.as_deref()).div_ceil(3) as usize
     }
 
     pub fn verify_key(&mut self, key: SessionKey) -> bool {
@@ -119,19 +133,23 @@ impl Session {
     }
 
     pub fn last_event(&self) -> u64 {
-        self.progress.confirmed_event + self.event_sizes.len() as u64
+        self.progress.last_event
     }
 
     pub fn get_usage(&self) -> SessionUsage {
         let pending_call_count = self.progress.expected_event_count.saturating_sub(self.last_event());
         let slot_bytes = self.progress.slot_count * BYTES_PER_WEIGHT;
-        SessionUsage { pending_call_count, event_bytes: self.saved_event_bytes, slot_bytes }
+        SessionUsage { pending_call_count, event_bytes: self.progress.event_bytes, slot_bytes }
     }
 
     fn count_event(&mut self, encoded: &[u8]) {
-        let size_bytes = size_of::<StateKey>() + encoded.len();
+        let size_bytes = EVENT_OVERHEAD_BYTES + encoded.len();
+        if self.event_sizes.len() == MAX_RECENT_EVENT_COUNT {
+            self.event_sizes.pop_front();
+        }
         self.event_sizes.push_back(size_bytes as u32);
-        self.saved_event_bytes += size_bytes as u64;
+        self.progress.last_event += 1;
+        self.progress.event_bytes += size_bytes as u64;
     }
 
     /// Saves the event after [`Self::last_event`].
@@ -140,15 +158,40 @@ impl Session {
         batch.put(create_event_key(self.id, self.last_event()), encoded);
     }
 
-    /// Deletes the events through `event_index`, and returns whether there were any.
-    pub fn confirm_events(&mut self, event_index: u64, batch: &mut WriteBatch) -> bool {
-        let count = event_index.min(self.last_event()).saturating_sub(self.progress.confirmed_event);
-        for size_bytes in self.event_sizes.drain(..count as usize) {
-            self.saved_event_bytes -= u64::from(size_bytes);
-            self.progress.confirmed_event += 1;
-            batch.delete(create_event_key(self.id, self.progress.confirmed_event));
+    /// Deletes a bounded part of the events through `event_index`, and returns whether there were any.
+    pub fn confirm_events(
+        &mut self,
+        event_index: u64,
+        state: &mut dyn StateReader,
+        batch: &mut WriteBatch,
+    ) -> Result<bool, StateError> {
+        let initial_event = self.progress.confirmed_event;
+        let last_older_event = self.last_event() - self.event_sizes.len() as u64;
+        if initial_event < event_index.min(last_older_event) {
+            // A client has received only committed events, so the state holds all that it can truthfully confirm.
+            let range = create_event_key(self.id, initial_event + 1)
+                ..=create_event_key(self.id, event_index.min(last_older_event));
+            let end_bytes = self.progress.event_bytes.saturating_sub(MAX_CONFIRMED_READ_BYTES);
+            state.scan_range(range, &mut |_, encoded| {
+                self.delete_first_event((EVENT_OVERHEAD_BYTES + encoded.len()) as u64, batch);
+                if self.progress.event_bytes > end_bytes { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+            })?;
         }
-        count > 0
+        while (last_older_event..event_index).contains(&self.progress.confirmed_event)
+            && let Some(size_bytes) = self.event_sizes.pop_front()
+        {
+            self.delete_first_event(size_bytes.into(), batch);
+        }
+        if self.event_sizes.capacity() > 8 * self.event_sizes.len() + 128 {
+            self.event_sizes.shrink_to_fit();
+        }
+        Ok(self.progress.confirmed_event > initial_event)
+    }
+
+    fn delete_first_event(&mut self, size_bytes: u64, batch: &mut WriteBatch) {
+        self.progress.event_bytes -= size_bytes;
+        self.progress.confirmed_event += 1;
+        batch.delete(create_event_key(self.id, self.progress.confirmed_event));
     }
 
     pub fn report_position(&self, probe_id: u64) -> SessionResponse {

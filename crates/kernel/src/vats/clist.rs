@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use kenvat_protocol::abi::Handle;
 use kenvat_protocol::codec::{decode_value, encode_value};
-use kenvat_protocol::message::{Message, ObjectReference, Reference, ReplyTarget, Restriction};
+use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference, ReplyTarget, Restriction};
 use kenvat_protocol::patch::{BLOCK_BYTES, PAGE_BYTES, WORD_BYTES, read_record, write_record};
 use kenvat_protocol::state::{StateError, StateKey, WriteBatch};
 use kenvat_protocol::{AccountId, VatId};
@@ -38,7 +38,11 @@ pub fn get_content_bytes(message: &Message) -> u64 {
         Reference::Object(object) => get_weight(object.restriction.as_deref()),
         Reference::Reply(_) => get_weight(None),
     });
-    message.payload.len() as u64 + weights.sum::<u64>() * BYTES_PER_WEIGHT
+    let target_weight = match &message.kind {
+        MessageKind::Call { target, .. } => get_weight(target.restriction.as_deref()) - get_weight(None),
+        MessageKind::Reply { .. } => 0,
+    };
+    message.payload.len() as u64 + (target_weight + weights.sum::<u64>()) * BYTES_PER_WEIGHT
 }
 
 #[derive(Clone, Default)]

@@ -9,12 +9,13 @@ use kenvat_protocol::state::StateError;
 use kenvat_protocol::{Role, Status, Timestamp};
 use serde::Serialize;
 
+use super::clist::get_content_bytes;
 use super::instance::Instance;
 use super::lifecycle::{create_deleted_refusal, create_suspended_refusal};
 use super::refusal::refuse_message;
 use super::trigger::{Trigger, Turn};
 use super::turn::TURN_OVERHEAD_FUEL;
-use super::vat::{InboxKind, Vat, VatState, Wait};
+use super::vat::{InboxKind, Vat, VatState, Wait, is_system_contract};
 use super::{MessageSink, Refusal, Shared, VatContext, Vats};
 use crate::admission::is_genuine_cancel;
 
@@ -24,6 +25,8 @@ const QUANTUM_FUEL: u64 = 250_000;
 /// spend its time writing messages to inboxes, which costs more than running them.
 const DELIVERY_FUEL: u64 = 50_000;
 const MAX_SLICE_FACTOR: u64 = 8;
+/// A slice also ends once its turns have added this much to the batch.
+const SLICE_OUTPUT_BYTES: usize = 4 << 20;
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// The most vats that one slice wakes for their timers.
 const SLICE_WAKEUP_COUNT: usize = 1024;
@@ -45,7 +48,9 @@ impl Vats {
         let base_fuel = context.runtime.options.slice_fuel;
         let delivered_fuel = std::mem::take(&mut self.shared.delivered_count) * DELIVERY_FUEL;
         let mut remaining_fuel = delivered_fuel.clamp(base_fuel, base_fuel.saturating_mul(MAX_SLICE_FACTOR));
+        let max_unwritten_bytes = self.estimate_unwritten_bytes() + SLICE_OUTPUT_BYTES;
         while remaining_fuel > 0
+            && self.estimate_unwritten_bytes() < max_unwritten_bytes
             && let Some((group, id)) = self.shared.scheduler.pop_vat(&context.runtime.pacer, now)
         {
             let vat = self.table.get_mut(&id).expect("a scheduled vat is in the table");
@@ -112,6 +117,9 @@ struct Attestation {
 
 impl Dispatcher<'_, '_> {
     fn run_quantum(&mut self) -> Result<(), StateError> {
+        if self.yield_memory() {
+            return Ok(());
+        }
         loop {
             let initial_fuel = self.fuel_used;
             if !self.run_step()? {
@@ -174,7 +182,10 @@ impl Dispatcher<'_, '_> {
             return Ok(false);
         };
         let account = message.account;
-        self.fuel_used += message.payload.len() as u64;
+        // The message can be written again, to the c-list or to another inbox.
+        let content_bytes = get_content_bytes(&message);
+        self.shared.unwritten_bytes += content_bytes;
+        self.fuel_used += content_bytes;
         if let Some(refusal) = self.find_refusal(&message) {
             self.refuse_message(message, &refusal);
         } else if matches!(&message.kind, MessageKind::Call { method, .. } if method == ATTEST_METHOD) {
@@ -201,14 +212,15 @@ impl Dispatcher<'_, '_> {
             return Some(Refusal::new(Status::Forbidden, describe_restriction(target, method, time_us)));
         }
         // Only a caller that hears of the refusal can repeat its message. The others wait until the vat resumes.
-        let caller = reply.filter(|_| !is_pre_admitted)?.account;
+        let reply = reply.filter(|_| !is_pre_admitted)?;
         if self.vat.record.is_suspended {
             return Some(create_suspended_refusal(self.vat.id));
         }
         if is_genuine_cancel(method, &message.payload, &message.references) {
             return None;
         }
-        self.sink.check_reply_window(caller, self.vat.get_charged_account()).err()
+        let account = if is_system_contract(self.vat.id) { message.account } else { self.vat.record.account };
+        self.sink.check_reply_space(self.vat.id, account, reply).err()
     }
 
     pub fn refuse_message(&mut self, message: Message, refusal: &Refusal) {

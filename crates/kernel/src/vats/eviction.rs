@@ -2,23 +2,28 @@
 //!
 //! Each shard runs the second-chance algorithm over its own vats, and publishes how long its last victim was unused.
 //! The other shards then evict what has been unused for longer, so an idle shard cannot keep the whole budget.
+//! That never evicts a vat that is always busy, so far above the budget, the accounts that hold the most must yield.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use kenvat_protocol::{CodeHash, Timestamp, VatId};
+use kenvat_protocol::{AccountId, CodeHash, Timestamp, VatId};
 use kenvat_sandbox::Module;
 
 use super::Vats;
+use super::dispatch::Dispatcher;
+use super::memory_holders::{MIN_TRACKED_BYTES, MemoryHolders};
+use super::turn::TURN_OVERHEAD_FUEL;
+use super::vat::VatState;
 
 /// The most vats that one pass examines, beyond those that make up for the slice's loads.
 const PASS_VAT_COUNT: usize = 128;
 /// How often a shard without other work makes a pass while memory is short.
 const PASS_INTERVAL: Duration = Duration::from_millis(10);
-/// Upgrades can exceed the budget by half, and always by this much.
+/// The memory is exhausted when it exceeds the budget by an eighth, and at least by this much.
 const MIN_EXCESS_BYTES: usize = 4 << 20;
 
 /// It is shared so that a dropped shard returns its part.
@@ -27,14 +32,24 @@ pub struct MemoryBudget {
     used_bytes: AtomicUsize,
     /// A vat was evicted that had been unused only since this [`Timestamp`].
     eviction_horizon: AtomicU64,
-    /// The number of each module's [`ModuleCharge`]s.
-    module_use_counts: Mutex<BTreeMap<CodeHash, usize>>,
+    charges: Mutex<Charges>,
+}
+
+#[derive(Default)]
+struct Charges {
+    /// The owner of the vat that loaded each module, and the number of its [`ModuleCharge`]s.
+    module_uses: BTreeMap<CodeHash, (AccountId, usize)>,
+    holders: MemoryHolders,
 }
 
 impl MemoryBudget {
     pub fn new(limit_bytes: usize) -> Self {
-        let (used_bytes, eviction_horizon, module_use_counts) = Default::default();
-        Self { limit_bytes, used_bytes, eviction_horizon, module_use_counts }
+        let (used_bytes, eviction_horizon, charges) = Default::default();
+        Self { limit_bytes, used_bytes, eviction_horizon, charges }
+    }
+
+    fn lock_charges(&self) -> MutexGuard<'_, Charges> {
+        self.charges.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
@@ -46,11 +61,12 @@ pub struct ModuleCharge {
 
 impl Drop for ModuleCharge {
     fn drop(&mut self) {
-        let mut use_counts = self.budget.module_use_counts.lock().unwrap_or_else(PoisonError::into_inner);
-        let use_count = use_counts.get_mut(&self.module.hash()).expect("the charge is counted");
+        let Charges { module_uses, holders } = &mut *self.budget.lock_charges();
+        let (owner, use_count) = module_uses.get_mut(&self.module.hash()).expect("the charge is counted");
         *use_count -= 1;
         if *use_count == 0 {
-            use_counts.remove(&self.module.hash());
+            holders.update_charge(*owner, self.module.resident_bytes(), 0);
+            module_uses.remove(&self.module.hash());
             self.budget.used_bytes.fetch_sub(self.module.resident_bytes(), Relaxed);
         }
     }
@@ -98,12 +114,23 @@ impl ResidentSet {
         }
     }
 
-    pub fn charge_module(&self, module: &Module) -> ModuleCharge {
-        let mut use_counts = self.budget.module_use_counts.lock().unwrap_or_else(PoisonError::into_inner);
-        *use_counts.entry(module.hash()).or_insert_with(|| {
+    /// Like [`Self::update_charge`], and also counts the memory for the vat's `owner`.
+    #[inline]
+    pub fn update_owner_charge(&mut self, owner: AccountId, charged_bytes: &mut usize, resident_bytes: usize) {
+        if *charged_bytes != resident_bytes && resident_bytes.max(*charged_bytes) >= MIN_TRACKED_BYTES {
+            self.budget.lock_charges().holders.update_charge(owner, *charged_bytes, resident_bytes);
+        }
+        self.update_charge(charged_bytes, resident_bytes);
+    }
+
+    pub fn charge_module(&self, owner: AccountId, module: &Module) -> ModuleCharge {
+        let Charges { module_uses, holders } = &mut *self.budget.lock_charges();
+        let (_, use_count) = module_uses.entry(module.hash()).or_insert_with(|| {
             self.budget.used_bytes.fetch_add(module.resident_bytes(), Relaxed);
-            0
-        }) += 1;
+            holders.update_charge(owner, 0, module.resident_bytes());
+            (owner, 0)
+        });
+        *use_count += 1;
         ModuleCharge { budget: self.budget.clone(), module: module.clone() }
     }
 
@@ -111,10 +138,19 @@ impl ResidentSet {
         self.budget.used_bytes.load(Relaxed) > self.budget.limit_bytes
     }
 
-    /// Returns whether the worker is far over its budget even without the `own_bytes` of one resident vat.
-    pub fn is_memory_exhausted(&self, own_bytes: usize) -> bool {
-        let excess_bytes = (self.budget.used_bytes.load(Relaxed) - own_bytes).saturating_sub(self.budget.limit_bytes);
-        excess_bytes > MIN_EXCESS_BYTES.max(self.budget.limit_bytes / 2)
+    pub fn is_half_full(&self) -> bool {
+        self.budget.used_bytes.load(Relaxed) > self.budget.limit_bytes / 2
+    }
+
+    /// Returns whether `owner` holds much of a worker that is far over its budget. The largest vat does not count, so that
+    /// it can run whatever its size.
+    #[inline]
+    pub fn is_exhausted_by(&self, owner: AccountId) -> bool {
+        let max_bytes = self.budget.limit_bytes.saturating_add(MIN_EXCESS_BYTES.max(self.budget.limit_bytes / 8));
+        self.budget.used_bytes.load(Relaxed).checked_sub(max_bytes).is_some_and(|excess_bytes| {
+            let holders = &self.budget.lock_charges().holders;
+            excess_bytes > holders.get_max_charge_bytes() && holders.is_major_holder(owner)
+        })
     }
 
     fn is_eviction_needed(&self) -> bool {
@@ -148,18 +184,49 @@ impl Vats {
             let Some(instance) = vat.instance.take_if(|instance| {
                 !std::mem::take(&mut instance.is_recently_used)
                     && instance.transfer.is_none()
-                    && (instance.load_cursor.is_none() || !vat.is_scheduled && vat.wait.is_none())
+                    && (instance.load_cursor.is_none()
+                        || instance.needs_mapping()
+                        || !vat.is_scheduled && vat.wait.is_none())
                     && self.shared.epochs.is_committed(instance.last_change)
             }) else {
                 resident_set.insert_vat(id, now);
                 continue;
             };
             resident_set.budget.eviction_horizon.fetch_max(examined_at.0, Relaxed);
-            self.shared.free_instance(instance);
+            self.shared.free_instance(vat.record.account, instance);
             self.shared.counters.eviction_count += 1;
             if vat.is_removable() {
                 self.table.remove(&id);
             }
         }
+    }
+}
+
+impl Dispatcher<'_, '_> {
+    /// Evicts the vat, or keeps it from loading, while its owner exhausts the memory. Returns whether it waits.
+    #[inline]
+    pub fn yield_memory(&mut self) -> bool {
+        if !self.shared.resident_set.is_exhausted_by(self.vat.record.account)
+            || self.vat.wait.is_some()
+            || self.vat.record.state == VatState::Deleted
+        {
+            return false;
+        }
+        if let Some(instance) = &self.vat.instance {
+            // A load must be worth its cost, and an upgrade ends itself.
+            if instance.load_cursor.is_some()
+                || self.context.clock.now < instance.min_residency_end
+                || instance.transfer.is_some()
+            {
+                return false;
+            }
+            if self.shared.epochs.is_committed(instance.last_change) {
+                self.shared.unload_instance(self.vat);
+                self.shared.counters.eviction_count += 1;
+            }
+        }
+        self.fuel_used += TURN_OVERHEAD_FUEL;
+        self.shared.wait_for_commit(self.vat);
+        true
     }
 }

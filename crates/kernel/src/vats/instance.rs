@@ -1,8 +1,8 @@
 //! The memory of a resident vat, and how it is checkpointed and freed.
 
-use kenvat_protocol::VatId;
 use kenvat_protocol::abi::InputKind;
 use kenvat_protocol::state::WriteBatch;
+use kenvat_protocol::{AccountId, Timestamp, VatId};
 use kenvat_sandbox::{Executor, Heap, HeapChange};
 
 use super::Shared;
@@ -32,6 +32,8 @@ pub struct Instance {
     pub load_cursor: Option<Box<LoadCursor>>,
     pub last_change: Epoch,
     pub is_recently_used: bool,
+    /// Until then a busy vat keeps the memory that it has loaded, unless its heap grows.
+    pub min_residency_end: Timestamp,
     /// What the memory budget holds for this vat.
     pub charged_bytes: usize,
     module_charge: Option<ModuleCharge>,
@@ -48,6 +50,7 @@ impl Instance {
             load_cursor,
             last_change,
             is_recently_used: true,
+            min_residency_end: Timestamp::ZERO,
             charged_bytes: 0,
             module_charge,
         }
@@ -75,7 +78,7 @@ impl Instance {
 
     pub fn get_resident_bytes(&self) -> usize {
         size_of::<Vat>()
-            + self.heap.resident_bytes()
+            + self.heap.resident_bytes().max(self.load_cursor.as_ref().map_or(0, |cursor| cursor.mapped_bytes))
             + self.clist.get_resident_bytes()
             + self.timers.as_ref().map_or(0, |timers| timers.get_loaded_count() * TIMER_MEMORY_BYTES)
             + self.transfer.as_ref().map_or(0, |transfer| transfer.heap.resident_bytes())
@@ -84,27 +87,27 @@ impl Instance {
 
 impl Shared {
     /// Counts the current module of `instance` towards the memory budget, in place of any earlier one.
-    pub fn charge_module_memory(&self, instance: &mut Instance) {
-        instance.module_charge = Some(self.resident_set.charge_module(instance.heap.module()));
+    pub fn charge_module_memory(&self, owner: AccountId, instance: &mut Instance) {
+        instance.module_charge = Some(self.resident_set.charge_module(owner, instance.heap.module()));
     }
 
-    pub fn update_memory_charge(&mut self, instance: &mut Instance) {
+    pub fn update_memory_charge(&mut self, owner: AccountId, instance: &mut Instance) {
         let resident_bytes = instance.get_resident_bytes();
-        self.resident_set.update_charge(&mut instance.charged_bytes, resident_bytes);
+        self.resident_set.update_owner_charge(owner, &mut instance.charged_bytes, resident_bytes);
     }
 
     /// Discards the memory of `vat`, with its unwritten changes.
     pub fn unload_instance(&mut self, vat: &mut Vat) {
         if let Some(instance) = vat.instance.take() {
             self.resident_set.remove_vat(vat.id);
-            self.free_instance(instance);
+            self.free_instance(vat.record.account, instance);
         }
     }
 
     /// Frees the instance of a vat that has left the resident set.
-    pub fn free_instance(&mut self, mut instance: Instance) {
+    pub fn free_instance(&mut self, owner: AccountId, mut instance: Instance) {
         let freed_bytes = instance.get_resident_bytes();
-        self.resident_set.update_charge(&mut instance.charged_bytes, 0);
+        self.resident_set.update_owner_charge(owner, &mut instance.charged_bytes, 0);
         if freed_bytes > MAX_INLINE_FREED_BYTES {
             self.jobs.queues.push_job(JobLane::Short, SYSTEM_ACCOUNT, 0, move |_| drop(instance));
         }
@@ -140,7 +143,7 @@ impl Shared {
                 self.wakeups.lower_deadline(vat.id, timers, &mut self.overlay);
             }
         }
-        self.update_memory_charge(instance);
+        self.update_memory_charge(vat.record.account, instance);
     }
 }
 

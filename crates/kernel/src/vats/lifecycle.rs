@@ -19,6 +19,7 @@ use super::reclamation::ALL_SECTIONS;
 use super::trigger::{Trigger, Turn};
 use super::vat::{InboxKind, Vat, VatRecord, VatState, is_system_contract};
 use super::{Refusal, Shared, VatContext, Vats};
+use crate::admission::Flow;
 
 /// Tag 39 around index 0.
 const CBOR_FIRST_REFERENCE: &[u8] = &[0xd8, 39, 0];
@@ -86,11 +87,18 @@ impl Vats {
         context: &mut VatContext,
     ) -> Result<Result<VatId, Refusal>, StateError> {
         let SpawnRequest { code, account, is_upgradable, payload, references, reply } = request;
+        let role = if code == VatCode::Ledger { Role::Ledger } else { Role::Contract };
+        if self
+            .is_queue_quota_exceeded(Flow { target: VatId::new(self.shared.shard, role, 0), account }, context.state)?
+        {
+            let reason = "the account's waiting calls and spawns exceed max_queued_messages; retry later";
+            return Ok(Err(Refusal::new(Status::Overloaded, reason)));
+        }
         let shared = &mut self.shared;
-        let (role, code_hash) = match code {
-            VatCode::Ledger => (Role::Ledger, shared.insert_module(context.runtime.ledger_code.clone(), context)?),
+        let code_hash = match code {
+            VatCode::Ledger => shared.insert_module(context.runtime.ledger_code.clone(), context)?,
             VatCode::Contract(hash) => match shared.retain_module(hash, context)? {
-                Ok(()) => (Role::Contract, hash),
+                Ok(()) => hash,
                 Err(refusal) => return Ok(Err(refusal)),
             },
         };

@@ -1,6 +1,7 @@
 //! Reads a vat's c-list, heap and timers from the committed state, in steps of bounded size.
 
 use std::ops::{ControlFlow, RangeInclusive};
+use std::time::Duration;
 
 use kenvat_protocol::VatId;
 use kenvat_protocol::state::{StateError, StateKey};
@@ -26,18 +27,22 @@ const KEY_FUEL: u64 = 2_000;
 const HEAP_PAGE_FUEL: u64 = 30_000;
 /// One step reads no further key after this much fuel.
 const STEP_FUEL: u64 = 1_000_000;
+/// No smaller heap is mapped by a job.
+const MIN_EARLY_HEADER_HEAP_BYTES: u64 = 2 << 20;
+/// About as long as a load takes.
+const MIN_RESIDENCY_NS_PER_BYTE: u64 = 2;
 
 /// The progress of a load.
 #[derive(Clone, Copy)]
 pub struct LoadCursor {
     pub next_key: StateKey,
-    /// Whether a job was asked to map the heap. The operating system may have refused.
-    has_requested_mapping: bool,
+    /// The size of the heap that a job was asked to map, or zero. The operating system may have refused.
+    pub mapped_bytes: usize,
 }
 
 impl LoadCursor {
     pub fn new(vat: VatId) -> Self {
-        Self { next_key: get_data_key(vat, SECTION_CLIST, 0), has_requested_mapping: false }
+        Self { next_key: get_data_key(vat, SECTION_CLIST, 0), mapped_bytes: 0 }
     }
 }
 
@@ -55,7 +60,7 @@ impl Dispatcher<'_, '_> {
     fn run_load_step(&mut self) -> Result<(), StateError> {
         if self.vat.instance.is_none() {
             let Some(module) = self.load_module(self.vat.record.code_hash)? else { return Ok(()) };
-            self.create_instance(&module);
+            self.create_instance(&module)?;
         }
         let instance = self.vat.get_instance();
         let Some(cursor) = instance.load_cursor.as_deref().copied() else { return Ok(()) };
@@ -63,23 +68,33 @@ impl Dispatcher<'_, '_> {
             self.start_mapping_job();
         } else if let Some(next_key) = self.read_keys(cursor.next_key)? {
             self.vat.get_instance().load_cursor = Some(Box::new(LoadCursor { next_key, ..cursor }));
-            self.shared.update_memory_charge(self.vat.get_instance());
+            self.shared.update_memory_charge(self.vat.record.account, self.vat.get_instance());
             self.shared.schedule_vat(self.vat);
+            // A partial instance cannot be evicted, so an account finishes one load before it starts the next.
+            if self.shared.resident_set.is_half_full() {
+                self.shared.scheduler.prioritize_vat(self.vat.record.account, self.vat.id);
+            }
         } else {
             self.finish_load()?;
         }
         Ok(())
     }
 
-    fn create_instance(&mut self, module: &Module) {
+    fn create_instance(&mut self, module: &Module) -> Result<(), StateError> {
         let mut instance = Instance::new(Heap::new(module), CList::new(self.context.runtime.rng.next_u32()));
         instance.load_cursor =
             (self.vat.record.state != VatState::Starting).then(|| Box::new(LoadCursor::new(self.vat.id)));
-        self.shared.charge_module_memory(&mut instance);
-        self.shared.update_memory_charge(self.vat.instance.insert(instance));
+        // The header comes first, so that a vat that waits for its mapping holds no c-list.
+        if self.vat.record.heap_bytes > MIN_EARLY_HEADER_HEAP_BYTES {
+            let key = get_data_key(self.vat.id, self.vat.record.heap_section, HEAP_HEADER_INDEX);
+            self.context.state.read_value(key)?.map_or(Ok(()), |header| instance.apply_entry(key, &header))?;
+        }
+        self.shared.charge_module_memory(self.vat.record.account, &mut instance);
+        self.shared.update_memory_charge(self.vat.record.account, self.vat.instance.insert(instance));
         self.shared.resident_set.insert_vat(self.vat.id, self.context.clock.now);
         self.shared.counters.load_count += 1;
         self.fuel_used += LOAD_FUEL;
+        Ok(())
     }
 
     fn start_mapping_job(&mut self) {
@@ -88,8 +103,9 @@ impl Dispatcher<'_, '_> {
         if !self.shared.jobs.check_capacity(account, Waiter::Vat(id)) {
             return;
         }
-        let instance = self.vat.get_instance();
-        instance.load_cursor.as_mut().expect("the vat is loading").has_requested_mapping = true;
+        let (owner, instance) = (self.vat.record.account, self.vat.get_instance());
+        instance.load_cursor.as_mut().expect("the vat is loading").mapped_bytes = instance.heap.size_bytes() as usize;
+        self.shared.update_memory_charge(owner, instance);
         let placeholder = Heap::new(instance.heap.module());
         let mut heap = std::mem::replace(&mut instance.heap, placeholder);
         let lane = if is_system_contract(id) { JobLane::Short } else { JobLane::Long };
@@ -139,7 +155,7 @@ impl Dispatcher<'_, '_> {
     }
 
     fn finish_load(&mut self) -> Result<(), StateError> {
-        let id = self.vat.id;
+        let (id, owner) = (self.vat.id, self.vat.record.account);
         let instance = self.vat.get_instance();
         instance.load_cursor = None;
         instance.clist.finish_load();
@@ -147,8 +163,10 @@ impl Dispatcher<'_, '_> {
             instance.get_timers(id).load_window(self.context.state)?;
         }
         // The instance may come from a standby.
-        self.shared.charge_module_memory(instance);
-        self.shared.update_memory_charge(instance);
+        self.shared.charge_module_memory(owner, instance);
+        self.shared.update_memory_charge(owner, instance);
+        instance.min_residency_end =
+            self.context.clock.now + Duration::from_nanos(instance.charged_bytes as u64 * MIN_RESIDENCY_NS_PER_BYTE);
         // Loads after a failover are not the owner's doing, but cycling through large heaps to evict others is.
         if self.shared.resident_set.is_over_budget() {
             self.pace_load();
@@ -173,7 +191,7 @@ impl Instance {
         }
     }
 
-    fn needs_mapping(&self) -> bool {
-        self.heap.is_slow_to_map() && self.load_cursor.as_ref().is_some_and(|cursor| !cursor.has_requested_mapping)
+    pub fn needs_mapping(&self) -> bool {
+        self.heap.is_slow_to_map() && self.load_cursor.as_ref().is_some_and(|cursor| cursor.mapped_bytes == 0)
     }
 }

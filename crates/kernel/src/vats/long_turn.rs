@@ -155,7 +155,7 @@ impl Dispatcher<'_, '_> {
         // A retry that was due meanwhile has missed the instance.
         self.vat.instance.insert(instance).unblock_timers();
         self.fuel_used += effects.get_count() * EFFECT_FUEL
-            + (effects.get_payload_bytes() + outcome.turn.written_bytes) * OUTPUT_BYTE_FUEL;
+            + (effects.get_output_bytes() + outcome.turn.written_bytes) * OUTPUT_BYTE_FUEL;
         let is_admitted =
             outcome.turn.result.is_err() || long_turn.admission.verify_calls(&effects.messages, self.sink);
         self.context.runtime.effects = effects;

@@ -23,6 +23,7 @@ mod lifecycle;
 mod loading;
 mod logs;
 mod long_turn;
+mod memory_holders;
 mod module_loading;
 mod modules;
 mod pacer;
@@ -47,8 +48,8 @@ mod working_set;
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 
-use kenvat_protocol::message::{Message, MessageKind};
-use kenvat_protocol::state::{StateError, WriteBatch};
+use kenvat_protocol::message::{Message, MessageKind, ReplyTarget};
+use kenvat_protocol::state::{StateError, StateKey, WriteBatch};
 use kenvat_protocol::{AccountId, BatchId, Clock, HashMap, Role, ShardId, Status, Timestamp, VatId};
 
 use self::accounts::Accounts;
@@ -61,7 +62,7 @@ use self::epochs::{Epoch, Epochs};
 use self::eviction::ResidentSet;
 pub use self::job_queues::{Job, JobLane, JobQueues};
 use self::jobs::Jobs;
-use self::keys::{LAST_VAT_INDEX_KEY, VAT_COUNT_KEY};
+use self::keys::{LAST_VAT_INDEX_KEY, TABLE_VALIDATION, VAT_COUNT_KEY};
 pub use self::lifecycle::{SpawnRequest, VatCode, VatDescription};
 pub use self::logs::LogEntry;
 use self::module_loading::ModuleLoads;
@@ -86,8 +87,8 @@ pub trait MessageSink {
     /// Decides whether a new call may be sent. The turn that asks can still fail, and then sends nothing.
     fn admit(&mut self, sender: VatId, account: AccountId, target: VatId, method: &[u8]) -> Result<(), Status>;
 
-    /// Decides whether a delivered call of `caller` may run in a vat that is charged to `callee`, given that it requests a reply.
-    fn check_reply_window(&mut self, _caller: AccountId, _callee: AccountId) -> Result<(), Refusal> {
+    /// Decides whether a delivered call, whose reply would go to `target`, may run in `vat` at the expense of `account`.
+    fn check_reply_space(&mut self, _vat: VatId, _account: AccountId, _target: ReplyTarget) -> Result<(), Refusal> {
         Ok(())
     }
 
@@ -121,6 +122,8 @@ struct Shared {
     module_loads: ModuleLoads,
     /// The start of the next batch: the changes of the instances that jobs have taken.
     detached_changes: WriteBatch,
+    /// An estimate of what the turns since the last batch add to the next.
+    unwritten_bytes: u64,
     counters: Counters,
     last_vat_index: u64,
     vat_count: u64,
@@ -186,6 +189,7 @@ impl Vats {
             jobs: Jobs::new(context.runtime.job_queues.clone()),
             module_loads: ModuleLoads::default(),
             detached_changes: WriteBatch::default(),
+            unwritten_bytes: 0,
             counters: Counters::default(),
             last_vat_index: overlay.read_record(state, LAST_VAT_INDEX_KEY)?.unwrap_or(0),
             vat_count: overlay.read_record(state, VAT_COUNT_KEY)?.unwrap_or(0),
@@ -205,7 +209,7 @@ impl Vats {
         standby.map_or(Ok(()), |standby| vats.adopt_standby(standby, context.clock.now))?;
         vats.open_inboxes(context)?;
         vats.open_upgrades(context)?;
-        vats.open_validations(context)?;
+        vats.read_validations(*StateKey::get_prefix_range(TABLE_VALIDATION, &[]).start(), context)?;
         Ok(vats)
     }
 
@@ -247,10 +251,15 @@ impl Vats {
         self.shared.vat_count == 0
     }
 
+    /// Estimates what [`Self::write_changes`] would add. The owner bounds it, because a batch must fit into one frame.
+    pub fn estimate_unwritten_bytes(&self) -> usize {
+        self.shared.unwritten_bytes as usize + self.shared.overlay.dirty_bytes()
+    }
+
     /// Returns whether a batch is needed.
     pub fn has_changes(&self) -> bool {
         let shared = &self.shared;
-        !shared.dirty_vats.is_empty() || shared.overlay.dirty_bytes() > 0 || shared.accounts.has_changes()
+        !shared.dirty_vats.is_empty() || self.estimate_unwritten_bytes() > 0 || shared.accounts.has_changes()
     }
 
     /// Adds everything that changed since the last call to `batch`.
@@ -266,6 +275,7 @@ impl Vats {
                 self.table.remove(&id);
             }
         }
+        shared.unwritten_bytes = 0;
         shared.arrivals.reset_entries();
         shared.waiting_calls.write_changes(batch);
         shared.clock.write_changes(batch);
@@ -291,7 +301,7 @@ impl Vats {
     /// Returns when [`Self::run_turns`] next has work: [`Timestamp::ZERO`] if it has some now.
     pub fn next_deadline(&self) -> Timestamp {
         let shared = &self.shared;
-        if shared.jobs.has_outcome() || !shared.module_loads.validations.is_empty() {
+        if shared.jobs.has_outcome() || shared.module_loads.has_validations() {
             return Timestamp::ZERO;
         }
         let wakeup_us = shared.wakeups.get_next_deadline_us();
@@ -335,11 +345,6 @@ impl Vats {
 
     pub(crate) fn granted_bytes(&self) -> u64 {
         self.shared.accounts.granted_bytes()
-    }
-
-    /// Returns the account whose usage includes the inboxes of `vat`, if that is loaded.
-    pub(crate) fn find_charged_account(&self, vat: VatId) -> Option<AccountId> {
-        self.table.get(&vat).map(|vat| vat.get_charged_account())
     }
 
     /// Returns the usage of `account` for a change that goes into the next batch.

@@ -14,6 +14,7 @@ use super::dispatch::Dispatcher;
 use super::job_queues::JobLane;
 use super::jobs::{JobCost, JobOutcome, Waiter};
 use super::keys::TABLE_VALIDATION;
+use super::turn::TURN_OVERHEAD_FUEL;
 use super::vat::{VatState, Wait, is_system_contract};
 use super::{MessageSink, Refusal, Shared, VatContext, Vats};
 
@@ -23,6 +24,7 @@ pub const LOADED_BYTE_FUEL: u64 = 150;
 const READ_BYTE_FUEL: u64 = 4;
 /// A third party's larger module takes more than about 5 ms to load.
 const MAX_SHORT_JOB_BYTES: usize = 128 << 10;
+const READ_VALIDATION_COUNT: usize = 256;
 
 /// A request to learn whether a stored module is valid.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -45,6 +47,14 @@ pub struct ModuleLoads {
     waiters: HashMap<CodeHash, Vec<Waiter>>,
     /// The validations that have yet to request their module.
     pub validations: VecDeque<Validation>,
+    /// Where the stored validations start that this leader has not read.
+    first_unread_key: Option<StateKey>,
+}
+
+impl ModuleLoads {
+    pub fn has_validations(&self) -> bool {
+        !self.validations.is_empty() || self.first_unread_key.is_some()
+    }
 }
 
 impl From<&ModuleError> for Refusal {
@@ -64,15 +74,23 @@ impl Vats {
     pub fn validate_module(&mut self, validation: Validation, context: &mut VatContext) -> Result<(), StateError> {
         self.shared.retain_module(validation.hash, context)?.map_err(|refusal| StateError(refusal.reason))?;
         self.shared.overlay.put_record(validation.to_key(), &validation);
-        self.shared.module_loads.validations.push_back(validation);
+        if self.shared.module_loads.first_unread_key.is_none_or(|key| validation.to_key() < key) {
+            self.shared.module_loads.validations.push_back(validation);
+        }
         Ok(())
     }
 
-    /// Queues the validations that an earlier leader did not answer.
-    pub(super) fn open_validations(&mut self, context: &mut VatContext) -> Result<(), StateError> {
-        let range = StateKey::get_prefix_range(TABLE_VALIDATION, &[]);
-        let records = self.shared.overlay.scan_records(context.state, range, usize::MAX)?;
-        self.shared.module_loads.validations = records.into_iter().map(|(_, validation)| validation).collect();
+    /// Queues some of the validations that an earlier leader did not answer.
+    pub(super) fn read_validations(&mut self, first_key: StateKey, context: &mut VatContext) -> Result<(), StateError> {
+        let range = first_key..=*StateKey::get_prefix_range(TABLE_VALIDATION, &[]).end();
+        let mut records =
+            self.shared.overlay.scan_records(context.state, range, READ_VALIDATION_COUNT + 1)?.into_iter();
+        let loads = &mut self.shared.module_loads;
+        records
+            .by_ref()
+            .take(READ_VALIDATION_COUNT)
+            .for_each(|(_, validation)| loads.validations.push_back(validation));
+        loads.first_unread_key = records.next().map(|(key, _)| key);
         Ok(())
     }
 
@@ -82,10 +100,16 @@ impl Vats {
         context: &mut VatContext,
         sink: &mut dyn MessageSink,
     ) -> Result<(), StateError> {
+        if let Some(key) = self.shared.module_loads.first_unread_key
+            && self.shared.module_loads.validations.is_empty()
+        {
+            self.read_validations(key, context)?;
+        }
         let (shared, mut fuel_used) = (&mut self.shared, 0);
         while fuel_used < context.runtime.options.slice_fuel
             && let Some(validation @ Validation { hash, account, .. }) = shared.module_loads.validations.pop_front()
         {
+            fuel_used += TURN_OVERHEAD_FUEL;
             let waiter = Waiter::Validation(validation);
             if let Some(result) = shared.request_module(hash, account, waiter, &mut fuel_used, context)? {
                 shared.answer_validation(validation, result.as_ref().err(), context, sink)?;

@@ -45,6 +45,12 @@ impl Scheduler {
         }
     }
 
+    /// Makes `vat`, which was the last to be queued in its group, the next to run in it.
+    pub fn prioritize_vat(&mut self, owner: AccountId, vat: VatId) {
+        let id = GroupId { owner, is_system: is_system_contract(vat) };
+        self.groups.get_mut(&id).expect("the vat is queued").vats.rotate_right(1);
+    }
+
     /// Removes the next vat. [`Self::charge_group`] must follow for the returned group.
     pub fn pop_vat(&mut self, pacer: &Pacer, now: Timestamp) -> Option<(GroupId, VatId)> {
         while let Some(&Reverse((_, id))) = self.paced_groups.peek().filter(|entry| entry.0.0 <= now) {

@@ -1,7 +1,7 @@
 //! Runs one turn within its limits, and applies or undoes its effects.
 
 use kenvat_protocol::state::StateError;
-use kenvat_protocol::{AccountId, Role};
+use kenvat_protocol::{AccountId, Role, Timestamp};
 use kenvat_sandbox::limits::MAX_HEAP_BYTES;
 use kenvat_sandbox::{TurnFailure, TurnLimits, TurnOutcome};
 
@@ -69,7 +69,7 @@ impl Dispatcher<'_, '_> {
         }
         if !input.is_guaranteed {
             let cost = TurnCost::from_fuel(get_long_turn_penalty(outcome.scheduling_fuel));
-            let sent_bytes = self.context.runtime.effects.get_payload_bytes();
+            let sent_bytes = self.context.runtime.effects.get_output_bytes();
             self.pace_account(input.account, TurnCost { sent_bytes, ..cost });
         }
         Ok(outcome.turn)
@@ -139,7 +139,7 @@ impl Dispatcher<'_, '_> {
         // A failure ends the quantum, since the pacer is consulted only between quanta.
         self.fuel_used += failure_penalty;
         let penalty = penalty + get_effect_penalty(effects.get_count()) + failure_penalty;
-        let (sent_bytes, written_bytes) = (effects.get_payload_bytes(), outcome.turn.written_bytes);
+        let (sent_bytes, written_bytes) = (effects.get_output_bytes(), outcome.turn.written_bytes);
         self.pace_account(self.vat.record.account, TurnCost { fuel, penalty, sent_bytes, written_bytes });
     }
 
@@ -157,6 +157,7 @@ impl Dispatcher<'_, '_> {
         instance.is_recently_used = true;
         instance.last_change = self.shared.epochs.get_current();
         if outcome.result.is_ok() {
+            self.shared.unwritten_bytes += outcome.written_bytes + self.context.runtime.effects.get_output_bytes();
             self.apply_effects(account);
         } else {
             self.undo_effects();
@@ -185,6 +186,7 @@ impl Dispatcher<'_, '_> {
         let (id, effects) = (self.vat.id, &mut self.context.runtime.effects);
         let instance = self.vat.get_instance();
         effects.undo_log.clear();
+        effects.restriction_bytes = 0;
         // A contract's timers are charged to its owner, so they need not store an account.
         let timer_account = if is_system_contract(id) { account } else { AccountId::default() };
         while let Some((timer, is_set)) = effects.timers.pop_first() {
@@ -196,6 +198,8 @@ impl Dispatcher<'_, '_> {
             effects.messages.drain(..).for_each(|message| self.sink.send(message));
             let heap_bytes = instance.heap.size_bytes();
             if heap_bytes != self.vat.record.heap_bytes {
+                self.vat.get_instance().min_residency_end = Timestamp::ZERO;
+                self.shared.update_memory_charge(self.vat.record.account, self.vat.get_instance());
                 if id.role() == Some(Role::Ledger) {
                     self.shared.accounts.modify_allocation(account).ledger_bytes +=
                         heap_bytes.saturating_sub(self.vat.record.heap_bytes);

@@ -118,8 +118,10 @@ fn replies_to_admitted_calls_do_not_fill_a_nearly_full_disk() {
         call_without_confirming(&mut harness, token, SessionKey([0; 16]), ("get", &("key",)), CALL_COUNT, CALL_COUNT);
         harness.advance_time(Duration::from_secs(30));
         let usage = get_usage(&mut harness, home);
-        assert!((5 << 20..20 << 20).contains(&usage["session_event_bytes"]), "{usage:?}");
-        assert!(usage["pending_call_count"] < 32, "{usage:?}");
+        assert!(usage["session_event_bytes"] >= 10 << 20, "{usage:?}");
+        // That includes the replies that are held for the session.
+        assert!(measure_settled_state(&mut harness).1 < 40 << 20, "{usage:?}");
+        assert_eq!([usage["queued_message_count"], harness.cluster().sum_metric("discarded_replies_total")], [0, 0]);
     }
 }
 

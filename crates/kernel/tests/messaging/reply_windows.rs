@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kenvat_harness::interface::ByteString;
-use kenvat_harness::{Handle, Harness, NoArguments, Result, ShardId, SpawnOptions, SpawnedVat, Status};
+use kenvat_harness::{Handle, Harness, HarnessOptions, NoArguments, Result, ShardId, SpawnOptions, SpawnedVat, Status};
 use kenvat_kernel::StorageAllowance;
 use kenvat_modules::HOSTILE;
 use kenvat_protocol::session::SessionKey;
@@ -12,11 +12,18 @@ use crate::queue_quotas::call_without_confirming;
 use crate::support::{assert_error, get_usage, measure_settled_state, set_quota};
 
 const REPLY_BYTES: usize = 200_000;
-const WINDOW_BYTES: usize = 2 << 20;
+const WINDOW_BYTES: usize = 512 << 10;
+const HELD_BYTES: usize = 3 << 20;
 const QUOTA_BYTES: usize = 4 << 20;
 
+fn create_harness() -> Harness {
+    let mut options = HarnessOptions::default();
+    options.kernel.max_outbox_bytes = HELD_BYTES as u64;
+    Harness::new(options)
+}
+
 fn use_small_windows(harness: &mut Harness) {
-    let allowance = StorageAllowance { spare_bytes: None, shard_reserve_bytes: 4 * WINDOW_BYTES as u64 };
+    let allowance = StorageAllowance { spare_bytes: None, shard_reserve_bytes: 8 * WINDOW_BYTES as u64 };
     harness.cluster().set_storage_allowance(allowance);
 }
 
@@ -42,13 +49,13 @@ fn request_large_reply(harness: &mut Harness, target: Handle, callee: Handle) ->
 #[track_caller]
 fn assert_bounded_growth(harness: &mut Harness, initial_bytes: usize) {
     let added_bytes = measure_settled_state(harness).1 - initial_bytes;
-    let expected_bytes = QUOTA_BYTES + WINDOW_BYTES;
-    assert!(added_bytes.abs_diff(expected_bytes) < 2 * REPLY_BYTES, "the state grew by {added_bytes} bytes");
+    let expected_bytes = QUOTA_BYTES + WINDOW_BYTES + HELD_BYTES;
+    assert!(added_bytes.abs_diff(expected_bytes) < 3 * REPLY_BYTES, "the state grew by {added_bytes} bytes");
 }
 
 #[test]
 fn colluding_callee_cannot_fill_an_unconfirmed_session() {
-    let mut harness = Harness::default();
+    let mut harness = create_harness();
     let [alice, bob] = ["alice", "bob"].map(|name| harness.create_account(name));
     set_quota(&mut harness, "max_session_event_bytes", QUOTA_BYTES as u64);
     let callee = spawn_hostile(&mut harness, bob, 1).root;
@@ -60,7 +67,8 @@ fn colluding_callee_cannot_fill_an_unconfirmed_session() {
     answer_all_calls(&mut harness, callee);
     assert_bounded_growth(&mut harness, initial_bytes);
 
-    assert_error(request_large_reply(&mut harness, target, callee), Status::Overloaded, "unconsumed replies");
+    let root = harness.open_session(token).unwrap();
+    assert_error(request_large_reply(&mut harness, root, callee), Status::Overloaded, "unconsumed replies");
     assert_eq!(request_large_reply(&mut harness, callee, callee), Ok(REPLY_BYTES));
 
     let token_hash = ByteString(kenvat_protocol::TokenHash::from_secret(&token.secret).0.into());
@@ -71,16 +79,14 @@ fn colluding_callee_cannot_fill_an_unconfirmed_session() {
 
 #[test]
 fn replies_to_a_suspended_contract_are_bounded_across_failovers() {
-    let mut harness = Harness::default();
-    let [alice, bob, carol] = ["alice", "bob", "carol"].map(|name| harness.create_account(name));
+    let mut harness = create_harness();
+    let [alice, bob] = ["alice", "bob"].map(|name| harness.create_account(name));
     set_quota(&mut harness, "max_queued_messages", QUOTA_BYTES as u64 / 4096);
-    let [caller, callee, other_callee] =
-        [(alice, 1), (bob, 2), (carol, 2)].map(|(home, shard)| spawn_hostile(&mut harness, home, shard).root);
-    let [target, other_target] = [callee, other_callee].map(|callee| harness.share_reference(callee, alice).unwrap());
+    let [caller, callee] = [(alice, 1), (bob, 2)].map(|(home, shard)| spawn_hostile(&mut harness, home, shard).root);
+    let target = harness.share_reference(callee, alice).unwrap();
     assert_eq!(harness.call(caller, "send_calls", &(target, 300)), Ok(300));
     let (administration, vat) = (harness.administration(), harness.get_vat_id(caller).0);
     harness.call::<()>(administration, "suspend_vat", &(vat,)).unwrap();
-    request_large_reply(&mut harness, other_target, other_callee).unwrap();
     harness.call::<usize>(callee, "answer_calls", &(1, REPLY_BYTES)).unwrap();
     let initial_bytes = measure_settled_state(&mut harness).1 - REPLY_BYTES;
     for _ in 0..60 {
@@ -89,36 +95,55 @@ fn replies_to_a_suspended_contract_are_bounded_across_failovers() {
         harness.call::<usize>(callee, "answer_calls", &(5, REPLY_BYTES)).unwrap();
     }
     assert_bounded_growth(&mut harness, initial_bytes);
-    assert_eq!(get_usage(&mut harness, alice)["contract_call_count"], 0, "every call has its one reply");
-    assert_error(request_large_reply(&mut harness, target, callee), Status::Overloaded, "unconsumed replies");
     for _ in 0..20 {
-        assert_eq!(request_large_reply(&mut harness, other_target, other_callee), Ok(REPLY_BYTES));
+        assert_eq!(request_large_reply(&mut harness, target, callee), Ok(REPLY_BYTES), "sessions have their own flow");
     }
 
     harness.call::<()>(administration, "resume_vat", &(vat,)).unwrap();
     harness.advance_time(Duration::from_secs(5));
     assert_eq!(get_usage(&mut harness, alice)["queued_reply_bytes"], 0);
+    assert_eq!(get_usage(&mut harness, alice)["contract_call_count"], 0, "every call has its one reply");
     assert_eq!(request_large_reply(&mut harness, target, callee), Ok(REPLY_BYTES));
 }
 
-#[test]
-fn backlog_of_replies_for_an_unavailable_shard_is_bounded() {
-    let mut harness = Harness::default();
+/// Answers 100 calls with large results, and then one with a small result, while the caller's shard is down for 10 s.
+fn answer_during_outage(mut harness: Harness) -> Vec<Result<ByteString>> {
     let [alice, bob] = ["alice", "bob"].map(|name| harness.create_account(name));
     let [alice_shard, bob_shard] = [alice, bob].map(|home| harness.get_vat_id(home).shard());
     assert_ne!(alice_shard, bob_shard);
     let callee = spawn_hostile(&mut harness, bob, bob_shard.0).root;
     let target = harness.share_reference(callee, alice).unwrap();
     use_small_windows(&mut harness);
-    let calls = [(); 100].map(|()| harness.start_call(target, "withhold_reply", &NoArguments));
+    // The callee answers the newest call first.
+    let [last_answered_call, calls @ ..] =
+        [(); 101].map(|()| harness.start_call(target, "withhold_reply", &NoArguments));
     harness.run_until_idle();
-    harness.cluster().set_commits_paused(alice_shard, true);
-    while harness.call::<usize>(callee, "answer_calls", &(5, REPLY_BYTES)).unwrap() > 0 {}
-    harness.cluster().set_commits_paused(alice_shard, false);
+    harness.cluster().stop_shard(alice_shard);
+    while harness.call::<usize>(callee, "answer_calls", &(10, REPLY_BYTES)).unwrap() > 1 {}
+    harness.cluster().crash_shard(bob_shard);
+    use_small_windows(&mut harness);
+    harness.call::<usize>(callee, "answer_calls", &(1, 1)).unwrap();
+    harness.advance_time(Duration::from_secs(10));
+    assert!(harness.cluster().sum_metric("held_reply_bytes") >= HELD_BYTES as u64);
 
-    let results = calls.map(|call| harness.wait_for_reply::<ByteString>(call));
-    let (delivered, discarded): (Vec<_>, Vec<_>) = results.into_iter().partition(Result::is_ok);
-    assert_eq!(delivered.len(), WINDOW_BYTES.div_ceil(REPLY_BYTES));
+    harness.cluster().start_shard(alice_shard);
+    harness.wait_for_reply::<ByteString>(last_answered_call).unwrap();
+    assert_eq!(harness.cluster().sum_metric("held_reply_bytes"), 0);
+    calls.map(|call| harness.poll_reply(call).expect("the small reply has overtaken no large one")).into()
+}
+
+#[test]
+fn burst_of_large_replies_for_an_unavailable_shard_arrives_whole_and_in_order() {
+    for result in answer_during_outage(Harness::default()) {
+        assert_eq!(result.unwrap().0.len(), REPLY_BYTES);
+    }
+}
+
+#[test]
+fn results_beyond_the_space_for_held_replies_become_errors() {
+    let (delivered, discarded): (Vec<_>, Vec<_>) =
+        answer_during_outage(create_harness()).into_iter().partition(Result::is_ok);
+    assert_eq!(delivered.len(), WINDOW_BYTES.div_ceil(REPLY_BYTES) + HELD_BYTES.div_ceil(REPLY_BYTES));
     discarded.into_iter().for_each(|result| assert_error(result, Status::Abandoned, "the call has run"));
 }
 

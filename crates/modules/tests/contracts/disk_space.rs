@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
-use kenvat_harness::{ShardId, SpawnOptions};
+use kenvat_harness::{ShardId, SpawnOptions, StorageAllowance};
 use kenvat_interface::{ByteString, Handle, NoArguments, Result, Status};
-use kenvat_modules::REGISTRY;
+use kenvat_modules::{ESCROW, REGISTRY, SWAP_AGENT, TRADER};
 
-use crate::market::{Market, UNITS, assert_error, create_payout_receipt, create_refund_receipt, create_terms};
+use crate::market::{
+    ITEMS, Market, OFFER_TIMEOUT, UNITS, assert_error, create_payout_receipt, create_refund_receipt, create_terms,
+};
+use crate::upgrade::upgrade_system_contract;
 
 const SHARD: ShardId = ShardId(1);
 const DISK_BYTES: u64 = 48 << 20;
@@ -55,8 +58,7 @@ fn largest_account_stops_growing_until_it_deletes_data() -> Result {
 fn open_offers_end_when_the_disk_has_nothing_to_spare() -> Result {
     let mut market = Market::default();
     let ledgers = [market.open_ledger(UNITS), market.open_ledger(UNITS)];
-    let ([purse, other_purse], agent) =
-        (ledgers.map(|ledger| ledger.treasury), market.spawn_example(kenvat_modules::SWAP_AGENT).root);
+    let ([purse, other_purse], agent) = (ledgers.map(|ledger| ledger.treasury), market.spawn_example(SWAP_AGENT).root);
     let [settled, cancelled, expired] = [0u64, 1, 2]
         .map(|swap_id| market.make_offer(purse, agent, other_purse, create_terms(10, 20).with_data(&swap_id)));
     for swap_id in 3..10_000u64 {
@@ -80,5 +82,44 @@ fn open_offers_end_when_the_disk_has_nothing_to_spare() -> Result {
     assert_eq!(market.wait_for_receipt(expired)?, create_refund_receipt(10, "expired"));
     market.advance_time(Duration::from_secs(30));
     assert_eq!(ledgers.map(|ledger| market.audit_ledger(ledger).hold_count), [0, 0]);
+    Ok(())
+}
+
+#[test]
+fn burst_of_large_receipts_reaches_a_client_whose_shard_was_down() -> Result {
+    let mut market = Market::default();
+    let (bob, treasury) = (market.create_account("bob"), market.open_ledger(ITEMS).treasury);
+    let (carol, home, shard) = (market.create_account("carol"), market.home, market.get_vat_id(treasury).shard());
+    let client_home = if market.get_vat_id(bob).shard() == shard { carol } else { bob };
+    let [trader, agent] = [TRADER, SWAP_AGENT].map(|module| {
+        let options = SpawnOptions { shard: Some(shard), ..SpawnOptions::default() };
+        market.spawn_with_options(home, module, &NoArguments, options).unwrap().root
+    });
+    market.call::<()>(trader, "add_purse", &(0, treasury))?;
+    // The trader forwards another account's rights to reply, which the system contracts keep in slots.
+    let [client_trader, client_agent] =
+        [trader, agent].map(|handle| market.share_reference(handle, client_home).unwrap());
+    let list_items = |key: u64| Vec::from_iter((0..120).map(|index| (key + 1) << 32 | index));
+    let calls = Vec::from_iter((0..5_000).map(|key| {
+        let terms = create_terms(list_items(key), [0]).with_data(&key);
+        let call = market.start_call(client_trader, "make_offer", &(key, client_agent, 0, 0, terms));
+        if key % 50 == 49 {
+            market.run_until_idle();
+        }
+        call
+    }));
+    let escrow = market.get_escrow_inspection(agent);
+    upgrade_system_contract(&mut market, escrow, ESCROW)?;
+
+    let client_shard = market.get_vat_id(client_home).shard();
+    market.cluster().set_storage_allowance(StorageAllowance { spare_bytes: None, shard_reserve_bytes: 0 });
+    market.cluster().stop_shard(client_shard);
+    market.advance_time(2 * OFFER_TIMEOUT);
+    assert!(market.cluster().sum_metric("held_reply_bytes") > 4 << 20);
+    market.cluster().start_shard(client_shard);
+    for (key, call) in (0..).zip(calls) {
+        assert_eq!(market.wait_for_reply(call), Ok(create_refund_receipt(list_items(key), "expired")));
+    }
+    market.assert_no_turn_failed();
     Ok(())
 }

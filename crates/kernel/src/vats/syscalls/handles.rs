@@ -3,11 +3,18 @@
 use bytes::Bytes;
 use kenvat_protocol::abi::{Handle, MAX_METHOD_BYTES, MAX_RESTRICTION_METHODS};
 use kenvat_protocol::message::{Message, ObjectReference, Reference, ReplyTarget};
-use kenvat_protocol::{Status, VatId};
+use kenvat_protocol::{AccountId, Status, VatId};
 use kenvat_sandbox::Guest;
 
-use super::{MESSAGE_FUEL, REFERENCE_FUEL, SyscallResult, TurnHost, charge_reference, check_condition};
+use super::{
+    MESSAGE_FUEL, REFERENCE_FUEL, SyscallResult, TurnHost, charge_reference, check_condition, get_restriction_bytes,
+};
+use crate::vats::SYSTEM_ACCOUNT;
 use crate::vats::vat::is_system_contract;
+
+/// In a right to reply that system contracts hold or pass between them, stands for the account that caused the operation.
+/// They answer as that account.
+pub(super) const IMPLIED_ACCOUNT: AccountId = SYSTEM_ACCOUNT;
 
 impl TurnHost<'_> {
     /// Gives the vat the references of the input.
@@ -31,7 +38,7 @@ impl TurnHost<'_> {
             {
                 Handle { kind: vat.0, value: *object_id }
             }
-            Reference::Reply(target) if is_system_contract(self.vat) => {
+            Reference::Reply(target) if is_system_contract(self.vat) && self.is_account_implied(target) => {
                 Handle { kind: target.vat.0 | Handle::REPLY_FLAG, value: target.call_id }
             }
             _ => {
@@ -39,6 +46,12 @@ impl TurnHost<'_> {
                 Handle { kind: Handle::SLOT, value }
             }
         }
+    }
+
+    /// A direct handle has no room for an account, so a right that another account's contract has forwarded needs a slot.
+    fn is_account_implied(&self, target: &ReplyTarget) -> bool {
+        target.account == IMPLIED_ACCOUNT
+            || (target.account == self.input.account && !is_system_contract(self.input.sender))
     }
 
     /// Translates a handle. This is the only way from a number that the guest chose to a reference.
@@ -49,11 +62,7 @@ impl TurnHost<'_> {
             Handle::OWN => Ok(Reference::Object(ObjectReference::new(self.vat, value))),
             _ if !is_system_contract(self.vat) || vat.role().is_none() => Err(Status::InvalidReference),
             _ if kind == vat.0 => Ok(Reference::Object(ObjectReference::new(vat, value))),
-            _ => {
-                // The handle has no room for the caller's account, so a right from an earlier turn gets the current one.
-                let input_target = self.input.reply.filter(|target| (target.vat, target.call_id) == (vat, value));
-                Ok(Reference::Reply(input_target.unwrap_or(ReplyTarget { vat, call_id: value, account: self.account })))
-            }
+            _ => Ok(Reference::Reply(ReplyTarget { vat, call_id: value, account: IMPLIED_ACCOUNT })),
         }
     }
 
@@ -113,6 +122,7 @@ impl TurnHost<'_> {
         let methods = (!list.is_empty()).then(|| names.map(str::to_owned).collect());
         guest.charge_fuel(methods.as_ref().map_or(0, Vec::len) as u64 * REFERENCE_FUEL)?;
         let narrowed = object.attenuate(methods, (expiry_us != 0).then_some(expiry_us))?;
+        self.effects.restriction_bytes += get_restriction_bytes(&narrowed);
         Ok(self.clist.insert_reference(Reference::Object(narrowed), &mut self.effects.undo_log))
     }
 

@@ -10,7 +10,10 @@ use kenvat_protocol::message::{Message, MessageKind, Reference, ReplyTarget};
 use kenvat_sandbox::Guest;
 use smallvec::SmallVec;
 
-use super::{MESSAGE_FUEL, PAYLOAD_BYTE_FUEL, SyscallResult, TurnHost, charge_reference, check_condition};
+use super::handles::IMPLIED_ACCOUNT;
+use super::{
+    MESSAGE_FUEL, PAYLOAD_BYTE_FUEL, SyscallResult, TurnHost, charge_reference, check_condition, get_restriction_bytes,
+};
 use crate::admission::Flow;
 use crate::storage_allowance::QUEUED_MESSAGE_BYTES;
 use crate::vats::vat::is_system_contract;
@@ -66,7 +69,10 @@ impl TurnHost<'_> {
         guest: &mut Guest,
     ) -> SyscallResult {
         let status = u32::try_from(status).ok().and_then(Status::from_code).ok_or(Status::InvalidArgument)?;
-        let target = self.take_reply_target([kind, value])?;
+        let mut target = self.take_reply_target([kind, value])?;
+        if target.account == IMPLIED_ACCOUNT {
+            target.account = self.account;
+        }
         let message = self.read_message(MessageKind::Reply { target, status }, body, guest)?;
         self.effects.messages.push(message);
         Ok(0)
@@ -86,8 +92,9 @@ impl TurnHost<'_> {
         for index in 0..handle_count {
             let address = handle_pointer.saturating_add(index * size_of::<Handle>() as u64);
             let reference = self.export_handle(guest.read_words(address)?)?;
-            sent_bytes +=
-                charge_reference(if let Reference::Object(object) = &reference { Some(object) } else { None }, guest)?;
+            let object = if let Reference::Object(object) = &reference { Some(object) } else { None };
+            sent_bytes += charge_reference(object, guest)?;
+            self.effects.restriction_bytes += object.map_or(0, get_restriction_bytes);
             references.push(reference);
         }
         check_condition(sent_bytes <= MAX_TURN_SENT_BYTES || self.input.is_guaranteed, Status::LimitExceeded)?;

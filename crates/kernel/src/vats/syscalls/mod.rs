@@ -36,6 +36,8 @@ pub struct TurnEffects {
     pub messages: Vec<Message>,
     /// The messages of a contract that request a `Reply` turn.
     pub call_count: u64,
+    /// The size of the restrictions that the turn has created or sent.
+    pub restriction_bytes: u64,
     /// Whether each timer ends up set or cancelled.
     pub timers: BTreeMap<Timer, bool>,
     pub log_entries: Vec<(u8, String)>,
@@ -52,13 +54,17 @@ impl TurnEffects {
         (self.messages.len() + self.timers.len()) as u64
     }
 
-    pub fn get_payload_bytes(&self) -> u64 {
-        self.messages.iter().map(|message| message.payload.len() as u64).sum()
+    /// Returns the size of the payloads, restrictions and log entries.
+    pub fn get_output_bytes(&self) -> u64 {
+        let payload_sizes = self.messages.iter().map(|message| message.payload.len());
+        let text_sizes = self.log_entries.iter().map(|(_, text)| text.len());
+        payload_sizes.chain(text_sizes).sum::<usize>() as u64 + self.restriction_bytes
     }
 
     pub fn discard_requests(&mut self) {
         self.messages.clear();
         self.call_count = 0;
+        self.restriction_bytes = 0;
         self.timers.clear();
         self.log_entries.clear();
         self.state_chunk = None;
@@ -231,6 +237,11 @@ impl TurnHost<'_> {
         let is_exhausted = self.accounts.get_unused_ledger_bytes(AccountId(account)) == 0;
         Ok(if is_exhausted { 0 } else { limit.min(i64::MAX as u64) })
     }
+}
+
+fn get_restriction_bytes(object: &ObjectReference) -> u64 {
+    let methods = object.restriction.iter().flat_map(|restriction| restriction.methods.iter().flatten());
+    methods.map(|name| name.len() as u64).sum()
 }
 
 /// Charges for sending `object`, or a right to reply if that is `None`. Returns an upper bound of its encoded size.
