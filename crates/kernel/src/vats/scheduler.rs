@@ -23,6 +23,9 @@ struct Group {
     virtual_fuel: u64,
     /// Whether the group is runnable, paced or running.
     is_active: bool,
+    /// Whether the group has waited for its account's earlier turns. It does not also wait for those that the worker's
+    /// other shards have run meanwhile, or they could starve it.
+    has_waited: bool,
 }
 
 #[derive(Default)]
@@ -55,18 +58,21 @@ impl Scheduler {
     pub fn pop_vat(&mut self, pacer: &Pacer, now: Timestamp) -> Option<(GroupId, VatId)> {
         while let Some(&Reverse((_, id))) = self.paced_groups.peek().filter(|entry| entry.0.0 <= now) {
             self.paced_groups.pop();
-            self.runnable_groups.push(Reverse((self.groups[&id].virtual_fuel.max(self.virtual_fuel), id)));
+            let group = self.groups.get_mut(&id).expect("a paced group exists");
+            group.has_waited = true;
+            self.runnable_groups.push(Reverse((group.virtual_fuel.max(self.virtual_fuel), id)));
         }
         loop {
             let Reverse((virtual_fuel, id)) = self.runnable_groups.pop()?;
-            let resume_time = if id.is_system { now } else { pacer.get_resume_time(id.owner) };
+            let group = self.groups.get_mut(&id).expect("a runnable group exists");
+            let is_due = std::mem::take(&mut group.has_waited) || id.is_system;
+            let resume_time = if is_due { now } else { pacer.get_resume_time(id.owner) };
             if resume_time > now {
                 self.paced_groups.push(Reverse((resume_time, id)));
                 continue;
             }
             self.virtual_fuel = virtual_fuel;
-            let vat = self.groups.get_mut(&id).and_then(|group| group.vats.pop_front());
-            return Some((id, vat.expect("a runnable group has a vat")));
+            return Some((id, group.vats.pop_front().expect("a runnable group has a vat")));
         }
     }
 
@@ -89,5 +95,32 @@ impl Scheduler {
         } else {
             Timestamp::ZERO
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kenvat_protocol::{Role, ShardId};
+
+    use super::*;
+    use crate::vats::pacer::TurnCost;
+
+    #[test]
+    fn shards_of_one_worker_share_the_rate_of_a_paced_account() {
+        let (account, neighbor, vat) = (AccountId(2), AccountId(3), VatId::new(ShardId(1), Role::Contract, 1));
+        let (mut pacer, mut schedulers, mut turn_counts) = (Pacer::default(), <[Scheduler; 2]>::default(), [0; 2]);
+        schedulers.iter_mut().for_each(|scheduler| scheduler.push_vat(account, vat));
+        for now in (1..=10_000).map(|time_ms| Timestamp(time_ms * 1000)) {
+            pacer.charge_turn(neighbor, TurnCost::default(), 1_000, now);
+            for (scheduler, turn_count) in schedulers.iter_mut().zip(&mut turn_counts) {
+                while let Some((group, vat)) = scheduler.pop_vat(&pacer, now) {
+                    pacer.charge_turn(account, TurnCost::from_fuel(10), 1_000, now);
+                    scheduler.push_vat(account, vat);
+                    scheduler.charge_group(group, 10);
+                    *turn_count += 1;
+                }
+            }
+        }
+        assert!(turn_counts.iter().all(|count| (495..=505).contains(count)), "{turn_counts:?}");
     }
 }
