@@ -161,7 +161,7 @@ impl NodeConfig {
         Ok(options)
     }
 
-    fn get_core_count(&self) -> usize {
+    pub(crate) fn get_core_count(&self) -> usize {
         self.cores.map_or_else(count_cores, NonZeroUsize::get)
     }
 

@@ -16,6 +16,7 @@ use crate::network::{Network, NetworkEvent};
 use crate::pacer::Pacer;
 use crate::process::{collect_process_metrics, read_clock, read_monotonic_time};
 use crate::readiness::Readiness;
+use crate::spare_cores::SpareCore;
 use crate::threads::{DiskThreads, LifecycleEvent, Supervisor};
 
 /// How often readiness and the server's own metrics are refreshed.
@@ -31,6 +32,7 @@ pub(crate) struct EventLoop {
     /// Only one worker reports the shared engine, so that a sum over workers is correct.
     pub reported_engine: Option<Engine>,
     pub readiness: Readiness,
+    pub spare_core: SpareCore,
     pub faults: Option<Arc<Faults>>,
 }
 
@@ -46,6 +48,7 @@ impl EventLoop {
         let mut inputs = Vec::new();
         let mut statistics = LoopStatistics::default();
         let mut next_report = Timestamp::ZERO;
+        let mut reported_busy_time = Duration::ZERO;
         let mut has_stopped = false;
         loop {
             let clock = read_clock(self.faults.as_deref());
@@ -53,6 +56,8 @@ impl EventLoop {
             if next_report <= clock.now {
                 next_report = clock.now + REPORT_INTERVAL;
                 self.publish_metrics(&statistics);
+                self.spare_core.record_load(statistics.busy_time - reported_busy_time, REPORT_INTERVAL);
+                reported_busy_time = statistics.busy_time;
                 self.readiness.record_sample(self.worker.is_ready(), clock.now);
             }
             if !has_stopped && self.worker.is_shutdown_complete() {

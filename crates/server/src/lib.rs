@@ -17,6 +17,7 @@ mod pacer;
 mod process;
 mod readiness;
 mod scheduling;
+mod spare_cores;
 mod threads;
 
 pub use address::{Address, DEFAULT_PORT};

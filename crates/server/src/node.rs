@@ -27,6 +27,7 @@ use crate::pacer::Pacer;
 use crate::process::{get_file_limit, read_clock};
 use crate::readiness::Readiness;
 use crate::scheduling::avoid_disk_interrupt_core;
+use crate::spare_cores::SpareCore;
 use crate::threads::{DiskThreads, LifecycleEvent, Supervisor, run_compile_jobs, spawn_job_threads};
 use crate::{Address, Faults, JoinToken, NodeConfig, TlsMaterial};
 
@@ -135,8 +136,9 @@ impl Node {
     fn spawn_threads(&self, listener: TcpListener, polls: Vec<Poll>) -> Result<()> {
         let NodeHandle { id, address, listen_address, tls_material, mailboxes, supervisor, .. } = &self.handle;
         info!(node = %id, cluster = %self.identity.cluster_id, %address, %listen_address, worker_count = polls.len(), "starting");
-        for (poll, worker_index) in polls.into_iter().zip(0..=u8::MAX) {
-            self.spawn_worker(WorkerId::new(*id, worker_index), poll)?;
+        let spare_cores = SpareCore::assign_cores(self.config.get_core_count(), polls.len());
+        for ((poll, spare_core), worker_index) in polls.into_iter().zip(spare_cores).zip(0..=u8::MAX) {
+            self.spawn_worker(WorkerId::new(*id, worker_index), poll, spare_core)?;
         }
         let acceptor = Acceptor::new(*id, listener, tls_material.build_acceptor_config()?, mailboxes.clone())?;
         supervisor.spawn_thread("acceptor", || acceptor.run())?;
@@ -146,7 +148,7 @@ impl Node {
         })
     }
 
-    fn spawn_worker(&self, id: WorkerId, poll: Poll) -> Result<()> {
+    fn spawn_worker(&self, id: WorkerId, poll: Poll, spare_core: SpareCore) -> Result<()> {
         let NodeHandle { tls_material, mailboxes, supervisor, worker_readiness, .. } = self.handle.clone();
         let directory = self.data_directory.open_worker_directory(id)?;
         let file_system: Arc<dyn FileSystem> = match self.faults.clone() {
@@ -176,7 +178,7 @@ impl Node {
             }
             // Each worker recovers its log on its own thread, in parallel with the others.
             let worker = Worker::new(worker_config, file_system, engine.clone(), read_clock(faults.as_deref()))?;
-            spawn_job_threads(&supervisor, worker.job_queues(), &engine, &mailboxes, id.index())?;
+            spawn_job_threads(&supervisor, worker.job_queues(), &engine, &spare_core, &mailboxes, id.index())?;
             EventLoop {
                 worker,
                 network,
@@ -186,6 +188,7 @@ impl Node {
                 supervisor,
                 reported_engine,
                 readiness,
+                spare_core,
                 faults,
             }
             .run()

@@ -13,6 +13,7 @@ use tracing::warn;
 
 use crate::mailbox::{Input, Mailbox};
 use crate::scheduling::{request_idle_policy, request_short_time_slice};
+use crate::spare_cores::SpareCore;
 
 /// About a tenth of a contended core. The lowest priority would starve long turns, and the compilation that relieves a
 /// busy node.
@@ -104,17 +105,21 @@ pub(crate) fn spawn_job_threads(
     supervisor: &Supervisor,
     queues: &JobQueues,
     engine: &Engine,
+    spare_core: &SpareCore,
     mailboxes: &Arc<[Mailbox]>,
     worker_index: u8,
 ) -> Result<()> {
     [(JobLane::Short, "short-jobs"), (JobLane::Long, "long-jobs")].into_iter().try_for_each(|(lane, name)| {
         let (queues, mailboxes, mut executor) = (queues.clone(), mailboxes.clone(), Executor::new(engine.clone()));
+        let spare_core = (lane == JobLane::Long).then(|| spare_core.clone());
         supervisor.spawn_thread(&format!("{name}-{worker_index}"), move || {
             if lane == JobLane::Long {
                 lower_thread_priority();
             }
             loop {
-                queues.wait_for_job(lane)(&mut executor);
+                let job = queues.wait_for_job(lane);
+                let _guard = spare_core.as_ref().and_then(SpareCore::acquire_core);
+                job(&mut executor);
                 mailboxes[usize::from(worker_index)].send(Input::JobCompletion);
             }
         })
@@ -130,15 +135,26 @@ fn lower_thread_priority() {
 
 pub(crate) fn run_compile_jobs(engine: &Engine, lane: CompileLane) -> ! {
     lower_thread_priority();
-    if lane == CompileLane::Complex
-        && let Err(error) = request_idle_policy()
-    {
-        warn!(%error, "cannot give the compiler thread the idle scheduling policy");
-    }
     loop {
         match engine.poll_compile_job(lane) {
+            Some(job) if lane == CompileLane::Complex => run_on_idle_cores(|| job.run()),
             Some(job) => job.run(),
             None => thread::sleep(COMPILE_POLL_INTERVAL),
         }
     }
+}
+
+/// Uses a new thread, since one that can starve must not keep polling a lock that the workers take.
+fn run_on_idle_cores(body: impl FnOnce() + Send) {
+    thread::scope(|scope| {
+        let run = || {
+            if let Err(error) = request_idle_policy() {
+                warn!(%error, "cannot set the idle scheduling policy");
+            }
+            body();
+        };
+        if let Err(error) = thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, run) {
+            warn!(%error, "cannot start a compiler thread, so a module stays on the interpreter");
+        }
+    });
 }
