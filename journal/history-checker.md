@@ -44,3 +44,43 @@ happened in 1 of 3 attempts on a real cluster, and in 0 of 10 after the change.
 
 Calls wait until the fence is admitted. Otherwise a process could crash with its fence and its calls in flight, and its
 successor would choose the same numbers again.
+
+## Upgrades, membership changes and rotations
+
+These had scripted tests only, as had hostile contracts, suspensions and settlements with fees. Most needed no new check: they
+run beside the existing workloads, whose counts, checksums and balances reveal any loss.
+
+| Nodes × workers | Faults | Calls | Notes |
+|---|---|---|---|
+| 5 × 1 | 180 | 3,508,110 | All 18 kinds; 1,230 upgrades, 101 rotations of the administrator token |
+| 5 × 2 | 100 | 2,474,218 | Grid routing, 16 MiB of vat memory; 30 membership changes |
+
+Both were release builds on a shared machine, with data in memory, and had no violation.
+
+- **A wrong first design.** Every heap was upgraded and suspended, and an upgrade was repeated until it succeeded. A large one
+  takes over 10 s, so suspensions kept ending it, and the vats did little else: 773 verifications in 610 s. Only the counts showed
+  this. With separate heaps and no repetition, there were 4,349 in 427 s.
+- **Found by reading again.** A worker with an old map refused a valid token of an added shard. No run hit it; a scripted
+  simulation did. Dropping such requests would turn a mistyped token into a timeout, so the control group now gives the refusal.
+
+## Would the tests notice?
+
+Thirteen mechanisms were disabled, one at a time: two checksums, a table's sync, the rejoin's wait for every voter, a session's
+duplicate detection, the receiver's restriction check, a shard's saved time, the order after a suspension, two generation checks
+of the administrator token, and three steps of an upgrade. The tests that `docs/guarantees.md` named caught ten.
+
+| Not caught | Remedy |
+|---|---|
+| An upgrade starts before earlier turns have committed; a new leader forgets an upgrade | An existing test catches both, and is now named. |
+| The root shard adopts an older administrator token | A new test |
+
+The checker ran against four of them:
+
+| Defect | Result |
+|---|---|
+| A failed upgrade keeps what its export did to the heap | Found within 16 s |
+| New messages overtake those of a suspension | Missed with 12 faults, found once with 60 |
+| A new leader ignores the shard's saved time | Missed with 12 and with 60 faults |
+| An upgrade starts before earlier turns have committed | Missed with 12 faults |
+
+A defect that needs a narrow coincidence therefore depends on its scripted test.

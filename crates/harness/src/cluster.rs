@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use kenvat_kernel::{Runtime, Shard, StorageAllowance};
 use kenvat_protocol::client::ClientAddress;
+use kenvat_protocol::cluster::AdminToken;
 use kenvat_protocol::session::{SessionRequest, SessionResponse};
 use kenvat_protocol::state::MemoryState;
 use kenvat_protocol::status::ShardStatus;
@@ -102,6 +103,11 @@ impl Cluster {
     /// Describes the disk to every running shard.
     pub fn set_storage_allowance(&mut self, allowance: StorageAllowance) {
         self.hosts.iter_mut().flat_map(|host| &mut host.shard).for_each(|shard| shard.set_storage_allowance(allowance));
+    }
+
+    /// Gives the root shard's worker a cluster map with `token`.
+    pub fn set_admin_token(&mut self, token: AdminToken) {
+        self.get_host(ShardId::ROOT).runtime.set_admin_token(token);
     }
 
     /// Discards the memory of `shard` and some of its uncommitted batches. Input to it is lost until it starts again.

@@ -24,7 +24,7 @@ struct UncommittedBatch {
 pub struct ShardHost {
     id: ShardId,
     shard_count: u32,
-    runtime: Runtime,
+    pub runtime: Runtime,
     pub state: MemoryState,
     /// `None` while the shard is stopped.
     pub shard: Option<Shard>,

@@ -5,6 +5,8 @@ use std::collections::BTreeSet;
 use kenvat_harness::interface::{ByteString, Decode, Encode};
 use kenvat_harness::{Handle, Harness, NoArguments, SpawnedVat, Status};
 use kenvat_modules::{REGISTRY, SEQUENCE_CHECKER};
+use kenvat_protocol::cluster::AdminToken;
+use kenvat_protocol::{ShardId, Token};
 
 use crate::support::{
     NamedValues, UsageReport, assert_error, create_map, get_counts, get_usage, list_items, set_quota, spawn_checker,
@@ -95,6 +97,19 @@ fn rotation_revokes_every_token_of_the_home_and_no_other() {
     let tokens: Vec<ListedToken> = list_items(&mut harness, new_home, "list_tokens");
     let expected_hashes = [new_token, checker_token].map(|token| hex::encode(token.to_hash().0));
     assert_eq!(tokens.into_iter().map(|token| token.token_hash).collect::<BTreeSet<_>>(), expected_hashes.into());
+}
+
+#[test]
+fn root_leader_with_an_old_map_refuses_the_replaced_admin_token() {
+    let mut harness = Harness::default();
+    let old_token = harness.cluster().admin_token();
+    let new_token = Token { secret: [7; 32], ..old_token };
+    for (generation, token) in [(1, new_token), (0, old_token)] {
+        harness.cluster().set_admin_token(AdminToken { generation, hash: token.to_hash() });
+        harness.cluster().crash_shard(ShardId::ROOT);
+        assert_error(harness.open_session(old_token), Status::Forbidden, "revoked");
+        harness.open_session(new_token).unwrap();
+    }
 }
 
 #[test]
