@@ -195,6 +195,9 @@ fn offers_to_congested_agents_are_refunded_and_repeated() {
          --suspend-agents",
     );
     assert!(report["declined_offer_count"].as_u64() > Some(0) && report["open_offer_count"] == 40_000, "{report}");
+    let get_count = |name: &str| report[format!("{name}_offer_count")].as_u64().unwrap();
+    assert_eq!(["paid", "cancelled", "expired"].map(get_count), [13_334, 13_333, 13_333]);
+    assert_eq!(get_count("sent"), 40_000 + get_count("declined") + get_count("refused"));
 }
 
 #[test]

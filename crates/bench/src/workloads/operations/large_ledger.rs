@@ -3,6 +3,7 @@
 //! Operations are timed before and after the two grow. Both are then upgraded, every node is killed, every offer is
 //! ended, and every purse is compared with what its receipts imply.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, bail, ensure};
@@ -23,6 +24,15 @@ const BULK_CALL_COUNT: usize = 4_096;
 /// They share one shard, and so one escrow. One agent would exceed its heap quota.
 const AGENT_COUNT: usize = 16;
 const DESK_UNITS: u64 = 1 << 40;
+
+/// The report's count of the offers that were meant to stay open, with their repeats. Each is also in one count below.
+const SENT_COUNT_NAME: &str = "sent_offer_count";
+/// The call failed with `Overloaded`, before any hold.
+const REFUSED_COUNT_NAME: &str = "refused_offer_count";
+/// The escrow refunded the offer because of overload.
+const DECLINED_COUNT_NAME: &str = "declined_offer_count";
+/// Indexed by [`Ending`].
+const ENDING_COUNT_NAMES: [&str; 3] = ["paid_offer_count", "cancelled_offer_count", "expired_offer_count"];
 
 type PendingReceipt = LocalBoxFuture<'static, Result<Receipt<Purse>, ClientError>>;
 
@@ -73,7 +83,22 @@ impl LargeMarket<'_> {
         &self.agents[offer.0 as usize % AGENT_COUNT]
     }
 
+    fn count_offer(&self, count_name: &str) {
+        self.suite.measurements.borrow_mut().add_count(count_name, 1);
+    }
+
+    /// Also adds the counts that are zero to the report.
+    fn check_offer_counts(&self) -> Result<()> {
+        let counts = &mut self.suite.measurements.borrow_mut().counts;
+        let mut get_count = |name: &str| *counts.entry(name.to_owned()).or_default();
+        let names = ENDING_COUNT_NAMES.into_iter().chain([REFUSED_COUNT_NAME, DECLINED_COUNT_NAME]);
+        let (sent_count, ended_count) = (get_count(SENT_COUNT_NAME), names.map(get_count).sum::<u64>());
+        ensure!(ended_count == sent_count, "{ended_count} of {sent_count} offers have ended: {counts:?}");
+        Ok(())
+    }
+
     fn send_offer(&self, offer: PlannedOffer) -> PendingReceipt {
+        self.count_offer(SENT_COUNT_NAME);
         let (give, want) = offer.get_amounts();
         let mut terms = Terms::new(give, want).with_data(&offer.0).with_timeout(OPEN_OFFER_TIMEOUT);
         if offer.get_ending() == Ending::Expired {
@@ -99,9 +124,11 @@ impl LargeMarket<'_> {
             if unsent_offers.is_empty() {
                 self.wait_for_escrow().await?;
                 unsent_offers = self.remove_refused_offers(&mut open_offers)?;
-                if std::mem::take(&mut are_agents_suspended) {
-                    // Each offer has either a hold or a receipt.
+                if are_agents_suspended || !unsent_offers.is_empty() {
+                    // Before the repeats, each offer has either a hold or a receipt.
                     self.check_hold_count(open_offers.len()).await?;
+                }
+                if std::mem::take(&mut are_agents_suspended) {
                     self.set_agents_suspended(false).await?;
                 }
             }
@@ -135,18 +162,27 @@ impl LargeMarket<'_> {
 
     /// Removes and returns the offers that overload has ended. Fails if any other has ended.
     fn remove_refused_offers(&self, offers: &mut Vec<(PlannedOffer, PendingReceipt)>) -> Result<Vec<PlannedOffer>> {
-        let mut refused_offers = Vec::new();
+        let (mut refused_offers, mut declined_numbers) = (Vec::new(), BTreeMap::<_, Vec<u64>>::new());
         for (offer, mut receipt) in std::mem::take(offers) {
             match tokio::task::unconstrained(&mut receipt).now_or_never() {
                 None => offers.push((offer, receipt)),
-                Some(Err(error)) if error.status() == Some(Status::Overloaded) => refused_offers.push(offer),
+                Some(Err(error)) if error.status() == Some(Status::Overloaded) => {
+                    self.count_offer(REFUSED_COUNT_NAME);
+                    refused_offers.push(offer);
+                }
                 Some(Ok(receipt)) if is_declined_for_overload(&receipt) => {
                     check_receipt(&receipt, offer.get_amounts().0, receipt.reason.as_deref())?;
-                    self.suite.measurements.borrow_mut().add_count("declined_offer_count", 1);
+                    self.count_offer(DECLINED_COUNT_NAME);
+                    declined_numbers.entry(receipt.reason.unwrap_or_default()).or_default().push(offer.0);
                     refused_offers.push(offer);
                 }
                 Some(result) => bail!("offer {} ended with {result:?}", offer.0),
             }
+        }
+        for (reason, numbers) in declined_numbers {
+            let (count, first, last) = (numbers.len(), numbers[0], numbers[numbers.len() - 1]);
+            let line = format!("{count} offers from number {first} to {last} were refunded: {reason:?}");
+            self.suite.generator.run.progress.print_line(line);
         }
         Ok(refused_offers)
     }
@@ -217,10 +253,12 @@ impl LargeMarket<'_> {
                 tokio::time::sleep(self.expiry_time.duration_since(SystemTime::now()).unwrap_or_default()).await;
             }
             let offers = open_offers.extract_if(.., |(offer, _)| offer.get_ending() == ending);
-            let end_offer = async |(offer, receipt)| self.end_offer(offer, receipt).await;
+            let end_offer = async |(offer, receipt)| {
+                self.end_offer(offer, receipt).await.map(|()| self.count_offer(ENDING_COUNT_NAMES[ending as usize]))
+            };
             self.suite.time_once(name, map_concurrently(offers, BULK_CALL_COUNT, end_offer)).await?;
         }
-        Ok(())
+        self.check_offer_counts()
     }
 
     async fn check_purses(&self) -> Result<()> {
