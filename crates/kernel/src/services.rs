@@ -39,7 +39,7 @@ pub struct Services {
 impl Services {
     pub fn open(shard: ShardId, standby: Option<Standby>, context: &mut Context<'_>) -> Result<Self, StateError> {
         let overlay = StateOverlay::default();
-        let channels = Channels::open(context.state, context.clock.now)?;
+        let channels = Channels::open(shard, context.state, context.clock.now)?;
         let reply_windows = ReplyWindows::open(context.state)?;
         Ok(Self {
             shard,

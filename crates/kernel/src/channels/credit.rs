@@ -26,6 +26,8 @@ pub struct Demand {
     period: u64,
     /// Zero before the first request.
     backlog_bytes: u32,
+    /// Whether the channel leads from a shard to itself.
+    pub is_loopback: bool,
 }
 
 /// The sum of the demands that were last reported in one period.
@@ -97,7 +99,7 @@ impl CreditBudget {
             total.channel_count -= 1;
             total.backlog_bytes -= u64::from(demand.backlog_bytes);
         }
-        *demand = Demand { period: self.period, backlog_bytes: backlog_bytes.min(self.budget_bytes).max(1) };
+        (demand.period, demand.backlog_bytes) = (self.period, backlog_bytes.min(self.budget_bytes).max(1));
         self.totals[0].channel_count += 1;
         self.totals[0].backlog_bytes += u64::from(demand.backlog_bytes);
     }
@@ -108,7 +110,13 @@ impl CreditBudget {
 
     /// Returns the channel's share of the budget by backlog or, if that is more, an equal share. The equal share keeps
     /// live traffic moving beside the backlogs of an outage.
+    ///
+    /// A loopback channel gets the whole budget. It carries the work that other input has caused, such as an escrow's calls
+    /// to agents. With a mere share, the backlog would collect there, where it slows no sender, until those calls are refused.
     pub(super) fn get_share_bytes(&self, demand: &Demand) -> u32 {
+        if demand.is_loopback {
+            return self.budget_bytes;
+        }
         let channel_count = self.totals[0].channel_count + self.totals[1].channel_count;
         let equal_bytes = self.budget_bytes / channel_count.clamp(1, MAX_SHARE_COUNT);
         let backlog_bytes = u64::from(demand.backlog_bytes);
@@ -129,6 +137,14 @@ mod tests {
             budget.record_request(&mut Demand::default(), 1, Timestamp::ZERO);
         }
         assert_eq!(budget.get_share_bytes(&Demand::default()), IMPLICIT_CREDIT_BYTES / 2);
+    }
+
+    #[test]
+    fn loopback_channel_drains_faster_than_a_flood_fills_it() {
+        let mut budget = CreditBudget::new(1_000_000);
+        let mut demands = [true, false].map(|is_loopback| Demand { is_loopback, ..Demand::default() });
+        demands.iter_mut().for_each(|demand| budget.record_request(demand, u32::MAX, Timestamp::ZERO));
+        assert_eq!(demands.map(|demand| budget.get_share_bytes(&demand)), [1_000_000, 500_000]);
     }
 
     #[test]

@@ -141,8 +141,9 @@ fn reset_buffer(buffer: &mut Vec<u8>) {
 }
 
 impl Channels {
-    pub fn open(state: &mut dyn StateReader, now: Timestamp) -> Result<Self, StateError> {
+    pub fn open(shard: ShardId, state: &mut dyn StateReader, now: Timestamp) -> Result<Self, StateError> {
         let mut this = Self::default();
+        get_channel(&mut this.channels, shard).receiver.demand.is_loopback = true;
         let range = StateKey::get_prefix_range(CHANNEL_COUNTERS, &[]);
         for (key, saved) in this.chunks.scan_records::<SavedChannel>(state, range, usize::MAX)? {
             let channel = get_channel(&mut this.channels, ShardId(key.parts[0] as u32));

@@ -91,7 +91,7 @@ impl Endpoint {
     }
 
     fn reopen_channels(&mut self, now: Timestamp) {
-        self.channels = Channels::open(&mut self.state, now).unwrap();
+        self.channels = Channels::open(ShardId(self.index as u32), &mut self.state, now).unwrap();
         self.last_batch = BatchId(0);
     }
 
