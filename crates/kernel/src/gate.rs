@@ -42,6 +42,11 @@ impl OutputGate {
         self.push_output(GatedOutput::Response(to, response));
     }
 
+    /// Releases `response` at once. It must reveal no state of the shard.
+    pub fn push_hint(&mut self, to: ClientAddress, response: SessionResponse) {
+        self.outputs.push_front((self.released_batch, GatedOutput::Response(to, response)));
+    }
+
     pub fn needs_batch(&self) -> bool {
         self.outputs.back().is_some_and(|(batch, _)| *batch > self.sealed_batch)
     }

@@ -23,6 +23,7 @@ mod storage_allowance;
 mod tables;
 mod value;
 pub mod vats;
+mod window_controller;
 mod work_budget;
 
 pub use runtime::{Context, KernelOptions, Runtime};

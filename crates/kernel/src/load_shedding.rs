@@ -10,36 +10,41 @@ use std::time::Duration;
 use kenvat_protocol::session::AdmissionWindow;
 use kenvat_protocol::{AccountId, Clock, HashMap, Timestamp};
 
+use crate::window_controller::WindowController;
+
 /// The length of the queue that a message joins, in percent of what its receiver takes in one round trip.
 pub type Pressure = u32;
 
-/// Shedding starts above this mean.
-const START_PRESSURE: u64 = 60;
-/// Once it has started, clients are asked to refuse calls above this mean. It is lower, so that a short stall refuses nothing
-/// and a lasting overload keeps short queues.
-const ADVISED_PRESSURE: u64 = 35;
-/// Above this mean, the worker refuses the calls of clients that have not done so.
-const ENFORCED_PRESSURE: u64 = 2 * START_PRESSURE;
-/// A message counts at most this much, so a receiver with a small share of the messages refuses only its own callers.
-const MAX_PRESSURE: Pressure = 400;
+/// Clients are asked to refuse calls while the mean stays above this.
+const ADVISED_PRESSURE: u64 = 50;
+/// While the mean stays above this, the worker refuses calls itself. That separates the sides of swaps, so it must spare
+/// the calls that clients had sent before the advice reached them.
+const ENFORCED_PRESSURE: u64 = 300;
+/// Clients get advice above this mean, long before it refuses anything. A client's window then closes for all its sessions
+/// at once, instead of admitting one side of each swap.
+const BUSY_PRESSURE: u64 = ADVISED_PRESSURE / 3;
+/// A message counts at most this multiple of either threshold, so a receiver with a small share of the messages refuses only
+/// its own callers.
+const MAX_MESSAGE_WEIGHT: u64 = 8;
+const MAX_PRESSURE: Pressure = (MAX_MESSAGE_WEIGHT * ENFORCED_PRESSURE) as Pressure;
 /// A round trip is assumed to take at least this many messages, because a few large ones are no overload.
 const MIN_ROUND_TRIP_LENGTH: u64 = 32;
 /// The same for its time. A queue must outlast the closed part of an admission period, or its receiver idles.
-const MIN_ROUND_TRIP_US: u64 = AdmissionWindow::PERIOD_US * 3 / 2;
+const MIN_ROUND_TRIP_US: u64 = AdmissionWindow::PERIOD_US * 6 / 5;
 /// An account is exempt once this many of its recent calls have passed without any of its messages meeting pressure.
 const MIN_HARMLESS_CALL_COUNT: u64 = 4;
 const CALL_COUNT_HALF_LIFE: Duration = Duration::from_secs(2);
 /// Stands for the owner of a contract that is not loaded. It never becomes exempt.
 pub const UNKNOWN_ACCOUNT: AccountId = AccountId(0);
-/// Each update discards a quarter of the sums, so they cover about four intervals.
+/// Each update halves the sums, so they cover about two intervals.
 pub const UPDATE_INTERVAL: Duration = Duration::from_millis(25);
 /// Is added to the message count, so that a few messages of an idle worker start no shedding.
-const PRIOR_MESSAGE_COUNT: u64 = 64;
+const PRIOR_MESSAGE_COUNT: u64 = 32;
 /// An account is heavy if its messages have met at least the total pressure divided by this.
 const HEAVY_SHARE_DIVISOR: u64 = 16;
 /// Only the heavy accounts are refused if they would otherwise cause this many times the pressure of all others.
 const HEAVY_LOAD_RATIO: u64 = 3;
-/// Clients get advice for this long after the window has opened fully, so that the mean of their advice is unbiased.
+/// Clients get advice for this long after the mean was last above [`BUSY_PRESSURE`].
 const SHEDDING_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Returns the pressure of a queue whose `length` entries wait for `delay_us`.
@@ -71,7 +76,7 @@ impl PressureSamples {
 
     /// Counts a client's call like a message if such calls queue, because calls that send nothing can overload a shard too.
     pub fn record_client_call(&mut self, account: AccountId) {
-        if u64::from(self.request_pressure) > ADVISED_PRESSURE / 2 {
+        if u64::from(self.request_pressure) > BUSY_PRESSURE {
             self.record_message(account, self.request_pressure);
         }
     }
@@ -82,7 +87,9 @@ impl PressureSamples {
 pub struct LoadShedder {
     updated_at: Timestamp,
     message_count: u64,
+    /// For the advice and the choice of accounts.
     pressure_sums: HashMap<AccountId, u64>,
+    enforced_pressure_sum: u64,
     /// Each account's admitted calls since it was last in `pressure_sums`.
     call_counts: HashMap<AccountId, u64>,
     next_halving: Timestamp,
@@ -90,6 +97,8 @@ pub struct LoadShedder {
     /// while shedding keeps new messages away.
     peak_pressure: Pressure,
     mean_pressure: u64,
+    advice: WindowController<ADVISED_PRESSURE>,
+    enforcement: WindowController<ENFORCED_PRESSURE>,
     /// The only accounts that are refused. If there are none, all are refused alike, which keeps the two sides of a swap
     /// together.
     heavy_accounts: Vec<AccountId>,
@@ -107,7 +116,9 @@ impl LoadShedder {
         self.peak_pressure = self.peak_pressure.max(samples.request_pressure).max(samples.max_channel_pressure);
         for (account, pressure) in samples.pressures.drain(..) {
             self.peak_pressure = self.peak_pressure.max(pressure);
-            *self.pressure_sums.entry(account).or_default() += u64::from(pressure);
+            *self.pressure_sums.entry(account).or_default() +=
+                u64::from(pressure).min(MAX_MESSAGE_WEIGHT * ADVISED_PRESSURE);
+            self.enforced_pressure_sum += u64::from(pressure);
         }
         if interval_count > 0 {
             self.update_window(now);
@@ -116,10 +127,11 @@ impl LoadShedder {
 
     fn decay_sums(&mut self, interval_count: u128) {
         let decay_sum = |sum: &mut u64| {
-            *sum = (0..interval_count.min(64)).fold(*sum, |sum, _| sum * 3 / 4);
+            *sum >>= interval_count.min(63);
             *sum > 0
         };
         decay_sum(&mut self.message_count);
+        decay_sum(&mut self.enforced_pressure_sum);
         for (account, _) in self.pressure_sums.extract_if(|_, sum| !decay_sum(sum)) {
             self.call_counts.remove(&account);
         }
@@ -133,10 +145,14 @@ impl LoadShedder {
         }
         let total_sum = self.pressure_sums.values().sum();
         self.heavy_accounts = self.find_heavy_accounts(total_sum);
-        let mean_pressure = total_sum / (self.message_count + PRIOR_MESSAGE_COUNT);
-        (self.mean_pressure, self.updated_at) =
-            (mean_pressure.min(std::mem::take(&mut self.peak_pressure).into()), now);
-        if self.mean_pressure > if now < self.shedding_expiry { ADVISED_PRESSURE } else { START_PRESSURE } {
+        let (message_count, peak_pressure) =
+            (self.message_count + PRIOR_MESSAGE_COUNT, std::mem::take(&mut self.peak_pressure));
+        let compute_mean = |sum: u64| (sum / message_count).min(peak_pressure.into());
+        self.mean_pressure = compute_mean(total_sum);
+        let elapsed_time = now - std::mem::replace(&mut self.updated_at, now);
+        self.advice.update_window(self.mean_pressure, elapsed_time);
+        self.enforcement.update_window(compute_mean(self.enforced_pressure_sum), elapsed_time);
+        if self.mean_pressure > BUSY_PRESSURE {
             self.shedding_expiry = now + SHEDDING_TIMEOUT;
         }
     }
@@ -146,16 +162,11 @@ impl LoadShedder {
         for (&account, &sum) in self.pressure_sums.iter().filter(|&(_, sum)| sum * HEAVY_SHARE_DIVISOR >= total_sum) {
             // The refused calls count too, or shedding an account would end its selection.
             let is_selected = self.heavy_accounts.contains(&account);
-            offered_sum += if is_selected { self.get_window(ADVISED_PRESSURE).extrapolate_load(sum) } else { sum };
+            offered_sum += if is_selected { self.advice.window().extrapolate_load(sum) } else { sum };
             other_sum -= sum;
             accounts.push(account);
         }
         if offered_sum >= HEAVY_LOAD_RATIO * other_sum { accounts } else { Vec::new() }
-    }
-
-    /// The third power keeps queues short: at four times capacity, the mean is 1.6 times `threshold`.
-    fn get_window(&self, threshold: u64) -> AdmissionWindow {
-        AdmissionWindow::from_ratio(threshold.pow(3), self.mean_pressure.max(threshold).pow(3))
     }
 
     fn is_selected(&self, account: AccountId, now: Timestamp) -> bool {
@@ -171,7 +182,7 @@ impl LoadShedder {
 
     /// Returns whether to admit a client's call. `account` is the one that sends the messages which the call causes.
     pub fn admit_call(&mut self, account: AccountId, clock: Clock) -> bool {
-        if self.is_selected(account, clock.now) && !self.get_window(ENFORCED_PRESSURE).contains(clock.unix_time_us) {
+        if self.is_selected(account, clock.now) && !self.enforcement.window().contains(clock.unix_time_us) {
             return false;
         }
         *self.call_counts.entry(account).or_default() += u64::from(account != UNKNOWN_ACCOUNT);
@@ -180,7 +191,7 @@ impl LoadShedder {
 
     /// Returns the window outside which the clients of `account` should refuse calls without sending them.
     pub fn get_advice(&self, account: AccountId, now: Timestamp) -> Option<AdmissionWindow> {
-        self.is_selected(account, now).then(|| self.get_window(ADVISED_PRESSURE))
+        self.is_selected(account, now).then(|| self.advice.window())
     }
 }
 
@@ -191,7 +202,7 @@ mod tests {
     /// Messages per millisecond.
     const CAPACITY: u64 = 100;
     /// The queue length at a pressure of 100%.
-    const ROUND_TRIP_MESSAGE_COUNT: u64 = 30_000;
+    const ROUND_TRIP_MESSAGE_COUNT: u64 = 12_000;
 
     /// Account `n` offers `rates[n]` calls per millisecond to one queue, and follows the advice if `is_cooperative`. Returns
     /// the percentage of each account's calls that are admitted in the last 5 of 10 seconds.
@@ -213,7 +224,7 @@ mod tests {
                 }
             }
             queued_count = queued_count.saturating_sub(CAPACITY);
-            assert!(queued_count < 4 * ROUND_TRIP_MESSAGE_COUNT, "{queued_count} messages wait at {time_ms} ms");
+            assert!(queued_count < 10 * ROUND_TRIP_MESSAGE_COUNT, "{queued_count} messages wait at {time_ms} ms");
             shedder.handle_samples(&mut samples, clock.now);
         }
         admitted_ms.into_iter().map(|duration_ms| duration_ms / 50).collect()
@@ -248,13 +259,13 @@ mod tests {
     fn window_reopens_when_the_queues_empty_without_further_messages() {
         let (mut shedder, mut samples, account) = (LoadShedder::default(), PressureSamples::default(), AccountId(2));
         (0..100_000).for_each(|_| samples.record_message(account, MAX_PRESSURE));
-        for (time_ms, channel_pressure, is_open) in
-            [(30, MAX_PRESSURE, false), (60, MAX_PRESSURE, false), (90, 0, true)]
-        {
-            let clock = Clock { now: Timestamp(time_ms * 1000), unix_time_us: time_ms * 1000 };
-            samples.max_channel_pressure = channel_pressure;
+        for time_ms in (24..600).step_by(25) {
+            let clock = Clock { now: Timestamp(time_ms * 1000), unix_time_us: AdmissionWindow::PERIOD_US - 1 };
+            samples.max_channel_pressure = if time_ms < 100 { MAX_PRESSURE } else { 0 };
             shedder.handle_samples(&mut samples, clock.now);
-            assert_eq!(shedder.admit_call(account, clock), is_open);
+            if matches!(time_ms, 50..100 | 450..) {
+                assert_eq!(shedder.admit_call(account, clock), time_ms > 100, "at {time_ms} ms");
+            }
         }
     }
 
@@ -266,11 +277,12 @@ mod tests {
     #[test]
     fn one_congested_receiver_among_many_starts_no_shedding() {
         let (mut shedder, mut samples) = (LoadShedder::default(), PressureSamples::default());
-        for time_ms in 0..1_000 {
+        for time_ms in 0..10_000 {
             let now = Timestamp(time_ms * 1000);
             samples.record_message(AccountId(time_ms), if time_ms % 10 == 0 { MAX_PRESSURE } else { 0 });
             shedder.handle_samples(&mut samples, now);
-            assert_eq!(shedder.get_advice(AccountId(time_ms), now), None);
+            let advice = shedder.get_advice(AccountId(time_ms), now);
+            assert!(advice.is_none_or(|window| window.contains(AdmissionWindow::PERIOD_US - 1)), "{advice:?}");
         }
     }
 }

@@ -168,9 +168,6 @@ impl Shard {
         let now = context.clock.now;
         let Services { shard, router, .. } = &mut self.services;
         router.now = now;
-        router.pressure_samples.max_channel_pressure = router.channels.max_pressure();
-        context.runtime.load_shedder.handle_samples(&mut router.pressure_samples, now);
-        self.mean_pressure = context.runtime.load_shedder.mean_pressure();
         router.channels.drain_packet(*shard, context.state, &context.runtime.credit, now, |to, _, packet| {
             self.queued_packets.push_input(packet.len(), (to, Bytes::copy_from_slice(packet)), now);
         })?;
@@ -196,6 +193,10 @@ impl Shard {
                 self.services.gate.push_output(GatedOutput::Notice(peer, notice));
             }
         }
+        let router = &mut self.services.router;
+        router.pressure_samples.max_channel_pressure = router.channels.max_pressure();
+        context.runtime.load_shedder.handle_samples(&mut router.pressure_samples, now);
+        self.mean_pressure = context.runtime.load_shedder.mean_pressure();
         Ok(())
     }
 

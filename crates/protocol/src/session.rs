@@ -36,16 +36,17 @@ pub const CANCEL_METHOD: &[u8] = b"cancel_offer";
 /// simultaneous calls get the same answer wherever they are made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AdmissionWindow {
+    /// A value above the period tells by how much the load may grow, and offsets narrower windows in a mean.
     pub open_us: u32,
 }
 
 impl AdmissionWindow {
-    pub const PERIOD_US: u64 = 100_000;
-    const MIN_OPEN_US: u64 = 2_000;
+    pub const PERIOD_US: u64 = 50_000;
+    const MIN_FRACTION: f64 = 0.02;
 
-    /// Returns the window that admits `numerator / denominator` of the calls, but at least 2%.
-    pub fn from_ratio(numerator: u64, denominator: u64) -> Self {
-        Self { open_us: (Self::PERIOD_US * numerator / denominator).clamp(Self::MIN_OPEN_US, Self::PERIOD_US) as u32 }
+    /// Returns the window that admits `fraction` of the calls, but at least 2%.
+    pub fn from_fraction(fraction: f64) -> Self {
+        Self { open_us: (Self::PERIOD_US as f64 * fraction.max(Self::MIN_FRACTION)) as u32 }
     }
 
     pub fn contains(self, time_us: u64) -> bool {
@@ -54,7 +55,7 @@ impl AdmissionWindow {
 
     /// Returns the load of which this window admits `admitted_load`.
     pub fn extrapolate_load(self, admitted_load: u64) -> u64 {
-        admitted_load * Self::PERIOD_US / u64::from(self.open_us.max(1))
+        admitted_load * Self::PERIOD_US / u64::from(self.open_us).clamp(1, Self::PERIOD_US)
     }
 }
 
@@ -190,7 +191,7 @@ pub enum SessionResponse {
         key: SessionKey,
         reason: String,
     },
-    /// The cluster is overloaded. The client should refuse this session's calls outside `window` without sending them.
+    /// The cluster is busy. The client should refuse this session's calls outside `window` without sending them.
     Throttled {
         session: VatId,
         window: AdmissionWindow,

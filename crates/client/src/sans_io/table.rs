@@ -425,8 +425,8 @@ pub(super) fn get_response_shard(response: &SessionResponse) -> Option<ShardId> 
         SessionResponse::Opened { session, .. }
         | SessionResponse::Event { session, .. }
         | SessionResponse::Resumed { session, .. }
-        | SessionResponse::Throttled { session, .. }
         | SessionResponse::Ended { session, .. } => Some(session.shard()),
-        SessionResponse::OpenRefused { .. } => None,
+        // Advice waits for no commit, so it does not prove that its sender leads the shard.
+        SessionResponse::OpenRefused { .. } | SessionResponse::Throttled { .. } => None,
     }
 }

@@ -124,7 +124,9 @@ impl Sender {
         }
         let credit_pressure = 100 * self.estimate_backlog_bytes() / u64::from(self.granted_bytes);
         let pending_time = self.round_trip_sample.map(|sample| now - sample.sent_at).unwrap_or_default();
-        let delay_us = credit_pressure.saturating_mul(self.last_round_trip.max(pending_time).as_micros() as u64) / 100;
+        let round_trip_us = self.last_round_trip.max(pending_time).as_micros() as u64;
+        // A message within the credit still waits for one round trip, which grows with the receiver's iterations.
+        let delay_us = credit_pressure.max(100).saturating_mul(round_trip_us) / 100;
         let max_pressure = compute_pressure(self.outbox.message_count(), delay_us);
         self.input_pressure.max(credit_pressure.min(max_pressure.into()) as Pressure)
     }

@@ -260,7 +260,7 @@ impl ActiveSession<'_, '_> {
             && let Some(window) = self.context.runtime.load_shedder.get_advice(account, now)
         {
             session.next_advice = now + UPDATE_INTERVAL;
-            self.services.gate.push_response(address, SessionResponse::Throttled { session: session.id, window });
+            self.services.gate.push_hint(address, SessionResponse::Throttled { session: session.id, window });
         }
     }
 
