@@ -17,6 +17,9 @@ const MAX_SHARE_COUNT: u32 = 128;
 const PERIOD_US: u64 = 250_000;
 /// Long round trips raise the budget by up to this factor.
 const MAX_BUDGET_FACTOR: u32 = 8;
+/// The budget keeps its size while the backlogs take between these shares of it.
+const MIN_USED_PERCENT: u64 = 15;
+const MAX_USED_PERCENT: u64 = 40;
 /// A worker has time to spare while its slices average fewer messages than this.
 const BUSY_SLICE_MESSAGE_COUNT: u64 = 64;
 
@@ -62,10 +65,13 @@ impl CreditBudget {
         }
     }
 
-    /// Records how many messages a shard has delivered for one slice of turns.
+    /// Records how many messages a shard has delivered for one slice of turns. Only slices under demand count, or the small
+    /// ones before a burst would double the budget at its start.
     pub fn record_slice(&mut self, message_count: u64) {
-        self.slice_count += 1;
-        self.delivered_count += message_count;
+        if self.get_used_percent() >= MIN_USED_PERCENT {
+            self.slice_count += 1;
+            self.delivered_count += message_count;
+        }
     }
 
     /// Doubles a budget that is in demand while the worker has time to spare, because slow disks or links then hold the
@@ -73,10 +79,10 @@ impl CreditBudget {
     fn adapt_budget(&mut self) {
         let is_busy = self.delivered_count >= BUSY_SLICE_MESSAGE_COUNT * self.slice_count;
         (self.slice_count, self.delivered_count) = (0, 0);
-        let used_percent = 100 * self.get_backlog_bytes() / u64::from(self.budget_bytes.max(1));
-        if is_busy || used_percent < 15 {
+        let used_percent = self.get_used_percent();
+        if is_busy || used_percent < MIN_USED_PERCENT {
             self.budget_bytes = self.min_budget_bytes.max(self.budget_bytes / 2);
-        } else if used_percent > 40 && self.budget_bytes / MAX_BUDGET_FACTOR < self.min_budget_bytes {
+        } else if used_percent > MAX_USED_PERCENT && self.budget_bytes / MAX_BUDGET_FACTOR < self.min_budget_bytes {
             self.budget_bytes = self.budget_bytes.saturating_mul(2);
         }
     }
@@ -102,6 +108,10 @@ impl CreditBudget {
         (demand.period, demand.backlog_bytes) = (self.period, backlog_bytes.min(self.budget_bytes).max(1));
         self.totals[0].channel_count += 1;
         self.totals[0].backlog_bytes += u64::from(demand.backlog_bytes);
+    }
+
+    fn get_used_percent(&self) -> u64 {
+        100 * self.get_backlog_bytes() / u64::from(self.budget_bytes.max(1))
     }
 
     fn get_backlog_bytes(&self) -> u64 {
