@@ -35,3 +35,17 @@ pub const CLASSIC_MINT: &[u8] = include_bytes!("../wasm/classic-mint.wasm");
 pub const CLASSIC_EXCHANGE: &[u8] = include_bytes!("../wasm/classic-exchange.wasm");
 /// Misbehaves on request, for tests and benchmarks.
 pub const HOSTILE: &[u8] = include_bytes!("../wasm/hostile.wasm");
+/// What `start_behavior` of [`HOSTILE`] accepts.
+pub const HOSTILE_BEHAVIORS: [&str; 11] = [
+    "endless_loop",
+    "stack_overflow",
+    "memory_exhaustion",
+    "heap_writes",
+    "trap_after_send",
+    "message_flood",
+    "large_messages",
+    "timer_flood",
+    "unanswered_calls",
+    "ledger_flood",
+    "cheating_agent",
+];

@@ -18,24 +18,12 @@ use crate::options::LoadOptions;
 /// The behaviors that a client performs.
 const SLOW_COMPILATION: &str = "slow_compilation";
 const LARGE_UPLOADS: &str = "large_uploads";
-/// The others are those of `contracts/hostile`.
-pub const BEHAVIORS: [&str; 13] = [
-    "endless_loop",
-    "stack_overflow",
-    "memory_exhaustion",
-    "heap_writes",
-    "trap_after_send",
-    "message_flood",
-    "large_messages",
-    "timer_flood",
-    "unanswered_calls",
-    "ledger_flood",
-    "cheating_agent",
-    SLOW_COMPILATION,
-    LARGE_UPLOADS,
-];
 /// The timeout of the offers of `cheating_agent`.
 const OFFER_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub fn list_behaviors() -> Vec<&'static str> {
+    [&kenvat_modules::HOSTILE_BEHAVIORS[..], &[SLOW_COMPILATION, LARGE_UPLOADS]].concat()
+}
 
 /// An ordinary account with one hostile vat on every shard, and an empty purse of the hot mint.
 pub struct HostileAccount {

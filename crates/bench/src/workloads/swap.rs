@@ -38,7 +38,7 @@ pub struct SwapOptions {
     pub scale: f64,
     /// Run hostile contracts on every shard for the middle third of the load, in one account for each behavior [default: all]
     #[arg(long, value_name = "BEHAVIOR", num_args = 0.., value_delimiter = ',')]
-    #[arg(value_parser = hostile::BEHAVIORS, default_missing_values = hostile::BEHAVIORS)]
+    #[arg(value_parser = hostile::list_behaviors(), default_missing_values = hostile::list_behaviors())]
     pub hostile: Option<Vec<String>>,
     #[command(flatten)]
     pub load: LoadOptions,

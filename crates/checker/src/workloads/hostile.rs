@@ -10,20 +10,6 @@ use super::context::{Context, encode_reference};
 use super::market::{Market, Purse};
 use crate::history::Operation;
 
-/// Those of `contracts/hostile`.
-const BEHAVIORS: [&str; 11] = [
-    "endless_loop",
-    "stack_overflow",
-    "memory_exhaustion",
-    "heap_writes",
-    "trap_after_send",
-    "message_flood",
-    "large_messages",
-    "timer_flood",
-    "unanswered_calls",
-    "ledger_flood",
-    "cheating_agent",
-];
 const BEHAVIOR_DURATION_US: u64 = 1_500_000;
 /// Most vats are deleted before their behavior ends.
 const ROUNDS_PER_BEHAVIOR: u32 = 25;
@@ -41,7 +27,7 @@ impl HostileAccount {
     }
 
     pub async fn run_until_stopped(&self, context: &Context) -> Result<()> {
-        let mut behaviors = BEHAVIORS;
+        let mut behaviors = kenvat_modules::HOSTILE_BEHAVIORS;
         behaviors.shuffle(&mut rand::rng());
         for behavior in behaviors.iter().cycle() {
             self.run_behavior(context, behavior).await?;
