@@ -125,5 +125,53 @@ None had a violation or an unfinished swap.
 | `cheating_agent` | 82 | Over 1% rejected | 58,439 |
 | The last two together | 49 | Over 1% rejected | 18,885 |
 
-These runs were not profiled. `cheating_agent` comes first: one account's flood of offers gets other accounts refused. Its offers
-pass through issuer 0 and the escrows as system messages, so the attribution of that congestion is the first suspect.
+The first suspect for `cheating_agent` was the attribution of congestion in load shedding. That was a wrong guess: it is unchanged.
+
+## Three shared resources
+
+A temporary trace recorded each worker's iteration lengths and run-queue wait, and each log's sync time, while the behaviors ran one
+after another for 3 s each. The host also ran builds at idle priority, and the normal p99 was about 50 ms. Every limit was per worker,
+and each bad behavior saturated something that 24 workers share:
+
+| Behavior | Evidence | Change | p99 by second before, ms | After |
+|---|---|---|---|---|
+| `ledger_flood` | One worker's iterations took 3 to 5 ms instead of 0.5. | A share of each shard's system contracts | 77, 155, 220 | 70, 103, 92 |
+| `cheating_agent` | The same, with 276,000 offers/s attempted | The same | 268, over 1% rejected, 1,237 | 110, 80, 83 |
+| `heap_writes` | Syncs took 2 to 3 ms instead of 0.7. | Written bytes count four times on a busy worker. | 140, 155, 103 | 61, 131, 83 |
+| `large_messages` | Syncs took over 30 ms. | Sent bytes count eight times. | 401, 844, 897 | 105, 52, 51 |
+| `slow_compilation` | Workers waited for cores beside six compiler threads. | The idle scheduling policy for complex modules | 217, 293, 132 | 51, 88, 119 |
+
+Each is one run, and each behavior meets only the change in its row. The ledger's inbox is fair per sender, but an escrow is one
+sender, so honest payouts presumably queued behind the flood's refunds.
+
+- **The size of the share.** The table's runs gave an account its whole `fuel_per_second` at the ledger. With all behaviors, two such accounts still
+  saturated that worker, and p99 after the first second was 91 to 127 ms. With a quarter it was 65 to 81 ms. Both runs also counted
+  interpreted instructions ten times instead of five, which was not measured by itself.
+- **What counts.** At first every system turn did. A popular agent causes a fixed fraction of its escrow's turns, so it would have been
+  refused below capacity. Only the turns that start work count now.
+- **Delaying the flood in the inbox** would spare an honest bulk sender its refusals. It was rejected on paper: a standing backlog
+  spills to disk, and takes every other sender's messages with it.
+- **Prices that follow the commit latency** would suit any disk. They were not built, because a fixed price is one that an author can
+  predict and an operator can raise.
+
+On twelve two-core machines at half of their capacity (48,000 swaps/s), less is shared. In single runs the disturbed p99 was 1.5 times the
+normal one with all behaviors before these changes and 1.8 after, and with `large_messages` alone 3.2 before and 1.4 after.
+
+`slow_compilation` often completed one action instead of five, which exposed a defect. A worker's first shard took a paced account's whole
+rate as it accrued, so a vat on the second never started. In a test the shards ran 1,001 and 0 turns.
+
+## The start of an attack
+
+All 624 hostile vats start at once, on the interpreter, and nothing is charged until a turn ends. A profile of the first 250 ms showed
+2 s of CPU time in the threads for long jobs, much of it in `wasmi`'s zeroing of grown memory. Those jobs now share the node's spare cores.
+
+| All behaviors for 5 s, alternated on an otherwise idle host | Normal p99, ms | Hostile p99, ms | Its first second | Its other seconds |
+|---|---|---|---|---|
+| `c4f07ec` | 67, 60, 58, 51 | 494, 283, 283, 249 | 307 to 340, and once 923 rejected | 77 to 123 |
+| `09c652e`, with spare cores | 63, 62, 63, 54 | 205, 245, 163, 155 | 190 to 293 | 75 to 132 |
+
+These did not help in single runs on the shared host: no huge pages, never returning memory, and a burst of 12 ms instead of 50. The idle
+policy for all low-priority threads gave 119 ms against 132, but would starve honest long turns on a loaded machine.
+
+**Not solved:** the first second. What remains is spread over the first turn of every vat: page faults, interpretation and the
+compilation of the hostile module.

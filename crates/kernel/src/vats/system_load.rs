@@ -30,7 +30,7 @@ pub struct SystemLoad {
 }
 
 impl SystemLoad {
-    /// Records a turn that `account` has caused.
+    /// Records a call of `account` to a ledger, or the arrival of its offer or cancel at the escrow.
     #[inline]
     pub fn record_turn(&mut self, account: AccountId, fuel: u64) {
         *self.recent_fuel.entry(account).or_default() += fuel;

@@ -1,5 +1,6 @@
 //! Runs one turn within its limits, and applies or undoes its effects.
 
+use kenvat_protocol::abi::InputKind;
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{AccountId, Role, Timestamp};
 use kenvat_sandbox::limits::MAX_HEAP_BYTES;
@@ -63,10 +64,12 @@ impl Dispatcher<'_, '_> {
         let limits =
             if input.is_guaranteed { GUARANTEED_LIMITS } else { TurnLimits { max_heap_bytes, ..SYSTEM_LIMITS } };
         let outcome = self.call_guest(input, input.account, limits, false)?;
-        // The size of guaranteed work can be another party's choice.
-        if input.account != SYSTEM_ACCOUNT {
+        // Decisions, payouts and approvals follow from other accounts' offers, so a popular agent or issuer does not pay.
+        let starts_work = if is_ledger { !input.is_guaranteed } else { input.is_guaranteed };
+        if starts_work && input.kind == InputKind::Call {
             self.shared.system_load.record_turn(input.account, outcome.scheduling_fuel.min(SHORT_TURN_FUEL));
         }
+        // The size of guaranteed work can be another party's choice.
         if !input.is_guaranteed {
             let cost = TurnCost::from_fuel(get_long_turn_penalty(outcome.scheduling_fuel));
             let sent_bytes = self.context.runtime.effects.get_output_bytes();

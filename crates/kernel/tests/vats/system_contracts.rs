@@ -5,7 +5,7 @@ use std::mem::offset_of;
 use kenvat_kernel::vats::{Quotas, VatOptions};
 use kenvat_protocol::abi::{InputHeader, InputKind, PEER_OBJECT, Quota, SEND_ADMIT_NOW, SEND_PRE_ADMITTED, Syscall};
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, ReplyTarget};
-use kenvat_protocol::{Role, ShardId, Status, VatId};
+use kenvat_protocol::{AccountId, Role, ShardId, Status, VatId};
 
 use crate::harness::*;
 use crate::program::*;
@@ -121,4 +121,31 @@ fn system_contracts_cannot_be_suspended_or_deleted() {
         assert_eq!(refusal.status, Status::Forbidden);
         assert_eq!(harness.read_counter(vat), 0);
     }
+}
+
+#[test]
+fn popular_agent_is_not_refused_for_deciding_the_offers_of_others() {
+    let mut harness = Harness::new();
+    let ledger = harness.spawn_ledger();
+    let create_guaranteed_call = |vat, account| {
+        let mut message = Message { account, ..create_peer_call(vat, &Program::new()) };
+        if let MessageKind::Call { is_pre_admitted, .. } = &mut message.kind {
+            *is_pre_admitted = true;
+        }
+        message
+    };
+    let (agent, flooder) = (ALICE, BOB);
+    for _ in 0..20 {
+        for index in 0..500 {
+            harness.deliver(create_guaranteed_call(ESCROW, AccountId(100 + index % 20)));
+            harness.deliver(create_guaranteed_call(ESCROW, flooder));
+            harness.deliver(Message { account: agent, ..create_report_message(ESCROW, 0) });
+            harness.deliver(Message { account: AccountId(100 + index % 20), ..create_report_message(ledger, 0) });
+            harness.deliver(create_guaranteed_call(ledger, agent));
+        }
+        harness.run_until_idle();
+        harness.advance_time(10_000);
+    }
+    let flows = [(ESCROW, agent), (ledger, agent), (ESCROW, flooder)];
+    assert_eq!(flows.map(|(vat, account)| harness.vats.is_congested(vat, account)), [false, false, true]);
 }
