@@ -20,6 +20,8 @@ pub struct StorageOptions {
     pub replica_memtable_bytes: usize,
     /// Above this total the largest memtable is flushed. At twice this total, log writes wait for flushes.
     pub total_memtable_bytes: usize,
+    /// The memory for the indexes of all tables. From half of it, the disk counts as nearly full.
+    pub max_index_bytes: u64,
     /// How many tables of similar size are merged into one.
     pub merge_fan_in: usize,
     /// How much one background job merges before other jobs get their turn.
@@ -43,6 +45,7 @@ impl Default for StorageOptions {
             entry_cache_bytes: 32 << 20,
             replica_memtable_bytes: 16 << 20,
             total_memtable_bytes: 64 << 20,
+            max_index_bytes: 256 << 20,
             merge_fan_in: 8,
             job_step_bytes: 4 << 20,
             spare_file_retention: Duration::from_secs(60),
@@ -64,6 +67,7 @@ impl StorageOptions {
             entry_cache_bytes: 16 << 10,
             replica_memtable_bytes: 16 << 10,
             total_memtable_bytes: 64 << 10,
+            max_index_bytes: 256 << 20,
             merge_fan_in: 3,
             job_step_bytes: 64 << 10,
             spare_file_retention: Duration::from_secs(1),

@@ -27,6 +27,12 @@ impl Worker {
                 spare_bytes >> 20
             ));
         }
+        if self.storage.get_indexable_bytes().is_some() {
+            alarms.push(
+                "the tables' indexes fill their memory, which counts as a nearly full disk; raise vat_memory_mib"
+                    .into(),
+            );
+        }
         if self.fenced_nodes.contains(&self.id.node()) {
             alarms.push(format!("node {} is removed from the cluster; stop it", self.id.node()));
         }

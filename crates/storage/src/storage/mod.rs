@@ -182,6 +182,7 @@ impl Storage {
             ("storage_memtable_bytes", self.memtable_bytes as u64),
             ("storage_tables", tables.clone().count() as u64),
             ("storage_table_bytes", tables.map(|table| table.size_bytes()).sum()),
+            ("storage_index_bytes", self.sum_index_bytes()),
             ("storage_open_files", self.files.borrow().file_count() as u64),
             ("storage_flushes_total", self.counters.flush_count),
             ("storage_flushed_bytes_total", self.counters.flushed_bytes),

@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 
 /// 16 bits per element, which gives about 0.5% false positives.
 const ELEMENTS_PER_WORD: usize = 4;
+/// A filter takes no more keys, which bounds the memory for building it. That of a larger table answers only for prefixes.
+pub const MAX_FILTERED_KEY_COUNT: u64 = 8_000_000;
 
 /// The hash of a key or prefix. It is part of the disk format, so it does not come from a library that may change it.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -57,6 +59,10 @@ impl Filter {
             words[probe.get_word_index(word_count)] |= probe.get_mask();
         }
         Self { words }
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        size_of_val(&self.words[..])
     }
 
     #[inline]

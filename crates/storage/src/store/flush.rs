@@ -104,7 +104,7 @@ impl Flush {
 
     fn may_be_stored(&self, key: &StateKey) -> bool {
         let probe = Probe::for_key(key);
-        self.older_tables.iter().any(|table| table.may_contain(probe))
+        self.older_tables.iter().any(|table| table.may_contain(key, probe))
     }
 }
 

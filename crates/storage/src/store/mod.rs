@@ -49,7 +49,9 @@ impl PageStore {
         }
         let mut merger = RunMerger::default();
         let probe = filter::Probe::for_range(&range);
-        for table in self.tables.iter().filter(|table| probe.is_none_or(|probe| table.may_contain(probe))) {
+        for table in
+            self.tables.iter().filter(|table| probe.is_none_or(|probe| table.may_contain(range.start(), probe)))
+        {
             let block_indexes = table.find_blocks(&range);
             if !block_indexes.is_empty() {
                 merger.push_newer_run(TableRun::new(table.clone(), files.open_file(table.name())?, block_indexes))?;

@@ -7,7 +7,7 @@ use kenvat_protocol::codec::decode_value;
 use kenvat_protocol::state::StateKey;
 use serde::{Deserialize, Serialize};
 
-use super::filter::{Filter, Probe};
+use super::filter::{Filter, MAX_FILTERED_KEY_COUNT, Probe};
 use super::run_merger::Run;
 use crate::StorageError;
 use crate::disk::{DiskFile, FileName};
@@ -81,9 +81,18 @@ impl Table {
         self.index.blocks.len()
     }
 
+    pub fn get_resident_bytes(&self) -> u64 {
+        (size_of_val(&self.index.blocks[..]) + self.index.filter.size_bytes()) as u64
+    }
+
+    /// `probe` is that of `key` or of its prefix.
     #[inline]
-    pub(super) fn may_contain(&self, probe: Probe) -> bool {
-        self.index.filter.may_contain(probe)
+    pub(super) fn may_contain(&self, key: &StateKey, probe: Probe) -> bool {
+        self.index.filter.may_contain(if self.index.key_count > MAX_FILTERED_KEY_COUNT {
+            Probe::for_prefix(key)
+        } else {
+            probe
+        })
     }
 
     pub(super) fn find_blocks(&self, range: &RangeInclusive<StateKey>) -> Range<usize> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use kenvat_protocol::codec::write_value;
 use kenvat_protocol::state::{Operation, StateKey, write_operation};
 
-use super::filter::{Filter, Probe};
+use super::filter::{Filter, MAX_FILTERED_KEY_COUNT, Probe};
 use super::table::{BlockHandle, Table, TableDescriptor, TableIndex};
 use crate::disk::{Disk, DiskFile, FileName};
 use crate::{Caching, StorageError};
@@ -56,7 +56,9 @@ impl TableWriter {
         if self.last_key.is_none_or(|last_key| (last_key.table, last_key.parts[0]) != (key.table, key.parts[0])) {
             self.probes.push(Probe::for_prefix(&key));
         }
-        self.probes.push(Probe::for_key(&key));
+        if self.index.key_count < MAX_FILTERED_KEY_COUNT {
+            self.probes.push(Probe::for_key(&key));
+        }
         self.index.key_count += 1;
         self.index.deletion_count += u64::from(matches!(operation, Operation::Delete));
         self.last_key = Some(key);
@@ -124,5 +126,21 @@ impl TableWriter {
         file.sync_data()?;
         disk.sync_directory()?;
         Ok(Some(Arc::new(Table { descriptor, index: std::mem::take(&mut self.index) })))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::SimulatedFileSystem;
+
+    #[test]
+    fn keys_beyond_the_capacity_of_the_filter_are_found() {
+        let (mut writer, key_count) = (TableWriter::new(1, 0), MAX_FILTERED_KEY_COUNT + 10_000);
+        let create_key = |index| StateKey::new(1, [index / 5_000, index % 5_000, 0]);
+        (0..key_count).for_each(|index| writer.add_operation(create_key(index), Operation::Delete));
+        assert!((writer.probes.len() as u64) < key_count);
+        let table = writer.finish_table(&Disk(Arc::new(SimulatedFileSystem::new(0)))).unwrap().unwrap();
+        assert!((0..key_count).step_by(97).map(create_key).all(|key| table.may_contain(&key, Probe::for_key(&key))));
     }
 }

@@ -203,3 +203,36 @@ fn old_entries_are_readable_after_a_prefetch_job_or_its_timeout() {
         }
     }
 }
+
+#[test]
+fn bounds_spare_table_files_before_they_expire() {
+    let mut harness = Harness::new(0);
+    let memtable_bytes = StorageOptions::for_simulation().total_memtable_bytes as u64;
+    for round in 0..60 {
+        harness.commit_puts(SHARD, 0..600 - 10 * round);
+        harness.commit_puts(OTHER_SHARD, 0..round);
+        harness.storage.remove_replica(SHARD);
+        harness.run_jobs();
+        harness.run_ticks(1);
+        let files = harness.file_system.copy_image().into_iter().filter(|(name, _)| name.ends_with(".table"));
+        let file_bytes: u64 = files.map(|(_, contents)| contents.len() as u64).sum();
+        let live_bytes = get_metric(&harness.storage, "storage_table_bytes");
+        // A recycled file can be twice as large as its table.
+        assert!(
+            file_bytes <= 2 * (live_bytes + live_bytes / 3 + memtable_bytes),
+            "{file_bytes} for {live_bytes} live bytes"
+        );
+    }
+}
+
+#[test]
+fn reports_less_space_as_the_indexes_fill_their_memory() {
+    let mut harness = Harness::new(0);
+    let options = StorageOptions { max_index_bytes: 20_000, ..StorageOptions::for_simulation() };
+    harness.storage = Storage::open(Arc::new(harness.file_system.clone()), options).unwrap();
+    let sizes = [0..200, 200..600, 600..1_200].map(|key_indexes| {
+        harness.commit_puts(SHARD, key_indexes);
+        harness.storage.get_indexable_bytes()
+    });
+    assert!(matches!(sizes, [None, Some(1..), Some(0)]), "{sizes:?}");
+}
