@@ -40,8 +40,7 @@ impl ReplyFlow {
     pub fn new(sender: VatId, account: AccountId, target: ReplyTarget) -> Self {
         let is_system = sender.role() != Some(Role::Contract) && account == target.account;
         let callee = if is_system { SYSTEM_ACCOUNT } else { account };
-        // A ledger's users do not choose its policy, so the replies to a ledger count only for the callee.
-        let caller = if target.vat.role().is_some_and(Role::is_system_contract) { callee } else { target.account };
+        let caller = target.account;
         Self { caller, callee, receivers: Flow { target: target.vat, account: caller }.widen_to_shard().target }
     }
 
@@ -99,6 +98,11 @@ pub struct ReplyWindows {
     /// By the caller for whose release they wait.
     blocked_flows: BTreeMap<AccountId, BTreeSet<ReplyFlow>>,
     last_queue_id: u64,
+}
+
+/// A large reply counts for its own flow, in whichever queue it waits.
+fn get_charged_flow(message: &Message, holding_flow: ReplyFlow) -> ReplyFlow {
+    ReplyCharge::from_message(message).map_or(holding_flow, |charge| charge.flow)
 }
 
 fn create_pair_key((sender, receiver): (VatId, VatId)) -> StateKey {
@@ -178,10 +182,12 @@ impl ReplyWindows {
         let pair_bytes = if self.held_pairs.insert(pair, position).is_none() { HELD_PAIR_BYTES } else { 0 };
         self.overlay.put_record(create_pair_key(pair), &position);
         message.encode(&mut encoded);
-        record.sizes[Stage::Held as usize] += encoded.len() as u64 + pair_bytes;
+        let size_bytes = encoded.len() as u64;
+        record.sizes[Stage::Held as usize] += pair_bytes;
         self.overlay.put_bytes(StateKey::new(HELD_MESSAGES, [record.queue_id, record.end_index, 0]), encoded.into());
         record.end_index += 1;
         self.update_flow(flow, |current| *current = record);
+        self.update_flow(get_charged_flow(message, flow), |record| record.sizes[Stage::Held as usize] += size_bytes);
     }
 
     pub fn has_due_flows(&self) -> bool {
@@ -204,12 +210,11 @@ impl ReplyWindows {
         let encoded = self.overlay.read_bytes(state, key)?;
         let encoded = encoded.ok_or_else(|| StateError(format!("a held message of {flow:?} is missing")))?;
         let message = Message::decode(&encoded)?;
-        if ReplyCharge::from_message(&message).is_some_and(|charge| self.block_if_full(flow, charge.flow, window_bytes))
-        {
+        let charged_flow = get_charged_flow(&message, flow);
+        if self.block_if_full(flow, charged_flow, window_bytes) {
             return Ok(None);
         }
         self.overlay.delete(key);
-        record.sizes[Stage::Held as usize] -= encoded.len() as u64;
         let pair = (message.sender, message.receiver());
         if self.held_pairs[&pair].1 == record.first_index {
             self.held_pairs.remove(&pair);
@@ -219,6 +224,7 @@ impl ReplyWindows {
         record.first_index += 1;
         self.due_flows.extend((record.first_index < record.end_index).then_some(flow));
         self.update_flow(flow, |current| *current = record);
+        self.update_flow(charged_flow, |record| record.sizes[Stage::Held as usize] -= encoded.len() as u64);
         Ok(Some(message))
     }
 

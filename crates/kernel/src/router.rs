@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
 use kenvat_protocol::defect::{Defect, is_injected};
 use kenvat_protocol::message::{Message, MessageKind, ReplyTarget};
 use kenvat_protocol::state::{StateError, StateReader};
@@ -12,6 +13,7 @@ use crate::channels::Channels;
 use crate::load_shedding::PressureSamples;
 use crate::reply_windows::{MAX_SMALL_REPLY_BYTES, ReplyCharge, ReplyFlow, ReplyWindows, Stage};
 use crate::storage_allowance::StorageAllowance;
+use crate::value::Value;
 use crate::vats::{MessageSink, Refusal, get_content_bytes, refuse_message};
 
 /// One step sends about this much of the held messages.
@@ -110,28 +112,29 @@ impl Router {
     #[cold]
     fn hold_message(&mut self, flow: ReplyFlow, charge: Option<ReplyCharge>, message: Message) {
         match charge {
-            Some(charge) if !self.reply_windows.has_room(flow, Stage::Held, self.get_max_held_bytes()) => {
-                self.discard_result(message, charge);
+            Some(ReplyCharge { flow, size_bytes })
+                if !self.reply_windows.has_room(flow, Stage::Held, self.get_max_held_bytes()) =>
+            {
+                let cause = describe_backlog(flow);
+                let text = format!("the call has run, but its result of {size_bytes} bytes was discarded: {cause}");
+                self.discarded_reply_count += 1;
+                self.shorten_reply(message, Status::Abandoned, text.into());
             }
             _ => self.reply_windows.hold_message(flow, &message),
         }
     }
 
-    /// Sends a small reply in place of `reply`, which has not been saved.
-    fn discard_result(&mut self, reply: Message, charge: ReplyCharge) {
+    /// Sends a small reply in place of `reply`, which has not been saved. An error is truncated, and a result is replaced.
+    #[cold]
+    fn shorten_reply(&mut self, reply: Message, replacement_status: Status, replacement: Bytes) {
         let MessageKind::Reply { target, status } = reply.kind else { unreachable!("only a reply has a charge") };
-        let (status, mut text) = if status == Status::Ok {
-            let (size_bytes, cause) = (charge.size_bytes, describe_backlog(charge.flow));
-            (
-                Status::Abandoned,
-                format!("the call has run, but its result of {size_bytes} bytes was discarded: {cause}"),
-            )
+        let (status, payload) = if status == Status::Ok {
+            (replacement_status, replacement)
         } else {
-            (status, String::from_utf8_lossy(&reply.payload).into_owned())
+            let text = String::from_utf8_lossy(&reply.payload);
+            (status, text[..text.floor_char_boundary(MAX_SMALL_REPLY_BYTES as usize)].to_owned().into())
         };
-        text.truncate(text.floor_char_boundary(MAX_SMALL_REPLY_BYTES as usize));
-        self.send(Message::new_error_reply(reply.sender, reply.account, target, status, text));
-        self.discarded_reply_count += 1;
+        self.send(Message::new_reply(reply.sender, reply.account, target, status, payload));
         self.refuse_message(reply, &Refusal::new(status, "the right to reply was in a result that was discarded"));
     }
 
@@ -178,6 +181,10 @@ impl MessageSink for Router {
     fn send(&mut self, message: Message) {
         self.admission.inspect_message(&message);
         let (windows, charge) = (&self.reply_windows, ReplyCharge::from_message(&message));
+        // A payout must never wait behind a held reply. A ledger needs only the status of its policy's answer.
+        if charge.is_some() && message.receiver().role().is_some_and(Role::is_system_contract) {
+            return self.shorten_reply(message, Status::Ok, Value::Null.encode().0);
+        }
         let is_full =
             |&flow: &ReplyFlow| !windows.has_room(flow, Stage::Sent, self.storage_allowance.get_reply_window_bytes());
         let holding_flow = windows.find_holding_flow(message.sender, message.receiver());
@@ -196,4 +203,26 @@ fn describe_backlog(ReplyFlow { caller, .. }: ReplyFlow) -> String {
 fn is_sampled_payout(message: &Message) -> bool {
     (message.sender.role(), message.receiver().role()) == (Some(Role::Escrow), Some(Role::Ledger))
         && message.payload.iter().fold(0u8, |sum, &byte| sum.wrapping_add(byte)).is_multiple_of(4)
+}
+
+#[cfg(test)]
+mod tests {
+    use kenvat_protocol::state::MemoryState;
+
+    use super::*;
+
+    #[test]
+    fn holds_no_message_for_a_system_contract() {
+        let (shard, account, now) = (ShardId(1), AccountId(2), Timestamp::ZERO);
+        let channels = Channels::open(shard, &mut MemoryState::default(), now).unwrap();
+        let mut router = Router::new(shard, channels, ReplyWindows::default(), 1 << 30, now);
+        let escrow = VatId::new(shard, Role::Escrow, 0);
+        for (role, is_held) in [(Role::Contract, true), (Role::Ledger, false)] {
+            let target = ReplyTarget { vat: VatId::new(ShardId(2), role, 1), call_id: 1, account };
+            for status in [Status::Ok, Status::Forbidden].repeat(20) {
+                router.send(Message::new_reply(escrow, account, target, status, vec![b'x'; 1 << 20].into()));
+            }
+            assert_eq!(router.reply_windows.find_holding_flow(escrow, target.vat).is_some(), is_held);
+        }
+    }
 }

@@ -201,6 +201,8 @@ impl BuiltInObjects<'_, '_> {
     pub(super) fn unlist_refused_upload(&mut self, account: AccountId, hash: CodeHash, shard: ShardId) -> MethodResult {
         let (key, mut upload) = self.read_upload(account, hash)?;
         upload.remove_shard(shard);
+        // The module may have been removed, uploaded and sent again since the refusal.
+        self.send_request(account, shard, &PeerRequest::ReleaseUpload(account, hash), None);
         self.services.overlay.put_record(key, &upload);
         REPLY_NULL
     }

@@ -13,7 +13,6 @@ use crate::overlay::StateOverlay;
 use crate::reply_windows::ReplyCharge;
 use crate::storage_allowance::QUEUED_MESSAGE_BYTES;
 use crate::tables::WITHHELD_RELEASES;
-use crate::vats::SYSTEM_ACCOUNT;
 
 const STEP_RELEASE_COUNT: usize = 256;
 
@@ -62,9 +61,8 @@ impl WithheldReleases {
 impl BuiltInObjects<'_, '_> {
     /// Must follow the delivery of a large reply from shard `from`.
     pub fn release_reply(&mut self, from: ShardId, charge: ReplyCharge) -> Result<(), StateError> {
-        let role = charge.flow.receivers.role();
-        let account = if role.is_some_and(Role::is_system_contract) { SYSTEM_ACCOUNT } else { charge.flow.caller };
-        let receivers = Receivers { account, are_sessions: role == Some(Role::Session) };
+        let are_sessions = charge.flow.receivers.role() == Some(Role::Session);
+        let receivers = Receivers { account: charge.flow.caller, are_sessions };
         if self.is_over_quota(receivers)? {
             let serial = self.services.allocate_serial();
             self.services.overlay.put_record(receivers.create_key(serial), &(from, charge));

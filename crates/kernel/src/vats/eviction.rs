@@ -10,12 +10,12 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use kenvat_protocol::{AccountId, CodeHash, Timestamp, VatId};
+use kenvat_protocol::{CodeHash, Timestamp, VatId};
 use kenvat_sandbox::Module;
 
 use super::Vats;
 use super::dispatch::Dispatcher;
-use super::memory_holders::{MIN_TRACKED_BYTES, MemoryHolders};
+use super::memory_holders::{MIN_TRACKED_BYTES, MemoryHolders, MemoryOwner};
 use super::turn::TURN_OVERHEAD_FUEL;
 use super::vat::VatState;
 
@@ -38,7 +38,7 @@ pub struct MemoryBudget {
 #[derive(Default)]
 struct Charges {
     /// The owner of the vat that loaded each module, and the number of its [`ModuleCharge`]s.
-    module_uses: BTreeMap<CodeHash, (AccountId, usize)>,
+    module_uses: BTreeMap<CodeHash, (MemoryOwner, usize)>,
     holders: MemoryHolders,
 }
 
@@ -116,14 +116,14 @@ impl ResidentSet {
 
     /// Like [`Self::update_charge`], and also counts the memory for the vat's `owner`.
     #[inline]
-    pub fn update_owner_charge(&mut self, owner: AccountId, charged_bytes: &mut usize, resident_bytes: usize) {
+    pub fn update_owner_charge(&mut self, owner: MemoryOwner, charged_bytes: &mut usize, resident_bytes: usize) {
         if *charged_bytes != resident_bytes && resident_bytes.max(*charged_bytes) >= MIN_TRACKED_BYTES {
             self.budget.lock_charges().holders.update_charge(owner, *charged_bytes, resident_bytes);
         }
         self.update_charge(charged_bytes, resident_bytes);
     }
 
-    pub fn charge_module(&self, owner: AccountId, module: &Module) -> ModuleCharge {
+    pub fn charge_module(&self, owner: MemoryOwner, module: &Module) -> ModuleCharge {
         let Charges { module_uses, holders } = &mut *self.budget.lock_charges();
         let (_, use_count) = module_uses.entry(module.hash()).or_insert_with(|| {
             self.budget.used_bytes.fetch_add(module.resident_bytes(), Relaxed);
@@ -145,11 +145,11 @@ impl ResidentSet {
     /// Returns whether `owner` holds much of a worker that is far over its budget. The largest vat does not count, so that
     /// it can run whatever its size.
     #[inline]
-    pub fn is_exhausted_by(&self, owner: AccountId) -> bool {
+    pub fn is_exhausted_by(&self, owner: MemoryOwner) -> bool {
         let max_bytes = self.budget.limit_bytes.saturating_add(MIN_EXCESS_BYTES.max(self.budget.limit_bytes / 8));
         self.budget.used_bytes.load(Relaxed).checked_sub(max_bytes).is_some_and(|excess_bytes| {
             let holders = &self.budget.lock_charges().holders;
-            excess_bytes > holders.get_max_charge_bytes() && holders.is_major_holder(owner)
+            excess_bytes > holders.get_max_charge_bytes() && holders.is_major_holder(owner, self.budget.limit_bytes)
         })
     }
 
@@ -193,7 +193,7 @@ impl Vats {
                 continue;
             };
             resident_set.budget.eviction_horizon.fetch_max(examined_at.0, Relaxed);
-            self.shared.free_instance(vat.record.account, instance);
+            self.shared.free_instance(vat.get_memory_owner(), instance);
             self.shared.counters.eviction_count += 1;
             if vat.is_removable() {
                 self.table.remove(&id);
@@ -206,7 +206,7 @@ impl Dispatcher<'_, '_> {
     /// Evicts the vat, or keeps it from loading, while its owner exhausts the memory. Returns whether it waits.
     #[inline]
     pub fn yield_memory(&mut self) -> bool {
-        if !self.shared.resident_set.is_exhausted_by(self.vat.record.account)
+        if !self.shared.resident_set.is_exhausted_by(self.vat.get_memory_owner())
             || self.vat.wait.is_some()
             || self.vat.record.state == VatState::Deleted
         {

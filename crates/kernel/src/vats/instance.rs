@@ -2,7 +2,7 @@
 
 use kenvat_protocol::abi::InputKind;
 use kenvat_protocol::state::WriteBatch;
-use kenvat_protocol::{AccountId, Timestamp, VatId};
+use kenvat_protocol::{Timestamp, VatId};
 use kenvat_sandbox::{Executor, Heap, HeapChange};
 
 use super::Shared;
@@ -13,6 +13,7 @@ use super::eviction::ModuleCharge;
 use super::job_queues::JobLane;
 use super::keys::{HEAP_HEADER_INDEX, get_data_key};
 use super::loading::LoadCursor;
+use super::memory_holders::MemoryOwner;
 use super::timers::Timers;
 use super::upgrade::Transfer;
 use super::vat::{Vat, VatState};
@@ -87,11 +88,11 @@ impl Instance {
 
 impl Shared {
     /// Counts the current module of `instance` towards the memory budget, in place of any earlier one.
-    pub fn charge_module_memory(&self, owner: AccountId, instance: &mut Instance) {
+    pub fn charge_module_memory(&self, owner: MemoryOwner, instance: &mut Instance) {
         instance.module_charge = Some(self.resident_set.charge_module(owner, instance.heap.module()));
     }
 
-    pub fn update_memory_charge(&mut self, owner: AccountId, instance: &mut Instance) {
+    pub fn update_memory_charge(&mut self, owner: MemoryOwner, instance: &mut Instance) {
         let resident_bytes = instance.get_resident_bytes();
         self.resident_set.update_owner_charge(owner, &mut instance.charged_bytes, resident_bytes);
     }
@@ -100,12 +101,12 @@ impl Shared {
     pub fn unload_instance(&mut self, vat: &mut Vat) {
         if let Some(instance) = vat.instance.take() {
             self.resident_set.remove_vat(vat.id);
-            self.free_instance(vat.record.account, instance);
+            self.free_instance(vat.get_memory_owner(), instance);
         }
     }
 
     /// Frees the instance of a vat that has left the resident set.
-    pub fn free_instance(&mut self, owner: AccountId, mut instance: Instance) {
+    pub fn free_instance(&mut self, owner: MemoryOwner, mut instance: Instance) {
         let freed_bytes = instance.get_resident_bytes();
         self.resident_set.update_owner_charge(owner, &mut instance.charged_bytes, 0);
         if freed_bytes > MAX_INLINE_FREED_BYTES {
@@ -125,6 +126,7 @@ impl Shared {
 
     /// Adds what the turns of `vat` changed since the last batch to `batch`.
     pub fn write_instance(&mut self, vat: &mut Vat, batch: &mut WriteBatch, executor: &mut Executor) {
+        let owner = vat.get_memory_owner();
         let Some(instance) = &mut vat.instance else { return };
         if vat.record.state == VatState::Deleted {
             // Reclamation answers the rights to reply that it finds in the stored c-list.
@@ -143,7 +145,7 @@ impl Shared {
                 self.wakeups.lower_deadline(vat.id, timers, &mut self.overlay);
             }
         }
-        self.update_memory_charge(vat.record.account, instance);
+        self.update_memory_charge(owner, instance);
     }
 }
 

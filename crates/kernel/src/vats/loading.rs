@@ -68,7 +68,7 @@ impl Dispatcher<'_, '_> {
             self.start_mapping_job();
         } else if let Some(next_key) = self.read_keys(cursor.next_key)? {
             self.vat.get_instance().load_cursor = Some(Box::new(LoadCursor { next_key, ..cursor }));
-            self.shared.update_memory_charge(self.vat.record.account, self.vat.get_instance());
+            self.shared.update_memory_charge(self.vat.get_memory_owner(), self.vat.get_instance());
             self.shared.schedule_vat(self.vat);
             // A partial instance cannot be evicted, so an account finishes one load before it starts the next.
             if self.shared.resident_set.is_half_full() {
@@ -89,8 +89,8 @@ impl Dispatcher<'_, '_> {
             let key = get_data_key(self.vat.id, self.vat.record.heap_section, HEAP_HEADER_INDEX);
             self.context.state.read_value(key)?.map_or(Ok(()), |header| instance.apply_entry(key, &header))?;
         }
-        self.shared.charge_module_memory(self.vat.record.account, &mut instance);
-        self.shared.update_memory_charge(self.vat.record.account, self.vat.instance.insert(instance));
+        self.shared.charge_module_memory(self.vat.get_memory_owner(), &mut instance);
+        self.shared.update_memory_charge(self.vat.get_memory_owner(), self.vat.instance.insert(instance));
         self.shared.resident_set.insert_vat(self.vat.id, self.context.clock.now);
         self.shared.counters.load_count += 1;
         self.fuel_used += LOAD_FUEL;
@@ -103,7 +103,7 @@ impl Dispatcher<'_, '_> {
         if !self.shared.jobs.check_capacity(account, Waiter::Vat(id)) {
             return;
         }
-        let (owner, instance) = (self.vat.record.account, self.vat.get_instance());
+        let (owner, instance) = (self.vat.get_memory_owner(), self.vat.get_instance());
         instance.load_cursor.as_mut().expect("the vat is loading").mapped_bytes = instance.heap.size_bytes() as usize;
         self.shared.update_memory_charge(owner, instance);
         let placeholder = Heap::new(instance.heap.module());
@@ -155,7 +155,7 @@ impl Dispatcher<'_, '_> {
     }
 
     fn finish_load(&mut self) -> Result<(), StateError> {
-        let (id, owner) = (self.vat.id, self.vat.record.account);
+        let (id, owner) = (self.vat.id, self.vat.get_memory_owner());
         let instance = self.vat.get_instance();
         instance.load_cursor = None;
         instance.clist.finish_load();

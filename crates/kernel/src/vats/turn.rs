@@ -202,7 +202,7 @@ impl Dispatcher<'_, '_> {
             let heap_bytes = instance.heap.size_bytes();
             if heap_bytes != self.vat.record.heap_bytes {
                 self.vat.get_instance().min_residency_end = Timestamp::ZERO;
-                self.shared.update_memory_charge(self.vat.record.account, self.vat.get_instance());
+                self.shared.update_memory_charge(self.vat.get_memory_owner(), self.vat.get_instance());
                 if id.role() == Some(Role::Ledger) {
                     self.shared.accounts.modify_allocation(account).ledger_bytes +=
                         heap_bytes.saturating_sub(self.vat.record.heap_bytes);

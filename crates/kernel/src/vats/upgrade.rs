@@ -91,7 +91,8 @@ impl Dispatcher<'_, '_> {
             Err(create_deleted_refusal(self.vat.id))
         } else if self.vat.record.is_suspended {
             Err(create_suspended_refusal(self.vat.id))
-        } else if self.shared.resident_set.is_exhausted_by(self.vat.record.account) && !is_system_contract(self.vat.id)
+        } else if self.shared.resident_set.is_exhausted_by(self.vat.get_memory_owner())
+            && !is_system_contract(self.vat.id)
         {
             // A vat cannot be evicted during its upgrade, so many at once could exhaust the node.
             Err(Refusal::new(Status::Overloaded, "concurrent upgrades exceed the worker's memory budget; retry later"))
@@ -178,7 +179,7 @@ impl Dispatcher<'_, '_> {
         let transfer = instance.transfer.take().expect("the transfer has begun");
         let heap_bytes = transfer.heap.size_bytes();
         instance.heap = transfer.heap;
-        self.shared.charge_module_memory(self.vat.record.account, self.vat.get_instance());
+        self.shared.charge_module_memory(self.vat.get_memory_owner(), self.vat.get_instance());
         transfer.messages.into_iter().for_each(|message| self.sink.send(message));
 
         let code_hash = self.get_upgrade().code_hash;

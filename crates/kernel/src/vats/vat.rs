@@ -9,6 +9,7 @@ use super::epochs::Epoch;
 use super::inbox::Inbox;
 use super::instance::Instance;
 use super::long_turn::LongTurn;
+use super::memory_holders::MemoryOwner;
 use super::upgrade::PendingUpgrade;
 
 pub fn is_system_contract(vat: VatId) -> bool {
@@ -90,6 +91,10 @@ impl Vat {
     /// it does not count for the account that created it.
     pub fn get_charged_account(&self) -> AccountId {
         if is_system_contract(self.id) { SYSTEM_ACCOUNT } else { self.record.account }
+    }
+
+    pub fn get_memory_owner(&self) -> MemoryOwner {
+        MemoryOwner { account: self.record.account, is_system: is_system_contract(self.id) }
     }
 
     /// Returns whether the instance is completely loaded, and not taken by a job.

@@ -2,17 +2,25 @@
 
 use std::time::Duration;
 
-use kenvat_harness::interface::{ByteString, Encode, encode_payload};
+use kenvat_harness::interface::{ByteString, Decode, Encode, encode_payload};
 use kenvat_harness::{Handle, Harness, NoArguments, ShardId, SpawnOptions, Status};
 use kenvat_modules::{HOSTILE, REGISTRY};
 use kenvat_protocol::Token;
 use kenvat_protocol::session::{Command, ROOT_SLOT, SessionCredential, SessionKey, SessionRequest, SessionResponse};
 
-use crate::support::{Counts, assert_error, get_counts, get_usage, measure_settled_state, set_quota, spawn_checker};
+use crate::support::{
+    Counts, assert_error, create_map, get_counts, get_usage, measure_settled_state, set_quota, spawn_checker,
+};
 
 const VALUE_BYTES: usize = 100_000;
 
 type Entry = Option<(ByteString, Vec<Handle>)>;
+
+#[derive(Debug, Decode)]
+#[value(crate = kenvat_harness::interface, extensible)]
+struct SpawnedRoot {
+    root: Handle,
+}
 
 /// Returns a registry whose `get("key")` has a large reply. It is not on the shard of `home`.
 fn spawn_registry(harness: &mut Harness, home: Handle) -> Handle {
@@ -31,7 +39,7 @@ pub fn call_without_confirming(
     (method, arguments): (&str, &impl Encode),
     call_count: u64,
     burst_length: u64,
-) {
+) -> SessionCredential {
     let send_request = |harness: &mut Harness, request| {
         let cluster = harness.cluster();
         let deadline = cluster.clock().now + Duration::from_millis(200);
@@ -61,6 +69,7 @@ pub fn call_without_confirming(
             }
         }
     }
+    SessionCredential { session, key }
 }
 
 #[test]
@@ -228,4 +237,56 @@ fn few_stalled_vats_do_not_stop_calls_to_their_neighbors() {
     vats.harness.run_until_idle();
     let expected_counts = Counts { sent_count: 0, received_count: 10, violation_count: 0 };
     assert_eq!(get_counts(&mut vats.harness, neighbor), expected_counts);
+}
+
+#[test]
+fn uploads_that_wait_for_validation_are_bounded() {
+    let mut harness = Harness::default();
+    let home = harness.create_account("alice");
+    // The allowance of 8 MiB permits 128 small uploads.
+    harness.cluster().set_spare_disk_bytes(Some(0));
+    let calls = [(); 1_000].map(|()| harness.start_call(home, "upload", &(ByteString(vec![1; 40]),)));
+    let statuses = calls.map(|call| harness.wait_for_reply::<String>(call).unwrap_err().status());
+    assert_eq!(statuses[..128], [Status::InvalidArgument; 128]);
+    assert!(statuses.contains(&Status::Overloaded));
+    harness.call::<String>(home, "upload", &(ByteString(REGISTRY.into()),)).unwrap();
+}
+
+#[test]
+fn shard_keeps_no_copy_of_an_upload_whose_use_it_refuses() {
+    let mut harness = Harness::default();
+    let home = harness.create_account("alice");
+    set_quota(&mut harness, "max_shard_module_bytes", 0);
+    let hash: String = harness.call(home, "upload", &(ByteString(REGISTRY.into()),)).unwrap();
+    let spawn_everywhere = |harness: &mut Harness| {
+        [1, 2, 3].map(|shard| {
+            harness.call::<SpawnedRoot>(home, "spawn", &(create_map([("code", &hash), ("shard", &shard)]),))
+        })
+    };
+    let initial_bytes = measure_settled_state(&mut harness).1;
+    for result in spawn_everywhere(&mut harness) {
+        assert_error(result, Status::QuotaExceeded, "max_shard_module_bytes");
+    }
+    assert!(measure_settled_state(&mut harness).1 < initial_bytes + REGISTRY.len());
+    set_quota(&mut harness, "max_shard_module_bytes", 1 << 20);
+    for result in spawn_everywhere(&mut harness) {
+        assert_eq!(harness.call::<Entry>(result.unwrap().root, "get", &("key",)), Ok(None));
+    }
+}
+
+#[test]
+fn events_that_are_older_than_the_leader_are_confirmed_in_steps() {
+    let mut harness = Harness::default();
+    let home = harness.create_account("alice");
+    let registry = spawn_registry(&mut harness, home);
+    let (token, key) = (harness.export_token(home, registry).unwrap(), SessionKey([0; 16]));
+    let credential = call_without_confirming(&mut harness, token, key, ("get", &("key",)), 200, 1);
+    harness.crash_all_shards();
+    let event_sizes = [(); 3].map(|()| {
+        let request = SessionRequest::Resume { credential, probe_id: 1, confirmed_event: 200, received_event: 200 };
+        harness.cluster().send_request(token.shard, request);
+        harness.advance_time(Duration::from_secs(1));
+        get_usage(&mut harness, home)["session_event_bytes"]
+    });
+    assert!(matches!(event_sizes, [(10_000_000..), (1..), 0]), "{event_sizes:?}");
 }

@@ -70,6 +70,12 @@ fn colluding_callee_cannot_fill_an_unconfirmed_session() {
     let root = harness.open_session(token).unwrap();
     assert_error(request_large_reply(&mut harness, root, callee), Status::Overloaded, "unconsumed replies");
     assert_eq!(request_large_reply(&mut harness, callee, callee), Ok(REPLY_BYTES));
+    // The same sessions still get the large replies of another owner's contracts.
+    let carol = harness.create_account("carol");
+    let other_callee = spawn_hostile(&mut harness, carol, 1).root;
+    let other_target = harness.share_reference(other_callee, alice).unwrap();
+    let other_root = harness.export_token(alice, other_target).and_then(|token| harness.open_session(token)).unwrap();
+    assert_eq!(request_large_reply(&mut harness, other_root, other_callee), Ok(REPLY_BYTES));
 
     let token_hash = ByteString(kenvat_protocol::TokenHash::from_secret(&token.secret).0.into());
     harness.call::<()>(alice, "revoke_token", &(token_hash,)).unwrap();

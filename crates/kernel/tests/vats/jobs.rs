@@ -169,3 +169,45 @@ fn invalid_module_fails_its_spawn_upgrade_and_validation() {
         assert!(!harness.apply(|vats, context| vats.has_module(hash, context)));
     }
 }
+
+#[test]
+fn new_leader_answers_many_validations_once_and_in_steps() {
+    let mut harness = Harness::new();
+    let hash = harness.store_module(build_module(&[]));
+    let request_validation = |harness: &mut Harness, call_id| {
+        let validation = Validation { hash, account: ALICE, reply: create_reply_target(call_id) };
+        harness.apply(|vats, context| vats.validate_module(validation, context));
+    };
+    (0..2_000).for_each(|call_id| request_validation(&mut harness, call_id));
+    harness.take_batch();
+    harness.commit_batch();
+    harness.fail_over();
+    request_validation(&mut harness, 2_000);
+    harness.run_iteration();
+    assert_eq!(harness.output.len(), 256);
+    assert_eq!(
+        get_replies(&harness.run_until_idle()),
+        Vec::from_iter((0..=2_000).map(|call_id| (call_id, Status::Ok)))
+    );
+}
+
+#[test]
+fn log_entries_and_restrictions_count_towards_the_open_batch() {
+    let methods = Vec::from_iter((0..32).map(|index| format!("{index:064}"))).join(",");
+    let own_handle = create_own_handle(Literal(0));
+    for program in [Program::new().log_text(&methods[..1000]), Program::new().attenuate_handle(own_handle, &methods, 0)]
+    {
+        let (mut harness, program) = (Harness::new(), program.repeat(200));
+        let vats = [(); 300].map(|()| harness.spawn_contract(&[]));
+        vats.into_iter().for_each(|vat| harness.deliver(create_call(vat, &program)));
+        while harness.output.len() < vats.len() {
+            harness.run_slice();
+            let (estimated_bytes, batch_bytes) = (harness.vats.estimate_unwritten_bytes(), harness.take_batch());
+            assert!(
+                batch_bytes < 2 * estimated_bytes + (1 << 20) && batch_bytes < 8 << 20,
+                "{estimated_bytes}, {batch_bytes}"
+            );
+            harness.commit_batch();
+        }
+    }
+}

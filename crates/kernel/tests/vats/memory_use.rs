@@ -98,3 +98,48 @@ fn modules_of_resident_vats_count_once_towards_the_memory_budget() {
     assert_eq!(count_resident_vats(2), 100);
     assert!(count_resident_vats(100) < 64);
 }
+
+const BUDGET_BYTES: u64 = 32 << 20;
+/// The budget with its margin, and three vats of 8 MiB.
+const MAX_RESIDENT_BYTES: u64 = BUDGET_BYTES + BUDGET_BYTES / 8 + (25 << 20);
+
+#[test]
+fn account_whose_vats_cannot_be_evicted_waits_while_others_run() {
+    let mut harness =
+        Harness::with_options(VatOptions { memory_budget_bytes: BUDGET_BYTES as usize, ..VatOptions::default() }, &[]);
+    let (vats, other_vat) = ([(); 100].map(|()| harness.spawn_contract(&[])), harness.spawn_for_account(BOB));
+    let program = Program::new().grow_memory(16).report_word(Literal(1));
+    vats.repeat(8).into_iter().for_each(|vat| harness.deliver(create_call(vat, &program).without_reply()));
+    // Nothing commits, so no vat that has run can be evicted.
+    for _ in 0..100 {
+        harness.run_slice();
+        harness.take_batch();
+        assert!(harness.get_metric("resident_vat_bytes") < MAX_RESIDENT_BYTES);
+    }
+    let turn_count = harness.get_metric("turns_total");
+    harness.deliver(create_report_message(other_vat, 1));
+    harness.run_slice();
+    assert_eq!(harness.get_metric("turns_total"), turn_count + 1);
+    while harness.output.len() <= 8 * vats.len() {
+        harness.advance_time(SECOND_US);
+        harness.run_iteration();
+        assert!(harness.get_metric("resident_vat_bytes") < MAX_RESIDENT_BYTES);
+    }
+}
+
+#[test]
+fn large_heaps_are_not_all_loaded_at_once() {
+    let mut harness =
+        Harness::with_options(VatOptions { memory_budget_bytes: BUDGET_BYTES as usize, ..VatOptions::default() }, &[]);
+    let vats = [(); 40].map(|()| harness.spawn_contract(&[]));
+    for vat in vats {
+        harness.run_program(vat, Program::new().grow_memory(120).fill_memory(3 << 16, 1, 1 << 20));
+    }
+    harness.fail_over();
+    vats.into_iter().for_each(|vat| harness.deliver(create_report_message(vat, 1)));
+    while harness.output.len() < vats.len() {
+        harness.advance_time(1_000);
+        harness.run_iteration();
+        assert!(harness.get_metric("resident_vat_bytes") < MAX_RESIDENT_BYTES);
+    }
+}

@@ -229,7 +229,11 @@ impl Vats {
         for vat in standby.vats.values_mut() {
             self.shared.accounts.load_account(vat.record.account, &mut standby.accounts)?;
             self.shared.resident_set.insert_vat(vat.id, now);
-            self.shared.resident_set.update_owner_charge(vat.record.account, &mut 0, vat.get_instance().charged_bytes);
+            self.shared.resident_set.update_owner_charge(
+                vat.get_memory_owner(),
+                &mut 0,
+                vat.get_instance().charged_bytes,
+            );
             self.shared.counters.adopted_vat_count += 1;
             self.shared.counters.adopted_bytes += vat.get_instance().charged_bytes as u64;
         }
