@@ -4,6 +4,7 @@ mod bad_input;
 mod compatibility;
 mod contract_commands;
 mod examples;
+mod exhaustion;
 mod fixture;
 mod http;
 mod membership;

@@ -1,0 +1,54 @@
+//! One account with default quotas tries to exhaust the nodes, while another account's swaps continue.
+
+mod attacks;
+mod disk;
+mod memory;
+
+use std::time::Duration;
+
+use anyhow::Result;
+use kenvat_local_cluster::LocalClusterOptions;
+
+use crate::fixture::{BINARY, Fixture, TEST_TIMEOUT};
+use crate::swaps::Market;
+
+const NODE_COUNT: usize = 3;
+
+fn create_cluster_options() -> LocalClusterOptions {
+    let (workers_per_node, shards_per_worker) = (Some(1), Some(2));
+    let defaults = LocalClusterOptions::new(BINARY, NODE_COUNT);
+    LocalClusterOptions { workers_per_node, shards_per_worker, timeout: TEST_TIMEOUT, ..defaults }
+}
+
+/// Runs `attack` beside swaps that must all be paid. Fails as soon as `measure_node` exceeds `limit_bytes` for a node.
+async fn assert_bounded_during(
+    fixture: &Fixture,
+    attack: impl Future<Output = Result<()>>,
+    measure_node: impl Fn(usize) -> Result<u64>,
+    limit_bytes: u64,
+) -> Result<()> {
+    let (market, mut swap_count, mut peak_bytes) = (Market::create(fixture).await?, 0, 0);
+    let run_swaps = async {
+        loop {
+            market.assert_swap_is_paid().await?;
+            swap_count += 1;
+        }
+    };
+    let check_nodes = async {
+        loop {
+            for node_index in 0..NODE_COUNT {
+                peak_bytes = measure_node(node_index)?.max(peak_bytes);
+                anyhow::ensure!(peak_bytes <= limit_bytes, "node {node_index} uses {} MiB", peak_bytes >> 20);
+            }
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    let result: Result<()> = tokio::select! {
+        result = attack => result,
+        result = run_swaps => result,
+        result = check_nodes => result,
+    };
+    println!("peak {} of {} MiB, {swap_count} swaps", peak_bytes >> 20, limit_bytes >> 20);
+    result.and(fixture.cluster.check_processes())?;
+    market.assert_conserved().await
+}
