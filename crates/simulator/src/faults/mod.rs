@@ -176,6 +176,8 @@ pub fn inject_single_fault(cluster: &mut Cluster, end: Timestamp) -> bool {
     if is_degraded {
         return false;
     }
+    // A crash point that a recovery has not reached yet would be a second fault.
+    cluster.nodes.iter().flat_map(|node| &node.disks).for_each(|disk| disk.set_crash_point(None));
     // A faulty disk may hold damage that has not been found yet, which would be a second fault.
     let faulty_index = cluster.nodes.iter().position(|node| node.has_faulty_disk && node.is_running());
     let node_index = faulty_index.unwrap_or_else(|| cluster.random.random_range(0..cluster.nodes.len()));
