@@ -97,11 +97,16 @@ impl LedgerPeer for LedgerState {
             unpaid_count -= amount.count();
             let (change_ledger, change) = change.unzip();
             let receipt = Receipt { change, ..self.credit_payout(&destination, account, amount) };
-            run_as_account(account, || match change_ledger.filter(|&ledger| ledger != get_own_vat() && reply.is_expected()) {
-                Some(ledger) => {
-                    send_required(EscrowPeerRef::from_vat(get_sender_vat()).relay_receipt(ledger, receipt), &mut reply);
+            run_as_account(account, || {
+                match change_ledger.filter(|&ledger| ledger != get_own_vat() && reply.is_expected()) {
+                    Some(ledger) => {
+                        send_required(
+                            EscrowPeerRef::from_vat(get_sender_vat()).relay_receipt(ledger, receipt),
+                            &mut reply,
+                        );
+                    }
+                    None => reply.send_value(receipt),
                 }
-                None => reply.send_value(receipt),
             });
         }
         assert!(unpaid_count == 0, "a distribution leaves {unpaid_count} units or items unpaid");

@@ -154,8 +154,8 @@ impl ReplyWindows {
         self.held_pairs.get(&(sender, receiver)).map(|&(flow, _)| flow)
     }
 
-    pub fn sum_held_bytes(&self) -> u64 {
-        self.pool_sizes.values().map(|sizes| sizes[Stage::Held as usize]).sum()
+    pub fn sum_bytes(&self, stage: Stage) -> u64 {
+        self.pool_sizes.values().map(|sizes| sizes[stage as usize]).sum()
     }
 
     pub fn add_charge(&mut self, ReplyCharge { flow, size_bytes }: ReplyCharge) {

@@ -8,6 +8,7 @@ use kenvat_protocol::message::{Message, MessageKind, ReplyTarget};
 use kenvat_protocol::state::{StateError, StateReader};
 use kenvat_protocol::{AccountId, Role, ShardId, Status, Timestamp, VatId};
 
+use crate::KernelOptions;
 use crate::admission::{AdmissionControl, Congestion, Flow};
 use crate::channels::Channels;
 use crate::load_shedding::PressureSamples;
@@ -27,6 +28,7 @@ pub struct Overloaded;
 pub struct Router {
     shard: ShardId,
     max_backlog_bytes: u64,
+    max_window_bytes: u64,
     pub storage_allowance: StorageAllowance,
     pub reply_windows: ReplyWindows,
     pub channels: Channels,
@@ -45,13 +47,14 @@ impl Router {
         shard: ShardId,
         channels: Channels,
         reply_windows: ReplyWindows,
-        max_backlog_bytes: u64,
+        options: &KernelOptions,
         now: Timestamp,
     ) -> Self {
         let (admission, immediate_messages, pressure_samples) = Default::default();
         Self {
             shard,
-            max_backlog_bytes,
+            max_backlog_bytes: options.max_outbox_bytes,
+            max_window_bytes: options.max_reply_window_bytes,
             storage_allowance: StorageAllowance::default(),
             reply_windows,
             channels,
@@ -89,14 +92,16 @@ impl Router {
         let mut step_bytes = 0;
         while self.reply_windows.has_due_flows() && step_bytes < HELD_STEP_BYTES {
             step_bytes += MIN_HELD_MESSAGE_BYTES;
-            if let Some(message) =
-                self.reply_windows.poll_message(self.storage_allowance.get_reply_window_bytes(), state)?
-            {
+            if let Some(message) = self.reply_windows.poll_message(self.get_window_bytes(), state)? {
                 step_bytes += get_content_bytes(&message);
                 self.route_message(ReplyCharge::from_message(&message), message);
             }
         }
         Ok(())
+    }
+
+    fn get_window_bytes(&self) -> u64 {
+        self.storage_allowance.lower_reply_window(self.max_window_bytes)
     }
 
     fn get_max_held_bytes(&self) -> u64 {
@@ -185,8 +190,7 @@ impl MessageSink for Router {
         if charge.is_some() && message.receiver().role().is_some_and(Role::is_system_contract) {
             return self.shorten_reply(message, Status::Ok, Value::Null.encode().0);
         }
-        let is_full =
-            |&flow: &ReplyFlow| !windows.has_room(flow, Stage::Sent, self.storage_allowance.get_reply_window_bytes());
+        let is_full = |&flow: &ReplyFlow| !windows.has_room(flow, Stage::Sent, self.get_window_bytes());
         let holding_flow = windows.find_holding_flow(message.sender, message.receiver());
         match holding_flow.or_else(|| charge.map(|charge| charge.flow).filter(is_full)) {
             Some(flow) => self.hold_message(flow, charge, message),
@@ -215,7 +219,7 @@ mod tests {
     fn holds_no_message_for_a_system_contract() {
         let (shard, account, now) = (ShardId(1), AccountId(2), Timestamp::ZERO);
         let channels = Channels::open(shard, &mut MemoryState::default(), now).unwrap();
-        let mut router = Router::new(shard, channels, ReplyWindows::default(), 1 << 30, now);
+        let mut router = Router::new(shard, channels, ReplyWindows::default(), &KernelOptions::default(), now);
         let escrow = VatId::new(shard, Role::Escrow, 0);
         for (role, is_held) in [(Role::Contract, true), (Role::Ledger, false)] {
             let target = ReplyTarget { vat: VatId::new(ShardId(2), role, 1), call_id: 1, account };

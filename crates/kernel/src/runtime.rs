@@ -24,6 +24,8 @@ pub struct KernelOptions {
     pub receive_credit_bytes: u32,
     /// The disk space of one channel's backlog. A single account's new calls are refused at half of it.
     pub max_outbox_bytes: u64,
+    /// The large replies of one flow that a shard sends ahead of their releases. A small disk lowers it.
+    pub max_reply_window_bytes: u64,
     /// Client calls are refused while more messages than this wait for their account's vats on the session's shard.
     pub max_client_backlog: u64,
     /// Above this count, a shard evicts the sessions that were least recently used.
@@ -39,6 +41,7 @@ impl Default for KernelOptions {
             max_queued_input_bytes: 32 << 20,
             receive_credit_bytes: 2 << 20,
             max_outbox_bytes: 1 << 30,
+            max_reply_window_bytes: 16 << 20,
             max_client_backlog: 8192,
             max_resident_sessions: 100_000,
             vats: VatOptions::default(),

@@ -44,13 +44,7 @@ impl Services {
         Ok(Self {
             shard,
             vats: Vats::open(shard, standby, &mut context.as_vat_context())?,
-            router: Router::new(
-                shard,
-                channels,
-                reply_windows,
-                context.runtime.options.max_outbox_bytes,
-                context.clock.now,
-            ),
+            router: Router::new(shard, channels, reply_windows, &context.runtime.options, context.clock.now),
             gate: OutputGate::default(),
             withheld_releases: WithheldReleases::open(context.state)?,
             batch: WriteBatch::default(),

@@ -18,7 +18,7 @@ use crate::built_in::BuiltInObjects;
 use crate::channels::RECOVERY_PERIOD;
 use crate::gate::GatedOutput;
 use crate::input_queue::InputQueue;
-use crate::reply_windows::ReplyCharge;
+use crate::reply_windows::{ReplyCharge, Stage};
 use crate::services::Services;
 use crate::sessions::{Sessions, get_request_bytes, send_saved_events};
 use crate::storage_allowance::StorageAllowance;
@@ -427,7 +427,8 @@ impl Shard {
             ("runnable_messages", self.services.vats.get_backlog()),
             ("resident_sessions", self.sessions.resident_count() as u64),
             ("overloaded_calls_total", self.services.router.refused_call_count),
-            ("held_reply_bytes", self.services.router.reply_windows.sum_held_bytes()),
+            ("held_reply_bytes", self.services.router.reply_windows.sum_bytes(Stage::Held)),
+            ("unreleased_reply_bytes", self.services.router.reply_windows.sum_bytes(Stage::Sent)),
             ("discarded_replies_total", self.services.router.discarded_reply_count),
             ("dropped_packets_total", self.queued_packets.dropped_count()),
             ("pressure_percent", self.mean_pressure),

@@ -13,7 +13,7 @@ use crate::vats::{Quotas, Usage};
 pub const MIN_SHARD_RESERVE_BYTES: u64 = 32 << 20;
 /// What each quota permits however full the disk is, so that small accounts continue.
 const MIN_ALLOWANCE_BYTES: RangeInclusive<u64> = 1 << 20..=8 << 20;
-const REPLY_WINDOW_BYTES: RangeInclusive<u64> = 512 << 10..=16 << 20;
+const MIN_REPLY_WINDOW_BYTES: u64 = 512 << 10;
 
 /// The estimated size of a reference or a timer.
 const ENTRY_BYTES: u64 = 64;
@@ -42,19 +42,16 @@ impl Default for StorageAllowance {
 }
 
 impl StorageAllowance {
-    fn divide_reserve(self, divisor: u64, range: RangeInclusive<u64>) -> u64 {
-        (self.shard_reserve_bytes / divisor).clamp(*range.start(), *range.end())
-    }
-
     /// Returns the bytes that each quota of an account permits on the shard, if a disk is nearly full.
     #[inline]
     pub(crate) fn get_bytes(self) -> Option<u64> {
-        self.spare_bytes.map(|bytes| bytes.max(self.divide_reserve(32, MIN_ALLOWANCE_BYTES)))
+        let min_bytes = (self.shard_reserve_bytes / 32).clamp(*MIN_ALLOWANCE_BYTES.start(), *MIN_ALLOWANCE_BYTES.end());
+        self.spare_bytes.map(|bytes| bytes.max(min_bytes))
     }
 
     #[inline]
-    pub(crate) fn get_reply_window_bytes(self) -> u64 {
-        self.lower_limit(self.divide_reserve(8, REPLY_WINDOW_BYTES), 1)
+    pub(crate) fn lower_reply_window(self, max_bytes: u64) -> u64 {
+        self.lower_limit(max_bytes, 1).min(MIN_REPLY_WINDOW_BYTES.max(self.shard_reserve_bytes / 8))
     }
 
     /// Lowers `limit`, which counts items of `item_bytes` each.

@@ -42,6 +42,16 @@ pub async fn monitor_workers(simulation: &Simulation, first_alarm: &OnceCell<Vio
     }
 }
 
+/// Returns once no shard holds a reply or waits for the release of one.
+pub async fn wait_for_empty_reply_windows(simulation: &Simulation) {
+    let is_empty =
+        |shard: &ShardStatus| shard.metrics["held_reply_bytes"] + shard.metrics["unreleased_reply_bytes"] == 0;
+    while !simulation.cluster.borrow().iter_workers().all(|(_, worker)| worker.get_status().shards.iter().all(is_empty))
+    {
+        simulation.sleep(simulation.configuration.monitor_interval).await;
+    }
+}
+
 /// Logs what the diagnosis of a violation starts from.
 pub fn log_statuses(cluster: &Cluster) {
     for (_, worker) in cluster.iter_workers() {
@@ -56,9 +66,9 @@ pub fn log_statuses(cluster: &Cluster) {
     }
 }
 
-/// Spilling has only a gauge, whose increases count.
+/// Spilling and holding have only gauges, whose increases count.
 fn is_coverage_metric(name: &str) -> bool {
-    name.ends_with("_total") || name == "outbox_spilled_bytes"
+    name.ends_with("_total") || ["outbox_spilled_bytes", "held_reply_bytes"].contains(&name)
 }
 
 fn check_alarms(status: &WorkerStatus, has_faulty_disk: bool) -> Result {

@@ -12,7 +12,7 @@ use rand::Rng;
 use crate::cluster::Cluster;
 use crate::configuration::{ADMIN_TOKEN, JOIN_SECRET};
 use crate::faults::{self, MAX_ADDED_NODE_COUNT};
-use crate::monitor::monitor_workers;
+use crate::monitor::{monitor_workers, wait_for_empty_reply_windows};
 use crate::simulation::{Simulation, run_concurrently};
 use crate::violation::Result;
 use crate::workload::Workload;
@@ -65,6 +65,7 @@ async fn run_phases(simulation: &Simulation) -> Result {
     }
     run_phase(simulation, "verification", run_concurrently(workloads.iter().map(Workload::verify_final_state))).await?;
     run_phase(simulation, "recovery", simulation.wait_until(Cluster::is_ready).map(Ok)).await?;
+    run_phase(simulation, "release of replies", wait_for_empty_reply_windows(simulation).map(Ok)).await?;
     run_phase(simulation, "output gate", workloads[0].check_output_gate()).await?;
     check_availability(simulation, &workloads).await
 }

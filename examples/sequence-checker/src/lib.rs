@@ -1,11 +1,12 @@
-//! Tests exactly-once, in-order delivery with streams of numbered one-way messages between checkers.
+//! Tests exactly-once, in-order delivery with streams of numbered messages and replies between checkers.
 #![no_std]
 
 extern crate alloc;
 
 use alloc::vec;
+use alloc::vec::Vec;
 
-use kenvat::{ByteString, Encode, Encoded, IdMap, Result, ensure};
+use kenvat::{ByteString, Encode, Encoded, IdMap, Reference, Result, Shared, ensure};
 
 const MAX_PADDING_BYTES: usize = 1_000_000;
 
@@ -50,6 +51,39 @@ impl SequenceChecker {
         Ok(sent_count)
     }
 
+    /// Has `sender` answer `count` calls with numbered replies, and returns how many numbers of the stream it has used.
+    pub async fn request_messages(
+        this: Shared<Self>,
+        sender: Reference,
+        stream: u64,
+        count: u64,
+        padding_bytes: usize,
+    ) -> Result<u64> {
+        let arguments = (Reference::from_root(), stream, padding_bytes);
+        let calls = (0..count).map_while(|_| sender.create_request("answer_request", &arguments).start().ok());
+        let mut sent_count = 0;
+        for call in Vec::from_iter(calls) {
+            let (number, added_count, _): (u64, u64, ByteString) = call.await?;
+            this.borrow_mut().check_number(stream, number);
+            sent_count += added_count;
+        }
+        Ok(sent_count)
+    }
+
+    /// Sends a one-way message, and returns the stream's next number, the count of numbers used, and the padding.
+    pub fn answer_request(
+        &mut self,
+        receiver: ReceiverRef,
+        stream: u64,
+        padding_bytes: usize,
+    ) -> Result<(u64, u64, ByteString)> {
+        let added_count = self.send_messages(receiver, stream, 1, None)? + 1;
+        let counts = self.counts_by_stream.get_or_insert_with(stream, Counts::default);
+        counts.sent_count += 1;
+        self.total_counts.sent_count += 1;
+        Ok((counts.sent_count - 1, added_count, ByteString(vec![0; padding_bytes])))
+    }
+
     /// Returns the counts of one stream, or of all streams.
     pub fn get_counts(&self, stream: Option<u64>) -> Counts {
         stream.map_or(self.total_counts, |stream| self.counts_by_stream.get(stream).copied().unwrap_or_default())
@@ -58,6 +92,12 @@ impl SequenceChecker {
 
 impl Receiver for SequenceChecker {
     fn receive_message(&mut self, stream: u64, number: u64, _padding: Encoded<'_, ByteString>) {
+        self.check_number(stream, number);
+    }
+}
+
+impl SequenceChecker {
+    fn check_number(&mut self, stream: u64, number: u64) {
         let stream_counts = self.counts_by_stream.get_or_insert_with(stream, Counts::default);
         let is_violation = number != stream_counts.received_count;
         if is_violation {

@@ -44,8 +44,11 @@ impl<'a> Streams<'a> {
         let stream = self.simulation.random().random_range(0..STREAM_COUNT);
         let count = self.simulation.random().random_range(1..12_u64);
         let padding_bytes = self.simulation.random().choose_value(&[0_u64, 0, 0, 100, 100, 1000, 1000, 12_000]);
-        let arguments = (self.checkers[stream % CHECKER_COUNT], stream, count, padding_bytes);
-        let sent_count = match self.checkers[stream / CHECKER_COUNT].call("send_messages", &arguments).await {
+        let (sender, receiver) = (self.checkers[stream / CHECKER_COUNT], self.checkers[stream % CHECKER_COUNT]);
+        // A request makes the sender alternate small messages with padded replies, which can wait for their window.
+        let calls = [(sender, "send_messages", receiver), (receiver, "request_messages", sender)];
+        let (target, method, peer) = self.simulation.random().choose_value(&calls);
+        let sent_count = match target.call(method, &(peer, stream, count, padding_bytes)).await {
             Err(error) if error.is_temporary_refusal() => 0,
             result => result?,
         };
