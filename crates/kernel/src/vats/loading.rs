@@ -50,7 +50,8 @@ impl Dispatcher<'_, '_> {
     /// Continues to load the vat unless it is resident. After `false`, the vat is scheduled when it can continue.
     #[inline]
     pub fn ensure_resident(&mut self) -> Result<bool, StateError> {
-        if !self.vat.is_resident() {
+        // While a job maps the heap, the instance holds a placeholder, and what a step read into that would be lost.
+        if !self.vat.is_resident() && self.vat.wait.is_none() {
             self.run_load_step()?;
         }
         Ok(self.vat.is_resident())

@@ -147,6 +147,19 @@ fn large_heap_is_loaded_in_steps_between_the_turns_of_others() {
 }
 
 #[test]
+fn large_heap_is_loaded_completely_when_a_timer_and_a_message_are_both_due() {
+    let mut harness = Harness::new();
+    let vat = harness.spawn_contract(&[(InputKind::Timer, Program::new().add_to_counter(Literal(1)))]);
+    let program = Program::new().add_to_counter(Literal(1000)).set_timer(Literal(5), START_TIME_US + SECOND_US);
+    harness.run_program(vat, program.grow_memory(64).fill_memory(3 << 16, 1, 64 << 16));
+    harness.fail_over();
+    harness.advance_time(SECOND_US);
+    harness.deliver(create_report_message(vat, 5));
+    assert_eq!(get_reports(&harness.run_until_idle()), [5]);
+    assert_eq!(harness.read_counter(vat), 1001);
+}
+
+#[test]
 fn invalid_module_fails_its_spawn_upgrade_and_validation() {
     for size_bytes in [100, 1 << 20] {
         let (mut harness, code) = (Harness::new(), Bytes::from(vec![1; size_bytes]));
