@@ -26,6 +26,8 @@ current figures.
 | [hostile-neighbors](hostile-neighbors.md) | What hostile contracts cost honest ones |
 | [storage-quotas](storage-quotas.md) | What bounds replies, queued calls and modules |
 | [nearly-full-disks](nearly-full-disks.md) | What happens before a disk fills |
+| [reply-windows](reply-windows.md) | Why replies cannot fill a disk |
+| [exhaustion-attacks](exhaustion-attacks.md) | What one account can do to a node's memory and disk |
 | [scans-over-deleted-keys](scans-over-deleted-keys.md) | Why a queue does not scan its deleted keys |
 
 ## Messages and overload

@@ -45,3 +45,5 @@ contract. It was removed for three reasons:
 
 A remedy must act on the calling account alone. Two are untried: reserving a reply's space when its call is admitted, and ending
 the sessions of an account that is far above its allowance, as an expiry would.
+
+[reply-windows.md](reply-windows.md) describes the remedy that replaced both restrictions of replies.

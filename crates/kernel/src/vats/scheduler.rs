@@ -48,10 +48,13 @@ impl Scheduler {
         }
     }
 
-    /// Makes `vat`, which was the last to be queued in its group, the next to run in it.
+    /// Makes `vat` the next to run in its group, if it was the last to be queued there.
     pub fn prioritize_vat(&mut self, owner: AccountId, vat: VatId) {
         let id = GroupId { owner, is_system: is_system_contract(vat) };
-        self.groups.get_mut(&id).expect("the vat is queued").vats.rotate_right(1);
+        let vats = &mut self.groups.get_mut(&id).expect("the vat is queued").vats;
+        if vats.back() == Some(&vat) {
+            vats.rotate_right(1);
+        }
     }
 
     /// Removes the next vat. [`Self::charge_group`] must follow for the returned group.

@@ -7,6 +7,8 @@ use std::cell::Cell;
 use kenvat_kernel::vats::VatOptions;
 use kenvat_protocol::abi::InputKind;
 use kenvat_protocol::state::MemoryState;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::harness::*;
 use crate::program::*;
@@ -141,5 +143,45 @@ fn large_heaps_are_not_all_loaded_at_once() {
         harness.advance_time(1_000);
         harness.run_iteration();
         assert!(harness.get_metric("resident_vat_bytes") < MAX_RESIDENT_BYTES);
+    }
+}
+
+#[test]
+fn large_heaps_keep_their_content_through_yielding_slow_jobs_and_failovers() {
+    for seed in 0..10 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let options = VatOptions { memory_budget_bytes: 1 << 20, slice_fuel: 500_000, ..VatOptions::default() };
+        let mut harness = Harness::with_options(options, &[]);
+        let (vats, mut expected_counts) = ([(); 6].map(|()| harness.spawn_contract(&[])), [0; 6]);
+        for vat in vats {
+            harness.run_program(vat, Program::new().grow_memory(48).fill_memory(3 << 16, 1, 5 << 16));
+        }
+        for _ in 0..400 {
+            harness.are_jobs_paused = rng.random_ratio(2, 3);
+            harness.advance_time(rng.random_range(0..20_000));
+            harness.run_slice();
+            harness.take_batch();
+            match rng.random_range(0..40) {
+                0 => harness.fail_over(),
+                1..8 => {
+                    let (index, iteration_count) =
+                        (rng.random_range(0..vats.len()), [1, 100_000][rng.random_range(0..2)]);
+                    let program =
+                        Program::new().add_to_counter(Literal(1)).set_timer(Literal(1), 1).spin_loop(iteration_count);
+                    harness.deliver(create_call(vats[index], &program).without_reply());
+                    expected_counts[index] += 1;
+                    harness.take_batch();
+                    while harness.commit_batch() {}
+                }
+                8..24 => _ = harness.commit_batch(),
+                _ => {}
+            }
+        }
+        harness.resume_jobs();
+        assert_eq!(vats.map(|vat| harness.read_counter(vat)), expected_counts, "seed {seed}");
+        let program = (3..8).fold(Program::new(), |program, page_index| program.get_word(Load(page_index << 16)));
+        for vat in vats {
+            assert_eq!(harness.run_program(vat, program.clone()), [i64::from_le_bytes([1; 8]); 5], "seed {seed}");
+        }
     }
 }
