@@ -31,6 +31,6 @@ first and written later have the same gap. Dividing the quotas by the number of 
 offers. Leaders therefore report both sums, and every replica subtracts them from its spare space. The prices are that a written heap
 counts twice, and that a contract's unanswered calls need a count, which adds its vat's and its account's record to a batch.
 
-Still unreserved are the small replies to closed sessions, deleted vats and ledgers while they wait in a channel, and small
-replies that wait behind a held one, which are reserved on their receiver's disk instead of their sender's. Each needs a stored right to reply
-of 32 bytes, so they can reach 18 times the size of those.
+A small reply can also wait on its sender's disk, in a channel or behind a held one, where it is 18 times as large as the right to reply
+was. The rights that contracts hold are therefore counted too. Not counted are rights that wait in an inbox as arguments, and
+those of a deleted vat, which are answered at a limited rate.

@@ -78,8 +78,9 @@ impl StorageAllowance {
 }
 
 /// Returns the space that an account has been granted and can fill later: its heaps, of which only written words are
-/// stored, and a small reply for each pending call. The disk's reserve covers a small account.
+/// stored, and a small reply for each pending call, which can wait at either end. The disk's reserve covers a small account.
 pub fn get_granted_bytes(usage: &Usage) -> u64 {
-    let reply_bytes = (usage.pending_call_count + usage.contract_call_count) * SAVED_REPLY_BYTES;
+    let reply_bytes =
+        (usage.pending_call_count + usage.contract_call_count + usage.owed_reply_count) * SAVED_REPLY_BYTES;
     (usage.heap_bytes + usage.ledger_bytes + reply_bytes).saturating_sub(*MIN_ALLOWANCE_BYTES.end())
 }

@@ -83,6 +83,8 @@ pub struct Usage {
     pub queued_reply_bytes: u64,
     /// The unanswered calls of the account's contracts.
     pub contract_call_count: u64,
+    /// The calls that the account's contracts have not answered, rounded down for each.
+    pub owed_reply_count: u64,
     pub session_count: u64,
     /// This and the next two omit small changes of each session.
     pub pending_call_count: u64,

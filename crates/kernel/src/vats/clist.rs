@@ -21,6 +21,7 @@ const ENTRIES_PER_PAGE: usize = PAGE_BYTES / ENTRY_BYTES;
 const ENTRY_WORD_MASK: u16 = 0b1_1111;
 const ACCOUNT_WORD_MASK: u16 = 0b1100_0000;
 const GENERATION_WORD_MASK: u16 = 0b1_0000;
+const REPLY_COUNT_GRANULARITY: u32 = 64;
 /// Keeps a slot name positive as a syscall result.
 const MAX_GENERATION: u32 = i32::MAX as u32;
 /// An upper bound of the memory and of the encoded size per unit of [`get_weight`].
@@ -93,6 +94,10 @@ impl Slot {
         self.stored.is_occupied = generation != 0;
     }
 
+    fn get_reply_count(&self) -> u32 {
+        (self.generation != 0 && self.target & Handle::REPLY_FLAG != 0).into()
+    }
+
     fn get_weight(&self) -> u64 {
         if self.generation == 0 { 0 } else { get_weight(self.restriction.as_deref()) }
     }
@@ -118,6 +123,7 @@ pub struct CList {
     free_indexes: SmallVec<[u32; 4]>,
     stale_indexes: SmallVec<[u32; 4]>,
     weight: u64,
+    reply_count: u32,
     last_generation: u32,
 }
 
@@ -161,7 +167,9 @@ impl CList {
         }
         let slot = &mut self.slots[index];
         self.weight -= slot.get_weight();
+        self.reply_count -= slot.get_reply_count();
         update(slot);
+        self.reply_count += slot.get_reply_count();
         self.weight += slot.get_weight();
     }
 
@@ -174,6 +182,11 @@ impl CList {
     /// Returns the sum of [`get_weight`] over all references.
     pub fn weight(&self) -> u64 {
         self.weight
+    }
+
+    /// Returns the number of rights to reply, rounded down so that it rarely changes.
+    pub fn get_rounded_reply_count(&self) -> u64 {
+        u64::from(self.reply_count - self.reply_count % REPLY_COUNT_GRANULARITY)
     }
 
     pub fn get_resident_bytes(&self) -> usize {
@@ -228,6 +241,7 @@ impl CList {
         }
         replacement.stored = StoredState { is_stale: true, ..slot.stored };
         self.weight = self.weight + replacement.get_weight() - slot.get_weight();
+        self.reply_count = self.reply_count + replacement.get_reply_count() - slot.get_reply_count();
         std::mem::replace(slot, replacement)
     }
 

@@ -245,6 +245,7 @@ impl Shared {
     fn delete_record(&mut self, vat: &mut Vat, context: &mut VatContext) -> Result<(), StateError> {
         self.update_heap_size(vat, 0);
         self.update_pending_call_count(vat, 0);
+        self.update_owed_reply_count(vat, 0);
         self.update_vat_count(vat.record.account, -1);
         self.overlay.delete(get_vat_key(TABLE_RECORD, vat.id));
         self.wakeups.remove_vat(vat.id, &mut self.overlay);
@@ -267,6 +268,14 @@ impl Shared {
         let usage = self.accounts.modify_allocation(vat.record.account);
         usage.contract_call_count = usage.contract_call_count + call_count - vat.record.pending_call_count;
         vat.record.pending_call_count = call_count;
+        self.save_record(vat);
+    }
+
+    /// Saves the record of `vat` with a new number of rights to reply.
+    pub fn update_owed_reply_count(&mut self, vat: &mut Vat, reply_count: u64) {
+        let usage = self.accounts.modify_allocation(vat.record.account);
+        usage.owed_reply_count += reply_count;
+        usage.owed_reply_count -= std::mem::replace(&mut vat.record.owed_reply_count, reply_count);
         self.save_record(vat);
     }
 

@@ -199,7 +199,10 @@ impl Dispatcher<'_, '_> {
             transfer.messages.append(&mut effects.messages);
         } else {
             effects.messages.drain(..).for_each(|message| self.sink.send(message));
-            let heap_bytes = instance.heap.size_bytes();
+            let (heap_bytes, reply_count) = (instance.heap.size_bytes(), instance.clist.get_rounded_reply_count());
+            if reply_count != self.vat.record.owed_reply_count && !is_system_contract(id) {
+                self.shared.update_owed_reply_count(self.vat, reply_count);
+            }
             if heap_bytes != self.vat.record.heap_bytes {
                 self.vat.get_instance().min_residency_end = Timestamp::ZERO;
                 self.shared.update_memory_charge(self.vat.get_memory_owner(), self.vat.get_instance());

@@ -41,6 +41,8 @@ pub struct VatRecord {
     pub log_entry_count: u64,
     /// The calls of a contract whose replies have not arrived. System contracts do not maintain it.
     pub pending_call_count: u64,
+    /// The calls that a contract has not answered, rounded down.
+    pub owed_reply_count: u64,
 }
 
 /// Selects one of a vat's inboxes.

@@ -166,7 +166,9 @@ fn unanswered_calls_of_contracts_are_bounded_and_reserve_disk_space() {
     assert_eq!(send_until_refused(&mut harness, first.root), 20_000);
     harness.crash_all_shards();
     assert_eq!(send_until_refused(&mut harness, second.root), 10_000);
-    assert_eq!(harness.cluster().sum_metric("granted_disk_bytes") >> 20, 8);
+    // The shards of the callers and of the callee each grant 30,000 replies and the heaps, less 8 MiB.
+    assert_eq!(get_usage(&mut harness, home)["owed_reply_count"], 30_000 / 64 * 64);
+    assert!((17..20).contains(&(harness.cluster().sum_metric("granted_disk_bytes") >> 20)));
 
     harness.call::<()>(first.control, "delete", &NoArguments).unwrap();
     assert_eq!(get_usage(&mut harness, home)["contract_call_count"], 10_000);
