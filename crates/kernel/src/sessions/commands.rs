@@ -33,6 +33,14 @@ const EMPTY_SLOT: u64 = (1 << 53) - 1;
 /// The slots of an ordinary call, which is charged as a turn instead.
 const FREE_LOOKUP_COUNT: usize = 8;
 
+/// Both are needed: events are late when an overload begins, and calls are few while it lasts.
+#[derive(Clone, Copy)]
+enum AdviceCause {
+    Call,
+    /// Its advice waits for the commit, because it reveals that a turn has sent to the session.
+    Event,
+}
+
 /// A session with all that its commands and events touch.
 pub struct ActiveSession<'a, 'context> {
     pub session: &'a mut Session,
@@ -122,7 +130,7 @@ impl ActiveSession<'_, '_> {
             }));
         }
         self.session.shedding_account = (!is_built_in).then(|| self.get_shedding_account(target.vat));
-        self.send_advice();
+        self.send_advice(AdviceCause::Call);
         let method = Bytes::from(method);
         let congestion = if is_built_in { Congestion::None } else { self.get_local_congestion(flow, &method)? };
         // A trader's congestion must not block the cancel that it forwards. The caller's quota bounds these calls.
@@ -248,19 +256,22 @@ impl ActiveSession<'_, '_> {
         if let Some(address) = self.session.address {
             self.services.gate.push_response(address, SessionResponse::Event { session: self.session.id, event });
         }
-        self.send_advice();
+        self.send_advice(AdviceCause::Event);
     }
 
-    /// Both calls and events cause advice: events are late when an overload begins, and calls are few while it lasts.
-    fn send_advice(&mut self) {
+    fn send_advice(&mut self, cause: AdviceCause) {
         let (session, now) = (&mut *self.session, self.context.clock.now);
         if let Some(account) = session.shedding_account
-            && session.next_advice <= now
+            && session.next_advice[cause as usize] <= now
             && let Some(address) = session.address
             && let Some(window) = self.context.runtime.load_shedder.get_advice(account, now)
         {
-            session.next_advice = now + UPDATE_INTERVAL;
-            self.services.gate.push_hint(address, SessionResponse::Throttled { session: session.id, window });
+            session.next_advice[cause as usize] = now + UPDATE_INTERVAL;
+            let response = SessionResponse::Throttled { session: session.id, window };
+            match cause {
+                AdviceCause::Call => self.services.gate.push_hint(address, response),
+                AdviceCause::Event => self.services.gate.push_response(address, response),
+            }
         }
     }
 

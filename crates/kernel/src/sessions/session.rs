@@ -83,7 +83,8 @@ pub struct Session {
     pub next_gap_report: Timestamp,
     /// The account by which load shedding judged the last call. Calls to built-in objects, such as an operator's, have none.
     pub shedding_account: Option<AccountId>,
-    pub next_advice: Timestamp,
+    /// When a call, and when an event, may next cause advice.
+    pub next_advice: [Timestamp; 2],
     /// The sizes of the newest unconfirmed events.
     event_sizes: VecDeque<u32>,
 }
@@ -100,7 +101,7 @@ impl Session {
             last_batch: BatchId(0),
             next_gap_report: Timestamp::ZERO,
             shedding_account: None,
-            next_advice: Timestamp::ZERO,
+            next_advice: [Timestamp::ZERO; 2],
             event_sizes: VecDeque::new(),
         }
     }

@@ -170,6 +170,28 @@ fn spread_overload_of_calls_that_send_nothing_is_refused_before_requests_are_dro
     assert_eq!(get_metric(&mut harness, 1, "dropped_requests_total"), 0);
 }
 
+#[test]
+fn advice_reveals_no_uncommitted_reply() {
+    let mut harness = create_slow_harness(100_000, u64::MAX);
+    let home = harness.create_account("alice");
+    let shard = harness.get_vat_id(home).shard();
+    let [sender, receiver] = [shard.0, shard.0 % 10 + 1].map(|id| spawn_checker(&mut harness, home, id).root);
+    (0..1_000).for_each(|_| _ = harness.start_call(sender, "send_messages", &(receiver, 0, 100)));
+    harness.advance_time(Duration::from_millis(30));
+    harness.cluster().set_commits_paused(shard, true);
+    harness.advance_time(Duration::from_millis(20));
+
+    let (mut busy_turn_counts, deadline) = (Vec::new(), harness.cluster().clock().now + Duration::from_millis(300));
+    while harness.cluster().clock().now < deadline {
+        harness.cluster().run_step(deadline);
+        assert_eq!(harness.cluster().poll_response(), None);
+        if get_metric(&mut harness, shard.0, "pressure_percent") > 50 {
+            busy_turn_counts.push(get_metric(&mut harness, shard.0, "turns_total"));
+        }
+    }
+    assert!(busy_turn_counts.first() < busy_turn_counts.last(), "no turn has replied under pressure");
+}
+
 /// Such turns keep a shard behind without any input, and each sends a message that the same slice delivers.
 #[test]
 fn shard_that_is_behind_takes_input_while_timers_send_to_its_sessions() {
