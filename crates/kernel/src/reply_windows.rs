@@ -127,7 +127,7 @@ impl ReplyWindows {
 
     /// Returns whether `flow` may add to `stage`.
     #[inline]
-    pub fn has_room(&self, flow: ReplyFlow, stage: Stage, limit_bytes: u64) -> bool {
+    pub fn has_capacity(&self, flow: ReplyFlow, stage: Stage, limit_bytes: u64) -> bool {
         let (flow_bytes, capacity_bytes) = self.measure_flow(flow, stage, limit_bytes);
         flow_bytes < capacity_bytes
     }
@@ -229,7 +229,7 @@ impl ReplyWindows {
     }
 
     fn block_if_full(&mut self, flow: ReplyFlow, charged_flow: ReplyFlow, window_bytes: u64) -> bool {
-        let is_full = !self.has_room(charged_flow, Stage::Sent, window_bytes);
+        let is_full = !self.has_capacity(charged_flow, Stage::Sent, window_bytes);
         if is_full {
             self.blocked_flows.entry(charged_flow.caller).or_default().insert(flow);
         }

@@ -118,7 +118,7 @@ impl Router {
     fn hold_message(&mut self, flow: ReplyFlow, charge: Option<ReplyCharge>, message: Message) {
         match charge {
             Some(ReplyCharge { flow, size_bytes })
-                if !self.reply_windows.has_room(flow, Stage::Held, self.get_max_held_bytes()) =>
+                if !self.reply_windows.has_capacity(flow, Stage::Held, self.get_max_held_bytes()) =>
             {
                 let cause = describe_backlog(flow);
                 let text = format!("the call has run, but its result of {size_bytes} bytes was discarded: {cause}");
@@ -190,7 +190,7 @@ impl MessageSink for Router {
         if charge.is_some() && message.receiver().role().is_some_and(Role::is_system_contract) {
             return self.shorten_reply(message, Status::Ok, Value::Null.encode().0);
         }
-        let is_full = |&flow: &ReplyFlow| !windows.has_room(flow, Stage::Sent, self.get_window_bytes());
+        let is_full = |&flow: &ReplyFlow| !windows.has_capacity(flow, Stage::Sent, self.get_window_bytes());
         let holding_flow = windows.find_holding_flow(message.sender, message.receiver());
         match holding_flow.or_else(|| charge.map(|charge| charge.flow).filter(is_full)) {
             Some(flow) => self.hold_message(flow, charge, message),
