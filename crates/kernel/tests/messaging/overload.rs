@@ -175,11 +175,14 @@ fn advice_reveals_no_uncommitted_reply() {
     let mut harness = create_slow_harness(100_000, u64::MAX);
     let home = harness.create_account("alice");
     let shard = harness.get_vat_id(home).shard();
-    let [sender, receiver] = [shard.0, shard.0 % 10 + 1].map(|id| spawn_checker(&mut harness, home, id).root);
+    let receiver_shard = ShardId(shard.0 % 10 + 1);
+    let [sender, receiver] = [shard.0, receiver_shard.0].map(|id| spawn_checker(&mut harness, home, id).root);
     (0..1_000).for_each(|_| _ = harness.start_call(sender, "send_messages", &(receiver, 0, 100)));
     harness.advance_time(Duration::from_millis(30));
-    harness.cluster().set_commits_paused(shard, true);
-    harness.advance_time(Duration::from_millis(20));
+    for paused_shard in [receiver_shard, shard] {
+        harness.cluster().set_commits_paused(paused_shard, true);
+        harness.advance_time(Duration::from_millis(20));
+    }
 
     let (mut busy_turn_counts, deadline) = (Vec::new(), harness.cluster().clock().now + Duration::from_millis(300));
     while harness.cluster().clock().now < deadline {
