@@ -63,4 +63,27 @@ shard alone has not caused a decline.
 
 Stalled agents do. With `--suspend-agents` and 80,000 offers, the escrow declined 35,743. Each receipt was a full refund, the
 audit counted exactly one hold for each offer without a receipt, and every purse was right after the repeats. That reproduces
-the symptom, but why the agents of that one run would have stalled is unknown.
+the symptom, but no agent has to stall.
+
+## Declines without stalled agents
+
+The benchmark now counts every offer that it sends by its reply. It ran at idle priority on a shared host, with its data in memory:
+
+| Cores | Sent | Refused before a hold | Declined | Paid, cancelled or expired | Longest backlog of the escrow's shard |
+|---|---|---|---|---|---|
+| 2 | 2,686,629 | 686,629 | 0 | 2,000,000 | |
+| 1 | 5,363,228 | 3,361,614 | 1,614 | 2,000,000 | 50,108 |
+| 1, with twice the weight for a shard's channel to itself, and 2 million purses | 5,732,301 | 3,732,301 | 0 | 2,000,000 | 10,535 |
+
+No offer vanished: each decline was a full refund, and the audit before the repeats found one hold for every other offer. A trace
+of the second run gave the cause. The ledger's channel and the escrow's channel to its agents both asked for more than the credit
+budget, so each got half. That half carried about 3,072 offers but slightly fewer calls to agents, whose backlog therefore grew for
+80 s, until the channel's limit of 16 times its credit refused the escrow's calls. The first decline was offer 1,953,013, so the
+limit is reached only near the end of a run whose escrow is saturated throughout, which explains its rarity. The failed run's
+receipts are lost, so its cause remains an inference.
+
+Wrong guesses: long turns and pacing of the agents. The trace had neither.
+
+A shard's channel to itself now gets the whole budget, which gives the same ratio as the third row
+([overload.md](overload.md#a-controller-that-does-not-oscillate)). One more run on one core then declined nothing, but its ledger
+never outran the escrow.

@@ -158,3 +158,60 @@ With `--sync-delay-ms 100 --rate 20000` on six workers, a fixed budget per round
 A mint with a policy and 18,432 transfers in flight settled 69,000 to 82,000/s, and refused 31,000 in the last run. With 3,000 in flight an earlier build settled 120,000/s.
 Packets of at most 512 messages emptied its inbox but did not close that gap. The later runs on 200 and 1,000 nodes are in
 [docs/performance.md](../docs/performance.md#many-machines).
+
+## A controller that does not oscillate
+
+The host was shared, and the peak of one build varied from 53,000 to 71,000 swaps/s within an hour. Unless noted, runs are single, of
+`swap --scale 0.03 --local-nodes 3 --workers-per-node 2 --threads 6` with a burst of 5 s. The peak is that of `--in-flight 12000`.
+
+A fourfold burst settled 71% of the peak. Temporary traces of each shard every 25 ms, and of the outcomes every 100 ms, showed:
+
+1. The window closed after 300 ms, when 84,000 swaps had been admitted.
+2. The cubic law then cycled every 0.9 s. Below the credit, pressure grew with the square of the backlog, which doubled the gain again.
+3. Latency stayed near 600 ms, so an eighth of the burst's work settled after its end.
+4. About 8,700 swaps had only one side admitted, nearly all at the start, when workers began to advise and to enforce at different times.
+
+| Design | Result |
+|---|---|
+| A proportional-integral law, with a lower target | 84%. Still cycled, every 0.6 s. |
+| Also linear pressure, an exponent of 0.8, and advice that skips the output gate | Stable, at 180 ms. But the closed loop fell to 29,700/s: some workers had passed the start threshold and others not, so half of the swaps were one-sided. |
+| No start threshold; busy workers advise open windows | One-sided swaps fell from 5,700 to 890 in the burst, and to 48 in the closed loop. |
+| An integral exponent of 8 | The workers' windows diverged. Dropped. |
+| The harmonic mean of the advice, six nodes | 82% against 73%, at different host loads. The busiest worker's backlog still grew. Dropped. |
+| The whole credit budget for a shard's channel to itself, six nodes | The workers' pressures went from 40-370% to 55-120%. The backlog had collected where no sender saw it. |
+| A target of 38% instead of 65%, six nodes | Lower latency, and no more throughput |
+| The wait predicted from the messages per round trip | Closed the window after about 220 ms, but took one quick batch for overload. Dropped. |
+| Enforcement at 110% | It refused calls that had been sent before the advice: 47,000 one-sided swaps in a tenfold burst. Now 300%. |
+
+The traces also showed the pressure standing still for 250 ms at a burst's start. The code suggested that the credit budget had
+doubled, because the small slices before the burst made the worker look idle. Those no longer count, and the next trace had no such pause.
+
+The chosen design, alternating with the old one. Each burst is a multiple of the peak measured just before it, over a base of half that peak.
+The new build ran without the limit on an account's share of system contracts, which then refused honest swaps.
+
+| | New | Old |
+|---|---|---|
+| Peak | 65,428; 59,261; 61,296 | 54,298; 60,512; 61,844 |
+| Fourfold | 74%, 90%, 98% | 88%, 86%, 87% |
+| Calls that shards refused in it | 0, 0, 0 | 20,961; 8,462; 12,779 |
+| Eightfold | 71%, 79%, 74% | 85%, 69%, 75% |
+| Calls that shards refused in it | 33,684; 2,150; 17,671 | 117,648; 160,699; 181,796 |
+| Recovery | 1 s | 1 to 2 s |
+
+**The gain in throughput is within the host's noise, and 90% is not met reliably.** Two generator processes, on six warm one-worker nodes,
+got 106%. Six default nodes at scale 0.1 got 81% of the 164,000/s of `--in-flight 36000`, and recovered in 2 s. The hot mint got 132% on an
+intermediate build. The largest node grew by at most 20%.
+
+Slow commits gained clearly. With `--sync-delay-ms 100`, rates of 20,000 and 40,000 rejected 0 and 87 swaps, against 9,022 and 140,050. A kill, a
+pause, a forced grid and the closed loops rejected none.
+
+What remains:
+
+- **The start.** The calls of the first 250 ms pass each stage together. An eightfold burst settles almost nothing for 2 s, and then over
+  100,000 swaps in one. While that backlog drains, the message rate falls by about a quarter. Holding client calls at the entry is untried.
+- **The end.** Latency is about 300 ms, and 500 to 700 ms on six nodes, whose many channels each get a minimum of credit. That is 6 to 12% of 5 s.
+- **Cancels of refused offers,** which the benchmark sends for its racing swaps. They are the likely reason for 7% more messages per settled swap.
+- **The generators,** which take about 7 of the 32 cores in the six-node burst, against 3 at the peak. Their profile is flat.
+
+The integral term has a price. After the queues empty, the window reopens fully in about 350 ms instead of 30, and the test of that was relaxed
+accordingly. Advice that an event causes at first skipped the output gate too. That revealed uncommitted replies, so it waits again.

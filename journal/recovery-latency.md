@@ -154,3 +154,16 @@ is untried.
 
 The checker's four clusters on one disk ran again at 089a612, with the final catch-up credit and seeds 11 to 13. All passed, with 45
 faults each. Leaders still do not slow down for a replica that cannot gain.
+
+## A kill at scale 1
+
+`--local-nodes 6 --scale 1 --rate 66500`, with the hot mint's node killed for 3 s, had rejected 7,034 swaps. With the
+[new admission window](overload.md#a-controller-that-does-not-oscillate), two runs on a shared host rejected none. Both stalled for 1.2 s, and
+their backlogs took 5 s to drain.
+
+The p99 stayed high for about 18 s, because the hottest shard is handed back last. Its successor was chosen 16 s after the kill, and the other
+shards' after 5 to 11 s; preparing it took 1 s. Its longer catch-up is the likely reason. Until then it shares a worker with two other shards.
+Catching up the busiest shard first is untried.
+
+That hand-back itself raised the p99 to 877 ms in one run. The successor's input waited up to 270 ms, for the 1.5 s in which a new leader takes only
+96 messages per slice.
