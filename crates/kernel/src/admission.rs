@@ -23,6 +23,13 @@ const RENEWAL_INTERVAL: Duration = Duration::from_millis(300);
 /// Bounds the leases that a shard keeps renewing although no call arrives under them.
 const MAX_IDLE_LEASES_PER_ACCOUNT: usize = 1024;
 
+/// A slow start admits this many calls per tick at first, and doubles that until its end.
+const SLOW_START_CALL_COUNT: u64 = 4;
+const SLOW_START_TICK_US: u64 = 10_000;
+/// Longer than a notice takes, so the rate overshoots by less than a doubling.
+const TICKS_PER_DOUBLING: u64 = 5;
+const SLOW_START_DURATION: Duration = Duration::from_millis(500);
+
 /// An account that congests a ledger can still add cancels until this many messages wait there.
 pub const MAX_INBOX_LENGTH_FOR_CANCELS: u64 = 1_000_000;
 /// A genuine cancel carries one integer.
@@ -57,6 +64,8 @@ impl Flow {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Congestion {
     None,
+    /// All but cancels, to all vats with the target's shard and role. A [`SlowStart`] follows.
+    OverShare,
     AllButCancels,
     All,
 }
@@ -156,10 +165,34 @@ struct Lease {
     expiry: Timestamp,
 }
 
+/// Raises a flow's rate gradually. Its senders on all shards would otherwise resume at once, each with a saved burst.
+struct SlowStart {
+    start: Timestamp,
+    tick_index: u64,
+    /// The calls that were admitted in that tick.
+    call_count: u64,
+}
+
+impl SlowStart {
+    fn admit_call(&mut self, now: Timestamp) -> bool {
+        let tick_index = (now - self.start).as_micros() as u64 / SLOW_START_TICK_US;
+        if std::mem::replace(&mut self.tick_index, tick_index) != tick_index {
+            self.call_count = 0;
+        }
+        self.call_count += 1;
+        self.has_ended(now) || self.call_count <= SLOW_START_CALL_COUNT << (tick_index / TICKS_PER_DOUBLING)
+    }
+
+    fn has_ended(&self, now: Timestamp) -> bool {
+        self.start + SLOW_START_DURATION <= now
+    }
+}
+
 /// The sending side.
 #[derive(Default)]
 pub struct AdmissionControl {
     leases: HashMap<Flow, Lease>,
+    slow_starts: HashMap<Flow, SlowStart>,
     next_purge: Timestamp,
 }
 
@@ -167,10 +200,13 @@ impl AdmissionControl {
     pub fn handle_notice(&mut self, Notice { flow, congestion }: Notice, now: Timestamp) {
         if self.next_purge <= now {
             self.leases.retain(|_, lease| now < lease.expiry);
+            self.slow_starts.retain(|_, slow_start| !slow_start.has_ended(now));
             self.next_purge = now + NOTICE_LEASE;
         }
         if congestion == Congestion::None {
-            self.leases.remove(&flow);
+            if self.leases.remove(&flow).is_some_and(|lease| lease.congestion == Congestion::OverShare) {
+                self.slow_starts.insert(flow.widen_to_shard(), SlowStart { start: now, tick_index: 0, call_count: 0 });
+            }
         } else if congestion >= self.get_lease(flow, now) {
             self.leases.insert(flow, Lease { congestion, expiry: now + NOTICE_LEASE });
         }
@@ -178,6 +214,12 @@ impl AdmissionControl {
 
     pub fn get_congestion(&self, flow: Flow, now: Timestamp) -> Congestion {
         self.get_lease(flow, now).max(self.get_lease(flow.widen_to_shard(), now))
+    }
+
+    /// Counts a call that nothing else refuses, and returns whether a slow start permits it.
+    #[inline]
+    pub fn admit_call(&mut self, flow: Flow, now: Timestamp) -> bool {
+        self.slow_starts.get_mut(&flow.widen_to_shard()).is_none_or(|slow_start| slow_start.admit_call(now))
     }
 
     fn get_lease(&self, flow: Flow, now: Timestamp) -> Congestion {
@@ -194,6 +236,27 @@ impl AdmissionControl {
             for flow in [flow, flow.widen_to_shard()] {
                 self.leases.entry(flow).and_modify(|lease| lease.congestion = Congestion::All);
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_account_that_exceeded_its_share_resumes_gradually() {
+        let flow = Flow { target: VatId::new(ShardId(1), Role::Ledger, 7), account: AccountId(2) };
+        for (congestion, expected_counts) in
+            [(Congestion::OverShare, [4, 4, 8, 256, 5_000]), (Congestion::AllButCancels, [5_000; 5])]
+        {
+            let mut admission = AdmissionControl::default();
+            for congestion in [congestion, Congestion::None] {
+                admission.handle_notice(Notice { flow: flow.widen_to_shard(), congestion }, Timestamp::ZERO);
+            }
+            let count_calls =
+                |time_ms: u64| (0..5_000).filter(|_| admission.admit_call(flow, Timestamp(time_ms * 1000))).count();
+            assert_eq!([0, 10, 50, 300, 500].map(count_calls), expected_counts);
         }
     }
 }

@@ -77,6 +77,7 @@ impl Router {
             congestion == Congestion::None
                 && has_capacity(self.storage_allowance.lower_limit(self.max_backlog_bytes, 1))
                 && !self.channels.is_outpacing_receiver(flow.target.shard(), flow.account, self.now)
+                && self.admission.admit_call(flow, self.now)
         };
         self.refused_call_count += u64::from(!is_admitted);
         if is_admitted { Ok(()) } else { Err(Overloaded) }

@@ -76,7 +76,13 @@ impl Services {
     pub fn get_congestion(&self, Flow { target, account }: Flow, now: Timestamp) -> Congestion {
         match target.role() {
             Some(Role::Kernel | Role::Account) if !self.work_budget.has_budget(account, now) => Congestion::All,
-            _ if !self.vats.is_congested(target, account) => Congestion::None,
+            _ if !self.vats.is_congested(target, account) => {
+                if self.vats.exceeds_share(target, account) {
+                    Congestion::OverShare
+                } else {
+                    Congestion::None
+                }
+            }
             _ if self.vats.get_inbox_length(target) < MAX_INBOX_LENGTH_FOR_CANCELS => Congestion::AllButCancels,
             _ => Congestion::All,
         }

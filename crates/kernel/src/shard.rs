@@ -282,6 +282,7 @@ impl Shard {
     /// Tells `peer`, which has sent a call of `flow`, if it should refuse further ones.
     fn report_congestion(&mut self, flow: Flow, peer: ShardId, now: Timestamp) {
         let congestion = self.services.get_congestion(flow, now);
+        let flow = if congestion == Congestion::OverShare { flow.widen_to_shard() } else { flow };
         if congestion != Congestion::None && self.congestion.record_call(flow, peer, now) {
             self.services.gate.push_output(GatedOutput::Notice(peer, Notice { flow, congestion }));
         }

@@ -49,11 +49,15 @@ impl Vats {
         self.table.get(&vat).map(|vat| vat.record.account)
     }
 
+    /// Returns whether `target` is a system contract, and `account` uses more than its share of those.
+    pub fn exceeds_share(&self, target: VatId, account: AccountId) -> bool {
+        self.shared.system_load.is_excessive(account) && is_system_contract(target)
+    }
+
     /// Returns whether new calls of `account` to `target` should be refused. Index 0 stands for all vats of its role.
     pub fn is_congested(&self, target: VatId, account: AccountId) -> bool {
         let (shared, is_system) = (&self.shared, is_system_contract(target));
-        let has_long_turns = || shared.system_pacer.get_resume_time(account) - shared.clock.updated_at() > SYSTEM_BURST;
-        if is_system && (shared.system_load.is_excessive(account) || has_long_turns()) {
+        if is_system && shared.system_pacer.get_resume_time(account) - shared.clock.updated_at() > SYSTEM_BURST {
             return true;
         }
         if target.index() == 0 && self.exceeds_queue_quota(Flow { target, account }, 1) {

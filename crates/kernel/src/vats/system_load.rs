@@ -14,13 +14,11 @@ const DECAY_DIVISOR: u64 = 10;
 const RATE_FACTOR: u64 = 1000 / (UPDATE_INTERVAL.as_millis() as u64 * DECAY_DIVISOR);
 /// An account with less recent fuel is forgotten.
 const MIN_RECENT_FUEL: u64 = 2_000;
-/// An account is light up to its `fuel_per_second` divided by this. A heavier one is limited only above the same fraction of
-/// the light accounts' total rate, so the largest user of a popular ledger is not.
-const SHARE_DIVISOR: u64 = 4;
-/// No account is limited unless the light ones use this much fuel per second, which is a few hundred turns.
-const MIN_LIGHT_RATE: u64 = 10_000_000;
-/// Until they use this much, an account gets its whole `fuel_per_second`.
-const BUSY_LIGHT_RATE: u64 = 100_000_000;
+/// No account is limited unless those within their quotas use this much fuel per second, which is a few hundred turns.
+const MIN_NEIGHBOR_RATE: u64 = 10_000_000;
+/// An account is refused until its rate has fallen to its quota divided by this, which makes up for the calls that it sent
+/// before the refusal reached their shards.
+const RECOVERY_DIVISOR: u64 = 4;
 
 #[derive(Default)]
 pub struct SystemLoad {
@@ -48,7 +46,7 @@ impl SystemLoad {
             return;
         }
         self.updated_at.0 += interval_count * UPDATE_INTERVAL.as_micros() as u64;
-        let (mut heavy_accounts, mut light_rate) = (Vec::new(), 0);
+        let (mut heavy_accounts, mut neighbor_rate) = (Vec::new(), 0);
         self.recent_fuel.retain(|&account, fuel| {
             for _ in 0..interval_count {
                 *fuel -= *fuel / DECAY_DIVISOR;
@@ -57,17 +55,17 @@ impl SystemLoad {
                 }
             }
             let (rate, quota) = (*fuel * RATE_FACTOR, get_fuel_per_second(account));
-            if rate > quota / SHARE_DIVISOR {
-                heavy_accounts.push((account, rate, quota));
+            if rate > if self.excessive_accounts.contains(&account) { quota / RECOVERY_DIVISOR } else { quota } {
+                heavy_accounts.push((account, rate));
             } else {
-                light_rate += rate;
+                neighbor_rate += rate;
             }
             true
         });
-        heavy_accounts.retain(|&(_, rate, quota)| {
-            let min_light_rate = if rate > quota { MIN_LIGHT_RATE } else { BUSY_LIGHT_RATE };
-            light_rate >= min_light_rate && rate > light_rate / SHARE_DIVISOR
+        // The largest user of a popular ledger is not limited while the others outweigh it.
+        heavy_accounts.retain(|&(account, rate)| {
+            neighbor_rate >= MIN_NEIGHBOR_RATE && (rate > neighbor_rate || self.is_excessive(account))
         });
-        self.excessive_accounts = heavy_accounts.into_iter().map(|(account, ..)| account).collect();
+        self.excessive_accounts = heavy_accounts.into_iter().map(|(account, _)| account).collect();
     }
 }

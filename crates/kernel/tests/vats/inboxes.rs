@@ -187,14 +187,9 @@ fn long_ledger_turns_refuse_only_the_account_that_causes_them() {
 #[test]
 fn flood_of_short_ledger_turns_is_refused_only_while_it_outweighs_busy_neighbours() {
     // The counts are per 10 ms. The default quota covers fewer than 1,000.
-    for (flood_count, neighbour_count, expected_refusal) in [
-        (2_000, 20, true),
-        (2_000, 0, false),
-        (500, 20, false),
-        (500, 200, true),
-        (500, 2_400, false),
-        (100, 200, false),
-    ] {
+    for (flood_count, neighbour_count, expected_refusal) in
+        [(2_000, 20, true), (2_000, 0, false), (2_000, 3_000, false), (500, 200, false)]
+    {
         let mut harness = Harness::new();
         let ledger = harness.spawn_ledger();
         let neighbours = (0..neighbour_count).map(|index| AccountId(100 + index % 20));
@@ -205,10 +200,10 @@ fn flood_of_short_ledger_turns_is_refused_only_while_it_outweighs_busy_neighbour
             harness.run_until_idle();
             harness.advance_time(10_000);
         }
-        let refusals = [BOB, AccountId(100)].map(|account| harness.vats.is_congested(ledger, account));
+        let refusals = [BOB, AccountId(100)].map(|account| harness.vats.exceeds_share(ledger, account));
         assert_eq!(refusals, [expected_refusal, false], "{flood_count} calls beside {neighbour_count}");
-        harness.advance_time(SECOND_US / 5);
+        harness.advance_time(SECOND_US / 2);
         harness.run_slice();
-        assert!(!harness.vats.is_congested(ledger, BOB));
+        assert!(!harness.vats.exceeds_share(ledger, BOB));
     }
 }

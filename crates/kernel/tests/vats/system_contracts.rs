@@ -136,16 +136,18 @@ fn popular_agent_is_not_refused_for_deciding_the_offers_of_others() {
     };
     let (agent, flooder) = (ALICE, BOB);
     for _ in 0..20 {
-        for index in 0..500 {
+        for index in 0..200 {
             harness.deliver(create_guaranteed_call(ESCROW, AccountId(100 + index % 20)));
+            harness.deliver(Message { account: AccountId(100 + index % 20), ..create_report_message(ledger, 0) });
+        }
+        for _ in 0..1_500 {
             harness.deliver(create_guaranteed_call(ESCROW, flooder));
             harness.deliver(Message { account: agent, ..create_report_message(ESCROW, 0) });
-            harness.deliver(Message { account: AccountId(100 + index % 20), ..create_report_message(ledger, 0) });
             harness.deliver(create_guaranteed_call(ledger, agent));
         }
         harness.run_until_idle();
         harness.advance_time(10_000);
     }
     let flows = [(ESCROW, agent), (ledger, agent), (ESCROW, flooder)];
-    assert_eq!(flows.map(|(vat, account)| harness.vats.is_congested(vat, account)), [false, false, true]);
+    assert_eq!(flows.map(|(vat, account)| harness.vats.exceeds_share(vat, account)), [false, false, true]);
 }
