@@ -149,6 +149,13 @@ sender, so honest payouts presumably queued behind the flood's refunds.
   interpreted instructions ten times instead of five, which was not measured by itself.
 - **What counts.** At first every system turn did. A popular agent causes a fixed fraction of its escrow's turns, so it would have been
   refused below capacity. Only the turns that start work count now.
+- **A quarter was too little.** The account with the market's busiest traders uses up to 467,000,000 fuel per second on a shard. A saturated run at
+  `4c81cca` rejected about 100,000 swaps, which no run at half of capacity had shown. The limit is the whole quota again.
+- **The limit mattered less than the bursts.** By estimate, each lifted notice released 20,000 calls from 24 workers, and a moving average forgets an overshoot
+  in logarithmic time. The refusal now lasts until the average is a quarter of the quota, and each sender resumes with a slow start. With both
+  floods, p99 by second was then 176, 70, 62 and 71 ms, and a saturated run rejected nothing.
+- **The first burst precedes any notice.** A fourfold penalty for a turn's many calls to ledgers, on a busy worker, made that 108, 71, 65 and 57 ms.
+  The market's set-up took 6.4 s, as before.
 - **Delaying the flood in the inbox** would spare an honest bulk sender its refusals. It was rejected on paper: a standing backlog
   spills to disk, and takes every other sender's messages with it.
 - **Prices that follow the commit latency** would suit any disk. They were not built, because a fixed price is one that an author can

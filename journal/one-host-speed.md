@@ -46,6 +46,9 @@ shared. The last three rows compare whole runs, one each.
 `O_DSYNC` was not tried: the disk has no forced unit access, so it would need the same two requests. `max_loop_period_us` is
 removed: a period of 3 ms at saturation gained 8 to 16% per CPU-second, which `loop_period_us` also gives.
 
+Fat link-time optimization with one code generation unit gave 4,827 to 5,328 swaps per CPU-second (median 5,097), against 4,735 to 4,906
+(4,901), in five alternated runs of `4c81cca`. It is not the default, because the build took 414 s instead of 157 s on 32 cores.
+
 ## Wrong guesses
 
 **The disk as the bottleneck.** It accounts for a fifth of the median. Most of a sync's apparent 2 ms was the loop: the job

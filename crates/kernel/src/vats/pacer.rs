@@ -21,6 +21,8 @@ const BYTE_PENALTY_FUEL: u64 = 100;
 const MIN_BUSY_WRITE_FACTOR: u64 = 4;
 /// The same for a sent byte, which is also transmitted, and often stored a second time.
 const MIN_BUSY_SEND_FACTOR: u64 = 8;
+/// The same for a call to a ledger, which all workers can flood before its refusal reaches them.
+const MIN_BUSY_LEDGER_FACTOR: u64 = 4;
 /// Unwinding, undoing and logging a failed turn take longer than its fuel shows.
 pub const FAILURE_PENALTY_FUEL: u64 = 500_000;
 /// Up to this factor, a single failed turn never pauses an account.
@@ -56,6 +58,8 @@ pub struct TurnCost {
     pub fuel: u64,
     /// That for the turn's length, its failure and the number of its effects.
     pub penalty: u64,
+    /// The part of `penalty` that is for calls to ledgers.
+    pub ledger_penalty: u64,
     pub sent_bytes: u64,
     pub written_bytes: u64,
 }
@@ -72,7 +76,9 @@ impl TurnCost {
         let get_factor = |min_busy_factor| if is_busy { factor.max(min_busy_factor) } else { factor };
         let weighted_bytes = excess_sent_bytes * get_factor(MIN_BUSY_SEND_FACTOR)
             + (excess_bytes - excess_sent_bytes) * get_factor(MIN_BUSY_WRITE_FACTOR);
-        self.penalty.saturating_mul(factor).saturating_add(weighted_bytes * BYTE_PENALTY_FUEL)
+        let output_penalty =
+            weighted_bytes * BYTE_PENALTY_FUEL + self.ledger_penalty * get_factor(MIN_BUSY_LEDGER_FACTOR);
+        (self.penalty - self.ledger_penalty).saturating_mul(factor).saturating_add(output_penalty)
     }
 }
 

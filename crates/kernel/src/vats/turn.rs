@@ -143,7 +143,12 @@ impl Dispatcher<'_, '_> {
         self.fuel_used += failure_penalty;
         let penalty = penalty + get_effect_penalty(effects.get_count()) + failure_penalty;
         let (sent_bytes, written_bytes) = (effects.get_output_bytes(), outcome.turn.written_bytes);
-        self.pace_account(self.vat.record.account, TurnCost { fuel, penalty, sent_bytes, written_bytes });
+        let ledger_calls = effects.messages.iter().filter(|message| message.receiver().role() == Some(Role::Ledger));
+        let ledger_penalty = get_effect_penalty(ledger_calls.count() as u64);
+        self.pace_account(
+            self.vat.record.account,
+            TurnCost { fuel, penalty, ledger_penalty, sent_bytes, written_bytes },
+        );
     }
 
     /// Counts a turn that has ended. After a failure, the heap, the c-list and the timers are as before.
