@@ -29,7 +29,12 @@ Holding only large replies would reorder a pair's messages, so the pair's later 
 Small replies need no window, which keeps swaps free of releases, but 3 million of them are 1.7 GB per shard. Heaps that are grown
 first and written later have the same gap. Dividing the quotas by the number of replicas on a disk would forbid 2 million open
 offers. Leaders therefore report both sums, and every replica subtracts them from its spare space. The prices are that a written heap
-counts twice, and that a contract's unanswered calls need a count, which adds its vat's and its account's record to a batch.
+counts twice, and that a contract's unanswered calls need a count.
+
+Saving that count exactly was a mistake, made in the belief that traders only forward their calls. They await them, so each swap wrote four
+vat records and its accounts' records. A resident vat now saves only a change of 64. In three alternating runs of the test profile at
+30,000 swaps/s on a shared machine, the log fell from 2,401-2,421 to 2,020-2,044 bytes per swap. Swaps per CPU-second went from 4,931, 4,636
+and 5,286 to 5,043, 5,203 and 6,159.
 
 A small reply can also wait on its sender's disk, in a channel or behind a held one, where it is 18 times as large as the right to reply
 was. The rights that contracts hold are therefore counted too. Not counted are rights that wait in an inbox as arguments, and

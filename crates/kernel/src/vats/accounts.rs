@@ -81,7 +81,7 @@ pub struct Usage {
     pub queued_message_count: u64,
     /// The replies in the inboxes of the account's contracts. Like `queued_message_count`, opening the shard counts it again.
     pub queued_reply_bytes: u64,
-    /// The unanswered calls of the account's contracts.
+    /// The unanswered calls of the account's contracts. It omits small changes of each resident one.
     pub contract_call_count: u64,
     /// The calls that the account's contracts have not answered, rounded down for each.
     pub owed_reply_count: u64,

@@ -193,6 +193,8 @@ impl Vats {
                 continue;
             };
             resident_set.budget.eviction_horizon.fetch_max(examined_at.0, Relaxed);
+            let call_count = vat.get_pending_call_count();
+            self.shared.save_pending_call_count(vat, call_count);
             self.shared.free_instance(vat.get_memory_owner(), instance);
             self.shared.counters.eviction_count += 1;
             if vat.is_removable() {

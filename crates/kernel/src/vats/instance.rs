@@ -100,6 +100,7 @@ impl Shared {
     /// Discards the memory of `vat`, with its unwritten changes.
     pub fn unload_instance(&mut self, vat: &mut Vat) {
         if let Some(instance) = vat.instance.take() {
+            self.save_pending_call_count(vat, vat.get_pending_call_count());
             self.resident_set.remove_vat(vat.id);
             self.free_instance(vat.get_memory_owner(), instance);
         }

@@ -21,6 +21,8 @@ use super::vat::{InboxKind, Vat, VatRecord, VatState, is_system_contract};
 use super::{Refusal, Shared, VatContext, Vats};
 use crate::admission::Flow;
 
+/// A failover can change a vat's count of unanswered calls by less than this.
+const MAX_UNSAVED_CALL_COUNT: i64 = 64;
 /// Tag 39 around index 0.
 const CBOR_FIRST_REFERENCE: &[u8] = &[0xd8, 39, 0];
 
@@ -244,7 +246,7 @@ impl Shared {
 
     fn delete_record(&mut self, vat: &mut Vat, context: &mut VatContext) -> Result<(), StateError> {
         self.update_heap_size(vat, 0);
-        self.update_pending_call_count(vat, 0);
+        self.save_pending_call_count(vat, 0);
         self.update_owed_reply_count(vat, 0);
         self.update_vat_count(vat.record.account, -1);
         self.overlay.delete(get_vat_key(TABLE_RECORD, vat.id));
@@ -263,8 +265,22 @@ impl Shared {
         self.overlay.put_record(VAT_COUNT_KEY, &self.vat_count);
     }
 
-    /// Saves the record of `vat` with a new number of unanswered calls.
+    /// Sets the number of unanswered calls. A resident vat saves only a large change, which spares each swap four writes.
+    #[inline]
     pub fn update_pending_call_count(&mut self, vat: &mut Vat, call_count: u64) {
+        let difference = call_count as i64 - vat.record.pending_call_count as i64;
+        if difference.abs() < MAX_UNSAVED_CALL_COUNT && vat.instance.is_some() {
+            vat.unsaved_call_count = difference as i16;
+        } else {
+            self.save_pending_call_count(vat, call_count);
+        }
+    }
+
+    pub fn save_pending_call_count(&mut self, vat: &mut Vat, call_count: u64) {
+        vat.unsaved_call_count = 0;
+        if call_count == vat.record.pending_call_count {
+            return;
+        }
         let usage = self.accounts.modify_allocation(vat.record.account);
         usage.contract_call_count = usage.contract_call_count + call_count - vat.record.pending_call_count;
         vat.record.pending_call_count = call_count;

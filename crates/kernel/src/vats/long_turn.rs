@@ -124,7 +124,7 @@ impl Dispatcher<'_, '_> {
     fn start_turn_job(&mut self, mut long_turn: Box<LongTurn>, mut instance: Instance) {
         let (vat, account) = (self.vat.id, self.vat.record.account);
         let (time_us, read_cpu_time) = (self.shared.clock.time_us(), self.context.runtime.options.read_cpu_time);
-        let (limits, pending_call_count) = (self.get_contract_limits(), self.vat.record.pending_call_count);
+        let (limits, pending_call_count) = (self.get_contract_limits(), self.vat.get_pending_call_count());
         let call = GuestCall { vat, account, time_us, pending_call_count, limits, read_cpu_time };
         let mut accounts = self.shared.accounts.copy_account(account);
         let mut rng = ChaCha12Rng::from_rng(&mut self.context.runtime.rng);

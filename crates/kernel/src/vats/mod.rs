@@ -233,8 +233,8 @@ impl Vats {
     pub fn deliver(&mut self, message: Message, context: &mut VatContext) -> Result<(), StateError> {
         let (vat, shared) = self.load_vat(message.receiver(), context)?;
         shared.delivered_count += 1;
-        if vat.record.pending_call_count > 0 && matches!(message.kind, MessageKind::Reply { .. }) {
-            shared.update_pending_call_count(vat, vat.record.pending_call_count - 1);
+        if vat.get_pending_call_count() > 0 && matches!(message.kind, MessageKind::Reply { .. }) {
+            shared.update_pending_call_count(vat, vat.get_pending_call_count() - 1);
         }
         if vat.inboxes[InboxKind::Backlog as usize].is_some() {
             shared.enqueue_message(vat, InboxKind::Backlog, &message);

@@ -122,7 +122,7 @@ impl Dispatcher<'_, '_> {
     ) -> Result<TimedOutcome, StateError> {
         let VatRuntime { executor, effects, rng, options, .. } = &mut *self.context.runtime;
         let (time_us, read_cpu_time) = (self.shared.clock.time_us(), options.read_cpu_time.filter(|_| is_timed));
-        let pending_call_count = self.vat.record.pending_call_count;
+        let pending_call_count = self.vat.get_pending_call_count();
         let call = GuestCall { vat: self.vat.id, account, time_us, pending_call_count, limits, read_cpu_time };
         let (accounts, state, sink) = (&mut self.shared.accounts, &mut *self.context.state, &mut *self.sink);
         let environment = GuestEnvironment { executor, effects, accounts, state, rng, sink };
@@ -219,7 +219,7 @@ impl Dispatcher<'_, '_> {
             }
         }
         if effects.call_count > 0 {
-            let call_count = self.vat.record.pending_call_count + std::mem::take(&mut effects.call_count);
+            let call_count = self.vat.get_pending_call_count() + std::mem::take(&mut effects.call_count);
             self.shared.update_pending_call_count(self.vat, call_count);
         }
         for (level, text) in effects.log_entries.drain(..) {

@@ -83,6 +83,8 @@ pub struct Vat {
     pub is_scheduled: bool,
     /// The vat is in the list that the next batch visits.
     pub is_dirty: bool,
+    /// The change of [`VatRecord::pending_call_count`] that has not been saved. An eviction saves it.
+    pub unsaved_call_count: i16,
     pub turn_count: u64,
     /// A moving average, which turns the length of the backlog into a delay.
     pub mean_turn_fuel: u64,
@@ -93,6 +95,10 @@ impl Vat {
     /// it does not count for the account that created it.
     pub fn get_charged_account(&self) -> AccountId {
         if is_system_contract(self.id) { SYSTEM_ACCOUNT } else { self.record.account }
+    }
+
+    pub fn get_pending_call_count(&self) -> u64 {
+        self.record.pending_call_count.strict_add_signed(self.unsaved_call_count.into())
     }
 
     pub fn get_memory_owner(&self) -> MemoryOwner {
