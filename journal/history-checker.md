@@ -62,6 +62,10 @@ Both were release builds on a shared machine, with data in memory, and had no vi
   this. With separate heaps and no repetition, there were 4,349 in 427 s.
 - **Found by reading again.** A worker with an old map refused a valid token of an added shard. No run hit it; a scripted
   simulation did. Dropping such requests would turn a mistyped token into a timeout, so the control group now gives the refusal.
+- **A corrupt heap.** A later run (4 nodes, 108 faults) left 69 calls to six large vats unanswered for good. Their inboxes were empty,
+  and one answered `get_count` with its own vat id. A recent change had made a load start its mapping job one step earlier.
+  With a due timer and a message, the same dispatch continued the load into the placeholder heap, so the vat lost its first pages.
+  No test had noticed. A load now never continues while its vat waits.
 
 ## Would the tests notice?
 

@@ -6,7 +6,7 @@
 use std::hint::black_box;
 use std::time::Duration;
 
-use kenvat::{ByteString, Encode, Encoded, Reference, Result, Shared, StateReader, StateWriter, Upgrade};
+use kenvat::{ByteString, CallSet, Encode, Encoded, Reference, Result, Shared, StateReader, StateWriter, Upgrade};
 
 /// 512 KiB.
 const SEGMENT_WORD_COUNT: usize = 1 << 16;
@@ -95,8 +95,31 @@ impl HeapChecker {
     }
 
     pub fn receive_message(&mut self, _stream: u64, number: u64, _padding: Encoded<'_, ByteString>) {
-        self.violation_count += u64::from(number != self.received_count);
-        self.received_count += 1;
+        self.check_number(number);
+    }
+
+    /// Adds 1, and sends the next number of the outgoing stream as its reply.
+    pub fn take_number(&mut self, padding_bytes: usize) -> (u64, ByteString) {
+        self.count += 1;
+        self.sent_count += 1;
+        (self.sent_count - 1, ByteString(vec![0; padding_bytes]))
+    }
+
+    /// Pipelines up to `count` calls of `take_number`, and returns how many numbers their replies brought.
+    pub async fn request_numbers(
+        this: Shared<Self>,
+        sender: Reference,
+        count: u64,
+        padding_bytes: usize,
+    ) -> Result<u64> {
+        let (mut calls, mut received_count) = (CallSet::<(u64, ByteString)>::default(), 0);
+        _ = (0..count)
+            .try_for_each(|_| calls.start_call(sender.create_request("take_number", (padding_bytes,))).map(drop));
+        while let Some((_, result)) = calls.receive_result().await {
+            this.borrow_mut().check_number(result?.0);
+            received_count += 1;
+        }
+        Ok(received_count)
     }
 
     /// Returns the counts of the vat's only outgoing stream and its only incoming one.
@@ -112,6 +135,11 @@ impl HeapChecker {
         self.verify_and_write();
         self.send_numbers(1, 0);
         panic!("trap_after_writes always traps");
+    }
+
+    fn check_number(&mut self, number: u64) {
+        self.violation_count += u64::from(number != self.received_count);
+        self.received_count += 1;
     }
 
     fn send_numbers(&mut self, count: u64, padding_bytes: usize) {

@@ -93,7 +93,7 @@ impl Recorder {
         output.first_error.take().map_or_else(|| output.file.flush(), Err).context("cannot write the history")
     }
 
-    fn write_response(&self, call_id: usize, result: Result<Value, ClientError>) {
+    pub fn write_response(&self, call_id: usize, result: Result<Value, ClientError>) {
         let response = match result {
             Ok(value) => Response::Ok(value),
             Err(ClientError::Rejected { status, message }) => {

@@ -92,6 +92,16 @@ impl Context {
         !self.is_stopped.load(Ordering::Relaxed)
     }
 
+    /// Waits for `mean_round_count` rounds on average. Returns false as soon as the run stops.
+    pub async fn wait_for_random_round(&self, mean_round_count: u32) -> bool {
+        while self.wait_for_next_round().await {
+            if rand::random_ratio(1, mean_round_count) {
+                return true;
+            }
+        }
+        false
+    }
+
     /// Makes a call that must succeed once it is admitted.
     pub async fn require_call(
         &self,
@@ -139,6 +149,14 @@ impl Context {
     pub async fn set_quotas(&self, operation: Operation, home: &Reference, quotas: Value) -> Result<()> {
         let arguments = json!([convert_integer(home.vat().0), quotas]);
         self.call_administration(operation, "set_quotas", arguments).await.map(drop)
+    }
+
+    /// Resumes the vat after about `round_count` rounds.
+    pub async fn suspend_vat(&self, VatId(vat): VatId, round_count: u32) -> Result<()> {
+        let arguments = json!([convert_integer(vat)]);
+        self.call_administration(Operation::Suspend { vat }, "suspend_vat", arguments.clone()).await?;
+        self.wait_for_rounds(round_count).await;
+        self.call_administration(Operation::Resume { vat }, "resume_vat", arguments).await.map(drop)
     }
 
     pub async fn export_token(&self, reference: &Reference) -> Result<Token> {

@@ -10,9 +10,10 @@ use super::Context;
 use crate::history::Entry;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
-const METRIC_NAMES: [&str; 9] = [
+const METRIC_NAMES: [&str; 10] = [
     "adopted_vat_bytes_total",
     "adopted_vats_total",
+    "held_reply_bytes",
     "long_turns_total",
     "replication_membership_changes_total",
     "replication_repairs_total",

@@ -2,7 +2,6 @@
 
 use anyhow::Result;
 use kenvat_client::Reference;
-use kenvat_client::json::convert_integer;
 use kenvat_client::objects::SpawnedVat;
 use serde_json::json;
 
@@ -91,24 +90,16 @@ impl ChecksummedHeap {
 
     /// A suspension also ends an upgrade that has transferred only part of the state.
     async fn repeat_suspensions(&self, context: &Context) -> Result<()> {
-        let vat = self.vat.vat().0;
         while self.wait_for_interruption(context, ROUNDS_PER_SUSPENSION).await {
-            let arguments = json!([convert_integer(vat)]);
-            context.call_administration(Operation::Suspend { vat }, "suspend_vat", arguments.clone()).await?;
-            context.wait_for_rounds(SUSPENDED_ROUND_COUNT).await;
-            context.call_administration(Operation::Resume { vat }, "resume_vat", arguments).await?;
+            context.suspend_vat(self.vat.vat(), SUSPENDED_ROUND_COUNT).await?;
         }
         Ok(())
     }
 
     /// Returns false if there is no further one. The wait grows with the heap, as does the duration of an upgrade.
     async fn wait_for_interruption(&self, context: &Context, rounds_per_segment: u32) -> bool {
-        while self.is_interrupted && context.wait_for_next_round().await {
-            if rand::random_ratio(1, rounds_per_segment * self.initial_segment_count as u32) {
-                return true;
-            }
-        }
-        false
+        self.is_interrupted
+            && context.wait_for_random_round(rounds_per_segment * self.initial_segment_count as u32).await
     }
 
     async fn verify_segment(&self, context: &Context, index: usize) -> Result<()> {

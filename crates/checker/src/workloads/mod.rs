@@ -10,6 +10,7 @@ mod coverage;
 mod crashing_client;
 mod heaps;
 mod hostile;
+mod large_replies;
 mod market;
 mod overload;
 mod probes;
@@ -29,6 +30,7 @@ use self::counters::SharedCounter;
 use self::crashing_client::CrashingClient;
 use self::heaps::ChecksummedHeap;
 use self::hostile::HostileAccount;
+use self::large_replies::LargeReplies;
 use self::market::Market;
 use self::overload::OverloadedCounter;
 use self::streams::Streams;
@@ -51,6 +53,7 @@ pub(crate) struct Workloads {
     probes: Vec<AuthorityProbes>,
     streams: Streams,
     market: Market,
+    large_replies: LargeReplies,
     hostile_account: HostileAccount,
 }
 
@@ -83,7 +86,18 @@ impl Workloads {
             Market::deploy(context, 2 * scale),
         )?;
         let hostile_account = HostileAccount::deploy(context, &market).await?;
-        Ok(Self { counters, crashing_clients, heaps, overloaded_counters, probes, streams, market, hostile_account })
+        let large_replies = LargeReplies::deploy(context).await?;
+        Ok(Self {
+            counters,
+            crashing_clients,
+            heaps,
+            overloaded_counters,
+            probes,
+            streams,
+            market,
+            large_replies,
+            hostile_account,
+        })
     }
 
     pub async fn run_until_stopped(&self, context: &Context) -> Result<()> {
@@ -100,6 +114,7 @@ impl Workloads {
             self.hostile_account.run_until_stopped(context),
             upgrades::upgrade_system_contracts(context, &ledgers),
             added_shards::run_until_stopped(context),
+            self.large_replies.run_until_stopped(context),
             coverage::record_node_metrics(context).map(Ok),
         )?;
         Ok(())

@@ -62,6 +62,10 @@ impl Stream {
             anyhow::Ok(())
         };
         tokio::try_join!(send_bursts, poll_counts)?;
+        self.wait_until_drained(context).await
+    }
+
+    pub async fn wait_until_drained(&self, context: &Context) -> Result<()> {
         while !self.is_drained(context).await? {
             context.wait_for_next_round().await;
         }
