@@ -20,6 +20,8 @@ use crate::history::{Amount, Operation, PurseName};
 pub const LEDGER_COUNT: usize = 4;
 const UNITS_PER_TRADER: u64 = 1_000_000;
 const ITEMS_PER_TRADER: u64 = 4;
+const MAX_EMPTY_PURSE_COUNT: u64 = 120_000;
+const EMPTY_PURSES_PER_ROUND: usize = 200;
 const AUDIT_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct Market {
@@ -90,6 +92,19 @@ impl Market {
         self.ledgers[0].withdraw_purse(context, home, home.vat(), Amount::Units(0)).await
     }
 
+    /// Adds empty purses to one ledger, until its loads, audits and upgrades take many steps.
+    async fn grow_ledger(&self, context: &Context) -> Result<()> {
+        let home = context.create_home().await?;
+        let source = encode_reference(&self.create_empty_purse(context, &home).await?.reference);
+        let trader = context.spawn_vat(&home, kenvat_modules::TRADER).await?.root;
+        let mut keys = 0..MAX_EMPTY_PURSE_COUNT;
+        while !keys.is_empty() && context.wait_for_next_round().await {
+            let entries = Vec::from_iter(keys.by_ref().take(EMPTY_PURSES_PER_ROUND).map(|key| json!([key, source, 0])));
+            context.call_method(&trader, "open_purses", json!([entries])).await?;
+        }
+        Ok(())
+    }
+
     pub async fn run_until_stopped(&self, context: &Context) -> Result<()> {
         let audit_ledgers = || try_join_all(self.ledgers.iter().map(|ledger| ledger.run_audit(context)));
         let repeat_audits = async {
@@ -100,7 +115,7 @@ impl Market {
             Ok(())
         };
         let run_pairs = try_join_all(self.pairs.iter().map(|pair| pair.run_until_stopped(context)));
-        tokio::try_join!(run_pairs, self.ring.run_until_stopped(context), repeat_audits)?;
+        tokio::try_join!(run_pairs, self.ring.run_until_stopped(context), repeat_audits, self.grow_ledger(context))?;
 
         let traders = self.pairs.iter().flat_map(|pair| &pair.traders).chain(&self.ring.traders);
         let trader_purses = traders.flat_map(|trader| &trader.purses).chain(&self.ring.fee_purses);
