@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::net::{Ipv4Addr, SocketAddr};
+use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus};
 use std::thread;
@@ -247,6 +248,12 @@ impl LocalCluster {
         let deadline = Instant::now() + self.options.timeout;
         processes.into_iter().try_for_each(|(node_index, mut process)| {
             self.poll_node(node_index, "shut down", deadline, || match process.get_exit_status() {
+                // A node handles signals only once it has joined and started its workers.
+                Some(status)
+                    if status.signal() == Some(Signal::TERM.as_raw()) && process.get_ready_node().is_none() =>
+                {
+                    Ok(true)
+                }
                 Some(status) if !status.success() => {
                     bail!("shutdown ended with {status}:\n{}", self.read_log_tail(node_index))
                 }
