@@ -166,4 +166,5 @@ shards' after 5 to 11 s; preparing it took 1 s. Its longer catch-up is the likel
 Catching up the busiest shard first is untried.
 
 That hand-back itself raised the p99 to 877 ms in one run. The successor's input waited up to 270 ms, for the 1.5 s in which a new leader takes only
-96 messages per slice.
+96 messages per slice. A successor is now exempt from that limit. In a third run, on a quieter host, its input did not wait, and that second's
+p99 was 225 ms. That run rejected nothing, and its p99 was back at 45 ms 9 s after the kill, apart from one later second at 103 ms.

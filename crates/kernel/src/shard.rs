@@ -79,9 +79,15 @@ impl Shard {
     /// Opens the shard from its committed state, which must include every entry of earlier terms.
     /// `standby` must have followed the same entries.
     pub fn open(id: ShardId, standby: Option<Standby>, context: &mut Context<'_>) -> Result<Self, StateError> {
+        // A hand-over leaves no backlog, and short slices would give a busy shard one.
+        let is_hand_over = standby.as_ref().is_some_and(|standby| standby.role == StandbyRole::Successor);
         let services = Services::open(id, standby, context)?;
         let sessions = Sessions::open(&services, context)?;
-        let recovery_end = if services.vats.is_empty() { Timestamp::ZERO } else { context.clock.now + RECOVERY_PERIOD };
+        let recovery_end = if is_hand_over || services.vats.is_empty() {
+            Timestamp::ZERO
+        } else {
+            context.clock.now + RECOVERY_PERIOD
+        };
         let options = &context.runtime.options;
         Ok(Self {
             services,

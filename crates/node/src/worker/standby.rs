@@ -97,6 +97,7 @@ impl Worker {
             expiry,
         });
         (standby_shard.waiting_leader, standby_shard.expiry) = (waiting_leader, expiry);
+        standby_shard.standby.role = role;
         standby_shard.standby.set_working_set(working_set, self.runtime.vats());
     }
 

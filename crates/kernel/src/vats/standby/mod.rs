@@ -28,7 +28,7 @@ use super::keys::{
 };
 use super::loading::LoadCursor;
 use super::vat::{Vat, VatRecord, VatState};
-use super::working_set::WorkingSet;
+use super::working_set::{StandbyRole, WorkingSet};
 use super::{VatContext, VatRuntime, Vats};
 
 /// One step reads about this much, which takes a millisecond or two.
@@ -40,6 +40,8 @@ const KEY_BYTES: usize = 1 << 10;
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub struct Standby {
+    /// That of the last working set.
+    pub role: StandbyRole,
     shard: ShardId,
     modules: StandbyModules,
     /// Each has an instance with a load cursor. The instance equals the state in the keys before that cursor.
@@ -53,7 +55,15 @@ pub struct Standby {
 impl Standby {
     pub fn new(shard: ShardId, runtime: &VatRuntime) -> Self {
         let (modules, vats, pending_vats, accounts) = Default::default();
-        Self { shard, modules, vats, pending_vats, accounts, memory: ResidentSet::new(runtime.standby_budget.clone()) }
+        Self {
+            role: StandbyRole::Follower,
+            shard,
+            modules,
+            vats,
+            pending_vats,
+            accounts,
+            memory: ResidentSet::new(runtime.standby_budget.clone()),
+        }
     }
 
     /// Frees what `working_set` does not name. [`Self::run_step`] loads the rest.
