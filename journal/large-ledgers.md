@@ -85,5 +85,5 @@ receipts are lost, so its cause remains an inference.
 Wrong guesses: long turns and pacing of the agents. The trace had neither.
 
 A shard's channel to itself now gets the whole budget, which gives the same ratio as the third row
-([overload.md](overload.md#a-controller-that-does-not-oscillate)). One more run on one core then declined nothing, but its ledger
-never outran the escrow.
+([overload.md](overload.md#a-controller-that-does-not-oscillate)). Two runs like that row then declined nothing, with over 4 million
+refusals each and backlogs of at most 10,752.

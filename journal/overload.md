@@ -200,7 +200,10 @@ The new build ran without the limit on an account's share of system contracts, w
 
 **The gain in throughput is within the host's noise, and 90% is not met reliably.** Two generator processes, on six warm one-worker nodes,
 got 106%. Six default nodes at scale 0.1 got 81% of the 164,000/s of `--in-flight 36000`, and recovered in 2 s. The hot mint got 132% on an
-intermediate build. The largest node grew by at most 20%.
+intermediate build. The largest node grew by at most 22%.
+
+Three later rounds of the complete build, on a quieter host, had peaks of 74,100 to 75,600. They got 105%, 90.5% and 89.9% of fourfold bursts,
+and two of them 77% and 78% of eightfold ones. Six default nodes got 81% again, of 220,000/s.
 
 Slow commits gained clearly. With `--sync-delay-ms 100`, rates of 20,000 and 40,000 rejected 0 and 87 swaps, against 9,022 and 140,050. A kill, a
 pause, a forced grid and the closed loops rejected none.
