@@ -32,3 +32,16 @@ checker. The last two must not share the product's answer. All four had to chang
 A node configuration, a profile, a trace and a fault file were each rewritten in 23 to 31 ways, with other line ends,
 encodings, spacing and mistakes. None was misread. Forms that TOML or JSON forbid, and values of the wrong type, are refused with
 their cause.
+
+## Later changes
+
+The same reader followed the work on reply windows, shares of system contracts and load shedding. These defects were found by
+reading, in code whose tests passed, and are fixed.
+
+| Change | Defect |
+|---|---|
+| Reply windows | One account could withhold the release of a window that was charged to another. |
+| Held replies | A hostile policy could get an error from an escrow to its ledger held, and payouts would wait behind it. |
+| Yielding memory | An issuer's contracts could make its ledger yield, which delays other accounts' refunds. |
+| Shares of system contracts | A popular agent paid for deciding the offers of others. |
+| Advice that bypasses the output gate | A reply caused advice at once, which told the client of an uncommitted turn. |
