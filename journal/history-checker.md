@@ -66,6 +66,16 @@ Both were release builds on a shared machine, with data in memory, and had no vi
   and one answered `get_count` with its own vat id. A recent change had made a load start its mapping job one step earlier.
   With a due timer and a message, the same dispatch continued the load into the placeholder heap, so the vat lost its first pages.
   No test had noticed. A load now never continues while its vat waits.
+- **A false alarm.** A rolling restart sent SIGTERM to a node 34 ms after its start, before it handles signals, and the run
+  ended. The local cluster now accepts that exit from a process that has never been ready.
+
+At commit afcfc53, three clusters ran at once on one disk of a shared machine, with no violation:
+
+| Seed | Nodes × workers | Faults | Calls | Notes |
+|---|---|---|---|---|
+| 101 | 5 × 1 | 90 | 2,392,069 | |
+| 102 | 3 × 1 | 90 | 1,937,337 | |
+| 103 | 4 × 2 | 72 | 1,270,361 | Grid routing, 16 MiB of vat memory |
 
 ## Would the tests notice?
 
