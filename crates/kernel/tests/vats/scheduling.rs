@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use kenvat_kernel::vats::{VatCode, VatOptions};
 use kenvat_protocol::abi::InputKind;
-use kenvat_protocol::{AccountId, CodeHash, VatId};
+use kenvat_protocol::message::{ObjectReference, Reference};
+use kenvat_protocol::{AccountId, CodeHash, Role, VatId};
 use kenvat_sandbox::{Engine, EngineOptions, ExecutionMode};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -200,17 +201,26 @@ fn rate_buys_fewer_instructions_on_the_interpreter() {
 }
 
 #[test]
-fn rate_buys_fewer_bytes_beside_a_busy_account() {
-    let count_large_messages = |neighbour_turn_count| {
-        let mut harness = Harness::new();
-        let [neighbour, vat] = [ALICE, BOB].map(|account| harness.spawn_for_account(account));
-        (0..neighbour_turn_count).for_each(|_| harness.deliver(create_report_message(neighbour, 0)));
-        harness.run_until_idle();
-        let target = create_own_handle(Literal(SILENT_OBJECT));
-        let program = Program::new().send_call(Send { payload: [Literal(0), Literal(16_000)], ..Send::to(target) });
-        (0..100).for_each(|_| harness.deliver(create_call(vat, &program)));
-        harness.run_until_idle().len()
-    };
-    let [whole_count, reduced_count] = [0, 1_200].map(count_large_messages);
-    assert!(3 * reduced_count < whole_count, "{reduced_count} messages beside a busy account, otherwise {whole_count}");
+fn rate_buys_fewer_bytes_and_ledger_calls_beside_a_busy_account() {
+    let ledger = ObjectReference::new(VatId::new(SHARD, Role::Ledger, 99), 1);
+    let send = || Send::to(load_handle(CONTENT_ADDRESS));
+    let large_call = Program::new().send_call(Send { payload: [Literal(0), Literal(16_000)], ..send() });
+    let many_calls = (0..20).fold(Program::new(), |program, _| program.send_call(send()));
+    for (program, min_factor) in [(large_call, 3), (many_calls, 2)] {
+        let count_messages = |neighbour_turn_count| {
+            let mut harness = Harness::new();
+            let [neighbour, vat] = [ALICE, BOB].map(|account| harness.spawn_for_account(account));
+            (0..neighbour_turn_count).for_each(|_| harness.deliver(create_report_message(neighbour, 0)));
+            harness.run_until_idle();
+            let mut call = create_call(vat, &program);
+            call.references.push(Reference::Object(ledger.clone()));
+            (0..100).for_each(|_| harness.deliver(call.clone()));
+            harness.run_until_idle().iter().filter(|message| message.receiver() == ledger.vat).count()
+        };
+        let [whole_count, reduced_count] = [0, 1_200].map(count_messages);
+        assert!(
+            min_factor * reduced_count < whole_count,
+            "{reduced_count} calls beside a busy account, otherwise {whole_count}"
+        );
+    }
 }
