@@ -5,16 +5,20 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use kenvat_client::Operator;
 use kenvat_local_cluster::LocalClusterOptions;
 use tempfile::TempDir;
 
 use super::attacks::{ALL_ATTACKS, Attack, Attacker};
 use super::{NODE_COUNT, assert_bounded_during, create_cluster_options};
-use crate::fixture::{Fixture, RunCommand};
+use crate::fixture::{Fixture, RunCommand, wait_until};
 use crate::swaps::Market;
 
 const DISK_BYTES: u64 = 2 << 30;
+/// An idle worker's log takes up to 160 MiB: `min_log_bytes`, its first and last segments, and four spare ones. The other
+/// 32 MiB are for tables.
+const MAX_IDLE_BYTES: u64 = 192 << 20;
 
 /// Mounts a tmpfs at each node's data directory.
 struct SmallDisks(TempDir);
@@ -69,6 +73,21 @@ async fn assert_disks_keep_space(attacks: &[Attack], duration: Duration) -> Resu
         .await
 }
 
+/// Detects a leak of used or granted space that is too small to raise an alarm.
+async fn assert_no_space_is_leaked(disks: &SmallDisks, fixture: &Fixture) -> Result<()> {
+    for node_index in 0..NODE_COUNT {
+        wait_until(async || Ok(disks.read_used_bytes(node_index)? <= MAX_IDLE_BYTES))
+            .await
+            .with_context(|| format!("idle node {node_index} uses more than {MAX_IDLE_BYTES} bytes"))?;
+    }
+    let token = fixture.cluster.admin_profile().token.context("the administrator's profile has no token")?;
+    let (_, _, statuses) = Operator { client: fixture.client.clone(), token }.get_cluster_status().await?;
+    assert_eq!(statuses.len(), NODE_COUNT);
+    let shards = statuses.iter().flat_map(|status| &status.shards);
+    assert_eq!(shards.filter_map(|shard| shard.metrics.get("granted_disk_bytes")).max(), Some(&0));
+    Ok(())
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "needs root, 10 minutes and 10 GiB of memory"]
 async fn no_attack_fills_a_small_disk() -> Result<()> {
@@ -83,7 +102,7 @@ async fn no_attack_fills_a_small_disk() -> Result<()> {
 #[ignore = "needs root"]
 async fn nodes_lose_nothing_on_full_disks_and_continue_once_space_is_freed() -> Result<()> {
     for full_disk_count in [1, NODE_COUNT] {
-        let disks = SmallDisks::mount(256 << 20)?;
+        let disks = SmallDisks::mount(DISK_BYTES)?;
         let fixture = disks.start_cluster().await?;
         let market = Market::create(&fixture).await?;
         let fill_and_free_disks = async {
@@ -99,6 +118,7 @@ async fn nodes_lose_nothing_on_full_disks_and_continue_once_space_is_freed() -> 
         market.assert_swap_is_paid().await?;
         market.assert_balances_match_receipts().await?;
         market.assert_conserved().await?;
+        assert_no_space_is_leaked(&disks, &fixture).await?;
     }
     Ok(())
 }
