@@ -23,15 +23,12 @@ const RENEWAL_INTERVAL: Duration = Duration::from_millis(300);
 /// Bounds the leases that a shard keeps renewing although no call arrives under them.
 const MAX_IDLE_LEASES_PER_ACCOUNT: usize = 1024;
 
-/// The calls per second that all senders of a flow admit together when a slow start begins.
-const SLOW_START_RATE: u64 = 4_000;
-/// Longer than a notice takes on a grid, so the rate overshoots by less than a doubling.
-const DOUBLING_PERIOD_US: u64 = 200_000;
-/// A slow start saves up its rate for this long, and at least one call.
-const SLOW_START_BURST_US: u64 = 10_000;
-const SLOW_START_DURATION: Duration = Duration::from_secs(3);
-/// The credit that one call takes. A rate of one call per second adds 1 per microsecond.
-const CALL_CREDIT: u64 = 1_000_000;
+/// A slow start admits this many calls per tick at first, and doubles that until its end.
+const SLOW_START_CALL_COUNT: u64 = 4;
+const SLOW_START_TICK_US: u64 = 10_000;
+/// Longer than a notice takes, so the rate overshoots by less than a doubling.
+const TICKS_PER_DOUBLING: u64 = 5;
+const SLOW_START_DURATION: Duration = Duration::from_millis(500);
 
 /// An account that congests a ledger can still add cancels until this many messages wait there.
 pub const MAX_INBOX_LENGTH_FOR_CANCELS: u64 = 1_000_000;
@@ -67,9 +64,9 @@ impl Flow {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Congestion {
     None,
-    AllButCancels,
     /// All but cancels, to all vats with the target's shard and role. A [`SlowStart`] follows.
     OverShare,
+    AllButCancels,
     All,
 }
 
@@ -77,8 +74,6 @@ pub enum Congestion {
 pub struct Notice {
     pub flow: Flow,
     pub congestion: Congestion,
-    /// The shards that get the same notice at this time.
-    pub sender_count: u32,
 }
 
 impl Notice {
@@ -141,11 +136,11 @@ impl CongestionReporter {
         }
         let (mut idle_lease_counts, mut has_recent_call) = (HashMap::<AccountId, usize>::default(), false);
         self.flows.retain(|&flow, peers| {
-            let (congestion, sender_count) = (get_congestion(flow), peers.len() as u32);
+            let congestion = get_congestion(flow);
             let idle_lease_count = idle_lease_counts.entry(flow.account).or_default();
             peers.retain(|&peer, notified_peer| {
                 if congestion == Congestion::None || notified_peer.poll_notice(RENEWAL_INTERVAL, now) {
-                    notices.push((peer, Notice { flow, congestion, sender_count }));
+                    notices.push((peer, Notice { flow, congestion }));
                 }
                 let is_idle = notified_peer.last_call + NOTICE_LEASE <= now;
                 has_recent_call |= !is_idle;
@@ -173,30 +168,19 @@ struct Lease {
 /// Raises a flow's rate gradually. Its senders on all shards would otherwise resume at once, each with a saved burst.
 struct SlowStart {
     start: Timestamp,
-    /// This shard's part of [`SLOW_START_RATE`].
-    initial_rate: u64,
-    credit: u64,
-    updated_at: Timestamp,
+    tick_index: u64,
+    /// The calls that were admitted in that tick.
+    call_count: u64,
 }
 
 impl SlowStart {
-    fn new(sender_count: u32, now: Timestamp) -> Self {
-        Self {
-            start: now,
-            initial_rate: SLOW_START_RATE.div_ceil(sender_count.max(1).into()),
-            credit: 0,
-            updated_at: now,
-        }
-    }
-
     fn admit_call(&mut self, now: Timestamp) -> bool {
-        if self.has_ended(now) {
-            return true;
+        let tick_index = (now - self.start).as_micros() as u64 / SLOW_START_TICK_US;
+        if std::mem::replace(&mut self.tick_index, tick_index) != tick_index {
+            self.call_count = 0;
         }
-        let rate = self.initial_rate << ((now - self.start).as_micros() as u64 / DOUBLING_PERIOD_US);
-        let elapsed_us = (now - std::mem::replace(&mut self.updated_at, now)).as_micros() as u64;
-        self.credit = (self.credit + rate * elapsed_us).min(CALL_CREDIT + rate * SLOW_START_BURST_US);
-        self.credit.checked_sub(CALL_CREDIT).map(|credit| self.credit = credit).is_some()
+        self.call_count += 1;
+        self.has_ended(now) || self.call_count <= SLOW_START_CALL_COUNT << (tick_index / TICKS_PER_DOUBLING)
     }
 
     fn has_ended(&self, now: Timestamp) -> bool {
@@ -213,7 +197,7 @@ pub struct AdmissionControl {
 }
 
 impl AdmissionControl {
-    pub fn handle_notice(&mut self, Notice { flow, congestion, sender_count }: Notice, now: Timestamp) {
+    pub fn handle_notice(&mut self, Notice { flow, congestion }: Notice, now: Timestamp) {
         if self.next_purge <= now {
             self.leases.retain(|_, lease| now < lease.expiry);
             self.slow_starts.retain(|_, slow_start| !slow_start.has_ended(now));
@@ -221,7 +205,7 @@ impl AdmissionControl {
         }
         if congestion == Congestion::None {
             if self.leases.remove(&flow).is_some_and(|lease| lease.congestion == Congestion::OverShare) {
-                self.slow_starts.insert(flow.widen_to_shard(), SlowStart::new(sender_count, now));
+                self.slow_starts.insert(flow.widen_to_shard(), SlowStart { start: now, tick_index: 0, call_count: 0 });
             }
         } else if congestion >= self.get_lease(flow, now) {
             self.leases.insert(flow, Lease { congestion, expiry: now + NOTICE_LEASE });
@@ -264,18 +248,15 @@ mod tests {
     fn only_an_account_that_exceeded_its_share_resumes_gradually() {
         let flow = Flow { target: VatId::new(ShardId(1), Role::Ledger, 7), account: AccountId(2) };
         for (congestion, expected_counts) in
-            [(Congestion::OverShare, [0, 4, 9, 129, 5_000]), (Congestion::AllButCancels, [5_000; 5])]
+            [(Congestion::OverShare, [4, 4, 8, 256, 5_000]), (Congestion::AllButCancels, [5_000; 5])]
         {
             let mut admission = AdmissionControl::default();
             for congestion in [congestion, Congestion::None] {
-                admission.handle_notice(
-                    Notice { flow: flow.widen_to_shard(), congestion, sender_count: 10 },
-                    Timestamp::ZERO,
-                );
+                admission.handle_notice(Notice { flow: flow.widen_to_shard(), congestion }, Timestamp::ZERO);
             }
             let count_calls =
                 |time_ms: u64| (0..5_000).filter(|_| admission.admit_call(flow, Timestamp(time_ms * 1000))).count();
-            assert_eq!([0, 10, 200, 1_000, 3_000].map(count_calls), expected_counts);
+            assert_eq!([0, 10, 50, 300, 500].map(count_calls), expected_counts);
         }
     }
 }

@@ -74,13 +74,17 @@ impl Services {
 
     /// Returns which new calls of `flow`, whose target is on this shard, should be refused.
     pub fn get_congestion(&self, Flow { target, account }: Flow, now: Timestamp) -> Congestion {
-        let is_over_share = self.vats.exceeds_share(target, account);
         match target.role() {
             Some(Role::Kernel | Role::Account) if !self.work_budget.has_budget(account, now) => Congestion::All,
-            _ if !is_over_share && !self.vats.is_congested(target, account) => Congestion::None,
-            _ if self.vats.get_inbox_length(target) >= MAX_INBOX_LENGTH_FOR_CANCELS => Congestion::All,
-            _ if is_over_share => Congestion::OverShare,
-            _ => Congestion::AllButCancels,
+            _ if !self.vats.is_congested(target, account) => {
+                if self.vats.exceeds_share(target, account) {
+                    Congestion::OverShare
+                } else {
+                    Congestion::None
+                }
+            }
+            _ if self.vats.get_inbox_length(target) < MAX_INBOX_LENGTH_FOR_CANCELS => Congestion::AllButCancels,
+            _ => Congestion::All,
         }
     }
 

@@ -290,7 +290,7 @@ impl Shard {
         let congestion = self.services.get_congestion(flow, now);
         let flow = if congestion == Congestion::OverShare { flow.widen_to_shard() } else { flow };
         if congestion != Congestion::None && self.congestion.record_call(flow, peer, now) {
-            self.services.gate.push_output(GatedOutput::Notice(peer, Notice { flow, congestion, sender_count: 1 }));
+            self.services.gate.push_output(GatedOutput::Notice(peer, Notice { flow, congestion }));
         }
     }
 

@@ -16,22 +16,15 @@ const RATE_FACTOR: u64 = 1000 / (UPDATE_INTERVAL.as_millis() as u64 * DECAY_DIVI
 const MIN_RECENT_FUEL: u64 = 2_000;
 /// No account is limited unless those within their quotas use this much fuel per second, which is a few hundred turns.
 const MIN_NEIGHBOR_RATE: u64 = 10_000_000;
-/// An account is refused until its rate has fallen to its limit divided by this, which makes up for the calls that it sent
+/// An account is refused until its rate has fallen to its quota divided by this, which makes up for the calls that it sent
 /// before the refusal reached their shards.
 const RECOVERY_DIVISOR: u64 = 4;
-/// Beside neighbors with this rate, a few whole quotas saturate a small machine. An account that has exceeded its quota then
-/// gets a reduced share for a while. It cannot apply from the start, because a market's busiest account needs more.
-const BUSY_NEIGHBOR_RATE: u64 = 100_000_000;
-const REDUCED_SHARE_DIVISOR: u64 = 4;
-const REDUCED_SHARE_DURATION: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub struct SystemLoad {
     recent_fuel: HashMap<AccountId, u64>,
     updated_at: Timestamp,
     excessive_accounts: Vec<AccountId>,
-    /// When each reduced share ends.
-    reduction_expiries: HashMap<AccountId, Timestamp>,
 }
 
 impl SystemLoad {
@@ -62,53 +55,17 @@ impl SystemLoad {
                 }
             }
             let (rate, quota) = (*fuel * RATE_FACTOR, get_fuel_per_second(account));
-            if rate > quota || self.reduction_expiries.contains_key(&account) {
-                heavy_accounts.push((account, rate, quota));
+            if rate > if self.excessive_accounts.contains(&account) { quota / RECOVERY_DIVISOR } else { quota } {
+                heavy_accounts.push((account, rate));
             } else {
                 neighbor_rate += rate;
             }
             true
         });
-        self.reduction_expiries.retain(|_, expiry| now < *expiry);
-        heavy_accounts.retain(|&(account, rate, quota)| {
-            neighbor_rate >= MIN_NEIGHBOR_RATE && self.check_rate(account, rate, quota, neighbor_rate)
-        });
-        self.excessive_accounts = heavy_accounts.into_iter().map(|(account, ..)| account).collect();
-    }
-
-    /// Returns whether `account` is over its share, and reduces that share if it is over its whole `quota`.
-    fn check_rate(&mut self, account: AccountId, rate: u64, quota: u64, neighbor_rate: u64) -> bool {
         // The largest user of a popular ledger is not limited while the others outweigh it.
-        if rate > quota.max(neighbor_rate) {
-            self.reduction_expiries.insert(account, self.updated_at + REDUCED_SHARE_DURATION);
-        }
-        let limit = if neighbor_rate >= BUSY_NEIGHBOR_RATE { quota / REDUCED_SHARE_DIVISOR } else { quota };
-        self.reduction_expiries.contains_key(&account)
-            && rate > if self.is_excessive(account) { limit / RECOVERY_DIVISOR } else { limit }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn share_is_reduced_only_for_a_period_after_the_quota_was_exceeded() {
-        let (mut load, mut now, account) = (SystemLoad::default(), Timestamp::ZERO, AccountId(2));
-        let mut run_at_rate = |rate: u64, duration_s: u64| {
-            for _ in 0..100 * duration_s {
-                load.record_turn(account, rate / 100);
-                load.record_turn(AccountId(3), 2 * BUSY_NEIGHBOR_RATE / 100);
-                now = now + UPDATE_INTERVAL;
-                load.update_rates(now, |_| 1_000_000_000);
-            }
-            load.is_excessive(account)
-        };
-        assert!(!run_at_rate(600_000_000, 1));
-        assert!(run_at_rate(2_000_000_000, 1));
-        assert!(!run_at_rate(0, 1));
-        assert!(!run_at_rate(200_000_000, 1));
-        assert!(run_at_rate(600_000_000, 1));
-        assert!(!run_at_rate(600_000_000, 30));
+        heavy_accounts.retain(|&(account, rate)| {
+            neighbor_rate >= MIN_NEIGHBOR_RATE && (rate > neighbor_rate || self.is_excessive(account))
+        });
+        self.excessive_accounts = heavy_accounts.into_iter().map(|(account, _)| account).collect();
     }
 }
