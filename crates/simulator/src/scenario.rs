@@ -132,7 +132,11 @@ async fn join_node(simulation: &Simulation, node_index: usize) -> Result {
         .map(|response| *response)
     {
         Ok(OperatorResponse::Joined { node, map, .. }) => {
-            simulation.cluster.borrow_mut().set_identity(node_index, node, map)?;
+            let cluster = &mut *simulation.cluster.borrow_mut();
+            // A join that was in flight during the machine's removal adds a new member, which the operator counts on.
+            let machine = &mut cluster.nodes[node_index];
+            machine.is_decommissioned &= machine.id.is_none_or(|id| id == node);
+            cluster.set_identity(node_index, node, map)?;
         }
         Ok(OperatorResponse::AwaitingFormation) => simulation.sleep(FORMATION_POLL_INTERVAL).await,
         result => {
