@@ -98,3 +98,6 @@ The checker ran against four of them:
 | An upgrade starts before earlier turns have committed | Missed with 12 faults |
 
 A defect that needs a narrow coincidence therefore depends on its scripted test.
+
+On five real machines, `afcfc53` passed 1,748,515 calls through power loss on one and on all, a pause, a partition, a one-way partition, a wiped disk and a
+rolled-back one, with 520 upgrades, 14 drains and 38 rotations of the administrator token.

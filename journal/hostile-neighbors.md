@@ -182,3 +182,37 @@ policy for all low-priority threads gave 119 ms against 132, but would starve ho
 
 **Not solved:** the first second. What remains is spread over the first turn of every vat: page faults, interpretation and the
 compilation of the hostile module.
+
+## The whole change on one host
+
+Three alternated runs on an otherwise idle host, with all behaviors for 5 s at half of each commit's measured capacity. None rejected a swap.
+
+| Commit | Settled/s | Normal p99, ms | Hostile p99, ms |
+|---|---|---|---|
+| `13e5e0f` | 46,000; 64,900; 58,400 | 71, 44, 40 | 307, 196, 210 |
+| `b186aeb` | 53,300; 51,500; 48,300 | 44, 51, 43 | 99, 110, 75 |
+
+At 68,000 to 81,000 swaps/s on another host, the first second was far worse ([docs/performance.md](../docs/performance.md#overload-and-hostile-contracts)).
+
+## Not solved: 200 machines
+
+Two runs at scale 1 and 120,000 swaps/s, on different machines. Neither had a violation or an unfinished swap, and neither was profiled.
+
+| Commit | Normal p99, ms | With all behaviors | Rejected | Afterwards |
+|---|---|---|---|---|
+| `afcfc53`, for 8 s | 250 | Over 3 s. The hottest vat ran 116,000 turns/s instead of 52,000. | 21,751 | Normal after 1 s |
+| `73b9739`, for 15 s | 334 | Rose by 1 s per second, while throughput fell by a fifth, the hot mint's share | 135,051 | Not normal when the load ended 15 s later |
+
+Commit `73b9739` divided the slow start among the senders, and quartered the share of an account for 30 s after it had exceeded its quota. It also
+fixed a defect that is now back: a flow that congests the inbox too gets the ordinary notice, and resumes without a slow start. It was removed because it
+showed no gain here, and because `bench hot-mint --purses 4000000` had five times as many refusals, probably of accounts that had exceeded their quota during
+set-up. Its removal also blamed it for a worse first second on one host. That was wrong, since `afcfc53` was no better there.
+
+An explanation, by reasoning only:
+
+1. Before any notice arrives, 200 workers send some hundred thousand calls, which is seconds of the mint's work. Each of 400 channels accepts 16 times its
+   credit from one account, and delivers in order.
+2. With a backlog of seconds, the mint sees the calls that follow a lifted notice only after the slow start has ended. The backlog then renews itself.
+
+So feedback from the receiver cannot be enough. A sender could hold an account's excess calls outside the channel, in order per pair, as it holds
+[large replies](reply-windows.md), with a limit on unacknowledged calls that falls with the number of shards. That is untried.

@@ -114,3 +114,12 @@ system time. In two alternating pairs on a shared machine, 60 seeds took 11.9 CP
 Seed 22794 (at 0429255) drained the founder before the formation, and removed it in the same map change that formed the cluster.
 No other node ever received that map. The founder now stays until the control group runs. That run was stopped for the fix.
 Seeds 0 to 99,999 then passed at 089a612: 15 simulated days, in 16 minutes.
+
+## 100,000 seeds at `afcfc53`
+
+No seed broke one of the five promises, and two stalled.
+
+- **31961** was the simulator's error. A wiped machine's join was in flight when the operator removed it, so it became a member that never ran.
+- **5191 is open.** While one link was broken, a move demoted the outgoing voter 20 ms after it began, before the new replica had data. Serving the snapshot
+  then exposed older damage on one of the two remaining voters, and the shard waited. That is two faults, but without the demotion it would have had a
+  quorum. Excluding broken links from that check was rejected as less strict.
