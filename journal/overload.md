@@ -220,4 +220,5 @@ The integral term has a price. After the queues empty, the window reopens fully 
 accordingly. Advice that an event causes at first skipped the output gate too. That revealed uncommitted replies, so it waits again.
 
 The closed loop of `bench hot-mint --local-nodes 6 --purses 4000000` had 538,260 refusals and 383,000 transfers/s at `afcfc53`, against none and 444,000
-at `13e5e0f`, in one run each. That regression is open.
+at `13e5e0f`, in one run each. That regression is open. The window controller is the suspect, since a build with an earlier version of the
+shares of system contracts, and the old controller, refused none.
