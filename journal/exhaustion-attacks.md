@@ -40,3 +40,8 @@ Spare table files were bounded as documented, except that a recycled file can be
 One of the fixes caused a worse defect. Reading a large heap's header first made a load's first step start the mapping job. With a due timer
 and a message, a second step then read pages into the placeholder heap, and the vat ran on without them. The history checker found
 it; the simulator did not, since its heaps are too small to be mapped by a job.
+
+## The full-disk test's size
+
+The test failed twice on a fast machine after its space was freed: the log's 128 MiB of segments left a 256 MiB disk nearly full, with
+59 MiB to spare, so the alarm was true. It now uses 2 GiB. That alone would hide a leak, so it also asserts at most 192 MiB in use and no granted bytes.

@@ -123,3 +123,5 @@ No seed broke one of the five promises, and two stalled.
 - **5191 is open.** While one link was broken, a move demoted the outgoing voter 20 ms after it began, before the new replica had data. Serving the snapshot
   then exposed older damage on one of the two remaining voters, and the shard waited. That is two faults, but without the demotion it would have had a
   quorum. Excluding broken links from that check was rejected as less strict.
+
+Earlier, seed 9969 met two faults in the single-fault check: a crash point that no recovery had reached was still armed. The check now disarms them.

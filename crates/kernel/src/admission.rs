@@ -26,7 +26,7 @@ const MAX_IDLE_LEASES_PER_ACCOUNT: usize = 1024;
 /// A slow start admits this many calls per tick at first, and doubles that until its end.
 const SLOW_START_CALL_COUNT: u64 = 4;
 const SLOW_START_TICK_US: u64 = 10_000;
-/// Longer than a notice takes, so the rate overshoots by less than a doubling.
+/// Longer than a notice takes on one host. On a grid it is too short; see `journal/hostile-neighbors.md`.
 const TICKS_PER_DOUBLING: u64 = 5;
 const SLOW_START_DURATION: Duration = Duration::from_millis(500);
 
