@@ -13,7 +13,8 @@ use sha2::{Digest, Sha256};
 use tracing::warn;
 
 /// Covers the directory's layout and the identity file. The workers' files carry their own version.
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
+const OLDEST_FORMAT_VERSION: u32 = 1;
 /// A SHA-256 checksum of the rest, then the format version, then the [`Identity`].
 const IDENTITY_FILE: &str = "identity";
 const WORKER_PREFIX: &str = "worker-";
@@ -44,7 +45,8 @@ impl DataDirectory {
         Ok(directory)
     }
 
-    /// Returns `None` if the file is absent or damaged.
+    /// Returns `None` if the file is absent or damaged. An older version is raised, so that the release that wrote it
+    /// refuses the directory from now on.
     pub fn load_identity(&self) -> Result<Option<Identity>> {
         let path = self.path.join(IDENTITY_FILE);
         let contents = match fs::read(&path) {
@@ -59,13 +61,17 @@ impl DataDirectory {
         let mut reader = Reader::new(body);
         let version: u32 = reader.read_value()?;
         ensure!(
-            version == FORMAT_VERSION,
-            "data directory {} has format version {version}; this build supports version {FORMAT_VERSION}",
+            (OLDEST_FORMAT_VERSION..=FORMAT_VERSION).contains(&version),
+            "data directory {} has format version {version}; \
+             this build supports versions {OLDEST_FORMAT_VERSION} to {FORMAT_VERSION}",
             self.path.display()
         );
         let identity: Identity = reader.read_value()?;
         if identity.cluster_id != self.cluster_id {
             return self.refuse_foreign_entry(IDENTITY_FILE, "cluster");
+        }
+        if version < FORMAT_VERSION {
+            self.save_identity(&identity)?;
         }
         Ok(Some(identity))
     }
@@ -148,8 +154,17 @@ mod tests {
     #[test]
     fn refuses_an_unknown_version() {
         let (root, directory, identity) = create_directory();
-        fs::write(root.path().join(IDENTITY_FILE), encode_identity(2, &identity)).unwrap();
-        assert!(directory.load_identity().unwrap_err().to_string().contains("has format version 2"));
+        fs::write(root.path().join(IDENTITY_FILE), encode_identity(3, &identity)).unwrap();
+        assert!(directory.load_identity().unwrap_err().to_string().contains("has format version 3"));
+    }
+
+    #[test]
+    fn raises_the_version_of_an_older_directory() {
+        let (root, directory, identity) = create_directory();
+        let path = root.path().join(IDENTITY_FILE);
+        fs::write(&path, encode_identity(1, &identity)).unwrap();
+        assert_eq!(directory.load_identity().unwrap().as_ref(), Some(&identity));
+        assert_eq!(fs::read(&path).unwrap(), encode_identity(FORMAT_VERSION, &identity));
     }
 
     #[test]

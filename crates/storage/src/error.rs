@@ -6,7 +6,8 @@ use std::io;
 #[derive(Debug, thiserror::Error)]
 pub enum StorageError {
     #[error(
-        "file {file} has format version {version}, but this build reads version {}; run the release that wrote it",
+        "file {file} has format version {version}, but this build reads versions {} to {}; run the release that wrote it",
+        crate::OLDEST_FORMAT_VERSION,
         crate::FORMAT_VERSION
     )]
     UnsupportedVersion { file: String, version: u16 },

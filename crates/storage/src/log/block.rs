@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use crate::disk::{DiskFile, FileName};
-use crate::{FORMAT_VERSION, StorageError};
+use crate::{FORMAT_VERSION, OLDEST_FORMAT_VERSION, StorageError};
 
 pub const BLOCK_BYTES: usize = crate::DIRECT_ALIGNMENT_BYTES;
 pub const PAYLOAD_BYTES: usize = BLOCK_BYTES - HEADER_BYTES;
@@ -69,7 +69,7 @@ pub fn decode_block(block: &Block, segment: u64, block_index: u32) -> Result<Opt
         return Ok(None);
     }
     let version = u16::from_le_bytes(read_field(block, 4));
-    if version != FORMAT_VERSION {
+    if !(OLDEST_FORMAT_VERSION..=FORMAT_VERSION).contains(&version) {
         return Err(StorageError::UnsupportedVersion { file: FileName::Segment(segment).to_string(), version });
     }
     let header = BlockHeader {
