@@ -46,8 +46,9 @@ export class Home extends SystemObject {
     return this.call("get_usage");
   }
 
-  setReference(name: string, target: Target): Promise<null> {
-    return this.call("set_reference", name, target);
+  /** Fails if `name` is taken, unless `replace` is true. */
+  setReference(name: string, target: Target, { replace = false } = {}): Promise<null> {
+    return this.call("set_reference", name, target, replace);
   }
 
   getReference(name: string): Promise<Reference> {
@@ -107,9 +108,9 @@ export class Home extends SystemObject {
     return this.listPages("list_tokens");
   }
 
-  /** Returns the path, `<account name>/<name>`. */
-  publish(name: string, target: Target): Promise<string> {
-    return this.call("publish", name, target);
+  /** Returns the path, `<account name>/<name>`. Fails if `name` is taken, unless `replace` is true. */
+  publish(name: string, target: Target, { replace = false } = {}): Promise<string> {
+    return this.call("publish", name, target, replace);
   }
 
   unpublish(name: string): Promise<null> {

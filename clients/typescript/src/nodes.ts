@@ -95,7 +95,7 @@ export class NodePool {
     }
   }
 
-  /** Throws a `KenvatError` only for a final answer of the API. A proxy's error page is not one. */
+  /** Throws a `KenvatError` only for an answer that a repeat cannot change: an error of the API, or a proxy's 413. */
   async #exchange(url: string, request: ApiRequest, signal: AbortSignal): Promise<unknown> {
     const { method, path, secret, idempotencyKey, body } = request;
     const headers: HttpRequest["headers"] = { authorization: `Bearer ${secret}`, "content-type": "application/json" };
@@ -107,10 +107,11 @@ export class NodePool {
       signal,
     });
     if (status < 300) return status === 204 ? undefined : JSON.parse(text);
-    const error = text.startsWith("{") ? (JSON.parse(text) as { error?: ErrorBody }).error : undefined;
-    throw error?.outcome && status < 500
-      ? new KenvatError(error)
-      : new Error(error?.message ?? `HTTP status ${status}`);
+    const error = parseError(text);
+    if (error?.outcome && status < 500) throw new KenvatError(error);
+    if (status !== 413) throw new Error(error?.message ?? `HTTP status ${status}`);
+    const message = `${url} refused a body of ${new TextEncoder().encode(body).length} bytes with HTTP status 413`;
+    throw new KenvatError({ outcome: "not_submitted", code: "LimitExceeded", message });
   }
 
   /** Waits only once every node has failed. */
@@ -124,6 +125,14 @@ export class NodePool {
 
   #countRounds(attemptCount: number): number {
     return Math.floor(attemptCount / this.#urls.length);
+  }
+}
+
+function parseError(text: string): ErrorBody | undefined {
+  try {
+    return (JSON.parse(text) as { error?: ErrorBody }).error;
+  } catch {
+    return undefined;
   }
 }
 

@@ -7,6 +7,11 @@ import type { NodePool } from "./nodes.js";
 export const WINDOW_COMMAND_COUNT = 1024;
 /** Commands share a batch up to this length in UTF-16 units, which keeps the body within the node's limit. */
 export const MAX_BATCH_LENGTH = 1 << 20;
+/** Failures shrink batches down to this length, because some proxies answer a large body by closing the connection. */
+const MIN_BATCH_LENGTH = 4 << 10;
+/** No session reaches this slot, so a call to it uses up a sequence number and is rejected. */
+export const PLACEHOLDER_SLOT = Number.MAX_SAFE_INTEGER - 1;
+export const PLACEHOLDER_COMMAND = JSON.stringify({ target: PLACEHOLDER_SLOT, method: "" });
 const WINDOW_LENGTH = 8 << 20;
 /** A short wait finds a silent node soon while commands are unconfirmed. */
 const SUBMIT_WAIT_MS = 1000;
@@ -33,8 +38,15 @@ export interface PipelineOwner {
   /** Returns the first event that the cluster must keep. */
   getFirstRetainedIndex(): number;
   handleEvent(event: EventBody): void;
-  handleInvalidCommand(sequence: number, error: KenvatError): void;
+  /** Reports that `PLACEHOLDER_COMMAND` replaces a command that cannot be sent. */
+  handleRefusedCommand(sequence: number, error: KenvatError): void;
   handleEnd(error: KenvatError): void;
+}
+
+interface Batch {
+  firstSequence: number;
+  commandCount: number;
+  body: string;
 }
 
 interface ActiveRequest {
@@ -55,6 +67,10 @@ export class Pipeline {
   #highestSentSequence: number;
   /** The length of the commands from `#admittedSequence` to `#sentSequence`. */
   #sentLength = 0;
+  /** Is below the length of every batch that was refused as too large. */
+  #maxBatchLength = MAX_BATCH_LENGTH;
+  /** Halves after a failure, and grows back to `#maxBatchLength` as requests succeed. */
+  #batchLength = MAX_BATCH_LENGTH;
   #receivedIndex = 0;
   #isScheduled = false;
   #isStopped = false;
@@ -106,17 +122,18 @@ export class Pipeline {
     return this.#commands.has(this.#sentSequence + 1) && recentCount < MAX_RECENT_REQUEST_COUNT;
   }
 
-  #takeBatch(): string {
+  #takeBatch(): Batch {
     const firstSequence = this.#sentSequence + 1;
     let commands = "";
     while (!this.#isWindowFull()) {
       const command = this.#commands.get(this.#sentSequence + 1);
-      if (command === undefined || (commands && commands.length + command.length > MAX_BATCH_LENGTH)) break;
+      if (command === undefined || (commands && commands.length + command.length > this.#batchLength)) break;
       commands += commands ? `,${command}` : command;
       this.#sentLength += command.length;
       this.#highestSentSequence = Math.max(this.#highestSentSequence, ++this.#sentSequence);
     }
-    return `{"first_sequence":${firstSequence},"commands":[${commands}]}`;
+    const body = `{"first_sequence":${firstSequence},"commands":[${commands}]}`;
+    return { firstSequence, commandCount: this.#sentSequence + 1 - firstSequence, body };
   }
 
   /** With a wait of zero, the node answers as soon as the commands are admitted. */
@@ -126,9 +143,9 @@ export class Pipeline {
   }
 
   async #runRequest(): Promise<void> {
-    const body = this.#takeBatch();
+    const batch = this.#takeBatch();
     const waitMs = this.#chooseWaitMs();
-    const path = `/v1/sessions/${this.#owner.id}/calls?after=${this.#receivedIndex}&confirm=${this.confirmableIndex}&wait_ms=${waitMs}`;
+    const path = `/v1/sessions/${this.#owner.id}/calls?pipelined=true&after=${this.#receivedIndex}&confirm=${this.confirmableIndex}&wait_ms=${waitMs}`;
     const request = { controller: new AbortController(), waitMs, isRecent: true };
     const timer = setTimeout(() => {
       request.isRecent = false;
@@ -138,12 +155,12 @@ export class Pipeline {
     try {
       const secret = this.#owner.exposeSecret();
       const page = await this.#nodes.sendRequest<EventPage>(
-        { method: "POST", path, secret, body, waitMs },
+        { method: "POST", path, secret, body: batch.body, waitMs },
         request.controller,
       );
       if (this.#requests.delete(request)) this.#handlePage(page);
     } catch (error) {
-      if (this.#requests.delete(request)) this.#handleFailure(error as KenvatError);
+      if (this.#requests.delete(request)) this.#handleFailure(error as KenvatError, batch);
     }
     clearTimeout(timer);
     this.scheduleRequests();
@@ -153,6 +170,9 @@ export class Pipeline {
     if (admittedSequence > this.#highestSentSequence) {
       const message = `another client has submitted command ${admittedSequence} in this session`;
       return this.#owner.handleEnd(new KenvatError({ outcome: "unknown", code: "SessionTakenOver", message }));
+    }
+    if (admittedSequence > this.#admittedSequence) {
+      this.#batchLength = Math.min(1.25 * this.#batchLength, this.#maxBatchLength);
     }
     while (this.#admittedSequence < admittedSequence) {
       const sequence = ++this.#admittedSequence;
@@ -167,12 +187,23 @@ export class Pipeline {
     }
   }
 
-  #handleFailure(error: KenvatError): void {
-    if (error.sequence !== undefined && this.#commands.has(error.sequence)) {
-      // No node accepts this command, so an empty one takes its number and lets the later ones run.
-      this.#commands.set(error.sequence, '{"drop":[]}');
-      this.#owner.handleInvalidCommand(error.sequence, error);
-    } else if (error.code !== "Unavailable") {
+  #handleFailure(error: KenvatError, { firstSequence, commandCount, body }: Batch): void {
+    const isTooLarge = error.code === "LimitExceeded" && error.sequence === undefined;
+    const refusedSequence = isTooLarge && commandCount === 1 ? firstSequence : error.sequence;
+    if (refusedSequence !== undefined) {
+      const command = this.#commands.get(refusedSequence);
+      if (command === PLACEHOLDER_COMMAND) return this.#owner.handleEnd(error);
+      // An earlier attempt may have taken another route, so only the reply tells whether the command has run.
+      if (command !== undefined) {
+        this.#commands.set(refusedSequence, PLACEHOLDER_COMMAND);
+        this.#owner.handleRefusedCommand(refusedSequence, error);
+      }
+    } else if (isTooLarge && commandCount > 1) {
+      this.#batchLength = this.#maxBatchLength = Math.min(this.#maxBatchLength, body.length / 2);
+    } else if (error.code === "Unavailable") {
+      if (commandCount > 1)
+        this.#batchLength = Math.min(this.#batchLength, Math.max(body.length / 2, MIN_BATCH_LENGTH));
+    } else {
       return this.#owner.handleEnd(error);
     }
     this.#abortRequests();

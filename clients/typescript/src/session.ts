@@ -1,6 +1,13 @@
 import { KenvatError, type Outcome } from "./errors.js";
 import type { NodePool } from "./nodes.js";
-import { type EventBody, MAX_BATCH_LENGTH, Pipeline, WINDOW_COMMAND_COUNT } from "./pipeline.js";
+import {
+  type EventBody,
+  MAX_BATCH_LENGTH,
+  PLACEHOLDER_COMMAND,
+  PLACEHOLDER_SLOT,
+  Pipeline,
+  WINDOW_COMMAND_COUNT,
+} from "./pipeline.js";
 import { Reference, type SavedReference } from "./reference.js";
 import { type Value, decodeValue, encodeValue, refuseArgument } from "./values.js";
 
@@ -18,13 +25,13 @@ export type SessionEvent = { index: number; error?: KenvatError } & (
 interface PendingReply {
   resolve(result: Value): void;
   reject(error: KenvatError): void;
+  /** Why a placeholder has replaced the command. */
+  refusal?: KenvatError;
 }
 
 const SECRET_PATTERN = /^kvs1_(\d+)_(\d+)_[0-9a-f]{32}$/i;
 /** The node's limit for a body, less the fields of a batch. */
 const MAX_COMMAND_BYTES = (16 << 20) - 64;
-/** No session reaches this slot, so a call to it uses up a sequence number and is rejected. */
-const FENCE_SLOT = Number.MAX_SAFE_INTEGER - 1;
 
 /** An ordered, exactly-once stream of calls, with the references that they returned. */
 export class Session {
@@ -146,9 +153,8 @@ export class Session {
       this.#recoveredReplies.set(sequence, reply);
       lastSequence = Math.max(lastSequence, sequence);
     }
-    const fence = { target: FENCE_SLOT, method: "" };
-    while (this.nextSequence <= lastSequence) this.#pipeline.enqueueCommand(JSON.stringify(fence));
-    await this.submitCommand(fence).catch((error: KenvatError) => {
+    while (this.nextSequence <= lastSequence) this.#pipeline.enqueueCommand(PLACEHOLDER_COMMAND);
+    await this.submitCommand({ target: PLACEHOLDER_SLOT, method: "" }).catch((error: KenvatError) => {
       if (error.code !== "NeverArrived") throw error;
     });
     this.confirmReply(lastSequence + 1);
@@ -164,7 +170,10 @@ export class Session {
         return Math.min(inboxIndex, replyIndex);
       },
       handleEvent: (event: EventBody) => this.#handleEvent(event),
-      handleInvalidCommand: (sequence: number, error: KenvatError) => this.#takePendingReply(sequence)?.reject(error),
+      handleRefusedCommand: (sequence: number, error: KenvatError) => {
+        const pendingReply = this.#pendingReplies.get(sequence);
+        if (pendingReply) pendingReply.refusal = error;
+      },
       handleEnd: (error: KenvatError) => this.#handleEnd(error),
     };
     return new Pipeline(owner, this.#nodes, admittedSequence);
@@ -193,8 +202,9 @@ export class Session {
 
   #handleReply({ index, result: json, error: errorBody }: EventBody, sequence: number): void {
     const pendingReply = this.#takePendingReply(sequence);
-    if (errorBody?.code === "InvalidReference" && errorBody.message.endsWith(`slot ${FENCE_SLOT}`)) {
+    if (errorBody?.code === "InvalidReference" && errorBody.message.endsWith(`slot ${PLACEHOLDER_SLOT}`)) {
       if (!pendingReply) return;
+      if (pendingReply.refusal) return pendingReply.reject(pendingReply.refusal);
       errorBody = { outcome: "rejected", code: "NeverArrived", message: `call ${sequence} did not reach the session` };
     }
     const [result, error] = [decodeValue(json, this), errorBody && new KenvatError(errorBody)];

@@ -149,3 +149,45 @@ test("a delayed call of an earlier process cannot run after a resume", TEST_OPTI
   await assert.rejects(session.getReply(sequences[2]!), { outcome: "rejected", code: "NeverArrived" });
   assert.equal(await session.restoreReference(oldCounter.toJSON()).call("add", 5), 7);
 });
+
+test("a proxy's body limit splits batches, and fails only the calls above it", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context);
+  const send = createNodeTransport(cluster.options.caCertificate);
+  const maxBodyBytes = 20_000;
+  const refusals = [
+    () => Promise.resolve({ status: 413, text: "<html>Request Entity Too Large</html>" }),
+    () => Promise.resolve({ status: 413, text: '{"error":"too large"}' }),
+    () => Promise.reject(new Error("the connection was reset")),
+  ];
+  for (const refuseRequest of refusals) {
+    const home = await cluster.openHome({
+      transport: (url, request) =>
+        Buffer.byteLength(request.body ?? "") > maxBodyBytes ? refuseRequest() : send(url, request),
+    });
+    const { root: counter } = await home.spawn({
+      code: await (await cluster.openHome()).upload(readModule("counter")),
+    });
+    const replies = listCounts(2000).map(() => counter.call("add", 1));
+    assert.deepEqual(await Promise.all(replies), listCounts(2000));
+    if (refuseRequest === refusals[2]) continue;
+    const [largeReply, nextReply] = [counter.call("add", "€".repeat(maxBodyBytes / 2)), counter.call("add", 1)];
+    await assert.rejects(largeReply, { outcome: "not_submitted", code: "LimitExceeded", message: /status 413/ });
+    assert.equal(await nextReply, 2001);
+  }
+});
+
+test("a call that has run gets its reply although a proxy refuses its repeat", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context);
+  const send = createNodeTransport(cluster.options.caCertificate);
+  let attemptCount = 0;
+  const home = await cluster.openHome({
+    transport: async (url, request) => {
+      if (!request.body?.includes("upload")) return send(url, request);
+      if (++attemptCount > 1) return { status: 413, text: "" };
+      await send(url.replace("pipelined=true", "pipelined=false"), request);
+      return { status: 502, text: "" };
+    },
+  });
+  assert.match(await home.upload(readModule("counter")), /^[0-9a-f]{64}$/);
+  assert.equal(attemptCount, 2);
+});

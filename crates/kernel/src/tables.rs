@@ -38,6 +38,8 @@ pub const SESSION_EVENTS: u8 = 45;
 pub const SESSION_SLOTS: u8 = 46;
 /// `[session index]`: an ended session whose events and slots are not all deleted.
 pub const ENDED_SESSIONS: u8 = 47;
+/// `[session index]`: the newest sequence numbers that have no reply.
+pub const SESSION_REPLYLESS: u8 = 49;
 
 /// `[account]`: an account whose home is on this shard.
 pub const ACCOUNTS: u8 = 50;

@@ -3,6 +3,7 @@
 //! Requests and responses may be lost, duplicated or reordered. Commands are numbered by the client and events by the
 //! session, both from 1. The client repeats `Resume` while it waits, and resends the commands that were not admitted.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -124,6 +125,27 @@ impl Command {
     }
 }
 
+/// The newest sequence numbers of a session that will never have a reply: those of drops and fences, and those that a
+/// fence skipped. It tells them from calls whose replies are pending or confirmed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplylessSequences(Vec<RangeInclusive<u64>>);
+
+impl ReplylessSequences {
+    /// The oldest run of consecutive numbers is forgotten beyond this count.
+    pub const MAX_RUN_COUNT: usize = 64;
+
+    pub fn contains(&self, sequence: u64) -> bool {
+        self.0.iter().any(|run| run.contains(&sequence))
+    }
+
+    /// `sequences` must follow all earlier ones.
+    pub fn append_run(&mut self, sequences: RangeInclusive<u64>) {
+        let start = *self.0.pop_if(|run| *run.end() + 1 == *sequences.start()).as_ref().unwrap_or(&sequences).start();
+        self.0.drain(..(self.0.len() + 1).saturating_sub(Self::MAX_RUN_COUNT));
+        self.0.push(start..=*sequences.end());
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SessionRequest {
     /// Opens a session. While it exists, a repeat with the same `key` returns the same session.
@@ -178,11 +200,12 @@ pub enum SessionResponse {
     /// The committed position of the session. It also answers a command that arrived after a gap.
     Resumed {
         session: VatId,
-        /// That of the `Resume`, or zero after a gap.
+        /// The `probe_id` of the `Resume`, or zero after a gap.
         probe_id: u64,
         admitted_sequence: u64,
         confirmed_event: u64,
         last_event: u64,
+        replyless: ReplylessSequences,
     },
     /// The session is closed, expired or unknown, for good. Unanswered commands have an unknown outcome.
     Ended {
@@ -202,5 +225,23 @@ impl SessionResponse {
     /// Returns whether the receiver of this response has proved that it holds a token or a session key.
     pub fn is_authenticated(&self) -> bool {
         !matches!(self, Self::OpenRefused { .. } | Self::Ended { .. })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn replyless_sequences_merge_consecutive_numbers_and_forget_the_oldest_run() {
+        let mut sequences = ReplylessSequences::default();
+        (1..=1000).for_each(|sequence| sequences.append_run(sequence..=sequence));
+        let later_sequences = (1..ReplylessSequences::MAX_RUN_COUNT as u64).map(|index| 1000 + 2 * index);
+        later_sequences.clone().for_each(|sequence| sequences.append_run(sequence..=sequence));
+        assert!(sequences.contains(1) && sequences.contains(1000) && !sequences.contains(1001));
+        sequences.append_run(5000..=6000);
+        assert!(
+            !sequences.contains(1000) && later_sequences.chain([5500]).all(|sequence| sequences.contains(sequence))
+        );
     }
 }

@@ -2,10 +2,10 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
-use kenvat_client::Reference;
+use anyhow::{Context, Result, bail, ensure};
 use kenvat_client::json::{convert_bytes, convert_integer};
 use kenvat_client::objects::{Home, SpawnedVat};
+use kenvat_client::{Reference, Status};
 use kenvat_protocol::CodeHash;
 use serde_json::json;
 
@@ -46,6 +46,7 @@ pub async fn run(arguments: Arguments, output: Output) -> Result<()> {
         let (home, control_name) = (Home(root.clone()), get_control_name(&name));
         check_name_is_free(&home, &name).await?;
         check_name_is_free(&home, &control_name).await?;
+        let replaces_entry = publish && has_stale_entry(&home, &name).await?;
         let arguments = start_arguments.resolve_references(root).await?;
         let options =
             json!({ "code": convert_bytes(&code), "arguments": arguments, "upgradable": upgradable, "shard": shard });
@@ -58,7 +59,11 @@ pub async fn run(arguments: Arguments, output: Output) -> Result<()> {
             .await
             .and(saves_root.await)
             .with_context(|| format!("vat {vat_id} was created, but not named"))?;
-        let path = if publish { Some(home.publish(&name, &vat.root).await?) } else { None };
+        let path = match (publish, replaces_entry) {
+            (false, _) => None,
+            (true, false) => Some(home.publish(&name, &vat.root).await?),
+            (true, true) => Some(home.republish(&name, &vat.root).await?),
+        };
         Ok((vat_id, path))
     };
     let (vat, path) = connection.run_in_session(Authority::Account, deploy).await?;
@@ -69,4 +74,18 @@ pub async fn run(arguments: Arguments, output: Output) -> Result<()> {
         &json!({ "name": name, "vat": convert_integer(vat.0), "shard": vat.shard(), "code_hash": code_hash, "path": path }),
         format!("Deployed {name} as vat {vat} on shard {}{publication}.", vat.shard()),
     )
+}
+
+/// Returns whether the account publishes `name` for a deleted vat. Fails if it publishes `name` for an existing one.
+async fn has_stale_entry(home: &Home, name: &str) -> Result<bool> {
+    let path = format!("{}/{name}", home.get_account().await?.name);
+    let reference = match home.lookup(&path).await {
+        Err(error) if error.status() == Some(Status::InvalidArgument) => return Ok(false),
+        result => result?,
+    };
+    match home.describe(&reference).await {
+        Err(error) if error.status() == Some(Status::VatDeleted) => Ok(true),
+        Err(error) => Err(error.into()),
+        Ok(_) => bail!("{path} is already published for vat {}; choose another name, or unpublish it", reference.vat()),
+    }
 }

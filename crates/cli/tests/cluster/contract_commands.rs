@@ -112,5 +112,10 @@ async fn deploys_describes_calls_upgrades_and_deletes() -> Result<()> {
         references.as_array().context("no list")?.iter().filter_map(|entry| entry["name"].as_str()).collect();
     names.sort_unstable();
     assert_eq!(names, ["alias", "registry", "registry.control"]);
+
+    build("deploy counter counter.wasm --publish").assert_prints("published as tester/counter");
+    build("call tester/counter add 2").assert_prints("2");
+    build(r#"call . publish taken {"$ref":"registry"}"#).assert_prints("tester/taken");
+    build("deploy taken counter.wasm --publish").assert_fails_with("tester/taken is already published");
     Ok(())
 }

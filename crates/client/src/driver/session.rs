@@ -141,14 +141,25 @@ impl Session {
     /// Waits for the reply to a numbered command. It waits for ever if that reply has been confirmed.
     pub async fn wait_for_reply(&self, sequence: u64) -> Result<Event, ClientError> {
         let mut after_index = 0;
-        self.wait_until(|state| {
-            let is_reply = |event: &&Event| matches!(event.kind, EventKind::Reply { sequence: answered, .. } if answered == sequence);
-            let new_events = state.inbox().iter().rev().take_while(|event| event.index > after_index);
-            let reply = { new_events }.find(is_reply).cloned();
-            after_index = state.inbox().back().map_or(after_index, |event| event.index);
-            reply
+        self.wait_until(|state| find_reply(state, sequence, &mut after_index)).await
+    }
+
+    /// As [`Self::wait_for_reply`], but returns `None` once the shard reports that the number belongs to a drop or a
+    /// fence, or was skipped by one. The shard remembers [`ReplylessSequences::MAX_RUN_COUNT`] runs of such numbers.
+    ///
+    /// [`ReplylessSequences::MAX_RUN_COUNT`]: kenvat_protocol::session::ReplylessSequences::MAX_RUN_COUNT
+    pub async fn wait_for_answer(&self, sequence: u64) -> Result<Option<Event>, ClientError> {
+        let mut after_index = 0;
+        self.wait_until(|state| match state.is_replyless(sequence) {
+            true => Some(None),
+            false => find_reply(state, sequence, &mut after_index).map(Some),
         })
         .await
+    }
+
+    /// Returns the highest admitted sequence of the shard's reports. A reply can prove later admissions.
+    pub fn reported_sequence(&self) -> u64 {
+        self.read_state(SessionState::reported_sequence)
     }
 
     /// Waits until command `sequence` is committed, which is the only answer that [`Command::Drop`] has.
@@ -248,6 +259,15 @@ impl Session {
     fn update_table<R>(&self, update: impl FnOnce(&mut SessionTable<ReplySender>, Timestamp) -> R) -> R {
         self.0.shared.update_state(|state, now| update(state.endpoint.sessions_mut(), now))
     }
+}
+
+/// Searches the inbox after `after_index`, which it advances, so that repeated searches read each event once.
+fn find_reply(state: &SessionState<ReplySender>, sequence: u64, after_index: &mut u64) -> Option<Event> {
+    let is_reply =
+        |event: &&Event| matches!(event.kind, EventKind::Reply { sequence: answered, .. } if answered == sequence);
+    let reply = state.inbox().iter().rev().take_while(|event| event.index > *after_index).find(is_reply).cloned();
+    *after_index = state.inbox().back().map_or(*after_index, |event| event.index);
+    reply
 }
 
 fn list_events(state: &SessionState<ReplySender>, after_index: u64, max_count: usize) -> Vec<Event> {

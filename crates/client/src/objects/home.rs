@@ -182,6 +182,16 @@ define_object! {
 }
 
 impl Home {
+    /// As [`Self::set_reference`], but replaces the reference of a taken name.
+    pub async fn replace_reference(&self, name: &str, reference: &Reference) -> Result<(), ClientError> {
+        self.0.call_typed("set_reference", &(name, reference, true)).await
+    }
+
+    /// As [`Self::publish`], but replaces the reference of a taken name.
+    pub async fn republish(&self, name: &str, reference: &Reference) -> Result<String, ClientError> {
+        self.0.call_typed("publish", &(name, reference, true)).await
+    }
+
     /// Exports `reference` under a new random secret, which never leaves this process.
     pub async fn create_token(&self, reference: &Reference, label: Option<&str>) -> Result<Token, ClientError> {
         let (secret, token_hash) = draw_secret();

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use kenvat_protocol::session::{
-    ClientHandle, Command, Event, EventKind, MAX_FENCED_SEQUENCE_COUNT, SESSION_IDLE_TIMEOUT, SessionCredential,
-    SessionRequest,
+    ClientHandle, Command, Event, EventKind, MAX_FENCED_SEQUENCE_COUNT, ReplylessSequences, SESSION_IDLE_TIMEOUT,
+    SessionCredential, SessionRequest,
 };
 use kenvat_protocol::{ShardId, Timestamp};
 
@@ -91,6 +91,9 @@ pub struct SessionState<T> {
     credential: SessionCredential,
     /// `None` until the shard has accepted `credential`.
     position: Option<SessionPosition>,
+    /// From the report with the highest admitted sequence, which is `reported_sequence`.
+    replyless: ReplylessSequences,
+    reported_sequence: u64,
     /// Answers to lower probe ids belong to an earlier attachment, which may have had another key.
     first_probe_id: u64,
     probe: Option<Probe>,
@@ -132,6 +135,8 @@ impl<T> SessionState<T> {
         Self {
             credential,
             position,
+            replyless: ReplylessSequences::default(),
+            reported_sequence: 0,
             first_probe_id: context.last_request_id + 1,
             probe: None,
             sent_probe_id: 0,
@@ -164,6 +169,16 @@ impl<T> SessionState<T> {
     /// Returns `None` while a restored session waits for its shard's first answer.
     pub fn position(&self) -> Option<SessionPosition> {
         self.position
+    }
+
+    /// Returns whether the shard has reported that command `sequence` will never have a reply.
+    pub fn is_replyless(&self, sequence: u64) -> bool {
+        self.replyless.contains(sequence)
+    }
+
+    /// Returns the highest admitted sequence of the shard's reports. [`Self::is_replyless`] covers no later command.
+    pub fn reported_sequence(&self) -> u64 {
+        self.reported_sequence
     }
 
     pub fn end_reason(&self) -> Option<&str> {
@@ -329,11 +344,16 @@ impl<T> SessionState<T> {
         &mut self,
         probe_id: u64,
         reported: SessionPosition,
+        replyless: ReplylessSequences,
         now: Timestamp,
         context: &mut SessionContext<T>,
     ) {
         if self.position.is_none() && probe_id < self.first_probe_id {
             return;
+        }
+        let is_newer = reported.admitted_sequence > self.reported_sequence;
+        if is_newer {
+            (self.reported_sequence, self.replyless) = (reported.admitted_sequence, replyless);
         }
         let previous_position = self.position;
         let position = self.position.get_or_insert_default();
@@ -341,7 +361,7 @@ impl<T> SessionState<T> {
         position.confirmed_event = position.confirmed_event.max(reported.confirmed_event);
         self.record_admission(reported.admitted_sequence, context);
         self.skip_confirmed_events(reported.confirmed_event, context);
-        if self.position != previous_position || probe_id > self.answered_probe_id {
+        if is_newer || self.position != previous_position || probe_id > self.answered_probe_id {
             self.answered_probe_id = self.answered_probe_id.max(probe_id);
             context.events.push_back(SessionEvent::Changed { session: self.credential.session });
         }

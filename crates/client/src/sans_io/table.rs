@@ -237,10 +237,17 @@ impl<T> SessionTable<T> {
             SessionResponse::Event { session, event } => {
                 self.update_session(session, now, |state, context| state.handle_event(event, context));
             }
-            SessionResponse::Resumed { session, probe_id, admitted_sequence, confirmed_event, last_event } => {
+            SessionResponse::Resumed {
+                session,
+                probe_id,
+                admitted_sequence,
+                confirmed_event,
+                last_event,
+                replyless,
+            } => {
                 let position = SessionPosition { admitted_sequence, confirmed_event, last_event };
                 self.update_session(session, now, |state, context| {
-                    state.handle_resumed(probe_id, position, now, context)
+                    state.handle_resumed(probe_id, position, replyless, now, context)
                 });
             }
             SessionResponse::Opened { request_id, session, root_vat } => {

@@ -285,8 +285,14 @@ fn end_of_a_session_makes_sent_calls_unknown_and_refuses_new_ones() {
 fn numbered_commands_are_sent_in_order_without_a_resend() {
     let (mut table, now, session) = (SessionTable::<()>::new(SessionOptions::default()), Timestamp::ZERO, VatId(19));
     table.restore_session(SessionCredential { session, key: SessionKey([0; 16]) }, now);
-    let resumed =
-        SessionResponse::Resumed { session, probe_id: 1, admitted_sequence: 0, confirmed_event: 0, last_event: 0 };
+    let resumed = SessionResponse::Resumed {
+        session,
+        probe_id: 1,
+        admitted_sequence: 0,
+        confirmed_event: 0,
+        last_event: 0,
+        replyless: Default::default(),
+    };
     table.handle_response(resumed, now);
     for sequence in [1, 4, 3, 6, 2, 5] {
         table.submit_numbered_command(session, sequence, Command::Drop { slots: Vec::new() }, now).unwrap();
@@ -303,8 +309,14 @@ fn throttled_sessions_share_one_window_that_spares_cancels_and_expires() {
     let (mut table, sessions) = (SessionTable::<()>::new(SessionOptions::default()), [19, 20, 21].map(VatId));
     for (probe_id, session) in (1..).zip(sessions) {
         table.restore_session(SessionCredential { session, key: SessionKey([0; 16]) }, Timestamp::ZERO);
-        let resumed =
-            SessionResponse::Resumed { session, probe_id, admitted_sequence: 0, confirmed_event: 0, last_event: 0 };
+        let resumed = SessionResponse::Resumed {
+            session,
+            probe_id,
+            admitted_sequence: 0,
+            confirmed_event: 0,
+            last_event: 0,
+            replyless: Default::default(),
+        };
         table.handle_response(resumed, Timestamp::ZERO);
     }
     for (session, open_us) in [(sessions[0], 10_000), (sessions[1], 50_000)].repeat(100) {

@@ -286,7 +286,14 @@ impl Model {
                 }
                 self.respond(
                     link,
-                    SessionResponse::Resumed { session, probe_id, admitted_sequence, confirmed_event, last_event },
+                    SessionResponse::Resumed {
+                        session,
+                        probe_id,
+                        admitted_sequence,
+                        confirmed_event,
+                        last_event,
+                        replyless: Default::default(),
+                    },
                 );
             }
             SessionRequest::Close { credential } => {

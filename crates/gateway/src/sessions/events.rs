@@ -77,6 +77,13 @@ impl EventBody {
 }
 
 impl EventPage {
+    /// Returns whether the events after `after_index` fill a page.
+    pub fn is_full(session: &Session, after_index: u64) -> bool {
+        let events = session.list_events(after_index, MAX_PAGE_EVENT_COUNT);
+        events.len() == MAX_PAGE_EVENT_COUNT
+            || events.iter().map(|event| event.payload.len()).sum::<usize>() >= FULL_PAGE_BYTES
+    }
+
     /// Lists the first events after `after_index`.
     pub fn new(session: &Session, after_index: u64) -> Self {
         let mut size_bytes = 0;

@@ -5,6 +5,7 @@ mod commands;
 mod events;
 
 use std::ops::RangeInclusive;
+use std::pin::pin;
 use std::time::Duration;
 
 use axum::extract::{FromRequestParts, Path, Query, State};
@@ -12,13 +13,14 @@ use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderName, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
+use futures_util::FutureExt;
 use kenvat_client::json::convert_reference;
 use kenvat_client::{ClientError, SavedSession, Session, Token};
 use kenvat_protocol::session::{Command, ROOT_SLOT, ReceivedReference, SessionKey};
 use kenvat_protocol::{ShardId, TokenHash};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use self::commands::{Sequence, parse_batch, parse_command};
 use self::events::{EventBody, EventPage};
@@ -32,6 +34,8 @@ pub const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key
 const IDEMPOTENCY_KEY_LENGTHS: RangeInclusive<usize> = 32..=255;
 const DEFAULT_WAIT_MS: u64 = 20_000;
 const MAX_WAIT_MS: u64 = 60_000;
+/// After this time without its admission, a batch is answered with a full page of events, if there is one.
+const FULL_SESSION_DELAY: Duration = Duration::from_secs(1);
 
 /// The session that a request names, and the parameters that all such requests take. The key is not yet verified.
 pub struct SessionRequest {
@@ -40,6 +44,8 @@ pub struct SessionRequest {
     confirmed_index: u64,
     after_index: u64,
     wait_duration: Duration,
+    /// Whether a batch may be answered before its commands are admitted.
+    is_pipelined: bool,
 }
 
 #[derive(Deserialize)]
@@ -58,6 +64,7 @@ struct SessionQuery {
     confirm: u64,
     after: u64,
     wait_ms: Option<u64>,
+    pipelined: bool,
 }
 
 impl FromRequestParts<SharedState> for SessionRequest {
@@ -66,7 +73,7 @@ impl FromRequestParts<SharedState> for SessionRequest {
     async fn from_request_parts(parts: &mut Parts, state: &SharedState) -> ApiResult<Self> {
         let Bearer::<SavedSession>(saved) = Bearer::from_request_parts(parts, state).await?;
         let Checked(Path(SessionPath { id })) = Checked::from_request_parts(parts, state).await?;
-        let Checked(Query(SessionQuery { confirm, after, wait_ms })) =
+        let Checked(Query(SessionQuery { confirm, after, wait_ms, pipelined })) =
             Checked::from_request_parts(parts, state).await?;
         if saved.credential.session.0 != id {
             return Err(ApiError::new_unauthorized(format!("the secret is not that of session {id}")));
@@ -76,7 +83,14 @@ impl FromRequestParts<SharedState> for SessionRequest {
             return Err(ApiError::new_invalid_request(format!("wait_ms {wait_ms} exceeds {MAX_WAIT_MS}")));
         }
         let (state, wait_duration) = (state.clone(), Duration::from_millis(wait_ms));
-        Ok(Self { state, saved, confirmed_index: confirm, after_index: after.max(confirm), wait_duration })
+        Ok(Self {
+            state,
+            saved,
+            confirmed_index: confirm,
+            after_index: after.max(confirm),
+            wait_duration,
+            is_pipelined: pipelined,
+        })
     }
 }
 
@@ -105,18 +119,32 @@ impl SessionRequest {
         Ok(())
     }
 
-    /// Answers with the reply to command `sequence` or, if there is none in time, with its admission.
-    async fn wait_for_reply(&self, session: &Session, sequence: u64) -> ApiResult<Response> {
-        let Ok(event) = timeout(self.wait_duration, session.wait_for_reply(sequence)).await else {
-            wait_for_admission(session, sequence).await?;
-            return Ok((StatusCode::ACCEPTED, Json(json!({ "sequence": sequence }))).into_response());
+    /// Answers for the command that was admitted as `sequence`, whatever the request's own body was: with its reply, with
+    /// 204 if it has none, or with 202 if the reply is not available in time.
+    async fn wait_for_answer(&self, session: &Session, sequence: u64) -> ApiResult<Response> {
+        let mut answer = pin!(session.wait_for_answer(sequence));
+        let answer = match timeout(self.wait_duration, &mut answer).await {
+            Ok(answer) => Some(answer),
+            Err(_) => {
+                wait_for_admission(session, sequence).await?;
+                if session.reported_sequence() < sequence {
+                    session.synchronize().await?;
+                }
+                answer.now_or_never()
+            }
         };
-        let body = EventBody::new(event?);
-        self.state.body_budget.build_response(body.get_http_status(), &body)
+        match answer.transpose()? {
+            None => Ok((StatusCode::ACCEPTED, Json(json!({ "sequence": sequence }))).into_response()),
+            Some(None) => Ok(StatusCode::NO_CONTENT.into_response()),
+            Some(Some(event)) => {
+                let body = EventBody::new(event);
+                self.state.body_budget.build_response(body.get_http_status(), &body)
+            }
+        }
     }
 
-    fn build_event_page(&self, session: &Session, after_index: u64) -> ApiResult<Response> {
-        self.state.body_budget.build_response(StatusCode::OK, &EventPage::new(session, after_index))
+    fn build_event_page(&self, status: StatusCode, session: &Session, after_index: u64) -> ApiResult<Response> {
+        self.state.body_budget.build_response(status, &EventPage::new(session, after_index))
     }
 }
 
@@ -175,13 +203,14 @@ pub async fn submit_call(
 ) -> ApiResult<Response> {
     let serve_request = async |lease: SessionLease| {
         let command = parse_command(&request.state.body_budget.read_request(&body).await?)?;
-        let has_reply = !matches!(command, Command::Drop { .. });
+        // Only a report of the shard reveals that a command has no reply.
+        let needs_report =
+            matches!(command, Command::Drop { .. }) || sequence <= lease.session.position().admitted_sequence;
         submit_commands(&lease, sequence, vec![command])?;
-        if has_reply {
-            return request.wait_for_reply(&lease.session, sequence).await;
+        if needs_report {
+            lease.session.request_position();
         }
-        wait_for_admission(&lease.session, sequence).await?;
-        Ok(StatusCode::NO_CONTENT.into_response())
+        request.wait_for_answer(&lease.session, sequence).await
     };
     request.run_handler(serve_request).await
 }
@@ -196,7 +225,7 @@ pub async fn get_reply(
             let error = ApiError::new_not_found(format!("command {sequence} has not been admitted so far"));
             return Err(error.with_outcome(Outcome::Unknown));
         }
-        request.wait_for_reply(&lease.session, sequence).await
+        request.wait_for_answer(&lease.session, sequence).await
     };
     request.run_handler(serve_request).await
 }
@@ -205,6 +234,7 @@ pub async fn get_reply(
 pub async fn submit_batch(request: SessionRequest, Extension(body): Extension<RequestBody>) -> ApiResult<Response> {
     let serve_request = async |lease: SessionLease| {
         let (first_sequence, commands) = parse_batch(&request.state.body_budget.read_request(&body).await?)?;
+        let needs_admission = !request.is_pipelined && !commands.is_empty();
         let last_sequence = submit_commands(&lease, first_sequence, commands)?;
         let session = &lease.session;
         let wait_for_progress = async {
@@ -219,7 +249,23 @@ pub async fn submit_batch(request: SessionRequest, Extension(body): Extension<Re
             () = lease.supersede_batches() => u64::MAX,
             result = wait_for_progress => result.map(|()| request.after_index)?,
         };
-        request.build_event_page(session, after_index)
+        if needs_admission && session.position().admitted_sequence < last_sequence {
+            // A session with too many unconfirmed events admits nothing until the client has read some.
+            let wait_for_full_page = async {
+                loop {
+                    sleep(FULL_SESSION_DELAY).await;
+                    if EventPage::is_full(session, after_index) {
+                        return;
+                    }
+                }
+            };
+            tokio::select! {
+                biased;
+                result = wait_for_admission(session, last_sequence) => result?,
+                () = wait_for_full_page => return request.build_event_page(StatusCode::ACCEPTED, session, after_index),
+            }
+        }
+        request.build_event_page(StatusCode::OK, session, after_index)
     };
     request.run_handler(serve_request).await
 }
@@ -230,7 +276,7 @@ pub async fn list_events(request: SessionRequest) -> ApiResult<Response> {
         if let Ok(events) = timeout(request.wait_duration, session.wait_for_events(request.after_index, 1)).await {
             events?;
         }
-        request.build_event_page(&session, request.after_index)
+        request.build_event_page(StatusCode::OK, &session, request.after_index)
     };
     request.run_handler(serve_request).await
 }

@@ -33,9 +33,9 @@ impl BuiltInObjects<'_, '_> {
         }
     }
 
-    /// Saves the `name, reference` arguments of `call` in the home's `table`.
+    /// Saves the `name, reference, replace?` arguments of `call` in the home's `table`.
     fn insert_name(&mut self, call: &Call<'_>, table: u8) -> Result<NamedReference, Failure> {
-        let (Name(name), reference) = call.decode_arguments()?;
+        let (Name(name), reference, may_replace): (_, _, Option<bool>) = call.decode_arguments()?;
         let account = call.owner_account();
         let key = create_name_key(table, account.0, &name);
         if !self.has_record(key)? {
@@ -47,6 +47,9 @@ impl BuiltInObjects<'_, '_> {
                 record.name_count,
             )?;
             self.save_account(account, &record);
+        } else if may_replace != Some(true) {
+            let reason = format!("the name {name:?} is taken; choose another, or pass true for `replace`");
+            return Err(Failure::new_invalid_argument(reason));
         }
         let entry = NamedReference { name, reference };
         self.services.overlay.put_record(key, &entry);

@@ -72,7 +72,8 @@ impl ActiveSession<'_, '_> {
     /// Admits `command` as the next in sequence. A refusal is saved like any reply, so a repeat cannot succeed later.
     pub fn execute_command(&mut self, sequence: u64, command: Command) -> Result<(), StateError> {
         self.mark_dirty();
-        self.session.progress.admitted_sequence = sequence;
+        let first_sequence = std::mem::replace(&mut self.session.progress.admitted_sequence, sequence) + 1;
+        let is_replyless = matches!(command, Command::Drop { .. } | Command::Fence);
         let result = match command {
             Command::Call { target_slot, method, payload, handles } => {
                 self.send_call(sequence, target_slot, method, payload, &handles)
@@ -84,6 +85,9 @@ impl ActiveSession<'_, '_> {
         if let Err(failure) = result {
             let Refusal { status, reason } = failure.into_refusal()?;
             self.emit_event(EventKind::Reply { sequence, status: status as u32 }, reason.into(), &[]);
+        } else if is_replyless {
+            self.session.replyless.append_run(first_sequence..=sequence);
+            self.session.is_replyless_dirty = true;
         }
         self.charge_usage()
     }

@@ -13,8 +13,8 @@ use super::usage::{SessionUsage, replace_charged_usage};
 use crate::Context;
 use crate::services::Services;
 use crate::tables::{
-    ENDED_SESSIONS, REVOKED_TOKENS, SESSION_EVENTS, SESSION_PROGRESS, SESSION_SLOTS, SESSIONS, TOKEN_SESSIONS,
-    create_key,
+    ENDED_SESSIONS, REVOKED_TOKENS, SESSION_EVENTS, SESSION_PROGRESS, SESSION_REPLYLESS, SESSION_SLOTS, SESSIONS,
+    TOKEN_SESSIONS, create_key,
 };
 
 const SECONDS_PER_DAY: u64 = 24 * 3600;
@@ -107,7 +107,7 @@ impl Sessions {
             Some(session) => session.progress.charged_usage,
             None => overlay.read_record::<Progress>(context.state, progress_key)?.unwrap_or_default().charged_usage,
         };
-        for key in [record_key, record.index_key(), progress_key] {
+        for key in [record_key, record.index_key(), progress_key, create_key(SESSION_REPLYLESS, index)] {
             overlay.delete(key);
         }
         services.vats.modify_usage(record.token.account, &mut context.as_vat_context())?.session_count -= 1;

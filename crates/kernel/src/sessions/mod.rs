@@ -12,7 +12,7 @@ use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use kenvat_protocol::client::ClientAddress;
-use kenvat_protocol::codec::write_value;
+use kenvat_protocol::codec::{encode_value, write_value};
 use kenvat_protocol::message::Message;
 use kenvat_protocol::session::{
     Command, MAX_FENCED_SEQUENCE_COUNT, MAX_RESUME_BYTES, SessionCredential, SessionKey, SessionRequest,
@@ -32,7 +32,7 @@ use crate::failure::Failure;
 use crate::gate::GatedOutput;
 use crate::quotas::{MAX_SESSIONS, QuotaOverrides};
 use crate::services::Services;
-use crate::tables::{REVOKED_TOKENS, SESSION_PROGRESS, SESSIONS, create_key};
+use crate::tables::{REVOKED_TOKENS, SESSION_PROGRESS, SESSION_REPLYLESS, SESSIONS, create_key};
 use crate::vats::Refusal;
 use crate::work_budget::{PAYLOAD_BYTE_COST, WorkBudget};
 
@@ -237,6 +237,9 @@ impl Sessions {
                 self.buffer.clear();
                 write_value(&mut self.buffer, &session.progress);
                 batch.put(create_key(SESSION_PROGRESS, index), &self.buffer);
+                if std::mem::take(&mut session.is_replyless_dirty) {
+                    batch.put(create_key(SESSION_REPLYLESS, index), &encode_value(&session.replyless));
+                }
             }
         }
     }

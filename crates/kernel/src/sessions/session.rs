@@ -5,7 +5,7 @@ use std::ops::{ControlFlow, RangeInclusive};
 
 use kenvat_protocol::client::ClientAddress;
 use kenvat_protocol::codec::decode_value;
-use kenvat_protocol::session::{MAX_RESUME_BYTES, SessionKey, SessionResponse};
+use kenvat_protocol::session::{MAX_RESUME_BYTES, ReplylessSequences, SessionKey, SessionResponse};
 use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
 use kenvat_protocol::{AccountId, BatchId, Timestamp, VatId};
 use serde::{Deserialize, Serialize};
@@ -13,7 +13,9 @@ use serde::{Deserialize, Serialize};
 use super::tokens::TokenRecord;
 use super::usage::SessionUsage;
 use crate::overlay::StateOverlay;
-use crate::tables::{SESSION_EVENTS, SESSION_PROGRESS, SESSIONS, TOKEN_SESSIONS, create_key, create_name_key};
+use crate::tables::{
+    SESSION_EVENTS, SESSION_PROGRESS, SESSION_REPLYLESS, SESSIONS, TOKEN_SESSIONS, create_key, create_name_key,
+};
 use crate::vats::{BYTES_PER_WEIGHT, get_weight};
 
 /// What an event counts besides its encoding. It also bounds the number of events, and so the memory for their sizes.
@@ -72,6 +74,8 @@ pub struct Session {
     pub id: VatId,
     pub record: SessionRecord,
     pub progress: Progress,
+    pub replyless: ReplylessSequences,
+    pub is_replyless_dirty: bool,
     /// Where the last request came from. After a failover or an eviction, events wait for the next request.
     pub address: Option<ClientAddress>,
     /// The key, once a request has matched its saved hash.
@@ -95,6 +99,8 @@ impl Session {
             id,
             record,
             progress,
+            replyless: ReplylessSequences::default(),
+            is_replyless_dirty: false,
             address: None,
             verified_key: None,
             is_dirty: false,
@@ -111,6 +117,7 @@ impl Session {
         let progress = overlay.read_record(state, create_key(SESSION_PROGRESS, id.index()))?;
         let progress = progress.ok_or_else(|| StateError(format!("session {id} has no progress record")))?;
         let mut session = Self::new(id, record, progress);
+        session.replyless = overlay.read_record(state, create_key(SESSION_REPLYLESS, id.index()))?.unwrap_or_default();
         let range = create_event_key(id, session.last_event() + 1)..=create_event_key(id, u64::MAX);
         state.scan_range(range, &mut |_, encoded| {
             session.count_event(encoded);
@@ -202,6 +209,7 @@ impl Session {
             admitted_sequence: self.progress.admitted_sequence,
             confirmed_event: self.progress.confirmed_event,
             last_event: self.last_event(),
+            replyless: self.replyless.clone(),
         }
     }
 }

@@ -35,6 +35,29 @@ fn named_references_are_private_and_listed_in_pages() {
 }
 
 #[test]
+fn taken_name_keeps_its_reference_unless_the_caller_replaces_it() {
+    let mut harness = Harness::default();
+    let home = harness.create_account("alice");
+    for (write_method, read_method, path) in [("set_reference", "get_reference", "a"), ("publish", "lookup", "alice/a")]
+    {
+        let mut write_and_read = |object_id, may_replace: Option<bool>| {
+            let result =
+                harness.call::<Option<String>>(home, write_method, &("a", create_own_handle(object_id), may_replace));
+            let object = harness.call(home, read_method, &(path,)).unwrap();
+            harness.call::<()>(object, "notify", &NoArguments).unwrap();
+            (result, harness.wait_for_message(home).object_id)
+        };
+        assert!(matches!(write_and_read(1, None), (Ok(_), 1)));
+        for may_replace in [None, Some(false)] {
+            let (result, object_id) = write_and_read(2, may_replace);
+            assert_error(result, Status::InvalidArgument, "\"a\" is taken");
+            assert_eq!(object_id, 1);
+        }
+        assert!(matches!(write_and_read(3, Some(true)), (Ok(_), 3)));
+    }
+}
+
+#[test]
 fn each_account_publishes_under_its_own_name() {
     let mut harness = Harness::default();
     let (alice, bob) = (harness.create_account("alice"), harness.create_account("bob"));
@@ -82,7 +105,7 @@ fn invalid_arguments_name_the_cause_and_the_signature() {
     let home = harness.create_account("alice");
     let (unknown_hash, invalid_module) = ("ab".repeat(32), ByteString(vec![1, 2, 3]));
     let cases: [(&str, &dyn Encode, &str); 10] = [
-        ("set_reference", &("name",), "set_reference(name, reference): too few arguments"),
+        ("set_reference", &("name",), "set_reference(name, reference, replace?): too few arguments"),
         ("get_account", &(1,), "too many arguments"),
         ("set_reference", &("name", 1), "expected a reference"),
         ("get_reference", &("",), "1 to 128 characters"),

@@ -8,8 +8,8 @@ use kenvat_harness::{
 };
 use kenvat_protocol::session::{
     ClientHandle, Command, Event, EventKind, MAX_BUILT_IN_PAYLOAD_BYTES, MAX_FENCED_SEQUENCE_COUNT,
-    MAX_SAVED_EVENT_BYTES, ROOT_SLOT, SESSION_IDLE_TIMEOUT, SessionCredential, SessionKey, SessionRequest,
-    SessionResponse,
+    MAX_SAVED_EVENT_BYTES, ROOT_SLOT, ReplylessSequences, SESSION_IDLE_TIMEOUT, SessionCredential, SessionKey,
+    SessionRequest, SessionResponse,
 };
 use kenvat_protocol::{Role, TokenHash};
 
@@ -20,12 +20,15 @@ const KEY: SessionKey = SessionKey([7; 16]);
 struct Client {
     cluster: Cluster,
     credential: SessionCredential,
+    /// What [`Self::create_position`] expects.
+    replyless: ReplylessSequences,
 }
 
 impl Client {
     fn new() -> Self {
         let cluster = Cluster::new(HarnessOptions::default());
-        let mut client = Self { cluster, credential: SessionCredential { session: VatId(0), key: KEY } };
+        let credential = SessionCredential { session: VatId(0), key: KEY };
+        let mut client = Self { cluster, credential, replyless: ReplylessSequences::default() };
         client.credential.session = client.open_session();
         client
     }
@@ -69,7 +72,8 @@ impl Client {
         [admitted_sequence, confirmed_event, last_event]: [u64; 3],
     ) -> SessionResponse {
         let session = self.credential.session;
-        SessionResponse::Resumed { session, probe_id, admitted_sequence, confirmed_event, last_event }
+        let replyless = self.replyless.clone();
+        SessionResponse::Resumed { session, probe_id, admitted_sequence, confirmed_event, last_event, replyless }
     }
 }
 
@@ -123,6 +127,7 @@ fn fence_makes_skipped_commands_duplicates_across_a_failover() {
         assert_eq!(client.submit_command(sequence, Command::Fence), [client.create_position(0, [0, 0, 0])]);
     }
     assert_eq!(client.submit_command(fence_sequence, Command::Fence), []);
+    client.replyless.append_run(1..=fence_sequence);
     client.cluster.crash_shard(ShardId::ROOT);
     for delayed_command in [create_account_command(), Command::Fence] {
         assert_eq!(client.submit_command(1, delayed_command), []);

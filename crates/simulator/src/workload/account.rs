@@ -45,7 +45,7 @@ impl<'a> Account<'a> {
 
     /// Passes `object` through the directory, and returns it as a reference of `receiver`'s session.
     pub async fn share_object(&self, object: Object<'a>, receiver: &Self) -> Result<Object<'a>> {
-        let path: String = self.home.call("publish", &(format!("slot-{}", object.slot), object)).await?;
+        let path: String = self.home.call("publish", &(format!("slot-{}", object.slot), object, true)).await?;
         Ok(receiver.home.fetch_object("lookup", &(path,)).await?)
     }
 }

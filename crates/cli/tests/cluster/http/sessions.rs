@@ -186,3 +186,65 @@ async fn open_request_that_is_repeated_through_every_node_opens_one_session() ->
     assert!(open_session(0, "1".into(), 400)?.to_string().contains("Idempotency-Key length 1"));
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn used_number_gets_the_answer_of_its_first_command() -> Result<()> {
+    let api = Api::start().await?;
+    let session = api.open_session()?;
+    let (drop_command, call) = (json!({ "drop": [] }), json!({ "method": "get_account" }));
+    let expected_reply = session.send_request(0, "PUT /calls/1", &call, 200)?;
+    session.send_request(0, "PUT /calls/2", &drop_command, 204)?;
+    let expected_error = session.send_request(0, "PUT /calls/3", json!({ "method": "missing" }), 422)?;
+    // This offer has no reply during the test.
+    let home = json!(0);
+    let mint = session.call_method(0, 4, &home, "create_ledger", json!([{ "name": "a", "supply": { "units": 9 } }]))?;
+    let treasury = session.call_method(0, 5, &mint["root"], "get_treasury", json!([]))?;
+    let code = convert_bytes(kenvat_modules::SWAP_AGENT);
+    let agent = session.call_method(0, 6, &home, "spawn", json!([{ "code": code }]))?;
+    let terms = json!({ "give": 1, "want": 1, "data": 1, "timeout_us": 3_600_000_000_u64 });
+    let offer = json!({ "target": treasury, "method": "make_offer", "arguments": [1, agent["root"], treasury, terms] });
+    session.send_request(0, "PUT /calls/7?wait_ms=0", offer, 202)?;
+
+    for node_index in 0..3 {
+        for (method, body) in [("PUT", drop_command.to_string()), ("PUT", call.to_string()), ("GET", String::new())] {
+            let send_request = |sequence: u64, expected_status| {
+                session.send_request(
+                    node_index,
+                    &format!("{method} /calls/{sequence}?wait_ms=0"),
+                    &body,
+                    expected_status,
+                )
+            };
+            assert_eq!(send_request(1, 200)?, expected_reply);
+            send_request(2, 204)?;
+            assert_eq!(send_request(3, 422)?, expected_error);
+            send_request(7, 202)?;
+        }
+    }
+    session.send_request(0, "GET ?confirm=1", "", 200)?;
+    session.send_request(1, "PUT /calls/1?wait_ms=0&confirm=1", &drop_command, 202)?;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn batch_gets_200_only_once_it_is_admitted() -> Result<()> {
+    let api = Api::start().await?;
+    let session = api.open_session()?;
+    let create_batch = |first_sequence: u64| json!({ "first_sequence": first_sequence, "commands": [{ "drop": [] }] });
+    // An unconfirmed event ends the wait for events at once.
+    session.call_method(0, 1, &json!(0), "get_account", json!([]))?;
+    for (sequence, wait_ms) in (2..).zip([0, 1, 20_000]) {
+        let page = session.send_request(0, &format!("POST /calls?wait_ms={wait_ms}"), create_batch(sequence), 200)?;
+        assert_eq!(page["admitted_sequence"], sequence);
+    }
+    let page = session.send_request(0, "POST /calls?pipelined=true", create_batch(6), 200)?;
+    assert_eq!((&page["admitted_sequence"], &page["events"][0]["sequence"]), (&json!(4), &json!(1)));
+    let error = session.send_request(0, "POST /calls?wait_ms=0", create_batch(6), 503)?;
+    assert!(error.to_string().contains("still waits for command 5"), "{error}");
+
+    let commands = vec![json!({ "target": 99, "method": "a" }); 1100];
+    session.send_request(1, "POST /calls", json!({ "first_sequence": 5, "commands": commands }), 200)?;
+    let page = session.send_request(1, "POST /calls?wait_ms=0", create_batch(2000), 202)?;
+    assert_eq!(page["events"].as_array().map(Vec::len), Some(1024), "a blocked batch still yields a full page");
+    Ok(())
+}
