@@ -95,6 +95,12 @@ pub trait ReplicaStorage {
     /// Returns whether a chunk or a finished install still waits for the disk.
     fn is_install_pending(&self, shard: ShardId) -> bool;
 
+    /// Like [`Self::remove_replica`], but keeps the files until the worker's replicas are rebuilt from their peers.
+    fn discard_damaged_replica(&mut self, shard: ShardId);
+
+    /// Returns whether the files of an unreadable log are kept. An empty replica may then have had entries.
+    fn has_unreadable_log(&self) -> bool;
+
     /// Forgets the replica's metadata, log and state. The shard may be written again at once, as an empty replica.
     fn remove_replica(&mut self, shard: ShardId) -> WriteSequence;
 }

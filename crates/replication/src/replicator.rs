@@ -104,7 +104,7 @@ impl Replicator {
     /// Discards the damaged local replica and copies it again from its peers.
     pub fn repair_replica(&mut self, shard: ShardId, now: Timestamp, storage: &mut dyn ReplicaStorage) {
         if !self.replicas.contains_key(&shard) {
-            storage.remove_replica(shard);
+            storage.discard_damaged_replica(shard);
         }
         self.run_replica(shard, now, storage, |_, _| Err(StateError("it was reported as damaged".into())));
     }
@@ -262,6 +262,7 @@ impl Replicator {
         let context = &mut Context { shard, now, storage, worker: &mut self.worker };
         if let Err(error) = action(replica, context) {
             tracing::error!(%shard, %error, "discarding the replica to repair it from its peers");
+            context.storage.discard_damaged_replica(shard);
             replica.erase(context);
             self.worker.counters.repairs += 1;
             self.ready_shards.push(shard);

@@ -26,6 +26,7 @@ pub(crate) struct Identity {
     pub node: NodeId,
     pub descriptor: NodeDescriptor,
     pub settings: ClusterSettings,
+    /// The map of the join, and later the newest formed one.
     pub initial_map: ClusterMap,
 }
 

@@ -31,6 +31,8 @@ pub(crate) struct EventLoop {
     pub supervisor: Supervisor,
     /// Only one worker reports the shared engine, so that a sum over workers is correct.
     pub reported_engine: Option<Engine>,
+    /// The version of the map in the identity file. Only one worker keeps that current.
+    pub saved_map_version: Option<u64>,
     pub readiness: Readiness,
     pub spare_core: SpareCore,
     pub faults: Option<Arc<Faults>>,
@@ -60,6 +62,7 @@ impl EventLoop {
                 reported_busy_time = statistics.busy_time;
                 self.readiness.record_sample(self.worker.is_ready(), clock.now);
             }
+            self.report_changed_map();
             if !has_stopped && self.worker.is_shutdown_complete() {
                 has_stopped = true;
                 self.supervisor.report_event(LifecycleEvent::WorkerStopped);
@@ -97,6 +100,14 @@ impl EventLoop {
         self.submit_disk_jobs()?;
         self.send_frames();
         Ok(())
+    }
+
+    fn report_changed_map(&mut self) {
+        let map = self.worker.cluster_map();
+        if map.is_formed() && self.saved_map_version.is_some_and(|version| version < map.version) {
+            self.saved_map_version = Some(map.version);
+            self.supervisor.report_event(LifecycleEvent::MapChanged(map.clone()));
+        }
     }
 
     fn submit_disk_jobs(&mut self) -> Result<()> {

@@ -1,5 +1,6 @@
 //! Starts the threads of a node, and waits for its end.
 
+use std::collections::VecDeque;
 use std::net::{SocketAddr, TcpListener};
 use std::num::NonZeroUsize;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -9,6 +10,7 @@ use std::{io, iter};
 
 use anyhow::{Context, Result};
 use kenvat_node::{Worker, WorkerConfig};
+use kenvat_protocol::cluster::ClusterMap;
 use kenvat_protocol::status::WorkerStatus;
 use kenvat_protocol::{NodeId, TokenHash, WorkerId};
 use kenvat_sandbox::{CompileLane, Engine, EngineOptions};
@@ -112,10 +114,16 @@ impl Node {
         let mut running_worker_count = self.handle.mailboxes.len();
         let mut shutdown_start: Option<Instant> = None;
         let shutdown_timeout = Duration::from_millis(self.config.shutdown_timeout_ms.into());
+        let mut events = VecDeque::new();
         while running_worker_count > 0 {
             let timeout =
                 shutdown_start.map_or(Duration::MAX, |start| shutdown_timeout.saturating_sub(start.elapsed()));
-            match self.lifecycle_events.recv_timeout(timeout) {
+            let event = events.pop_front().map_or_else(|| self.lifecycle_events.recv_timeout(timeout), Ok);
+            events.extend(self.lifecycle_events.try_iter());
+            let has_newer_map = events.iter().any(|event| matches!(event, LifecycleEvent::MapChanged(_)));
+            match event {
+                Ok(LifecycleEvent::MapChanged(_)) if has_newer_map => {}
+                Ok(LifecycleEvent::MapChanged(map)) => self.save_map(map),
                 Ok(LifecycleEvent::ShutdownRequested) if shutdown_start.is_none() => {
                     info!("shutting down");
                     shutdown_start = Some(Instant::now());
@@ -131,6 +139,13 @@ impl Node {
         }
         info!("node stopped");
         Ok(())
+    }
+
+    /// A worker that loses its log starts from this map, and so knows which shards must not form again.
+    fn save_map(&self, initial_map: ClusterMap) {
+        if let Err(error) = self.data_directory.save_identity(&Identity { initial_map, ..self.identity.clone() }) {
+            warn!(error = format!("{error:#}"), "cannot save the cluster map in the identity file");
+        }
     }
 
     fn spawn_threads(&self, listener: TcpListener, polls: Vec<Poll>) -> Result<()> {
@@ -171,6 +186,7 @@ impl Node {
         let readiness = Readiness::new(worker_readiness[usize::from(id.index())].clone());
         let (engine, faults) = (self.engine.clone(), self.faults.clone());
         let reported_engine = (id.index() == 0).then(|| engine.clone());
+        let saved_map_version = (id.index() == 0).then_some(self.identity.initial_map.version);
         self.handle.supervisor.spawn_thread(&format!("worker-{}", id.index()), move || {
             let _span = error_span!("worker", %id).entered();
             if let Err(error) = avoid_disk_interrupt_core() {
@@ -187,6 +203,7 @@ impl Node {
                 grid_pacer,
                 supervisor,
                 reported_engine,
+                saved_map_version,
                 readiness,
                 spare_core,
                 faults,

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Error, Result, anyhow};
 use kenvat_node::{JobLane, JobQueues};
+use kenvat_protocol::cluster::ClusterMap;
 use kenvat_sandbox::{CompileLane, Engine, Executor};
 use kenvat_storage::{DiskJob, DiskQueue};
 use tracing::warn;
@@ -25,6 +26,8 @@ const STACK_BYTES: usize = 16 << 20;
 pub(crate) enum LifecycleEvent {
     ShutdownRequested,
     WorkerStopped,
+    /// The first worker has adopted a newer map.
+    MapChanged(ClusterMap),
     ThreadFailed(Error),
 }
 

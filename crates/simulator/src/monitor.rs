@@ -29,7 +29,7 @@ pub async fn monitor_workers(simulation: &Simulation, first_alarm: &OnceCell<Vio
     loop {
         simulation.sleep(simulation.configuration.monitor_interval).await;
         let cluster = &mut *simulation.cluster.borrow_mut();
-        let samples = cluster.iter_workers().map(|(node, worker)| (node.has_faulty_disk, worker.get_status()));
+        let samples = cluster.iter_workers().map(|(node, worker)| (node.may_report_damage(), worker.get_status()));
         for (has_faulty_disk, status) in samples.collect::<Vec<_>>() {
             status.replicas.iter().try_for_each(|replica| monitor.check_replica(status.worker, replica))?;
             if let Err(alarm) = check_alarms(&status, has_faulty_disk)

@@ -7,6 +7,9 @@ use std::sync::Arc;
 
 use crate::{Caching, File, FileSystem, StorageError};
 
+/// A failed read counts as damage only after this many attempts.
+const READ_ATTEMPT_COUNT: usize = 3;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum FileName {
     Segment(u64),
@@ -47,8 +50,7 @@ impl Disk {
     }
 
     pub fn open_file(&self, name: FileName, caching: Caching) -> Result<DiskFile, StorageError> {
-        let file = self.0.open_file(&name.to_string(), caching);
-        Ok(DiskFile { name, file: file.map_err(|error| StorageError::from_read(name, error))? })
+        Ok(DiskFile { name, file: retry_read(name, || self.0.open_file(&name.to_string(), caching))? })
     }
 
     pub fn rename_if_present(&self, old_name: FileName, new_name: FileName) -> Result<(), StorageError> {
@@ -62,6 +64,16 @@ impl Disk {
     pub fn sync_directory(&self) -> Result<(), StorageError> {
         self.0.sync_directory().map_err(|error| StorageError::SyncFailed { file: "the directory".into(), error })
     }
+}
+
+fn retry_read<T>(name: FileName, mut read: impl FnMut() -> io::Result<T>) -> Result<T, StorageError> {
+    for attempt_number in 1..READ_ATTEMPT_COUNT {
+        match read() {
+            Ok(value) => return Ok(value),
+            Err(error) => tracing::warn!(file = %name, %error, attempt_number, "retrying a failed read"),
+        }
+    }
+    read().map_err(|error| StorageError::from_read(name, error))
 }
 
 fn ignore_missing_file(name: FileName, result: io::Result<()>) -> Result<(), StorageError> {
@@ -79,13 +91,13 @@ pub struct DiskFile {
 
 impl DiskFile {
     pub fn get_size(&self) -> Result<u64, StorageError> {
-        self.file.get_size().map_err(|error| StorageError::from_read(self.name, error))
+        retry_read(self.name, || self.file.get_size())
     }
 
     /// Replaces the contents of `buffer` with `length` bytes from `offset`.
     pub fn read_range(&self, offset: u64, length: usize, buffer: &mut Vec<u8>) -> Result<(), StorageError> {
         buffer.resize(length, 0);
-        self.file.read_exact_at(buffer, offset).map_err(|error| StorageError::from_read(self.name, error))
+        retry_read(self.name, || self.file.read_exact_at(buffer, offset))
     }
 
     /// Replaces `buffer` with `range`. Only one small request is on the device at a time, because the operating
@@ -96,7 +108,7 @@ impl DiskFile {
         range.step_by(STEP_BYTES).zip(buffer.chunks_mut(STEP_BYTES)).try_for_each(|(offset, step)| {
             // A read of pages that are already requested starts no read-ahead.
             self.prefetch_range(offset, step.len() as u64);
-            self.file.read_exact_at(step, offset).map_err(|error| StorageError::from_read(self.name, error))
+            retry_read(self.name, || self.file.read_exact_at(step, offset))
         })
     }
 

@@ -64,6 +64,11 @@ impl Replica {
         LogPosition { term: self.entries.back().map_or(self.compacted.term, |slot| slot.term), index }
     }
 
+    /// Returns the last position of a replica whose replayed entries are not joined to its flushed state yet.
+    pub fn get_replayed_position(&self) -> LogPosition {
+        self.get_last_position().max(self.flushed)
+    }
+
     fn get_slot_index(&self, index: u64) -> Option<usize> {
         index.checked_sub(self.compacted.index)?.checked_sub(1).map(|offset| offset as usize)
     }

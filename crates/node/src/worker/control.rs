@@ -76,6 +76,12 @@ impl Worker {
         }
     }
 
+    /// Until the map shows a shard as initialized, its group would form again if all its replicas were lost.
+    pub(super) fn leads_uninitialized_shard(&self) -> bool {
+        let mut shards = self.led_shards.keys().chain(self.control_leader.as_ref().map(|_| &ShardId::CONTROL));
+        shards.any(|&shard| self.cluster_map().get_placement(shard).is_some_and(|shard| !shard.is_initialized))
+    }
+
     pub(super) fn send_report(&mut self) {
         let elapsed_s = (self.clock.now - self.last_report_at).as_secs_f64();
         self.last_report_at = self.clock.now;

@@ -3,6 +3,7 @@
 mod control;
 mod disk_space;
 mod dispatch;
+mod kept_files;
 mod leadership;
 mod membership;
 mod operator;
@@ -94,6 +95,8 @@ pub struct Worker {
     /// The workers that were told a shard's leader during this tick.
     corrected_senders: HashSet<(WorkerId, ShardId)>,
     disk_reports: DiskReports,
+    /// Since when the replicas have been rebuilt, while storage keeps damaged files.
+    rebuilt_since: Option<Timestamp>,
     next_tick_at: Timestamp,
     last_report_at: Timestamp,
     process_metrics: Metrics,
@@ -139,6 +142,7 @@ impl Worker {
             output_barrier: WriteSequence::default(),
             corrected_senders: HashSet::default(),
             disk_reports: DiskReports::default(),
+            rebuilt_since: None,
             next_tick_at: clock.now,
             last_report_at: clock.now,
             process_metrics: Metrics::new(),
@@ -303,7 +307,8 @@ impl Worker {
         self.led_shards.keys().for_each(|&shard| self.storage.index_memtable(shard));
         self.check_disk_space();
         self.send_due_working_set();
-        if now - self.last_report_at >= self.options.control.report_interval {
+        self.release_rebuilt_files();
+        if now - self.last_report_at >= self.options.control.report_interval || self.leads_uninitialized_shard() {
             self.retry_stopped_shards();
             self.send_report();
             self.router.probe_next_neighbor();

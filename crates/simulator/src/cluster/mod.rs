@@ -164,7 +164,7 @@ impl Cluster {
         let node = &self.nodes[node_index];
         let is_injected = match error {
             WorkerError::Storage(StorageError::DiskFull { .. }) => true,
-            WorkerError::Storage(StorageError::Damaged { .. }) => node.has_faulty_disk,
+            WorkerError::Storage(StorageError::Damaged { .. }) => node.may_report_damage(),
             _ => error.to_string().contains("simulated"),
         };
         ensure!(is_injected, NoUnexpectedError, "{:?} failed: {error}", node.id);

@@ -28,6 +28,8 @@ pub struct Node {
     pub is_decommissioned: bool,
     /// Whether faults may destroy what this node has synced.
     pub has_faulty_disk: bool,
+    /// The number of faults in progress that fail its reads.
+    pub read_fault_count: u32,
     pub clock_offset_us: i64,
     pub stopped_until: Timestamp,
     pub paused_until: Timestamp,
@@ -47,6 +49,7 @@ impl Node {
             is_powered_off: false,
             is_decommissioned: false,
             has_faulty_disk: false,
+            read_fault_count: 0,
             clock_offset_us: 0,
             stopped_until: Timestamp::ZERO,
             paused_until: Timestamp::ZERO,
@@ -57,6 +60,10 @@ impl Node {
 
     pub fn is_running(&self) -> bool {
         !self.threads.is_empty()
+    }
+
+    pub fn may_report_damage(&self) -> bool {
+        self.has_faulty_disk || self.read_fault_count > 0
     }
 
     pub fn list_workers(&self) -> impl Iterator<Item = WorkerId> + use<> {

@@ -2,6 +2,7 @@
 
 mod data_loss;
 mod membership;
+mod read_errors;
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
@@ -9,6 +10,8 @@ use std::collections::BTreeSet;
 use kenvat_protocol::{Timestamp, WorkerId};
 pub use membership::MAX_ADDED_NODE_COUNT;
 use rand::Rng;
+#[cfg(test)]
+pub use read_errors::fail_reads;
 
 use crate::cluster::{Cluster, Partition};
 use crate::configuration::RandomChoices;
@@ -21,6 +24,7 @@ enum Fault {
     DataLoss(data_loss::DataLoss),
     Membership(membership::Change),
     FullDisk,
+    ReadErrors,
 }
 
 /// A fault that takes effect at once and ends by itself.
@@ -51,7 +55,7 @@ fn list_faults() -> impl Iterator<Item = Fault> {
     (transient_faults.map(Fault::Transient))
         .chain(data_loss::DataLoss::ALL.map(Fault::DataLoss))
         .chain(membership::Change::ALL.map(Fault::Membership))
-        .chain([Fault::FullDisk])
+        .chain([Fault::FullDisk, Fault::ReadErrors])
 }
 
 pub struct FaultInjector<'a> {
@@ -105,6 +109,10 @@ impl<'a> FaultInjector<'a> {
                 disks.iter().for_each(|disk| disk.set_full(true));
                 simulation.sleep(duration).await;
                 disks.iter().for_each(|disk| disk.set_full(false));
+                true
+            }
+            Fault::ReadErrors => {
+                read_errors::inject_read_errors(simulation, duration).await;
                 true
             }
             Fault::DataLoss(fault) => self.inject_data_loss(fault, node_index, duration).await?,

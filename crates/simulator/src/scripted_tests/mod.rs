@@ -2,6 +2,7 @@
 
 mod idle_cost;
 mod membership;
+mod read_errors;
 mod token_rotation;
 
 use kenvat_protocol::Timestamp;

@@ -33,6 +33,7 @@ struct Disk {
     unsynced_changes: Vec<DirectoryChange>,
     operations_until_crash: Option<u64>,
     is_next_sync_failing: bool,
+    failing_read_count: u64,
     is_full: bool,
     reported_space: DiskSpace,
 }
@@ -63,6 +64,7 @@ impl SimulatedFileSystem {
             unsynced_changes: Vec::new(),
             operations_until_crash: None,
             is_next_sync_failing: false,
+            failing_read_count: 0,
             is_full: false,
             reported_space: DiskSpace { available_bytes: u64::MAX, total_bytes: u64::MAX },
         };
@@ -94,6 +96,11 @@ impl SimulatedFileSystem {
     /// Fails the next file sync. As on Linux, its writes stay readable, but no later sync makes them durable.
     pub fn fail_next_sync(&self) {
         lock(&self.disk).is_next_sync_failing = true;
+    }
+
+    /// Fails the next `read_count` reads with `EIO`, and damages nothing.
+    pub fn fail_next_reads(&self, read_count: u64) {
+        lock(&self.disk).failing_read_count = read_count;
     }
 
     /// While the disk is full, no file can be created or extended.
@@ -269,6 +276,11 @@ impl File for SimulatedFile {
     }
 
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        let failing_read_count = &mut lock(&self.file_system.disk).failing_read_count;
+        if *failing_read_count > 0 {
+            *failing_read_count -= 1;
+            return Err(rustix::io::Errno::IO.into());
+        }
         let range = offset as usize..offset as usize + buffer.len();
         buffer.copy_from_slice(lock(&self.inode).data.get(range).ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())

@@ -48,6 +48,10 @@ pub struct Log {
     truncated_segments: VecDeque<(u64, WriteSequence)>,
     /// This segment and all before it are truncated as soon as possible.
     damaged_segment: Option<u64>,
+    /// The files of this segment and all before it are neither recycled nor removed.
+    last_kept_segment: Option<u64>,
+    /// The segments before `first_segment` whose files are kept.
+    pub kept_segments: Vec<u64>,
     open_frame: Option<Frame>,
     /// A frame that did not fit on the disk.
     refused_frame: Option<Frame>,
@@ -226,6 +230,21 @@ impl Log {
         self.damaged_segment = self.damaged_segment.max(Some(segment));
     }
 
+    /// Sets which files outlast their truncation. `None` removes the kept ones once the open frame is durable.
+    pub fn keep_segments_through(&mut self, last_segment: Option<u64>) {
+        self.last_kept_segment = last_segment;
+        if last_segment.is_none() {
+            for number in std::mem::take(&mut self.kept_segments) {
+                self.mark_damaged(number);
+                self.truncated_segments.push_back((number, self.last_sequence));
+            }
+        }
+    }
+
+    pub fn is_kept(&self, segment: u64) -> bool {
+        self.last_kept_segment >= Some(segment)
+    }
+
     fn is_damaged(&self, segment: u64) -> bool {
         self.damaged_segment >= Some(segment)
     }
@@ -255,7 +274,12 @@ impl Log {
         self.sealed_segments.pop_front().expect("the active segment is never truncated");
         self.first_segment += 1;
         self.append_record(Record::Truncation { first_segment: self.first_segment }, Bytes::new());
-        self.truncated_segments.push_back((self.first_segment - 1, self.last_sequence));
+        let number = self.first_segment - 1;
+        if self.is_kept(number) {
+            self.kept_segments.push(number);
+        } else {
+            self.truncated_segments.push_back((number, self.last_sequence));
+        }
     }
 }
 

@@ -26,6 +26,8 @@ pub enum Record {
     Replica(ShardId, ReplicaRecord),
     /// The data says where scrubbing continues after a restart.
     ScrubProgress,
+    /// The data lists the discarded replicas and logs whose files are kept.
+    KeptFiles,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

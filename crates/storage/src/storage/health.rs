@@ -54,6 +54,7 @@ impl Health {
     }
 
     pub fn report_damage(&mut self, error: &StorageError, consequence: &str) {
+        tracing::error!(%error, consequence, "found damage on the disk");
         self.damage_count += 1;
         self.raise_alarm(format!("{error}; {consequence}; check the disk"), ALARM_DURATION);
     }

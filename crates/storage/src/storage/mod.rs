@@ -3,6 +3,7 @@
 mod completion;
 mod disk_space;
 mod health;
+mod kept_files;
 mod prefetch;
 mod recovery;
 mod replica_storage;
@@ -23,6 +24,7 @@ use kenvat_protocol::replica_storage::{LogPosition, SnapshotId, WriteSequence};
 use kenvat_protocol::state::{ScanVisitor, StateError, StateKey, StateReader};
 use kenvat_protocol::status::{Metrics, add_metric};
 use kenvat_protocol::{HashMap, ShardId, Timestamp};
+use kept_files::KeptFiles;
 use scrub::Scrubber;
 use table_files::TableFiles;
 
@@ -57,6 +59,7 @@ pub struct Storage {
     /// Merges between two steps. Each is much smaller than the one before it, and the last runs first.
     merges: Vec<(Owner, Merge)>,
     table_files: TableFiles,
+    kept_files: KeptFiles,
     scrubber: Scrubber,
     is_background_job_running: bool,
     /// Set by the events that can create background work, so that `poll_job` usually scans nothing.
@@ -120,6 +123,7 @@ impl Storage {
             installs: BTreeMap::new(),
             merges: Vec::new(),
             table_files: TableFiles::default(),
+            kept_files: recovered.kept_files,
             scrubber: Scrubber::new(recovered.scrub_record),
             is_background_job_running: false,
             is_planning_due: true,
@@ -158,7 +162,12 @@ impl Storage {
     }
 
     pub fn alarms(&self) -> Vec<String> {
-        self.health.borrow().list_alarms()
+        let kept_files_alarm = self.has_kept_files().then(|| {
+            "damaged files are kept until this worker's replicas are rebuilt from their peers; \
+             if a shard waits, repair the disk and restart the node, which reads them again"
+                .to_owned()
+        });
+        self.health.borrow().list_alarms().into_iter().chain(kept_files_alarm).collect()
     }
 
     /// Replaces the one record that belongs to no replica.

@@ -8,6 +8,7 @@ use kenvat_protocol::replica_storage::LogPosition;
 use kenvat_protocol::{HashMap, HashSet, ShardId};
 
 use super::health::Health;
+use super::kept_files::{Incident, KeptFiles, restore_replicas};
 use crate::disk::{Disk, FileName};
 use crate::log::{Log, LogAddress, LogScan, Record, RecordVisitor, ReplicaRecord};
 use crate::replica::{EntrySlot, Replica, SavedRecord};
@@ -20,6 +21,10 @@ pub struct RecoveredState {
     pub scrub_record: Option<SavedRecord>,
     pub replicas: HashMap<ShardId, Replica>,
     pub last_table_number: u64,
+    pub kept_files: KeptFiles,
+    /// The shard and last entry of the replica that `removed_replica` captures at its removal.
+    pub awaited_removal: Option<(ShardId, LogPosition)>,
+    pub removed_replica: Option<Replica>,
 }
 
 pub fn recover_directory(
@@ -38,9 +43,13 @@ pub fn recover_directory(
     let mut state = RecoveredState { last_table_number, ..RecoveredState::default() };
     let mut log = recover_log(disk, &segment_numbers, options, &mut state, health)?;
     load_replicas(disk, &mut log, &mut state, health)?;
-    if let Some((mut writer, frame)) = log.take_frame() {
-        writer.write_frame(disk, &frame)?;
-        log.handle_frame_durable(writer, &frame);
+    // An incident can be replayed only once its removal is in the log.
+    state.kept_files.save_incidents(&mut log);
+    write_open_frame(disk, &mut log)?;
+    if !state.kept_files.incidents.is_empty() {
+        restore_replicas(disk, &segment_numbers, &mut log, &mut state)?;
+        state.kept_files.save_incidents(&mut log);
+        write_open_frame(disk, &mut log)?;
     }
 
     let tables = state.replicas.values().flat_map(|replica| &replica.store.tables);
@@ -49,12 +58,25 @@ pub fn recover_directory(
     // The file after the active segment is kept, because it is already prepared.
     let live_segments = log.first_segment()..=log.segment_numbers().end() + 1;
     segment_numbers.retain(|number| !live_segments.contains(number));
+    if !state.kept_files.incidents.is_empty() {
+        state.kept_files.table_numbers = std::mem::take(&mut table_numbers);
+        let is_kept = |number: &mut u64| *number < log.first_segment() && log.is_kept(*number);
+        log.kept_segments = segment_numbers.extract_if(.., is_kept).collect();
+    }
     let unused_segments = segment_numbers.into_iter().map(FileName::Segment);
     for name in unused_segments.chain(table_numbers.into_iter().map(FileName::Table)) {
         disk.remove_if_present(name)?;
     }
     disk.sync_directory()?;
     Ok((log, state))
+}
+
+fn write_open_frame(disk: &Disk, log: &mut Log) -> Result<(), StorageError> {
+    if let Some((mut writer, frame)) = log.take_frame() {
+        writer.write_frame(disk, &frame)?;
+        log.handle_frame_durable(writer, &frame);
+    }
+    Ok(())
 }
 
 /// Replays the log into `state`. If records are missing from its middle, any replica may lack one, so all are dropped.
@@ -77,10 +99,12 @@ fn recover_log(
     let has_tables = state.last_table_number > 0;
     if let Some(error) = damage.or_else(|| has_tables.then(|| StorageError::from_damage("the log", "it is missing"))) {
         health.report_damage(&error, "all shards of this worker are copied again from their other replicas");
+        let last_segment = segment_numbers.last().copied().unwrap_or(0);
+        state.kept_files.incidents.insert(Incident { last_segment, replica: None });
     }
     state.replicas.clear();
     let mut log = Log::create(disk, segment_numbers.last().map_or(1, |number| number + 1), options)?;
-    if let Some(record) = &mut state.worker_record {
+    for record in [&mut state.worker_record, &mut state.kept_files.record].into_iter().flatten() {
         record.move_out_of_first_segment(&mut log);
     }
     Ok(log)
@@ -93,11 +117,12 @@ fn load_replicas(
     health: &mut Health,
 ) -> Result<(), StorageError> {
     for (shard, mut replica) in std::mem::take(&mut state.replicas) {
+        let last = replica.get_replayed_position();
         match load_replica(disk, &mut replica, log.first_segment()) {
             Ok(()) => _ = state.replicas.insert(shard, replica),
             Err(error @ StorageError::Damaged { .. }) => {
                 health.report_lost_replica(shard, &error);
-                log.append_record(Record::Replica(shard, ReplicaRecord::Removal), Bytes::new());
+                state.kept_files.record_removal(shard, last, log);
             }
             Err(error) => return Err(error),
         }
@@ -106,7 +131,7 @@ fn load_replicas(
 }
 
 /// Joins the replayed entries to the flushed state, and loads the tables' indexes.
-fn load_replica(disk: &Disk, replica: &mut Replica, first_segment: u64) -> Result<(), StorageError> {
+pub fn load_replica(disk: &Disk, replica: &mut Replica, first_segment: u64) -> Result<(), StorageError> {
     replica.applied = replica.flushed;
     if replica.compacted.index == replica.flushed.index || replica.entries.is_empty() {
         replica.compacted = replica.flushed;
@@ -133,6 +158,7 @@ impl RecordVisitor for RecoveredState {
         match record {
             Record::Worker => self.worker_record = copy_record(),
             Record::ScrubProgress => self.scrub_record = copy_record(),
+            Record::KeptFiles => copy_record().into_iter().for_each(|saved| self.kept_files.handle_record(saved)),
             _ => {}
         }
         let Record::Replica(shard, change) = record else { return Ok(()) };
@@ -146,7 +172,11 @@ impl RecordVisitor for RecoveredState {
             ReplicaRecord::Metadata => replica.metadata = copy_record(),
             ReplicaRecord::Manifest { flushed } => (replica.flushed, replica.manifest) = (flushed, copy_record()),
             ReplicaRecord::LogReset => replica.entries.clear(),
-            ReplicaRecord::Removal => _ = self.replicas.remove(&shard),
+            ReplicaRecord::Removal => {
+                let is_awaited = self.awaited_removal == Some((shard, replica.get_replayed_position()));
+                self.removed_replica =
+                    self.replicas.remove(&shard).filter(|_| is_awaited).or(self.removed_replica.take());
+            }
         }
         Ok(())
     }

@@ -180,6 +180,19 @@ impl ReplicaStorage for Storage {
             || self.replicas.get(&shard).is_some_and(|replica| replica.install_sequence > self.log.durable_sequence())
     }
 
+    fn discard_damaged_replica(&mut self, shard: ShardId) {
+        let Some(replica) = self.replicas.get_mut(&shard) else { return };
+        let tables = std::mem::take(&mut replica.store.tables);
+        self.kept_files.record_removal(shard, replica.get_last_position(), &mut self.log);
+        self.kept_files.save_incidents(&mut self.log);
+        self.kept_files.table_numbers.extend(tables.iter().map(|table| table.descriptor.number));
+        self.discard_replica(shard);
+    }
+
+    fn has_unreadable_log(&self) -> bool {
+        self.kept_files.has_log_incident()
+    }
+
     fn remove_replica(&mut self, shard: ShardId) -> WriteSequence {
         self.log.append_record(Record::Replica(shard, ReplicaRecord::Removal), Bytes::new());
         self.discard_install(shard);

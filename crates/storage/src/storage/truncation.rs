@@ -22,7 +22,8 @@ impl Storage {
                 self.rewrite_unapplied_entries(shard).ok()?;
             }
             let records = self.replicas.values_mut().flat_map(|replica| [&mut replica.metadata, &mut replica.manifest]);
-            for record in records.chain([&mut self.worker_record, &mut self.scrubber.record]).flatten() {
+            let worker_records = [&mut self.worker_record, &mut self.scrubber.record, &mut self.kept_files.record];
+            for record in records.chain(worker_records).flatten() {
                 record.move_out_of_first_segment(&mut self.log);
             }
             self.log.truncate_first_segment();

@@ -1,0 +1,30 @@
+//! Decides when the files of discarded replicas are no longer needed.
+
+use std::time::Duration;
+
+use kenvat_protocol::cluster::NodeState;
+use kenvat_protocol::replica_storage::ReplicaStorage;
+
+use super::Worker;
+
+/// A worker that lost its log starts with an older map, which may lack some of its replicas. This is the time for which
+/// it must stay ready, and so in contact with peers whose frames announce any newer map.
+const RELEASE_DELAY: Duration = Duration::from_secs(5);
+
+impl Worker {
+    pub(super) fn release_rebuilt_files(&mut self) {
+        if !self.storage.has_kept_files() || !self.has_rebuilt_replicas() {
+            self.rebuilt_since = None;
+        } else if self.clock.now - *self.rebuilt_since.get_or_insert(self.clock.now) >= RELEASE_DELAY {
+            self.storage.release_kept_files();
+        }
+    }
+
+    fn has_rebuilt_replicas(&self) -> bool {
+        let map = self.cluster_map();
+        let is_active = map.get_node(self.id.node()).is_some_and(|node| node.state == NodeState::Active);
+        // Without a replica, readiness does not prove any contact with a peer.
+        let is_unplaced = is_active && map.placements.iter().all(|shard| !shard.replicas.contains(&self.id));
+        self.is_ready() && !(is_unplaced && self.storage.has_unreadable_log())
+    }
+}
