@@ -37,7 +37,9 @@ replicas that this map lacks.
 
 Two independent guards stop a second formation:
 
-- A worker whose log is unreadable never writes a group's first entry. Marking its shards as initialized instead would
+- A worker never writes the first entry of a group that its kept files may hold. A first version checked only for an
+  unreadable log; 2 of 800 simulator seeds then discarded all replicas of a shard just after its first election, and formed
+  it again. Marking its shards as initialized instead would
   block a new group for good after a single damaged disk; refusing only the write lets the other two replicas form it.
 - The identity file follows the newest map, which covers worker directories that are deleted outright. A leader reports an
   uninitialized shard every tick instead of every second, to shorten the time before the map shows it.

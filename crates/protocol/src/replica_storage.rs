@@ -98,8 +98,8 @@ pub trait ReplicaStorage {
     /// Like [`Self::remove_replica`], but keeps the files until the worker's replicas are rebuilt from their peers.
     fn discard_damaged_replica(&mut self, shard: ShardId);
 
-    /// Returns whether the files of an unreadable log are kept. An empty replica may then have had entries.
-    fn has_unreadable_log(&self) -> bool;
+    /// Returns whether kept files may hold entries of `shard`.
+    fn may_have_kept_entries(&self, shard: ShardId) -> bool;
 
     /// Forgets the replica's metadata, log and state. The shard may be written again at once, as an empty replica.
     fn remove_replica(&mut self, shard: ShardId) -> WriteSequence;

@@ -146,8 +146,8 @@ impl Rejoin {
         match decide_rejoin_step(context.worker.id, &create_report(log, placement), &self.reports, placement, is_lost) {
             RejoinStep::Await(peers) => self.awaited_peers = peers,
             RejoinStep::Form if placement.replicas.len() < MIN_VOTER_COUNT => {}
-            // The unreadable log may hold the group, and the map that showed it as initialized.
-            RejoinStep::Form if context.storage.has_unreadable_log() => {}
+            // The group may have formed although the placement does not show it.
+            RejoinStep::Form if context.storage.may_have_kept_entries(context.shard) => {}
             RejoinStep::Form => {
                 let position = LogPosition { term: 1, index: 1 };
                 let data = encode_membership(&Membership::from_placement(placement));

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use kenvat_protocol::cluster::NodeState;
-use kenvat_protocol::replica_storage::ReplicaStorage;
 
 use super::Worker;
 

@@ -33,6 +33,9 @@ fn select_faulty_node(cluster: &mut Cluster, candidate_index: usize) -> Option<u
     if let Some(node_index) = cluster.nodes.iter().position(|node| node.has_faulty_disk) {
         return Some(node_index);
     }
+    if cluster.nodes.iter().any(|node| node.read_fault_count > 0) {
+        return None;
+    }
     // Until the control group has formed, the founder's disk is the only copy of the cluster map.
     cluster.find_newest_map()?.placements.first().filter(|placement| placement.is_initialized)?;
     cluster.nodes[candidate_index].has_faulty_disk = true;

@@ -11,7 +11,11 @@ pub async fn inject_read_errors(simulation: &Simulation, duration: Duration) {
     let node_indexes: Vec<usize> = {
         let cluster = &mut *simulation.cluster.borrow_mut();
         let probability = if cluster.random.random() { 1.0 } else { 0.5 };
-        (0..cluster.nodes.len()).filter(|_| cluster.random.random_bool(probability)).collect()
+        // An unreadable replica counts as lost meanwhile, and the promises do not cover a rolled-back one beside it.
+        match cluster.nodes.iter().position(|node| node.has_faulty_disk) {
+            Some(node_index) => vec![node_index],
+            None => (0..cluster.nodes.len()).filter(|_| cluster.random.random_bool(probability)).collect(),
+        }
     };
     let read_count = if simulation.random().random() { u64::MAX } else { simulation.random().random_range(1..10) };
     fail_reads(simulation, &node_indexes, read_count, duration).await;

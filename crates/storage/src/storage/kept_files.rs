@@ -59,16 +59,17 @@ impl KeptFiles {
             self.incidents.insert(Incident { last_segment, replica: Some((shard, last)) });
         }
     }
-
-    pub fn has_log_incident(&self) -> bool {
-        self.incidents.iter().any(|incident| incident.replica.is_none())
-    }
 }
 
 impl Storage {
     /// Returns whether the files of a discarded replica or log wait for [`Self::release_kept_files`].
     pub fn has_kept_files(&self) -> bool {
         !self.kept_files.incidents.is_empty()
+    }
+
+    /// Returns whether the kept files include a whole log.
+    pub fn has_unreadable_log(&self) -> bool {
+        self.kept_files.incidents.iter().any(|incident| incident.replica.is_none())
     }
 
     /// Deletes the files of discarded replicas. Call it once every replica has been rebuilt from its peers.

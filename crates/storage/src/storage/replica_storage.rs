@@ -189,8 +189,8 @@ impl ReplicaStorage for Storage {
         self.discard_replica(shard);
     }
 
-    fn has_unreadable_log(&self) -> bool {
-        self.kept_files.has_log_incident()
+    fn may_have_kept_entries(&self, shard: ShardId) -> bool {
+        self.kept_files.incidents.iter().any(|incident| incident.replica.is_none_or(|replica| replica.0 == shard))
     }
 
     fn remove_replica(&mut self, shard: ShardId) -> WriteSequence {
