@@ -26,6 +26,9 @@ pub enum TurnFailure {
     /// The [`Host`](crate::Host) ended the turn, for example with the contract's panic message.
     #[error("{0}")]
     Aborted(String),
+    /// The turn met a limit that follows from the node's state, so it can succeed later. The contract is not at fault.
+    #[error("{0}")]
+    Postponed(String),
     /// The engine or the operating system failed. The contract is not at fault.
     #[error("sandbox failed: {0}")]
     Internal(String),

@@ -220,8 +220,14 @@ impl ActiveSession<'_, '_> {
                 let kind = EventKind::Reply { sequence: target.call_id, status: *status as u32 };
                 self.emit_expected_event(kind, message.payload, &message.references);
             }
-            MessageKind::Call { target, method, reply, .. } => {
-                if let Err(failure) = self.check_received_call(target, method, get_content_bytes(&message)) {
+            MessageKind::Call { target, method, reply, is_pre_admitted } => {
+                let mut result =
+                    self.services.check_restriction(target, method, self.context.clock).map_err(Failure::from);
+                // Only a caller that hears of the refusal can repeat its message. The others are stopped at their shards.
+                if result.is_ok() && reply.is_some() && !is_pre_admitted {
+                    result = self.check_capacity(get_content_bytes(&message));
+                }
+                if let Err(failure) = result {
                     self.services.router.refuse_message(message, &failure.into_refusal()?);
                     return Ok(());
                 }
@@ -235,8 +241,8 @@ impl ActiveSession<'_, '_> {
         self.charge_usage()
     }
 
-    fn check_received_call(&mut self, target: &ObjectReference, method: &[u8], size_bytes: u64) -> Result<(), Failure> {
-        self.services.check_restriction(target, method, self.context.clock)?;
+    /// Fails unless the session can take a call of `size_bytes` to the client's objects.
+    pub fn check_capacity(&mut self, size_bytes: u64) -> Result<(), Failure> {
         if self.is_full(size_bytes)? {
             return Err(Failure::new_refusal(Status::Overloaded, "the client has too many unconfirmed events"));
         }

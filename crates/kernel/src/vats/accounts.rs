@@ -172,6 +172,12 @@ impl Accounts {
         self.find_quotas(account).expect("the account is loaded")
     }
 
+    /// Returns the quotas that the operator has set. Only exceeding one of these is a contract's own fault.
+    #[inline]
+    pub fn get_configured_quotas(&self, account: AccountId) -> &Quotas {
+        self.accounts[&account].quotas.as_ref().unwrap_or(&self.default_quotas)
+    }
+
     /// Returns `None` if `account` is not loaded.
     #[inline]
     pub fn find_quotas(&self, account: AccountId) -> Option<Quotas> {

@@ -11,7 +11,7 @@ use super::MessageSink;
 use super::accounts::Accounts;
 use super::input::Input;
 use super::instance::Instance;
-use super::syscalls::{MESSAGE_FUEL, TurnEffects, TurnHost};
+use super::syscalls::{MESSAGE_FUEL, TurnEffects, TurnHost, create_disk_failure};
 use super::turn::TURN_OVERHEAD_FUEL;
 
 /// A timed turn counts at least this much fuel per nanosecond.
@@ -79,6 +79,7 @@ impl GuestCall {
             timer_count: timers.map_or(0, |timers| timers.get_loaded_count() as u64),
             pending_call_count: self.pending_call_count,
             sent_bytes: 0,
+            lowered_quota: None,
             effects,
             accounts,
             state,
@@ -89,7 +90,13 @@ impl GuestCall {
         let get_cpu_time_ns = || self.read_cpu_time.map_or(0, |read_cpu_time| read_cpu_time().as_nanos() as u64);
         let start_ns = get_cpu_time_ns();
         host.import_references();
-        let turn = executor.run_turn(heap, input.get_encoded_length() as u32, self.limits, &mut host);
+        let mut turn = executor.run_turn(heap, input.get_encoded_length() as u32, self.limits, &mut host);
+        // A turn that ran out of the worker's fuel runs again as a job, which decides about it.
+        if let (Err(failure), Some(quota)) = (&mut turn.result, host.lowered_quota)
+            && !matches!(failure, TurnFailure::OutOfFuel { .. })
+        {
+            *failure = create_disk_failure(quota);
+        }
         let cpu_fuel = get_cpu_time_ns().saturating_sub(start_ns) * FUEL_PER_CPU_NS;
         let scheduling_fuel = (turn.fuel_used + TURN_OVERHEAD_FUEL).max(cpu_fuel);
         let instruction_fuel = turn.fuel_used.saturating_sub(host.effects.messages.len() as u64 * MESSAGE_FUEL);

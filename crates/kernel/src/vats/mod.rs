@@ -75,7 +75,7 @@ use self::scheduler::Scheduler;
 pub use self::standby::Standby;
 use self::status::Counters;
 use self::system_load::SystemLoad;
-use self::vat::{InboxKind, Vat, Wait};
+use self::vat::{InboxKind, Vat, VatState, Wait};
 use self::waiting_calls::WaitingCalls;
 use self::wakeups::Wakeups;
 pub use self::working_set::{StandbyRole, WorkingSet};
@@ -233,6 +233,13 @@ impl Vats {
     pub fn deliver(&mut self, message: Message, context: &mut VatContext) -> Result<(), StateError> {
         let (vat, shared) = self.load_vat(message.receiver(), context)?;
         shared.delivered_count += 1;
+        if refusal::is_refusal_report(&message) {
+            if vat.record.state != VatState::Deleted {
+                shared.append_log(vat, logs::LEVEL_ERROR, String::from_utf8_lossy(&message.payload).into_owned());
+            }
+            shared.schedule_vat(vat);
+            return Ok(());
+        }
         if vat.get_pending_call_count() > 0 && matches!(message.kind, MessageKind::Reply { .. }) {
             shared.update_pending_call_count(vat, vat.get_pending_call_count() - 1);
         }
@@ -339,7 +346,7 @@ impl Vats {
         self.shared.accounts.allowance
     }
 
-    pub(crate) fn set_storage_allowance(&mut self, allowance: StorageAllowance) {
+    pub fn set_storage_allowance(&mut self, allowance: StorageAllowance) {
         self.shared.accounts.allowance = allowance;
     }
 

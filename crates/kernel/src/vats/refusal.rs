@@ -1,7 +1,9 @@
 //! How a request is refused.
 
-use kenvat_protocol::Status;
-use kenvat_protocol::message::{Message, MessageKind, Reference};
+use kenvat_protocol::message::{Message, MessageKind, Reference, ReplyTarget};
+use kenvat_protocol::{Role, Status};
+
+use crate::reply_windows::MAX_SMALL_REPLY_BYTES;
 
 /// Why a request had no effect.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -16,8 +18,28 @@ impl Refusal {
     }
 }
 
-/// Consumes `message` and answers every right to reply in it, so that no caller waits for ever.
+/// The call id of a reply that reports a one-way message without effect. No call of a contract has it.
+const REPORT_CALL_ID: u64 = 0;
+
+/// Returns whether `message` reports a refused one-way message to the contract that sent it.
+#[inline]
+pub fn is_refusal_report(message: &Message) -> bool {
+    matches!(message.kind, MessageKind::Reply { target, .. } if target.call_id == REPORT_CALL_ID)
+}
+
+/// Consumes `message` and answers every right to reply in it, so that no caller waits for ever. A contract that has
+/// requested no reply finds the refusal in its log.
 pub fn refuse_message(message: Message, refusal: &Refusal, mut send: impl FnMut(Message)) {
+    if let MessageKind::Call { method, reply: None, .. } = &message.kind
+        && message.sender.role() == Some(Role::Contract)
+        && message.sender != message.receiver()
+    {
+        let target = ReplyTarget { vat: message.sender, call_id: REPORT_CALL_ID, account: message.account };
+        let (receiver, method) = (message.receiver(), String::from_utf8_lossy(method));
+        let mut text = format!("one-way call of {method} to vat {receiver} had no effect: {}", refusal.reason);
+        text.truncate(text.floor_char_boundary(MAX_SMALL_REPLY_BYTES as usize));
+        send(Message::new_error_reply(receiver, message.account, target, refusal.status, text));
+    }
     let mut send_error = |target, status| {
         send(Message::new_error_reply(message.receiver(), message.account, target, status, refusal.reason.as_str()));
     };

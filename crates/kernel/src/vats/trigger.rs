@@ -113,7 +113,9 @@ impl Dispatcher<'_, '_> {
         }
         let input = turn.to_input(self.vat.id, self.vat.get_charged_account());
         // The input is kept if nobody may lose it, or if the contract is not at fault.
-        if input.kind != InputKind::Cleanup && (input.is_guaranteed || matches!(failure, TurnFailure::Internal(_))) {
+        if (input.is_guaranteed && input.kind != InputKind::Cleanup)
+            || matches!(failure, TurnFailure::Internal(_) | TurnFailure::Postponed(_))
+        {
             self.block_trigger(&turn.trigger);
             self.schedule_retry(failure);
             return Ok(());

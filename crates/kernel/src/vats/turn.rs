@@ -12,6 +12,7 @@ use super::guest_call::{GuestCall, GuestEnvironment, TimedOutcome};
 use super::input::Input;
 use super::pacer::{FAILURE_PENALTY_FUEL, SHORT_TURN_FUEL, TurnCost, get_effect_penalty, get_long_turn_penalty};
 use super::runtime::VatRuntime;
+use super::syscalls::create_disk_failure;
 use super::trigger::Turn;
 use super::vat::is_system_contract;
 
@@ -172,7 +173,27 @@ impl Dispatcher<'_, '_> {
             self.shared.counters.failed_turn_count += 1;
         }
         self.shared.mark_dirty(self.vat);
-        outcome.result
+        outcome.result.map_err(|failure| self.attribute_failure(account, failure))
+    }
+
+    /// Replaces a heap limit that only the storage allowance has imposed on `account`.
+    #[cold]
+    fn attribute_failure(&self, account: AccountId, failure: TurnFailure) -> TurnFailure {
+        let TurnFailure::HeapLimitExceeded { requested_bytes, .. } = failure else { return failure };
+        let accounts = &self.shared.accounts;
+        let (quotas, usage) = (accounts.get_configured_quotas(account), accounts.get_usage(account));
+        let (quota, max_vat_bytes, unused_bytes) = if is_system_contract(self.vat.id) {
+            let unused_bytes = quotas.max_shard_ledger_bytes.saturating_sub(usage.ledger_bytes);
+            ("max_shard_ledger_bytes", SYSTEM_LIMITS.max_heap_bytes, unused_bytes)
+        } else {
+            (
+                "max_shard_heap_bytes",
+                quotas.max_heap_bytes,
+                quotas.max_shard_heap_bytes.saturating_sub(usage.heap_bytes),
+            )
+        };
+        let max_bytes = max_vat_bytes.min(self.vat.record.heap_bytes.saturating_add(unused_bytes));
+        if requested_bytes <= max_bytes { create_disk_failure(quota) } else { failure }
     }
 
     fn undo_effects(&mut self) {

@@ -121,3 +121,20 @@ fn new_pairs_of_vats_add_no_state_records() {
     let counts = get_counts(&mut harness, vats[2]);
     assert_eq!((counts.received_count, counts.violation_count), (VAT_COUNT.into(), 0));
 }
+
+#[test]
+fn one_way_message_without_effect_is_reported_in_the_log_of_its_sender() {
+    let mut harness = Harness::default();
+    let home = harness.create_account("alice");
+    let [sender, deleted, restricted] = [1, 2, 3].map(|shard| spawn_checker(&mut harness, home, shard));
+    harness.call::<()>(deleted.control, "delete", &kenvat_harness::NoArguments).unwrap();
+    let restricted = harness.attenuate(restricted.root, Some(&["get_counts"]), None).unwrap();
+    for (receiver, expected_text) in
+        [(deleted.root, "is deleted"), (restricted, "does not permit"), (home, "unknown method")]
+    {
+        assert_eq!(harness.call(sender.root, "send_messages", &(receiver, 0, 1)), Ok(1));
+        harness.run_until_idle();
+        let text = harness.read_logs(sender.control).unwrap().pop().unwrap();
+        assert!(text.contains("one-way call of receive_message") && text.contains(expected_text), "{text}");
+    }
+}

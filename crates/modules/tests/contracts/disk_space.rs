@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use kenvat_harness::{ShardId, SpawnOptions, StorageAllowance};
-use kenvat_interface::{ByteString, Handle, NoArguments, Result, Status};
+use kenvat_harness::{PendingCall, ShardId, SpawnOptions, StorageAllowance, create_own_handle};
+use kenvat_interface::{ByteString, Handle, NoArguments, Result, Status, Supply};
 use kenvat_modules::{ESCROW, REGISTRY, SWAP_AGENT, TRADER};
 
 use crate::market::{
@@ -21,9 +21,13 @@ fn report_spare_bytes(market: &mut Market) {
     market.cluster().set_spare_disk_bytes(Some(spare_bytes));
 }
 
-fn store_value(market: &mut Market, registry: Handle, key: u32) -> Result {
+/// Returns the call if it waits for disk space.
+fn store_value(market: &mut Market, registry: Handle, key: u32) -> Option<PendingCall> {
     report_spare_bytes(market);
-    market.call(registry, "put", &(key.to_string(), ByteString(vec![7; 500_000]), Vec::<Handle>::new()))
+    let call =
+        market.start_call(registry, "put", &(key.to_string(), ByteString(vec![7; 500_000]), Vec::<Handle>::new()));
+    market.advance_time(Duration::from_secs(2));
+    market.poll_reply::<()>(call).map(Result::unwrap).is_none().then_some(call)
 }
 
 fn list_alarms(market: &mut Market) -> Vec<String> {
@@ -38,18 +42,23 @@ fn largest_account_stops_growing_until_it_deletes_data() -> Result {
         let options = SpawnOptions { shard: Some(SHARD), ..SpawnOptions::default() };
         market.spawn_with_options(home, REGISTRY, &NoArguments, options).unwrap()
     });
-    let result = (0..200).try_for_each(|key| store_value(&mut market, large_vat.root, key));
-    assert_error(result, Status::TurnFailed, "heap");
-    assert_error(store_value(&mut market, second_vat.root, 0), Status::TurnFailed, "heap");
+    let large_call = (0..200).find_map(|key| store_value(&mut market, large_vat.root, key)).unwrap();
+    let second_call = store_value(&mut market, second_vat.root, 0).unwrap();
 
-    (0..8).try_for_each(|key| store_value(&mut market, bob_vat.root, key))?;
+    assert_eq!((0..8).find_map(|key| store_value(&mut market, bob_vat.root, key)), None);
     let (alarms, account) = (list_alarms(&mut market), kenvat_protocol::AccountId(market.get_vat_id(homes[0]).0));
-    assert!(matches!(&alarms[..], [alarm] if alarm.contains(&format!("account {account} cannot grow"))), "{alarms:?}");
+    assert!(alarms[0].contains(&format!("account {account} cannot grow")), "{alarms:?}");
+    assert!(alarms.len() == 3 && alarms[1..].iter().all(|alarm| alarm.contains("disk is nearly full")), "{alarms:?}");
 
-    market.call::<()>(large_vat.root, "remove", &("0",))?;
+    // The first session's calls wait behind the one that is kept.
+    let home = market.home;
+    let other_root = market.export_token(home, large_vat.root).and_then(|token| market.open_session(token))?;
+    market.call::<()>(other_root, "remove", &("0",))?;
     market.call::<()>(large_vat.control, "delete", &NoArguments)?;
     market.advance_time(Duration::from_secs(30));
-    store_value(&mut market, second_vat.root, 0)?;
+    report_spare_bytes(&mut market);
+    market.wait_for_reply::<()>(second_call)?;
+    assert!(market.poll_reply::<()>(large_call).is_some());
     assert_eq!(list_alarms(&mut market), [""; 0]);
     Ok(())
 }
@@ -121,5 +130,22 @@ fn burst_of_large_receipts_reaches_a_client_whose_shard_was_down() -> Result {
         assert_eq!(market.wait_for_reply(call), Ok(create_refund_receipt(list_items(key), "expired")));
     }
     market.assert_no_turn_failed();
+    Ok(())
+}
+
+#[test]
+fn every_deposit_reaches_a_listener_whose_session_is_full() -> Result {
+    let mut market = Market::default();
+    market.set_quota("alice", "max_session_event_bytes", 100_000);
+    let (ledger, bob) = (market.open_ledger(Supply::Units(1_000_000)), market.create_account("bob"));
+    let purse = market.open_purse(ledger, 0);
+    let [source, destination] = [ledger.treasury, purse].map(|handle| market.share_reference(handle, bob).unwrap());
+    market.call::<()>(purse, "set_listener", &(create_own_handle(1),))?;
+    // The harness confirms a session's events with its next request.
+    let calls = [(); 2_000].map(|()| market.start_call(source, "transfer", &(destination, 1, "m".repeat(256))));
+    let deposit_count = calls.into_iter().filter(|&call| market.wait_for_reply::<()>(call).is_ok()).count();
+    market.run_until_idle();
+    assert!(deposit_count > 1_000, "only {deposit_count} deposits have succeeded");
+    assert_eq!(std::iter::from_fn(|| market.poll_message(purse)).count(), deposit_count);
     Ok(())
 }

@@ -54,11 +54,18 @@ impl TurnHost<'_> {
     fn reserve_reply(&mut self, is_ledger_cancel: bool) -> Result<(), Status> {
         let (usage, quotas) = (self.accounts.get_usage(self.account), self.accounts.get_quotas(self.account));
         // The factor leaves a margin for contracts whose callers fill the quota.
-        check_condition(usage.queued_message_count / 4 <= quotas.max_queued_messages, Status::Overloaded)?;
+        if usage.queued_message_count / 4 > quotas.max_queued_messages {
+            let limit = self.accounts.get_configured_quotas(self.account).max_queued_messages;
+            self.lowered_quota = (usage.queued_message_count / 4 <= limit).then_some("max_queued_messages");
+            return Err(Status::Overloaded);
+        }
         // A vat gets half of what the account's others leave, so one whose callees never answer stops no other.
         let call_count = (usage.contract_call_count + self.pending_call_count) / 2 + self.effects.call_count;
         let limit = self.accounts.allowance.lower_limit(quotas.max_pending_calls, QUEUED_MESSAGE_BYTES);
-        check_condition(call_count < limit || is_ledger_cancel, Status::QuotaExceeded)?;
+        if call_count >= limit && !is_ledger_cancel {
+            self.lowered_quota = (call_count < quotas.max_pending_calls).then_some("max_pending_calls");
+            return Err(Status::QuotaExceeded);
+        }
         self.effects.call_count += 1;
         Ok(())
     }

@@ -110,6 +110,8 @@ pub struct TurnHost<'a> {
     /// The vat's unanswered calls before the turn.
     pub pending_call_count: u64,
     pub sent_bytes: u64,
+    /// The quota that has refused a syscall only because the storage allowance lowers it.
+    pub lowered_quota: Option<&'static str>,
     pub effects: &'a mut TurnEffects,
     pub accounts: &'a mut Accounts,
     pub state: &'a mut dyn StateReader,
@@ -141,9 +143,12 @@ impl Host for TurnHost<'_> {
     fn check_completion(&mut self) -> Result<(), TurnFailure> {
         let weight = self.clist.weight();
         if weight > self.initial_clist_weight && !is_system_contract(self.vat) {
-            let limit = self.accounts.get_quotas(self.account).max_references;
+            let limit = self.accounts.get_configured_quotas(self.account).max_references;
             if weight > limit {
                 return Err(TurnFailure::Aborted(format!("c-list size {weight} exceeds max_references {limit}")));
+            }
+            if weight > self.accounts.get_quotas(self.account).max_references {
+                return Err(create_disk_failure("max_references"));
             }
         }
         Ok(())
@@ -187,8 +192,11 @@ impl TurnHost<'_> {
         if !is_system_contract(self.vat) {
             let is_loaded = || self.timers.is_some_and(|timers| timers.is_loaded(timer));
             let was_set = self.effects.timers.get(&timer).copied().unwrap_or_else(is_loaded);
-            let has_quota = self.timer_count < self.accounts.get_quotas(self.account).max_timers;
-            check_condition(has_quota || was_set || !is_set, Status::QuotaExceeded)?;
+            if is_set && !was_set && self.timer_count >= self.accounts.get_quotas(self.account).max_timers {
+                let limit = self.accounts.get_configured_quotas(self.account).max_timers;
+                check_condition(self.timer_count < limit, Status::QuotaExceeded)?;
+                return Err(create_disk_failure("max_timers").into());
+            }
             self.timer_count = self.timer_count + u64::from(is_set) - u64::from(was_set);
         }
         self.effects.timers.insert(timer, is_set);
@@ -237,6 +245,12 @@ impl TurnHost<'_> {
         let is_exhausted = self.accounts.get_unused_ledger_bytes(AccountId(account)) == 0;
         Ok(if is_exhausted { 0 } else { limit.min(i64::MAX as u64) })
     }
+}
+
+/// Ends a turn that is within its account's `quota`, but not within the storage allowance. Its input is kept.
+#[cold]
+pub fn create_disk_failure(quota: &str) -> TurnFailure {
+    TurnFailure::Postponed(format!("a disk is nearly full, which lowers the quota {quota}"))
 }
 
 fn get_restriction_bytes(object: &ObjectReference) -> u64 {

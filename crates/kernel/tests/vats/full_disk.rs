@@ -1,0 +1,78 @@
+//! An input whose turn meets a quota that only a nearly full disk has lowered is kept, and runs once space is freed.
+
+use kenvat_kernel::StorageAllowance;
+use kenvat_kernel::vats::Quotas;
+use kenvat_protocol::Status;
+use kenvat_protocol::abi::InputKind;
+use kenvat_protocol::message::{Message, ReplyTarget};
+
+use crate::harness::*;
+use crate::program::*;
+
+/// Permits 1 MiB of heap, 16,384 references or timers, and 256 unanswered calls.
+const FULL_DISK: StorageAllowance = StorageAllowance { spare_bytes: Some(0), shard_reserve_bytes: 0 };
+
+fn list_growing_programs() -> [Program; 3] {
+    let own_object = || create_own_handle(Literal(0));
+    [
+        Program::new().grow_memory(100),
+        Program::new().set_timer(REPETITION, u64::MAX / 2).repeat(17_000),
+        Program::new().attenuate_handle(own_object(), "a", 0).repeat(6_000),
+    ]
+}
+
+#[test]
+fn calls_replies_and_timers_that_a_full_disk_fails_run_later_and_once() {
+    for (index, program) in list_growing_programs().into_iter().enumerate() {
+        for kind in [InputKind::Call, InputKind::Reply, InputKind::Timer] {
+            let mut harness = Harness::new();
+            harness.set_quotas(ALICE, Quotas { max_turn_fuel: 100_000_000, ..Quotas::default() });
+            let program = program.clone().report_word(Literal(1));
+            let cleanup = (InputKind::Cleanup, Program::new().report_word(Literal(9)));
+            let vat = harness.spawn_contract(&[
+                (InputKind::Reply, program.clone()),
+                (InputKind::Timer, program.clone()),
+                cleanup,
+            ]);
+            harness.vats.set_storage_allowance(FULL_DISK);
+            let target = ReplyTarget { vat, call_id: 7, account: ALICE };
+            harness.deliver(match kind {
+                InputKind::Call => create_call(vat, &program).without_reply(),
+                InputKind::Reply => Message::new_reply(CALLER, BOB, target, Status::Ok, Default::default()),
+                _ => create_call(vat, &Program::new().set_timer(Literal(u64::MAX), START_TIME_US)),
+            });
+            assert_eq!(harness.collect_reports_after(0), [], "{kind:?} with program {index}");
+            harness.deliver(create_report_message(vat, 2));
+            let mut reports = harness.collect_reports_after(3 * SECOND_US);
+            assert_eq!(harness.get_metric("blocked_vats"), 1, "{kind:?} with program {index}");
+
+            harness.fail_over();
+            reports.extend(harness.collect_reports_after(3 * SECOND_US));
+            // A sender's later messages wait behind its kept one. A timer delays none.
+            let expected_reports = if kind == InputKind::Timer { [2, 1] } else { [1, 2] };
+            assert_eq!(reports, expected_reports, "{kind:?} with program {index}");
+        }
+    }
+}
+
+#[test]
+fn full_disk_keeps_no_input_that_exceeds_a_configured_quota() {
+    let mut harness = Harness::new();
+    let vat = harness.spawn_contract(&[]);
+    harness.vats.set_storage_allowance(FULL_DISK);
+    let output = harness.run_message(create_call(vat, &Program::new().grow_memory(5_000)));
+    assert_error(&output, Status::TurnFailed, "max_heap_bytes");
+}
+
+#[test]
+fn input_that_traps_after_a_full_disk_has_refused_its_call_is_kept() {
+    let mut harness = Harness::new();
+    let vat = harness.spawn_contract(&[]);
+    harness.vats.set_storage_allowance(FULL_DISK);
+    let call = Send { call_id: 1, ..Send::to(create_own_handle(Literal(0))) };
+    let program = Program::new().send_call(call).repeat(600).abort_turn("a call was refused");
+    assert_eq!(harness.run_message(create_call(vat, &program)), []);
+    harness.vats.set_storage_allowance(StorageAllowance::default());
+    harness.advance_time(SECOND_US);
+    assert_error(&harness.run_until_idle(), Status::TurnFailed, "a call was refused");
+}
