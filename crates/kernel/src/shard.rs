@@ -7,7 +7,7 @@ use kenvat_protocol::client::ClientAddress;
 use kenvat_protocol::codec::DecodeError;
 use kenvat_protocol::defect::{Defect, is_injected};
 use kenvat_protocol::message::{Message, MessageKind};
-use kenvat_protocol::operator::{ChannelPosition, ChannelRequest};
+use kenvat_protocol::operator::{ChannelPosition, ChannelRequest, PayoutReport, PayoutRequest};
 use kenvat_protocol::session::{SessionRequest, SessionResponse};
 use kenvat_protocol::state::{StateError, WriteBatch};
 use kenvat_protocol::status::{ShardStatus, add_metric};
@@ -149,6 +149,15 @@ impl Shard {
         context: &mut Context<'_>,
     ) -> Result<ChannelPosition, StateError> {
         self.services.router.channels.handle_operator_request(peer, request, context.state)
+    }
+
+    /// Carries out an operator's request, and reports the payouts that this shard's ledgers could not apply.
+    pub fn handle_payout_request(
+        &mut self,
+        request: &PayoutRequest,
+        context: &mut Context<'_>,
+    ) -> Result<PayoutReport, StateError> {
+        self.services.vats.handle_payout_request(request, context.state)
     }
 
     /// Adapts the quotas and the reply windows to the disks of the shard's replicas.

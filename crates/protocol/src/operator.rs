@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cluster::{AdminToken, ClusterMap, ClusterSettings, NodeDescriptor};
 use crate::status::WorkerStatus;
-use crate::{NodeId, ShardId, WorkerId};
+use crate::{NodeId, ShardId, VatId, WorkerId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OperatorRequest {
@@ -18,15 +18,18 @@ pub enum OperatorRequest {
     Channel { worker: WorkerId, shard: ShardId, peer: ShardId, request: ChannelRequest },
     /// Is answered by the control group.
     Control(ControlRequest),
+    /// Is answered by `worker`, if it leads `shard`, with the payouts that the shard's ledgers could not apply.
+    Payouts { worker: WorkerId, shard: ShardId, request: PayoutRequest },
 }
 
 impl OperatorRequest {
     /// Returns the worker that must answer, if the request names one.
     pub fn target_worker(&self) -> Option<WorkerId> {
         match *self {
-            Self::GetWorkerStatus { worker } | Self::DeclareLost { worker, .. } | Self::Channel { worker, .. } => {
-                Some(worker)
-            }
+            Self::GetWorkerStatus { worker }
+            | Self::DeclareLost { worker, .. }
+            | Self::Channel { worker, .. }
+            | Self::Payouts { worker, .. } => Some(worker),
             Self::GetClusterMap | Self::Control(_) => None,
         }
     }
@@ -52,6 +55,39 @@ pub struct ChannelPosition {
     /// The last message that the shard has saved for its peer.
     pub last_sequence: u64,
     pub is_stopped: bool,
+}
+
+/// The default changes nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PayoutRequest {
+    /// From now on, a payout from one of these shards that a ledger cannot apply is discarded.
+    pub accepted_peers: Vec<ShardId>,
+    /// The operator has seen this many of the shard's discarded payouts.
+    pub acknowledged_count: u64,
+    /// The index of the first discarded payout to report.
+    pub first_index: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PayoutReport {
+    pub blocked: Vec<OrphanedPayout>,
+    /// One page. It is empty after the last one.
+    pub discarded: Vec<OrphanedPayout>,
+    /// Whether the request and all discarded payouts have committed. The client repeats the request until then.
+    pub is_committed: bool,
+}
+
+/// A payout or refund for which its ledger has no hold. It is stored in this encoding.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OrphanedPayout {
+    pub ledger: VatId,
+    pub sender: VatId,
+    pub method: String,
+    /// The purse and the offer key of each hold that the message names.
+    pub holds: Vec<(u64, u64)>,
+    pub time_us: u64,
+    /// The ledger's panic message.
+    pub cause: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,6 +128,7 @@ pub enum OperatorResponse {
     },
     WorkerStatus(WorkerStatus),
     ChannelPosition(ChannelPosition),
+    Payouts(PayoutReport),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -85,6 +85,7 @@ impl Vats {
 
     fn retry_blocked_inputs(&mut self, context: &mut VatContext) -> Result<(), StateError> {
         self.shared.next_retry = Timestamp::MAX;
+        self.shared.orphaned_payouts.handle_retry();
         for id in std::mem::take(&mut self.shared.retry_causes).into_keys() {
             let (vat, shared) = self.load_vat(id, context)?;
             vat.inboxes.iter_mut().flatten().for_each(|inbox| inbox.unblock_senders());

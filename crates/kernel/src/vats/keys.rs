@@ -1,4 +1,4 @@
-//! The layout of the vats' part of the shard state, tables 1 to 31.
+//! The layout of the vats' part of the shard state, tables 1 to 31 and 96 to 98.
 
 use std::ops::{ControlFlow, RangeInclusive};
 
@@ -36,6 +36,12 @@ pub const TABLE_MODULE_CHARGE: u8 = 20;
 pub const TABLE_MODULE_BYTES: u8 = 21;
 /// `[vat, call_id]` of the reply: an unanswered validation of a module.
 pub const TABLE_VALIDATION: u8 = 27;
+/// `[peer shard]`: the operator has accepted that this shard or the peer has lost committed state.
+pub const TABLE_ACCEPTED_LOSS: u8 = 96;
+/// `[index]`: a payout that was discarded because of such a loss.
+pub const TABLE_DISCARDED_PAYOUT: u8 = 97;
+/// The number of discarded payouts, and of those that the operator has listed.
+pub const PAYOUT_COUNTERS_KEY: StateKey = StateKey::new(98, [0; 3]);
 
 /// An upper bound of every time that the shard has revealed.
 pub const TIME_LIMIT_KEY: StateKey = StateKey::new(TABLE_SHARD, [0; 3]);

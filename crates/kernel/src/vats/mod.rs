@@ -26,6 +26,7 @@ mod long_turn;
 mod memory_holders;
 mod module_loading;
 mod modules;
+mod orphaned_payouts;
 mod pacer;
 mod queues;
 mod reclamation;
@@ -67,6 +68,7 @@ pub use self::lifecycle::{SpawnRequest, VatCode, VatDescription};
 pub use self::logs::LogEntry;
 use self::module_loading::ModuleLoads;
 pub use self::module_loading::Validation;
+use self::orphaned_payouts::OrphanedPayouts;
 use self::pacer::Pacer;
 use self::reclamation::Reclamation;
 pub use self::refusal::{Refusal, refuse_message};
@@ -140,6 +142,7 @@ struct Shared {
     /// The vats with blocked inputs, and the latest failure of each.
     retry_causes: BTreeMap<VatId, String>,
     next_retry: Timestamp,
+    orphaned_payouts: OrphanedPayouts,
     /// Empty between uses, and kept for its capacity.
     buffer: Vec<u8>,
 }
@@ -203,6 +206,7 @@ impl Vats {
             commit_waiters: VecDeque::new(),
             retry_causes: BTreeMap::new(),
             next_retry: Timestamp::MAX,
+            orphaned_payouts: OrphanedPayouts::open(state)?,
             buffer: Vec::new(),
         };
         let mut vats = Self { table: HashMap::default(), shared };

@@ -96,6 +96,7 @@ impl Vats {
         if let Some(bytes) = shared.accounts.allowance.get_bytes() {
             add_metric(&mut status.metrics, "storage_allowance_bytes", bytes);
         }
+        shared.orphaned_payouts.collect_status(status);
         status.alarms.extend(shared.retry_causes.iter().take(MAX_ALARM_COUNT).map(|(vat, cause)| {
             format!("vat {vat} cannot run an input, which is kept and retried every second: {cause}")
         }));

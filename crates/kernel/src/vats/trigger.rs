@@ -112,6 +112,9 @@ impl Dispatcher<'_, '_> {
             return self.consume_trigger(&turn.trigger, Err(failure.to_string()));
         }
         let input = turn.to_input(self.vat.id, self.vat.get_charged_account());
+        if input.is_guaranteed && self.discard_orphaned_payout(&turn.trigger, failure)? {
+            return Ok(());
+        }
         // The input is kept if nobody may lose it, or if the contract is not at fault.
         if (input.is_guaranteed && input.kind != InputKind::Cleanup)
             || matches!(failure, TurnFailure::Internal(_) | TurnFailure::Postponed(_))

@@ -5,6 +5,7 @@ use std::mem::offset_of;
 use kenvat_kernel::vats::{Quotas, VatOptions};
 use kenvat_protocol::abi::{InputHeader, InputKind, PEER_OBJECT, Quota, SEND_ADMIT_NOW, SEND_PRE_ADMITTED, Syscall};
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, ReplyTarget};
+use kenvat_protocol::operator::PayoutRequest;
 use kenvat_protocol::{AccountId, Role, ShardId, Status, VatId};
 
 use crate::harness::*;
@@ -89,6 +90,38 @@ fn failed_guaranteed_inputs_are_kept_in_order_with_an_alarm() {
         assert_eq!((timers, messages), (vec![30], vec![11, 12]));
         assert_eq!(harness.get_status().alarms, [""; 0]);
     }
+}
+
+#[test]
+fn aborted_payout_is_discarded_only_after_the_operator_accepts_the_loss() {
+    let mut harness = Harness::new();
+    let ledger = harness.spawn_ledger();
+    let send_request = |harness: &mut Harness, request: PayoutRequest| {
+        harness.apply(|vats, context| vats.handle_payout_request(&request, context.state))
+    };
+    let deliver_payouts = |harness: &mut Harness, first_program: Program| {
+        for program in [first_program, Program::new().report_word(Literal(12))] {
+            harness.deliver(create_peer_call(ledger, &program).without_reply().into_pre_admitted());
+        }
+        harness.collect_reports_after(SECOND_US)
+    };
+    assert_eq!(deliver_payouts(&mut harness, Program::new().abort_turn("no hold")), []);
+    let accept_loss = |peer| PayoutRequest { accepted_peers: vec![peer], ..PayoutRequest::default() };
+    assert_eq!(send_request(&mut harness, accept_loss(ShardId(3))).blocked[0].cause, "no hold");
+    assert_eq!(harness.collect_reports_after(SECOND_US), [], "the loss on another channel changes nothing");
+
+    assert!(!send_request(&mut harness, accept_loss(REMOTE_LEDGER.shard())).is_committed);
+    assert_eq!(harness.collect_reports_after(SECOND_US), [12]);
+    harness.fail_over();
+    assert_eq!(deliver_payouts(&mut harness, Program::new().abort_turn("a later one")), [12]);
+    let report = send_request(&mut harness, PayoutRequest::default());
+    assert_eq!(Vec::from_iter(report.discarded.iter().map(|payout| &payout.cause)), ["no hold", "a later one"]);
+    assert!(report.is_committed && report.blocked.is_empty());
+    assert!(harness.get_status().alarms[0].starts_with("2 payouts had no hold"));
+    send_request(&mut harness, PayoutRequest { acknowledged_count: 2, ..PayoutRequest::default() });
+    assert_eq!(harness.get_status().alarms, [""; 0]);
+
+    assert_eq!(deliver_payouts(&mut harness, create_faulty_program(Literal(11))), [], "a trap is still retried");
 }
 
 #[test]

@@ -1,7 +1,9 @@
 //! Authorizes and answers operator requests.
 
+use kenvat_kernel::{Context, Shard};
 use kenvat_protocol::client::{ClientAddress, ClientResponse};
-use kenvat_protocol::operator::{ChannelRequest, ControlRequest, OperatorError, OperatorRequest, OperatorResponse};
+use kenvat_protocol::operator::{ControlRequest, OperatorError, OperatorRequest, OperatorResponse};
+use kenvat_protocol::state::StateError;
 use kenvat_protocol::status::{WorkerStatus, add_metric};
 use kenvat_protocol::{NodeId, ShardId, TokenHash};
 
@@ -109,7 +111,12 @@ impl Worker {
                 self.declare_lost(node, token_generation);
                 Ok(OperatorResponse::Done)
             }
-            OperatorRequest::Channel { shard, peer, request, .. } => self.handle_channel_request(shard, peer, request),
+            OperatorRequest::Channel { shard, peer, request, .. } => self.query_kernel(shard, |kernel, context| {
+                kernel.handle_channel_request(peer, request, context).map(OperatorResponse::ChannelPosition)
+            }),
+            OperatorRequest::Payouts { shard, request, .. } => self.query_kernel(shard, |kernel, context| {
+                kernel.handle_payout_request(&request, context).map(OperatorResponse::Payouts)
+            }),
             OperatorRequest::Control(request) => match self.find_returning_node(&request) {
                 Some(node) => Ok(self.build_join_response(node)),
                 None => {
@@ -121,19 +128,18 @@ impl Worker {
         self.send_operator_result(client, request_id, result);
     }
 
-    fn handle_channel_request(
+    /// Returns the response of `operation`, or a refusal if this worker does not lead `shard`.
+    fn query_kernel(
         &mut self,
         shard: ShardId,
-        peer: ShardId,
-        request: ChannelRequest,
+        operation: impl FnOnce(&mut Shard, &mut Context<'_>) -> Result<OperatorResponse, StateError>,
     ) -> Result<OperatorResponse, OperatorError> {
-        let mut position = None;
+        let mut response = None;
         self.call_kernel(shard, |kernel, context, _| {
-            position = Some(kernel.handle_channel_request(peer, request, context)?);
+            response = Some(operation(kernel, context)?);
             Ok(())
         });
-        let refuse = || OperatorError::Refused(format!("worker {} does not lead shard {shard}", self.id));
-        position.map(OperatorResponse::ChannelPosition).ok_or_else(refuse)
+        response.ok_or_else(|| OperatorError::Refused(format!("worker {} does not lead shard {shard}", self.id)))
     }
 
     /// A founder cannot tell a new cluster from a rolled-back disk, so it reveals no id until the cluster is formed.

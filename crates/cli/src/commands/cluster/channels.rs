@@ -1,19 +1,22 @@
 //! `kenvat cluster reopen-channels`: accepts that a shard has lost committed state, and resumes its channels.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use kenvat_client::Operator;
 use kenvat_protocol::operator::{ChannelPosition, ChannelRequest, OperatorRequest, OperatorResponse};
 use kenvat_protocol::{ShardId, WorkerId};
 use kenvat_server::health::ClusterHealth;
 use serde::Serialize;
-use serde_json::json;
 
+use super::orphaned_payouts::PayoutList;
 use crate::connection::ConnectionArguments;
 use crate::output::{Output, format_table};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
+pub const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// How long the command waits for the messages that one stopped channel has kept.
+const BACKLOG_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -53,14 +56,14 @@ impl ChannelLoss {
     }
 }
 
-/// Sends channel requests to the shards' leaders.
-struct Leaders {
-    operator: Operator,
+/// Sends requests to the shards' leaders.
+pub struct Leaders {
+    pub operator: Operator,
     health: ClusterHealth,
 }
 
 impl Leaders {
-    fn find_leader(&self, shard: ShardId) -> Result<WorkerId> {
+    pub fn find_leader(&self, shard: ShardId) -> Result<WorkerId> {
         let health = self.health.shards.get(shard.0 as usize);
         let leader = health.with_context(|| format!("the cluster has no shard {shard}"))?.leader;
         leader.with_context(|| format!("shard {shard} is unavailable; see `kenvat status`"))
@@ -81,6 +84,36 @@ impl Leaders {
         }
         Ok(())
     }
+
+    /// Waits until `receiver` has the messages that `sender` has saved for it so far.
+    async fn wait_for_backlog(&self, sender: ShardId, receiver: ShardId) -> Result<()> {
+        let last_sequence = self.send_request(sender, receiver, ChannelRequest::GetPosition).await?.last_sequence;
+        while self.send_request(receiver, sender, ChannelRequest::GetPosition).await?.accepted_sequence < last_sequence
+        {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    async fn reopen_channels(&self, shard: ShardId, losses: &[ChannelLoss], peers: &BTreeSet<ShardId>) -> Result<()> {
+        // Either side can have a payout without a hold: the shard has lost the hold, or repeats a decision.
+        self.accept_losses(shard, peers).await?;
+        for &peer in peers {
+            self.accept_losses(peer, &BTreeSet::from([shard])).await?;
+        }
+        for loss in losses {
+            self.reopen_channel(shard, loss).await?;
+        }
+        Ok(())
+    }
+}
+
+#[derive(Serialize)]
+struct Report {
+    shard: ShardId,
+    channels: Vec<ChannelLoss>,
+    #[serde(flatten)]
+    payouts: PayoutList,
 }
 
 pub async fn reopen_channels(arguments: &Arguments, output: Output) -> Result<()> {
@@ -95,21 +128,47 @@ pub async fn reopen_channels(arguments: &Arguments, output: Output) -> Result<()
         let peer_position = leaders.send_request(peer, shard, ChannelRequest::GetPosition).await?;
         losses.push(ChannelLoss::new(peer, position, peer_position));
     }
-    ensure!(!losses.is_empty(), "shard {shard} has no stopped channel");
+    let mut peers = BTreeSet::from_iter(losses.iter().map(|loss| loss.peer));
+    let own_payouts = leaders.list_payouts(&BTreeSet::from([shard])).await?;
+    ensure!(
+        !losses.is_empty() || !own_payouts.is_empty(),
+        "shard {shard} has no stopped channel and no payout without a hold"
+    );
+    peers.extend(own_payouts.blocked_payouts.iter().map(|payout| payout.sender.shard()));
 
-    // The counters are the only record of the loss, and reopening overwrites them, so they are printed first.
-    output.print_result(&json!({ "shard": shard, "channels": losses }), format_losses(shard, &losses))?;
-    ensure!(arguments.yes, "no channel was reopened; add --yes to accept these losses");
-    let reopen_all = async {
+    let reopen_all = async || {
+        leaders.reopen_channels(shard, &losses, &peers).await?;
         for loss in &losses {
-            leaders.reopen_channel(shard, loss).await?;
+            // A backlog that takes longer raises an alarm for the payouts that it contains.
+            let backlogs = async {
+                leaders.wait_for_backlog(shard, loss.peer).await?;
+                leaders.wait_for_backlog(loss.peer, shard).await
+            };
+            tokio::time::timeout(BACKLOG_TIMEOUT, backlogs).await.unwrap_or(Ok(()))?;
         }
-        Ok(())
+        leaders.list_payouts(&peers.iter().copied().chain([shard]).collect()).await
     };
-    arguments.connection.limit_duration(reopen_all, "some channels may still be stopped").await
+    let result = if arguments.yes {
+        arguments.connection.limit_duration(reopen_all(), "some channels may still be stopped").await
+    } else {
+        Err(anyhow!("no channel was reopened; add --yes to accept these losses"))
+    };
+    let (payouts, result) = match result {
+        Ok(payouts) => (payouts, Ok(())),
+        Err(error) => (own_payouts, Err(error)),
+    };
+    // The counters are the only record of the loss, and reopening overwrites them, so they are printed after an error too.
+    let text = format!("{}\n\n{}", format_losses(shard, &losses), payouts.format_text());
+    let report = Report { shard, channels: losses, payouts };
+    output.print_result(&report, text.trim_start())?;
+    result?;
+    arguments.connection.limit_duration(leaders.acknowledge_payouts(&report.payouts), "the alarm may remain").await
 }
 
 fn format_losses(shard: ShardId, losses: &[ChannelLoss]) -> String {
+    if losses.is_empty() {
+        return String::new();
+    }
     let rows = losses.iter().map(|loss| {
         [loss.peer.0.into(), loss.lost_incoming_count, loss.forgotten_outgoing_count, loss.discarded_outgoing_count]
             .map(|number| number.to_string())

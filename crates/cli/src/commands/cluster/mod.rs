@@ -1,6 +1,7 @@
 //! `kenvat cluster`: creation, membership, credentials and repair.
 
 mod channels;
+mod orphaned_payouts;
 mod tokens;
 
 use std::path::PathBuf;
