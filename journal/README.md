@@ -22,6 +22,7 @@ current figures.
 |---|---|
 | [vat-state](vat-state.md) | How references, inboxes and timers are stored |
 | [vat-scheduling](vat-scheduling.md) | Why accounts are paced as well as given fair shares |
+| [upgrade-drain](upgrade-drain.md) | Why an upgrade waits for tasks, and how it finds those of old modules |
 | [long-turns](long-turns.md) | Which work leaves the worker thread |
 | [hostile-neighbors](hostile-neighbors.md) | What hostile contracts cost honest ones |
 | [storage-quotas](storage-quotas.md) | What bounds replies, queued calls and modules |

@@ -14,6 +14,15 @@ export type SpawnOptions = {
   shard?: number;
 };
 
+export type UpgradeOptions = {
+  /** A module, or the hash that `upload` returned. */
+  code: Uint8Array | string;
+  /** How long to wait for the contract's tasks in progress. The default is 10,000, or 0 with `drop_tasks`. */
+  drain_timeout_ms?: number;
+  /** Discards the tasks that remain after that time, instead of failing. */
+  drop_tasks?: boolean;
+};
+
 export type LedgerOptions<S extends Supply> = { name: string; supply: S; policy?: Target; policy_timeout_us?: number };
 
 export interface VatDescription {
@@ -135,7 +144,7 @@ export class VatControl extends SystemObject {
     return this.call("get_logs", afterIndex);
   }
 
-  upgrade(options: Pick<SpawnOptions, "code" | "arguments">): Promise<null> {
+  upgrade(options: UpgradeOptions): Promise<null> {
     return this.call("upgrade", options);
   }
 

@@ -143,6 +143,7 @@ define_codes! {
         Cleanup = 5,
         /// An upgrade asks the old code for state chunk `id`, counted from 0. The turn calls [`Syscall::WriteState`].
         /// No other turn runs between `Export` turns, and their heap changes are discarded if the upgrade fails.
+        /// With `status` [`EXPORT_TRIAL`], the turn only shows whether tasks are in progress, and is undone.
         Export = 6,
         /// An upgrade gives state chunk `id` to the new code, as the payload. `status` is 1 for the last chunk, after
         /// which the new code takes over. The new heap gets no `Start` turn.
@@ -170,6 +171,14 @@ pub struct InputHeader {
     pub method_length: u32,
     pub payload_length: u32,
     pub reserved: u32,
+}
+
+/// The `status` of a trial [`InputKind::Export`] turn.
+pub const EXPORT_TRIAL: u32 = 1;
+
+/// Returns whether a call id or a timer id says that a task awaits the result.
+pub const fn is_task_id(id: u64) -> bool {
+    id.is_multiple_of(4)
 }
 
 /// A flag of [`Syscall::Send`] for system contracts: the message was admitted with its request and is never refused.
@@ -218,6 +227,8 @@ define_codes! {
         GetQuota = 14,
         /// `[account]`: admits and charges the turn's later messages as those of `account`. For system contracts only.
         SetAccount = 15,
+        /// `[has_tasks]`: in a trial [`InputKind::Export`] turn, says whether a task is in progress, and ends the turn.
+        ReportTasks = 16,
     }
 }
 

@@ -115,6 +115,9 @@ pub enum Operation {
         vat: u64,
         code_hash: String,
         is_defective: bool,
+        /// Whether the upgrade may drop tasks instead of waiting for them.
+        #[serde(default)]
+        drops_tasks: bool,
     },
     ReadCodeHash {
         vat: u64,

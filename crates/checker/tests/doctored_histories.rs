@@ -161,8 +161,12 @@ fn create_settlement_script() -> Script {
 }
 
 fn create_lifecycle_script() -> Script {
-    let create_upgrade =
-        |code_hash: &str, is_defective| Operation::Upgrade { vat: VAT, code_hash: code_hash.to_owned(), is_defective };
+    let create_upgrade = |code_hash: &str, is_defective| Operation::Upgrade {
+        vat: VAT,
+        code_hash: code_hash.to_owned(),
+        is_defective,
+        drops_tasks: true,
+    };
     let (read_code_hash, description) =
         (Operation::ReadCodeHash { vat: VAT }, create_result(json!({"code_hash": "new"})));
     let (delayed_add, null) = (Operation::Add { counter: 5, writer: None }, create_result(()));
@@ -372,6 +376,17 @@ fn accepts_an_abandoned_call_only_during_a_successful_upgrade_and_without_an_eff
     assert_violation(&create_history_with_abandoned_add("upgrade", 1), Guarantee::ExactlyOnce, "only 0 adds");
     assert_violation(&create_history_with_abandoned_add("defective upgrade", 0), Guarantee::Liveness, "Abandoned");
     assert_detected("delayed add", create_failure("Abandoned"), Guarantee::Liveness, "a valid call failed");
+}
+
+#[test]
+fn detects_a_task_that_a_default_upgrade_has_dropped() {
+    let mut history = create_history_with_abandoned_add("upgrade", 0);
+    for line in &mut history {
+        if let Entry::Request(_, Operation::Upgrade { drops_tasks, .. }, _) = &mut line.entry {
+            *drops_tasks = false;
+        }
+    }
+    assert_violation(&history, Guarantee::Liveness, "Abandoned");
 }
 
 #[test]

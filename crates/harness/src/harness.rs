@@ -40,6 +40,23 @@ struct SpawnArguments<'a> {
     shard: Option<u32>,
 }
 
+/// What an upgrade does about the contract's tasks in progress.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DrainOptions {
+    /// How long to wait for them. `None` is 10 s, or no time with `drop_tasks`.
+    pub timeout: Option<Duration>,
+    /// Discards those that remain, instead of failing.
+    pub drop_tasks: bool,
+}
+
+#[derive(Encode)]
+#[value(crate = kenvat_interface)]
+struct UpgradeArguments {
+    code: ByteString,
+    drain_timeout_ms: Option<u64>,
+    drop_tasks: bool,
+}
+
 #[derive(Clone, Copy, Debug, Decode)]
 #[value(crate = kenvat_interface, extensible)]
 pub struct SpawnedVat {
@@ -181,8 +198,15 @@ impl Harness {
         self.call(home, "spawn", &(SpawnArguments { code, arguments, upgradable, shard },))
     }
 
+    /// Replaces a vat's code once its tasks have finished, or fails if some remain after 10 s of virtual time.
     pub fn upgrade_vat(&mut self, control: Handle, module: &[u8]) -> Result {
-        self.call(control, "upgrade", &(BTreeMap::from([("code", ByteString(module.into()))]),))
+        self.upgrade_vat_with_options(control, module, DrainOptions::default())
+    }
+
+    pub fn upgrade_vat_with_options(&mut self, control: Handle, module: &[u8], options: DrainOptions) -> Result {
+        let (code, drop_tasks) = (ByteString(module.into()), options.drop_tasks);
+        let drain_timeout_ms = options.timeout.map(|timeout| timeout.as_millis() as u64);
+        self.call(control, "upgrade", &(UpgradeArguments { code, drain_timeout_ms, drop_tasks },))
     }
 
     /// Creates a ledger from [`kenvat_interface::LedgerOptions`] and returns its mint.

@@ -10,7 +10,7 @@ mod session;
 mod shard_host;
 
 pub use cluster::Cluster;
-pub use harness::{Harness, PendingCall, SpawnOptions, SpawnedVat, create_own_handle};
+pub use harness::{DrainOptions, Harness, PendingCall, SpawnOptions, SpawnedVat, create_own_handle};
 pub use kenvat_interface::{self as interface, Error, Handle, NoArguments, Result, Status};
 pub use kenvat_kernel::StorageAllowance;
 pub use kenvat_protocol::{ShardId, VatId};

@@ -90,6 +90,10 @@ pub fn get_current_task() -> Option<TaskId> {
     EXECUTOR.current_task.get()
 }
 
+pub fn has_tasks() -> bool {
+    !EXECUTOR.tasks.borrow().is_empty()
+}
+
 pub fn find_any_task() -> Option<TaskId> {
     EXECUTOR.tasks.borrow().iter().next().map(|(task_id, _)| task_id as TaskId)
 }

@@ -11,7 +11,7 @@ use core::mem;
 use core::pin::Pin;
 use core::task::{Context, Poll, Waker};
 
-use kenvat_abi::{Handle, InputKind, Syscall};
+use kenvat_abi::{EXPORT_TRIAL, Handle, InputKind, Syscall};
 use kenvat_interface::decode_payload;
 
 use crate::agent::ESCROW;
@@ -34,8 +34,8 @@ const DROPPED_TASKS_PER_TURN: u64 = 64;
 /// Carries a contract's state across an upgrade, as a sequence of records of at most 1,000,000 bytes each.
 ///
 /// References, rights to reply and [`Exported`] objects inside records stay valid, and so do forwarders and the timers
-/// of [`crate::set_timer`]. Suspended tasks are dropped, and the calls that they served fail with
-/// [`crate::Status::Abandoned`]. If either function fails or panics, the vat continues unchanged with its old code.
+/// of [`crate::set_timer`]. A suspended task cannot be transferred, so the upgrade waits until none is left, or fails.
+/// If either function fails or panics, the vat continues unchanged with its old code.
 #[allow(async_fn_in_trait)]
 pub trait Upgrade: crate::Contract {
     /// Runs in the old code. Begin with a version number, so that later code knows the format.
@@ -224,6 +224,10 @@ fn import_chunk<T: Upgrade>(root: &'static Root<T>, input: &Input<'_>) -> Result
 pub fn run_upgrade_turn<T: Upgrade>(root: &'static Root<T>, input: Input<'_>) {
     TRANSFER.chunk.borrow_mut().clear();
     let result = match root.get() {
+        Some(_) if input.header.kind == InputKind::Export as u32 && input.header.status == EXPORT_TRIAL => {
+            invoke_syscall(Syscall::ReportTasks, &[task::has_tasks().into()]);
+            return;
+        }
         Some(this) if input.header.kind == InputKind::Export as u32 => export_chunk(this),
         _ => import_chunk(root, &input),
     };

@@ -23,7 +23,7 @@ impl Intervals {
 #[derive(Default)]
 pub struct Interruptions {
     suspensions: Intervals,
-    /// A failed upgrade keeps the vat's tasks, so it is not among these.
+    /// Those that may drop tasks, and did not fail.
     upgrades: Intervals,
 }
 
@@ -32,7 +32,7 @@ impl Interruptions {
         let Self { mut suspensions, mut upgrades } = Self::default();
         for call in calls.iter().filter(|call| call.response.is_none() || call.get_result().is_some()) {
             match *call.operation {
-                Operation::Upgrade { vat, .. } => {
+                Operation::Upgrade { vat, drops_tasks: true, .. } => {
                     upgrades.0.entry(vat).or_default().push((call.request_line, call.response_line));
                 }
                 Operation::Suspend { vat } => {

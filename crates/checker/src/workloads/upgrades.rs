@@ -36,8 +36,9 @@ pub async fn upgrade_vat(context: &Context, vat: VatId, control: Option<&Referen
     // A custom section, with the name "v" and one byte of content, changes only the code hash.
     let custom_section = [0, 3, 1, b'v', rand::random_range(0..VARIANT_COUNT)];
     let code = [if is_defective { kenvat_modules::COUNTER } else { module }, &custom_section].concat();
-    let operation = Operation::Upgrade { vat: vat.0, code_hash: CodeHash::from_code(&code).to_string(), is_defective };
-    let (vat_id, options) = (convert_integer(vat.0), json!({"code": convert_bytes(&code)}));
+    let (code_hash, drops_tasks) = (CodeHash::from_code(&code).to_string(), rand::random());
+    let operation = Operation::Upgrade { vat: vat.0, code_hash, is_defective, drops_tasks };
+    let (vat_id, options) = (convert_integer(vat.0), json!({"code": convert_bytes(&code), "drop_tasks": drops_tasks}));
     match control {
         Some(control) => _ = context.recorder.send_call(operation, control, "upgrade", &json!([options])).await,
         None => _ = context.call_administration(operation, "upgrade_system_contract", json!([vat_id, options])).await,

@@ -38,12 +38,21 @@ enum Command {
         account: Option<String>,
     },
     /// Replace a vat's code and keep its state and references
+    ///
+    /// The upgrade first waits for the contract's tasks in progress, while new calls are queued. If some remain after
+    /// the timeout, it fails, names what they wait for, and changes nothing.
     Upgrade {
         /// A deployed name, or for administrators the id of a ledger or escrow
         vat: VatSelector,
         /// A project directory to build, or a .wasm file
         #[arg(default_value = ".")]
         source: PathBuf,
+        /// How long to wait for tasks in progress [default: 10, or 0 with --drop-tasks]
+        #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(..=3600))]
+        drain_timeout_s: Option<u64>,
+        /// Discard the tasks that remain. Their remaining steps never run, and their callers get `Abandoned`
+        #[arg(long)]
+        drop_tasks: bool,
     },
     /// Delete a vat and its heap for good
     Delete {
@@ -80,11 +89,12 @@ pub async fn run(Arguments { command, connection }: Arguments, output: Output) -
             let keys = ["vat", "role", "state", "heap_bytes", "inbox_message_count"];
             return output.print_result(&vats, format_records(keys, &vats));
         }
-        Command::Upgrade { vat, source } => {
+        Command::Upgrade { vat, source, drain_timeout_s, drop_tasks } => {
+            let drain_timeout_ms = drain_timeout_s.map(|timeout_s| timeout_s * 1000);
             let code = convert_bytes(&load_module(&source)?);
             let _progress = output.start_progress("Upgrading", None);
             let upgrade = async |root: &Reference| {
-                let options = json!({ "code": code });
+                let options = json!({ "code": code, "drain_timeout_ms": drain_timeout_ms, "drop_tasks": drop_tasks });
                 vat.call_method(root, &UPGRADE, vec![options]).await
             };
             connection.run_in_session(vat.authority(), upgrade).await?;

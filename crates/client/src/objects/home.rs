@@ -1,6 +1,7 @@
 //! An account's home, and the control facet of its vats.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use kenvat_interface::{ByteString, Decode, Decoder, Encode, Encoder, LedgerOptions, Page};
 use kenvat_protocol::{ShardId, Token};
@@ -71,6 +72,23 @@ impl<'a> SpawnOptions<'a> {
 #[value(crate = kenvat_interface)]
 pub struct UpgradeOptions<'a> {
     pub code: Code<'a>,
+}
+
+/// What an upgrade does about the contract's tasks in progress.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DrainOptions {
+    /// How long to wait for them. `None` is 10 s, or no time with `drop_tasks`.
+    pub timeout: Option<Duration>,
+    /// Discards those that remain, instead of failing.
+    pub drop_tasks: bool,
+}
+
+#[derive(Encode)]
+#[value(crate = kenvat_interface)]
+struct UpgradeArguments<'a> {
+    code: Code<'a>,
+    drain_timeout_ms: Option<u64>,
+    drop_tasks: bool,
 }
 
 #[derive(Clone, Debug, Decode)]
@@ -176,8 +194,18 @@ define_object! {
     pub struct VatControl {
         fn describe() -> VatDescription;
         fn get_logs(after_index: Option<u64>) -> Vec<LogEntry>;
+        /// Replaces the code once the contract's tasks have finished, or fails if some remain after 10 s.
         fn upgrade(options: UpgradeOptions<'_>) -> ();
         fn delete() -> ();
+    }
+}
+
+impl VatControl {
+    /// Like [`Self::upgrade`], with another timeout or with the permission to drop tasks.
+    pub async fn upgrade_with_drain(&self, code: Code<'_>, options: DrainOptions) -> Result<(), ClientError> {
+        let drain_timeout_ms = options.timeout.map(|timeout| timeout.as_millis().try_into().unwrap_or(u64::MAX));
+        let arguments = UpgradeArguments { code, drain_timeout_ms, drop_tasks: options.drop_tasks };
+        self.0.call_typed("upgrade", &(arguments,)).await
     }
 }
 

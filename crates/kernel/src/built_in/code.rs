@@ -18,7 +18,7 @@ use crate::object_ids::OPERATOR_ACCOUNT;
 use crate::quotas::{MAX_SHARD_MODULE_BYTES, MAX_UPLOADED_BYTES};
 use crate::tables::{UPLOAD_COPIES, UPLOADS, create_hash_key};
 use crate::value::Value;
-use crate::vats::{Validation, VatCode};
+use crate::vats::{DrainPolicy, Refusal, Validation, VatCode};
 use crate::work_budget::VALIDATED_BYTE_COST;
 
 /// What an upload counts towards its quota besides the module, so that the number of uploads is bounded too.
@@ -56,16 +56,25 @@ impl Argument for CodeSource {
 
 pub struct UpgradeOptions {
     pub code: CodeSource,
+    pub policy: DrainPolicy,
 }
 
 impl Argument for UpgradeOptions {
     fn decode(reader: &mut ArgumentReader<'_>) -> Result<Self, Error> {
-        let mut code = None;
+        let (mut code, mut drops_tasks, mut timeout_ms) = (None, None, None);
         reader.read_fields(|name, reader| match name {
             "code" => reader.read_argument().map(|value| code = value),
+            "drop_tasks" => reader.read_argument().map(|value| drops_tasks = value),
+            "drain_timeout_ms" => reader.read_argument().map(|value| timeout_ms = value),
             _ => Err(Error::message(format!("unknown field {name:?}"))),
         })?;
-        Ok(Self { code: code.ok_or_else(|| Error::message("field \"code\" is missing"))? })
+        let mut policy = if drops_tasks == Some(true) { DrainPolicy::DROP_AT_ONCE } else { DrainPolicy::default() };
+        policy.timeout_ms = timeout_ms.unwrap_or(policy.timeout_ms);
+        if policy.timeout_ms > DrainPolicy::MAX_TIMEOUT_MS {
+            let (timeout_ms, limit) = (policy.timeout_ms, DrainPolicy::MAX_TIMEOUT_MS);
+            return Err(Error::message(format!("drain_timeout_ms {timeout_ms} exceeds the limit of {limit}")));
+        }
+        Ok(Self { code: code.ok_or_else(|| Error::message("field \"code\" is missing"))?, policy })
     }
 }
 
@@ -83,7 +92,9 @@ pub enum CodeTransfer {
 #[derive(Serialize, Deserialize)]
 pub enum CodeUse {
     Spawn(VatParameters),
+    /// With the default [`DrainPolicy`].
     Upgrade(VatId),
+    UpgradeWithPolicy(VatId, DrainPolicy),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -252,8 +263,10 @@ impl BuiltInObjects<'_, '_> {
         let Some(size_bytes) = code.map(|code| code.len() as u64) else { return Ok(None) };
         let account = match code_use {
             CodeUse::Spawn(parameters) => parameters.account,
-            CodeUse::Upgrade(vat) if vat.role() == Some(Role::Contract) => self.get_vat_description(*vat)?.account,
-            CodeUse::Upgrade(_) => OPERATOR_ACCOUNT,
+            CodeUse::Upgrade(vat) | CodeUse::UpgradeWithPolicy(vat, _) if vat.role() == Some(Role::Contract) => {
+                self.get_vat_description(*vat)?.account
+            }
+            CodeUse::Upgrade(_) | CodeUse::UpgradeWithPolicy(..) => OPERATOR_ACCOUNT,
         };
         let used_bytes = self.services.vats.read_module_bytes(account, &mut self.context.as_vat_context())?;
         self.read_quotas(account)?.check_usage(
@@ -273,15 +286,24 @@ impl BuiltInObjects<'_, '_> {
         let inline_hash = hash.as_ref().ok().copied().filter(|_| is_inline);
         let result = match (code_use, hash) {
             (CodeUse::Spawn(parameters), hash) => self.start_vat(call, hash.map(VatCode::Contract), parameters)?,
-            (CodeUse::Upgrade(vat), Ok(hash)) => {
-                self.services.vats.upgrade(vat, hash, call.caller.reply, &mut self.context.as_vat_context())?
-            }
-            (CodeUse::Upgrade(_), Err(refusal)) => Err(refusal),
+            (CodeUse::Upgrade(vat), Ok(hash)) => self.start_upgrade(call, vat, hash, DrainPolicy::default())?,
+            (CodeUse::UpgradeWithPolicy(vat, policy), Ok(hash)) => self.start_upgrade(call, vat, hash, policy)?,
+            (_, Err(refusal)) => Err(refusal),
         };
         if let Some(hash) = inline_hash {
             self.services.vats.release_module(hash, &mut self.context.as_vat_context())?;
         }
         Ok(result.map(|()| Outcome::Deferred)?)
+    }
+
+    fn start_upgrade(
+        &mut self,
+        call: &Call<'_>,
+        vat: VatId,
+        hash: CodeHash,
+        policy: DrainPolicy,
+    ) -> Result<Result<(), Refusal>, StateError> {
+        self.services.vats.upgrade(vat, hash, policy, call.caller.reply, &mut self.context.as_vat_context())
     }
 
     /// Answers an upload whose validation has ended with `status`, and removes it if the module is invalid.

@@ -27,7 +27,7 @@ pub const METHODS: &[Method] = &[
         let (after_index,) = call.decode_arguments()?;
         objects.request_operation(call, VatId(call.target.object_id), VatOperation::GetLogs { after_index })
     }),
-    ("upgrade", "{code}", upgrade_vat),
+    ("upgrade", "{code, drain_timeout_ms?, drop_tasks?}", upgrade_vat),
     ("delete", "", |objects, call| {
         let () = call.decode_arguments()?;
         objects.request_operation(call, VatId(call.target.object_id), VatOperation::Delete)
@@ -138,14 +138,18 @@ impl BuiltInObjects<'_, '_> {
 }
 
 fn upgrade_vat(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
-    let (UpgradeOptions { code },) = call.decode_arguments()?;
+    let (UpgradeOptions { code, policy },) = call.decode_arguments()?;
     let vat = VatId(call.target.object_id);
     let account = objects.get_vat_description(vat)?.account;
     match code {
-        CodeSource::Inline(_) => objects.send_code(call, account, code, vat.shard(), CodeUse::Upgrade(vat)),
-        CodeSource::Uploaded(hash) => {
-            objects.forward_call(call, account.home_vat().shard(), &PeerRequest::SendUpgrade { account, hash, vat })
+        CodeSource::Inline(_) => {
+            objects.send_code(call, account, code, vat.shard(), CodeUse::UpgradeWithPolicy(vat, policy))
         }
+        CodeSource::Uploaded(hash) => objects.forward_call(
+            call,
+            account.home_vat().shard(),
+            &PeerRequest::SendUpgradeWithPolicy { account, hash, vat, policy },
+        ),
     }
 }
 

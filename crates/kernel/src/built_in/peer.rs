@@ -21,7 +21,7 @@ use crate::quotas::{NamedValues, QuotaOverrides};
 use crate::reply_windows::ReplyCharge;
 use crate::tables::{PENDING_CALLS, create_key};
 use crate::value::{References, Value};
-use crate::vats::{MessageSink, SYSTEM_ACCOUNT, VatCode};
+use crate::vats::{DrainPolicy, MessageSink, SYSTEM_ACCOUNT, VatCode};
 use crate::work_budget::PAYLOAD_BYTE_COST;
 
 /// Outboxes store the encoding, so new variants go at the end.
@@ -51,6 +51,7 @@ pub enum PeerRequest {
     GrantControl { account: AccountId, vat: VatId },
     ReleaseReply(ReplyCharge),
     UnlistRefusedUpload { account: AccountId, hash: CodeHash, shard: ShardId },
+    SendUpgradeWithPolicy { account: AccountId, hash: CodeHash, vat: VatId, policy: DrainPolicy },
 }
 
 /// Who waits for the result of a built-in method.
@@ -170,6 +171,10 @@ impl BuiltInObjects<'_, '_> {
             PeerRequest::UseCode(transfer, code_use) => self.use_code(call, transfer, code_use),
             PeerRequest::SendUpgrade { account, hash, vat } => {
                 self.send_code(call, account, CodeSource::Uploaded(hash), vat.shard(), CodeUse::Upgrade(vat))
+            }
+            PeerRequest::SendUpgradeWithPolicy { account, hash, vat, policy } => {
+                let code_use = CodeUse::UpgradeWithPolicy(vat, policy);
+                self.send_code(call, account, CodeSource::Uploaded(hash), vat.shard(), code_use)
             }
             PeerRequest::ReleaseUpload(account, hash) => self.release_upload(account, hash),
             PeerRequest::UnlistRefusedUpload { account, hash, shard } => {

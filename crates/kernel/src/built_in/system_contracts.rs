@@ -40,7 +40,7 @@ pub fn get_escrow(_objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> Met
 }
 
 pub fn upgrade_system_contract(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
-    let (vat, UpgradeOptions { code }): (VatId, _) = call.decode_arguments()?;
+    let (vat, UpgradeOptions { code, .. }): (VatId, _) = call.decode_arguments()?;
     if !vat.role().is_some_and(Role::is_system_contract) {
         return Err(Failure::new_invalid_argument(format!("vat {vat} is neither a ledger nor an escrow")));
     }

@@ -184,6 +184,11 @@ impl CList {
         self.weight
     }
 
+    /// Returns the number of rights to reply.
+    pub fn reply_count(&self) -> u32 {
+        self.reply_count
+    }
+
     /// Returns the number of rights to reply, rounded down so that it rarely changes.
     pub fn get_rounded_reply_count(&self) -> u64 {
         u64::from(self.reply_count - self.reply_count % REPLY_COUNT_GRANULARITY)

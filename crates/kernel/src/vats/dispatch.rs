@@ -40,6 +40,7 @@ impl Vats {
         let Shared { system_load, accounts, .. } = &mut self.shared;
         system_load.update_rates(now, |account| accounts.get_quotas(account).fuel_per_second);
         self.wake_vats(context)?;
+        self.wake_draining_vats(context)?;
         if now >= self.shared.next_retry {
             self.retry_blocked_inputs(context)?;
         }
@@ -149,7 +150,7 @@ impl Dispatcher<'_, '_> {
         if self.vat.record.state == VatState::Starting {
             return self.start_vat();
         }
-        if self.vat.upgrade.is_some() {
+        if self.vat.upgrade.is_some() && !self.is_waiting_for_tasks() {
             return self.run_upgrade_step();
         }
         if !self.vat.has_due_timers || self.vat.record.is_suspended {
@@ -187,7 +188,9 @@ impl Dispatcher<'_, '_> {
         let content_bytes = get_content_bytes(&message);
         self.shared.unwritten_bytes += content_bytes;
         self.fuel_used += content_bytes;
-        if let Some(refusal) = self.find_refusal(&message) {
+        if self.vat.defers_message(&message) {
+            self.shared.enqueue_message(self.vat, InboxKind::Deferred, &message);
+        } else if let Some(refusal) = self.find_refusal(&message) {
             self.refuse_message(message, &refusal);
         } else if matches!(&message.kind, MessageKind::Call { method, .. } if method == ATTEST_METHOD) {
             self.send_attestation(message);

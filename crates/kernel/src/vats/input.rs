@@ -1,6 +1,6 @@
 //! What a turn receives, and its layout in guest memory.
 
-use kenvat_protocol::abi::{Handle, InputHeader, InputKind, PEER_OBJECT};
+use kenvat_protocol::abi::{EXPORT_TRIAL, Handle, InputHeader, InputKind, PEER_OBJECT};
 use kenvat_protocol::message::{Message, MessageKind, Reference, ReplyTarget};
 use kenvat_protocol::{AccountId, VatId};
 
@@ -43,6 +43,11 @@ impl<'a> Input<'a> {
             }
         };
         Self { sender: *sender, references, payload, ..input }
+    }
+
+    /// Returns whether the turn only shows if tasks are in progress.
+    pub fn is_trial(&self) -> bool {
+        self.kind == InputKind::Export && self.status == EXPORT_TRIAL
     }
 
     pub fn get_encoded_length(&self) -> usize {

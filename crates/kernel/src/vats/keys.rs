@@ -28,6 +28,10 @@ pub const TABLE_UPGRADE: u8 = 10;
 /// `[table, vat, section]`: a key range that is being deleted.
 pub const TABLE_RECLAMATION: u8 = 11;
 const TABLE_SHARD: u8 = 12;
+/// `[vat]`: what an unfinished upgrade does about tasks.
+pub const TABLE_DRAIN_POLICY: u8 = 13;
+/// `[vat, heap section, call_id]`: a call that a task of an upgradable contract awaits.
+pub const TABLE_AWAITED_CALL: u8 = 14;
 /// `[role's vat with index 0, account]`: the count of the account's calls in the inboxes of vats with that role.
 pub const TABLE_WAITING_CALLS: u8 = 19;
 /// `[hash]`: the account that is charged for a module, and the module's size.

@@ -12,8 +12,8 @@ use super::accounts::SYSTEM_ACCOUNT;
 use super::dispatch::Dispatcher;
 use super::input::Input;
 use super::keys::{
-    LAST_VAT_INDEX_KEY, SECTION_FIRST_HEAP, TABLE_DATA, TABLE_RECORD, TABLE_TIMER, VAT_COUNT_KEY, decode_vat,
-    get_vat_key,
+    LAST_VAT_INDEX_KEY, SECTION_FIRST_HEAP, TABLE_AWAITED_CALL, TABLE_DATA, TABLE_RECORD, TABLE_TIMER, VAT_COUNT_KEY,
+    decode_vat, get_vat_key,
 };
 use super::reclamation::ALL_SECTIONS;
 use super::trigger::{Trigger, Turn};
@@ -159,7 +159,9 @@ impl Vats {
     pub fn delete(&mut self, id: VatId, context: &mut VatContext) -> Result<Result<(), Refusal>, StateError> {
         match check_is_contract(id).and(self.find_vat(id, context)?) {
             Ok((vat, shared)) => {
-                for table in [TABLE_DATA, TABLE_TIMER] {
+                for table in
+                    [TABLE_DATA, TABLE_TIMER].into_iter().chain(vat.record.is_upgradable.then_some(TABLE_AWAITED_CALL))
+                {
                     shared.reclamation.add_range(table, id, ALL_SECTIONS, &shared.epochs, &mut shared.overlay);
                 }
                 shared.delete_record(vat, context).map(Ok)

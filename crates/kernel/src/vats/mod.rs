@@ -6,10 +6,12 @@
 
 mod accounts;
 mod arrivals;
+mod awaited_calls;
 mod clist;
 mod clock;
 mod congestion;
 mod dispatch;
+mod drain;
 mod epochs;
 mod eviction;
 mod guest_call;
@@ -47,7 +49,7 @@ mod wakeups;
 mod working_set;
 
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use kenvat_protocol::message::{Message, MessageKind, ReplyTarget};
 use kenvat_protocol::state::{StateError, StateKey, WriteBatch};
@@ -59,6 +61,7 @@ pub use self::accounts::{Quotas, Usage};
 use self::arrivals::Arrivals;
 pub(crate) use self::clist::{BYTES_PER_WEIGHT, get_content_bytes, get_weight};
 use self::clock::ShardClock;
+pub use self::drain::DrainPolicy;
 use self::epochs::{Epoch, Epochs};
 use self::eviction::ResidentSet;
 pub use self::job_queues::{Job, JobLane, JobQueues};
@@ -117,6 +120,8 @@ struct Shared {
     system_pacer: Pacer,
     system_load: SystemLoad,
     wakeups: Wakeups,
+    /// The timeouts of upgrades that wait for tasks.
+    drain_deadlines: BTreeSet<(Timestamp, VatId)>,
     arrivals: Arrivals,
     resident_set: ResidentSet,
     reclamation: Reclamation,
@@ -186,6 +191,7 @@ impl Vats {
             system_pacer: Pacer::default(),
             system_load: SystemLoad::default(),
             wakeups: Wakeups::open(shard, state)?,
+            drain_deadlines: BTreeSet::new(),
             arrivals: Arrivals::default(),
             resident_set: ResidentSet::new(context.runtime.memory_budget.clone()),
             reclamation: Reclamation::open(state)?,
@@ -320,6 +326,7 @@ impl Vats {
         wakeup
             .min(shared.scheduler.next_deadline())
             .min(shared.next_retry)
+            .min(shared.drain_deadlines.first().map_or(Timestamp::MAX, |&(deadline, _)| deadline))
             .min(shared.reclamation.next_deadline(&shared.epochs))
             .min(shared.resident_set.next_deadline())
     }

@@ -109,7 +109,7 @@ impl Shared {
     ) -> Result<Option<(Message, Option<InboxKind>)>, StateError> {
         let has_messages =
             |kind| vat.inboxes[kind as usize].as_ref().is_some_and(|inbox| inbox.counters().message_count > 0);
-        let kind = if has_messages(InboxKind::Deferred) && !vat.record.is_suspended {
+        let kind = if has_messages(InboxKind::Deferred) && !vat.is_deferring() {
             InboxKind::Deferred
         } else if has_messages(InboxKind::Backlog) {
             InboxKind::Backlog

@@ -75,6 +75,10 @@ impl Timers {
         self.window.len() + self.blocked.len()
     }
 
+    pub fn iter_loaded(&self) -> impl Iterator<Item = &Timer> {
+        self.window.keys().chain(self.blocked.keys())
+    }
+
     pub fn is_loaded(&self, timer: Timer) -> bool {
         self.window.contains_key(&timer) || self.blocked.contains_key(&timer)
     }

@@ -1,7 +1,7 @@
 //! What causes a turn, and what follows from the turn's result.
 
 use bytes::Bytes;
-use kenvat_protocol::abi::{InputKind, ROOT_OBJECT};
+use kenvat_protocol::abi::{EXPORT_TRIAL, InputKind, ROOT_OBJECT};
 use kenvat_protocol::message::Message;
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{AccountId, Status, VatId};
@@ -25,6 +25,8 @@ pub enum Trigger {
     EscrowStart,
     /// A timer that has been consumed, because its turn may set it again.
     Timer(Timer, AccountId),
+    /// An `Export` turn that only shows whether tasks are in progress.
+    TrialExport,
     Export {
         chunk_index: u64,
     },
@@ -60,6 +62,9 @@ impl Turn {
                 Input { payload: CBOR_EMPTY_ARRAY, ..Input::new(InputKind::Start, ROOT_OBJECT, charged_account) }
             }
             Trigger::Timer(timer, account) => create_input(InputKind::Timer, timer.id, *account),
+            Trigger::TrialExport => {
+                Input { status: EXPORT_TRIAL, ..create_input(InputKind::Export, 0, charged_account) }
+            }
             Trigger::Export { chunk_index } => create_input(InputKind::Export, *chunk_index, charged_account),
             Trigger::Import { chunk_index, chunk, is_last } => Input {
                 status: (*is_last).into(),
@@ -91,6 +96,7 @@ impl Dispatcher<'_, '_> {
         match trigger {
             Trigger::Message(message, source) => {
                 self.shared.consume_message(self.vat, *source, message.account);
+                self.shared.remove_awaited_call(self.vat, message);
                 if let Err(reason) = result {
                     self.refuse_message(message.clone(), &create_refusal(reason));
                 }
@@ -100,6 +106,7 @@ impl Dispatcher<'_, '_> {
             }
             Trigger::EscrowStart => self.finish_escrow_start(result),
             Trigger::Timer(..) => {}
+            Trigger::TrialExport => self.finish_trial(result)?,
             Trigger::Export { chunk_index } => self.finish_export(*chunk_index, result)?,
             Trigger::Import { chunk_index, is_last, .. } => self.finish_import(*chunk_index, *is_last, result)?,
         }

@@ -139,7 +139,8 @@ impl Dispatcher<'_, '_> {
         let system_turn_count =
             effects.messages.iter().filter(|message| is_system_contract(message.receiver())).count();
         let fuel = outcome.scheduling_fuel + outcome.interpreter_fuel + system_turn_count as u64 * TURN_OVERHEAD_FUEL;
-        let failure_penalty = if outcome.turn.result.is_err() { FAILURE_PENALTY_FUEL } else { 0 };
+        let failure_penalty =
+            if outcome.turn.result.is_err() && effects.trial_outcome.is_none() { FAILURE_PENALTY_FUEL } else { 0 };
         // A failure ends the quantum, since the pacer is consulted only between quanta.
         self.fuel_used += failure_penalty;
         let penalty = penalty + get_effect_penalty(effects.get_count()) + failure_penalty;
@@ -170,7 +171,7 @@ impl Dispatcher<'_, '_> {
             self.apply_effects(account);
         } else {
             self.undo_effects();
-            self.shared.counters.failed_turn_count += 1;
+            self.shared.counters.failed_turn_count += u64::from(self.context.runtime.effects.trial_outcome.is_none());
         }
         self.shared.mark_dirty(self.vat);
         outcome.result.map_err(|failure| self.attribute_failure(account, failure))
@@ -213,6 +214,9 @@ impl Dispatcher<'_, '_> {
 
     fn apply_effects(&mut self, account: AccountId) {
         let (id, effects) = (self.vat.id, &mut self.context.runtime.effects);
+        if self.vat.record.is_upgradable {
+            self.shared.insert_awaited_calls(self.vat, &effects.messages);
+        }
         let instance = self.vat.get_instance();
         effects.undo_log.clear();
         effects.restriction_bytes = 0;

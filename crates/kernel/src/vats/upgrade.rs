@@ -1,6 +1,6 @@
 //! Replaces the code of a live vat.
 //!
-//! The old code exports its state in chunks, and the new code imports each one into a heap in a new section. Nothing
+//! After its tasks have [drained](super::drain), the old code exports its state in chunks, and the new code imports each one into a heap in a new section. Nothing
 //! that those turns do to the old heap, the c-list or the timers is written until the last chunk is imported. One
 //! batch then switches the record. A failure just unloads the vat, and a new leader starts again from chunk 0.
 
@@ -12,7 +12,8 @@ use kenvat_sandbox::Heap;
 use serde::{Deserialize, Serialize};
 
 use super::dispatch::Dispatcher;
-use super::keys::{TABLE_DATA, TABLE_UPGRADE, decode_vat, get_vat_key};
+use super::drain::DrainPolicy;
+use super::keys::{TABLE_AWAITED_CALL, TABLE_DATA, TABLE_DRAIN_POLICY, TABLE_UPGRADE, decode_vat, get_vat_key};
 use super::lifecycle::{check_is_started, create_deleted_refusal, create_suspended_refusal};
 use super::trigger::{Trigger, Turn};
 use super::vat::{Vat, VatState, is_system_contract};
@@ -40,12 +41,13 @@ pub struct Transfer {
 }
 
 impl Vats {
-    /// Starts to upgrade vat `id` to a stored module. `reply` receives the outcome, and the vat's other inputs wait
-    /// until then. The caller must allow only the operator to upgrade a system contract.
+    /// Starts to upgrade vat `id` to a stored module. `reply` receives the outcome, and new calls wait until
+    /// then. The caller must allow only the operator to upgrade a system contract.
     pub fn upgrade(
         &mut self,
         id: VatId,
         code_hash: CodeHash,
+        policy: DrainPolicy,
         reply: Option<ReplyTarget>,
         context: &mut VatContext,
     ) -> Result<Result<(), Refusal>, StateError> {
@@ -57,6 +59,8 @@ impl Vats {
         Ok(shared.retain_module(code_hash, context)?.map(|()| {
             let upgrade = vat.upgrade.insert(Box::new(PendingUpgrade { code_hash, reply, heap_section: None }));
             shared.overlay.put_record(get_vat_key(TABLE_UPGRADE, id), upgrade);
+            shared.overlay.put_record(get_vat_key(TABLE_DRAIN_POLICY, id), &policy);
+            shared.begin_drain(vat, policy, context.clock.now);
         }))
     }
 
@@ -66,6 +70,8 @@ impl Vats {
         for (key, upgrade) in self.shared.overlay.scan_records(context.state, range, usize::MAX)? {
             let (vat, shared) = self.load_vat(decode_vat(self.shared.shard, key.parts[0]), context)?;
             vat.upgrade = Some(upgrade);
+            let policy = shared.overlay.read_record(context.state, get_vat_key(TABLE_DRAIN_POLICY, vat.id))?;
+            shared.begin_drain(vat, policy.unwrap_or_default(), context.clock.now);
             shared.schedule_vat(vat);
         }
         Ok(())
@@ -85,7 +91,7 @@ fn check_is_upgradable(vat: &Vat) -> Result<(), Refusal> {
 }
 
 impl Dispatcher<'_, '_> {
-    /// Transfers one chunk. Returns false if the upgrade must wait.
+    /// Checks for tasks, or transfers one chunk. Returns false if the upgrade must wait.
     pub fn run_upgrade_step(&mut self) -> Result<bool, StateError> {
         let result = if self.vat.record.state == VatState::Deleted {
             Err(create_deleted_refusal(self.vat.id))
@@ -98,6 +104,8 @@ impl Dispatcher<'_, '_> {
             Err(Refusal::new(Status::Overloaded, "concurrent upgrades exceed the worker's memory budget; retry later"))
         } else if !self.ensure_resident()? {
             return Ok(false);
+        } else if self.vat.drain.is_some() {
+            self.run_drain_step()?
         } else if self.vat.get_instance().transfer.is_some() {
             self.transfer_chunk()?
         } else if self.shared.epochs.is_committed(self.vat.get_instance().last_change) {
@@ -167,7 +175,7 @@ impl Dispatcher<'_, '_> {
         }
     }
 
-    fn abort_transfer(&mut self, step: &str, chunk_index: u64, cause: &str) -> Result<(), StateError> {
+    pub fn abort_transfer(&mut self, step: &str, chunk_index: u64, cause: &str) -> Result<(), StateError> {
         self.abort_upgrade(Refusal::new(
             Status::TurnFailed,
             format!("{step} of state chunk {chunk_index} failed: {cause}"),
@@ -188,6 +196,16 @@ impl Dispatcher<'_, '_> {
         let old_section = std::mem::replace(&mut record.heap_section, record.last_heap_section);
         self.shared.update_heap_size(self.vat, heap_bytes);
         self.reclaim_heap(Some(old_section));
+        if self.vat.record.is_upgradable {
+            let shared = &mut *self.shared;
+            shared.reclamation.add_range(
+                TABLE_AWAITED_CALL,
+                self.vat.id,
+                old_section,
+                &shared.epochs,
+                &mut shared.overlay,
+            );
+        }
         self.finish_upgrade(old_code_hash, Status::Ok, Bytes::from_static(CBOR_NULL))
     }
 
@@ -211,7 +229,10 @@ impl Dispatcher<'_, '_> {
         if let Some(target) = self.vat.upgrade.take().and_then(|upgrade| upgrade.reply) {
             self.sink.send(Message::new_reply(self.vat.id, self.vat.record.account, target, status, payload));
         }
-        self.shared.overlay.delete(get_vat_key(TABLE_UPGRADE, self.vat.id));
+        self.shared.end_drain(self.vat);
+        for table in [TABLE_UPGRADE, TABLE_DRAIN_POLICY] {
+            self.shared.overlay.delete(get_vat_key(table, self.vat.id));
+        }
         self.shared.release_module(unused_module, self.context)
     }
 }

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::accounts::SYSTEM_ACCOUNT;
 use super::arrivals::ArrivalList;
+use super::drain::Drain;
 use super::epochs::Epoch;
 use super::inbox::Inbox;
 use super::instance::Instance;
@@ -50,7 +51,7 @@ pub struct VatRecord {
 pub enum InboxKind {
     /// Messages that did not run in the batch in which they arrived.
     Backlog = 0,
-    /// Messages that were set aside while the vat was suspended. They run before all others.
+    /// Messages that were set aside while the vat was suspended or draining. They run before all others.
     Deferred = 1,
 }
 
@@ -73,6 +74,8 @@ pub struct Vat {
     /// Indexed by [`InboxKind`].
     pub inboxes: [Option<Box<Inbox>>; 2],
     pub upgrade: Option<Box<PendingUpgrade>>,
+    /// `Some` while the upgrade waits for tasks.
+    pub drain: Option<Box<Drain>>,
     /// It runs before any other turn.
     pub long_turn: Option<Box<LongTurn>>,
     pub wait: Option<Wait>,

@@ -1,6 +1,7 @@
 //! Tests of a shard's vats through their public interface, with real Wasm and state in memory.
 
 mod c_counter;
+mod drain;
 mod full_disk;
 mod harness;
 mod hostile;

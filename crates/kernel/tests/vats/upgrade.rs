@@ -1,7 +1,7 @@
 //! Upgrades of live vats.
 
 use bytes::Bytes;
-use kenvat_kernel::vats::{Refusal, VatOptions};
+use kenvat_kernel::vats::{DrainPolicy, Refusal, VatOptions};
 use kenvat_protocol::abi::{InputKind, Syscall};
 use kenvat_protocol::message::ObjectReference;
 use kenvat_protocol::{CodeHash, Status, VatId};
@@ -43,8 +43,17 @@ fn create_old_vat(is_ledger: bool) -> (Harness, VatId) {
 }
 
 pub fn request_upgrade(harness: &mut Harness, vat: VatId, code: Bytes) -> Result<(), Refusal> {
+    request_upgrade_with_policy(harness, vat, code, DrainPolicy::DROP_AT_ONCE)
+}
+
+pub fn request_upgrade_with_policy(
+    harness: &mut Harness,
+    vat: VatId,
+    code: Bytes,
+    policy: DrainPolicy,
+) -> Result<(), Refusal> {
     let hash = harness.store_module(code);
-    let result = harness.apply(|vats, context| vats.upgrade(vat, hash, Some(create_reply_target(2)), context));
+    let result = harness.apply(|vats, context| vats.upgrade(vat, hash, policy, Some(create_reply_target(2)), context));
     harness.apply(|vats, context| vats.release_module(hash, context));
     result
 }

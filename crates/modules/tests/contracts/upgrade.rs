@@ -1,6 +1,7 @@
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use kenvat_harness::SpawnOptions;
+use kenvat_harness::{DrainOptions, Faults, Harness, HarnessOptions, SpawnOptions, SpawnedVat};
 use kenvat_interface::{AccountUsage, Amount, ByteString, Handle, NoArguments, Page, Result, Status};
 use kenvat_modules::{COUNTER, ESCROW, LEDGER, REGISTRY};
 
@@ -8,6 +9,10 @@ use crate::market::{
     FIXTURE, ITEMS, Market, TEST_AGENT, UNITS, assert_error, create_payout_receipt, create_refund_receipt, create_terms,
 };
 use crate::policy::{answer_request, open_governed_ledger};
+
+const DROP_TASKS: DrainOptions = DrainOptions { timeout: None, drop_tasks: true };
+/// Built by the SDK of 0.1.0, which drops its tasks whenever it is asked for its state.
+const RELEASED_FIXTURE: &[u8] = include_bytes!("../released/sdk-fixture-0.1.0.wasm");
 
 pub fn upgrade_system_contract(market: &mut Market, reference: Handle, module: &[u8]) -> Result {
     let (administration, vat) = (market.administration(), market.get_vat_id(reference).0);
@@ -27,7 +32,7 @@ fn upgrade_keeps_objects_and_stored_replies_but_abandons_tasks() -> Result {
     let transfer = market.start_call(treasury, "transfer", &(treasury, 1));
     let tasks = Vec::from_iter((0..200).map(|_| market.start_call(vat.root, "relay_add", &(target, 1, 20_000))));
     market.run_until_idle();
-    market.upgrade_vat(vat.control, FIXTURE)?;
+    market.upgrade_vat_with_options(vat.control, FIXTURE, DROP_TASKS)?;
     market.crash_all_shards();
     tasks.into_iter().for_each(|call| assert_error(market.wait_for_reply::<u64>(call), Status::Abandoned, ""));
     market.call::<Handle>(vat.root, "create_cell", &(100,))?;
@@ -35,6 +40,69 @@ fn upgrade_keeps_objects_and_stored_replies_but_abandons_tasks() -> Result {
     assert_eq!(market.call(forwarder, "add", &(2,)), Ok(2));
     answer_request(&mut market, vat.root, 0, None);
     market.wait_for_reply(transfer)
+}
+
+/// Returns an upgradable fixture, and the root of another.
+fn spawn_fixtures(harness: &mut Harness, module: &[u8]) -> Result<(SpawnedVat, Handle)> {
+    let (home, options) = (harness.create_account("owner"), SpawnOptions { is_upgradable: true, shard: None });
+    Ok((harness.spawn_with_options(home, module, &(0,), options)?, harness.spawn(home, FIXTURE, &(0,))?.root))
+}
+
+#[test]
+fn default_upgrade_finishes_every_task_through_crashes() -> Result {
+    for (seed, module) in (0..6).zip([FIXTURE, RELEASED_FIXTURE].into_iter().cycle()) {
+        let mut harness = Harness::new(HarnessOptions { seed, faults: Faults::FREQUENT, ..HarnessOptions::default() });
+        let (vat, target) = spawn_fixtures(&mut harness, module)?;
+        let start_task =
+            |harness: &mut Harness, delay_ms: u64| harness.start_call(vat.root, "relay_add", &(target, 1, delay_ms));
+        let mut tasks = Vec::from_iter((0..100).map(|index| start_task(&mut harness, index * 30)));
+        let options = BTreeMap::from([("code", ByteString(FIXTURE.into()))]);
+        let upgrade = harness.start_call(vat.control, "upgrade", &(options,));
+        // The load alone would never leave the vat idle.
+        let result: Result = loop {
+            tasks.push(start_task(&mut harness, 500));
+            harness.advance_time(Duration::from_millis(100));
+            if let Some(result) = harness.poll_reply(upgrade) {
+                break result;
+            }
+        };
+        result?;
+        let task_count = tasks.len() as u64;
+        tasks.into_iter().try_for_each(|task| harness.wait_for_reply::<u64>(task).map(drop))?;
+        assert_eq!(harness.call(vat.root, "add", &(0,)), Ok((1..=task_count).sum::<u64>()));
+    }
+    Ok(())
+}
+
+#[test]
+fn default_upgrade_fails_and_names_the_tasks_that_outlast_it() -> Result {
+    for module in [FIXTURE, RELEASED_FIXTURE] {
+        let mut harness = Harness::default();
+        let (vat, target) = spawn_fixtures(&mut harness, module)?;
+        let task = harness.start_call(vat.root, "add_with_timeout", &(target, 15_000, 60_000));
+        harness.run_until_idle();
+        let error = harness.upgrade_vat(vat.control, FIXTURE).unwrap_err();
+        let expected_call = format!("a call of \"relay_add\" to vat {} is unanswered", harness.get_vat_id(target));
+        for expected_text in [&expected_call, "sleeps and timeouts: 1,", "callers that wait for the vat: 1"] {
+            assert_error::<()>(Err(error.clone()), Status::LimitExceeded, expected_text);
+        }
+        let options = DrainOptions { timeout: Some(Duration::from_secs(8)), drop_tasks: true };
+        harness.upgrade_vat_with_options(vat.control, FIXTURE, options)?;
+        assert_eq!(harness.wait_for_reply(task), Ok(Some(2)));
+    }
+    Ok(())
+}
+
+#[test]
+fn call_that_has_timed_out_does_not_delay_an_upgrade() -> Result {
+    let mut harness = Harness::default();
+    let (vat, target) = spawn_fixtures(&mut harness, FIXTURE)?;
+    assert_eq!(harness.call(vat.root, "add_with_timeout", &(target, 1_000_000, 10)), Ok(None::<u64>));
+    harness.upgrade_vat_with_options(
+        vat.control,
+        FIXTURE,
+        DrainOptions { timeout: Some(Duration::ZERO), drop_tasks: false },
+    )
 }
 
 #[test]
@@ -47,7 +115,7 @@ fn failed_upgrade_changes_nothing() -> Result {
     for (module, expected_text) in
         [(FIXTURE, "cannot import total 13"), (COUNTER, "Type: Upgrade"), (REGISTRY, "did not read every record")]
     {
-        let error = market.upgrade_vat(vat.control, module).unwrap_err();
+        let error = market.upgrade_vat_with_options(vat.control, module, DROP_TASKS).unwrap_err();
         assert!(error.message().contains(expected_text), "{error}");
     }
     assert_eq!(market.wait_for_reply(task), Ok(14));

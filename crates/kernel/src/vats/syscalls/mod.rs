@@ -16,6 +16,7 @@ use rand_chacha::ChaCha12Rng;
 use super::MessageSink;
 use super::accounts::Accounts;
 use super::clist::{BYTES_PER_WEIGHT, CList, UndoLog, get_weight};
+use super::drain::TrialOutcome;
 use super::input::Input;
 use super::logs::{LEVEL_DEBUG, LEVEL_ERROR};
 use super::timers::{Timer, Timers};
@@ -43,6 +44,8 @@ pub struct TurnEffects {
     pub log_entries: Vec<(u8, String)>,
     /// The chunk of an `Export` turn, and whether it is the last.
     pub state_chunk: Option<(Vec<u8>, bool)>,
+    /// The result of a trial `Export` turn, which outlasts the failure that ends that turn.
+    pub trial_outcome: Option<TrialOutcome>,
     pub undo_log: UndoLog,
     /// The input's right to reply, followed by its references.
     input_handles: Vec<Handle>,
@@ -141,6 +144,11 @@ impl Host for TurnHost<'_> {
 
     /// Checks the c-list only now, so that a vat at its quota can still run the turns that free slots.
     fn check_completion(&mut self) -> Result<(), TurnFailure> {
+        if self.input.is_trial() {
+            // The destructors of a dropped task free its references and cancel its timers.
+            let has_freed = self.effects.undo_log.get_position() > 0 || !self.effects.timers.is_empty();
+            return Err(self.end_trial(if has_freed { TrialOutcome::Busy } else { TrialOutcome::Unreported }));
+        }
         let weight = self.clist.weight();
         if weight > self.initial_clist_weight && !is_system_contract(self.vat) {
             let limit = self.accounts.get_configured_quotas(self.account).max_references;
@@ -177,6 +185,7 @@ impl TurnHost<'_> {
             Syscall::WriteState => self.write_state(guest.read_words(arguments)?, guest),
             Syscall::GetQuota => self.get_quota(guest.read_words(arguments)?),
             Syscall::SetAccount => self.set_account(guest.read_words(arguments)?),
+            Syscall::ReportTasks => self.report_tasks(guest.read_words(arguments)?),
         }
     }
 
@@ -222,6 +231,17 @@ impl TurnHost<'_> {
         guest.charge_fuel(length)?;
         self.effects.state_chunk = Some((guest.read(pointer, length)?.to_vec(), is_last != 0));
         Ok(0)
+    }
+
+    fn report_tasks(&mut self, [has_tasks]: [u64; 1]) -> SyscallResult {
+        check_condition(self.input.is_trial(), Status::Forbidden)?;
+        Err(self.end_trial(if has_tasks == 0 { TrialOutcome::Idle } else { TrialOutcome::Busy }).into())
+    }
+
+    /// Returns the failure that makes the sandbox undo the turn.
+    fn end_trial(&mut self, outcome: TrialOutcome) -> TurnFailure {
+        self.effects.trial_outcome = Some(outcome);
+        TurnFailure::Aborted(String::new())
     }
 
     fn set_account(&mut self, [account]: [u64; 1]) -> SyscallResult {
