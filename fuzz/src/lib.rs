@@ -1,5 +1,7 @@
 //! Set-up that the fuzz targets share. The sandbox's parts are those of its property tests.
 
+#[path = "../../crates/sandbox/tests/sandbox/arbitrary_modules.rs"]
+pub mod arbitrary_modules;
 #[path = "../../crates/sandbox/tests/sandbox/fixture.rs"]
 pub mod fixture;
 #[path = "../../crates/sandbox/tests/sandbox/generator.rs"]

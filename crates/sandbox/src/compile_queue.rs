@@ -6,26 +6,32 @@ use kenvat_protocol::fair_queue::FairQueue;
 use kenvat_protocol::{AccountId, CodeHash};
 
 use crate::Module;
-use crate::instrument::Optimization;
+use crate::native::CompileLimits;
 
 /// Native code takes up to three memory mappings per module, of the 65,530 that Linux allows a process by default.
 const SLOT_COUNT: usize = 5_000;
-/// A module takes one slot for each such part of its resident size, which bounds the memory too.
+/// A module takes one slot for each such part of its native code, which bounds the memory too.
 const SLOT_BYTES: usize = 256 << 10;
-/// A module is simple if compiling it takes at most this long in the worst case.
-const MAX_SIMPLE_COMPILE_NS: u64 = 2_000_000_000;
 
-/// A compilation cannot be interrupted, so each lane needs its own thread.
+/// Each lane needs its own thread, so that a slow compilation delays only its like.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CompileLane {
-    /// System contracts, and modules that cannot take long.
+    /// The first attempt for every module.
     Simple,
+    /// The modules whose first attempt took too long.
     Complex,
+}
+
+impl CompileLane {
+    pub fn get_limits(self) -> CompileLimits {
+        let max_cpu_time_s = if self == Self::Simple { 2 } else { 30 };
+        CompileLimits { max_cpu_time_s, max_memory_bytes: 384 << 20, max_artifact_bytes: 32 << 20 }
+    }
 }
 
 #[derive(Default)]
 pub struct CompileQueue {
-    lanes: [FairQueue<(Module, Optimization)>; 2],
+    lanes: [FairQueue<Module>; 2],
     /// The account and the slot count of each third-party module that is queued or compiled.
     charges: BTreeMap<CodeHash, (AccountId, usize)>,
     account_slot_counts: BTreeMap<AccountId, usize>,
@@ -39,34 +45,58 @@ impl CompileQueue {
 
     /// Queues `module` before those of third parties.
     pub fn push_system_module(&mut self, module: Module) {
-        self.lanes[CompileLane::Simple as usize].push_item(AccountId::default(), 0, (module, Optimization::Enabled));
+        self.lanes[CompileLane::Simple as usize].push_item(AccountId::default(), 0, module);
+    }
+
+    /// Returns false if `account` has no slot for `module`.
+    pub fn push_module(&mut self, module: &Module, account: AccountId) -> bool {
+        let is_accepted = self.acquire_slots(module.hash(), account, 1);
+        if is_accepted {
+            self.lanes[CompileLane::Simple as usize].push_item(account, 1, module.clone());
+        }
+        is_accepted
+    }
+
+    /// Queues the second attempt for `module`.
+    pub fn push_complex_module(&mut self, module: &Module) {
+        let account = self.charges.get(&module.hash()).map(|&(account, _)| account).unwrap_or_default();
+        self.lanes[CompileLane::Complex as usize].push_item(account, 1, module.clone());
+    }
+
+    pub fn pop_module(&mut self, lane: CompileLane) -> Option<Module> {
+        self.lanes[lane as usize].pop_item()
+    }
+
+    pub fn is_third_party_module(&self, hash: CodeHash) -> bool {
+        self.charges.contains_key(&hash)
+    }
+
+    /// Charges the account of a compiled module for `size_bytes`. Returns false if that exceeds its share.
+    pub fn charge_native_code(&mut self, hash: CodeHash, size_bytes: usize) -> bool {
+        if size_bytes <= SLOT_BYTES {
+            return true;
+        }
+        let account = self.release_module(hash);
+        account.is_none_or(|account| self.acquire_slots(hash, account, size_bytes.div_ceil(SLOT_BYTES)))
+    }
+
+    /// Frees the slots of a module, and returns the account that held them.
+    pub fn release_module(&mut self, hash: CodeHash) -> Option<AccountId> {
+        let (account, slot_count) = self.charges.remove(&hash)?;
+        self.account_slot_counts.entry(account).and_modify(|count| *count -= slot_count);
+        self.used_slot_count -= slot_count;
+        Some(account)
     }
 
     /// Returns false if `account` would hold more than half as many slots as are free.
-    pub fn push_module(&mut self, module: &Module, optimization: Optimization, account: AccountId) -> bool {
-        let slot_count = module.resident_bytes().div_ceil(SLOT_BYTES);
+    fn acquire_slots(&mut self, hash: CodeHash, account: AccountId, slot_count: usize) -> bool {
         let account_slot_count = self.account_slot_counts.entry(account).or_default();
         if 2 * (*account_slot_count + slot_count) > SLOT_COUNT - self.used_slot_count {
             return false;
         }
         *account_slot_count += slot_count;
         self.used_slot_count += slot_count;
-        self.charges.insert(module.hash(), (account, slot_count));
-        let max_duration_ns = module.compile_cost().max_duration_ns;
-        let lane = if max_duration_ns <= MAX_SIMPLE_COMPILE_NS { CompileLane::Simple } else { CompileLane::Complex };
-        self.lanes[lane as usize].push_item(account, max_duration_ns, (module.clone(), optimization));
+        self.charges.insert(hash, (account, slot_count));
         true
-    }
-
-    pub fn pop_module(&mut self, lane: CompileLane) -> Option<(Module, Optimization)> {
-        self.lanes[lane as usize].pop_item()
-    }
-
-    /// Frees the slots of a module that has been unloaded.
-    pub fn release_module(&mut self, hash: CodeHash) {
-        if let Some((account, slot_count)) = self.charges.remove(&hash) {
-            self.account_slot_counts.entry(account).and_modify(|count| *count -= slot_count);
-            self.used_slot_count -= slot_count;
-        }
     }
 }

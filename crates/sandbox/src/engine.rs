@@ -1,15 +1,15 @@
 //! The module cache of a process, and promotion from the interpreter to native code.
 
 use std::collections::BTreeMap;
+use std::process::Command;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use kenvat_protocol::status::{Metrics, add_metric};
 use kenvat_protocol::{AccountId, CodeHash};
 
 use crate::compile_queue::{CompileLane, CompileQueue};
-use crate::instance::CompiledCode;
-use crate::instrument::Optimization;
 use crate::memory::get_mapping_count;
+use crate::native::{CompileError, CompileLimits, CompiledCode, compile_artifact, compile_in_child_process};
 use crate::{Module, ModuleError};
 
 /// Which engines run turns. The outcome of a turn does not depend on it. journal/engine-tiers.md compares the modes.
@@ -20,7 +20,8 @@ pub enum ExecutionMode {
     Tiered,
     /// Generates no native code, but busy modules run several times slower. For tests and measurements.
     Interpreted,
-    /// Every turn runs as native code, but loading a module takes 100 times as long. For tests and measurements.
+    /// Every turn runs as native code, but loading a module takes 100 times as long, and has no limits. For tests
+    /// and measurements.
     Compiled,
 }
 
@@ -74,7 +75,8 @@ impl Engine {
         }
         let module = Module::new(hash, code)?;
         if self.options.mode == ExecutionMode::Compiled {
-            self.compile_module(&module, module.compile_cost().safe_optimization.unwrap_or(Optimization::Disabled))?;
+            let result = compile_artifact(code).and_then(|artifact| self.install_artifact(&module, &artifact));
+            result.map_err(|error| ModuleError::Invalid(error.to_string()))?;
         }
         let evicted_modules = self.lock_cache().evict_modules(module.resident_bytes(), self.options.module_cache_bytes);
         // Freeing them takes milliseconds, for which workers must not wait on the lock.
@@ -102,8 +104,17 @@ impl Engine {
 
     /// Returns the next module of `lane` that has earned its compilation.
     pub fn poll_compile_job(&self, lane: CompileLane) -> Option<CompileJob> {
-        let (module, optimization) = self.lock_cache().compile_queue.pop_module(lane)?;
-        Some(CompileJob { engine: self.clone(), module, optimization })
+        let mut cache = self.lock_cache();
+        let module = cache.compile_queue.pop_module(lane)?;
+        // The second lane gets only idle cores, on which a system contract must not depend.
+        let is_third_party = cache.compile_queue.is_third_party_module(module.hash());
+        let limits = if is_third_party { lane } else { CompileLane::Complex }.get_limits();
+        Some(CompileJob {
+            engine: self.clone(),
+            module,
+            limits,
+            may_retry: is_third_party && lane == CompileLane::Simple,
+        })
     }
 
     /// Adds the metrics of the whole process.
@@ -119,16 +130,17 @@ impl Engine {
     pub(crate) fn record_interpreted_fuel(&self, module: &Module, account: AccountId, fuel: u64) {
         if self.options.mode == ExecutionMode::Tiered
             && module.record_interpreted_fuel(fuel)
-            && let Some(optimization) = module.compile_cost().safe_optimization
-            && !self.lock_cache().compile_queue.push_module(module, optimization, account)
+            && !self.lock_cache().compile_queue.push_module(module, account)
         {
             module.reset_promotion();
         }
     }
 
-    fn compile_module(&self, module: &Module, optimization: Optimization) -> Result<(), ModuleError> {
-        let code = CompiledCode::new(module.code(), optimization);
-        module.set_compiled_code(code.map_err(|error| ModuleError::Invalid(format!("{error:#}")))?);
+    fn install_artifact(&self, module: &Module, artifact: &[u8]) -> Result<(), CompileError> {
+        if !self.lock_cache().compile_queue.charge_native_code(module.hash(), artifact.len()) {
+            return Err(CompileError::ShareExceeded { size_bytes: artifact.len() });
+        }
+        module.set_compiled_code(CompiledCode::load(artifact)?);
         self.lock_cache().compiled_count += 1;
         Ok(())
     }
@@ -177,18 +189,48 @@ impl ModuleCache {
     }
 }
 
-/// Compiles one module to native code. Its vats switch to that code at their next turn.
+/// Compiles one module to native code. Its vats switch to that code at their next turn, and after a failure they stay
+/// on the interpreter. It takes about 100 ms, so it belongs on a background thread.
 pub struct CompileJob {
     engine: Engine,
     module: Module,
-    optimization: Optimization,
+    pub limits: CompileLimits,
+    may_retry: bool,
 }
 
 impl CompileJob {
-    /// Takes about 100 ms, so it belongs on a background thread. If it fails, the module stays on the interpreter.
-    pub fn run(self) {
-        if self.engine.compile_module(&self.module, self.optimization).is_err() {
-            self.engine.lock_cache().compile_failure_count += 1;
+    pub fn module(&self) -> &Module {
+        &self.module
+    }
+
+    /// Compiles within `limits`. `command` must start an executable of this same build, and make it call
+    /// [`serve_compilation`](crate::serve_compilation).
+    pub fn run_in_child_process(self, command: Command) -> Result<(), CompileError> {
+        self.finish(compile_in_child_process(command, self.module.code(), self.limits))
+    }
+
+    /// Compiles on the calling thread, with no limit on time or memory. Only for trusted modules, as in tests.
+    pub fn run_without_limits(self) -> Result<(), CompileError> {
+        self.finish(compile_artifact(self.module.code()))
+    }
+
+    fn finish(&self, artifact: Result<Vec<u8>, CompileError>) -> Result<(), CompileError> {
+        let result = artifact.and_then(|artifact| self.engine.install_artifact(&self.module, &artifact));
+        let mut cache = self.engine.lock_cache();
+        match &result {
+            Ok(()) => {}
+            Err(CompileError::TimeLimitExceeded { .. }) if self.may_retry => {
+                cache.compile_queue.push_complex_module(&self.module);
+            }
+            Err(error) => {
+                cache.compile_failure_count += 1;
+                cache.compile_queue.release_module(self.module.hash());
+                // These failures are not the module's own, and may pass.
+                if matches!(error, CompileError::Process(_) | CompileError::ShareExceeded { .. }) {
+                    self.module.reset_promotion();
+                }
+            }
         }
+        result
     }
 }

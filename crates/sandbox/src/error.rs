@@ -45,8 +45,10 @@ pub enum Trap {
     InvalidIndirectCall,
     #[error("division by zero, integer overflow or invalid conversion to an integer")]
     Arithmetic,
-    #[error("call stack exhausted")]
+    #[error("stack overflow: call stack exhausted")]
     StackOverflow,
+    #[error("stack overflow: the stack in scratch memory is exhausted; recurse less, or move large values to the heap")]
+    ScratchStackOverflow,
 }
 
 impl From<wasmparser::BinaryReaderError> for ModuleError {

@@ -1,5 +1,6 @@
 //! Runs the turns of one worker thread.
 
+use crate::interpreter::CallStack;
 use crate::turn::TurnRequest;
 use crate::undo_log::UndoLog;
 use crate::workspace::WorkspaceCache;
@@ -10,13 +11,20 @@ pub struct Executor {
     engine: Engine,
     workspaces: WorkspaceCache,
     undo_log: UndoLog,
+    call_stack: CallStack,
     patch_buffer: Vec<u8>,
 }
 
 impl Executor {
     pub fn new(engine: Engine) -> Self {
         let workspaces = WorkspaceCache::new(engine.options().instance_cache_bytes);
-        Self { engine, workspaces, undo_log: UndoLog::default(), patch_buffer: Vec::new() }
+        Self {
+            engine,
+            workspaces,
+            undo_log: UndoLog::default(),
+            call_stack: CallStack::default(),
+            patch_buffer: Vec::new(),
+        }
     }
 
     pub fn engine(&self) -> &Engine {
@@ -31,8 +39,8 @@ impl Executor {
         limits: TurnLimits,
         host: &mut dyn Host,
     ) -> TurnOutcome {
-        let request = TurnRequest { input_length, limits, max_page_count: heap.module().max_page_count(), host };
-        let outcome = heap.run_turn(request, &mut self.workspaces, &mut self.undo_log);
+        let request = TurnRequest { input_length, limits, host };
+        let outcome = heap.run_turn(request, &mut self.workspaces, &mut self.undo_log, &mut self.call_stack);
         let outcome =
             outcome.unwrap_or_else(|failure| TurnOutcome { fuel_used: 0, written_bytes: 0, result: Err(failure) });
         if !heap.module().is_compiled() {

@@ -5,7 +5,7 @@
 //! has one state byte for each 64-byte block of guest memory.
 
 use kenvat_protocol::abi::SCRATCH_BYTES;
-use kenvat_protocol::patch::{BLOCK_BYTES, BLOCKS_PER_PAGE, PAGE_BYTES};
+use kenvat_protocol::patch::{BLOCK_BYTES, PAGE_BYTES};
 
 use crate::limits::MAX_GLOBAL_COUNT;
 
@@ -21,11 +21,13 @@ pub const CONTROL_MEMORY: u32 = 1;
 pub const FUEL_REGISTER: usize = 0;
 /// The remaining call stack in bytes. Negative once it is exhausted.
 pub const STACK_REGISTER: usize = 1;
-/// The result of `memory.size`.
-pub const PAGE_COUNT_REGISTER: usize = 2;
-/// The first of the mutable globals, which the entry function loads and stores.
-pub const FIRST_GLOBAL_REGISTER: usize = 3;
-pub const BLOCK_MAP_OFFSET: usize = ((FIRST_GLOBAL_REGISTER + MAX_GLOBAL_COUNT) * 8).next_multiple_of(BLOCK_BYTES);
+/// The first of the mutable globals. Native code loads them on entry, and stores them on return.
+pub const FIRST_GLOBAL_REGISTER: usize = 2;
+/// A module with a start function gets one more global.
+pub const REGISTER_COUNT: usize = FIRST_GLOBAL_REGISTER + MAX_GLOBAL_COUNT + 1;
+pub const BLOCK_MAP_OFFSET: usize = (REGISTER_COUNT * 8).next_multiple_of(BLOCK_BYTES);
+/// Maps every block of the 32-bit address space.
+pub const CONTROL_BYTES: usize = (BLOCK_MAP_OFFSET + (1 << 32) / BLOCK_BYTES).next_multiple_of(PAGE_BYTES);
 
 /// The block has not been written in this turn.
 pub const BLOCK_CLEAN: u8 = 0;
@@ -34,16 +36,10 @@ pub const BLOCK_SAVED: u8 = 1;
 /// The block and its successor may be written, so one check covers the 64 bytes from any address in the block.
 pub const BLOCK_WRITABLE: u8 = 2;
 
-pub const GUEST_PAGES_PER_CONTROL_PAGE: u32 = (PAGE_BYTES / BLOCKS_PER_PAGE) as u32;
-
-/// Returns a control memory size that holds the registers and maps the block at `memory.size`, too.
-pub const fn get_control_page_count(page_count: u32) -> u32 {
-    page_count / GUEST_PAGES_PER_CONTROL_PAGE + 1
-}
-const _: () = assert!(BLOCK_MAP_OFFSET < BLOCKS_PER_PAGE);
-
-/// The only export of an instrumented module: `(input_length: i32)`.
+/// The function with which native code starts a turn: `(input_length: i32)`.
 pub const ENTRY_EXPORT: &str = "enter";
+/// The guest's stack pointer, if it has one. It tells a stack overflow from another access out of bounds.
+pub const STACK_POINTER_EXPORT: &str = "stack_pointer";
 
 /// The imports of an instrumented module, by function index. Each has the type `(i32, i32) -> i64`.
 #[derive(Clone, Copy, Debug)]
@@ -54,7 +50,7 @@ pub enum HostFunction {
     PrepareStore,
     /// `(address, length)`: saves and charges for the range of a bulk instruction.
     PrepareRange,
-    /// `(page_count, _)`: makes the pages accessible, and returns the result of `memory.grow`.
+    /// `(page_count, _)`: makes the pages accessible, and returns the result of `memory.grow`, zero-extended.
     GrowMemory,
 }
 

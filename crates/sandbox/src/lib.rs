@@ -1,8 +1,8 @@
 //! Validates, instruments and runs untrusted Wasm modules, and reports what each turn changed.
 //!
 //! A process has one [`Engine`], which loads [`Module`]s, and each worker thread has one [`Executor`]. Between turns a
-//! vat is only a [`Heap`]. Fuel, the call stack limit and the write barrier are compiled into the module, so a turn has
-//! the same outcome on the interpreter and in native code.
+//! vat is only a [`Heap`]. Fuel, the call stack limit and the write barrier are planned once for both engines, so a turn
+//! has the same outcome on the interpreter and in native code.
 
 mod compile_queue;
 mod cpu;
@@ -11,12 +11,14 @@ mod error;
 mod executor;
 mod fuel;
 mod heap;
-mod instance;
 mod instrument;
+mod interpreter;
 mod layout;
 pub mod limits;
 mod memory;
 mod module;
+mod native;
+mod runner;
 mod turn;
 mod undo_log;
 mod workspace;
@@ -27,4 +29,5 @@ pub use error::{ModuleError, Trap, TurnFailure};
 pub use executor::Executor;
 pub use heap::{Heap, HeapChange};
 pub use module::Module;
+pub use native::{COMPILER_SUBCOMMAND, CompileError, CompileLimits, serve_compilation};
 pub use turn::{Guest, Host, TurnLimits, TurnOutcome};

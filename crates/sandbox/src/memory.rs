@@ -9,17 +9,14 @@ use std::ptr::{self, NonNull};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use kenvat_protocol::abi::SCRATCH_BYTES;
 use kenvat_protocol::patch::PAGE_BYTES;
 use rustix::mm::{self, MapFlags, MprotectFlags, ProtFlags};
 
 use crate::TurnFailure;
 use crate::cpu::prefetch_line;
-use crate::layout::{BLOCK_MAP_OFFSET, Block, get_control_page_count};
+use crate::layout::{BLOCK_MAP_OFFSET, Block, CONTROL_BYTES};
 use crate::limits::MAX_PAGE_COUNT;
 
-/// Maps every block of the 32-bit address space.
-pub const CONTROL_BYTES: usize = get_control_page_count(MAX_PAGE_COUNT + 1) as usize * PAGE_BYTES;
 pub const ADDRESS_SPACE_BYTES: usize = 1 << 32;
 pub const GUARD_BYTES: usize = 32 << 20;
 /// Wasmtime assumes that the control memory has a 4 GiB reservation too, and panics if that overlaps the guest's.
@@ -80,7 +77,7 @@ pub struct GuestMemory {
 }
 
 pub struct MemoryView<'a> {
-    registers: &'a mut [[u8; 8]],
+    pub registers: &'a mut [[u8; 8]],
     pub block_states: &'a mut [u8],
     pub blocks: &'a mut [Block],
 }
@@ -126,19 +123,13 @@ impl GuestMemory {
             self.allow_access(old_end..new_end)?;
         } else {
             self.free_pages(new_end..old_end);
-            self.replace_with_zeros(new_end..old_end, ProtFlags::empty())?;
+            self.forbid_access(new_end..old_end)?;
         }
         self.page_count = page_count;
         if page_count >= MIN_HUGE_PAGE_COUNT {
             self.advise_page_size(0..CONTROL_OFFSET, true);
         }
         Ok(())
-    }
-
-    /// Returns the physical pages of the control memory and the scratch memory, which hold nothing between turns.
-    pub fn release_transient_pages(&mut self) -> Result<(), TurnFailure> {
-        self.replace_with_zeros(CONTROL_OFFSET..MAPPING_BYTES, ProtFlags::READ | ProtFlags::WRITE)?;
-        self.replace_with_zeros(0..SCRATCH_BYTES as usize, ProtFlags::READ | ProtFlags::WRITE)
     }
 
     #[inline]
@@ -204,10 +195,16 @@ impl GuestMemory {
         }
     }
 
-    fn replace_with_zeros(&mut self, range: Range<usize>, protection: ProtFlags) -> Result<(), TurnFailure> {
+    /// The pages hold zeros when they become accessible again.
+    fn forbid_access(&mut self, range: Range<usize>) -> Result<(), TurnFailure> {
         // SAFETY: the range lies within the mapping, and the mutable borrow excludes references into it.
         unsafe {
-            mm::mmap_anonymous(self.get_pointer(range.start), range.len(), protection, MAPPING_FLAGS | MapFlags::FIXED)
+            mm::mmap_anonymous(
+                self.get_pointer(range.start),
+                range.len(),
+                ProtFlags::empty(),
+                MAPPING_FLAGS | MapFlags::FIXED,
+            )
         }
         .map_err(|error| describe_error("mmap", error))?;
         self.advise_page_size(range, false);

@@ -8,13 +8,19 @@ use kenvat_protocol::CodeHash;
 
 use crate::ModuleError;
 use crate::heap::HeapHeader;
-use crate::instance::{CompiledCode, InterpretedCode};
-use crate::instrument::{CompileCost, Image, ParsedModule, estimate_compile_cost, find_custom_section};
+use crate::instrument::{Image, ParsedModule, find_custom_section};
+use crate::interpreter::Program;
+use crate::native::CompiledCode;
 
-/// Native code saves about a nanosecond for this much fuel (journal/engine-tiers.md).
-const FUEL_PER_SAVED_NS: u64 = 2;
-/// The uploaded code, the instrumented code and its translations, as a multiple of the first.
-const RESIDENT_BYTES_PER_CODE_BYTE: usize = 8;
+/// The fuel with which the interpreter has lost as much time as compiling one byte of ordinary code takes
+/// (journal/engine-tiers.md).
+const PROMOTION_FUEL_PER_CODE_BYTE: u64 = 4_000;
+/// The same for starting the compiler process.
+const MIN_PROMOTION_FUEL: u64 = 4_000_000;
+/// Wasmtime's store and instance, without the function table.
+const MIN_INSTANCE_BYTES: usize = 12 << 10;
+/// The entry itself, and the function reference that it points to.
+const TABLE_ENTRY_BYTES: usize = 48;
 
 static NEXT_MODULE_ID: AtomicU64 = AtomicU64::new(0);
 
@@ -30,18 +36,21 @@ struct ModuleData {
     image: Image,
     initial_header: HeapHeader,
     max_page_count: u32,
-    interpreted_code: InterpretedCode,
+    has_stack_pointer: bool,
+    program: Program,
     compiled_code: OnceLock<CompiledCode>,
     /// The fuel that the interpreter may still use before that has cost as much as compiling the module. Zero if
     /// its compilation has been requested.
     fuel_until_promotion: AtomicU64,
-    compile_cost: CompileCost,
+    promotion_fuel: u64,
+    instance_bytes: usize,
 }
 
 impl Module {
     pub(crate) fn new(hash: CodeHash, code: &[u8]) -> Result<Self, ModuleError> {
         let parsed = ParsedModule::parse(code)?;
-        let compile_cost = estimate_compile_cost(&parsed);
+        let code_bytes: usize = parsed.functions.iter().map(|function| function.get_body_range().len()).sum();
+        let promotion_fuel = MIN_PROMOTION_FUEL + code_bytes as u64 * PROMOTION_FUEL_PER_CODE_BYTE;
         Ok(Self(Arc::new(ModuleData {
             id: NEXT_MODULE_ID.fetch_add(1, Ordering::Relaxed),
             hash,
@@ -49,10 +58,12 @@ impl Module {
             image: parsed.build_image()?,
             initial_header: HeapHeader::new(parsed.initial_page_count, parsed.get_initial_globals().collect()),
             max_page_count: parsed.max_page_count,
-            interpreted_code: InterpretedCode::new(&parsed, code.len())?,
+            has_stack_pointer: parsed.has_stack_pointer(),
+            program: Program::new(&parsed)?,
             compiled_code: OnceLock::new(),
-            fuel_until_promotion: AtomicU64::new(compile_cost.duration_ns * FUEL_PER_SAVED_NS),
-            compile_cost,
+            fuel_until_promotion: AtomicU64::new(promotion_fuel),
+            promotion_fuel,
+            instance_bytes: MIN_INSTANCE_BYTES + parsed.table.len() * TABLE_ENTRY_BYTES,
         })))
     }
 
@@ -75,9 +86,23 @@ impl Module {
         self.compiled_code().is_some()
     }
 
-    /// An estimate of the memory that the loaded module occupies.
+    /// The memory that loading the module has allocated. Native code has its own budget.
     pub fn resident_bytes(&self) -> usize {
-        16_384 + self.0.code.len() * RESIDENT_BYTES_PER_CODE_BYTE + self.0.image.size_bytes()
+        let ModuleData { code, image, program, initial_header, .. } = &*self.0;
+        size_of::<ModuleData>()
+            + code.len()
+            + image.size_bytes()
+            + program.size_bytes()
+            + size_of_val(&*initial_header.globals)
+    }
+
+    /// Bounds the memory of one instance of the native code.
+    pub(crate) fn get_instance_bytes(&self) -> usize {
+        self.0.instance_bytes
+    }
+
+    pub(crate) fn has_stack_pointer(&self) -> bool {
+        self.0.has_stack_pointer
     }
 
     pub(crate) fn id(&self) -> u64 {
@@ -96,16 +121,12 @@ impl Module {
         self.0.max_page_count
     }
 
-    pub(crate) fn interpreted_code(&self) -> &InterpretedCode {
-        &self.0.interpreted_code
+    pub(crate) fn program(&self) -> &Program {
+        &self.0.program
     }
 
     pub(crate) fn compiled_code(&self) -> Option<&CompiledCode> {
         self.0.compiled_code.get()
-    }
-
-    pub(crate) fn compile_cost(&self) -> CompileCost {
-        self.0.compile_cost
     }
 
     pub(crate) fn set_compiled_code(&self, code: CompiledCode) {
@@ -125,7 +146,7 @@ impl Module {
 
     /// Makes the module earn its compilation again, after that was refused.
     pub(crate) fn reset_promotion(&self) {
-        self.0.fuel_until_promotion.store(self.0.compile_cost.duration_ns * FUEL_PER_SAVED_NS, Ordering::Relaxed);
+        self.0.fuel_until_promotion.store(self.0.promotion_fuel, Ordering::Relaxed);
     }
 }
 

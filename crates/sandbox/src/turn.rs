@@ -3,18 +3,20 @@
 use std::ops::Range;
 
 use kenvat_protocol::AccountId;
-use kenvat_protocol::patch::{BLOCK_BYTES, BLOCKS_PER_PAGE, PAGE_BYTES, WORD_BYTES};
+use kenvat_protocol::patch::{BLOCK_BYTES, PAGE_BYTES, WORD_BYTES};
 
 use crate::heap::HeapHeader;
-use crate::instance::Instance;
-use crate::layout::{Block, FIRST_GLOBAL_REGISTER, FUEL_REGISTER, HostFunction, PAGE_COUNT_REGISTER, STACK_REGISTER};
+use crate::layout::{Block, FIRST_GLOBAL_REGISTER, FUEL_REGISTER, HostFunction, STACK_REGISTER};
 use crate::limits::{MAX_CALL_STACK_BYTES, MAX_HEAP_BYTES};
-use crate::memory::GuestMemory;
+use crate::memory::{GuestMemory, MemoryView};
+use crate::runner::Runner;
 use crate::undo_log::UndoLog;
-use crate::{Trap, TurnFailure, fuel};
+use crate::{Module, Trap, TurnFailure, fuel};
 
 /// A long range is saved in steps of this many blocks, so that the undo log never grows far beyond the turn's limits.
 const SAVE_STEP_BLOCKS: usize = 1_024;
+/// A leaf function may use this much memory below the stack pointer without moving it.
+const RED_ZONE_BYTES: i32 = 128;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TurnLimits {
@@ -61,8 +63,6 @@ pub struct Guest<'a> {
     limits: TurnLimits,
     /// The fuel register counts in units of `1 << fuel_shift`, so the host's charges are not scaled.
     fuel_shift: u32,
-    /// The result of `memory.size`. More pages are accessible if an earlier turn's growth was undone.
-    page_count: u32,
     /// The maximum that the module declares.
     max_page_count: u32,
 }
@@ -109,7 +109,8 @@ impl Guest<'_> {
 
     #[inline]
     fn check_bounds(&self, address: u64, length: u64) -> Result<Range<usize>, Trap> {
-        let end = address.checked_add(length).filter(|&end| end <= u64::from(self.page_count) * PAGE_BYTES as u64);
+        let end =
+            address.checked_add(length).filter(|&end| end <= u64::from(self.memory.page_count()) * PAGE_BYTES as u64);
         Ok(address as usize..end.ok_or(Trap::MemoryOutOfBounds)? as usize)
     }
 
@@ -124,10 +125,10 @@ impl Guest<'_> {
     }
 
     fn grow_memory(&mut self, added_page_count: u32) -> Result<i64, TurnFailure> {
-        let previous_page_count = self.page_count;
+        let previous_page_count = self.memory.page_count();
         let page_count = previous_page_count.saturating_add(added_page_count);
         if page_count > self.max_page_count {
-            return Ok(-1);
+            return Ok(u32::MAX.into());
         }
         if added_page_count > 0 {
             let requested_bytes = u64::from(page_count) * PAGE_BYTES as u64;
@@ -136,9 +137,7 @@ impl Guest<'_> {
                 return Err(TurnFailure::HeapLimitExceeded { requested_bytes, limit_bytes });
             }
             self.charge_fuel(fuel::GROWTH + u64::from(added_page_count) * fuel::GROWN_PAGE)?;
-            self.memory.resize(page_count.max(self.memory.page_count()))?;
-            self.page_count = page_count;
-            self.memory.set_register(PAGE_COUNT_REGISTER, page_count.into());
+            self.memory.resize(page_count)?;
         }
         Ok(previous_page_count.into())
     }
@@ -155,42 +154,45 @@ pub(crate) struct Turn<'a> {
 pub(crate) struct TurnRequest<'a> {
     pub input_length: u32,
     pub limits: TurnLimits,
-    pub max_page_count: u32,
     pub host: &'a mut dyn Host,
 }
 
 impl Turn<'_> {
     /// Runs a turn in `memory`, which holds the heap that `header` describes. Success updates `header` and calls
-    /// `record_change` with the index, the changed words and the content of each changed block. Failure is undone.
+    /// `record_change` with the index, the changed words and the content of each changed block. Failure is undone,
+    /// except that the caller must shrink `memory`.
     #[inline]
     pub fn run(
         request: TurnRequest<'_>,
+        module: &Module,
         header: &mut HeapHeader,
-        instance: &mut Instance,
+        runner: Runner<'_>,
         memory: &mut GuestMemory,
         undo_log: &mut UndoLog,
         mut record_change: impl FnMut(u32, u16, &Block),
     ) -> TurnOutcome {
-        let TurnRequest { input_length, limits, max_page_count, host } = request;
+        let TurnRequest { input_length, limits, host } = request;
         let fuel_shift = if limits.is_fuel_scaled { fuel::get_cache_miss_shift(header.page_count) } else { 0 };
         let initial_fuel = i64::try_from(limits.max_fuel >> fuel_shift).unwrap_or(i64::MAX);
         memory.set_register(FUEL_REGISTER, initial_fuel);
         memory.set_register(STACK_REGISTER, MAX_CALL_STACK_BYTES.into());
-        memory.set_register(PAGE_COUNT_REGISTER, header.page_count.into());
         for (register, bits) in (FIRST_GLOBAL_REGISTER..).zip(&header.globals) {
             memory.set_register(register, bits.cast_signed());
         }
 
-        let guest = Guest { memory, undo_log, limits, fuel_shift, page_count: header.page_count, max_page_count };
+        let guest = Guest { memory, undo_log, limits, fuel_shift, max_page_count: module.max_page_count() };
         let mut turn = Turn { guest, host, host_failure: None };
-        let result = instance.call_entry(&mut turn, input_length);
-        let result = turn.resolve_result(result).and_then(|()| turn.host.check_completion());
+        let result = runner.call_entry(module, &mut turn, input_length);
+        let result = turn.resolve_result(result).map_err(|failure| turn.detect_stack_overflow(module, failure));
+        let result = result.and_then(|()| turn.host.check_completion());
 
-        let Guest { memory, undo_log, page_count, .. } = turn.guest;
+        let Guest { memory, undo_log, .. } = turn.guest;
         let mut fuel_used = (initial_fuel - memory.get_register(FUEL_REGISTER).max(0)).cast_unsigned() << fuel_shift;
         let mut written_bytes = 0;
         if result.is_ok() {
-            header.update(page_count, |index| memory.get_register(FIRST_GLOBAL_REGISTER + index).cast_unsigned());
+            header.update(memory.page_count(), |index| {
+                memory.get_register(FIRST_GLOBAL_REGISTER + index).cast_unsigned()
+            });
             undo_log.commit_turn(memory.view(), |index, word_mask, block| {
                 written_bytes += u64::from(word_mask.count_ones()) * WORD_BYTES as u64;
                 record_change(index, word_mask, block);
@@ -206,6 +208,11 @@ impl Turn<'_> {
         self.guest.memory
     }
 
+    #[inline]
+    pub fn view_memory(&mut self) -> MemoryView<'_> {
+        self.guest.memory.view()
+    }
+
     /// Returns the function's result, or `None` if the engine must abort the turn.
     #[inline]
     pub fn call_host(&mut self, function: HostFunction, first: u32, second: u32) -> Option<i64> {
@@ -214,7 +221,6 @@ impl Turn<'_> {
                 guest.charge_fuel(fuel::HOST_CALL)?;
                 host.handle_syscall(first, second, guest)
             }),
-            // The barrier checks bounds before it charges, because the interpreter traps on the block map load already.
             HostFunction::PrepareStore => self.record_failure(move |guest, _| {
                 let block = guest.check_bounds(first.wrapping_add(second).into(), 1)?.start / BLOCK_BYTES;
                 guest.prepare_blocks(block..block + 2).map(|()| 0)
@@ -248,12 +254,15 @@ impl Turn<'_> {
         if self.guest.memory.get_register(STACK_REGISTER) < 0 {
             return Err(Trap::StackOverflow.into());
         }
-        engine_result?;
-        // After undone growth, the window of the heap's last block reaches into memory that the engine does not guard.
-        let next_block = self.guest.memory.bytes().as_chunks().0.get(self.guest.page_count as usize * BLOCKS_PER_PAGE);
-        match next_block {
-            Some(block) if *block != [0; BLOCK_BYTES] => Err(Trap::MemoryOutOfBounds.into()),
-            _ => Ok(()),
-        }
+        engine_result
+    }
+
+    /// The stack in scratch memory grows towards address 0, so its overflow wraps around and is out of bounds.
+    #[cold]
+    fn detect_stack_overflow(&mut self, module: &Module, failure: TurnFailure) -> TurnFailure {
+        let is_overflow = failure == Trap::MemoryOutOfBounds.into()
+            && module.has_stack_pointer()
+            && (self.guest.memory.get_register(FIRST_GLOBAL_REGISTER) as i32) < RED_ZONE_BYTES;
+        if is_overflow { Trap::ScratchStackOverflow.into() } else { failure }
     }
 }

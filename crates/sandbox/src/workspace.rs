@@ -6,11 +6,13 @@
 use std::collections::hash_map::Entry;
 use std::ops::Range;
 
+use kenvat_protocol::HashMap;
 use kenvat_protocol::patch::PAGE_BYTES;
-use kenvat_protocol::{HashMap, HashSet};
 
-use crate::instance::Instance;
+use crate::interpreter::CallStack;
 use crate::memory::GuestMemory;
+use crate::native::Instance;
+use crate::runner::Runner;
 use crate::{Module, TurnFailure};
 
 /// Workspaces per memory size. With several, a busy module usually finds its image in place.
@@ -21,7 +23,7 @@ const MAX_SHARED_IMAGE_BYTES: usize = 64 << 10;
 const MIN_WORKSPACE_BYTES: usize = 2 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-struct CacheKey {
+struct WorkspaceKey {
     id: u64,
     page_count: u32,
 }
@@ -30,18 +32,15 @@ struct Workspace {
     memory: GuestMemory,
     /// The module whose image the memory holds, and the image's blocks.
     image: Option<(u64, Range<usize>)>,
-}
-
-struct CachedInstance {
-    instance: Instance,
-    workspace_key: CacheKey,
+    /// By module id.
+    instances: HashMap<u64, Option<Instance>>,
+    /// Includes the instances, and the code that they keep alive.
     size_bytes: usize,
     last_use: u64,
 }
 
 pub struct WorkspaceCache {
-    workspaces: HashMap<CacheKey, Workspace>,
-    instances: HashMap<CacheKey, CachedInstance>,
+    workspaces: HashMap<WorkspaceKey, Workspace>,
     use_count: u64,
     size_bytes: usize,
     limit_bytes: usize,
@@ -49,72 +48,68 @@ pub struct WorkspaceCache {
 
 impl WorkspaceCache {
     pub fn new(limit_bytes: usize) -> Self {
-        Self { workspaces: HashMap::default(), instances: HashMap::default(), use_count: 0, size_bytes: 0, limit_bytes }
+        Self { workspaces: HashMap::default(), use_count: 0, size_bytes: 0, limit_bytes }
     }
 
-    /// Returns an instance of `module` and its memory, which has `page_count` pages and holds the module's image. The
+    /// Returns an engine for `module` and its memory, which has `page_count` pages and holds the module's image. The
     /// caller must restore that content.
     #[inline]
-    pub fn acquire_instance(
-        &mut self,
+    pub fn acquire_workspace<'a>(
+        &'a mut self,
         module: &Module,
         page_count: u32,
-    ) -> Result<(&mut Instance, &mut GuestMemory), TurnFailure> {
+        call_stack: &'a mut CallStack,
+    ) -> Result<(Runner<'a>, &'a mut GuestMemory), TurnFailure> {
         if self.size_bytes > self.limit_bytes {
-            self.evict_instances();
+            self.evict_workspaces();
         }
         let is_shared = module.image().size_bytes() <= MAX_SHARED_IMAGE_BYTES;
         let id = if is_shared { module.id() % SHARED_WORKSPACE_COUNT } else { module.id() + SHARED_WORKSPACE_COUNT };
-        let workspace_key = CacheKey { id, page_count };
-        let workspace = match self.workspaces.entry(workspace_key) {
+        let workspace = match self.workspaces.entry(WorkspaceKey { id, page_count }) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
-                let workspace = entry.insert(Workspace { memory: GuestMemory::new(page_count)?, image: None });
-                self.size_bytes += get_workspace_bytes(workspace_key);
+                let workspace = entry.insert(Workspace::new(page_count)?);
+                self.size_bytes += workspace.size_bytes;
                 workspace
             }
         };
-        workspace.memory.resize(page_count)?;
-        let cached = match self.instances.entry(CacheKey { id: module.id(), page_count }) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => {
-                let (instance, size_bytes) = (workspace.create_instance(module)?, module.resident_bytes());
-                self.size_bytes += size_bytes;
-                entry.insert(CachedInstance { instance, workspace_key, size_bytes, last_use: 0 })
-            }
-        };
-        // An engine cannot shrink its memory, so an instance that has grown is replaced.
-        if cached.instance.page_count() != page_count || cached.instance.is_superseded(module) {
-            cached.instance = workspace.create_instance(module)?;
-        }
         self.use_count += 1;
-        cached.last_use = self.use_count;
+        workspace.last_use = self.use_count;
+        workspace.memory.resize(page_count)?;
         workspace.load_image(module);
-        Ok((&mut cached.instance, &mut workspace.memory))
+        let Workspace { memory, instances, size_bytes, .. } = workspace;
+        let runner = Runner::new(module, memory, call_stack, || {
+            instances.entry(module.id()).or_insert_with(|| {
+                let added_bytes =
+                    module.get_instance_bytes() + module.compiled_code().map_or(0, |code| code.size_bytes());
+                (*size_bytes, self.size_bytes) = (*size_bytes + added_bytes, self.size_bytes + added_bytes);
+                None
+            })
+        })?;
+        Ok((runner, memory))
     }
 
-    /// Drops the less recently used half of the instances, and the workspaces that only they used.
+    /// Drops the less recently used half of the workspaces.
     #[cold]
-    fn evict_instances(&mut self) {
-        let mut last_uses: Vec<_> = self.instances.values().map(|cached| cached.last_use).collect();
+    fn evict_workspaces(&mut self) {
+        let mut last_uses: Vec<_> = self.workspaces.values().map(|workspace| workspace.last_use).collect();
         last_uses.sort_unstable();
-        self.instances.retain(|_, cached| cached.last_use > last_uses[last_uses.len() / 2]);
-        let used_keys: HashSet<_> = self.instances.values().map(|cached| cached.workspace_key).collect();
-        self.workspaces.retain(|key, _| used_keys.contains(key));
-        let instance_sizes = self.instances.values().map(|cached| cached.size_bytes);
-        self.size_bytes = instance_sizes.chain(used_keys.into_iter().map(get_workspace_bytes)).sum();
+        self.workspaces.retain(|_, workspace| workspace.last_use > last_uses[last_uses.len() / 2]);
+        self.size_bytes = self.workspaces.values().map(|workspace| workspace.size_bytes).sum();
     }
-}
-
-fn get_workspace_bytes(key: CacheKey) -> usize {
-    MIN_WORKSPACE_BYTES.max(key.page_count as usize * PAGE_BYTES)
 }
 
 impl Workspace {
     #[cold]
-    fn create_instance(&mut self, module: &Module) -> Result<Instance, TurnFailure> {
-        self.clear_image(0..0);
-        Instance::new(module, &mut self.memory)
+    fn new(page_count: u32) -> Result<Self, TurnFailure> {
+        let size_bytes = MIN_WORKSPACE_BYTES.max(page_count as usize * PAGE_BYTES);
+        Ok(Self {
+            memory: GuestMemory::new(page_count)?,
+            image: None,
+            instances: HashMap::default(),
+            size_bytes,
+            last_use: 0,
+        })
     }
 
     #[inline]

@@ -1,6 +1,7 @@
 //! Supervised threads, and those that run disk, kernel and compile jobs.
 
 use std::panic::{self, AssertUnwindSafe};
+use std::process::Command;
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
@@ -8,9 +9,9 @@ use std::time::Duration;
 use anyhow::{Context, Error, Result, anyhow};
 use kenvat_node::{JobLane, JobQueues};
 use kenvat_protocol::cluster::ClusterMap;
-use kenvat_sandbox::{CompileLane, Engine, Executor};
+use kenvat_sandbox::{COMPILER_SUBCOMMAND, CompileError, CompileJob, CompileLane, Engine, Executor};
 use kenvat_storage::{DiskJob, DiskQueue};
-use tracing::warn;
+use tracing::{debug, warn};
 
 use crate::mailbox::{Input, Mailbox};
 use crate::scheduling::{request_idle_policy, request_short_time_slice};
@@ -140,10 +141,25 @@ pub(crate) fn run_compile_jobs(engine: &Engine, lane: CompileLane) -> ! {
     lower_thread_priority();
     loop {
         match engine.poll_compile_job(lane) {
-            Some(job) if lane == CompileLane::Complex => run_on_idle_cores(|| job.run()),
-            Some(job) => job.run(),
+            Some(job) if lane == CompileLane::Complex => run_on_idle_cores(|| run_compile_job(job)),
+            Some(job) => run_compile_job(job),
             None => thread::sleep(COMPILE_POLL_INTERVAL),
         }
+    }
+}
+
+/// The child process inherits the priority of the calling thread.
+fn run_compile_job(job: CompileJob) {
+    // On Linux, this path still names the running code after an upgrade has replaced its file.
+    let path = if cfg!(target_os = "linux") { Ok("/proc/self/exe".into()) } else { std::env::current_exe() };
+    let (mut command, module) = (Command::new(path.unwrap_or_default()), job.module().hash());
+    command.arg(COMPILER_SUBCOMMAND);
+    match job.run_in_child_process(command) {
+        Ok(()) => {}
+        Err(error @ (CompileError::Process(_) | CompileError::Engine(_))) => {
+            warn!(%module, %error, "a module stays on the interpreter");
+        }
+        Err(error) => debug!(%module, %error, "a module stays on the interpreter"),
     }
 }
 

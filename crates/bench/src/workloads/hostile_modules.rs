@@ -16,7 +16,7 @@ use wasm_encoder::{
 use crate::deployment::retry_overloaded;
 use crate::generator::spawn_controlled_vats;
 
-/// With these counts, a function is just within the complexity that a node compiles.
+/// With these counts, compiling a function takes seconds and hundreds of megabytes.
 const LOCAL_COUNT: u32 = 500;
 const BRANCH_COUNT: u32 = 3_900;
 /// Makes a module of almost 1 MB.
@@ -93,9 +93,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn slow_module_is_within_the_limits_of_the_compiler() {
+    fn slow_module_is_valid_and_reaches_the_compiler() {
         let engine = Engine::new(EngineOptions::default());
         engine.request_compilation(&engine.load_module(&build_slow_module(0, 1)).unwrap(), AccountId(1));
-        assert!(engine.poll_compile_job(CompileLane::Complex).is_some());
+        assert!(engine.poll_compile_job(CompileLane::Simple).is_some());
     }
 }

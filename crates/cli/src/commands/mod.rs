@@ -56,6 +56,9 @@ pub enum Command {
     Cluster(cluster::Command),
     /// Run one node of a cluster
     Node(node::Arguments),
+    /// Compile one module for the node that started this process
+    #[command(name = kenvat_sandbox::COMPILER_SUBCOMMAND, hide = true)]
+    CompileModule,
 }
 
 impl Command {
@@ -77,6 +80,7 @@ impl Command {
             Self::Account(arguments) => block_on(account::run(arguments, output)),
             Self::Cluster(command) => block_on(cluster::run(command, output)),
             Self::Node(arguments) => node::run(arguments, output),
+            Self::CompileModule => Ok(kenvat_sandbox::serve_compilation()?),
         }
     }
 }

@@ -90,7 +90,7 @@ fn measure_mapped_vat() {
 #[test]
 fn modules_of_resident_vats_count_once_towards_the_memory_budget() {
     let count_resident_vats = |module_count: u64| {
-        let options = VatOptions { memory_budget_bytes: 1 << 20, ..VatOptions::default() };
+        let options = VatOptions { memory_budget_bytes: 128 << 10, ..VatOptions::default() };
         let mut harness = Harness::with_options(options, &[]);
         for index in 0..100 {
             harness.spawn_contract(&[(InputKind::Timer, Program::new().get_word(Literal(index % module_count)))]);

@@ -164,7 +164,7 @@ fn follower_loads_and_compiles_a_busy_module_on_other_threads() {
     assert!(engine.find_module(CodeHash::from_code(&code)).is_none() && context.runtime.run_next_job());
     standby.run_step(context).unwrap();
     assert!(!standby.is_prepared());
-    engine.poll_compile_job(CompileLane::Simple).unwrap().run();
+    engine.poll_compile_job(CompileLane::Simple).unwrap().run_without_limits().unwrap();
     standby.run_step(context).unwrap();
     assert!(standby.is_prepared());
 }

@@ -3,20 +3,21 @@
 use kenvat_protocol::patch::{BLOCK_BYTES, PAGE_BYTES};
 
 use super::compact::CompactHeap;
-use crate::instance::Instance;
 use crate::instrument::Image;
 use crate::layout::Block;
 use crate::memory::GuestMemory;
+use crate::native::Instance;
 use crate::undo_log::WriteHistory;
 use crate::{Module, TurnFailure};
 
-/// The instance, its page tables and the used part of the control memory.
-const OVERHEAD_BYTES: usize = 32 << 10;
+/// The page tables and the used part of the control memory.
+const OVERHEAD_BYTES: usize = 20 << 10;
 /// The capacity of a change list that is kept after a large batch.
 const RETAINED_CHANGE_COUNT: usize = 4_096;
 
 pub struct MappedHeap {
-    pub instance: Instance,
+    /// Present once a turn has run as native code.
+    pub instance: Option<Instance>,
     pub memory: GuestMemory,
     pub changes: ChangeList,
     pub history: WriteHistory,
@@ -31,21 +32,11 @@ impl MappedHeap {
     #[cold]
     pub fn new(module: &Module, page_count: u32, compact_heap: &mut CompactHeap) -> Result<Box<Self>, TurnFailure> {
         let mut memory = GuestMemory::new(page_count)?;
-        let instance = Instance::new(module, &mut memory)?;
-        memory.release_transient_pages()?;
         module.image().copy_to(memory.view().blocks);
         compact_heap.copy_to(memory.view().blocks);
         let mut changes = ChangeList::default();
         compact_heap.drain_changes(|index, word_mask, _| changes.record_change(index, word_mask));
-        Ok(Box::new(Self { instance, memory, changes, history: WriteHistory::default() }))
-    }
-
-    /// Grows the memory outside a turn. That takes a new instance, and only a compiled one preserves the content.
-    pub fn grow_memory(&mut self, module: &Module, page_count: u32) -> Option<()> {
-        module.compiled_code()?;
-        self.memory.resize(page_count).ok()?;
-        self.instance = Instance::new(module, &mut self.memory).ok()?;
-        Some(())
+        Ok(Box::new(Self { instance: None, memory, changes, history: WriteHistory::default() }))
     }
 
     #[inline]
@@ -56,8 +47,8 @@ impl MappedHeap {
         self.history.prefetch_blocks(&self.memory);
     }
 
-    pub fn resident_bytes(&self) -> usize {
-        self.memory.page_count() as usize * PAGE_BYTES + OVERHEAD_BYTES
+    pub fn resident_bytes(&self, module: &Module) -> usize {
+        self.memory.page_count() as usize * PAGE_BYTES + OVERHEAD_BYTES + module.get_instance_bytes()
     }
 
     /// Calls `visit` with the index, the changed words and the content of each changed block, in index order.

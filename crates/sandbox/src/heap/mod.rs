@@ -10,9 +10,10 @@ use kenvat_protocol::patch::{BLOCKS_PER_PAGE, PAGE_BYTES, read_record, write_rec
 use self::compact::CompactHeap;
 pub(crate) use self::header::HeapHeader;
 use self::mapped::MappedHeap;
-use crate::instance::Instance;
+use crate::interpreter::CallStack;
 use crate::layout::Block;
 use crate::memory::{MAX_MAPPING_COUNT, get_mapping_count};
+use crate::runner::Runner;
 use crate::turn::{Turn, TurnRequest};
 use crate::undo_log::UndoLog;
 use crate::workspace::WorkspaceCache;
@@ -55,16 +56,16 @@ impl Heap {
         Self { module: module.clone(), header, storage: Storage::Compact(CompactHeap::default()) }
     }
 
-    /// Follows a [`HeapChange::Header`] of the heap that this one copies. It fails if the heap has its own mapping and
-    /// cannot grow, as on the interpreter. The heap must then be dropped.
+    /// Follows a [`HeapChange::Header`] of the heap that this one copies. After an error, the heap must be dropped.
     pub fn apply_header(&mut self, header: &[u8]) -> Result<(), DecodeError> {
         self.header = HeapHeader::decode(header, self.module.initial_header())?;
         let page_count = self.header.page_count;
         match &mut self.storage {
-            Storage::Mapped(heap) if heap.memory.page_count() < page_count => heap
-                .grow_memory(&self.module, page_count)
-                .ok_or(DecodeError::InvalidValue { field: "page count of a mapped heap", value: page_count.into() }),
-            _ => Ok(()),
+            Storage::Mapped(heap) => heap.memory.resize(page_count).map_err(|_| DecodeError::InvalidValue {
+                field: "page count of a mapped heap",
+                value: page_count.into(),
+            }),
+            Storage::Compact(_) => Ok(()),
         }
     }
 
@@ -98,7 +99,7 @@ impl Heap {
     pub fn resident_bytes(&self) -> usize {
         match &self.storage {
             Storage::Compact(heap) => heap.resident_bytes(),
-            Storage::Mapped(heap) => heap.resident_bytes(),
+            Storage::Mapped(heap) => heap.resident_bytes(&self.module),
         }
     }
 
@@ -109,17 +110,18 @@ impl Heap {
         request: TurnRequest<'_>,
         workspaces: &mut WorkspaceCache,
         undo_log: &mut UndoLog,
+        call_stack: &mut CallStack,
     ) -> Result<TurnOutcome, TurnFailure> {
         let (module, page_count) = (&self.module, self.header.page_count);
         let outcome = match &mut self.storage {
             Storage::Compact(heap) => {
                 heap.prefetch_memory();
-                let (instance, memory) = workspaces.acquire_instance(module, page_count)?;
+                let (runner, memory) = workspaces.acquire_workspace(module, page_count, call_stack)?;
                 heap.copy_to(memory.view().blocks);
                 let sorted_count = heap.block_count();
                 let record =
                     |index, word_mask, block: &Block| heap.record_change(sorted_count, index, word_mask, block);
-                let outcome = Turn::run(request, &mut self.header, instance, memory, undo_log, record);
+                let outcome = Turn::run(request, module, &mut self.header, runner, memory, undo_log, record);
                 heap.sort_blocks(sorted_count);
                 heap.erase_from(memory.view().blocks, module.image());
                 // Releases grown pages early. If that fails, the next use of the workspace retries and reports it.
@@ -129,12 +131,13 @@ impl Heap {
             Storage::Mapped(heap) => {
                 heap.prefetch_memory(module.image());
                 let MappedHeap { instance, memory, changes, history } = &mut **heap;
-                if instance.is_superseded(module) {
-                    *instance = Instance::new(module, memory)?;
-                }
+                memory.resize(page_count)?;
+                let runner = Runner::new(module, memory, call_stack, || instance)?;
                 let record = |index, word_mask, _: &Block| changes.record_change(index, word_mask);
-                let outcome = Turn::run(request, &mut self.header, instance, memory, undo_log, record);
+                let outcome = Turn::run(request, module, &mut self.header, runner, memory, undo_log, record);
                 *history = undo_log.last_turn();
+                // Undoes the growth of a failed turn. If that fails, the next turn retries and reports it.
+                _ = memory.resize(self.header.page_count);
                 outcome
             }
         };
@@ -178,7 +181,7 @@ impl Heap {
     }
 
     /// Returns whether the next turn or patch may take time in proportion to the heap's size, unless
-    /// [`Self::map_if_large`] runs first. The interpreter writes to every page of a new mapping.
+    /// [`Self::map_if_large`] runs first.
     #[inline]
     pub fn is_slow_to_map(&self) -> bool {
         self.is_large() && matches!(self.storage, Storage::Compact(_))

@@ -1,5 +1,6 @@
 //! Encodes the instrumented module. It has no data segments, because the host initializes memory.
 
+use kenvat_protocol::patch::PAGE_BYTES;
 use wasm_encoder::{
     BranchHint, BranchHints, CodeSection, ConstExpr, ElementSection, Elements, EntityType, ExportKind, ExportSection,
     FunctionSection, GlobalSection, GlobalType, Ieee32, Ieee64, ImportSection, MemorySection, MemoryType, RefType,
@@ -11,35 +12,26 @@ use super::decode::NumberType;
 use super::helpers::{Helper, map_function_index};
 use super::parse::ParsedModule;
 use super::rewrite::rewrite_function;
-use crate::layout::{ENTRY_EXPORT, HostFunction};
+use crate::layout::{CONTROL_BYTES, ENTRY_EXPORT, HostFunction, STACK_POINTER_EXPORT};
 
-/// How an engine accepts memory that the host owns.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum MemoryLinkage {
-    /// The guest memory and the control memory are imports, after the host functions.
-    Imported,
-    Defined,
-}
-
-pub fn instrument_module(module: &ParsedModule<'_>, linkage: MemoryLinkage) -> Vec<u8> {
+pub fn instrument_module(module: &ParsedModule<'_>) -> Vec<u8> {
     let host_type_index = module.types.len() as u32;
     let mut imports = ImportSection::new();
     for function in HostFunction::ALL {
         imports.import("", &format!("{function:?}"), EntityType::Function(host_type_index));
     }
     let mut memories = MemorySection::new();
-    for (name, minimum) in [("guest", module.initial_page_count.into()), ("control", 1)] {
-        let memory_type = MemoryType { minimum, maximum: None, memory64: false, shared: false, page_size_log2: None };
-        match linkage {
-            MemoryLinkage::Imported => _ = imports.import("", name, memory_type),
-            MemoryLinkage::Defined => _ = memories.memory(memory_type),
-        }
+    for minimum in [module.initial_page_count.into(), (CONTROL_BYTES / PAGE_BYTES) as u64] {
+        memories.memory(MemoryType { minimum, maximum: None, memory64: false, shared: false, page_size_log2: None });
     }
     let mut functions = FunctionSection::new();
     Helper::ALL.iter().for_each(|&helper| _ = functions.function(host_type_index + 1 + helper as u32));
     module.functions.iter().for_each(|function| _ = functions.function(function.type_index));
     let mut exports = ExportSection::new();
     exports.export(ENTRY_EXPORT, ExportKind::Func, Helper::Enter.function_index());
+    if module.has_stack_pointer() {
+        exports.export(STACK_POINTER_EXPORT, ExportKind::Global, 0);
+    }
     let (tables, elements) = encode_table(module);
     let (hints, code) = encode_code(module);
 
@@ -72,7 +64,8 @@ fn encode_globals(module: &ParsedModule<'_>) -> GlobalSection {
             NumberType::F32 => ConstExpr::f32_const(Ieee32::new(global.initial_bits as u32)),
             NumberType::F64 => ConstExpr::f64_const(Ieee64::new(global.initial_bits)),
         };
-        let global_type = GlobalType { val_type: global.number_type.into(), mutable: global.is_mutable, shared: false };
+        let (val_type, mutable) = (global.number_type.into(), global.register.is_some());
+        let global_type = GlobalType { val_type, mutable, shared: false };
         globals.global(global_type, &value);
     }
     globals

@@ -140,12 +140,7 @@ impl Planner {
                 (_, None) => self.plan.dynamic_writes.push(*instruction),
             },
             Opcode::MemoryCopy | Opcode::MemoryFill => self.visit_bulk_write(instruction),
-            Opcode::Call(_)
-            | Opcode::CallIndirect
-            | Opcode::MemoryGrow
-            | Opcode::MemorySize
-            | Opcode::Load
-            | Opcode::Other => {
+            Opcode::Call(_) | Opcode::CallIndirect | Opcode::MemoryGrow | Opcode::Load | Opcode::Other => {
                 self.operands.truncate(self.operands.len().saturating_sub(instruction.pop_count.into()));
                 self.operands.extend((0..instruction.push_count).map(|_| None));
                 if matches!(instruction.opcode, Opcode::Call(_) | Opcode::CallIndirect | Opcode::MemoryGrow) {

@@ -5,13 +5,14 @@
 //! choice of bases. With the depth of the deepest caller as the base, only recursive and indirect calls charge.
 
 use super::decode::Opcode;
+use super::insertions::narrow_fuel;
 use super::metering::{FuelPlan, plan_fuel};
 use super::parse::ParsedModule;
 
 /// Callers pay for a function up to this cost. A larger value means fewer charges but a looser upper bound.
 const MAX_PREPAID_FUEL: u64 = 256;
 /// The stack that may be in use without having been charged, apart from the top frame.
-const MAX_BASE_DEPTH_BYTES: u32 = 8 << 10;
+pub const MAX_BASE_DEPTH_BYTES: u32 = 8 << 10;
 
 #[derive(Clone, Default)]
 pub struct FunctionCosts {
@@ -21,6 +22,13 @@ pub struct FunctionCosts {
     pub base_depth_bytes: u32,
 }
 
+impl FunctionCosts {
+    /// Returns the fuel that the function itself charges on entry.
+    pub fn get_entry_charge(&self) -> u32 {
+        if self.is_prepaid { 0 } else { narrow_fuel(self.fuel.entry_fuel) }
+    }
+}
+
 /// Returns the costs of each defined function.
 pub fn analyze_calls(module: &ParsedModule<'_>) -> Vec<FunctionCosts> {
     let callees: Vec<_> = (0..module.functions.len()).map(|index| collect_callees(module, index)).collect();
@@ -28,8 +36,9 @@ pub fn analyze_calls(module: &ParsedModule<'_>) -> Vec<FunctionCosts> {
     let mut costs = vec![FunctionCosts::default(); callees.len()];
 
     let mut has_unpaid_caller = vec![false; callees.len()];
-    let entry_points = module.table.iter().flatten().chain([&module.turn_function]);
-    entry_points.filter_map(|&index| module.get_defined_index(index)).for_each(|index| has_unpaid_caller[index] = true);
+    let start_function = module.start_function.map(|start| start.function_index);
+    let entry_points = module.table.iter().copied().chain([Some(module.turn_function), start_function]).flatten();
+    entry_points.filter_map(|index| module.get_defined_index(index)).for_each(|index| has_unpaid_caller[index] = true);
     for &index in &postorder {
         // A callee that comes later in the order is part of a cycle, and its cost is not yet known.
         callees[index].iter().for_each(|&callee| has_unpaid_caller[callee] |= !costs[callee].is_prepaid);

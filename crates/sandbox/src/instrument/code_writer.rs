@@ -46,16 +46,16 @@ impl CodeWriter {
     }
 
     /// Subtracts `amount` from `register` and traps if the result is negative. `temporary` is an `i64` local.
-    pub fn write_charge(&mut self, register: usize, amount: u64, temporary: u32) {
-        self.write_register_sum(register, -amount.cast_signed());
+    pub fn write_charge(&mut self, register: usize, amount: u32, temporary: u32) {
+        self.write_register_sum(register, -i64::from(amount));
         self.sink().local_tee(temporary).i64_store(get_register_argument(register));
         self.sink().local_get(temporary).i64_const(0).i64_lt_s();
         self.write_unlikely_if();
         self.sink().unreachable().end();
     }
 
-    pub fn write_refund(&mut self, register: usize, amount: u64) {
-        self.write_register_sum(register, amount.cast_signed());
+    pub fn write_refund(&mut self, register: usize, amount: u32) {
+        self.write_register_sum(register, amount.into());
         self.sink().i64_store(get_register_argument(register));
     }
 

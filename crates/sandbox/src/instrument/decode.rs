@@ -60,7 +60,6 @@ pub enum Opcode {
     MemoryCopy,
     MemoryFill,
     MemoryGrow,
-    MemorySize,
     /// Changes only the operand stack or a global.
     Other,
 }
@@ -88,6 +87,11 @@ pub struct Function {
 }
 
 impl Function {
+    /// Returns the module offsets of the instructions.
+    pub fn get_body_range(&self) -> Range<usize> {
+        self.local_groups.end..self.instructions.last().map_or(self.local_groups.end, |last| last.end as usize)
+    }
+
     /// Returns what one call counts against `MAX_CALL_STACK_BYTES`.
     pub fn get_frame_bytes(&self) -> u32 {
         64 + 8 * (self.local_count + self.max_operand_count)
@@ -209,7 +213,6 @@ fn classify_operator(operator: &Operator<'_>) -> Opcode {
         Operator::MemoryCopy { .. } => Opcode::MemoryCopy,
         Operator::MemoryFill { .. } => Opcode::MemoryFill,
         Operator::MemoryGrow { .. } => Opcode::MemoryGrow,
-        Operator::MemorySize { .. } => Opcode::MemorySize,
         _ => Opcode::Other,
     }
 }

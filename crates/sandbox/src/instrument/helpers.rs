@@ -8,10 +8,7 @@ use super::code_writer::{CodeWriter, get_register_argument};
 use super::decode::NumberType;
 use super::parse::ParsedModule;
 use crate::fuel::MAX_UNMETERED_BULK_BYTES;
-use crate::layout::{
-    BLOCK_CLEAN, BLOCK_WRITABLE, CONTROL_MEMORY, FIRST_GLOBAL_REGISTER, GUEST_MEMORY, GUEST_PAGES_PER_CONTROL_PAGE,
-    HostFunction, PAGE_COUNT_REGISTER,
-};
+use crate::layout::{BLOCK_CLEAN, BLOCK_WRITABLE, GUEST_MEMORY, HostFunction};
 use crate::undo_log::SCRATCH_CHUNK_BLOCKS;
 
 /// In the function index space, helpers follow the host functions and precede the guest's functions.
@@ -63,8 +60,8 @@ impl Helper {
 }
 
 fn write_entry(writer: &mut CodeWriter, module: &ParsedModule<'_>) {
-    let mutable_globals = (0..).zip(&module.globals).filter(|(_, global)| global.is_mutable);
-    let registers = mutable_globals.zip((FIRST_GLOBAL_REGISTER..).map(get_register_argument));
+    let globals = (0..).zip(&module.globals);
+    let registers = globals.filter_map(|global| Some((global, get_register_argument(global.1.register?))));
     let mut sink = writer.sink();
     for ((global_index, global), register) in registers.clone() {
         sink.i32_const(0);
@@ -75,6 +72,10 @@ fn write_entry(writer: &mut CodeWriter, module: &ParsedModule<'_>) {
             NumberType::F64 => sink.f64_load(register),
         };
         sink.global_set(global_index);
+    }
+    if let Some(start) = module.start_function {
+        sink.global_get(start.flag_global).i32_eqz().if_(BlockType::Empty).i32_const(1).global_set(start.flag_global);
+        sink.call(map_function_index(module, start.function_index)).end();
     }
     sink.local_get(0).call(map_function_index(module, module.turn_function));
     for ((global_index, global), register) in registers {
@@ -89,8 +90,17 @@ fn write_entry(writer: &mut CodeWriter, module: &ParsedModule<'_>) {
     }
 }
 
-/// Makes the destination range writable and pushes the three parameters. The host is not called for a range that starts
-/// in a writable block and either fits its window, or is shorter than a scratch chunk and ends in a writable one.
+/// Returns whether a bulk write needs no call of the host: it starts in a writable block, and either fits that block's
+/// window, or is shorter than a scratch chunk and ends in an open one.
+#[inline(always)]
+pub fn is_range_writable(block_states: &[u8], destination: u32, length: u32) -> bool {
+    let (get_state, end) = (|address| block_states[address as usize / BLOCK_BYTES], destination.wrapping_add(length));
+    get_state(destination) == BLOCK_WRITABLE
+        && (length <= BLOCK_BYTES as u32
+            || length <= MAX_UNMETERED_BULK_BYTES && end < SCRATCH_BYTES && get_state(end) != BLOCK_CLEAN)
+}
+
+/// Calls the host unless [`is_range_writable`], and pushes the three parameters.
 fn write_bulk_barrier(writer: &mut CodeWriter) -> &mut CodeWriter {
     const { assert!(MAX_UNMETERED_BULK_BYTES as usize <= SCRATCH_CHUNK_BLOCKS * BLOCK_BYTES) };
     let (destination, source, length) = (0, 1, 2);
@@ -111,16 +121,9 @@ fn write_bulk_barrier(writer: &mut CodeWriter) -> &mut CodeWriter {
     writer
 }
 
-/// Asks the host to grow the heap, then grows the engine's memories to match. They may be large enough already,
-/// because an engine cannot shrink a memory when a turn is undone.
+/// Asks the host to grow the heap, and if it has, lets the engine follow.
 fn write_growth(writer: &mut CodeWriter) {
     let mut sink = writer.sink();
-    sink.local_get(0).i32_const(0).call(HostFunction::GrowMemory as u32).i32_wrap_i64();
-    sink.i32_const(0).i32_load(get_register_argument(PAGE_COUNT_REGISTER)).memory_size(GUEST_MEMORY).i32_sub();
-    sink.local_tee(0).i32_const(0).i32_gt_s().if_(BlockType::Empty);
-    sink.local_get(0).memory_grow(GUEST_MEMORY).drop();
-    // The same formula as `get_control_page_count`.
-    sink.memory_size(GUEST_MEMORY).i32_const(GUEST_PAGES_PER_CONTROL_PAGE as i32).i32_div_u().i32_const(1).i32_add();
-    sink.memory_size(CONTROL_MEMORY).i32_sub().memory_grow(CONTROL_MEMORY).drop();
-    sink.end();
+    sink.local_get(0).i32_const(0).call(HostFunction::GrowMemory as u32).i32_wrap_i64().i32_const(-1).i32_eq();
+    sink.if_(BlockType::Result(ValType::I32)).i32_const(-1).else_().local_get(0).memory_grow(GUEST_MEMORY).end();
 }

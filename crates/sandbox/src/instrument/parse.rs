@@ -1,6 +1,8 @@
 //! Validates a module against the feature allow-list, the limits and the contract ABI.
 
-use kenvat_protocol::abi::{IMPORT_MODULE, MEMORY_EXPORT, SYSCALL_IMPORT, TURN_EXPORT};
+use std::collections::HashMap;
+
+use kenvat_protocol::abi::{IMPORT_MODULE, MEMORY_EXPORT, SCRATCH_BYTES, SYSCALL_IMPORT, TURN_EXPORT};
 use wasmparser::{
     ConstExpr, DataKind, DataSectionReader, ElementItems, ElementKind, ElementSectionReader, ExportSectionReader,
     ExternalKind, FuncType, FuncValidatorAllocations, GlobalSectionReader, ImportSectionReader, MemorySectionReader,
@@ -11,22 +13,22 @@ use wasmparser::{
 use super::decode::{Function, NumberType, decode_function};
 use super::image::Image;
 use crate::ModuleError;
+use crate::layout::FIRST_GLOBAL_REGISTER;
 use crate::limits::{self, check_limit};
 
-/// With these features, only stores, `memory.copy`, `memory.fill`, `memory.grow` and `global.set` change an instance.
-/// A new feature needs its writes handled in `decode.rs`.
-const ALLOWED_FEATURES: WasmFeatures = WasmFeatures::FLOATS
-    .union(WasmFeatures::MUTABLE_GLOBAL)
-    .union(WasmFeatures::MULTI_VALUE)
-    .union(WasmFeatures::SIGN_EXTENSION)
-    .union(WasmFeatures::SATURATING_FLOAT_TO_INT)
-    .union(WasmFeatures::BULK_MEMORY_OPT)
-    .union(WasmFeatures::CALL_INDIRECT_OVERLONG);
-
-pub(super) struct Global {
-    pub number_type: NumberType,
-    pub is_mutable: bool,
+pub struct Global {
+    pub(super) number_type: NumberType,
+    /// The register that holds a mutable global between turns.
+    pub register: Option<usize>,
     pub initial_bits: u64,
+}
+
+/// A function that runs before the turn function, in the first turn of each heap.
+#[derive(Clone, Copy)]
+pub struct StartFunction {
+    pub function_index: u32,
+    /// An added global that says whether the function has run.
+    pub flag_global: u32,
 }
 
 /// A valid contract module. Function indexes are those of the original module.
@@ -34,20 +36,34 @@ pub(super) struct Global {
 pub struct ParsedModule<'a> {
     pub initial_page_count: u32,
     pub max_page_count: u32,
-    pub(super) code: &'a [u8],
-    pub(super) types: Vec<FuncType>,
+    pub code: &'a [u8],
+    pub types: Vec<FuncType>,
+    /// For each type, the index of the first one that equals it.
+    pub signatures: Vec<u32>,
     /// Every import is the syscall function.
-    pub(super) import_count: u32,
-    pub(super) functions: Vec<Function>,
-    pub(super) globals: Vec<Global>,
-    pub(super) table: Vec<Option<u32>>,
-    pub(super) turn_function: u32,
+    import_count: u32,
+    import_type_index: u32,
+    pub functions: Vec<Function>,
+    pub globals: Vec<Global>,
+    pub table: Vec<Option<u32>>,
+    pub turn_function: u32,
+    pub start_function: Option<StartFunction>,
     data_segments: Vec<(usize, &'a [u8])>,
     exports: Vec<wasmparser::Export<'a>>,
     custom_section_count: usize,
 }
 
 impl<'a> ParsedModule<'a> {
+    /// With these features, only stores, `memory.copy`, `memory.fill`, `memory.grow` and `global.set` change an instance.
+    /// A new feature needs its writes handled in `decode.rs`, and its operators in the interpreter.
+    pub const ALLOWED_FEATURES: WasmFeatures = WasmFeatures::FLOATS
+        .union(WasmFeatures::MUTABLE_GLOBAL)
+        .union(WasmFeatures::MULTI_VALUE)
+        .union(WasmFeatures::SIGN_EXTENSION)
+        .union(WasmFeatures::SATURATING_FLOAT_TO_INT)
+        .union(WasmFeatures::BULK_MEMORY_OPT)
+        .union(WasmFeatures::CALL_INDIRECT_OVERLONG);
+
     pub fn parse(code: &'a [u8]) -> Result<Self, ModuleError> {
         check_limit("size in bytes", code.len(), limits::MAX_MODULE_BYTES)?;
         if !Parser::is_core_wasm(code) {
@@ -56,10 +72,10 @@ impl<'a> ParsedModule<'a> {
             ));
         }
         let mut module = Self { code, ..Self::default() };
-        let mut validator = Validator::new_with_features(ALLOWED_FEATURES);
+        let mut validator = Validator::new_with_features(Self::ALLOWED_FEATURES);
         let mut allocations = FuncValidatorAllocations::default();
         let mut parser = Parser::new(0);
-        parser.set_features(ALLOWED_FEATURES);
+        parser.set_features(Self::ALLOWED_FEATURES);
         for payload in parser.parse_all(code) {
             let payload = payload?;
             module.check_section_size(&payload)?;
@@ -81,11 +97,25 @@ impl<'a> ParsedModule<'a> {
 
     /// Returns the initial bits of the mutable globals.
     pub fn get_initial_globals(&self) -> impl Iterator<Item = u64> {
-        self.globals.iter().filter(|global| global.is_mutable).map(|global| global.initial_bits)
+        self.globals.iter().filter(|global| global.register.is_some()).map(|global| global.initial_bits)
+    }
+
+    /// Returns whether the first global points to a stack in scratch memory, as linkers arrange it.
+    pub fn has_stack_pointer(&self) -> bool {
+        self.globals.first().is_some_and(|first| {
+            let is_pointer = first.number_type == NumberType::I32 && first.register.is_some();
+            is_pointer && (1..=SCRATCH_BYTES.into()).contains(&first.initial_bits)
+        })
+    }
+
+    /// Returns the element of `signatures` for the type of `function_index`.
+    pub fn get_signature(&self, function_index: u32) -> u32 {
+        let function = self.get_defined_index(function_index).map(|index| &self.functions[index]);
+        self.signatures[function.map_or(self.import_type_index, |function| function.type_index) as usize]
     }
 
     /// Returns the index into `functions` of `function_index`, or `None` for an import.
-    pub(super) fn get_defined_index(&self, function_index: u32) -> Option<usize> {
+    pub fn get_defined_index(&self, function_index: u32) -> Option<usize> {
         function_index.checked_sub(self.import_count).map(|index| index as usize)
     }
 
@@ -119,18 +149,22 @@ impl<'a> ParsedModule<'a> {
             Payload::ExportSection(section) => self.read_exports(section),
             Payload::ElementSection(section) => self.read_elements(section),
             Payload::DataSection(section) => self.read_data(section),
-            Payload::StartSection { .. } => {
-                Err(ModuleError::Abi("a start function is not allowed; initialize in the first turn".into()))
+            Payload::StartSection { func: function_index, .. } => {
+                self.start_function = Some(StartFunction { function_index, flag_global: self.globals.len() as u32 });
+                self.add_global(NumberType::I32, true, 0);
+                Ok(())
             }
             _ => Ok(()),
         }
     }
 
     fn read_types(&mut self, section: TypeSectionReader<'_>) -> Result<(), ModuleError> {
+        let mut first_indexes = HashMap::new();
         for function_type in section.into_iter_err_on_gc_types() {
             let function_type = function_type?;
             check_limit("a type with parameter count", function_type.params().len(), limits::MAX_PARAMETER_COUNT)?;
             check_limit("a type with result count", function_type.results().len(), limits::MAX_RESULT_COUNT)?;
+            self.signatures.push(*first_indexes.entry(function_type.clone()).or_insert(self.types.len() as u32));
             self.types.push(function_type);
         }
         Ok(())
@@ -147,6 +181,9 @@ impl<'a> ParsedModule<'a> {
                     "import {name:?} is not available; the only import is the function \
                      {IMPORT_MODULE}.{SYSCALL_IMPORT}(i32, i32) -> i64"
                 )));
+            }
+            if let TypeRef::Func(type_index) = import.ty {
+                self.import_type_index = type_index;
             }
             self.import_count += 1;
         }
@@ -178,13 +215,15 @@ impl<'a> ParsedModule<'a> {
     fn read_globals(&mut self, section: GlobalSectionReader<'_>) -> Result<(), ModuleError> {
         for global in section {
             let global = global?;
-            self.globals.push(Global {
-                number_type: NumberType::from_value_type(global.ty.content_type),
-                is_mutable: global.ty.mutable,
-                initial_bits: evaluate_constant(&global.init_expr)?,
-            });
+            let number_type = NumberType::from_value_type(global.ty.content_type);
+            self.add_global(number_type, global.ty.mutable, evaluate_constant(&global.init_expr)?);
         }
         Ok(())
+    }
+
+    fn add_global(&mut self, number_type: NumberType, is_mutable: bool, initial_bits: u64) {
+        let register = is_mutable.then(|| FIRST_GLOBAL_REGISTER + self.get_initial_globals().count());
+        self.globals.push(Global { number_type, register, initial_bits });
     }
 
     fn read_exports(&mut self, section: ExportSectionReader<'a>) -> Result<(), ModuleError> {

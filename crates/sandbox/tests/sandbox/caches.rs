@@ -51,7 +51,7 @@ fn busy_module_is_compiled_once_and_its_vat_continues() {
     assert!(engine.poll_compile_job(CompileLane::Simple).is_none());
     assert!(!vat.heap.module().is_compiled());
 
-    std::thread::spawn(|| job.run()).join().unwrap();
+    std::thread::spawn(|| job.run_without_limits().unwrap()).join().unwrap();
     assert!(vat.heap.module().is_compiled());
     let messages = std::thread::spawn(move || vat.run_turn(&mut executor, 1).1).join().unwrap();
     assert_eq!(messages, [1_000_011u32.to_le_bytes()]);
@@ -62,25 +62,8 @@ fn system_module_is_compiled_before_busy_modules() {
     let mut executor = create_executor(ExecutionMode::Tiered);
     earn_compilation(&mut executor, &build_counter(1), AccountId(1));
     let system_module = executor.engine().load_system_module(&build_counter(2)).unwrap();
-    executor.engine().poll_compile_job(CompileLane::Simple).unwrap().run();
+    executor.engine().poll_compile_job(CompileLane::Simple).unwrap().run_without_limits().unwrap();
     assert!(system_module.is_compiled());
-}
-
-#[test]
-fn module_built_to_compile_slowly_gets_the_complex_lane_or_stays_on_the_interpreter() {
-    let find_lane = |body: &str| {
-        let definitions = format!("(memory 2) (func (local {}) {body})", "i32 ".repeat(1_000));
-        let code = build_contract(&definitions, "(drop (call $syscall (i32.const 0) (i32.const 0)))");
-        let mut executor = create_executor(ExecutionMode::Tiered);
-        earn_compilation(&mut executor, &code, AccountId(1));
-        let mut lanes = [CompileLane::Simple, CompileLane::Complex].into_iter();
-        lanes.find(|&lane| executor.engine().poll_compile_job(lane).is_some())
-    };
-    assert_eq!(find_lane(""), Some(CompileLane::Simple));
-    assert_eq!(find_lane(&"(br_if 0 (local.get 0))".repeat(2_000)), Some(CompileLane::Complex));
-    assert_eq!(find_lane(&"(br_if 0 (local.get 0))".repeat(4_000)), None);
-    assert_eq!(find_lane(&format!("(br_table {} (local.get 0))", "0 ".repeat(20_000))), None);
-    assert_eq!(find_lane(&["loop ", "(br_if 0 (local.get 0)) end "].map(|text| text.repeat(100)).concat()), None);
 }
 
 #[test]
@@ -89,19 +72,19 @@ fn account_with_many_busy_modules_neither_fills_nor_blocks_the_compile_queue() {
     (1..=2_000).for_each(|step| _ = earn_compilation(&mut executor, &build_counter(step), AccountId(1)));
     let honest_module = earn_compilation(&mut executor, &build_counter(0), AccountId(2));
     let mut jobs = std::iter::from_fn(|| executor.engine().poll_compile_job(CompileLane::Simple));
-    jobs.by_ref().take(2).for_each(|job| job.run());
+    jobs.by_ref().take(2).for_each(|job| job.run_without_limits().unwrap());
     assert!(honest_module.is_compiled());
     assert!(jobs.count() <= 5_000 / 3);
 }
 
 #[test]
 fn module_cache_evicts_only_unused_modules() {
-    let engine = Engine::new(EngineOptions { module_cache_bytes: 200_000, ..EngineOptions::default() });
+    let engine = Engine::new(EngineOptions { module_cache_bytes: 10_000, ..EngineOptions::default() });
     let used_module = engine.load_module(&build_counter(0)).unwrap();
     (1..=100).for_each(|step| _ = engine.load_module(&build_counter(step)).unwrap());
     let is_cached = |step: &u32| engine.find_module(CodeHash::from_code(&build_counter(*step))).is_some();
     assert!(is_cached(&0) && is_cached(&100));
-    assert!((1..=100).filter(is_cached).count() * used_module.resident_bytes() <= 225_000);
+    assert!((1..=100).filter(is_cached).count() * used_module.resident_bytes() <= 11_250);
 }
 
 #[test]

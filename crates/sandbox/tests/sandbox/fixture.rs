@@ -78,6 +78,12 @@ impl TestVat {
         messages.remove(0)
     }
 
+    /// Returns no bytes if the module's start function fails.
+    pub fn try_dump_memory(&mut self, executor: &mut Executor) -> Vec<u8> {
+        let (outcome, mut messages) = self.run_turn(executor, DUMP_INPUT);
+        messages.pop().filter(|_| outcome.result.is_ok()).unwrap_or_default()
+    }
+
     /// Returns the size of the new changes in bytes.
     pub fn save_checkpoint(&mut self, executor: &mut Executor) -> usize {
         let mut size_bytes = 0;

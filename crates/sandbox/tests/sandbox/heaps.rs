@@ -69,6 +69,22 @@ fn heap_grows_to_the_end_of_the_address_space() {
 }
 
 #[test]
+fn start_function_runs_in_the_first_successful_turn_only() {
+    let definitions = "(memory 2) (start $start)
+        (func $start (i32.store (i32.const 70000) (i32.add (i32.load (i32.const 70000)) (i32.const 1))))";
+    let body = "(if (local.get $input) (then unreachable)) (drop (call $syscall (i32.const 4) (i32.const 70000)))";
+    for mode in MODES {
+        let mut executor = create_executor(mode);
+        let mut vat = TestVat::new(&executor, &build_contract(definitions, body));
+        assert!(vat.run_turn(&mut executor, 1).0.result.is_err());
+        for _ in 0..2 {
+            assert_eq!(vat.run_turn(&mut executor, 0).1, [1u32.to_le_bytes()]);
+            vat.rebuild_heap(&mut executor);
+        }
+    }
+}
+
+#[test]
 fn restore_refuses_corrupt_headers_and_patches() {
     let executor = create_executor(ExecutionMode::Interpreted);
     let module =

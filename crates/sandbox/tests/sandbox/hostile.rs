@@ -106,6 +106,28 @@ fn unbounded_recursion_overflows_at_the_same_depth() {
 }
 
 #[test]
+fn overflow_of_the_stack_in_scratch_memory_is_reported_as_one() {
+    let allocate_frame = "(global.set $pointer (i32.sub (global.get $pointer) (i32.const 2048)))";
+    let definitions = format!(
+        "(memory 2) (global $pointer (mut i32) (i32.const 65536))
+         (func $recurse {allocate_frame} (i32.store offset=8 (global.get $pointer) (i32.const 1)) (call $recurse))
+         (func $recurse_with_leaf {allocate_frame}
+            (drop (i32.load (i32.sub (global.get $pointer) (i32.const 16)))) (call $recurse_with_leaf))"
+    );
+    for (body, expected_trap) in [
+        ("(call $recurse)", Trap::ScratchStackOverflow),
+        ("(call $recurse_with_leaf)", Trap::ScratchStackOverflow),
+        (&format!("{allocate_frame} (drop (i32.load (i32.const -16)))"), Trap::MemoryOutOfBounds),
+    ] {
+        for mode in MODES {
+            let mut executor = create_executor(mode);
+            let (outcome, _) = TestVat::new(&executor, &build_contract(&definitions, body)).run_turn(&mut executor, 0);
+            assert_eq!(outcome.result, Err(expected_trap.into()), "{body} in mode {mode:?}");
+        }
+    }
+}
+
+#[test]
 fn long_call_chain_without_recursion_overflows() {
     let locals = " i64".repeat(200);
     let callers = (1..=200).map(|index| format!("(func $f{index} (local{locals}) (call $f{}))", index - 1));

@@ -1,11 +1,15 @@
 //! Tests of the sandbox through its public interface.
 
+mod arbitrary_modules;
 mod barrier;
 mod caches;
 mod fixture;
 mod generator;
 mod heaps;
 mod hostile;
+mod load_cost;
+mod operators;
 mod oracle;
 mod properties;
+mod repeated_forms;
 mod validation;

@@ -83,7 +83,7 @@ pub fn check_generated_contract(entropy: &[u8]) -> arbitrary::Result<()> {
         if turn_index == TURN_COUNT / 2 {
             let engine = workers[0].0.engine();
             engine.load_system_module(&code).unwrap();
-            engine.poll_compile_job(CompileLane::Simple).unwrap().run();
+            engine.poll_compile_job(CompileLane::Simple).unwrap().run_without_limits().unwrap();
         }
         let (vat_index, is_rebuilt) = (usize::from(choice) % VAT_COUNT, choice > 170);
         let reference_vat = &mut reference_vats[vat_index];

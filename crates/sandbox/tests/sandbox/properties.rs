@@ -2,6 +2,7 @@
 
 use proptest::prelude::*;
 
+use crate::arbitrary_modules::{assert_engines_agree, generate_arbitrary_contract};
 use crate::fixture::{MODES, TestVat, build_contract, create_executor};
 use crate::oracle::check_generated_contract;
 
@@ -11,6 +12,14 @@ proptest! {
         entropy in prop::collection::vec(any::<u8>(), 1_500).no_shrink(),
     ) {
         check_generated_contract(&entropy).unwrap();
+    }
+
+    #[test]
+    fn engines_agree_on_arbitrary_modules(entropy in prop::collection::vec(any::<u8>(), 8_000).no_shrink()) {
+        let engine = create_executor(MODES[0]).engine().clone();
+        if let Some(code) = generate_arbitrary_contract(&entropy).filter(|code| engine.load_module(code).is_ok()) {
+            assert_engines_agree(&code);
+        }
     }
 }
 

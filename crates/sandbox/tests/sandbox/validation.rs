@@ -35,7 +35,6 @@ fn refuses_modules_that_break_the_abi() {
         (format!("{} {memory} {turn}", syscall.replace("v1", "v2")), "kenvat_v2.syscall"),
         (format!(r#"(import "kenvat_v1" "syscall" (func)) {memory} {turn}"#), "(i32, i32) -> i64"),
         (format!(r#"(import "env" "memory" (memory 1)) (export "memory" (memory 0)) {turn}"#), "env.memory"),
-        (format!("{memory} {turn} (func $start) (start $start)"), "start function"),
         (format!(r#"(memory (export "memory") 0) {turn}"#), "0 pages"),
         (format!(r#"{memory} {turn} (data (i32.const 1024) "x")"#), "--stack-first"),
         (format!(r#"{memory} {turn} (data (i32.const -1) "xy")"#), "beyond the initial memory"),

@@ -1,6 +1,7 @@
 //! One account with default quotas tries to exhaust the nodes, while another account's swaps continue.
 
 mod attacks;
+mod compiler_process;
 mod disk;
 mod memory;
 

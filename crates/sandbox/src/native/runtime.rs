@@ -1,0 +1,200 @@
+//! Compiles, loads and calls native code.
+#![allow(unsafe_code)]
+
+use std::cell::RefCell;
+use std::sync::{Arc, LazyLock};
+
+use kenvat_protocol::patch::PAGE_BYTES;
+use wasmtime::{Caller, Config, InstancePre, LinearMemory, Linker, MemoryCreator, MemoryType, Store, TypedFunc};
+
+use super::CompileError;
+use crate::instrument::{ParsedModule, instrument_module};
+use crate::layout::{CONTROL_BYTES, ENTRY_EXPORT, FIRST_GLOBAL_REGISTER, HostFunction, STACK_POINTER_EXPORT};
+use crate::limits::MAX_CALL_STACK_BYTES;
+use crate::memory::{ADDRESS_SPACE_BYTES, GUARD_BYTES, GuestMemory, Mapping};
+use crate::turn::Turn;
+use crate::{Trap, TurnFailure};
+
+static COMPILER: LazyLock<wasmtime::Result<Compiler>> = LazyLock::new(Compiler::new);
+
+struct Compiler(Linker<TurnAddress>);
+
+/// The data of a store: the exposed address of the running [`Turn`].
+#[derive(Clone, Copy, Default)]
+struct TurnAddress(usize);
+
+pub struct CompiledCode {
+    instance_template: InstancePre<TurnAddress>,
+    size_bytes: usize,
+}
+
+/// Holds no vat state: its memories belong to a [`GuestMemory`], and the entry function loads the globals from there.
+pub struct Instance {
+    store: Store<TurnAddress>,
+    entry: TypedFunc<u32, ()>,
+    stack_pointer: Option<wasmtime::Global>,
+    /// The size of the guest memory according to Wasmtime.
+    page_count: u32,
+    /// Declared last, so that it outlives Wasmtime's pointers into it.
+    mapping: Arc<Mapping>,
+}
+
+impl From<wasmtime::Error> for CompileError {
+    fn from(error: wasmtime::Error) -> Self {
+        Self::Engine(format!("{error:#}"))
+    }
+}
+
+/// Instruments and compiles `code`. Hostile code can make this take any amount of time and memory.
+pub fn compile_artifact(code: &[u8]) -> Result<Vec<u8>, CompileError> {
+    let instrumented_code = instrument_module(&ParsedModule::parse(code).map_err(wasmtime::Error::from)?);
+    Ok(get_linker()?.engine().precompile_module(&instrumented_code)?)
+}
+
+fn get_linker() -> Result<&'static Linker<TurnAddress>, CompileError> {
+    COMPILER.as_ref().map(|compiler| &compiler.0).map_err(|error| CompileError::Engine(format!("{error:#}")))
+}
+
+impl Compiler {
+    fn new() -> wasmtime::Result<Self> {
+        let mut config = Config::new();
+        config.with_host_memory(Arc::new(PendingMemories)).memory_init_cow(false).memory_may_move(false);
+        config.memory_reservation(ADDRESS_SPACE_BYTES as u64).memory_guard_size(GUARD_BYTES as u64);
+        // The instrumented stack limit is reached first.
+        config.max_wasm_stack(4 * MAX_CALL_STACK_BYTES as usize);
+        config.cranelift_nan_canonicalization(true).wasm_branch_hinting(true).table_lazy_init(false);
+        config.wasm_backtrace_max_frames(None).native_unwind_info(false).generate_address_map(false);
+        let mut linker = Linker::new(&wasmtime::Engine::new(&config)?);
+        for function in HostFunction::ALL {
+            let call_host = move |caller: Caller<'_, TurnAddress>, first: u32, second: u32| {
+                // SAFETY: the instrumented module has no start section, so its code runs only within `call_entry`. That
+                // holds the mutable borrow of the turn, and does not use it until Wasmtime returns. Host functions do
+                // not call back into Wasm, so no other reference exists.
+                let turn = unsafe { &mut *std::ptr::with_exposed_provenance_mut::<Turn<'_>>(caller.data().0) };
+                let result = turn.call_host(function, first, second);
+                result.ok_or_else(|| wasmtime::Error::from(wasmtime::Trap::UnreachableCodeReached))
+            };
+            linker.func_wrap("", &format!("{function:?}"), call_host)?;
+        }
+        Ok(Self(linker))
+    }
+}
+
+impl CompiledCode {
+    /// `artifact` must be the result of [`compile_artifact`] in this executable.
+    pub fn load(artifact: &[u8]) -> Result<Self, CompileError> {
+        let linker = get_linker()?;
+        // SAFETY: the callers pass the unchanged output of `precompile_module`, from this process or from its child.
+        let module = unsafe { wasmtime::Module::deserialize(linker.engine(), artifact) }?;
+        Ok(Self { instance_template: linker.instantiate_pre(&module)?, size_bytes: artifact.len() })
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.size_bytes
+    }
+
+    /// Leaves the content of `memory` unchanged.
+    #[cold]
+    pub fn instantiate(&self, memory: &GuestMemory) -> wasmtime::Result<Instance> {
+        let (mapping, page_count) = (memory.mapping().clone(), memory.page_count());
+        PENDING_MEMORIES.set(vec![
+            BorrowedMemory::new(mapping.control_pointer(), CONTROL_BYTES, CONTROL_BYTES),
+            BorrowedMemory::new(mapping.guest_pointer(), page_count as usize * PAGE_BYTES, ADDRESS_SPACE_BYTES),
+        ]);
+        let mut store = Store::new(self.instance_template.module().engine(), TurnAddress::default());
+        let instance = self.instance_template.instantiate(&mut store)?;
+        let entry = instance.get_typed_func(&mut store, ENTRY_EXPORT)?;
+        let stack_pointer = instance.get_global(&mut store, STACK_POINTER_EXPORT);
+        Ok(Instance { store, entry, stack_pointer, page_count, mapping })
+    }
+}
+
+impl Instance {
+    pub fn page_count(&self) -> u32 {
+        self.page_count
+    }
+
+    #[inline]
+    pub fn call_entry(&mut self, turn: &mut Turn<'_>, input_length: u32) -> Result<(), TurnFailure> {
+        assert!(Arc::ptr_eq(&self.mapping, turn.memory().mapping()), "the turn borrows another instance's memory");
+        assert_eq!(self.page_count, turn.memory().page_count(), "the engine's bounds differ from the accessible pages");
+        *self.store.data_mut() = TurnAddress(std::ptr::from_mut(turn).expose_provenance());
+        let result = self.entry.call(&mut self.store, input_length);
+        self.page_count = turn.memory().page_count();
+        result.map_err(|error| self.handle_trap(error, turn))
+    }
+
+    #[cold]
+    fn handle_trap(&mut self, error: wasmtime::Error, turn: &mut Turn<'_>) -> TurnFailure {
+        use wasmtime::Trap::*;
+        if let Some(address) = self.stack_pointer.and_then(|global| global.get(&mut self.store).i32()) {
+            turn.view_memory().registers[FIRST_GLOBAL_REGISTER] = u64::from(address.cast_unsigned()).to_le_bytes();
+        }
+        match error.downcast_ref() {
+            Some(UnreachableCodeReached) => Trap::Unreachable.into(),
+            Some(MemoryOutOfBounds) => Trap::MemoryOutOfBounds.into(),
+            Some(StackOverflow) => Trap::StackOverflow.into(),
+            Some(TableOutOfBounds | IndirectCallToNull | BadSignature) => Trap::InvalidIndirectCall.into(),
+            Some(IntegerDivisionByZero | IntegerOverflow | BadConversionToInteger) => Trap::Arithmetic.into(),
+            _ => TurnFailure::from_internal_error(error),
+        }
+    }
+}
+
+thread_local! {
+    /// The memories of the instance that this thread is creating, last index first. Wasmtime creates memories in index
+    /// order, and passes its `MemoryCreator` nothing that identifies the store.
+    static PENDING_MEMORIES: RefCell<Vec<BorrowedMemory>> = const { RefCell::new(Vec::new()) };
+}
+
+struct PendingMemories;
+
+// SAFETY: the guest memory has the configured reservation and guard region. The control memory has neither, but only
+// inserted code accesses it, at offsets below `CONTROL_BYTES`, all of which are accessible. Wasmtime relies on new
+// memory being zero only to initialize data segments, which an instrumented module does not have.
+unsafe impl MemoryCreator for PendingMemories {
+    fn new_memory(
+        &self,
+        _memory_type: MemoryType,
+        _minimum: usize,
+        _maximum: Option<usize>,
+        _reserved_bytes: Option<usize>,
+        _guard_bytes: usize,
+    ) -> Result<Box<dyn LinearMemory>, String> {
+        Ok(Box::new(PENDING_MEMORIES.with_borrow_mut(Vec::pop).ok_or("no memory is pending for the instance")?))
+    }
+}
+
+/// A part of a mapping, as Wasmtime sees it.
+struct BorrowedMemory {
+    address: usize,
+    size_bytes: usize,
+    capacity_bytes: usize,
+}
+
+impl BorrowedMemory {
+    fn new(pointer: *mut u8, size_bytes: usize, capacity_bytes: usize) -> Self {
+        Self { address: pointer.expose_provenance(), size_bytes, capacity_bytes }
+    }
+}
+
+// SAFETY: the address is page-aligned, never moves, and lies in a mapping that the `Instance` keeps alive. The host
+// makes pages accessible before the module executes `memory.grow`.
+unsafe impl LinearMemory for BorrowedMemory {
+    fn byte_size(&self) -> usize {
+        self.size_bytes
+    }
+
+    fn byte_capacity(&self) -> usize {
+        self.capacity_bytes
+    }
+
+    fn grow_to(&mut self, size_bytes: usize) -> wasmtime::Result<()> {
+        self.size_bytes = size_bytes;
+        Ok(())
+    }
+
+    fn as_ptr(&self) -> *mut u8 {
+        std::ptr::with_exposed_provenance_mut(self.address)
+    }
+}
