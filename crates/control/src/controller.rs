@@ -227,6 +227,13 @@ impl Controller {
             let remedy = stopped_node.map(|NodeRecord { id, descriptor, .. }| {
                 format!("; start node {id} at {} again, or run `kenvat cluster remove {id}`", descriptor.address)
             });
+            let remedy = remedy.or_else(|| {
+                (node_count >= initial_node_count).then(|| {
+                    "; the replicas of a shard need different machines, so add nodes on other machines or, for a test, \
+                     create the cluster again with a different --machine for each node"
+                        .to_owned()
+                })
+            });
             return Err(format!(
                 "{node_count} of {initial_node_count} nodes are running, \
                  on {machine_count} of at least {REPLICA_COUNT} machines{}",

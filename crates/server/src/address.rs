@@ -8,6 +8,7 @@ use std::str::FromStr;
 use anyhow::{Context, Error, Result, ensure};
 use rustls::pki_types::DnsName;
 use serde::Deserialize;
+use socket2::{Domain, Socket, Type};
 
 pub const DEFAULT_PORT: u16 = 7400;
 
@@ -52,9 +53,20 @@ impl Address {
             Ok(ip) if ip.is_loopback() => ip,
             Ok(ip) => get_unspecified_ip(ip),
             Err(_) if self.host == "localhost" => Ipv4Addr::LOCALHOST.into(),
+            Err(_) if self.should_listen_on_ipv6() => Ipv6Addr::UNSPECIFIED.into(),
             Err(_) => Ipv4Addr::UNSPECIFIED.into(),
         };
         SocketAddr::new(ip, self.port)
+    }
+
+    /// A host name may resolve to either family, later and on other machines, so a socket that accepts both is best.
+    fn should_listen_on_ipv6(&self) -> bool {
+        let has_only_ipv6 = || {
+            let addresses = (self.host(), self.port).to_socket_addrs();
+            addresses.is_ok_and(|mut addresses| addresses.all(|address| address.is_ipv6()))
+        };
+        let is_dual_stack = || Socket::new(Domain::IPV6, Type::STREAM, None)?.only_v6().map(|is_only_v6| !is_only_v6);
+        UdpSocket::bind((Ipv6Addr::LOCALHOST, 0)).is_ok() && (is_dual_stack().unwrap_or(false) || has_only_ipv6())
     }
 }
 
@@ -129,6 +141,18 @@ mod tests {
         for text in ["", "host-a:", "host-a:0", "host-a:70000", "https://host-a:7400", "a b", "0.0.0.0:7400"] {
             let message = text.parse::<Address>().unwrap_err().to_string();
             assert!(message.contains(&format!("{text:?}")), "{message}");
+        }
+    }
+
+    #[test]
+    fn host_name_listens_on_every_family_that_the_machine_has() {
+        let mut listen_address = "node.test".parse::<Address>().unwrap().to_listen_address();
+        listen_address.set_port(0);
+        let listener = std::net::TcpListener::bind(listen_address).unwrap();
+        for ip in [IpAddr::from(Ipv4Addr::LOCALHOST), Ipv6Addr::LOCALHOST.into()] {
+            if UdpSocket::bind((ip, 0)).is_ok() {
+                std::net::TcpStream::connect((ip, listener.local_addr().unwrap().port())).unwrap();
+            }
         }
     }
 

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::num::{NonZeroU8, NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use kenvat_node::WorkerOptions;
 use serde::Deserialize;
 
@@ -152,7 +152,9 @@ impl NodeConfig {
             Some(vat_memory_mib) => (vat_memory_mib.get() as usize) << 20,
             None => {
                 let node_core_count = self.get_core_count().min(count_cores());
-                read_memory_limit()? / 2 / count_cores() * node_core_count / usize::from(worker_count)
+                let memory_bytes = read_memory_limit().unwrap_or(0);
+                ensure!(memory_bytes > 0, "cannot read the size of the machine's memory; set vat_memory_mib");
+                memory_bytes / 2 / count_cores() * node_core_count / usize::from(worker_count)
             }
         };
         options.kernel.vats.standby_budget_bytes = options.kernel.vats.memory_budget_bytes / 3;

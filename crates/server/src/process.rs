@@ -2,14 +2,15 @@
 
 use std::sync::LazyLock;
 use std::time::{Duration, Instant, SystemTime};
-use std::{fs, io, thread};
+use std::{io, thread};
 
 use kenvat_protocol::status::{Metrics, add_metric};
 use kenvat_protocol::{Clock, Timestamp};
+use procfs::FromRead;
 use procfs::process::StatM;
-use procfs::{Current, FromRead, Meminfo, ProcResult};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
+use sysinfo::{Pid, Process, ProcessRefreshKind, ProcessesToUpdate, System};
 
 use crate::Faults;
 
@@ -42,11 +43,14 @@ pub(crate) fn count_cores() -> usize {
     thread::available_parallelism().map_or(1, usize::from)
 }
 
-/// Returns the machine's memory in bytes, or in a container its limit.
-pub(crate) fn read_memory_limit() -> ProcResult<usize> {
-    let container_limit =
-        fs::read_to_string("/sys/fs/cgroup/memory.max").ok().and_then(|text| text.trim().parse().ok());
-    Ok(Meminfo::current()?.mem_total.min(container_limit.unwrap_or(u64::MAX)) as usize)
+/// Returns the machine's memory in bytes, or the lowest limit of this process's cgroup and its ancestors. A container's
+/// limit and systemd's `MemoryMax=` are such limits, with cgroup v1 or v2.
+pub(crate) fn read_memory_limit() -> Result<usize, sysinfo::Error> {
+    let (mut system, id) = (System::new()?, Pid::from_u32(std::process::id()));
+    system.refresh_memory();
+    system.refresh_processes_specifics(ProcessesToUpdate::Some(&[id]), false, ProcessRefreshKind::nothing());
+    let limits = [system.process(id).and_then(Process::cgroup_limits), system.cgroup_limits()];
+    Ok(limits.into_iter().flatten().map(|limits| limits.total_memory).fold(system.total_memory(), u64::min) as usize)
 }
 
 pub(crate) fn get_file_limit() -> usize {

@@ -1,22 +1,20 @@
 //! `kenvat node`: runs one node.
 
-use std::io::{self, IsTerminal};
 use std::net::SocketAddr;
 use std::num::{NonZeroU8, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
-use std::{fs, process, thread};
+use std::{fs, io, process, thread};
 
 use anyhow::{Context, Result};
 use kenvat_gateway::Gateway;
 use kenvat_local_cluster::control_pipe::{self, FaultSettings, NodeEvent};
-use kenvat_server::{Address, Faults, JoinToken, LogFormat, LogLevel, Node, NodeConfig, NodeHandle};
+use kenvat_server::{Address, Faults, JoinToken, LogFormat, Node, NodeConfig, NodeHandle};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
-use tracing_subscriber::filter::{LevelFilter, Targets};
-use tracing_subscriber::prelude::*;
 
+use crate::logging::{initialize_logging, schedule_exit};
 use crate::output::Output;
 
 #[derive(clap::Args)]
@@ -88,14 +86,21 @@ pub fn run(arguments: Arguments, output: Output) -> Result<()> {
     config.http.listen_address = arguments.http_listen_address.or(config.http.listen_address);
     config.join_token_file = arguments.join_token_file.or(config.join_token_file);
     let join_token = load_join_token(arguments.join_token, &config)?;
-    initialize_logging(config.log_level, output.is_json() || config.log_format == LogFormat::Json);
+    let _log_guard = initialize_logging(config.log_level, output.is_json() || config.log_format == LogFormat::Json);
+    let result = run_node(&config, &join_token, faults);
+    schedule_exit(result.is_err().into());
+    result
+}
 
-    let node = Node::start(config.clone(), &join_token, faults)?;
+/// `faults` is set for a supervised node.
+fn run_node(config: &NodeConfig, join_token: &JoinToken, faults: Option<Arc<Faults>>) -> Result<()> {
+    let is_supervised = faults.is_some();
+    let node = Node::start(config.clone(), join_token, faults)?;
     let _gateway = Gateway::start(&config.http, node.handle().clone())?;
     let mut signals = Signals::new([SIGTERM, SIGINT])?;
     let handle = node.handle().clone();
     thread::spawn(move || signals.forever().for_each(|_| handle.request_shutdown()));
-    if arguments.supervised {
+    if is_supervised {
         let handle = node.handle().clone();
         thread::spawn(move || report_readiness(&handle));
     }
@@ -112,23 +117,6 @@ fn load_join_token(token_text: Option<String>, config: &NodeConfig) -> Result<Jo
 pub fn read_join_token(path: &Path) -> Result<JoinToken> {
     let parse_file = || fs::read_to_string(path)?.parse::<JoinToken>();
     parse_file().with_context(|| format!("cannot read a join token from {}", path.display()))
-}
-
-fn initialize_logging(level: LogLevel, is_json: bool) {
-    let level = match level {
-        LogLevel::Error => LevelFilter::ERROR,
-        LogLevel::Warn => LevelFilter::WARN,
-        LogLevel::Info => LevelFilter::INFO,
-        LogLevel::Debug => LevelFilter::DEBUG,
-    };
-    let filter = Targets::new().with_target("kenvat", level).with_default(LevelFilter::ERROR);
-    let layer = tracing_subscriber::fmt::layer().with_writer(io::stderr).with_target(false);
-    let layer = if is_json {
-        layer.json().flatten_event(true).with_span_list(false).boxed()
-    } else {
-        layer.with_ansi(io::stderr().is_terminal()).boxed()
-    };
-    tracing_subscriber::registry().with(layer).with(filter).init();
 }
 
 /// Applies the parent's first fault settings before it returns, and later ones in the background.

@@ -1,12 +1,19 @@
 //! The operator's commands.
 
+use std::io::Write;
+use std::net::TcpListener;
+use std::path::Path;
+use std::process::Stdio;
+
 use anyhow::Result;
 use kenvat_client::interface::Outcome;
 use kenvat_modules::{COUNTER, ESCROW, LEDGER};
 use kenvat_protocol::NodeId;
+use rustix::fs::{OFlags, fcntl_setfl};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
-use crate::fixture::{Fixture, RunCommand, call_method, open_administration};
+use crate::fixture::{Fixture, ProcessGuard, RunCommand, build_command, call_method, open_administration, wait_until};
 use crate::swaps::{LONG_OFFER_TIMEOUT, Market};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
@@ -117,4 +124,46 @@ async fn attenuates_exports_and_revokes_a_reference() -> Result<()> {
     build(&format!("reference revoke {token}")).assert_prints("revoked");
     call_with_token("add 5").assert_fails_with("unknown or revoked");
     Ok(())
+}
+
+/// Creates a cluster in `directory`, and starts three nodes that share the default machine name.
+fn start_nodes_on_one_machine(directory: &Path, create_log: impl Fn() -> Result<Stdio>) -> Result<Vec<ProcessGuard>> {
+    let reservations: Vec<_> = (0..3).map(|_| TcpListener::bind("127.0.0.1:0")).collect::<Result<_, _>>()?;
+    let addresses: Vec<_> = reservations.iter().map(TcpListener::local_addr).collect::<Result<_, _>>()?;
+    let describe_node = |index: usize| {
+        format!("--address {} --seed {} --cores 1 --data-directory node-{index}", addresses[index], addresses[0])
+    };
+    build_command(directory, &format!("cluster create --nodes 3 {}", describe_node(0))).capture_output(true)?;
+    drop(reservations);
+    let start_node = |index| {
+        let arguments =
+            format!("node --join-token-file join-token --http-listen-address 127.0.0.1:0 {}", describe_node(index));
+        Ok(ProcessGuard(build_command(directory, &arguments).stderr(create_log()?).spawn()?))
+    };
+    (0..3).map(start_node).collect()
+}
+
+async fn wait_for_formation_message(directory: &Path, expected_text: &str) -> Result<()> {
+    let mut command = build_command(directory, "cluster form --profile admin.toml --timeout-s 2");
+    wait_until(async || Ok(command.capture_output(false)?.contains(expected_text))).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn nodes_serve_and_exit_while_their_log_pipe_is_full() -> Result<()> {
+    let (directory, (_unread_end, mut log_pipe)) = (tempfile::tempdir()?, std::io::pipe()?);
+    fcntl_setfl(&log_pipe, OFlags::NONBLOCK)?;
+    while log_pipe.write(b"x").is_ok() {}
+    fcntl_setfl(&log_pipe, OFlags::empty())?;
+    let mut nodes = start_nodes_on_one_machine(directory.path(), || Ok(log_pipe.try_clone()?.into()))?;
+    wait_for_formation_message(directory.path(), "3 of 3 nodes are running").await?;
+    kill_process(Pid::from_child(&nodes[0].0), Signal::TERM)?;
+    wait_until(async || Ok(nodes[0].0.try_wait()?.is_some())).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn formation_says_that_nodes_share_a_machine() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let _nodes = start_nodes_on_one_machine(directory.path(), || Ok(Stdio::null()))?;
+    wait_for_formation_message(directory.path(), "3 of 3 nodes are running, on 1 of at least 3 machines; the replicas")
+        .await
 }
