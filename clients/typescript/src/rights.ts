@@ -1,7 +1,7 @@
 // Typed wrappers for ledgers, purses and offers. `docs/rights.md` describes the methods.
 
 import { type Reference, RemoteObject } from "./reference.js";
-import type { OwnObject, Value } from "./values.js";
+import { type OwnObject, Tagged, type Value } from "./values.js";
 
 /** Units of a fungible right, or item ids. */
 export type Amount = bigint | bigint[];
@@ -58,9 +58,14 @@ export interface Deposit<A extends Amount = bigint> {
   memo?: string;
 }
 
+const BIGNUM_TAG = 2;
+
 /** Makes every integer in `value` a `bigint`, so that the type of an amount or id does not depend on its size. */
 export function widenIntegers<Result>(value: Value): Result {
   if (Number.isSafeInteger(value)) return BigInt(value as number) as Result;
+  if (value instanceof Tagged && value.tag === BIGNUM_TAG && value.value instanceof Uint8Array) {
+    return value.value.reduce((integer, byte) => (integer << 8n) | BigInt(byte), 0n) as Result;
+  }
   if (Array.isArray(value)) return value.map(widenIntegers) as Result;
   if (!value || Object.getPrototypeOf(value) !== Object.prototype) return value as Result;
   const fields = Object.entries(value as Record<string, Value>);
@@ -126,7 +131,14 @@ export class Ledger<A extends Amount = bigint> extends SystemObject {
       const calls = Array.from({ length: callCount }, (): Promise<Progress> => this.call("audit", progress.run));
       progress = (await Promise.all(calls)).at(-1) ?? progress;
     }
-    return progress.report;
+    const { report } = progress;
+    // A ledger that still runs the code of 0.1.0 clamps its totals at this value, but computes `is_balanced` exactly.
+    if (report.supply_total === 2n ** 64n - 1n) {
+      const { supply } = await this.getInfo();
+      if ("items" in supply) report.supply_total = supply.items.last - supply.items.first + 1n;
+      if (report.is_balanced) report.purse_total = report.supply_total - report.hold_total;
+    }
+    return report;
   }
 }
 

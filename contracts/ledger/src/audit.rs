@@ -4,7 +4,7 @@
 //! when the scan arrives, so the totals are exact when it ends.
 
 use kenvat::IdMap;
-use kenvat::rights::{Audit, AuditReport, ItemRange, PurseId, Supply};
+use kenvat::rights::{Audit, AuditReport, PurseId};
 
 use crate::LedgerState;
 use crate::offers::OfferEntry;
@@ -85,10 +85,6 @@ impl AuditState {
     }
 }
 
-fn count_items(range: ItemRange) -> i128 {
-    i128::from(range.last - range.first) + 1
-}
-
 impl LedgerState {
     /// Concurrent callers share one scan. Each gets the report of a run that started after its first call.
     pub fn advance_audit(&mut self, run: Option<u64>) -> Audit {
@@ -135,24 +131,21 @@ impl LedgerState {
     /// Returns the position at which to continue, or `None` after the last item.
     fn scan_items(&self, purse: PurseId, item: u64, totals: &mut Totals) -> Option<Position> {
         let mut ranges = self.items.iterate_from(purse, item);
-        totals.purse_total += ranges.by_ref().take(STEP_BUDGET / 2).map(|(_, range)| count_items(range)).sum::<i128>();
+        totals.purse_total += ranges.by_ref().take(STEP_BUDGET / 2).map(|(_, range)| range.count() as i128).sum::<i128>();
         ranges.next().map(|(purse, range)| Position::Item { purse, item: range.first })
     }
 
     fn complete_audit(&mut self, totals: &Totals) {
-        let supply_total = match self.options.supply {
-            Supply::Units(unit_count) => unit_count.into(),
-            Supply::Items(range) => count_items(range),
-        };
-        let saturate = |total: i128| total.clamp(0, u64::MAX.into()) as u64;
+        let supply_total = self.options.supply.count();
+        let (purse_total, hold_total) = (totals.purse_total as u128, totals.hold_total as u128);
         self.audit.completed_run_count += 1;
         self.audit.last_report = Some(AuditReport {
-            is_balanced: totals.purse_total + totals.hold_total == supply_total,
-            supply_total: saturate(supply_total),
-            purse_total: saturate(totals.purse_total),
-            hold_total: saturate(totals.hold_total),
+            is_balanced: purse_total.checked_add(hold_total) == Some(supply_total),
+            supply_total,
+            purse_total,
+            hold_total,
             purse_count: self.purses.budget().total_usage().into(),
-            hold_count: saturate(totals.hold_count.into()),
+            hold_count: totals.hold_count as u64,
         });
     }
 }

@@ -1,48 +1,206 @@
 //! Audits of many ledgers, as the command line and the web console report them.
+//!
+//! A ledger that cannot be checked gets a report that says why, so one unavailable shard hides no other result.
 
-use futures_util::{Stream, StreamExt, stream};
+use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::{BoxFuture, Shared, join_all};
+use futures_util::{FutureExt, Stream, StreamExt, stream};
+use kenvat_interface::{Audit, AuditReport};
+use kenvat_protocol::{ShardId, VatId};
+use parking_lot::Mutex;
+use serde::Serialize;
 use serde_json::{Value, json};
+use tokio::time::timeout;
 
-use crate::ClientError;
 use crate::json::convert_integer;
-use crate::objects::{Administration, Auditor, audit_ledger};
+use crate::objects::{Administration, Auditor, LedgerEntry};
+use crate::{ClientError, Reference};
 
 const CONCURRENT_AUDIT_COUNT: usize = 64;
+const MAX_CONCURRENT_AUDIT_STEP_COUNT: usize = 64;
+/// How long a shard or a ledger may leave one call unanswered. A failover takes about a second.
+pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(8);
 
-/// Returns the auditor facet of every ledger in the cluster.
-pub async fn list_auditors(administration: &Administration) -> Result<Vec<Auditor>, ClientError> {
-    let (mut auditors, mut cursor) = (Vec::new(), None);
-    loop {
-        let page = administration.list_ledgers(cursor).await?;
-        auditors.extend(page.items.into_iter().map(|entry| entry.audit));
-        cursor = page.next;
-        if cursor.is_none() {
-            break;
+/// The outcome of auditing one ledger.
+#[derive(Clone, Debug)]
+pub struct LedgerAudit {
+    pub vat: VatId,
+    /// The ledger's name and totals, or why they are unknown.
+    pub result: Result<(String, AuditReport), ClientError>,
+    /// The shards of the ledger that did not answer.
+    pub unavailable_shards: Vec<ShardId>,
+}
+
+impl LedgerAudit {
+    pub fn to_json(&self) -> Value {
+        let vat = convert_integer(self.vat.0);
+        let convert_total = |total: u128| convert_integer(i128::try_from(total).unwrap_or(i128::MAX));
+        match &self.result {
+            Ok((name, report)) => json!({
+                "vat": vat,
+                "name": name,
+                "supply_total": convert_total(report.supply_total),
+                "purse_total": convert_total(report.purse_total),
+                "hold_total": convert_total(report.hold_total),
+                "purse_count": report.purse_count,
+                "hold_count": report.hold_count,
+                "result": if report.is_balanced { "balanced" } else { "unbalanced" },
+            }),
+            Err(ClientError::Unavailable { reason }) => json!({ "vat": vat, "result": format!("error: {reason}") }),
+            Err(error) => json!({ "vat": vat, "result": format!("error: {error}") }),
         }
     }
-    Ok(auditors)
 }
 
-/// Yields one report for each of `auditors`, in their order.
-pub fn build_reports(auditors: Vec<Auditor>) -> impl Stream<Item = Value> {
-    stream::iter(auditors).map(build_report).buffered(CONCURRENT_AUDIT_COUNT)
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AuditResult {
+    Balanced,
+    /// No ledger is known to be unbalanced, but some were not checked.
+    Incomplete,
+    Unbalanced,
 }
 
-/// One ledger's error goes into its own row, so that it does not hide the other results.
-async fn build_report(auditor: Auditor) -> Value {
-    let vat = convert_integer(auditor.0.vat().0);
-    let report = async {
-        let (info, report) = tokio::try_join!(auditor.get_info(), audit_ledger(&auditor.0))?;
-        Ok::<_, ClientError>(json!({
-            "vat": vat,
-            "name": info.name,
-            "supply_total": convert_integer(report.supply_total),
-            "purse_total": convert_integer(report.purse_total),
-            "hold_total": convert_integer(report.hold_total),
-            "purse_count": report.purse_count,
-            "hold_count": report.hold_count,
-            "result": if report.is_balanced { "balanced" } else { "unbalanced" },
-        }))
+/// The overall result of several ledgers' audits.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct AuditSummary {
+    pub result: AuditResult,
+    pub balanced_count: usize,
+    pub unbalanced_count: usize,
+    pub unchecked_count: usize,
+    pub unavailable_shards: BTreeSet<ShardId>,
+}
+
+impl AuditSummary {
+    pub fn from_audits(audits: &[LedgerAudit]) -> Self {
+        let count_ledgers = |expected| {
+            let states = audits.iter().map(|audit| audit.result.as_ref().ok().map(|(_, report)| report.is_balanced));
+            states.filter(|&is_balanced| is_balanced == expected).count()
+        };
+        let [balanced_count, unbalanced_count, unchecked_count] = [Some(true), Some(false), None].map(count_ledgers);
+        let result = match (unbalanced_count, unchecked_count) {
+            (0, 0) => AuditResult::Balanced,
+            (0, _) => AuditResult::Incomplete,
+            _ => AuditResult::Unbalanced,
+        };
+        let unavailable_shards = audits.iter().flat_map(|audit| &audit.unavailable_shards).copied().collect();
+        Self { result, balanced_count, unbalanced_count, unchecked_count, unavailable_shards }
+    }
+}
+
+/// Returns every ledger in the cluster. A ledger that is created later follows them, so an index into the list is stable.
+pub async fn list_ledgers(administration: &Administration) -> Result<Vec<LedgerEntry>, ClientError> {
+    let create_error = |_| ClientError::Unavailable {
+        reason: format!("shard {}, which lists the ledgers, gave no answer within {ANSWER_TIMEOUT:?}", ShardId::ROOT),
     };
-    report.await.unwrap_or_else(|error| json!({ "vat": vat, "result": format!("error: {error}") }))
+    let (mut ledgers, mut cursor) = (Vec::new(), None);
+    loop {
+        let page = timeout(ANSWER_TIMEOUT, administration.list_ledgers(cursor)).await.map_err(create_error)??;
+        ledgers.extend(page.items);
+        cursor = page.next;
+        if cursor.is_none() {
+            return Ok(ledgers);
+        }
+    }
+}
+
+/// As [`crate::objects::audit_ledger`], but fails with [`ClientError::Unavailable`] if one step takes longer than `step_timeout`.
+pub async fn audit_ledger_with_timeout(ledger: &Reference, step_timeout: Duration) -> Result<AuditReport, ClientError> {
+    let create_error =
+        |_| ClientError::Unavailable { reason: format!("the audit made no progress within {step_timeout:?}") };
+    let start_step = |run: Option<u64>| ledger.call_typed::<Audit>("audit", &(run,));
+    let mut steps = VecDeque::from([start_step(None)]);
+    let mut report = loop {
+        let step = steps.pop_front().expect("each unfinished step starts another");
+        let Audit { run, report } = timeout(step_timeout, step).await.map_err(create_error)??;
+        if let Some(report) = report {
+            break report;
+        }
+        // Any call advances the scan, so the window doubles in each round trip.
+        steps.extend((steps.len()..MAX_CONCURRENT_AUDIT_STEP_COUNT).take(2).map(|_| start_step(Some(run))));
+    };
+    // A ledger that still runs the code of 0.1.0 clamps its totals at this value, but computes `is_balanced` exactly.
+    if report.supply_total == u64::MAX.into() {
+        let info = timeout(step_timeout, Auditor(ledger.clone()).get_info()).await.map_err(create_error)??;
+        report.supply_total = info.supply.count();
+        if report.is_balanced {
+            report.purse_total = report.supply_total.saturating_sub(report.hold_total);
+        }
+    }
+    Ok(report)
+}
+
+/// Audits the ledger of a public or an auditor facet.
+pub async fn audit_facet(auditor: &Auditor) -> LedgerAudit {
+    let vat = auditor.0.vat();
+    let get_info = async {
+        let reason = format!("the ledger, on shard {}, gave no answer within {ANSWER_TIMEOUT:?}", vat.shard());
+        timeout(ANSWER_TIMEOUT, auditor.get_info()).await.map_err(|_| ClientError::Unavailable { reason })?
+    };
+    let result = tokio::try_join!(biased; get_info, audit_ledger_with_timeout(&auditor.0, ANSWER_TIMEOUT));
+    LedgerAudit { vat, result: result.map(|(info, report)| (info.name, report)), unavailable_shards: Vec::new() }
+}
+
+/// Yields one audit for each of `ledgers`, in their order. All unavailable shards together cost one timeout.
+pub fn audit_ledgers(
+    administration: &Administration,
+    ledgers: Vec<LedgerEntry>,
+) -> impl Stream<Item = LedgerAudit> + use<> {
+    let probes = Arc::new(ShardProbes { administration: administration.clone(), results: Mutex::default() });
+    ledgers.iter().flat_map(LedgerEntry::list_vats).for_each(|vat| drop(probes.start_probe(vat)));
+    let audit_entry = move |ledger| {
+        let probes = probes.clone();
+        async move { probes.audit_entry(ledger).await }
+    };
+    stream::iter(ledgers).map(audit_entry).buffered(CONCURRENT_AUDIT_COUNT)
+}
+
+/// Remembers whether each shard's kernel answers, which it does also for a ledger that is blocked or being upgraded.
+struct ShardProbes {
+    administration: Administration,
+    results: Mutex<HashMap<ShardId, Shared<BoxFuture<'static, bool>>>>,
+}
+
+impl ShardProbes {
+    /// Resolves to whether the shard of `vat` is available.
+    fn start_probe(&self, vat: VatId) -> Shared<BoxFuture<'static, bool>> {
+        let create_probe = || {
+            timeout(ANSWER_TIMEOUT, self.administration.describe_vat(vat.0))
+                .map(|answer| answer.is_ok())
+                .boxed()
+                .shared()
+        };
+        self.results.lock().entry(vat.shard()).or_insert_with(create_probe).clone()
+    }
+
+    /// Returns the audit of a ledger that has a vat on an unavailable shard.
+    async fn find_outage(&self, ledger: &LedgerEntry) -> Option<LedgerAudit> {
+        let probes = ledger.list_vats().map(|vat| self.start_probe(vat).map(move |is_available| (vat, is_available)));
+        let unavailable_vats = join_all(probes).await.into_iter().filter(|(_, is_available)| !is_available);
+        let unavailable_shards = Vec::from_iter(BTreeSet::from_iter(unavailable_vats.map(|(vat, _)| vat.shard())));
+        let reason = format!("shard {} is unavailable", unavailable_shards.first()?);
+        let result = Err(ClientError::Unavailable { reason });
+        Some(LedgerAudit { vat: VatId(ledger.vat), result, unavailable_shards })
+    }
+
+    async fn audit_entry(&self, ledger: LedgerEntry) -> LedgerAudit {
+        if let Some(audit) = self.find_outage(&ledger).await {
+            return audit;
+        }
+        let audit = audit_facet(&ledger.audit).await;
+        if !matches!(audit.result, Err(ClientError::Unavailable { .. })) {
+            return audit;
+        }
+        // A shard may have failed since its probe.
+        for vat in ledger.list_vats() {
+            let mut results = self.results.lock();
+            if results.get(&vat.shard()).is_some_and(|probe| probe.peek() == Some(&true)) {
+                results.remove(&vat.shard());
+            }
+        }
+        self.find_outage(&ledger).await.unwrap_or(audit)
+    }
 }

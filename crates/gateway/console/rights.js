@@ -39,26 +39,47 @@ function updateNextButton(id, cursor, showPage) {
   Object.assign(getElement(id), { hidden: cursor == null, onclick: () => showPage(cursor) });
 }
 
-export function showAudits(fetchJson, cursor = 0) {
+const RESULT_CONDITIONS = { balanced: "healthy", unbalanced: "unavailable" };
+const createResultBadge = (result) => createBadge(RESULT_CONDITIONS[result] ?? "degraded", result);
+/** The table shows this many balanced ledgers, and all others. */
+const MAX_BALANCED_ROW_COUNT = 1000;
+let lastAuditNumber = 0;
+
+/** Reads every page of the audit, unless a later audit replaces it, and keeps the overall result current. */
+async function collectAudits(fetchJson) {
+  const auditNumber = ++lastAuditNumber;
+  const [balancedReports, otherReports, unavailableShards] = [[], [], new Set()];
+  let [cursor, result] = [0, "balanced"];
+  getElement("audit-summary").replaceChildren();
+  while (cursor != null) {
+    const page = await fetchJson(`v1/audits?cursor=${cursor}`);
+    if (auditNumber !== lastAuditNumber) break;
+    for (const report of page.entries) (report.result === "balanced" ? balancedReports : otherReports).push(report);
+    for (const shard of page.unavailable_shards) unavailableShards.add(shard);
+    if (page.result !== "balanced" && result !== "unbalanced") result = page.result;
+    cursor = page.next;
+    const counts = `${formatCount(balancedReports.length)} of ${formatCount(page.ledger_count)} are balanced.`;
+    const outage = unavailableShards.size > 0 ? ` Unavailable shards: ${[...unavailableShards].join(", ")}.` : "";
+    const badge = createResultBadge(cursor == null || result === "unbalanced" ? result : "incomplete");
+    getElement("audit-summary").replaceChildren(badge, ` Ledgers: ${counts}${outage}`);
+  }
+  return [...otherReports, ...balancedReports.slice(0, MAX_BALANCED_ROW_COUNT)];
+}
+
+export function showAudits(fetchJson) {
   const columns = [
     defineColumn("Ledger vat", (report) => report.vat),
     defineColumn("Name", (report) => report.name),
-    defineColumn("Result", ({ result }) => createBadge(result === "balanced" ? "healthy" : "unavailable", result)),
+    defineColumn("Result", ({ result }) => createResultBadge(result)),
     defineCountColumn("Supply", (report) => report.supply_total),
     defineCountColumn("In purses", (report) => report.purse_total),
     defineCountColumn("In holds", (report) => report.hold_total),
     defineCountColumn("Purses", (report) => report.purse_count),
     defineCountColumn("Holds", (report) => report.hold_count),
   ];
-  getElement("audit-summary").textContent = "";
-  showAnswer("audits", fetchJson(`v1/audits?cursor=${cursor}`), ({ entries, next, ledger_count: ledgerCount }) => {
-    const balancedCount = entries.filter((report) => report.result === "balanced").length;
-    const range = `Ledgers ${cursor + 1} to ${cursor + entries.length} of ${formatCount(ledgerCount)}`;
-    getElement("audit-summary").textContent =
-      entries.length > 0 ? `${range}: ${balancedCount} of ${entries.length} are balanced.` : "";
-    updateNextButton("next-audits", next, (nextCursor) => showAudits(fetchJson, nextCursor));
-    return createTable(columns, entries, "The cluster has no ledgers.");
-  });
+  showAnswer("audits", collectAudits(fetchJson), (reports) =>
+    createTable(columns, reports, "The cluster has no ledgers."),
+  );
 }
 
 export function showOffer(fetchJson) {

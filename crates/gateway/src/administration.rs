@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::{FromRequestParts, Path, Query};
 use axum::http::request::Parts;
 use futures_util::StreamExt;
-use kenvat_client::audit::{build_reports, list_auditors};
+use kenvat_client::audit::{self, AuditSummary, LedgerAudit, list_ledgers};
 use kenvat_client::json::convert_integer;
 use kenvat_client::objects::Administration;
 use kenvat_client::{Operator, Token};
@@ -71,17 +71,22 @@ pub async fn get_cluster(Administrator(operator): Administrator) -> ApiResult<Js
     })))
 }
 
+/// `cursor` is an index into the list of ledgers, which grows only at its end.
 pub async fn audit_ledgers(
     administrator: Administrator,
     Checked(Query(PageQuery { cursor })): Checked<Query<PageQuery>>,
 ) -> ApiResult<Json<Value>> {
     let query = async |administration| {
-        let mut auditors = list_auditors(&administration).await?;
-        let ledger_count = auditors.len();
+        let mut ledgers = list_ledgers(&administration).await?;
+        let ledger_count = ledgers.len();
         let start = (cursor.unwrap_or(0) as usize).min(ledger_count);
         let end = (start + AUDIT_PAGE_LEDGER_COUNT).min(ledger_count);
-        let reports: Vec<Value> = build_reports(auditors.drain(start..end).collect()).collect().await;
-        Ok(json!({ "ledger_count": ledger_count, "entries": reports, "next": (end < ledger_count).then_some(end) }))
+        let audits: Vec<_> = audit::audit_ledgers(&administration, ledgers.drain(start..end).collect()).collect().await;
+        let mut page = json!(AuditSummary::from_audits(&audits));
+        page["ledger_count"] = ledger_count.into();
+        page["entries"] = audits.iter().map(LedgerAudit::to_json).collect();
+        page["next"] = (end < ledger_count).then_some(end).into();
+        Ok(page)
     };
     administrator.run_query(query).await
 }
@@ -103,8 +108,8 @@ pub async fn inspect_offer(
     Checked(Path((ledger, purse, offer_key))): Checked<Path<(u64, u64, u64)>>,
 ) -> ApiResult<Json<Value>> {
     let query = async |administration| {
-        let auditor = list_auditors(&administration).await?.into_iter().find(|auditor| auditor.0.vat().0 == ledger);
-        let auditor = auditor.ok_or_else(|| ApiError::new_not_found(format!("vat {ledger} is not a ledger")))?;
+        let entry = list_ledgers(&administration).await?.into_iter().find(|entry| entry.vat == ledger);
+        let auditor = entry.ok_or_else(|| ApiError::new_not_found(format!("vat {ledger} is not a ledger")))?.audit;
         match auditor.0.call_json("inspect_offer", &json!([purse, offer_key])).await?.to_json()? {
             Value::Null => Err(ApiError::new_not_found(format!(
                 "purse {purse} has no offer with key {offer_key}: it has ended, or was never made"

@@ -25,6 +25,23 @@ pub enum Supply {
     Items(ItemRange),
 }
 
+impl ItemRange {
+    /// Returns the number of items, if `first <= last`.
+    pub fn count(self) -> u128 {
+        u128::from(self.last - self.first) + 1
+    }
+}
+
+impl Supply {
+    /// Returns the number of units or items.
+    pub fn count(self) -> u128 {
+        match self {
+            Self::Units(unit_count) => unit_count.into(),
+            Self::Items(range) => range.count(),
+        }
+    }
+}
+
 /// The argument with which a ledger is created.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 #[value(crate = crate)]
@@ -88,16 +105,16 @@ pub struct Audit {
     pub report: Option<AuditReport>,
 }
 
-/// The totals of a ledger at the turn that completed an audit, in units or items. They saturate at `u64::MAX`.
+/// The totals of a ledger at the turn that completed an audit, in units or items. A supply can have 2^64 items.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 #[value(crate = crate, extensible)]
 pub struct AuditReport {
-    /// Whether `purse_total + hold_total = supply_total`, computed without saturation.
+    /// Whether `purse_total + hold_total = supply_total`.
     pub is_balanced: bool,
-    pub supply_total: u64,
+    pub supply_total: u128,
     /// Includes the treasury.
-    pub purse_total: u64,
-    pub hold_total: u64,
+    pub purse_total: u128,
+    pub hold_total: u128,
     pub purse_count: u64,
     pub hold_count: u64,
 }

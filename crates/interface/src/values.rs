@@ -58,6 +58,32 @@ macro_rules! implement_signed {
 implement_unsigned!(u8, u16, u32, u64, usize);
 implement_signed!(i8, i16, i32, i64);
 
+/// The tag of an unsigned bignum (RFC 8949, section 3.4.3).
+const BIGNUM_TAG: u8 = cbor::TAG | 2;
+
+impl Encode for u128 {
+    /// Writes a bignum only above `u64::MAX`.
+    fn encode(&self, encoder: &mut Encoder<'_>) {
+        match u64::try_from(*self) {
+            Ok(value) => encoder.write_u64(value),
+            Err(_) => {
+                encoder.write_encoded(&[BIGNUM_TAG]);
+                encoder.write_bytes(&self.to_be_bytes()[self.leading_zeros() as usize / 8..]);
+            }
+        }
+    }
+}
+
+impl Decode<'_> for u128 {
+    fn decode(decoder: &mut Decoder<'_>) -> Result<Self> {
+        if !decoder.skip_byte(BIGNUM_TAG) {
+            return decoder.read_u64().map(Self::from);
+        }
+        let append_byte = |value: Self, &byte| Some(value.checked_mul(256)? | Self::from(byte));
+        decoder.read_bytes()?.iter().try_fold(0, append_byte).ok_or_else(|| create_range_error("u128"))
+    }
+}
+
 impl Encode for f64 {
     fn encode(&self, encoder: &mut Encoder<'_>) {
         encoder.write_encoded(&[cbor::FLOAT_64]);

@@ -1,11 +1,11 @@
 //! `kenvat audit`: recomputes each issuer's total from its purses and holds, while the cluster keeps serving.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use futures_util::StreamExt;
 use kenvat_client::Reference;
-use kenvat_client::audit::{build_reports, list_auditors};
+use kenvat_client::audit::{AuditResult, AuditSummary, LedgerAudit, audit_facet, audit_ledgers, list_ledgers};
 use kenvat_client::objects::{Administration, Auditor};
-use serde_json::{Value, json};
+use serde_json::json;
 
 use crate::connection::{Authority, ConnectionArguments};
 use crate::objects::{VatSelector, resolve_name};
@@ -20,34 +20,43 @@ pub struct Arguments {
 }
 
 pub async fn run(Arguments { ledger, connection }: Arguments, output: Output) -> Result<()> {
-    let audit = async |root: &Reference| {
-        let auditors = find_auditors(root, ledger.as_ref()).await?;
-        let progress = output.start_progress("Auditing ledgers", Some(auditors.len() as u64));
-        let reports = build_reports(auditors);
-        Ok(reports.inspect(|_| progress.inc(1)).collect::<Vec<Value>>().await)
-    };
     let authority = ledger.as_ref().map_or(Authority::Administrator, VatSelector::authority);
-    let reports = connection.run_in_session(authority, audit).await?;
+    let audits =
+        connection.run_in_session(authority, async |root| run_audits(root, ledger.as_ref(), output).await).await?;
 
-    let ledger_count = reports.len();
-    let balanced_count = reports.iter().filter(|report| report["result"] == "balanced").count();
+    let (summary, reports) =
+        (AuditSummary::from_audits(&audits), Vec::from_iter(audits.iter().map(LedgerAudit::to_json)));
     let columns = ["vat", "name", "supply_total", "purse_total", "hold_total", "purse_count", "hold_count", "result"];
+    let table = format_records(columns, &reports);
+    let mut document = json!(summary);
+    (document["ledger_count"], document["ledgers"]) = (audits.len().into(), reports.into());
     output.print_result(
-        &json!({ "ledger_count": ledger_count, "balanced_count": balanced_count, "ledgers": reports }),
-        format!("{}\n{balanced_count} of {ledger_count} ledgers are balanced.", format_records(columns, &reports)),
+        &document,
+        format!("{table}\n{} of {} ledgers are balanced.", summary.balanced_count, audits.len()),
     )?;
-    ensure!(balanced_count == ledger_count, "the audit failed for {} ledgers", ledger_count - balanced_count);
-    Ok(())
+
+    let AuditSummary { result, unbalanced_count, unchecked_count, unavailable_shards, .. } = summary;
+    let shards = Vec::from_iter(unavailable_shards.iter().map(ToString::to_string)).join(", ");
+    let cause = if shards.is_empty() { String::new() } else { format!("; unavailable shards: {shards}") };
+    match result {
+        AuditResult::Balanced => Ok(()),
+        AuditResult::Incomplete => bail!("the audit is incomplete: {unchecked_count} ledgers were not checked{cause}"),
+        AuditResult::Unbalanced => {
+            bail!("{unbalanced_count} ledgers are unbalanced, and {unchecked_count} were not checked{cause}")
+        }
+    }
 }
 
-async fn find_auditors(root: &Reference, ledger: Option<&VatSelector>) -> Result<Vec<Auditor>> {
+async fn run_audits(root: &Reference, ledger: Option<&VatSelector>, output: Output) -> Result<Vec<LedgerAudit>> {
     if let Some(VatSelector::Name(name)) = ledger {
-        return Ok(vec![Auditor(resolve_name(root, name).await?)]);
+        return Ok(vec![audit_facet(&Auditor(resolve_name(root, name).await?)).await]);
     }
-    let mut auditors = list_auditors(&Administration(root.clone())).await?;
+    let administration = Administration(root.clone());
+    let mut ledgers = list_ledgers(&administration).await?;
     if let Some(&VatSelector::Id(vat)) = ledger {
-        auditors.retain(|auditor| auditor.0.vat().0 == vat);
-        ensure!(!auditors.is_empty(), "vat {vat} is not a ledger");
+        ledgers.retain(|ledger| ledger.list_vats().any(|partition| partition.0 == vat));
+        ensure!(!ledgers.is_empty(), "vat {vat} is not a ledger");
     }
-    Ok(auditors)
+    let progress = output.start_progress("Auditing ledgers", Some(ledgers.len() as u64));
+    Ok(audit_ledgers(&administration, ledgers).inspect(|_| progress.inc(1)).collect().await)
 }

@@ -1,5 +1,6 @@
 //! Tests of real `kenvat` processes on loopback, through the public client and the command line.
 
+mod audit;
 mod bad_input;
 mod compatibility;
 mod contract_commands;

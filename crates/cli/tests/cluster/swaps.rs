@@ -113,7 +113,7 @@ impl Market {
     pub async fn assert_conserved(&self) -> Result<()> {
         for treasury in &self.treasuries {
             let report = audit_ledger(&treasury.get_ledger().await?.0).await?;
-            assert_eq!(report.purse_total + report.hold_total, SUPPLY, "{report:?}");
+            assert_eq!(report.purse_total + report.hold_total, SUPPLY.into(), "{report:?}");
         }
         Ok(())
     }

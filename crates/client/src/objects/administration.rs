@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use kenvat_interface::{ByteString, Decode};
-use kenvat_protocol::{ShardId, Token};
+use kenvat_protocol::{ShardId, Token, VatId};
 
 use super::home::draw_secret;
 use super::{AccountUsage, Auditor, Cursor, EscrowInspector, ListPage, LogEntry, UpgradeOptions, VatDescription};
@@ -26,6 +26,14 @@ pub struct LedgerEntry {
     pub vat: u64,
     pub account: u64,
     pub audit: Auditor,
+    /// The vat ids of a partitioned ledger's partitions, of which the first is `vat`.
+    pub partitions: Option<Vec<u64>>,
+}
+
+impl LedgerEntry {
+    pub fn list_vats(&self) -> impl Iterator<Item = VatId> {
+        self.partitions.as_deref().unwrap_or(std::slice::from_ref(&self.vat)).iter().map(|&vat| VatId(vat))
+    }
 }
 
 #[derive(Clone, Debug, Decode)]

@@ -1,15 +1,14 @@
 //! Ledgers, purses, offers and the audit.
 
-use std::collections::VecDeque;
+use std::time::Duration;
 
 use kenvat_interface::{
-    AccountUsage, Amount, Audit, AuditReport, Encode, HoldInfo, ItemRange, LedgerInfo, OfferId, OfferInfo, Page,
-    PurseId, Receipt, Terms,
+    AccountUsage, Amount, AuditReport, Encode, HoldInfo, ItemRange, LedgerInfo, OfferId, OfferInfo, Page, PurseId,
+    Receipt, Terms,
 };
 
+use crate::audit::audit_ledger_with_timeout;
 use crate::{ClientError, Reference, define_object};
-
-const MAX_CONCURRENT_AUDIT_STEP_COUNT: usize = 64;
 
 define_object! {
     /// The issuer's facet of a ledger.
@@ -70,14 +69,5 @@ define_object! {
 /// Recomputes a ledger's total from its actual purses and holds, in bounded turns, while it keeps serving.
 /// `ledger` is the reference of a [`Ledger`] or an [`Auditor`].
 pub async fn audit_ledger(ledger: &Reference) -> Result<AuditReport, ClientError> {
-    let start_step = |run: Option<u64>| ledger.call_typed::<Audit>("audit", &(run,));
-    let mut steps = VecDeque::from([start_step(None)]);
-    loop {
-        let Audit { run, report } = steps.pop_front().expect("each unfinished step starts another").await?;
-        if let Some(report) = report {
-            return Ok(report);
-        }
-        // Any call advances the scan, so the window doubles in each round trip.
-        steps.extend((steps.len()..MAX_CONCURRENT_AUDIT_STEP_COUNT).take(2).map(|_| start_step(Some(run))));
-    }
+    audit_ledger_with_timeout(ledger, Duration::MAX).await
 }

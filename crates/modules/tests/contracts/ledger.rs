@@ -255,7 +255,11 @@ fn audit_is_exact_while_balances_move_across_its_cursor() -> Result {
         assert!(step >= 3, "the audit took only {step} further calls");
         let expected_report = market.audit_ledger(ledger);
         assert_eq!(audit.report, Some(expected_report));
-        assert_eq!([expected_report.hold_count, expected_report.hold_total], [offers.len() as u64; 2]);
+        assert_eq!([expected_report.hold_count.into(), expected_report.hold_total], [offers.len() as u128; 2]);
+        assert_eq!(
+            [expected_report.purse_total + expected_report.hold_total, expected_report.supply_total],
+            [supply.count(); 2]
+        );
     }
     Ok(())
 }

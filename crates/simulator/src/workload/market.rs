@@ -117,7 +117,7 @@ impl<'a> Market<'a> {
                     None => audit = auditor.call_until_admitted("audit", &(audit.run,)).await?,
                 }
             };
-            let is_constant = report.is_balanced && report.purse_total + report.hold_total == SUPPLY_COUNT;
+            let is_constant = report.is_balanced && report.purse_total + report.hold_total == SUPPLY_COUNT.into();
             ensure!(is_constant, Conservation, "a ledger with supply {SUPPLY_COUNT} reports {report:?}");
             Ok(report.hold_count)
         }));

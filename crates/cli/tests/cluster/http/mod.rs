@@ -1,6 +1,6 @@
 //! The HTTP side of a node, through curl.
 
-mod api;
+pub mod api;
 mod listener;
 mod monitoring;
 mod sessions;

@@ -1,0 +1,87 @@
+//! Audits of all ledgers, through the command line and the HTTP API.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result};
+use kenvat_client::interface::{ItemRange, LedgerOptions, Supply};
+use kenvat_protocol::VatId;
+use serde_json::{Value, json};
+
+use crate::fixture::{Fixture, RunCommand, wait_until};
+use crate::http::api::Api;
+
+async fn create_ledgers(fixture: &Fixture, ledger_count: usize, supply: Supply) -> Result<Vec<u64>> {
+    let mut vats = Vec::new();
+    for _ in 0..ledger_count {
+        vats.push(fixture.home.create_ledger(&LedgerOptions::new("coin", supply)).await?.root.0.vat().0);
+    }
+    Ok(vats)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pages_list_each_ledger_once_while_ledgers_are_created() -> Result<()> {
+    let api = Api::start().await?;
+    let supply = Supply::Items(ItemRange { first: 0, last: u64::MAX });
+    let mut expected_vats = create_ledgers(&api.fixture, 55, supply).await?;
+    // The new ledgers on the other shards then have lower ids than some of the first page.
+    for _ in 0..30 {
+        api.fixture.spawn_vat(kenvat_modules::COUNTER, Some(VatId(expected_vats[0]).shard())).await?;
+    }
+    expected_vats.extend(create_ledgers(&api.fixture, 25, supply).await?);
+    let caller = api.create_caller(api.fixture.cluster.admin_profile().token.context("no token")?.expose_secret());
+    let (mut vats, mut cursor) = (Vec::new(), json!(0));
+    while !cursor.is_null() {
+        let mut page = caller.send_request(0, &format!("GET /v1/audits?cursor={cursor}"), "", 200)?;
+        assert_eq!((&page["result"], &page["ledger_count"]), (&json!("balanced"), &json!(expected_vats.len())));
+        for report in page["entries"].as_array().context("no entries")? {
+            let expected_total = json!({"$int": "18446744073709551616"});
+            assert_eq!([&report["supply_total"], &report["purse_total"]], [&expected_total; 2]);
+            vats.extend(report["vat"].as_u64());
+        }
+        cursor = page["next"].take();
+        if !cursor.is_null() {
+            expected_vats.extend(create_ledgers(&api.fixture, 12, supply).await?);
+        }
+    }
+    assert_eq!(vats, expected_vats);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn audit_reports_the_available_shards_and_names_the_others() -> Result<()> {
+    let fixture = Fixture::start(5).await?;
+    let shards = fixture.wait_until_healthy()?;
+    let vats = create_ledgers(&fixture, shards.len() - 1, Supply::Units(7)).await?;
+    assert_eq!(fixture.build_admin_command("audit").get_json()?["result"], "balanced");
+
+    let find_lost_shards = |nodes: [usize; 2]| {
+        let is_lost = |&shard: &usize| nodes.iter().all(|node| shards[shard].list_nodes().contains(node));
+        BTreeSet::from_iter((1..shards.len()).filter(is_lost))
+    };
+    let pairs = shards.iter().flat_map(|shard| shard.followers.iter().map(|&follower| [shard.leader, follower]));
+    let mut outages = pairs.map(|nodes| (nodes, find_lost_shards(nodes)));
+    let (nodes, lost_shards) =
+        outages.find(|(_, shards)| shards.first() > Some(&1)).context("shard 1 is everywhere")?;
+    nodes.into_iter().try_for_each(|node| fixture.cluster.kill_node(node))?;
+    let has_expected_leaders = async || {
+        let shards = fixture.get_shard_health()?.into_iter().enumerate().skip(1);
+        Ok(shards.filter(|(shard, _)| !lost_shards.contains(shard)).all(|(_, health)| health.leader.is_some()))
+    };
+    wait_until(has_expected_leaders).await?;
+
+    let output = fixture.build_admin_command("audit --json").output()?;
+    let audit: Value = serde_json::from_slice(&output.stdout)?;
+    assert!(!output.status.success() && String::from_utf8(output.stderr)?.contains("the audit is incomplete"));
+    assert_eq!((&audit["result"], &audit["unavailable_shards"]), (&json!("incomplete"), &json!(lost_shards)));
+    assert_eq!(audit["unchecked_count"], lost_shards.len());
+    for (index, vat) in vats.into_iter().enumerate() {
+        let shard = VatId(vat).shard().0 as usize;
+        let expected_result = if lost_shards.contains(&shard) {
+            format!("error: shard {shard} is unavailable")
+        } else {
+            "balanced".into()
+        };
+        assert_eq!(audit["ledgers"][index]["result"], expected_result);
+    }
+    Ok(())
+}
