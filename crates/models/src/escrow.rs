@@ -11,6 +11,7 @@ pub const CONSERVES_UNITS: &str = "each ledger's purses and holds add up to its 
 pub const PAYS_BOTH_OR_NEITHER: &str = "every settlement pays both sides";
 pub const RELEASES_OWN_HOLD: &str = "every payout and refund finds the hold of its own offer";
 pub const ANSWERS_ONCE: &str = "no offer has two outcomes";
+pub const CREDITS_BEFORE_RECEIPT: &str = "a paid receipt follows its credit";
 pub const HONORS_CANCEL: &str = "a delivered cancel leaves no offer open";
 pub const HONORS_DEADLINE: &str = "no offer is settled after its deadline";
 pub const ENDS_WITHOUT_THIRD_PARTIES: &str = "every offer ends even if traders, policies and the agent do nothing more";
@@ -31,6 +32,8 @@ pub enum Protocol {
     TimerOnlyDeadline,
     /// The escrow decides each side of a settlement in its own turn.
     SeparateDecisions,
+    /// The partition of a hold sends the receipt, although another partition credits the payout.
+    ReceiptFromSource,
 }
 
 #[derive(Clone)]
@@ -38,6 +41,8 @@ pub struct EscrowModel {
     pub protocol: Protocol,
     /// How many offers each trader makes. All use the same offer key, so a late message could hit a later offer.
     pub offer_count: u8,
+    /// Whether each ledger has the payee's purse in another partition than the hold.
+    pub is_partitioned: bool,
 }
 
 /// Counts the offers of one side from 0.
@@ -85,6 +90,9 @@ struct Side {
     offers: Vec<Offer>,
     escrow_inbox: VecDeque<EscrowMessage>,
     ledger_inbox: VecDeque<LedgerMessage>,
+    /// The payouts on the way to the payee's partition, each with the offer that it still has to answer.
+    partition_inbox: VecDeque<Option<OfferIndex>>,
+    paid_receipt_count: u8,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -117,6 +125,7 @@ pub enum Action {
     PassDeadline(OfferIndex),
     FireDeadlineTimer(OfferIndex),
     DeliverToLedger,
+    DeliverToPartition,
 }
 
 impl Side {
@@ -171,7 +180,7 @@ impl Side {
 
     fn count_payouts(&self) -> usize {
         let undelivered = self.ledger_inbox.iter().filter(|message| matches!(message, LedgerMessage::Pay { .. }));
-        usize::from(self.paid_units) + undelivered.count()
+        usize::from(self.paid_units) + self.partition_inbox.len() + undelivered.count()
     }
 }
 
@@ -195,13 +204,29 @@ impl State {
         Some(())
     }
 
-    fn release_hold(&mut self, side: usize, message: LedgerMessage) {
+    fn send_paid_receipt(&mut self, side: usize, payee: OfferIndex) {
+        self.sides[side].paid_receipt_count += 1;
+        self.sides[1 - side].offers[payee].outcome_count += 1;
+    }
+
+    fn credit_payout(&mut self, side: usize, payee: Option<OfferIndex>) {
+        self.sides[side].paid_units += 1;
+        payee.into_iter().for_each(|payee| self.send_paid_receipt(side, payee));
+    }
+
+    fn release_hold(&mut self, side: usize, message: LedgerMessage, model: &EscrowModel) {
         let (LedgerMessage::Pay { hold, .. } | LedgerMessage::Refund { hold }) = message;
         if self.sides[side].entry.take_if(|entry| *entry == LedgerEntry::Held(hold)).is_none() {
             self.has_missed_hold = true;
         } else if let LedgerMessage::Pay { payee, .. } = message {
-            self.sides[side].paid_units += 1;
-            self.sides[1 - side].offers[payee].outcome_count += 1;
+            if !model.is_partitioned {
+                self.credit_payout(side, Some(payee));
+            } else if model.protocol == Protocol::ReceiptFromSource {
+                self.sides[side].partition_inbox.push_back(None);
+                self.send_paid_receipt(side, payee);
+            } else {
+                self.sides[side].partition_inbox.push_back(Some(payee));
+            }
         } else {
             self.sides[side].source_units += 1;
             self.sides[side].offers[hold].outcome_count += 1;
@@ -223,6 +248,7 @@ impl EscrowModel {
             actions.extend([true, false].map(|is_admitted| Action::DeliverToEscrow { is_admitted }));
         }
         actions.extend(side.ledger_inbox.front().map(|_| Action::DeliverToLedger));
+        actions.extend(side.partition_inbox.front().map(|_| Action::DeliverToPartition));
         for (index, offer) in side.offers.iter().enumerate().filter(|(_, offer)| offer.is_open) {
             actions.push(if offer.is_expired { Action::FireDeadlineTimer(index) } else { Action::PassDeadline(index) });
         }
@@ -279,13 +305,17 @@ impl Model for EscrowModel {
             Action::FirePolicyTimer => side.abort_pending()?,
             Action::FireHoldTimer => {
                 let LedgerEntry::Held(hold) = side.entry? else { return None };
-                state.release_hold(index, LedgerMessage::Refund { hold });
+                state.release_hold(index, LedgerMessage::Refund { hold }, self);
             }
             Action::DeliverToEscrow { is_admitted } => side.deliver_to_escrow(is_admitted)?,
             Action::PassDeadline(offer) => side.offers[offer].is_expired = true,
             Action::DeliverToLedger => {
                 let message = side.ledger_inbox.pop_front()?;
-                state.release_hold(index, message);
+                state.release_hold(index, message, self);
+            }
+            Action::DeliverToPartition => {
+                let payee = side.partition_inbox.pop_front()?;
+                state.credit_payout(index, payee);
             }
         }
         Some(state)
@@ -295,7 +325,8 @@ impl Model for EscrowModel {
         vec![
             Property::<Self>::always(CONSERVES_UNITS, |model, state| {
                 state.sides.iter().all(|side| {
-                    let held_units = u8::from(matches!(side.entry, Some(LedgerEntry::Held(_))));
+                    let held_units =
+                        u8::from(matches!(side.entry, Some(LedgerEntry::Held(_)))) + side.partition_inbox.len() as u8;
                     side.source_units + side.paid_units + held_units == model.offer_count
                 })
             }),
@@ -305,6 +336,9 @@ impl Model for EscrowModel {
             Property::<Self>::always(RELEASES_OWN_HOLD, |_, state| !state.has_missed_hold),
             Property::<Self>::always(ANSWERS_ONCE, |_, state| {
                 state.sides.iter().flat_map(|side| &side.offers).all(|offer| offer.outcome_count <= 1)
+            }),
+            Property::<Self>::always(CREDITS_BEFORE_RECEIPT, |_, state| {
+                state.sides.iter().all(|side| side.paid_receipt_count <= side.paid_units)
             }),
             Property::<Self>::always(HONORS_CANCEL, |_, state| {
                 let delivered_sides = state.sides.iter().filter(|side| side.escrow_inbox.is_empty());

@@ -3,12 +3,23 @@ use kenvat_models::escrow::{self, EscrowModel, Protocol};
 use crate::{assert_properties, assert_violation};
 
 fn create_model(protocol: Protocol) -> EscrowModel {
-    EscrowModel { protocol, offer_count: 2 }
+    EscrowModel { protocol, offer_count: 2, is_partitioned: false }
 }
 
 #[test]
 fn every_order_of_events_keeps_the_promises() {
     assert_properties(create_model(Protocol::Complete));
+}
+
+#[test]
+fn payouts_through_a_second_partition_keep_the_promises() {
+    assert_properties(EscrowModel { is_partitioned: true, ..create_model(Protocol::Complete) });
+}
+
+#[test]
+fn receipt_from_the_source_partition_overtakes_its_credit() {
+    let model = EscrowModel { is_partitioned: true, ..create_model(Protocol::ReceiptFromSource) };
+    assert_violation(model, escrow::CREDITS_BEFORE_RECEIPT);
 }
 
 #[test]
