@@ -81,6 +81,31 @@ pub const fn get_escrow_vat_id(vat_id: u64) -> u64 {
     vat_id & 0xff_fff0 | Role::Escrow as u64
 }
 
+/// Marks the vat id of a ledger's partition. From the low bits up, the rest is the role (4 bits), the partition's shard
+/// (20), its ordinal among the ledger's partitions there (4), the ledger's serial number on its first shard (20), and that
+/// shard minus one (14).
+const PARTITION_FLAG: u64 = 1 << 62;
+pub const MAX_PARTITIONS_PER_SHARD: u32 = 1 << 4;
+pub const MAX_PARTITIONED_LEDGERS_PER_SHARD: u32 = 1 << 20;
+
+pub const fn create_partition_vat_id(first_shard: u32, serial: u32, shard: u32, ordinal: u32) -> u64 {
+    let ledger_bits = PARTITION_FLAG | (first_shard as u64 - 1) << 48 | (serial as u64) << 28;
+    ledger_bits | (ordinal as u64) << 24 | (shard as u64) << 4 | Role::Ledger as u64
+}
+
+/// Returns whether `vat_id` is any partition of a partitioned ledger.
+#[inline(always)]
+pub const fn is_partition_vat_id(vat_id: u64) -> bool {
+    vat_id & (PARTITION_FLAG | 0xf) == PARTITION_FLAG | Role::Ledger as u64
+}
+
+/// Returns the id of the ledger of which `vat_id` is a partition, which is that of its first partition. Any other id is
+/// returned unchanged.
+#[inline(always)]
+pub const fn get_ledger_vat_id(vat_id: u64) -> u64 {
+    if is_partition_vat_id(vat_id) { vat_id & !0xfff_fff0 | ((vat_id >> 48 & 0x3fff) + 1) << 4 } else { vat_id }
+}
+
 define_codes! {
     /// The outcome of a call or syscall. The payload of an error reply is a UTF-8 message.
     Status {

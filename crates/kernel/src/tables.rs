@@ -59,7 +59,7 @@ pub const PENDING_CALLS: u8 = 56;
 pub const ACCOUNT_NAMES: u8 = 57;
 /// On the root shard, `[0, path hash; 2]`: a published reference.
 pub const DIRECTORY: u8 = 58;
-/// On the root shard, `[0, vat]`: the account that created a ledger.
+/// On the root shard, `[0, u64::MAX, serial]`, or from 0.1.0 `[0, vat]`: a ledger and the account that created it.
 pub const LEDGERS: u8 = 59;
 /// `[account, name hash; 2]`: the home's copy of a directory entry.
 pub const PUBLISHED_REFERENCES: u8 = 60;

@@ -102,6 +102,16 @@ impl VatId {
     pub const fn index(self) -> u64 {
         self.0 >> 24
     }
+
+    /// Returns whether this is any partition of a partitioned ledger.
+    pub const fn is_partition(self) -> bool {
+        kenvat_abi::is_partition_vat_id(self.0)
+    }
+
+    /// Returns the id that the kernel attests to contracts and clients: a partition's ledger, and otherwise this one.
+    pub const fn get_ledger_vat(self) -> Self {
+        Self(kenvat_abi::get_ledger_vat_id(self.0))
+    }
 }
 
 impl AccountId {

@@ -19,9 +19,11 @@ use crate::vats::MessageSink;
 const RECOVERY_METHOD: &[u8] = b"recover_purses";
 
 impl BuiltInObjects<'_, '_> {
-    /// Answers `create_ledger`, so that no audit misses a ledger that is in use.
+    /// Answers `create_ledger`, so that no audit misses a ledger that is in use. The list grows only at its end, so that
+    /// no reader of its pages misses one either.
     pub(super) fn register_ledger(&mut self, vat: VatId, account: AccountId) -> MethodResult {
-        self.services.overlay.put_record(StateKey::new(LEDGERS, [0, vat.0, 0]), &(vat, account));
+        let key = StateKey::new(LEDGERS, [0, u64::MAX, self.services.allocate_serial()]);
+        self.services.overlay.put_record(key, &(vat, account));
         Ok(Outcome::Reply(data_map!(vat: vat.0; root: ObjectReference::new(vat, ROOT_OBJECT))))
     }
 }
