@@ -8,6 +8,7 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use bytes::Bytes;
+use kenvat_protocol::problem::ProblemKind;
 use kenvat_protocol::status::{LatencyHistogram, ReplicaRole, WorkerStatus};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
@@ -34,7 +35,7 @@ impl Monitor {
     }
 }
 
-/// Label values are numeric ids, which need no escaping.
+/// Label values are numeric ids, versions and problem kinds, which need no escaping.
 type Labels = Vec<(&'static str, String)>;
 
 /// One scrape, with its samples grouped by name as the format requires.
@@ -96,6 +97,7 @@ impl Samples {
         ] {
             self.add_sample(name, std::slice::from_ref(&node_label), value as u64);
         }
+        self.add_sample("version", &[node_label.clone(), ("version", env!("CARGO_PKG_VERSION").into())], 1);
         for (status, &count) in state.monitor.response_counts.lock().iter() {
             self.add_sample("http_responses_total", &[node_label.clone(), ("code", status.as_str().into())], count);
         }
@@ -104,9 +106,16 @@ impl Samples {
     fn add_worker(&mut self, status: WorkerStatus) {
         let labels = vec![("node", status.worker.node().to_string()), ("worker", status.worker.index().to_string())];
         let create_shard_labels = |shard: u32| [&labels[..], &[("shard", shard.to_string())]].concat();
-        let shard_alarm_count: usize =
-            status.shards.iter().map(|shard| shard.alarms.len() + shard.stopped_channels.len()).sum();
-        self.add_sample("alarms", &labels, (status.alarms.len() + shard_alarm_count) as u64);
+        let alarms = status.alarms.iter().chain(status.shards.iter().flat_map(|shard| &shard.alarms));
+        let stopped_channels = status.shards.iter().flat_map(|shard| &shard.stopped_channels);
+        let mut alarm_counts = BTreeMap::new();
+        for kind in alarms.map(|alarm| alarm.kind).chain(stopped_channels.map(|_| ProblemKind::StoppedChannel)) {
+            *alarm_counts.entry(kind).or_default() += 1;
+        }
+        self.add_sample("alarms", &labels, alarm_counts.values().sum());
+        for (kind, count) in alarm_counts {
+            self.add_sample("alarms_by_kind", &[&labels[..], &[("kind", kind.to_string())]].concat(), count);
+        }
         for (name, value) in status.metrics {
             // Every worker reports the figures of the process, which a sum must count once.
             if !name.starts_with("process_") {

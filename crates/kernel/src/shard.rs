@@ -1,6 +1,7 @@
 //! The leader's state machine for one shard.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
 use kenvat_protocol::client::ClientAddress;
@@ -158,6 +159,11 @@ impl Shard {
         context: &mut Context<'_>,
     ) -> Result<PayoutReport, StateError> {
         self.services.vats.handle_payout_request(request, context.state)
+    }
+
+    /// See [`crate::vats::Vats::reset_time`].
+    pub fn reset_time(&mut self, max_lead: Duration, context: &mut Context<'_>) -> Result<Duration, StateError> {
+        self.services.vats.reset_time(max_lead, &mut context.as_vat_context())
     }
 
     /// Adapts the quotas and the reply windows to the disks of the shard's replicas.

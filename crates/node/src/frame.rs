@@ -3,14 +3,19 @@
 //! A frame is a [`FrameHeader`] and a sequence of records. Each record is a kind byte, its addressing, and a
 //! length-prefixed body, so a relay forwards a body without decoding it.
 
+use std::time::Duration;
+
 use kenvat_control::WorkerReport;
 use kenvat_kernel::vats::{StandbyRole, WorkingSet};
 use kenvat_protocol::client::ClientResponse;
 use kenvat_protocol::cluster::ClusterMap;
 use kenvat_protocol::codec::{DecodeError, Reader, encode_value, write_bytes, write_varint};
 use kenvat_protocol::operator::{ControlRequest, OperatorRequest};
+use kenvat_protocol::problem::Alarm;
 use kenvat_protocol::{ConnectionId, ShardId, WorkerId};
 use serde::{Deserialize, Serialize};
+
+use crate::cluster_clock::{ClockRequest, ClockResponse};
 
 const REPLICATION: u8 = 0;
 const LINK: u8 = 1;
@@ -75,6 +80,13 @@ pub(crate) enum LinkMessage {
     GrantedDiskSpace {
         shard: ShardId,
         granted_bytes: u64,
+    },
+    ClockRequest(ClockRequest),
+    ClockResponse(ClockResponse),
+    /// The receiver reports the sender's `alarm` for `duration`.
+    ProcessAlarm {
+        alarm: Alarm,
+        duration: Duration,
     },
 }
 

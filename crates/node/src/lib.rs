@@ -5,15 +5,19 @@
 //! carry out the frames and disk jobs that result.
 
 mod clients;
+mod cluster_clock;
 mod control_leader;
+mod elections;
 mod frame;
 mod options;
+mod recurrence;
 mod routing;
 mod worker;
 
 pub use kenvat_control::{ControlOptions, create_founding_map};
 pub use kenvat_kernel::{JobLane, JobQueues};
 pub use options::{RoutingOptions, WorkerOptions};
+pub use recurrence::Recurrence;
 pub use worker::{Worker, WorkerConfig, WorkerError};
 
 use kenvat_protocol::{ConnectionId, WorkerId};

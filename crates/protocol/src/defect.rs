@@ -7,6 +7,7 @@ pub enum Defect {
     DedupDisabled,
     VoteFromRolledBackDisk,
     DroppedPayout,
+    UncheckedClock,
 }
 
 #[cfg(feature = "defect-injection")]

@@ -9,6 +9,7 @@ pub mod ids;
 pub mod message;
 pub mod operator;
 pub mod patch;
+pub mod problem;
 pub mod replica_storage;
 pub mod session;
 pub mod state;

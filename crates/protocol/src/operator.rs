@@ -16,6 +16,8 @@ pub enum OperatorRequest {
     DeclareLost { worker: WorkerId, node: NodeId },
     /// Is answered by `worker`, if it leads `shard`, with that shard's side of its channel with `peer`.
     Channel { worker: WorkerId, shard: ShardId, peer: ShardId, request: ChannelRequest },
+    /// Makes `worker`, if it leads `shard`, move that shard's time back to the cluster's.
+    ResetTime { worker: WorkerId, shard: ShardId },
     /// Is answered by the control group.
     Control(ControlRequest),
     /// Is answered by `worker`, if it leads `shard`, with the payouts that the shard's ledgers could not apply.
@@ -30,6 +32,7 @@ impl OperatorRequest {
             | Self::DeclareLost { worker, .. }
             | Self::Channel { worker, .. }
             | Self::Payouts { worker, .. } => Some(worker),
+            Self::ResetTime { worker, .. } => Some(worker),
             Self::GetClusterMap | Self::Control(_) => None,
         }
     }
@@ -113,6 +116,8 @@ pub enum ControlRequest {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum OperatorResponse {
     Done,
+    /// The change has not committed yet. The client repeats its request.
+    Pending,
     /// The founder has recorded a join, but ids are final only in a formed cluster. The node repeats its request.
     AwaitingFormation,
     Joined {

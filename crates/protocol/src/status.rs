@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::problem::Alarm;
 use crate::{AccountId, ShardId, VatId, WorkerId};
 
 /// Measurements by Prometheus name, without a prefix. A name that ends in `_total` is a counter, any other a gauge.
@@ -42,7 +43,11 @@ pub struct WorkerStatus {
     pub worker: WorkerId,
     /// Changes on every start, which also resets the counters.
     pub incarnation: u64,
+    /// The release of the node's executable.
+    pub version: String,
     pub map_version: u64,
+    /// The median of the wall clocks of this worker's machine and its peers', or 0 until a peer has answered.
+    pub cluster_time_us: u64,
     /// Whether the node was started with a new join token and the one that it replaces.
     pub is_rotating_join_token: bool,
     /// Includes `log_bytes_total` and `turns_total`, and for the whole process `process_cpu_microseconds_total` and
@@ -53,7 +58,7 @@ pub struct WorkerStatus {
     pub replicas: Vec<ReplicaStatus>,
     /// The shards that this worker leads.
     pub shards: Vec<ShardStatus>,
-    pub alarms: Vec<String>,
+    pub alarms: Vec<Alarm>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,10 +100,12 @@ pub struct ShardStatus {
     pub shard: ShardId,
     /// Includes `turns_total`, `vats`, `resident_vats`, `inbox_messages` and `outbox_messages`.
     pub metrics: Metrics,
+    /// The time that the shard's contracts see, in microseconds since the Unix epoch.
+    pub time_us: u64,
     pub hottest_vats: Vec<VatActivity>,
     /// The peers whose channels are stopped, because this shard has lost committed state.
     pub stopped_channels: Vec<ShardId>,
-    pub alarms: Vec<String>,
+    pub alarms: Vec<Alarm>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

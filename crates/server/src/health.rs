@@ -4,11 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Display};
 
 use kenvat_protocol::cluster::{ClusterMap, ClusterSettings, NodeRecord, NodeState, Placement};
+use kenvat_protocol::problem::{Alarm, ProblemKind, format_ids};
 use kenvat_protocol::status::{ReplicaRole, ReplicaStatus, ShardStatus, WorkerStatus};
 use kenvat_protocol::{NodeId, ShardId, WorkerId};
 use serde::Serialize;
-
-const MAX_LISTED_ID_COUNT: usize = 12;
 
 /// Ordered from best to worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -41,6 +40,8 @@ pub struct NodeHealth {
     pub machine: String,
     pub state: NodeState,
     pub is_reachable: bool,
+    /// The release of its executable, if a worker has answered.
+    pub version: Option<String>,
     pub leader_count: usize,
     pub replica_count: usize,
     pub vat_count: u64,
@@ -59,6 +60,7 @@ pub struct ShardHealth {
 
 #[derive(Debug, Serialize)]
 pub struct Problem {
+    pub kind: ProblemKind,
     /// `Healthy` for a reminder that needs no haste.
     pub condition: Condition,
     pub summary: String,
@@ -105,7 +107,7 @@ impl ClusterHealth {
         problems.extend(
             shards_by_cause.iter().map(|((condition, cause), shards)| explain_shards(*condition, cause, shards)),
         );
-        problems.extend(statuses.iter().flat_map(explain_alarms));
+        problems.extend(explain_alarms(statuses));
         problems.extend(statuses.iter().flat_map(|status| &status.shards).filter_map(explain_stopped_channels));
         problems.extend(explain_join_token_rotation(statuses));
         problems.sort_by_key(|problem| std::cmp::Reverse(problem.condition));
@@ -113,15 +115,6 @@ impl ClusterHealth {
         let under_replicated_shard_count =
             shards.iter().filter(|shard| shard.healthy_replica_count < shard.replicas.len()).count();
         Self { condition, map_version: map.version, under_replicated_shard_count, nodes, shards, problems }
-    }
-}
-
-/// Joins the first few `ids` with commas.
-pub fn format_ids(ids: impl IntoIterator<Item = impl Display>) -> String {
-    let ids: Vec<String> = ids.into_iter().map(|id| id.to_string()).collect();
-    match ids.split_at_checked(MAX_LISTED_ID_COUNT) {
-        Some((listed, omitted @ [_, ..])) => format!("{} and {} more", listed.join(", "), omitted.len()),
-        _ => ids.join(", "),
     }
 }
 
@@ -134,6 +127,7 @@ fn summarize_node(record: &NodeRecord, workers: &BTreeMap<WorkerId, &WorkerStatu
         machine: record.descriptor.machine.clone(),
         state: record.state,
         is_reachable: statuses.len() == usize::from(record.descriptor.worker_count),
+        version: statuses.first().map(|status| status.version.clone()),
         leader_count: led_shards.clone().count(),
         replica_count: statuses.iter().map(|status| status.replicas.len()).sum(),
         vat_count: led_shards.filter_map(|shard| shard.metrics.get("vats")).sum(),
@@ -215,12 +209,13 @@ fn explain_shards(condition: Condition, cause: &ShardCause, shards: &[ShardId]) 
     let name_shard =
         |&shard: &ShardId| if shard == ShardId::CONTROL { "0 (control)".to_owned() } else { shard.to_string() };
     let summary = format!("Shards {condition}: {}", format_ids(shards.iter().map(name_shard)));
-    Problem { condition, summary, cause, remedy }
+    Problem { kind: ProblemKind::UnhealthyShard, condition, summary, cause, remedy }
 }
 
 fn explain_formation(settings: &ClusterSettings, nodes: &[NodeHealth]) -> Problem {
     let machine_count = nodes.iter().map(|node| &node.machine).collect::<BTreeSet<_>>().len();
     Problem {
+        kind: ProblemKind::NotFormed,
         condition: Condition::Unavailable,
         summary: "The cluster has no shards yet".to_owned(),
         cause: format!(
@@ -236,6 +231,7 @@ fn explain_formation(settings: &ClusterSettings, nodes: &[NodeHealth]) -> Proble
 
 fn explain_unreachable_node(NodeHealth { node, address, .. }: &NodeHealth) -> Problem {
     Problem {
+        kind: ProblemKind::UnreachableNode,
         condition: Condition::Degraded,
         summary: format!("Node {node} is unreachable"),
         cause: format!("{address} gave no status in time"),
@@ -245,17 +241,25 @@ fn explain_unreachable_node(NodeHealth { node, address, .. }: &NodeHealth) -> Pr
     }
 }
 
-fn explain_alarms(status: &WorkerStatus) -> impl Iterator<Item = Problem> {
-    status.alarms.iter().chain(status.shards.iter().flat_map(|shard| &shard.alarms)).map(|alarm| Problem {
-        condition: Condition::Degraded,
-        summary: format!("Worker {} has an alarm", status.worker),
-        cause: alarm.clone(),
-        remedy: format!("read the log of node {}", status.worker.node()),
-    })
+/// Several workers may report one problem, each with its own figures in the cause. The first is kept. One worker's
+/// alarms with equal summaries are distinct problems.
+fn explain_alarms(statuses: &[WorkerStatus]) -> Vec<Problem> {
+    let (mut reporters, mut problems) = (BTreeMap::new(), Vec::new());
+    for status in statuses {
+        for alarm in status.alarms.iter().chain(status.shards.iter().flat_map(|shard| &shard.alarms)) {
+            if *reporters.entry(&alarm.summary).or_insert(status.worker) == status.worker {
+                let Alarm { kind, summary, cause, remedy } = alarm.clone();
+                problems.push(Problem { kind, condition: Condition::Degraded, summary, cause, remedy });
+            }
+        }
+    }
+    problems.sort_by_key(|problem| problem.kind);
+    problems
 }
 
 fn explain_stopped_channels(ShardStatus { shard, stopped_channels, .. }: &ShardStatus) -> Option<Problem> {
     (!stopped_channels.is_empty()).then(|| Problem {
+        kind: ProblemKind::StoppedChannel,
         condition: Condition::Degraded,
         summary: format!("Shard {shard} has stopped its channels with shards {}", format_ids(stopped_channels)),
         cause: format!(
@@ -273,6 +277,7 @@ fn explain_join_token_rotation(statuses: &[WorkerStatus]) -> Option<Problem> {
     let rotating_statuses = statuses.iter().filter(|status| status.is_rotating_join_token);
     let nodes: BTreeSet<NodeId> = rotating_statuses.map(|status| status.worker.node()).collect();
     (!nodes.is_empty()).then(|| Problem {
+        kind: ProblemKind::JoinTokenRotation,
         condition: Condition::Healthy,
         summary: format!("{} nodes run with a transitional join token: {}", nodes.len(), format_ids(&nodes)),
         cause: "they still accept the previous join token".to_owned(),

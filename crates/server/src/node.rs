@@ -11,6 +11,7 @@ use std::{io, iter};
 use anyhow::{Context, Result};
 use kenvat_node::{Worker, WorkerConfig};
 use kenvat_protocol::cluster::ClusterMap;
+use kenvat_protocol::problem::Alarm;
 use kenvat_protocol::status::WorkerStatus;
 use kenvat_protocol::{NodeId, TokenHash, WorkerId};
 use kenvat_sandbox::{CompileLane, Engine, EngineOptions};
@@ -28,6 +29,7 @@ use crate::network::{Acceptor, Network};
 use crate::pacer::Pacer;
 use crate::process::{get_file_limit, read_clock};
 use crate::readiness::Readiness;
+use crate::run_history::RunHistory;
 use crate::scheduling::avoid_disk_interrupt_core;
 use crate::spare_cores::SpareCore;
 use crate::threads::{DiskThreads, LifecycleEvent, Supervisor, run_compile_jobs, spawn_job_threads};
@@ -45,6 +47,9 @@ pub struct Node {
     join_token_hashes: Vec<TokenHash>,
     data_directory: DataDirectory,
     engine: Engine,
+    run_history: RunHistory,
+    /// If this start continues a crash loop, its alarm and that alarm's duration.
+    crash_loop: Option<(Alarm, Duration)>,
     faults: Option<Arc<Faults>>,
 }
 
@@ -84,6 +89,11 @@ impl Node {
         };
         socket.listen(LISTEN_BACKLOG).with_context(describe_listen_error)?;
 
+        let start_time_us = read_clock(None).unix_time_us;
+        let (run_history, crash_loop) =
+            RunHistory::record_start(config.get_data_directory()?, identity.node, start_time_us);
+        run_history.record_panics();
+
         let polls: Vec<Poll> = (0..identity.descriptor.worker_count).map(|_| Poll::new()).collect::<io::Result<_>>()?;
         let (supervisor, lifecycle_events) = Supervisor::new();
         let handle = NodeHandle {
@@ -99,8 +109,18 @@ impl Node {
         let engine = Engine::new(EngineOptions::default());
         let join_token_hashes =
             join_token.derive_request_secrets().map(|secret| TokenHash::from_secret(&secret)).collect();
-        let node =
-            Self { handle, lifecycle_events, config, identity, join_token_hashes, data_directory, engine, faults };
+        let node = Self {
+            handle,
+            lifecycle_events,
+            config,
+            identity,
+            join_token_hashes,
+            data_directory,
+            engine,
+            run_history,
+            crash_loop,
+            faults,
+        };
         node.spawn_threads(socket.into(), polls)?;
         Ok(node)
     }
@@ -111,6 +131,12 @@ impl Node {
 
     /// Blocks until a requested shutdown is complete or has timed out, or until a thread fails.
     pub fn wait_for_exit(&self) -> Result<()> {
+        let result = self.wait_for_workers();
+        self.run_history.record_exit(result.as_ref().err().map(|error| format!("{error:#}")).as_deref());
+        result
+    }
+
+    fn wait_for_workers(&self) -> Result<()> {
         let mut running_worker_count = self.handle.mailboxes.len();
         let mut shutdown_start: Option<Instant> = None;
         let shutdown_timeout = Duration::from_millis(self.config.shutdown_timeout_ms.into());
@@ -185,6 +211,7 @@ impl Node {
             .map(|period_us| Pacer::new(Duration::from_micros(period_us.into())));
         let readiness = Readiness::new(worker_readiness[usize::from(id.index())].clone());
         let (engine, faults) = (self.engine.clone(), self.faults.clone());
+        let crash_loop = self.crash_loop.clone();
         let reported_engine = (id.index() == 0).then(|| engine.clone());
         let saved_map_version = (id.index() == 0).then_some(self.identity.initial_map.version);
         self.handle.supervisor.spawn_thread(&format!("worker-{}", id.index()), move || {
@@ -193,7 +220,11 @@ impl Node {
                 warn!(%error, "cannot set the worker's core affinity");
             }
             // Each worker recovers its log on its own thread, in parallel with the others.
-            let worker = Worker::new(worker_config, file_system, engine.clone(), read_clock(faults.as_deref()))?;
+            let mut worker = Worker::new(worker_config, file_system, engine.clone(), read_clock(faults.as_deref()))?;
+            if let Some((alarm, duration)) = crash_loop {
+                warn!(cause = alarm.cause, "this node is in a crash loop");
+                worker.raise_process_alarm(alarm, duration);
+            }
             spawn_job_threads(&supervisor, worker.job_queues(), &engine, &spare_core, &mailboxes, id.index())?;
             EventLoop {
                 worker,

@@ -2,7 +2,9 @@
 
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
+use kenvat_protocol::problem::ProblemKind;
 use kenvat_protocol::status::{Metrics, ReplicaRole, ReplicaStatus, ShardStatus, WorkerStatus, add_metric};
 use kenvat_protocol::{HashMap, ShardId, WorkerId};
 
@@ -12,6 +14,9 @@ use crate::violation::{Result, Violation, ensure};
 
 /// A worker whose disk has no injected damage must keep these at zero.
 const DAMAGE_METRICS: [&str; 2] = ["storage_damage_reports_total", "replication_repairs_total"];
+
+/// Each failover may advance a shard's time by its reservation of 10 ms.
+pub const MAX_TIME_ERROR: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 struct Monitor {
@@ -31,6 +36,7 @@ pub async fn monitor_workers(simulation: &Simulation, first_alarm: &OnceCell<Vio
         let cluster = &mut *simulation.cluster.borrow_mut();
         let samples = cluster.iter_workers().map(|(node, worker)| (node.may_report_damage(), worker.get_status()));
         for (has_faulty_disk, status) in samples.collect::<Vec<_>>() {
+            check_shard_times(&status, cluster)?;
             status.replicas.iter().try_for_each(|replica| monitor.check_replica(status.worker, replica))?;
             if let Err(alarm) = check_alarms(&status, has_faulty_disk)
                 && first_alarm.set(alarm).is_ok()
@@ -71,6 +77,14 @@ fn is_coverage_metric(name: &str) -> bool {
     name.ends_with("_total") || ["outbox_spilled_bytes", "held_reply_bytes"].contains(&name)
 }
 
+fn check_shard_times(status: &WorkerStatus, cluster: &Cluster) -> Result {
+    for ShardStatus { shard, time_us, .. } in status.shards.iter().filter(|_| cluster.wrong_clock_index.is_some()) {
+        let lead = Duration::from_micros(time_us.saturating_sub(cluster.get_true_time_us()));
+        ensure!(lead <= MAX_TIME_ERROR, Deadline, "the time of shard {shard} is {lead:?} ahead");
+    }
+    Ok(())
+}
+
 fn check_alarms(status: &WorkerStatus, has_faulty_disk: bool) -> Result {
     let WorkerStatus { worker, alarms, .. } = status;
     for name in DAMAGE_METRICS {
@@ -78,7 +92,9 @@ fn check_alarms(status: &WorkerStatus, has_faulty_disk: bool) -> Result {
         ensure!(is_explained, NoUnexpectedError, "worker {worker} has an intact disk, but counts {name}: {alarms:?}");
     }
     for ShardStatus { shard, alarms, stopped_channels, .. } in &status.shards {
-        ensure!(alarms.is_empty(), NoUnexpectedError, "shard {shard} has alarms: {alarms:?}");
+        // `check_shard_times` judges the time.
+        let is_explained = alarms.iter().all(|alarm| alarm.kind == ProblemKind::ShardTimeAhead);
+        ensure!(is_explained, NoUnexpectedError, "shard {shard} has alarms: {alarms:?}");
         ensure!(stopped_channels.is_empty(), NoUnexpectedError, "shard {shard} stopped channels {stopped_channels:?}");
     }
     Ok(())

@@ -12,6 +12,8 @@ pub enum Check {
     EscrowOutcome,
     /// P5: a call through a reference that the caller was not given is refused.
     Authority,
+    /// One wrong clock moves no shard's time ahead, and makes no offer expire early.
+    Deadline,
     /// After the faults stop, every call is answered and every node is ready.
     Liveness,
     /// While one node of a fully replicated cluster is faulty, every call is answered.

@@ -81,3 +81,8 @@ fn catches_a_vote_from_a_rolled_back_disk() {
 fn catches_a_dropped_payout() {
     assert_caught(Defect::DroppedPayout, Check::EscrowOutcome);
 }
+
+#[test]
+fn catches_an_unchecked_clock() {
+    assert_caught(Defect::UncheckedClock, Check::Deadline);
+}

@@ -1,11 +1,13 @@
 //! `kenvat status`: what is unavailable, why, and what fixes it.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use indicatif::HumanBytes;
 use kenvat_client::{ClientError, Operator};
-use kenvat_server::health::{ClusterHealth, Condition, format_ids};
+use kenvat_protocol::problem::format_ids;
+use kenvat_server::health::{ClusterHealth, Condition};
 
 use crate::connection::ConnectionArguments;
 use crate::output::{Output, escape_control_characters, format_table};
@@ -89,6 +91,9 @@ pub async fn run(Arguments { shards, wait, connection }: Arguments, output: Outp
         let footer = waited_s.map(|waited_s| format!("\n\nWaited {waited_s:.1} s.")).unwrap_or_default();
         output.print_result(&StatusResult { waited_s, health: &health }, format_health(&health, shards) + &footer)?;
         ensure!(health.condition != Condition::Unavailable, "part of the cluster is unavailable");
+        let kinds = health.problems.iter().map(|problem| problem.kind).filter(|kind| kind.needs_operator());
+        let kinds = format_ids(BTreeSet::from_iter(kinds));
+        ensure!(kinds.is_empty() || wait.is_some(), "the cluster needs an operator: {kinds}");
     }
     wait_result
 }
@@ -121,14 +126,17 @@ fn format_health(health: &ClusterHealth, includes_shards: bool) -> String {
             node.address.clone(),
             node.machine.clone(),
             if node.is_reachable { state } else { format!("{state}, {silence_label}") },
+            node.version.clone().unwrap_or_default(),
             node.leader_count.to_string(),
             node.replica_count.to_string(),
             node.vat_count.to_string(),
             HumanBytes(node.resident_bytes).to_string(),
         ]
     });
-    let mut sections =
-        vec![format_table(["NODE", "ADDRESS", "MACHINE", "STATE", "LEADERS", "REPLICAS", "VATS", "MEMORY"], node_rows)];
+    let mut sections = vec![format_table(
+        ["NODE", "ADDRESS", "MACHINE", "STATE", "VERSION", "LEADERS", "REPLICAS", "VATS", "MEMORY"],
+        node_rows,
+    )];
     if includes_shards {
         let shard_rows = health.shards.iter().map(|shard| {
             [

@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use kenvat_protocol::codec::decode_value;
 use kenvat_protocol::message::{Message, MessageKind};
 use kenvat_protocol::operator::{OrphanedPayout, PayoutReport, PayoutRequest};
+use kenvat_protocol::problem::{Alarm, ProblemKind};
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
 use kenvat_protocol::status::{ShardStatus, add_metric};
 use kenvat_protocol::{ShardId, Status, VatId};
@@ -65,15 +66,19 @@ impl OrphanedPayouts {
         let (shard, Counters { discarded_count, acknowledged_count }) = (status.shard, self.counters);
         add_metric(&mut status.metrics, "discarded_payouts", discarded_count);
         if !self.blocked.is_empty() {
-            status.alarms.push(format!(
-                "a ledger cannot apply a payout; if a shard has lost committed state, run \
-                 `kenvat cluster reopen-channels {shard}`"
+            status.alarms.push(Alarm::new(
+                ProblemKind::BlockedLedger,
+                format!("A ledger on shard {shard} cannot apply a payout"),
+                "the payout has no hold, which happens after a shard has lost committed state",
+                format!("run `kenvat cluster reopen-channels {shard}`"),
             ));
         }
         if discarded_count > acknowledged_count {
-            status.alarms.push(format!(
-                "{} payouts had no hold and were discarded; list them with `kenvat cluster reopen-channels {shard} --yes`",
-                discarded_count - acknowledged_count
+            status.alarms.push(Alarm::new(
+                ProblemKind::DiscardedPayouts,
+                format!("Shard {shard} has discarded {} payouts", discarded_count - acknowledged_count),
+                "they had no hold",
+                format!("list them with `kenvat cluster reopen-channels {shard} --yes`"),
             ));
         }
     }

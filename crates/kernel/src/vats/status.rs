@@ -2,6 +2,8 @@
 
 use std::cmp::Reverse;
 
+use kenvat_protocol::Role;
+use kenvat_protocol::problem::{Alarm, ProblemKind};
 use kenvat_protocol::status::{ShardStatus, VatActivity, add_metric};
 
 use super::Vats;
@@ -78,6 +80,7 @@ impl Vats {
         ] {
             add_metric(&mut status.metrics, name, value);
         }
+        status.time_us = shared.clock.time_us();
         status.hottest_vats.extend(
             counters
                 .hottest_vats
@@ -87,18 +90,25 @@ impl Vats {
         sort_by_activity(&mut status.hottest_vats);
         let exhausted_accounts = shared.accounts.list_exhausted_accounts();
         status.alarms.extend(exhausted_accounts.iter().take(MAX_ALARM_COUNT).map(|(account, usage)| {
-            format!(
-                "account {account} cannot grow, because a disk is nearly full: heap_bytes {}, ledger_bytes {}, \
-                 session_event_bytes {}",
+            let cause = format!(
+                "a disk is nearly full, and it has heap_bytes {}, ledger_bytes {} and session_event_bytes {}",
                 usage.heap_bytes, usage.ledger_bytes, usage.session_event_bytes
-            )
+            );
+            let summary = format!("Account {account} cannot grow on shard {}", shared.shard);
+            Alarm::new(ProblemKind::AccountCannotGrow, summary, cause, "delete data or add space")
         }));
         if let Some(bytes) = shared.accounts.allowance.get_bytes() {
             add_metric(&mut status.metrics, "storage_allowance_bytes", bytes);
         }
         shared.orphaned_payouts.collect_status(status);
         status.alarms.extend(shared.retry_causes.iter().take(MAX_ALARM_COUNT).map(|(vat, cause)| {
-            format!("vat {vat} cannot run an input, which is kept and retried every second: {cause}")
+            let (kind, name) = match vat.role() {
+                Some(Role::Ledger) => (ProblemKind::BlockedLedger, "Ledger"),
+                _ => (ProblemKind::BlockedVat, "Vat"),
+            };
+            let cause = format!("it cannot run an input, which is kept and retried every second: {cause}");
+            let remedy = "remove that cause; the vat then continues by itself";
+            Alarm::new(kind, format!("{name} {vat} is blocked"), cause, remedy)
         }));
     }
 }

@@ -79,7 +79,7 @@ fn failed_guaranteed_inputs_are_kept_in_order_with_an_alarm() {
         harness.run_slice();
         assert_eq!(harness.collect_reports_after(0), [20], "other senders continue");
         assert_eq!(harness.collect_reports_after(SECOND_US), []);
-        assert!(harness.get_status().alarms[0].contains("division by zero"));
+        assert!(harness.get_status().alarms[0].cause.contains("division by zero"));
 
         harness.run_program(ESCROW, Program::new().add_to_counter(Literal(1)));
         if is_failover {
@@ -88,7 +88,7 @@ fn failed_guaranteed_inputs_are_kept_in_order_with_an_alarm() {
         let (timers, messages): (Vec<_>, _) =
             harness.collect_reports_after(SECOND_US).into_iter().partition(|&id| id == 30);
         assert_eq!((timers, messages), (vec![30], vec![11, 12]));
-        assert_eq!(harness.get_status().alarms, [""; 0]);
+        assert_eq!(harness.get_status().alarms, []);
     }
 }
 
@@ -117,9 +117,9 @@ fn aborted_payout_is_discarded_only_after_the_operator_accepts_the_loss() {
     let report = send_request(&mut harness, PayoutRequest::default());
     assert_eq!(Vec::from_iter(report.discarded.iter().map(|payout| &payout.cause)), ["no hold", "a later one"]);
     assert!(report.is_committed && report.blocked.is_empty());
-    assert!(harness.get_status().alarms[0].starts_with("2 payouts had no hold"));
+    assert!(harness.get_status().alarms[0].summary.ends_with("has discarded 2 payouts"));
     send_request(&mut harness, PayoutRequest { acknowledged_count: 2, ..PayoutRequest::default() });
-    assert_eq!(harness.get_status().alarms, [""; 0]);
+    assert_eq!(harness.get_status().alarms, []);
 
     assert_eq!(deliver_payouts(&mut harness, create_faulty_program(Literal(11))), [], "a trap is still retried");
 }

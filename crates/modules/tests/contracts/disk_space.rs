@@ -31,7 +31,7 @@ fn store_value(market: &mut Market, registry: Handle, key: u32) -> Option<Pendin
 }
 
 fn list_alarms(market: &mut Market) -> Vec<String> {
-    market.cluster().get_statuses().flat_map(|status| status.alarms).collect()
+    market.cluster().get_statuses().flat_map(|status| status.alarms).map(|alarm| alarm.summary).collect()
 }
 
 #[test]
@@ -47,7 +47,7 @@ fn largest_account_stops_growing_until_it_deletes_data() -> Result {
 
     assert_eq!((0..8).find_map(|key| store_value(&mut market, bob_vat.root, key)), None);
     let (alarms, account) = (list_alarms(&mut market), kenvat_protocol::AccountId(market.get_vat_id(homes[0]).0));
-    assert!(alarms[0].contains(&format!("account {account} cannot grow")), "{alarms:?}");
+    assert!(alarms[0].contains(&format!("Account {account} cannot grow")), "{alarms:?}");
     assert!(alarms.len() == 3 && alarms[1..].iter().all(|alarm| alarm.contains("disk is nearly full")), "{alarms:?}");
 
     // The first session's calls wait behind the one that is kept.

@@ -14,7 +14,7 @@ const MAX_CLIENT_REQUEST_BYTES: usize = 16 << 20;
 
 impl Worker {
     pub fn handle_peer_frame(&mut self, from: WorkerId, frame: Bytes, clock: Clock) {
-        self.clock = clock;
+        self.set_clock(clock);
         if self.fenced_nodes.contains(&from.node()) {
             return;
         }
@@ -24,7 +24,7 @@ impl Worker {
     }
 
     pub fn handle_client_frame(&mut self, connection: ConnectionId, frame: Bytes, clock: Clock) {
-        self.clock = clock;
+        self.set_clock(clock);
         self.clients.register_connection(connection);
         let mut reader = Reader::new(&frame);
         while !reader.is_empty() {
@@ -80,6 +80,9 @@ impl Worker {
             LinkMessage::SuccessorPrepared { shard } => self.replicator.confirm_successor(shard, from),
             LinkMessage::DiskNearlyFull { spare_bytes } => self.record_disk_report(from, spare_bytes),
             LinkMessage::GrantedDiskSpace { shard, granted_bytes } => self.record_grant(from, shard, granted_bytes),
+            LinkMessage::ClockRequest(request) => self.handle_clock_request(from, request),
+            LinkMessage::ClockResponse(response) => self.handle_clock_response(from, response),
+            LinkMessage::ProcessAlarm { alarm, duration } => self.record_process_alarm(from.node(), alarm, duration),
             LinkMessage::LeaderAnnouncement(hint) => {
                 self.handle_leader_hint(hint);
                 if hint.leader == from {

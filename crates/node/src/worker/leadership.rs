@@ -83,7 +83,9 @@ impl Worker {
                 Event::Committed { shard, batch } => self.handle_shard_commit(shard, batch),
                 Event::SuccessorChosen { shard, successor } => self.prepare_successor(shard, successor),
                 Event::LeaderChanged { shard, leader, term } => {
-                    self.router.record_leader(LeaderHint { shard, leader, term });
+                    let hint = LeaderHint { shard, leader, term };
+                    self.router.record_leader(hint);
+                    self.elections.record_leader(hint, self.clock.now);
                 }
             }
         }
@@ -169,9 +171,23 @@ impl Worker {
             self.runtime.vats().drop_in_job(led_shard);
         }
         self.stopped_shards.remove(&shard);
+        self.deferred_leaderships.remove(&shard);
+    }
+
+    /// Call it directly after [`Self::advance_replication`], which cancels the leaderships that have ended.
+    pub(super) fn start_deferred_leaderships(&mut self) {
+        while self.cluster_clock.is_known()
+            && let Some((shard, term)) = self.deferred_leaderships.pop_first()
+        {
+            self.start_leading(shard, term);
+        }
     }
 
     fn start_leading(&mut self, shard: ShardId, term: u64) {
+        if shard != ShardId::CONTROL && !self.cluster_clock.is_known() {
+            self.deferred_leaderships.insert(shard, term);
+            return;
+        }
         let result = if shard == ShardId::CONTROL { self.open_control_leader() } else { self.open_kernel(shard) };
         if let Err(error) = result {
             return self.handle_state_error(shard, error);

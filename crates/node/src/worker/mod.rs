@@ -1,5 +1,6 @@
 //! The worker's state and its loop iteration.
 
+mod alarms;
 mod control;
 mod disk_space;
 mod dispatch;
@@ -10,6 +11,7 @@ mod operator;
 mod standby;
 #[cfg(test)]
 mod tests;
+mod time;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -21,6 +23,7 @@ use kenvat_kernel::{JobQueues, Runtime, SystemModules};
 use kenvat_protocol::client::GRID_CLIENT_FRAME_INTERVAL;
 use kenvat_protocol::cluster::{ClusterMap, ClusterSettings};
 use kenvat_protocol::codec::DecodeError;
+use kenvat_protocol::problem::Alarm;
 use kenvat_protocol::replica_storage::{ReplicaStorage, WriteSequence};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::status::{LatencyHistogram, Metrics, ReplicaRole};
@@ -34,7 +37,9 @@ use rand_chacha::ChaCha12Rng;
 use standby::StandbyShard;
 
 use crate::clients::Clients;
+use crate::cluster_clock::ClusterClock;
 use crate::control_leader::ControlLeader;
+use crate::elections::ElectionHistory;
 use crate::routing::Router;
 use crate::{FrameSink, WorkerOptions};
 
@@ -73,7 +78,11 @@ pub struct Worker {
     settings: ClusterSettings,
     join_token_hashes: Vec<TokenHash>,
     options: WorkerOptions,
+    /// The monotonic time and the cluster's time.
     clock: Clock,
+    /// The same moment on this machine's wall clock, which may be wrong.
+    own_clock: Clock,
+    cluster_clock: ClusterClock,
     storage: Storage,
     replicator: Replicator,
     router: Router,
@@ -82,6 +91,8 @@ pub struct Worker {
     led_shards: BTreeMap<ShardId, LedShard>,
     /// Shards that this worker leads, but whose state the kernel could not read.
     stopped_shards: BTreeMap<ShardId, StateError>,
+    /// The terms of the leaderships whose kernels wait until the cluster's time is known.
+    deferred_leaderships: BTreeMap<ShardId, u64>,
     standby_shards: BTreeMap<ShardId, StandbyShard>,
     control_leader: Option<ControlLeader>,
     /// The nodes that are removed or declared lost. Their frames are ignored.
@@ -95,6 +106,9 @@ pub struct Worker {
     /// The workers that were told a shard's leader during this tick.
     corrected_senders: HashSet<(WorkerId, ShardId)>,
     disk_reports: DiskReports,
+    elections: ElectionHistory,
+    /// The alarm of this node's process and those of its peers', each with its end.
+    process_alarms: BTreeMap<NodeId, (Alarm, Timestamp)>,
     /// Since when the replicas have been rebuilt, while storage keeps damaged files.
     rebuilt_since: Option<Timestamp>,
     next_tick_at: Timestamp,
@@ -120,7 +134,9 @@ impl Worker {
         let mut worker = Self {
             id,
             incarnation,
-            clock,
+            clock: Clock { now: clock.now, unix_time_us: 0 },
+            own_clock: clock,
+            cluster_clock: ClusterClock::new(incarnation),
             storage: Storage::open(file_system, options.storage.clone())?,
             replicator: Replicator::new(id, incarnation, options.replication.clone(), clock.now),
             router: Router::new(id, options.routing.clone()),
@@ -134,6 +150,7 @@ impl Worker {
             ),
             led_shards: BTreeMap::new(),
             stopped_shards: BTreeMap::new(),
+            deferred_leaderships: BTreeMap::new(),
             standby_shards: BTreeMap::new(),
             control_leader: None,
             fenced_nodes: BTreeSet::new(),
@@ -142,6 +159,8 @@ impl Worker {
             output_barrier: WriteSequence::default(),
             corrected_senders: HashSet::default(),
             disk_reports: DiskReports::default(),
+            elections: ElectionHistory::default(),
+            process_alarms: BTreeMap::new(),
             rebuilt_since: None,
             next_tick_at: clock.now,
             last_report_at: clock.now,
@@ -167,6 +186,8 @@ impl Worker {
     pub fn handle_link_opened(&mut self, peer: WorkerId) {
         if !self.fenced_nodes.contains(&peer.node()) {
             self.router.links.send_probe(peer);
+            self.request_first_clock_reading(peer);
+            self.send_process_alarm(peer);
             self.replicator.handle_link_opened(peer);
         }
     }
@@ -175,6 +196,7 @@ impl Worker {
     pub fn handle_link_closed(&mut self, peer: WorkerId, clock: Clock) {
         if !self.fenced_nodes.contains(&peer.node()) {
             self.router.links.handle_failure(peer, clock.now);
+            self.elections.record_disconnection(peer.node(), clock.now);
             self.replicator.handle_link_closed(peer);
         }
     }
@@ -203,20 +225,21 @@ impl Worker {
         if self.router.uses_grid() {
             return false;
         }
-        self.clock = clock;
+        self.set_clock(clock);
         self.advance_replication();
         true
     }
 
     /// Does the work that the inputs since the last call have made possible. Then drain the disk jobs and frames.
     pub fn advance(&mut self, clock: Clock) {
-        self.clock = clock;
+        self.set_clock(clock);
         if clock.now >= self.next_tick_at {
             self.handle_tick();
         }
         self.check_links();
         // Commits come first, so that the messages they release run in this iteration's turns.
         self.advance_replication();
+        self.start_deferred_leaderships();
         self.dispatch_local_records();
         self.run_shards();
         self.run_control_leader();
@@ -302,6 +325,7 @@ impl Worker {
         let now = self.clock.now;
         self.next_tick_at = now + TICK_INTERVAL;
         self.corrected_senders.clear();
+        self.request_clock_readings();
         self.storage.handle_tick(now);
         // Otherwise a rare read, such as that of a spawn, would index seconds of batches at once.
         self.led_shards.keys().for_each(|&shard| self.storage.index_memtable(shard));

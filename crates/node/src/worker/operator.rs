@@ -8,7 +8,6 @@ use kenvat_protocol::status::{WorkerStatus, add_metric};
 use kenvat_protocol::{NodeId, ShardId, TokenHash};
 
 use super::Worker;
-use super::disk_space::ALARM_SPARE_BYTES;
 use crate::frame::{Content, ControlMessage, WorkerMessage};
 
 impl Worker {
@@ -19,44 +18,20 @@ impl Worker {
         self.standby_shards.values().for_each(|shard| shard.standby.collect_metrics(&mut metrics));
         self.router.links.collect_metrics(&mut metrics);
         add_metric(&mut metrics, "led_shards", self.led_shards.len() as u64);
-        let mut alarms = self.storage.alarms();
-        alarms.extend(self.stopped_shards.iter().map(|(shard, error)| {
-            format!("shard {shard} is stopped and its data is kept: {error}; run the release that wrote it")
-        }));
-        if let Some(spare_bytes @ ..ALARM_SPARE_BYTES) = self.disk_reports.get_spare_bytes(self.id) {
-            alarms.push(format!(
-                "the disk is nearly full, with {} MiB to spare, so quotas are lowered; delete data or add space",
-                spare_bytes >> 20
-            ));
-        }
-        if self.storage.get_indexable_bytes().is_some() {
-            alarms.push(
-                "the tables' indexes fill their memory, which counts as a nearly full disk; raise vat_memory_mib"
-                    .into(),
-            );
-        }
-        if self.fenced_nodes.contains(&self.id.node()) {
-            alarms.push(format!("node {} is removed from the cluster; stop it", self.id.node()));
-        }
-        for (node, token_generation) in self.list_unremoved_lost_nodes() {
-            if token_generation < self.cluster_map().admin_token.generation {
-                alarms.push(format!(
-                    "node {node} was declared lost here with a replaced administrator token; if it is lost, run \
-                     `kenvat cluster declare-lost {node} --yes`, and otherwise restart node {} with an empty data directory",
-                    self.id.node()
-                ));
-            }
-        }
+        let mut shards = Vec::from_iter(self.led_shards.values().map(|shard| shard.kernel.get_status()));
+        shards.iter_mut().for_each(|shard| shard.alarms.extend(self.explain_shard_time(shard)));
         WorkerStatus {
             worker: self.id,
             incarnation: self.incarnation,
+            version: env!("CARGO_PKG_VERSION").to_owned(),
             map_version: self.cluster_map().version,
+            cluster_time_us: self.clock.unix_time_us,
             is_rotating_join_token: self.join_token_hashes.len() > 1,
             metrics,
             commit_latency: self.commit_latency.clone(),
             replicas: self.replicator.get_status(),
-            shards: self.led_shards.values().map(|shard| shard.kernel.get_status()).collect(),
-            alarms,
+            shards,
+            alarms: self.list_alarms(),
         }
     }
 
@@ -117,6 +92,7 @@ impl Worker {
             OperatorRequest::Payouts { shard, request, .. } => self.query_kernel(shard, |kernel, context| {
                 kernel.handle_payout_request(&request, context).map(OperatorResponse::Payouts)
             }),
+            OperatorRequest::ResetTime { shard, .. } => self.reset_shard_time(shard),
             OperatorRequest::Control(request) => match self.find_returning_node(&request) {
                 Some(node) => Ok(self.build_join_response(node)),
                 None => {
@@ -129,7 +105,7 @@ impl Worker {
     }
 
     /// Returns the response of `operation`, or a refusal if this worker does not lead `shard`.
-    fn query_kernel(
+    pub(super) fn query_kernel(
         &mut self,
         shard: ShardId,
         operation: impl FnOnce(&mut Shard, &mut Context<'_>) -> Result<OperatorResponse, StateError>,

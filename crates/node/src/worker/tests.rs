@@ -85,9 +85,14 @@ impl Cluster {
         self.workers[leader_index].replicator.propose(SHARD, BatchId(1), batch.into_bytes());
     }
 
+    fn advance_clock(&mut self) {
+        self.clock.now = self.clock.now + Duration::from_millis(1);
+        self.clock.unix_time_us += 1_000;
+    }
+
     fn run_for_ms(&mut self, duration_ms: u64) {
         for _ in 0..duration_ms {
-            self.clock.now = self.clock.now + Duration::from_millis(1);
+            self.advance_clock();
             (0..self.workers.len()).for_each(|index| self.run_worker(index));
         }
     }
@@ -115,7 +120,10 @@ fn undecodable_state_raises_an_alarm_on_each_leader_and_discards_no_replica() {
     let mut cluster = Cluster::start_with_stopped_shard();
     assert_eq!(cluster.count_alarms(), [1, 0, 0]);
     let alarm = &cluster.workers[0].get_status().alarms[0];
-    assert!(alarm.contains("is stopped and its data is kept") && !alarm.contains("injected"), "{alarm}");
+    assert!(
+        alarm.summary.contains("is stopped and its data is kept") && !alarm.cause.contains("injected"),
+        "{alarm:?}"
+    );
 
     cluster.workers[0].begin_shutdown();
     cluster.run_for_ms(5_000);
@@ -182,5 +190,22 @@ fn nearly_full_disk_of_a_follower_lowers_the_quotas_of_each_leader() {
 
     cluster.disks[2].set_reported_space(DiskSpace { available_bytes: 400 << 20, total_bytes: 800 << 20 });
     assert_eq!(list_allowances(&mut cluster), [None]);
+    assert_eq!(cluster.count_alarms(), [0, 0, 0]);
+}
+
+#[test]
+fn follower_reports_repeated_elections_until_they_end() {
+    let mut cluster = Cluster::start_workers();
+    for _ in 0..5 {
+        let leader_index = cluster.workers.iter().position(|worker| worker.led_shards.contains_key(&SHARD)).unwrap();
+        for _ in 0..1_500 {
+            cluster.advance_clock();
+            (0..3).filter(|&index| index != leader_index).for_each(|index| cluster.run_worker(index));
+        }
+        cluster.run_for_ms(3_000);
+    }
+    let alarms = cluster.workers[1].get_status().alarms;
+    assert!(alarms.iter().any(|alarm| alarm.summary == "Shard 1 holds elections repeatedly"), "{alarms:?}");
+    cluster.run_for_ms(10_000);
     assert_eq!(cluster.count_alarms(), [0, 0, 0]);
 }

@@ -57,6 +57,8 @@ pub struct Cluster {
     pub network: Network,
     pub client_inputs: VecDeque<(ConnectionId, ClientInput)>,
     pub coverage: Metrics,
+    /// The only node whose clock may jump, or `None` if any may.
+    pub wrong_clock_index: Option<usize>,
     configuration: Rc<Configuration>,
     engine: Engine,
     events: crate::event_queue::EventQueue<Event>,
@@ -65,9 +67,21 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn new(configuration: Rc<Configuration>, random: ChaCha8Rng, engine: Engine) -> Self {
-        let (now, nodes, network, client_inputs, coverage, events, node_indexes) = Default::default();
-        let mut cluster =
-            Self { now, random, nodes, network, client_inputs, coverage, configuration, engine, events, node_indexes };
+        let (now, nodes, network, client_inputs, coverage, wrong_clock_index, events, node_indexes) =
+            Default::default();
+        let mut cluster = Self {
+            now,
+            random,
+            nodes,
+            network,
+            client_inputs,
+            coverage,
+            wrong_clock_index,
+            configuration,
+            engine,
+            events,
+            node_indexes,
+        };
         for _ in 0..cluster.configuration.settings.initial_node_count {
             cluster.add_node();
         }
@@ -111,6 +125,10 @@ impl Cluster {
 
     pub fn find_newest_map(&self) -> Option<&ClusterMap> {
         self.iter_workers().map(|(_, worker)| worker.cluster_map()).max_by_key(|map| map.version)
+    }
+
+    pub fn get_true_time_us(&self) -> u64 {
+        node::START_UNIX_TIME_US + self.now.0
     }
 
     pub fn is_ready(&self) -> bool {

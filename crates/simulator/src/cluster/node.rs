@@ -9,7 +9,7 @@ use rand::Rng;
 use super::WorkerInput;
 use super::network::WorkerOutput;
 
-const START_UNIX_TIME_US: u64 = 1_800_000_000_000_000;
+pub(super) const START_UNIX_TIME_US: u64 = 1_800_000_000_000_000;
 
 pub struct Node {
     pub descriptor: NodeDescriptor,

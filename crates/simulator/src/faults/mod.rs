@@ -71,6 +71,10 @@ impl<'a> FaultInjector<'a> {
         let mut enabled_faults: Vec<_> =
             list_faults().filter(|_| simulation.random().random_bool(probability)).collect();
         enabled_faults.push(Fault::Transient(TransientFault::PowerLoss));
+        // One wrong clock must have no effect. Several may move the time, but must break no other promise.
+        let has_one_wrong_clock = simulation.random().random_ratio(3, 4);
+        let wrong_clock_index = simulation.random().random_range(0..3);
+        simulation.cluster.borrow_mut().wrong_clock_index = has_one_wrong_clock.then_some(wrong_clock_index);
         Self { simulation, enabled_faults, is_operator_busy: Cell::new(false) }
     }
 
@@ -163,7 +167,8 @@ fn inject_transient_fault(cluster: &mut Cluster, fault: TransientFault, node_ind
         }
         TransientFault::ClockJump => {
             let offset_us = random.draw_duration(100_000..86_400_000_000).as_micros() as i64;
-            node.clock_offset_us = if is_first_variant { offset_us } else { -offset_us };
+            let node_index = cluster.wrong_clock_index.unwrap_or(node_index);
+            cluster.nodes[node_index].clock_offset_us = if is_first_variant { offset_us } else { -offset_us };
         }
         TransientFault::SlowDisk => extend(&mut node.disk_slow_until),
         TransientFault::StalledDisk => extend(&mut node.disk_stalled_until),
@@ -179,7 +184,7 @@ pub fn inject_single_fault(cluster: &mut Cluster, end: Timestamp) -> bool {
     let is_degraded = cluster.iter_workers().map(|(_, worker)| worker.get_status()).any(|status| {
         status.replicas.iter().any(|replica| {
             replica.voters.len() != 3 || !replica.lagging_followers.is_empty() || !replica.voters.iter().all(is_running)
-        }) || status.alarms.iter().any(|alarm| alarm.contains("disk is full"))
+        }) || status.alarms.iter().any(|alarm| alarm.cause.contains("disk is full"))
     });
     if is_degraded {
         return false;

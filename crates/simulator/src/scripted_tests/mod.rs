@@ -1,5 +1,6 @@
 //! Fixed scenarios that random runs reach too rarely or never. The seed varies only the delays.
 
+mod clocks;
 mod idle_cost;
 mod membership;
 mod read_errors;

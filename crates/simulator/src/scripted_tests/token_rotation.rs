@@ -44,7 +44,7 @@ fn worker_with_an_old_map_lends_no_authority_to_a_replaced_token() {
         let nodes = &cluster.find_newest_map().expect("nodes are running").nodes;
         assert!(nodes.iter().all(|node| node.state == NodeState::Active), "{nodes:?}");
         let alarms = Vec::from_iter(cluster.iter_workers().flat_map(|(_, worker)| worker.get_status().alarms));
-        assert!(matches!(&alarms[..], [alarm] if alarm.contains("replaced administrator token")), "{alarms:?}");
+        assert!(matches!(&alarms[..], [alarm] if alarm.cause.contains("replaced administrator token")), "{alarms:?}");
         Ok(())
     });
 }

@@ -9,6 +9,7 @@ use rand::Rng;
 
 use super::market::{AGENT_COUNT, LEDGER_COUNT, Market, TRADER_COUNT};
 use crate::configuration::RandomChoices;
+use crate::monitor::MAX_TIME_ERROR;
 use crate::violation::{Result, ensure};
 
 struct Side {
@@ -70,6 +71,7 @@ impl Swap<'_> {
         // With `trade`, a task stays suspended in the trader's heap until the receipt arrives.
         let method = market.simulation.random().choose_value(&["make_offer", "trade"]);
         self.open_offer_count.update(|count| count + 1);
+        let start = market.simulation.now();
         let result = market.traders[own.trader_index][side_index].call::<Receipt>(method, &arguments).await;
         self.open_offer_count.update(|count| count - 1);
         let receipt = match result {
@@ -78,6 +80,10 @@ impl Swap<'_> {
             }
             result => result?,
         };
+        let (elapsed, timeout) = (market.simulation.now() - start, self.timeout);
+        let is_early = receipt.reason.as_deref() == Some("expired") && elapsed + MAX_TIME_ERROR < timeout;
+        let is_explained = !is_early || market.simulation.cluster.borrow().wrong_clock_index.is_none();
+        ensure!(is_explained, Deadline, "swap {} expired after {elapsed:?} of {timeout:?}", self.id);
         let expected = &self.get_received_side(side_index, receipt.outcome).give;
         let is_exact = receipt.amount == *expected && receipt.change.is_none() && receipt.purse.is_none();
         ensure!(is_exact, EscrowOutcome, "swap {} gave {receipt:?}, expected {expected:?}", self.id);

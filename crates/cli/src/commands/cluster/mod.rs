@@ -2,6 +2,7 @@
 
 mod channels;
 mod orphaned_payouts;
+mod time;
 mod tokens;
 
 use std::path::PathBuf;
@@ -55,6 +56,8 @@ pub enum Command {
     RotateJoinToken(tokens::JoinTokenArguments),
     /// Show what resuming a shard's stopped channels would lose, and with --yes resume them
     ReopenChannels(channels::Arguments),
+    /// List the shards whose time is ahead of the nodes' clocks, and with --yes move it back
+    ResetTime(time::Arguments),
 }
 
 #[derive(clap::Args)]
@@ -87,6 +90,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         Command::RotateAdminToken(arguments) => return tokens::rotate_admin_token(arguments, output).await,
         Command::RotateJoinToken(arguments) => return tokens::rotate_join_token(arguments, output).await,
         Command::ReopenChannels(arguments) => return channels::reopen_channels(arguments, output).await,
+        Command::ResetTime(arguments) => return time::reset_time(arguments, output).await,
         Command::AddShards { total, connection } => {
             send_control_request(connection, ControlRequest::GrowShards { shard_count: *total }).await?;
             return output.print_result(&json!({ "shard_count": total }), format!("The cluster has {total} shards."));

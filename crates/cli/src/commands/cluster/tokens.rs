@@ -8,8 +8,8 @@ use anyhow::{Context, Result, ensure};
 use kenvat_client::{ClientError, Operator, Profile, Token};
 use kenvat_protocol::cluster::{AdminToken, ClusterMap, NodeRecord};
 use kenvat_protocol::operator::{ControlRequest, OperatorError, OperatorRequest};
+use kenvat_protocol::problem::format_ids;
 use kenvat_protocol::{NodeId, ShardId, WorkerId};
-use kenvat_server::health::format_ids;
 use serde_json::json;
 
 use crate::commands::node::read_join_token;

@@ -1,0 +1,71 @@
+//! Problems that leave every shard available, and that `kenvat status` must nevertheless name and fail for.
+
+use anyhow::Result;
+use serde_json::Value;
+
+use crate::fixture::{Fixture, RunCommand, wait_until};
+use crate::swaps::Market;
+
+const DAY_US: i64 = 86_400_000_000;
+
+/// Returns the first problem of `kind`, and checks that `kenvat status` fails while it lists one.
+fn find_problem(fixture: &Fixture, kind: &str) -> Result<Option<Value>> {
+    let output = fixture.build_admin_command("status --json").output()?;
+    let health: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+    let problem = health["problems"].as_array().into_iter().flatten().find(|problem| problem["kind"] == kind);
+    assert!(problem.is_none() || (!output.status.success() && health["condition"] != "healthy"), "{output:?}");
+    Ok(problem.cloned())
+}
+
+async fn wait_for_problem(fixture: &Fixture, kind: &str) -> Result<Value> {
+    let mut problem = None;
+    wait_until(async || {
+        problem = find_problem(fixture, kind)?;
+        Ok(problem.is_some())
+    })
+    .await?;
+    Ok(problem.unwrap_or_default())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn names_a_wrong_clock_and_resets_shards_that_are_ahead() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let market = Market::create(&fixture).await?;
+    let set_skew = |skew_us| (0..3).try_for_each(|node_index| fixture.cluster.set_clock_skew(node_index, skew_us));
+    fixture.build_admin_command("status --wait").assert_prints(env!("CARGO_PKG_VERSION"));
+
+    fixture.cluster.set_clock_skew(0, DAY_US)?;
+    let problem = wait_for_problem(&fixture, "wrong_clock").await?;
+    assert_eq!(problem["summary"], "Node 1 has a wrong clock");
+    assert!(problem["cause"].to_string().contains(" ahead of those of nodes"), "{problem}");
+    market.assert_swap_is_paid().await?;
+    assert_eq!(find_problem(&fixture, "shard_time_ahead")?, None);
+    fixture.build_admin_command("cluster reset-time --yes").assert_fails_with("the clocks must agree first");
+
+    set_skew(DAY_US)?;
+    fixture.wait_until_healthy()?;
+    market.assert_swap_is_paid().await?;
+    set_skew(0)?;
+    wait_for_problem(&fixture, "shard_time_ahead").await?;
+    wait_until(async || Ok(find_problem(&fixture, "wrong_clock")?.is_none())).await?;
+    fixture.build_account_command("cluster reset-time --yes").assert_fails_with("does not permit this request");
+    fixture.build_admin_command("cluster reset-time").assert_fails_with("add --yes");
+    // The command asks for a repetition if a leader changes meanwhile.
+    wait_until(async || Ok(fixture.build_admin_command("cluster reset-time --yes").output()?.status.success())).await?;
+    fixture.wait_until_healthy()?;
+    market.assert_swap_is_paid().await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn names_a_crash_loop_also_while_the_node_is_down() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let cluster = &fixture.cluster;
+    wait_until(async || {
+        cluster.kill_node(0)?;
+        let problem = find_problem(&fixture, "crash_loop")?;
+        cluster.restart_node(0)?;
+        cluster.wait_until_ready()?;
+        Ok(problem.is_some_and(|problem| problem["summary"] == "Node 1 is in a crash loop"))
+    })
+    .await
+}

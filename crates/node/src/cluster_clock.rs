@@ -1,0 +1,274 @@
+//! The time that a worker gives to its kernels: the median of the wall clocks of its own machine and its peers'.
+//!
+//! A clock is represented by its offset from this process's monotonic clock, so a reading stays valid between exchanges.
+//! See `journal/cluster-time.md`.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kenvat_protocol::{Clock, NodeId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+/// Clocks that differ by more than this disagree.
+pub(crate) const CLOCK_TOLERANCE: Duration = Duration::from_millis(500);
+const TOLERANCE_US: i64 = CLOCK_TOLERANCE.as_micros() as i64;
+const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
+/// A silent machine loses its vote after this long, because its clock may have been corrected since.
+const READING_LIFETIME: Duration = Duration::from_secs(3);
+/// How long a starting worker that disagrees with its only peer waits for a third clock.
+const TIE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Identifies a request. Only its sender interprets it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ClockRequest {
+    incarnation: u64,
+    sent_at_us: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ClockResponse {
+    request: ClockRequest,
+    wall_time_us: u64,
+    cluster_time_us: Option<u64>,
+}
+
+/// Bounds of the offset of one machine's wall clock. Delays only lower `min_offset_us`, so that is the machine's vote.
+struct Reading {
+    node: NodeId,
+    min_offset_us: i64,
+    max_offset_us: i64,
+    requested_at: Timestamp,
+    received_at: Timestamp,
+}
+
+pub(crate) struct ClusterClock {
+    incarnation: u64,
+    /// By machine, since the nodes of one machine share a clock.
+    readings: BTreeMap<String, Reading>,
+    /// The two votes between which the median lies, whatever the own clock says. `None` until a peer has answered.
+    median_bounds_us: Option<(i64, i64)>,
+    /// The last median, or before that a peer's. It breaks ties, and is all that an isolated worker has.
+    last_offset_us: Option<i64>,
+    tie_deadline: Option<Timestamp>,
+    next_request_at: Timestamp,
+}
+
+fn get_offset_us(unix_time_us: u64, now: Timestamp) -> i64 {
+    (unix_time_us.min(i64::MAX as u64 / 2) as i64) - now.0 as i64
+}
+
+impl ClusterClock {
+    pub fn new(incarnation: u64) -> Self {
+        let (readings, median_bounds_us, last_offset_us, tie_deadline, next_request_at) = Default::default();
+        Self { incarnation, readings, median_bounds_us, last_offset_us, tie_deadline, next_request_at }
+    }
+
+    pub fn is_known(&self) -> bool {
+        self.median_bounds_us.is_some()
+    }
+
+    /// Returns the cluster's time at the moment at which this machine's clocks read `own_clock`.
+    pub fn get_time_us(&self, own_clock: Clock) -> Option<u64> {
+        self.get_median_us(own_clock).map(|offset_us| own_clock.now.0.saturating_add_signed(offset_us))
+    }
+
+    fn get_median_us(&self, own_clock: Clock) -> Option<i64> {
+        let (low_us, high_us) = self.median_bounds_us?;
+        Some(get_offset_us(own_clock.unix_time_us, own_clock.now).clamp(low_us, high_us))
+    }
+
+    pub fn create_request(&self, now: Timestamp) -> ClockRequest {
+        ClockRequest { incarnation: self.incarnation, sent_at_us: now.0 }
+    }
+
+    /// Returns a request for every peer, if one is due. Call it on every tick.
+    pub fn poll_request(&mut self, own_clock: Clock) -> Option<ClockRequest> {
+        self.update_median(own_clock);
+        (own_clock.now >= self.next_request_at || !self.is_known()).then(|| {
+            self.next_request_at = own_clock.now + REQUEST_INTERVAL;
+            self.create_request(own_clock.now)
+        })
+    }
+
+    pub fn create_response(&self, request: ClockRequest, own_clock: Clock) -> ClockResponse {
+        ClockResponse { request, wall_time_us: own_clock.unix_time_us, cluster_time_us: self.get_time_us(own_clock) }
+    }
+
+    /// Records the answer of `node`, whose `machine` is not this worker's.
+    pub fn handle_response(&mut self, node: NodeId, machine: &str, response: ClockResponse, own_clock: Clock) {
+        let (requested_at, received_at) = (Timestamp(response.request.sent_at_us), own_clock.now);
+        let previous = self.readings.get(machine);
+        if response.request.incarnation != self.incarnation
+            || previous.is_some_and(|previous| previous.requested_at > requested_at)
+        {
+            return;
+        }
+        let max_offset_us = get_offset_us(response.wall_time_us, requested_at);
+        // A slow answer does not lower the vote, unless it proves that the clock has moved back.
+        let confirmed_us = previous.map(|previous| previous.min_offset_us).filter(|&old_us| old_us <= max_offset_us);
+        let min_offset_us = get_offset_us(response.wall_time_us, received_at).max(confirmed_us.unwrap_or(i64::MIN));
+        self.readings.insert(machine.into(), Reading { node, min_offset_us, max_offset_us, requested_at, received_at });
+        let peer_median_us = response.cluster_time_us.map(|time_us| get_offset_us(time_us, received_at));
+        self.last_offset_us = self.last_offset_us.or(peer_median_us);
+        self.update_median(own_clock);
+    }
+
+    fn update_median(&mut self, own_clock: Clock) {
+        let now = own_clock.now;
+        self.readings.retain(|_, reading| now < reading.received_at + READING_LIFETIME);
+        let mut votes_us = Vec::from_iter(self.readings.values().map(|reading| reading.min_offset_us));
+        if votes_us.len() % 2 == 1 {
+            votes_us.extend(self.last_offset_us);
+        }
+        votes_us.sort_unstable();
+        self.median_bounds_us = match votes_us[..] {
+            [] => self.last_offset_us.map(|offset_us| (offset_us, offset_us)),
+            // Of two clocks the earlier one is safe: it can delay a deadline, but not bring it forward.
+            [vote_us] => {
+                let agrees = (get_offset_us(own_clock.unix_time_us, now) - vote_us).abs() <= TOLERANCE_US;
+                (agrees || now >= *self.tie_deadline.get_or_insert(now + TIE_TIMEOUT)).then_some((i64::MIN, vote_us))
+            }
+            _ => Some((votes_us[votes_us.len() / 2 - 1], votes_us[votes_us.len() / 2])),
+        };
+        self.last_offset_us = self.get_median_us(own_clock);
+    }
+
+    /// Returns how far the own clock is ahead of the cluster's time, or behind it if negative, and the nodes that prove
+    /// it. Returns `None` unless those are most of the peers.
+    pub fn find_own_error_us(&self, own_clock: Clock) -> Option<(i64, Vec<NodeId>)> {
+        let own_us = get_offset_us(own_clock.unix_time_us, own_clock.now);
+        let error_us = own_us - self.get_median_us(own_clock)?;
+        let disagrees = |reading: &&Reading| match error_us {
+            ..0 => own_us < reading.min_offset_us - TOLERANCE_US,
+            _ => own_us > reading.max_offset_us + TOLERANCE_US,
+        };
+        let nodes = Vec::from_iter(self.readings.values().filter(disagrees).map(|reading| reading.node));
+        (error_us.abs() > TOLERANCE_US && 2 * nodes.len() > self.readings.len()).then_some((error_us, nodes))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    const START_US: i64 = 1_800_000_000_000_000;
+    const SECOND_US: i64 = 1_000_000;
+    const DAY_US: i64 = 86_400 * SECOND_US;
+
+    struct Fixture {
+        clock: ClusterClock,
+        now: Timestamp,
+        own_error_us: i64,
+    }
+
+    impl Fixture {
+        fn new(own_error_us: i64) -> Self {
+            Self { clock: ClusterClock::new(1), now: Timestamp::ZERO, own_error_us }
+        }
+
+        fn read_clock(&self, error_us: i64) -> Clock {
+            Clock { now: self.now, unix_time_us: (START_US + self.now.0 as i64 + error_us) as u64 }
+        }
+
+        fn advance_time(&mut self, duration_us: i64) {
+            self.now.0 += duration_us as u64;
+            self.clock.poll_request(self.read_clock(self.own_error_us));
+        }
+
+        /// The response takes `delay_us`, and comes from a peer that does not know the cluster's time.
+        fn query_peer(&mut self, node: u32, error_us: i64, delay_us: i64) {
+            let request = self.clock.create_request(self.now);
+            let response = ClusterClock::new(0).create_response(request, self.read_clock(error_us));
+            self.now.0 += delay_us as u64;
+            self.clock.handle_response(NodeId(node), &node.to_string(), response, self.read_clock(self.own_error_us));
+        }
+
+        fn get_error_us(&self) -> Option<i64> {
+            let time_us = self.clock.get_time_us(self.read_clock(self.own_error_us))?;
+            Some(time_us as i64 - self.read_clock(0).unix_time_us as i64)
+        }
+
+        fn find_own_error_us(&self) -> Option<i64> {
+            self.clock.find_own_error_us(self.read_clock(self.own_error_us)).map(|(error_us, _)| error_us)
+        }
+    }
+
+    proptest! {
+        /// Each step asks a peer, or changes the one wrong clock. Peers fall silent whenever steps skip them.
+        #[test]
+        fn one_wrong_clock_never_moves_the_time_ahead(
+            wrong_node in 0..3_u32,
+            steps in prop::collection::vec((1..3_u32, -DAY_US..DAY_US, 0..2 * SECOND_US, 0..4 * SECOND_US), 1..40),
+        ) {
+            let mut fixture = Fixture::new(0);
+            for (node, error_us, delay_us, pause_us) in steps {
+                fixture.own_error_us = if wrong_node == 0 { error_us } else { 0 };
+                prop_assert!(fixture.get_error_us() <= Some(0));
+                fixture.query_peer(node, if wrong_node == node { error_us } else { 0 }, delay_us);
+                prop_assert!(fixture.get_error_us() <= Some(0));
+                prop_assert!(wrong_node == 0 || fixture.find_own_error_us().is_none_or(|error_us| error_us > 0));
+                fixture.advance_time(pause_us);
+            }
+        }
+    }
+
+    #[test]
+    fn ignores_and_reports_a_jump_of_the_own_clock_also_with_one_peer() {
+        let mut fixture = Fixture::new(0);
+        assert_eq!(fixture.get_error_us(), None);
+        for nodes in [&[1, 2][..], &[1]] {
+            for own_error_us in [0, DAY_US, -DAY_US] {
+                fixture.advance_time(10 * SECOND_US);
+                fixture.own_error_us = own_error_us;
+                assert!(
+                    fixture.get_error_us().is_none_or(|error_us| error_us == 0),
+                    "an isolated worker holds its time"
+                );
+                nodes.iter().for_each(|&node| fixture.query_peer(node, 0, 0));
+                assert_eq!(fixture.get_error_us(), Some(0));
+                assert_eq!(fixture.find_own_error_us().unwrap_or(0), own_error_us);
+            }
+        }
+    }
+
+    #[test]
+    fn follows_a_step_of_most_clocks() {
+        let mut fixture = Fixture::new(0);
+        for error_us in [DAY_US, 0] {
+            fixture.own_error_us = error_us;
+            fixture.query_peer(1, error_us, 0);
+            fixture.query_peer(2, DAY_US, 0);
+            assert_eq!((fixture.get_error_us(), fixture.find_own_error_us()), (Some(error_us), None));
+        }
+    }
+
+    #[test]
+    fn slow_answers_neither_move_the_time_nor_raise_an_alarm() {
+        let mut fixture = Fixture::new(0);
+        for delay_us in [0, 0, SECOND_US, SECOND_US] {
+            [1, 2].into_iter().for_each(|node| fixture.query_peer(node, 0, delay_us));
+            assert_eq!((fixture.get_error_us(), fixture.find_own_error_us()), (Some(0), None));
+        }
+    }
+
+    #[test]
+    fn two_starting_workers_that_disagree_wait_and_then_take_the_earlier_clock() {
+        let mut fixture = Fixture::new(DAY_US);
+        fixture.query_peer(1, 0, 0);
+        assert_eq!(fixture.get_error_us(), None);
+        fixture.advance_time(TIE_TIMEOUT.as_micros() as i64);
+        assert_eq!(fixture.get_error_us(), Some(0));
+    }
+
+    #[test]
+    fn starting_worker_breaks_a_tie_with_the_median_of_its_peer() {
+        let mut peer = Fixture::new(0);
+        peer.query_peer(3, 0, 0);
+        let mut fixture = Fixture::new(-DAY_US);
+        let response = peer.clock.create_response(fixture.clock.create_request(fixture.now), peer.read_clock(0));
+        fixture.clock.handle_response(NodeId(1), "1", response, fixture.read_clock(-DAY_US));
+        assert_eq!(fixture.get_error_us(), Some(0));
+    }
+}

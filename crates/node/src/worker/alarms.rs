@@ -1,0 +1,82 @@
+//! Collects the problems that this worker has detected.
+
+use std::time::Duration;
+
+use kenvat_protocol::problem::{Alarm, ProblemKind};
+use kenvat_protocol::{NodeId, WorkerId};
+
+use super::Worker;
+use super::disk_space::ALARM_SPARE_BYTES;
+use crate::frame::LinkMessage;
+
+impl Worker {
+    /// Reports `alarm` for `duration`. Peers report it too, because this process may not live that long.
+    pub fn raise_process_alarm(&mut self, alarm: Alarm, duration: Duration) {
+        self.record_process_alarm(self.id.node(), alarm, duration);
+    }
+
+    pub(super) fn record_process_alarm(&mut self, node: NodeId, alarm: Alarm, duration: Duration) {
+        self.process_alarms.insert(node, (alarm, self.clock.now + duration));
+    }
+
+    pub(super) fn send_process_alarm(&mut self, peer: WorkerId) {
+        if let Some((alarm, end)) = self.process_alarms.get(&self.id.node()).filter(|(_, end)| self.clock.now < *end) {
+            let message = LinkMessage::ProcessAlarm { alarm: alarm.clone(), duration: *end - self.clock.now };
+            self.router.links.send_link_message(peer, &message);
+        }
+    }
+
+    pub(super) fn list_alarms(&self) -> Vec<Alarm> {
+        let (worker, own_node, now) = (self.id, self.id.node(), self.clock.now);
+        let mut alarms = Vec::from_iter(self.storage.alarms().into_iter().map(|cause| {
+            let summary = format!("Worker {worker} has a storage fault");
+            Alarm::new(
+                ProblemKind::StorageFault,
+                summary,
+                cause,
+                format!("check the disk and the log of node {own_node}"),
+            )
+        }));
+        alarms.extend(self.stopped_shards.iter().map(|(shard, error)| {
+            let summary = format!("Shard {shard} is stopped and its data is kept");
+            Alarm::new(ProblemKind::StoppedShard, summary, error, "run the release that wrote it")
+        }));
+        if let Some(spare_bytes @ ..ALARM_SPARE_BYTES) = self.disk_reports.get_spare_bytes(worker) {
+            alarms.push(Alarm::new(
+                ProblemKind::DiskNearlyFull,
+                format!("Node {own_node} is running out of disk space"),
+                format!("the disk is nearly full, with {} MiB to spare, so quotas are lowered", spare_bytes >> 20),
+                "delete data or add space",
+            ));
+        }
+        if self.storage.get_indexable_bytes().is_some() {
+            alarms.push(Alarm::new(
+                ProblemKind::IndexMemoryFull,
+                format!("Worker {worker} is running out of memory for indexes"),
+                "the tables' indexes fill their memory, which counts as a nearly full disk",
+                "raise vat_memory_mib",
+            ));
+        }
+        if self.fenced_nodes.contains(&own_node) {
+            let summary = format!("Node {own_node} is still running");
+            alarms.push(Alarm::new(ProblemKind::RemovedNode, summary, "it is removed from the cluster", "stop it"));
+        }
+        for (node, token_generation) in self.list_unremoved_lost_nodes() {
+            if token_generation < self.cluster_map().admin_token.generation {
+                alarms.push(Alarm::new(
+                    ProblemKind::UnconfirmedLostNode,
+                    format!("Node {own_node} has fenced node {node}"),
+                    format!("node {node} was declared lost there with a replaced administrator token"),
+                    format!(
+                        "if it is lost, run `kenvat cluster declare-lost {node} --yes`, and otherwise restart node \
+                         {own_node} with an empty data directory"
+                    ),
+                ));
+            }
+        }
+        alarms.extend(self.process_alarms.values().filter(|(_, end)| now < *end).map(|(alarm, _)| alarm.clone()));
+        alarms.extend(self.elections.list_alarms(now));
+        alarms.extend(self.explain_wrong_clock());
+        alarms
+    }
+}

@@ -1,0 +1,93 @@
+//! Exchanges clock readings with peers, and gives the kernels the cluster's time instead of this machine's.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kenvat_protocol::defect::{Defect, is_injected};
+use kenvat_protocol::operator::{OperatorError, OperatorResponse};
+use kenvat_protocol::problem::{Alarm, ProblemKind, format_duration, format_ids};
+use kenvat_protocol::status::ShardStatus;
+use kenvat_protocol::{Clock, ShardId, WorkerId};
+
+use super::Worker;
+use crate::cluster_clock::{CLOCK_TOLERANCE, ClockRequest, ClockResponse};
+use crate::frame::LinkMessage;
+
+/// A shard that is ahead by less catches up within twice this time, and needs no operator.
+const MAX_SHARD_LEAD: Duration = CLOCK_TOLERANCE.saturating_mul(4);
+
+impl Worker {
+    /// No kernel runs while the cluster's time is unknown.
+    pub(super) fn set_clock(&mut self, own_clock: Clock) {
+        self.own_clock = own_clock;
+        let unix_time_us = self.cluster_clock.get_time_us(own_clock).unwrap_or(0);
+        self.clock = if is_injected(Defect::UncheckedClock) { own_clock } else { Clock { unix_time_us, ..own_clock } };
+    }
+
+    /// Asks one worker of each node with which this worker shares a shard. Those have open links already.
+    pub(super) fn request_clock_readings(&mut self) {
+        let Some(request) = self.cluster_clock.poll_request(self.own_clock) else { return };
+        let placements = self.router.map().placements.iter();
+        let own_placements = placements.filter(|placement| placement.members().any(|member| member == self.id));
+        let peers = own_placements.flat_map(|placement| placement.members()).map(|peer| (peer.node(), peer));
+        for (node, peer) in BTreeMap::from_iter(peers) {
+            if node != self.id.node() && !self.fenced_nodes.contains(&node) {
+                self.router.links.send_link_message(peer, &LinkMessage::ClockRequest(request));
+            }
+        }
+    }
+
+    /// Spares a starting worker the wait for its next tick.
+    pub(super) fn request_first_clock_reading(&mut self, peer: WorkerId) {
+        if !self.cluster_clock.is_known() {
+            let request = self.cluster_clock.create_request(self.clock.now);
+            self.router.links.send_link_message(peer, &LinkMessage::ClockRequest(request));
+        }
+    }
+
+    pub(super) fn handle_clock_request(&mut self, from: WorkerId, request: ClockRequest) {
+        let response = self.cluster_clock.create_response(request, self.own_clock);
+        self.router.links.send_link_message(from, &LinkMessage::ClockResponse(response));
+    }
+
+    pub(super) fn handle_clock_response(&mut self, from: WorkerId, response: ClockResponse) {
+        let get_machine = |worker: WorkerId| Some(&self.router.map().get_node(worker.node())?.descriptor.machine);
+        if let Some(machine) = get_machine(from).filter(|&machine| Some(machine) != get_machine(self.id)) {
+            self.cluster_clock.handle_response(from.node(), machine, response, self.own_clock);
+            self.set_clock(self.own_clock);
+        }
+    }
+
+    /// Moves the time of `shard` back to the cluster's. Returns `Done` once that has committed.
+    pub(super) fn reset_shard_time(&mut self, shard: ShardId) -> Result<OperatorResponse, OperatorError> {
+        self.query_kernel(shard, |kernel, context| {
+            let is_ahead = kernel.reset_time(MAX_SHARD_LEAD, context)? > MAX_SHARD_LEAD;
+            Ok(if is_ahead { OperatorResponse::Pending } else { OperatorResponse::Done })
+        })
+    }
+
+    pub(super) fn explain_wrong_clock(&self) -> Option<Alarm> {
+        let (error_us, nodes) = self.cluster_clock.find_own_error_us(self.own_clock)?;
+        let error = format_duration(Duration::from_micros(error_us.unsigned_abs()));
+        let direction = if error_us > 0 { "ahead of" } else { "behind" };
+        Some(Alarm::new(
+            ProblemKind::WrongClock,
+            format!("Node {} has a wrong clock", self.id.node()),
+            format!("its wall clock is {error} {direction} those of nodes {}, so it is ignored", format_ids(nodes)),
+            "correct the machine's clock and its time service, before a second wrong clock moves the cluster's time",
+        ))
+    }
+
+    pub(super) fn explain_shard_time(&self, ShardStatus { shard, time_us, .. }: &ShardStatus) -> Option<Alarm> {
+        let lead = Duration::from_micros(time_us.saturating_sub(self.clock.unix_time_us));
+        (lead > MAX_SHARD_LEAD).then(|| {
+            let cause = format!(
+                "most clocks were ahead earlier or are behind now, and a shard's time never decreases; it is {} ahead, \
+                 so absolute deadlines pass early",
+                format_duration(lead)
+            );
+            let remedy = "check the nodes' clocks, and if they are right run `kenvat cluster reset-time`";
+            Alarm::new(ProblemKind::ShardTimeAhead, format!("The time of shard {shard} is ahead"), cause, remedy)
+        })
+    }
+}

@@ -1,0 +1,94 @@
+//! Wall clocks that jump, on one node and on most.
+
+use std::time::Duration;
+
+use kenvat_protocol::operator::{OperatorRequest, OperatorResponse};
+use kenvat_protocol::problem::ProblemKind;
+
+use super::run_script_with_seed;
+use crate::cluster::Cluster;
+use crate::configuration::ADMIN_TOKEN;
+use crate::faults::stop_all_nodes;
+use crate::scenario::set_up_workloads;
+use crate::simulation::Simulation;
+
+const YEAR_US: i64 = 365 * 86_400_000_000;
+/// Longer than a reading of a peer's clock stays valid.
+const SETTLING_DURATION: Duration = Duration::from_secs(5);
+
+fn list_alarm_summaries(simulation: &Simulation, kind: ProblemKind) -> Vec<String> {
+    let statuses = Vec::from_iter(simulation.cluster.borrow().iter_workers().map(|(_, worker)| worker.get_status()));
+    let alarms = statuses
+        .iter()
+        .flat_map(|status| status.alarms.iter().chain(status.shards.iter().flat_map(|shard| &shard.alarms)));
+    alarms.filter(|alarm| alarm.kind == kind).map(|alarm| alarm.summary.clone()).collect()
+}
+
+fn assert_true_shard_times(cluster: &Cluster) {
+    let shards = Vec::from_iter(cluster.iter_workers().flat_map(|(_, worker)| worker.get_status().shards));
+    assert_eq!(shards.len(), 6);
+    for shard in shards {
+        assert!(shard.time_us.abs_diff(cluster.get_true_time_us()) < 200_000, "shard {}", shard.shard);
+    }
+}
+
+async fn restart_nodes(simulation: &Simulation) {
+    stop_all_nodes(&mut simulation.cluster.borrow_mut(), true);
+    simulation.wait_until(Cluster::is_ready).await;
+    simulation.sleep(SETTLING_DURATION).await;
+}
+
+#[test]
+fn one_wrong_clock_is_named_and_moves_no_shard() {
+    for offset_us in [YEAR_US, -YEAR_US] {
+        run_script_with_seed(3, 0, async |simulation| {
+            simulation.cluster.borrow_mut().wrong_clock_index = Some(0);
+            let workloads = set_up_workloads(simulation).await?;
+            simulation.cluster.borrow_mut().nodes[0].clock_offset_us = offset_us;
+            for _ in 0..2 {
+                workloads[0].run_probe().await?;
+                assert_true_shard_times(&simulation.cluster.borrow());
+                assert_eq!(list_alarm_summaries(simulation, ProblemKind::WrongClock), ["Node 1 has a wrong clock"]);
+                restart_nodes(simulation).await;
+            }
+
+            // With one peer left, the last median breaks the tie.
+            let restart_time = simulation.now() + 2 * SETTLING_DURATION;
+            simulation.cluster.borrow_mut().nodes[2].stopped_until = restart_time;
+            simulation.cluster.borrow_mut().stop_node(2, true);
+            simulation.sleep(SETTLING_DURATION).await;
+            assert_true_shard_times(&simulation.cluster.borrow());
+            assert_eq!(list_alarm_summaries(simulation, ProblemKind::WrongClock), ["Node 1 has a wrong clock"]);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn reset_of_shards_that_are_ahead_survives_a_power_loss() {
+    run_script_with_seed(3, 0, async |simulation| {
+        let workloads = set_up_workloads(simulation).await?;
+        for offset_us in [YEAR_US, 0] {
+            simulation.cluster.borrow_mut().nodes.iter_mut().for_each(|node| node.clock_offset_us = offset_us);
+            simulation.sleep(SETTLING_DURATION).await;
+            workloads[0].run_probe().await?;
+        }
+        restart_nodes(simulation).await;
+        assert_ne!(list_alarm_summaries(simulation, ProblemKind::ShardTimeAhead), [""; 0]);
+
+        let statuses =
+            Vec::from_iter(simulation.cluster.borrow().iter_workers().map(|(_, worker)| worker.get_status()));
+        for status in statuses {
+            for shard in status.shards {
+                let request = OperatorRequest::ResetTime { worker: status.worker, shard: shard.shard };
+                while simulation.send_operator_request(ADMIN_TOKEN.secret, request.clone()).await
+                    != Ok(Box::new(OperatorResponse::Done))
+                {}
+            }
+        }
+        restart_nodes(simulation).await;
+        assert_true_shard_times(&simulation.cluster.borrow());
+        assert_eq!(list_alarm_summaries(simulation, ProblemKind::ShardTimeAhead), [""; 0]);
+        workloads[0].run_probe().await
+    });
+}

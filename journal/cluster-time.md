@@ -1,0 +1,45 @@
+# The cluster's time
+
+## Problem
+
+A shard's time followed its leader's wall clock and never decreased. One node whose clock was a day ahead for one second
+therefore moved every shard that it led a day ahead, durably. Offers with an hour to run expired at once, and the half-speed
+recovery took two days. `kenvat status` showed nothing.
+
+## Options
+
+- **Limit the size of a step**, by comparing the wall clock with the monotonic clock. It cannot judge a clock that is wrong when
+  the process starts, and after an outage of all nodes a large step is correct.
+- **Let followers refuse a batch whose time is too far ahead.** The turns have run by then, and the leader would lose each
+  election only after it had won it. It also puts the kernel's encoding into replication.
+- **Take the time from the control group.** Swaps must continue without that group.
+- **Stop a node whose clock disagrees.** It turns a harmless fault into a lost replica, and with two nodes left nobody knows
+  which should stop.
+- **The median of the machines' clocks.** Chosen. A worker asks the nodes with which it shares a shard, once a second, over
+  links that replication keeps open anyway. A wrong clock is then outvoted, and its node keeps leading.
+
+## Details that matter
+
+- A reading is kept as an offset from the monotonic clock, so the median is known at every instant. The own clock is read
+  anew each time and clamped between two votes, so its jump has no effect even before the next exchange.
+- A vote is the lower bound of a peer's clock: its answer, counted from the answer's arrival. A delay can then only postpone
+  a deadline. A slow answer does not lower an earlier vote, or overload would make the time fall behind and then jump.
+- The alarm uses the other bound too, so a pause or a slow link raises none.
+- Machines vote, not nodes, since the nodes of one machine share a clock.
+- With an even number of clocks, as when one of three nodes is down, the last median breaks the tie. Keeping the dead node's
+  last vote was the first idea. It fails when that node was the wrong one, and another clock goes wrong days later.
+- A starting worker has no last median, and takes its peer's. If neither has one and they disagree, it waits 2 s for a third
+  clock and then takes the earlier one.
+- No kernel opens before a peer has answered. Running on the stored time instead would make a timeout that begins then expire
+  early, by the length of the outage.
+
+## Repair
+
+If most clocks were wrong, a shard is still ahead afterwards. Resetting it automatically would be wrong when most clocks are
+*behind*, which looks the same, so `kenvat cluster reset-time` needs an operator. Timers keep their deadlines: the kernel cannot
+tell one that came from a timeout from an absolute one, and a late expiry is safe.
+
+## Checks
+
+In three quarters of the simulator's runs only one node's clock jumps. Those runs fail if a shard is more than 50 ms ahead, or
+an offer expires more than 50 ms early. The deliberate defect `UncheckedClock` restores the old behavior, and is caught.
