@@ -57,6 +57,8 @@ current figures.
 | [rejoin-rule](rejoin-rule.md) | How a replica with an old or empty disk returns |
 | [lagging-replicas](lagging-replicas.md) | Why a leader does not wait for a slow replica |
 | [recovery-latency](recovery-latency.md) | Standbys, catch-up rates and backlogs |
+| [cluster-time](cluster-time.md) | Why one wrong clock cannot move a shard's time |
+| [status-problems](status-problems.md) | How the status detects crash loops and repeated elections |
 | [cluster-formation](cluster-formation.md) | How the first nodes and new shards start |
 | [balancing](balancing.md) | When leaders and replicas move |
 | [token-rotation](token-rotation.md) | How the administrator and join tokens are replaced |
