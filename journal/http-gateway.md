@@ -62,3 +62,38 @@ counted first, and method lists are checked as they are parsed. The same bodies 
 CBOR as a stream would need no tree, but was not built.
 
 Replies had the same cost. Each decoded value now becomes text at once, which keeps a 1 MB reply below 64 MiB.
+
+## 200 did not mean admitted
+
+A batch polled for events before it waited for its admission, so any unconfirmed event answered it at once. Always waiting would
+deadlock a session that is full of unread events, since a batch is also how clients read. A status of 202 for every early answer
+would break clients that expect 200. So a batch waits by default, a pipelining client opts out, and 202 is left for a batch that is
+blocked while a full page is unread.
+
+A `drop` with a used number cannot be answered from the events: a drop, a pending call and a confirmed call all have none. A hidden
+event for each drop would put gaps in the event numbers. The session now stores its last 64 runs of numbers without a reply.
+
+The TypeScript client first replaced a refused command by `{"drop": []}` and failed the call. With a proxy's 413 that is wrong, because
+an earlier attempt may have reached another node. It now substitutes a call that is always rejected, and lets the reply decide.
+
+## Pools that one party could take
+
+Bodies reserved their declared size, so 16 idle connections took all 256 MiB, and the connection limit queued `/healthz` behind idle
+sockets. A fixed cap per account was rejected: a marketplace's backend is often one account and needs the whole pool, and 1/cap accounts
+would still fill it. Pools now charge actual use and evict from the largest party, with one function for the gateway's connections,
+requests, bodies and sessions, and the workers' connections and buffers. It scans all holdings, and frees 1/64 of the pool more
+than needed so that a flood pays for one scan per 128 connections.
+
+Treating anonymous peers as one more party fails in one direction: a flood of them would take half of the pool from a single honest
+account. Evicting them first fails in the other, since every new connection is anonymous. They keep an eighth.
+
+Two amplifications turned up on the way. Each request for the position reset the resend timer, so a tiny request could resend all of
+a session's pending commands; resends are now limited to 62 MB/s per session. A restricted method name had no length limit, and could
+have made a request that closes the gateway's shared connection.
+
+## A reply took 14 s to convert
+
+Each level of nesting copied, and for maps parsed, the text of the levels below: 98 levels times 14 MB. Writing straight to one buffer
+needs a map's form before its values, and skipping the values to find it is again depth times size. A first pass now records where each
+item ends, in 4 bytes per input byte. The same reply takes 0.13 s in a test build, and `cost_tests.rs` holds every route to 160 allocated
+bytes per input byte. The worst are 131 for nested objects in a request, and 122 for a map with repeated keys in a reply.

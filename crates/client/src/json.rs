@@ -12,18 +12,21 @@
 //! | `{"$map": [[key, value], ..]}` | A map with a key that is not text, is repeated or starts with `$`. |
 //! | `{"$tag": [tag, value]}` | Any other tagged value. |
 
-use std::collections::BTreeMap;
+mod transcoder;
+
 use std::convert::Infallible;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use kenvat_protocol::abi::REFERENCE_TAG;
 use kenvat_protocol::session::{ClientHandle, ReceivedReference};
-use minicbor::data::{Int, Tag, Type};
-use minicbor::{Decoder, Encoder};
-use serde_json::value::{RawValue, to_raw_value};
+use minicbor::Encoder;
+use minicbor::data::{Int, Tag};
+use serde::Deserialize;
+use serde_json::value::RawValue;
 use serde_json::{Map, Value, json};
 use smallvec::SmallVec;
 
+use self::transcoder::transcode_payload;
 use crate::Arguments;
 
 pub const MAX_NESTING_DEPTH: usize = 100;
@@ -55,24 +58,16 @@ pub fn encode_json(value: &Value) -> Result<Arguments, JsonError> {
 
 /// Decodes a payload that came with `references`. An empty payload is null.
 pub fn decode_json(payload: &[u8], references: &[ReceivedReference]) -> Result<Value, JsonError> {
-    decode_payload(payload, references)
+    let text = transcode_payload(payload, references)?;
+    let mut deserializer = serde_json::Deserializer::from_str(&text);
+    // The text nests at most three levels for each of the payload's MAX_NESTING_DEPTH.
+    deserializer.disable_recursion_limit();
+    Ok(Value::deserialize(&mut deserializer).expect("the transcoder writes JSON"))
 }
 
-/// As [`decode_json`], but returns text. A [`Value`] can take over 600 bytes for one byte of `payload`.
+/// As [`decode_json`], but returns text, which has at most 24 bytes for each byte of `payload`. A [`Value`] can take over 600.
 pub fn decode_json_text(payload: &[u8], references: &[ReceivedReference]) -> Result<Box<RawValue>, JsonError> {
-    decode_payload(payload, references)
-}
-
-fn decode_payload<T: JsonNode>(payload: &[u8], references: &[ReceivedReference]) -> Result<T, JsonError> {
-    if payload.is_empty() {
-        return Ok(T::from_value(Value::Null));
-    }
-    let mut reader = CborReader { decoder: Decoder::new(payload), references };
-    let value = reader.read_value(0)?;
-    match reader.decoder.position() {
-        end if end == payload.len() => Ok(value),
-        end => Err(minicbor::decode::Error::message("bytes follow the value").at(end).into()),
-    }
+    Ok(RawValue::from_string(transcode_payload(payload, references)?).expect("the transcoder writes JSON"))
 }
 
 /// Returns `integer` as a number if that is exact in every JSON implementation, and otherwise as `$int`.
@@ -187,128 +182,6 @@ fn get_pair(value: &Value) -> Option<&[Value; 2]> {
     value.as_array()?.as_slice().try_into().ok()
 }
 
-/// A representation of decoded JSON.
-trait JsonNode: Sized {
-    fn from_value(value: Value) -> Self;
-    fn from_items(items: Vec<Self>) -> Self;
-    fn from_fields(fields: impl IntoIterator<Item = (String, Self)>) -> Self;
-    /// Returns the content of a JSON string.
-    fn to_key(&self) -> Option<String>;
-}
-
-impl JsonNode for Value {
-    fn from_value(value: Value) -> Self {
-        value
-    }
-
-    fn from_items(items: Vec<Self>) -> Self {
-        Self::Array(items)
-    }
-
-    fn from_fields(fields: impl IntoIterator<Item = (String, Self)>) -> Self {
-        Self::from_iter(fields)
-    }
-
-    fn to_key(&self) -> Option<String> {
-        self.as_str().map(str::to_owned)
-    }
-}
-
-impl JsonNode for Box<RawValue> {
-    fn from_value(value: Value) -> Self {
-        to_raw_value(&value).expect("a Value serializes")
-    }
-
-    fn from_items(items: Vec<Self>) -> Self {
-        to_raw_value(&items).expect("JSON items serialize")
-    }
-
-    fn from_fields(fields: impl IntoIterator<Item = (String, Self)>) -> Self {
-        to_raw_value(&BTreeMap::from_iter(fields)).expect("JSON fields with text keys serialize")
-    }
-
-    fn to_key(&self) -> Option<String> {
-        serde_json::from_str(self.get()).ok()
-    }
-}
-
-struct CborReader<'a> {
-    decoder: Decoder<'a>,
-    references: &'a [ReceivedReference],
-}
-
-impl CborReader<'_> {
-    fn read_value<T: JsonNode>(&mut self, depth: usize) -> Result<T, JsonError> {
-        if depth > MAX_NESTING_DEPTH {
-            return Err(JsonError::TooDeep);
-        }
-        Ok(T::from_value(match self.decoder.datatype()? {
-            Type::Null | Type::Undefined => self.decoder.skip().map(|()| Value::Null)?,
-            Type::Bool => self.decoder.bool()?.into(),
-            Type::F16 | Type::F32 | Type::F64 => match self.decoder.f64()? {
-                float if float.is_finite() => float.into(),
-                float => json!({"$float": float.to_string()}),
-            },
-            Type::Bytes | Type::BytesIndef => {
-                convert_bytes(&self.decoder.bytes_iter()?.collect::<Result<Vec<_>, _>>()?.concat())
-            }
-            Type::String | Type::StringIndef => self.decoder.str_iter()?.collect::<Result<String, _>>()?.into(),
-            Type::Array | Type::ArrayIndef => {
-                let length = self.decoder.array()?;
-                return self.read_items(length, |reader| reader.read_value(depth + 1)).map(T::from_items);
-            }
-            Type::Map | Type::MapIndef => {
-                let length = self.decoder.map()?;
-                let read_entry = |reader: &mut Self| Ok([reader.read_value(depth + 1)?, reader.read_value(depth + 1)?]);
-                return self.read_items(length, read_entry).map(convert_map);
-            }
-            Type::Tag => return self.read_tagged(depth),
-            _ => convert_integer(self.decoder.int()?),
-        }))
-    }
-
-    /// Reads `length` items or, for an indefinite length, the items before the break code.
-    fn read_items<T>(
-        &mut self,
-        length: Option<u64>,
-        read_item: impl Fn(&mut Self) -> Result<T, JsonError>,
-    ) -> Result<Vec<T>, JsonError> {
-        let mut items = Vec::new();
-        while length != Some(items.len() as u64) {
-            if length.is_none() && self.decoder.datatype()? == Type::Break {
-                self.decoder.set_position(self.decoder.position() + 1);
-                break;
-            }
-            items.push(read_item(self)?);
-        }
-        Ok(items)
-    }
-
-    fn read_tagged<T: JsonNode>(&mut self, depth: usize) -> Result<T, JsonError> {
-        let tag = self.decoder.tag()?.as_u64();
-        if tag != REFERENCE_TAG {
-            return Ok(wrap_reserved("$tag", vec![T::from_value(convert_integer(tag)), self.read_value(depth + 1)?]));
-        }
-        let index = self.decoder.u64()?;
-        match usize::try_from(index).ok().and_then(|index| self.references.get(index)) {
-            Some(&reference) => Ok(T::from_value(convert_reference(reference))),
-            None => Err(JsonError::MissingReference { index, reference_count: self.references.len() }),
-        }
-    }
-}
-
-fn convert_map<T: JsonNode>(entries: Vec<[T; 2]>) -> T {
-    let mut keys = std::collections::BTreeSet::new();
-    if !entries.iter().all(|[key, _]| key.to_key().is_some_and(|key| !key.starts_with('$') && keys.insert(key))) {
-        return wrap_reserved("$map", entries.into_iter().map(|entry| T::from_items(entry.into())).collect());
-    }
-    T::from_fields(entries.into_iter().filter_map(|[key, value]| Some((key.to_key()?, value))))
-}
-
-fn wrap_reserved<T: JsonNode>(key: &str, items: Vec<T>) -> T {
-    T::from_fields([(key.to_owned(), T::from_items(items))])
-}
-
 #[cfg(test)]
 mod tests {
     use kenvat_protocol::VatId;
@@ -367,6 +240,28 @@ mod tests {
         assert!(matches!(decode_json(&[0x81; 100_000], &[]), Err(JsonError::TooDeep)));
         assert!(decode_json(&[0x9b, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff], &[]).is_err());
         assert_eq!(decode_json(&[0x9f, 0x01, 0xff], &[]).unwrap(), json!([1]));
+    }
+
+    #[test]
+    fn decodes_the_deepest_nesting_of_every_container() {
+        for (prefix, expected_start) in [
+            (&[0x81][..], "[["),
+            (&[0xa1, 0x00], r#"{"$map":[[0,{"#),
+            (&[0xa1, 0x60], r#"{"":{"#),
+            (&[0xc1], r#"{"$tag":[1,{"#),
+        ] {
+            let create_payload = |depth| [prefix.repeat(depth), vec![0]].concat();
+            let value = decode_json(&create_payload(MAX_NESTING_DEPTH), &[]).unwrap();
+            assert!(value.to_string().starts_with(expected_start), "{value}");
+            assert!(matches!(decode_json(&create_payload(MAX_NESTING_DEPTH + 1), &[]), Err(JsonError::TooDeep)));
+        }
+    }
+
+    #[test]
+    fn joins_the_chunks_of_indefinite_strings_and_sorts_keys() {
+        let payload = [0xbf, 0x7f, 0x61, b'b', 0x61, b'"', 0xff, 0x5f, 0x41, 1, 0x41, 2, 0xff, 0x61, b'a', 0xf7, 0xff];
+        assert_eq!(decode_json_text(&payload, &[]).unwrap().get(), r#"{"a":null,"b\"":{"$bytes":"AQI="}}"#);
+        assert!(decode_json(&[0xbf, 0x00, 0xff], &[]).is_err(), "a key lacks its value");
     }
 
     proptest! {

@@ -1,4 +1,4 @@
-//! Bounds the memory of the request and response bodies that are in transit.
+//! Charges the bodies in transit to their party: a request's bytes as they arrive, and a response's until they are sent.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,100 +7,129 @@ use axum::body::{Body, HttpBody};
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use http_body_util::{BodyExt, LengthLimitError, Limited};
+use http_body_util::BodyExt;
+use parking_lot::Mutex;
 use serde::Serialize;
-use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
+use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use crate::error::{ApiError, ApiResult};
+use crate::pool::PoolHolding;
 
 /// Holds the largest module in base64.
 const MAX_REQUEST_BYTES: usize = 16 << 20;
-const BUDGET_BYTES: usize = 256 << 20;
-/// Smaller bodies are bounded by the request limit alone, so that large transfers cannot starve ordinary calls.
-const MAX_EXEMPT_BYTES: usize = 32 << 10;
+pub const MAX_TOTAL_BODY_BYTES: usize = 256 << 20;
+/// What an unsent response takes besides its body: its headers and the state of its stream.
+const RESPONSE_OVERHEAD_BYTES: usize = 1 << 10;
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
-const DISCARD_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// A request's body, shared between its handler and the code that discards what the handler has not read.
+/// Bytes that release their holding with their last reference.
+struct ChargedBytes<T> {
+    bytes: T,
+    _holding: PoolHolding,
+}
+
+impl<T: AsRef<[u8]>> AsRef<[u8]> for ChargedBytes<T> {
+    fn as_ref(&self) -> &[u8] {
+        self.bytes.as_ref()
+    }
+}
+
+/// A request's body, for its handler. Once all clones are dropped, the rest of the body is discarded.
 #[derive(Clone)]
-pub struct RequestBody(Arc<Mutex<Body>>);
+pub struct RequestBody(Arc<Mutex<Option<oneshot::Receiver<ApiResult<Bytes>>>>>);
 
 impl RequestBody {
-    pub fn new(body: Body) -> Self {
-        Self(Arc::new(Mutex::new(body)))
+    /// Also returns the future that reads `body` to its end, also if no handler needs it. Unread bytes would stay in
+    /// their connection's buffers, and dropping them resets the stream, after which many clients lose the response.
+    pub fn new(mut body: Body, holding: PoolHolding) -> (Self, impl Future<Output = ()>) {
+        let (mut sender, receiver) = oneshot::channel();
+        let read_body = async move {
+            let result = tokio::select! {
+                biased;
+                () = sender.closed() => None,
+                result = timeout(READ_TIMEOUT, collect_body(&mut body, holding)) => Some(result),
+            };
+            let create_error =
+                |_| Err(ApiError::new_unavailable(format!("the body did not arrive within {READ_TIMEOUT:?}")));
+            _ = result.map(|result| sender.send(result.unwrap_or_else(create_error)));
+            while let Some(Ok(_)) = body.frame().await {}
+        };
+        (Self(Arc::new(Mutex::new(Some(receiver)))), read_body)
     }
 
-    /// Must precede the response. Dropping an unread body resets its stream, and many clients then lose the response.
-    pub async fn discard_remainder(&self) {
-        let mut body = self.0.lock().await;
-        _ = timeout(DISCARD_TIMEOUT, async { while let Some(Ok(_)) = body.frame().await {} }).await;
-    }
-}
-
-pub struct BodyBudget(Arc<Semaphore>);
-
-/// Returns its share of the budget when the last byte has been parsed or sent.
-struct ChargedBytes {
-    bytes: Bytes,
-    _permit: Option<OwnedSemaphorePermit>,
-}
-
-impl AsRef<[u8]> for ChargedBytes {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
-    }
-}
-
-impl Default for BodyBudget {
-    fn default() -> Self {
-        Self(Arc::new(Semaphore::new(BUDGET_BYTES)))
+    pub async fn read_bytes(self) -> ApiResult<Bytes> {
+        let receiver = self.0.lock().take().ok_or_else(|| ApiError::new_unavailable("the body has been read"))?;
+        receiver.await.map_err(ApiError::new_unavailable)?
     }
 }
 
-impl BodyBudget {
-    pub async fn read_request(&self, RequestBody(body): &RequestBody) -> ApiResult<Bytes> {
-        let body = &mut *body.lock().await;
-        let create_size_error = || ApiError::new_limit_exceeded(format!("the body exceeds {MAX_REQUEST_BYTES} bytes"));
-        let size_bytes = body.size_hint().upper().map_or(MAX_REQUEST_BYTES, |size| size as usize);
-        if size_bytes > MAX_REQUEST_BYTES {
-            return Err(create_size_error());
+async fn collect_body(body: &mut Body, holding: PoolHolding) -> ApiResult<Bytes> {
+    let mut bytes = Vec::new();
+    loop {
+        if (body.size_hint().lower() as usize).saturating_add(bytes.len()) > MAX_REQUEST_BYTES {
+            return Err(ApiError::new_limit_exceeded(format!("the body exceeds {MAX_REQUEST_BYTES} bytes")));
         }
-        let permit = self.reserve_bytes(size_bytes)?;
-        match timeout(READ_TIMEOUT, Limited::new(body, size_bytes).collect()).await {
-            Ok(Ok(chunks)) => Ok(Bytes::from_owner(ChargedBytes { bytes: chunks.to_bytes(), _permit: permit })),
-            Ok(Err(error)) if error.is::<LengthLimitError>() => Err(create_size_error()),
-            Ok(Err(error)) => Err(ApiError::new_unavailable(format!("cannot read the body: {error}"))),
-            Err(_) => Err(ApiError::new_unavailable(format!("the body did not arrive within {READ_TIMEOUT:?}"))),
+        let Some(frame) = body.frame().await else {
+            return Ok(Bytes::from_owner(ChargedBytes { bytes, _holding: holding }));
+        };
+        let frame = frame.map_err(|error| ApiError::new_unavailable(format!("cannot read the body: {error}")))?;
+        let previous_capacity = bytes.capacity();
+        bytes.extend_from_slice(frame.data_ref().map_or(&[], |data| data));
+        if bytes.capacity() > previous_capacity {
+            holding.resize(bytes.capacity());
         }
     }
+}
 
-    pub fn build_response(&self, status: StatusCode, content: &impl Serialize) -> ApiResult<Response> {
-        let bytes = Bytes::from(serde_json::to_vec(content).map_err(ApiError::new_unavailable)?);
-        let body = Bytes::from_owner(ChargedBytes { _permit: self.reserve_bytes(bytes.len())?, bytes });
-        Ok((status, [(header::CONTENT_TYPE, HeaderValue::from_static("application/json"))], body).into_response())
-    }
+pub fn build_json_response(status: StatusCode, content: &impl Serialize) -> ApiResult<Response> {
+    let mut body = serde_json::to_vec(content).map_err(ApiError::new_unavailable)?;
+    body.shrink_to_fit();
+    Ok((status, [(header::CONTENT_TYPE, HeaderValue::from_static("application/json"))], body).into_response())
+}
 
-    fn reserve_bytes(&self, size_bytes: usize) -> ApiResult<Option<OwnedSemaphorePermit>> {
-        let reserve = || self.0.clone().try_acquire_many_owned(size_bytes.try_into().unwrap_or(u32::MAX));
-        (size_bytes > MAX_EXEMPT_BYTES).then(reserve).transpose().map_err(|_| {
-            ApiError::new_unavailable(format!("the bodies in transit on this node exceed {BUDGET_BYTES} bytes"))
-        })
-    }
+/// Keeps `holding` at the size of `response` until its last byte has been sent.
+pub async fn charge_response(response: Response, holding: PoolHolding) -> Response {
+    let (parts, body) = response.into_parts();
+    // Every handler's body is one buffer, which this does not copy.
+    let bytes = body.collect().await.map(|chunks| chunks.to_bytes()).unwrap_or_default();
+    holding.resize(RESPONSE_OVERHEAD_BYTES + bytes.len());
+    Response::from_parts(parts, Bytes::from_owner(ChargedBytes { bytes, _holding: holding }).into())
 }
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use std::pin::pin;
 
-    #[test]
-    fn unsent_responses_hold_the_budget_but_do_not_block_small_ones() {
-        let budget = BodyBudget(Arc::new(Semaphore::new(2 * MAX_EXEMPT_BYTES)));
-        let large_text = "x".repeat(MAX_EXEMPT_BYTES);
-        let unsent_response = budget.build_response(StatusCode::OK, &large_text).unwrap();
-        assert!(budget.build_response(StatusCode::OK, &large_text).is_err());
-        assert!(budget.build_response(StatusCode::OK, &"small").is_ok());
-        drop(unsent_response);
-        assert!(budget.build_response(StatusCode::OK, &large_text).is_ok());
+    use futures_util::{FutureExt, StreamExt, stream};
+    use kenvat_protocol::client::Party;
+    use tokio_util::sync::CancellationToken;
+
+    use super::*;
+    use crate::pool::{Holder, Pool};
+
+    fn create_holding(pool: &Arc<Pool>) -> PoolHolding {
+        pool.add_holding(&Holder::new(Party::ANONYMOUS), 0, &CancellationToken::new())
+    }
+
+    #[tokio::test]
+    async fn request_is_charged_for_what_has_arrived_while_a_handler_needs_it() {
+        let pool = Pool::new(MAX_TOTAL_BODY_BYTES);
+        let chunks = stream::iter([Ok::<_, std::io::Error>(vec![0; 1000])]).chain(stream::pending());
+        let (request_body, read_body) = RequestBody::new(Body::from_stream(chunks), create_holding(&pool));
+        let mut read_body = pin!(read_body);
+        assert_eq!((read_body.as_mut().now_or_never(), pool.total_size()), (None, 1000));
+        drop(request_body);
+        assert_eq!((read_body.now_or_never(), pool.total_size()), (None, 0));
+    }
+
+    #[tokio::test]
+    async fn response_is_charged_until_its_bytes_are_dropped() {
+        let pool = Pool::new(MAX_TOTAL_BODY_BYTES);
+        let response = charge_response("text".into_response(), create_holding(&pool)).await;
+        let unsent_bytes = response.into_body().frame().await;
+        assert_eq!(pool.total_size(), RESPONSE_OVERHEAD_BYTES + 4);
+        drop(unsent_bytes);
+        assert_eq!(pool.total_size(), 0);
     }
 }

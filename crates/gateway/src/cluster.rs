@@ -2,7 +2,6 @@
 //!
 //! All of it is a cache. It is created by a request and dropped when idle, together with its timers and connections.
 
-use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::sync::Arc;
@@ -11,6 +10,7 @@ use std::time::{Duration, Instant};
 use kenvat_client::sans_io::{RoutingOptions, SessionOptions};
 use kenvat_client::{Client, ClientError, ClientOptions, Profile, SavedSession, Session};
 use kenvat_protocol::VatId;
+use kenvat_protocol::client::{Holding, Party, select_evictions};
 use kenvat_server::NodeHandle;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OnceCell};
@@ -122,7 +122,7 @@ impl ClusterAccess {
         };
         attachment.eviction.run_until_cancelled(run_request).await.unwrap_or_else(|| {
             Err(ApiError::new_unavailable(format!(
-                "unconfirmed events and unadmitted commands on this node exceed {MAX_CACHED_BYTES} bytes"
+                "unconfirmed events and unadmitted commands on this node exceed {MAX_CACHED_BYTES} bytes, and this caller has the most"
             )))
         })
     }
@@ -163,20 +163,27 @@ impl ClusterAccess {
 }
 
 impl Cache {
-    /// Drops expired sessions and, beyond [`MAX_CACHED_BYTES`], first unused sessions and then the largest ones.
+    /// Drops expired sessions and, beyond [`MAX_CACHED_BYTES`], first unused sessions and then those of the party that
+    /// holds the most.
     fn evict_sessions(&mut self) {
-        let measure_entry = |entry: &CacheEntry| {
-            SESSION_OVERHEAD_BYTES + entry.attachment.session.get().map_or(0, Session::measure_buffered_bytes)
-        };
-        let mut entries: Vec<_> = self.sessions.values().map(|entry| (entry, measure_entry(entry))).collect();
-        entries.sort_unstable_by_key(|&(entry, size_bytes)| (Reverse(entry.request_count > 0), size_bytes));
-        let mut total_bytes = 0;
-        for (entry, size_bytes) in entries {
-            total_bytes += size_bytes;
-            let is_expired = entry.request_count == 0 && entry.last_use_time.elapsed() >= IDLE_TIMEOUT;
-            if is_expired || total_bytes > MAX_CACHED_BYTES {
-                entry.attachment.eviction.cancel();
+        let (mut used_sessions, mut unused_sessions) = (Vec::new(), Vec::new());
+        for CacheEntry { attachment, request_count, last_use_time } in self.sessions.values() {
+            let session = attachment.session.get();
+            let holding = Holding {
+                key: &attachment.eviction,
+                party: session.map_or(Party::ANONYMOUS, Session::party),
+                size: SESSION_OVERHEAD_BYTES + session.map_or(0, Session::measure_buffered_bytes),
+                rank: u64::MAX - last_use_time.elapsed().as_millis() as u64,
+            };
+            match request_count {
+                0 if last_use_time.elapsed() >= IDLE_TIMEOUT => attachment.eviction.cancel(),
+                0 => unused_sessions.push(holding),
+                _ => used_sessions.push(holding),
             }
+        }
+        let free_bytes = MAX_CACHED_BYTES.saturating_sub(used_sessions.iter().map(|holding| holding.size).sum());
+        for (holdings, capacity) in [(used_sessions, MAX_CACHED_BYTES), (unused_sessions, free_bytes)] {
+            select_evictions(&holdings, capacity).into_iter().for_each(CancellationToken::cancel);
         }
         self.sessions.retain(|_, entry| entry.request_count > 0 || !entry.attachment.eviction.is_cancelled());
     }

@@ -9,6 +9,8 @@ use kenvat_protocol::operator::OperatorError;
 use serde::Serialize;
 use serde_json::json;
 
+const MESSAGE_EXCERPT_BYTES: usize = 256;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Outcome {
@@ -42,6 +44,12 @@ impl ApiError {
     }
 
     pub fn new_invalid_request(message: impl ToString) -> Self {
+        let mut message = message.to_string();
+        // A parser quotes the input that it refuses, and ends with its position.
+        if message.len() > 2 * MESSAGE_EXCERPT_BYTES {
+            let end_index = message.ceil_char_boundary(message.len() - MESSAGE_EXCERPT_BYTES);
+            message.replace_range(message.floor_char_boundary(MESSAGE_EXCERPT_BYTES)..end_index, " ... ");
+        }
         Self::new_refusal(StatusCode::BAD_REQUEST, "InvalidRequest", message)
     }
 

@@ -7,10 +7,15 @@ mod administration;
 mod assets;
 mod body;
 mod cluster;
+mod conversion;
+#[cfg(test)]
+mod cost_tests;
 mod error;
 mod extract;
 mod listener;
 mod monitoring;
+mod pool;
+mod requester;
 mod routes;
 mod sessions;
 
@@ -20,12 +25,13 @@ use anyhow::Result;
 use kenvat_server::{HttpConfig, NodeHandle};
 use rustix::process::{Resource, getrlimit};
 use tokio::runtime::{Builder, Runtime};
-use tokio::sync::Semaphore;
 
-use crate::body::BodyBudget;
+use crate::body::MAX_TOTAL_BODY_BYTES;
 use crate::cluster::ClusterAccess;
+use crate::conversion::{ConversionQueue, MAX_INLINE_BYTES};
 use crate::listener::Listener;
 use crate::monitoring::Monitor;
+use crate::pool::Pool;
 
 /// A running gateway. Dropping it closes its connections.
 pub struct Gateway {
@@ -37,13 +43,27 @@ struct GatewayState {
     node: NodeHandle,
     cluster: Arc<ClusterAccess>,
     monitor: Monitor,
-    body_budget: BodyBudget,
-    max_connections: usize,
-    connection_permits: Arc<Semaphore>,
-    request_permits: Semaphore,
+    connections: Arc<Pool>,
+    requests: Arc<Pool>,
+    body_bytes: Arc<Pool>,
+    conversions: ConversionQueue,
 }
 
 type SharedState = Arc<GatewayState>;
+
+impl GatewayState {
+    fn new(node: NodeHandle, max_connections: usize, conversions: ConversionQueue) -> SharedState {
+        Arc::new(Self {
+            cluster: Arc::new(ClusterAccess::new(&node)),
+            node,
+            monitor: Monitor::default(),
+            connections: Pool::new(max_connections),
+            requests: Pool::new(max_connections),
+            body_bytes: Pool::new(MAX_TOTAL_BODY_BYTES),
+            conversions,
+        })
+    }
+}
 
 impl Gateway {
     /// Starts serving on threads of its own, which sleep until a connection arrives.
@@ -55,15 +75,8 @@ impl Gateway {
         // The replicas' files and the node's own connections need the other descriptors.
         let descriptor_share = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).div_ceil(8);
         let max_connections = descriptor_share.min(config.max_connections.get().into()) as usize;
-        runtime.spawn(listener.accept_connections(Arc::new(GatewayState {
-            cluster: Arc::new(ClusterAccess::new(&node)),
-            node,
-            monitor: Monitor::default(),
-            body_budget: BodyBudget::default(),
-            max_connections,
-            connection_permits: Arc::new(Semaphore::new(max_connections)),
-            request_permits: Semaphore::new(max_connections),
-        })));
+        let conversions = ConversionQueue::new(thread_count, MAX_INLINE_BYTES);
+        runtime.spawn(listener.accept_connections(GatewayState::new(node, max_connections, conversions)));
         Ok(Self { _runtime: runtime })
     }
 }

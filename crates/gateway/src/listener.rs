@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use axum::Router;
 use axum::http::StatusCode;
+use axum::{Extension, Router};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
@@ -21,10 +21,12 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
+use tower_layer::Layer;
 use tracing::{debug, info, warn};
 
 use crate::SharedState;
 use crate::error::ApiError;
+use crate::requester::Connection;
 use crate::routes::build_router;
 
 const LISTEN_BACKLOG: u32 = 4096;
@@ -35,6 +37,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Also ends an idle HTTP/1.1 connection.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(75);
 const MAX_BUFFER_BYTES: usize = 64 << 10;
+const MAX_HEADER_LIST_BYTES: u32 = 16 << 10;
 /// A connection takes no new request after this age. With [`DRAIN_TIMEOUT`] it bounds every kind of stalled peer.
 const MAX_CONNECTION_AGE: Duration = Duration::from_secs(300);
 /// Exceeds the longest request.
@@ -59,19 +62,26 @@ impl Listener {
         Ok(Self { socket, tls_acceptor })
     }
 
-    /// At the connection limit, further connections wait in the kernel's backlog.
+    /// At the connection limit, a new connection replaces the least recently used one of the party that has the most.
     pub async fn accept_connections(self, state: SharedState) {
         let router = build_router(state.clone());
-        while let Ok(permit) = state.connection_permits.clone().acquire_owned().await {
+        loop {
             match self.socket.accept().await {
                 Ok((stream, peer)) => {
-                    let connection = serve_connection(stream, peer.ip(), self.tls_acceptor.clone(), router.clone());
+                    let connection = Connection::new(peer.ip());
+                    let eviction = connection.eviction.clone();
+                    let holding = state.connections.add_holding(&connection.holder, 1, &eviction);
+                    let served = serve_connection(stream, connection, self.tls_acceptor.clone(), router.clone());
                     tokio::spawn(async move {
-                        if let Err(error) = connection.await {
-                            debug!(%peer, %error, "an HTTP connection failed");
+                        match eviction.run_until_cancelled(served).await {
+                            None => debug!(%peer, "closed an HTTP connection of the party that holds the most"),
+                            Some(Err(error)) => debug!(%peer, %error, "an HTTP connection failed"),
+                            Some(Ok(())) => {}
                         }
-                        drop(permit);
+                        drop(holding);
                     });
+                    // An evicted connection frees its descriptor when its task runs.
+                    tokio::task::yield_now().await;
                 }
                 Err(error) => {
                     warn!(%error, "cannot accept an HTTP connection");
@@ -119,14 +129,20 @@ fn build_tls_config(config: &HttpConfig, node: &NodeHandle) -> Result<ServerConf
     Ok(tls_config)
 }
 
-async fn serve_connection(stream: TcpStream, peer: IpAddr, acceptor: TlsAcceptor, router: Router) -> ConnectionResult {
+async fn serve_connection(
+    stream: TcpStream,
+    connection: Connection,
+    acceptor: TlsAcceptor,
+    router: Router,
+) -> ConnectionResult {
     stream.set_nodelay(true)?;
     let mut first_byte = [0];
     timeout(HANDSHAKE_TIMEOUT, stream.peek(&mut first_byte)).await??;
     if first_byte == [TLS_HANDSHAKE_BYTE] {
-        serve_requests(timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??, router).await
+        serve_requests(timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??, connection, router).await
     } else {
-        serve_requests(stream, select_plain_text_router(peer, router)).await
+        let router = select_plain_text_router(connection.peer, router);
+        serve_requests(stream, connection, router).await
     }
 }
 
@@ -139,10 +155,16 @@ fn select_plain_text_router(peer: IpAddr, router: Router) -> Router {
     })
 }
 
-async fn serve_requests(stream: impl AsyncRead + AsyncWrite + Unpin + 'static, router: Router) -> ConnectionResult {
+async fn serve_requests(
+    stream: impl AsyncRead + AsyncWrite + Unpin + 'static,
+    connection: Connection,
+    router: Router,
+) -> ConnectionResult {
     let mut builder = Builder::new(TokioExecutor::new());
     builder.http1().timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT).max_buf_size(MAX_BUFFER_BYTES);
-    let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), TowerToHyperService::new(router)));
+    builder.http2().max_header_list_size(MAX_HEADER_LIST_BYTES);
+    let service = TowerToHyperService::new(Extension(connection).layer(router));
+    let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
     if let Ok(result) = timeout(MAX_CONNECTION_AGE, connection.as_mut()).await {
         return result;
     }
@@ -167,7 +189,7 @@ mod tests {
         ] {
             let (mut client, server) = tokio::io::duplex(1024);
             let router = select_plain_text_router(peer.parse()?, Router::new().fallback(async || "\"served\""));
-            tokio::spawn(serve_requests(server, router));
+            tokio::spawn(serve_requests(server, Connection::new(peer.parse()?), router));
             client.write_all(b"GET / HTTP/1.1\r\nhost: a\r\nconnection: close\r\n\r\n").await?;
             let mut response = String::new();
             client.read_to_string(&mut response).await?;

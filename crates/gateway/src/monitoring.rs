@@ -35,7 +35,7 @@ impl Monitor {
     }
 }
 
-/// Label values are numeric ids, versions and problem kinds, which need no escaping.
+/// Label values are numeric ids and fixed names, which need no escaping.
 type Labels = Vec<(&'static str, String)>;
 
 /// One scrape, with its samples grouped by name as the format requires.
@@ -86,18 +86,24 @@ impl Samples {
         for (name, value) in [
             ("ready", state.node.is_ready().into()),
             ("unresponsive_workers", state.node.worker_count() - responsive_worker_count),
-            // The listener holds one permit while it waits for a connection.
-            (
-                "http_connections",
-                (state.max_connections - state.connection_permits.available_permits()).saturating_sub(1),
-            ),
-            ("http_requests_in_progress", state.max_connections - state.request_permits.available_permits()),
+            ("http_connections", state.connections.total_size()),
+            ("http_requests_in_progress", state.requests.total_size()),
+            ("http_body_bytes", state.body_bytes.total_size()),
             ("http_cached_sessions", state.cluster.session_count()),
             ("http_cluster_clients", state.cluster.is_connected().into()),
         ] {
             self.add_sample(name, std::slice::from_ref(&node_label), value as u64);
         }
         self.add_sample("version", &[node_label.clone(), ("version", env!("CARGO_PKG_VERSION").into())], 1);
+        for (name, pool) in
+            [("connections", &state.connections), ("requests", &state.requests), ("bodies", &state.body_bytes)]
+        {
+            self.add_sample(
+                "http_evictions_total",
+                &[node_label.clone(), ("pool", name.into())],
+                pool.eviction_count(),
+            );
+        }
         for (status, &count) in state.monitor.response_counts.lock().iter() {
             self.add_sample("http_responses_total", &[node_label.clone(), ("code", status.as_str().into())], count);
         }

@@ -1,23 +1,31 @@
 //! The table of routes, and what applies to every request.
 
+use std::pin::pin;
 use std::time::Duration;
 
-use axum::Router;
+use axum::body::HttpBody;
 use axum::extract::{Request, State};
 use axum::http::{HeaderValue, Method, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get, post};
+use axum::{Extension, Router};
+use futures_util::future::{Either, select};
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 use tower_http::cors::{Any, CorsLayer};
 
-use crate::body::RequestBody;
+use crate::body::{RequestBody, charge_response};
 use crate::error::ApiError;
+use crate::pool::PoolHolding;
+use crate::requester::{Connection, Requester};
 use crate::{SharedState, administration, assets, monitoring, sessions};
 
 const OPENAPI_DESCRIPTION: &str = include_str!("../openapi.json");
 const PREFLIGHT_MAX_AGE: Duration = Duration::from_secs(7200);
+const DISCARD_TIMEOUT: Duration = Duration::from_secs(10);
 
-fn list_api_routes() -> Vec<(&'static str, MethodRouter<SharedState>)> {
+pub fn list_api_routes() -> Vec<(&'static str, MethodRouter<SharedState>)> {
     vec![
         ("/v1/sessions", post(sessions::open_session)),
         ("/v1/sessions/{id}", get(sessions::get_position).delete(sessions::close_session)),
@@ -59,28 +67,40 @@ async fn refuse_method(method: Method) -> ApiError {
     ApiError::new_refusal(StatusCode::METHOD_NOT_ALLOWED, "InvalidRequest", message)
 }
 
-/// Applies the request limit, counts the response and keeps it out of caches.
-async fn supervise_request(State(state): State<SharedState>, request: Request, next: Next) -> Response {
-    let mut response = match state.request_permits.try_acquire() {
-        Ok(_permit) => run_handler(request, next).await,
-        Err(_) => {
-            let message =
-                format!("this node has {} requests in progress (http.max_connections)", state.max_connections);
-            ApiError::new_unavailable(message).into_response()
-        }
-    };
+/// Charges the request and its bodies to their pools, counts the response and keeps it out of caches.
+async fn supervise_request(
+    State(state): State<SharedState>,
+    Extension(connection): Extension<Connection>,
+    mut request: Request,
+    next: Next,
+) -> Response {
+    let (requester, eviction) = (Requester::new(&connection), CancellationToken::new());
+    let _request_holding = state.requests.add_holding(&requester.holder, 1, &eviction);
+    let body_holding = state.body_bytes.add_holding(&requester.holder, 0, &eviction);
+    request.extensions_mut().insert(requester.clone());
+    let response = eviction.run_until_cancelled(run_handler(request, body_holding, next)).await.unwrap_or_else(|| {
+        let message = "this node has too many requests or bytes in progress, and this caller has the most";
+        ApiError::new_unavailable(message).into_response()
+    });
+    // Only closing its connection frees a response that the peer does not read.
+    let mut response =
+        charge_response(response, state.body_bytes.add_holding(&requester.holder, 0, &connection.eviction)).await;
     state.monitor.count_response(response.status());
     response.headers_mut().insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
     response.headers_mut().insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
     response
 }
 
-async fn run_handler(mut request: Request, next: Next) -> Response {
-    let body = RequestBody::new(std::mem::take(request.body_mut()));
-    request.extensions_mut().insert(body.clone());
-    let response = next.run(request).await;
-    body.discard_remainder().await;
-    response
+async fn run_handler(mut request: Request, body_holding: PoolHolding, next: Next) -> Response {
+    if request.body().is_end_stream() && request.method() == Method::GET {
+        return next.run(request).await;
+    }
+    let (body, read_body) = RequestBody::new(std::mem::take(request.body_mut()), body_holding);
+    request.extensions_mut().insert(body);
+    match select(pin!(next.run(request)), pin!(read_body)).await {
+        Either::Left((response, read_body)) => (timeout(DISCARD_TIMEOUT, read_body).await, response).1,
+        Either::Right(((), response)) => response.await,
+    }
 }
 
 #[cfg(test)]

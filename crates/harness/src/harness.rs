@@ -346,7 +346,7 @@ impl Harness {
 
     fn handle_response(&mut self, response: SessionResponse) {
         match response {
-            SessionResponse::Opened { request_id, session, root_vat } => {
+            SessionResponse::Opened { request_id, session, root_vat, .. } => {
                 self.open_results.insert(request_id, Ok((session, root_vat)));
             }
             SessionResponse::OpenRefused { request_id, status, reason } => {

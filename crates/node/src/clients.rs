@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kenvat_protocol::client::ClientResponse;
+use kenvat_protocol::client::{ClientResponse, Party};
 use kenvat_protocol::codec::write_value;
 use kenvat_protocol::{ConnectionId, HashMap, Timestamp};
 
@@ -15,7 +15,8 @@ const RETAINED_BUFFER_BYTES: usize = 64 << 10;
 #[derive(Default)]
 struct Connection {
     frame: Vec<u8>,
-    is_authenticated: bool,
+    /// The first party whose secret was accepted on this connection.
+    party: Option<Party>,
     is_closing: bool,
     next_frame_at: Timestamp,
 }
@@ -37,17 +38,26 @@ impl Clients {
     }
 
     pub fn is_authenticated(&self, id: ConnectionId) -> bool {
-        self.connections.get(&id).is_some_and(|connection| connection.is_authenticated)
+        self.get_party(id).account.is_some()
+    }
+
+    pub fn get_party(&self, id: ConnectionId) -> Party {
+        self.connections.get(&id).and_then(|connection| connection.party).unwrap_or(Party::ANONYMOUS)
     }
 
     pub fn mark_authenticated(&mut self, id: ConnectionId) {
-        self.connections.entry(id).and_modify(|connection| connection.is_authenticated = true);
+        self.connections.entry(id).and_modify(|connection| _ = connection.party.get_or_insert(Party::AUTHENTICATED));
     }
 
     pub fn send_response(&mut self, id: ConnectionId, response: &ClientResponse) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         match response {
-            ClientResponse::Session { response, .. } => connection.is_authenticated |= response.is_authenticated(),
+            ClientResponse::Session { response, .. }
+                if connection.party.is_none_or(|party| party == Party::AUTHENTICATED)
+                    && response.is_authenticated() =>
+            {
+                connection.party = Some(response.get_party().unwrap_or(Party::AUTHENTICATED));
+            }
             ClientResponse::ProtocolError { .. } => connection.is_closing = true,
             _ => {}
         }

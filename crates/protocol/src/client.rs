@@ -4,8 +4,11 @@
 //! `u32` length, then a concatenation of `postcard` records. The client's first frame holds one [`ClientHello`], and the
 //! node's first frame one [`ServerHello`]. Any worker forwards a request to the shard's leader.
 
+mod party;
+
 use serde::{Deserialize, Serialize};
 
+pub use self::party::{Holding, Party, select_evictions};
 use crate::cluster::NodeRecord;
 use crate::operator::{OperatorRequest, OperatorResult};
 use crate::session::{SessionRequest, SessionResponse};

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::VatId;
+use crate::client::Party;
 use crate::message::Reference;
 use crate::state::StateKey;
 
@@ -187,6 +188,7 @@ pub enum SessionResponse {
         request_id: u64,
         session: VatId,
         root_vat: VatId,
+        party: Party,
     },
     OpenRefused {
         request_id: u64,
@@ -206,6 +208,7 @@ pub enum SessionResponse {
         confirmed_event: u64,
         last_event: u64,
         replyless: ReplylessSequences,
+        party: Party,
     },
     /// The session is closed, expired or unknown, for good. Unanswered commands have an unknown outcome.
     Ended {
@@ -222,6 +225,14 @@ pub enum SessionResponse {
 }
 
 impl SessionResponse {
+    /// Returns the account and the token of the session, if this response names them.
+    pub fn get_party(&self) -> Option<Party> {
+        match self {
+            Self::Opened { party, .. } | Self::Resumed { party, .. } => Some(*party),
+            _ => None,
+        }
+    }
+
     /// Returns whether the receiver of this response has proved that it holds a token or a session key.
     pub fn is_authenticated(&self) -> bool {
         !matches!(self, Self::OpenRefused { .. } | Self::Ended { .. })

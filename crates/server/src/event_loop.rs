@@ -116,7 +116,7 @@ impl EventLoop {
 
     fn send_frames(&mut self) {
         self.worker.drain_frames(&mut self.network);
-        self.network.flush(self.worker.cluster_map(), |connection| self.worker.is_client_authenticated(connection));
+        self.network.flush(self.worker.cluster_map(), |connection| self.worker.get_client_party(connection));
     }
 
     fn handle_input(&mut self, input: Input, clock: Clock) -> Result<()> {

@@ -4,6 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
 
+use kenvat_protocol::client::Party;
 use kenvat_protocol::session::{
     Command, Event, EventKind, ROOT_SLOT, ReceivedReference, SessionCredential, SessionKey,
 };
@@ -199,6 +200,11 @@ impl Session {
     /// See [`SessionState::measure_buffered_bytes`].
     pub fn measure_buffered_bytes(&self) -> usize {
         self.read_state(SessionState::measure_buffered_bytes)
+    }
+
+    /// Returns the account and the token of a session that has been resumed or synchronized.
+    pub fn party(&self) -> Party {
+        self.read_state(SessionState::party)
     }
 
     /// Returns the newest committed position that this client has heard of.

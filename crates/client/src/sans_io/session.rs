@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use kenvat_protocol::client::Party;
 use kenvat_protocol::session::{
     ClientHandle, Command, Event, EventKind, MAX_FENCED_SEQUENCE_COUNT, ReplylessSequences, SESSION_IDLE_TIMEOUT,
     SessionCredential, SessionRequest,
@@ -17,6 +18,10 @@ const MAX_REORDERED_EVENT_COUNT: usize = 65_536;
 /// Beyond this size, events are confirmed without waiting for a command to carry the confirmation.
 const MAX_UNCONFIRMED_BYTES: usize = 256 << 10;
 const EVENT_OVERHEAD_BYTES: usize = 64;
+/// Limits the rate of resends, however often a caller asks for the position or repeats a command.
+const RESEND_TIME_PER_BYTE: Duration = Duration::from_nanos(16);
+/// A repeat of a larger pending command leaves its resend to the timers.
+const MAX_IMMEDIATE_RESEND_BYTES: usize = 16 << 10;
 
 #[derive(Clone, Debug)]
 pub struct SessionOptions {
@@ -94,6 +99,8 @@ pub struct SessionState<T> {
     /// From the report with the highest admitted sequence, which is `reported_sequence`.
     replyless: ReplylessSequences,
     reported_sequence: u64,
+    /// Is anonymous until a `Resume` has been answered.
+    pub(super) party: Party,
     /// Answers to lower probe ids belong to an earlier attachment, which may have had another key.
     first_probe_id: u64,
     probe: Option<Probe>,
@@ -121,6 +128,8 @@ pub struct SessionState<T> {
     resend_delay: Duration,
     /// One loss is reported once for each later command, so resends are suppressed until this time.
     next_resend_time: Timestamp,
+    /// When the last resend has had its [`RESEND_TIME_PER_BYTE`]. A recovery does not reset it.
+    resend_end_time: Timestamp,
     /// Until this time, calls outside the admission window are refused.
     pub(super) throttle_expiry: Timestamp,
     pub(super) timer: Timer,
@@ -137,6 +146,7 @@ impl<T> SessionState<T> {
             position,
             replyless: ReplylessSequences::default(),
             reported_sequence: 0,
+            party: Party::ANONYMOUS,
             first_probe_id: context.last_request_id + 1,
             probe: None,
             sent_probe_id: 0,
@@ -157,6 +167,7 @@ impl<T> SessionState<T> {
             resume_delay: context.options.resume_delay,
             resend_delay: context.options.retry_interval,
             next_resend_time: Timestamp::ZERO,
+            resend_end_time: Timestamp::ZERO,
             throttle_expiry: Timestamp::ZERO,
             timer: Timer::default(),
         }
@@ -179,6 +190,10 @@ impl<T> SessionState<T> {
     /// Returns the highest admitted sequence of the shard's reports. [`Self::is_replyless`] covers no later command.
     pub fn reported_sequence(&self) -> u64 {
         self.reported_sequence
+    }
+
+    pub fn party(&self) -> Party {
+        self.party
     }
 
     pub fn end_reason(&self) -> Option<&str> {
@@ -280,7 +295,9 @@ impl<T> SessionState<T> {
         let pending_count = self.pending_commands.len();
         let command = self.pending_commands.entry(sequence).or_insert(PendingCommand { command, tag }).command.clone();
         if self.pending_commands.len() == pending_count {
-            self.send_command(sequence, command, context);
+            if command.get_heap_bytes() <= MAX_IMMEDIATE_RESEND_BYTES {
+                self.send_command(sequence, command, context);
+            }
         } else if is_due {
             self.send_command(sequence, command, context);
             self.sent_sequence = sequence;
@@ -314,7 +331,7 @@ impl<T> SessionState<T> {
 
     /// Resumes after the shard's leader or the route to it has changed, when anything in flight may be lost.
     pub(super) fn recover(&mut self, context: &mut SessionContext<T>) {
-        self.next_resend_time = Timestamp::ZERO;
+        self.next_resend_time = self.resend_end_time;
         self.resend_delay = context.options.retry_interval;
         self.resume_delay = context.options.resume_delay;
         self.probe = None;
@@ -453,12 +470,15 @@ impl<T> SessionState<T> {
             self.timer.limit_deadline(self.next_resend_time);
             return;
         }
-        self.next_resend_time = now + self.resend_delay;
+        let size_bytes = self.send_pending_commands(reported_sequence, context);
+        self.resend_end_time = now + RESEND_TIME_PER_BYTE.saturating_mul(size_bytes.try_into().unwrap_or(u32::MAX));
+        self.next_resend_time = self.resend_end_time.max(now + self.resend_delay);
         self.resend_delay = (self.resend_delay * 2).min(context.options.max_resume_delay);
-        self.send_pending_commands(reported_sequence, context);
     }
 
-    fn send_pending_commands(&mut self, admitted_sequence: u64, context: &mut SessionContext<T>) {
+    /// Returns the size of the commands that it sent.
+    fn send_pending_commands(&mut self, admitted_sequence: u64, context: &mut SessionContext<T>) -> usize {
+        let mut size_bytes = 0;
         self.sent_sequence = self.last_sequence;
         let (credential, confirmed_event) = (self.credential, self.take_confirmation());
         let commands = self.pending_commands.range(admitted_sequence.saturating_add(1)..);
@@ -467,7 +487,9 @@ impl<T> SessionState<T> {
             let request =
                 SessionRequest::Submit { credential, sequence, confirmed_event, command: pending.command.clone() };
             context.requests.push_back((credential.session.shard(), request));
+            size_bytes += pending.command.get_heap_bytes();
         }
+        size_bytes
     }
 
     /// Moves past the events that another user of the session has confirmed, since the shard no longer has them.

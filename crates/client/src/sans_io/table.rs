@@ -244,13 +244,15 @@ impl<T> SessionTable<T> {
                 confirmed_event,
                 last_event,
                 replyless,
+                party,
             } => {
                 let position = SessionPosition { admitted_sequence, confirmed_event, last_event };
                 self.update_session(session, now, |state, context| {
+                    state.party = party;
                     state.handle_resumed(probe_id, position, replyless, now, context)
                 });
             }
-            SessionResponse::Opened { request_id, session, root_vat } => {
+            SessionResponse::Opened { request_id, session, root_vat, .. } => {
                 self.handle_opened(request_id, session, root_vat, now);
             }
             SessionResponse::OpenRefused { request_id, status, reason } => {

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kenvat_client::ClientError;
+use kenvat_client::protocol::client::Party;
 use kenvat_client::protocol::session::{
     AdmissionWindow, Command, EventKind, MAX_FENCED_SEQUENCE_COUNT, SessionCredential, SessionKey, SessionRequest,
     SessionResponse,
@@ -292,6 +293,7 @@ fn numbered_commands_are_sent_in_order_without_a_resend() {
         confirmed_event: 0,
         last_event: 0,
         replyless: Default::default(),
+        party: Party::AUTHENTICATED,
     };
     table.handle_response(resumed, now);
     for sequence in [1, 4, 3, 6, 2, 5] {
@@ -316,6 +318,7 @@ fn throttled_sessions_share_one_window_that_spares_cancels_and_expires() {
             confirmed_event: 0,
             last_event: 0,
             replyless: Default::default(),
+            party: Party::AUTHENTICATED,
         };
         table.handle_response(resumed, Timestamp::ZERO);
     }

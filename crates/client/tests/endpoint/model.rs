@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kenvat_client::Token;
+use kenvat_client::protocol::client::Party;
 use kenvat_client::protocol::client::{ClientRequest, ClientResponse, NodeEndpoint};
 use kenvat_client::protocol::codec::{Reader, encode_value};
 use kenvat_client::protocol::session::{
@@ -259,7 +260,10 @@ impl Model {
                     confirmed_event: 0,
                 };
                 self.sessions.entry(session).or_insert(state);
-                self.respond(link, SessionResponse::Opened { request_id, session, root_vat: session });
+                self.respond(
+                    link,
+                    SessionResponse::Opened { request_id, session, root_vat: session, party: Party::AUTHENTICATED },
+                );
             }
             SessionRequest::Submit { credential, sequence, confirmed_event, command: Command::Fence } => {
                 if let Some(state) = self.authenticate(link, credential, confirmed_event) {
@@ -293,6 +297,7 @@ impl Model {
                         confirmed_event,
                         last_event,
                         replyless: Default::default(),
+                        party: Party::AUTHENTICATED,
                     },
                 );
             }

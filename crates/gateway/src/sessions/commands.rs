@@ -111,6 +111,8 @@ pub fn parse_command(body: &[u8]) -> ApiResult<Command> {
         }
         (None, None, Some(Restriction { methods, expiry_us }), None) => {
             check_limit("method count", methods.as_ref().map_or(0, Vec::len), MAX_RESTRICTION_METHOD_COUNT)?;
+            let max_length = methods.iter().flatten().map(String::len).max().unwrap_or(0);
+            check_limit("method name length", max_length, MAX_METHOD_BYTES)?;
             Ok(Command::Attenuate { slot, methods, expiry_us })
         }
         (None, None, None, Some(slots)) => {

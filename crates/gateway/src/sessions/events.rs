@@ -77,23 +77,29 @@ impl EventBody {
 }
 
 impl EventPage {
-    /// Returns whether the events after `after_index` fill a page.
-    pub fn is_full(session: &Session, after_index: u64) -> bool {
-        let events = session.list_events(after_index, MAX_PAGE_EVENT_COUNT);
-        events.len() == MAX_PAGE_EVENT_COUNT
-            || events.iter().map(|event| event.payload.len()).sum::<usize>() >= FULL_PAGE_BYTES
+    pub fn new(events: Vec<Event>, admitted_sequence: u64) -> Self {
+        Self { events: events.into_iter().map(EventBody::new).collect(), admitted_sequence }
     }
+}
 
-    /// Lists the first events after `after_index`.
-    pub fn new(session: &Session, after_index: u64) -> Self {
-        let mut size_bytes = 0;
-        let events = session.list_events(after_index, MAX_PAGE_EVENT_COUNT).into_iter().take_while(|event| {
-            let is_within_limit = size_bytes < FULL_PAGE_BYTES;
-            size_bytes += event.payload.len();
-            is_within_limit
-        });
-        Self { events: events.map(EventBody::new).collect(), admitted_sequence: session.position().admitted_sequence }
-    }
+/// Returns the size of what a conversion of `event` reads.
+pub fn measure_event(event: &Event) -> usize {
+    event.payload.len() + size_of_val(&*event.references)
+}
+
+/// Lists the first events after `after_index`.
+pub fn list_page_events(session: &Session, after_index: u64) -> Vec<Event> {
+    let (mut events, mut size_bytes) = (session.list_events(after_index, MAX_PAGE_EVENT_COUNT), 0);
+    events.retain(|event| {
+        let is_within_limit = size_bytes < FULL_PAGE_BYTES;
+        size_bytes += measure_event(event);
+        is_within_limit
+    });
+    events
+}
+
+pub fn is_full_page(events: &[Event]) -> bool {
+    events.len() == MAX_PAGE_EVENT_COUNT || events.iter().map(measure_event).sum::<usize>() >= FULL_PAGE_BYTES
 }
 
 #[cfg(test)]

@@ -23,12 +23,13 @@ use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
 use self::commands::{Sequence, parse_batch, parse_command};
-use self::events::{EventBody, EventPage};
+use self::events::{EventBody, EventPage, is_full_page, list_page_events, measure_event};
 use crate::SharedState;
-use crate::body::RequestBody;
+use crate::body::{RequestBody, build_json_response};
 use crate::cluster::{CLUSTER_TIMEOUT, SessionLease};
 use crate::error::{ApiError, ApiResult, Outcome};
 use crate::extract::{Bearer, Checked};
+use crate::requester::Requester;
 
 pub const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
 const IDEMPOTENCY_KEY_LENGTHS: RangeInclusive<usize> = 32..=255;
@@ -40,6 +41,7 @@ const FULL_SESSION_DELAY: Duration = Duration::from_secs(1);
 /// The session that a request names, and the parameters that all such requests take. The key is not yet verified.
 pub struct SessionRequest {
     state: SharedState,
+    requester: Requester,
     saved: SavedSession,
     confirmed_index: u64,
     after_index: u64,
@@ -83,8 +85,10 @@ impl FromRequestParts<SharedState> for SessionRequest {
             return Err(ApiError::new_invalid_request(format!("wait_ms {wait_ms} exceeds {MAX_WAIT_MS}")));
         }
         let (state, wait_duration) = (state.clone(), Duration::from_millis(wait_ms));
+        let Checked(Extension(requester)) = Checked::from_request_parts(parts, &state).await?;
         Ok(Self {
             state,
+            requester,
             saved,
             confirmed_index: confirm,
             after_index: after.max(confirm),
@@ -101,6 +105,7 @@ impl SessionRequest {
         serve_request: impl FnOnce(SessionLease) -> Served,
     ) -> ApiResult<T> {
         let confirm_and_serve = |lease: SessionLease| {
+            self.requester.identify_party(lease.session.party());
             lease.session.confirm_events(self.confirmed_index);
             serve_request(lease)
         };
@@ -137,14 +142,35 @@ impl SessionRequest {
             None => Ok((StatusCode::ACCEPTED, Json(json!({ "sequence": sequence }))).into_response()),
             Some(None) => Ok(StatusCode::NO_CONTENT.into_response()),
             Some(Some(event)) => {
-                let body = EventBody::new(event);
-                self.state.body_budget.build_response(body.get_http_status(), &body)
+                let size_bytes = measure_event(&event);
+                let build_response = move || {
+                    let body = EventBody::new(event);
+                    build_json_response(body.get_http_status(), &body)
+                };
+                self.run_conversion(size_bytes, build_response).await
             }
         }
     }
 
-    fn build_event_page(&self, status: StatusCode, session: &Session, after_index: u64) -> ApiResult<Response> {
-        self.state.body_budget.build_response(status, &EventPage::new(session, after_index))
+    async fn build_event_page(&self, status: StatusCode, session: &Session, after_index: u64) -> ApiResult<Response> {
+        let (events, admitted_sequence) =
+            (list_page_events(session, after_index), session.position().admitted_sequence);
+        let size_bytes = events.iter().map(measure_event).sum();
+        self.run_conversion(size_bytes, move || build_json_response(status, &EventPage::new(events, admitted_sequence)))
+            .await
+    }
+
+    async fn parse_body<T: Send + 'static>(&self, body: RequestBody, parse: fn(&[u8]) -> ApiResult<T>) -> ApiResult<T> {
+        let bytes = body.read_bytes().await?;
+        self.run_conversion(bytes.len(), move || parse(&bytes)).await
+    }
+
+    async fn run_conversion<T: Send + 'static>(
+        &self,
+        size_bytes: usize,
+        convert: impl FnOnce() -> ApiResult<T> + Send + 'static,
+    ) -> ApiResult<T> {
+        self.state.conversions.run_conversion(self.requester.holder.party(), size_bytes, convert).await
     }
 }
 
@@ -202,7 +228,7 @@ pub async fn submit_call(
     Extension(body): Extension<RequestBody>,
 ) -> ApiResult<Response> {
     let serve_request = async |lease: SessionLease| {
-        let command = parse_command(&request.state.body_budget.read_request(&body).await?)?;
+        let command = request.parse_body(body, parse_command).await?;
         // Only a report of the shard reveals that a command has no reply.
         let needs_report =
             matches!(command, Command::Drop { .. }) || sequence <= lease.session.position().admitted_sequence;
@@ -233,7 +259,7 @@ pub async fn get_reply(
 /// Submits commands and polls for events in one round trip.
 pub async fn submit_batch(request: SessionRequest, Extension(body): Extension<RequestBody>) -> ApiResult<Response> {
     let serve_request = async |lease: SessionLease| {
-        let (first_sequence, commands) = parse_batch(&request.state.body_budget.read_request(&body).await?)?;
+        let (first_sequence, commands) = request.parse_body(body, parse_batch).await?;
         let needs_admission = !request.is_pipelined && !commands.is_empty();
         let last_sequence = submit_commands(&lease, first_sequence, commands)?;
         let session = &lease.session;
@@ -254,7 +280,7 @@ pub async fn submit_batch(request: SessionRequest, Extension(body): Extension<Re
             let wait_for_full_page = async {
                 loop {
                     sleep(FULL_SESSION_DELAY).await;
-                    if EventPage::is_full(session, after_index) {
+                    if is_full_page(&list_page_events(session, after_index)) {
                         return;
                     }
                 }
@@ -262,10 +288,10 @@ pub async fn submit_batch(request: SessionRequest, Extension(body): Extension<Re
             tokio::select! {
                 biased;
                 result = wait_for_admission(session, last_sequence) => result?,
-                () = wait_for_full_page => return request.build_event_page(StatusCode::ACCEPTED, session, after_index),
+                () = wait_for_full_page => return request.build_event_page(StatusCode::ACCEPTED, session, after_index).await,
             }
         }
-        request.build_event_page(StatusCode::OK, session, after_index)
+        request.build_event_page(StatusCode::OK, session, after_index).await
     };
     request.run_handler(serve_request).await
 }
@@ -276,7 +302,7 @@ pub async fn list_events(request: SessionRequest) -> ApiResult<Response> {
         if let Ok(events) = timeout(request.wait_duration, session.wait_for_events(request.after_index, 1)).await {
             events?;
         }
-        request.build_event_page(StatusCode::OK, &session, request.after_index)
+        request.build_event_page(StatusCode::OK, &session, request.after_index).await
     };
     request.run_handler(serve_request).await
 }

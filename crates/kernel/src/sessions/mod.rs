@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
 use std::time::Duration;
 
-use kenvat_protocol::client::ClientAddress;
+use kenvat_protocol::client::{ClientAddress, Party};
 use kenvat_protocol::codec::{encode_value, write_value};
 use kenvat_protocol::message::Message;
 use kenvat_protocol::session::{
@@ -144,7 +144,7 @@ impl Sessions {
         match request {
             SessionRequest::Open { request_id, token_secret, key } => {
                 let response = match self.open_session(from, &token_secret, key, services, context) {
-                    Ok((session, root_vat)) => SessionResponse::Opened { request_id, session, root_vat },
+                    Ok((session, root_vat, party)) => SessionResponse::Opened { request_id, session, root_vat, party },
                     Err(failure) => {
                         let Refusal { status, reason } = failure.into_refusal()?;
                         SessionResponse::OpenRefused { request_id, status: status as u32, reason }
@@ -174,8 +174,8 @@ impl Sessions {
         Ok(())
     }
 
-    /// Returns the session and the vat of its root reference. A repeat that arrives after the session has ended opens
-    /// a session with a new id, which no command of the old one names.
+    /// Returns the session, the vat of its root reference, and its party. A repeat that arrives after the session has
+    /// ended opens a session with a new id, which no command of the old one names.
     fn open_session(
         &mut self,
         from: ClientAddress,
@@ -183,12 +183,12 @@ impl Sessions {
         key: SessionKey,
         services: &mut Services,
         context: &mut Context<'_>,
-    ) -> Result<(VatId, VatId), Failure> {
+    ) -> Result<(VatId, VatId, Party), Failure> {
         let token = find_token(TokenHash::from_secret(token_secret), services, context)?
             .ok_or_else(|| Failure::new_refusal(Status::Forbidden, "the token is unknown or revoked"))?;
-        let (root_vat, index_key) = (token.target.vat, create_index_key(token.serial, key));
+        let (root_vat, party, index_key) = (token.target.vat, token.get_party(), create_index_key(token.serial, key));
         if let Some(index) = services.overlay.read_record(context.state, index_key)? {
-            return Ok((VatId::new(services.shard, Role::Session, index), root_vat));
+            return Ok((VatId::new(services.shard, Role::Session, index), root_vat, party));
         }
         let session_count = services.vats.get_usage(token.account, &mut context.as_vat_context())?.session_count + 1;
         QuotaOverrides::read(token.account, &services.overlay, context.state)?.check_usage(
@@ -209,7 +209,7 @@ impl Sessions {
             active.mark_dirty();
             Ok(())
         })?;
-        Ok((id, root_vat))
+        Ok((id, root_vat, party))
     }
 
     pub fn deliver_message(

@@ -210,6 +210,7 @@ impl Session {
             confirmed_event: self.progress.confirmed_event,
             last_event: self.last_event(),
             replyless: self.replyless.clone(),
+            party: self.record.token.get_party(),
         }
     }
 }

@@ -1,5 +1,6 @@
 //! The tokens that open sessions on this shard.
 
+use kenvat_protocol::client::Party;
 use kenvat_protocol::message::ObjectReference;
 use kenvat_protocol::state::{StateError, StateKey};
 use kenvat_protocol::{AccountId, TokenHash};
@@ -17,6 +18,13 @@ pub struct TokenRecord {
     /// The account that exported the token. Its sessions act for that account.
     pub account: AccountId,
     pub target: ObjectReference,
+}
+
+impl TokenRecord {
+    pub fn get_party(&self) -> Party {
+        // Each shard numbers its own tokens.
+        Party { account: Some(self.account), member: self.serial ^ u64::from(self.target.vat.shard().0).reverse_bits() }
+    }
 }
 
 fn create_token_key(hash: TokenHash) -> StateKey {

@@ -6,6 +6,7 @@ use kenvat_harness::interface::{ByteString, Encode, encode_payload};
 use kenvat_harness::{
     Cluster, Handle, Harness, HarnessOptions, NoArguments, ShardId, Status, VatId, create_own_handle,
 };
+use kenvat_protocol::client::Party;
 use kenvat_protocol::session::{
     ClientHandle, Command, Event, EventKind, MAX_BUILT_IN_PAYLOAD_BYTES, MAX_FENCED_SEQUENCE_COUNT,
     MAX_SAVED_EVENT_BYTES, ROOT_SLOT, ReplylessSequences, SESSION_IDLE_TIMEOUT, SessionCredential, SessionKey,
@@ -22,13 +23,15 @@ struct Client {
     credential: SessionCredential,
     /// What [`Self::create_position`] expects.
     replyless: ReplylessSequences,
+    party: Party,
 }
 
 impl Client {
     fn new() -> Self {
         let cluster = Cluster::new(HarnessOptions::default());
         let credential = SessionCredential { session: VatId(0), key: KEY };
-        let mut client = Self { cluster, credential, replyless: ReplylessSequences::default() };
+        let mut client =
+            Self { cluster, credential, replyless: ReplylessSequences::default(), party: Party::ANONYMOUS };
         client.credential.session = client.open_session();
         client
     }
@@ -39,7 +42,10 @@ impl Client {
 
     fn open_session_with_secret(&mut self, token_secret: [u8; 32]) -> VatId {
         match self.send_request(SessionRequest::Open { request_id: 1, token_secret, key: KEY })[..] {
-            [SessionResponse::Opened { session, .. }] => session,
+            [SessionResponse::Opened { session, party, .. }] => {
+                self.party = party;
+                session
+            }
             ref responses => panic!("expected Opened, got {responses:?}"),
         }
     }
@@ -72,8 +78,8 @@ impl Client {
         [admitted_sequence, confirmed_event, last_event]: [u64; 3],
     ) -> SessionResponse {
         let session = self.credential.session;
-        let replyless = self.replyless.clone();
-        SessionResponse::Resumed { session, probe_id, admitted_sequence, confirmed_event, last_event, replyless }
+        let (replyless, party) = (self.replyless.clone(), self.party);
+        SessionResponse::Resumed { session, probe_id, admitted_sequence, confirmed_event, last_event, replyless, party }
     }
 }
 
@@ -304,7 +310,7 @@ fn session_with_too_many_unconfirmed_events_waits_for_a_confirmation() {
     let payload = encode_payload(&(own_object, ByteString(TokenHash::from_secret(&secret).0.into()))).0.into();
     let handles = vec![ClientHandle::Own(1)].into();
     client.submit_command(1, Command::Call { target_slot: ROOT_SLOT, method: "export_token".into(), payload, handles });
-    let receiver = client.credential;
+    let receiver = (client.credential, client.party);
     client.credential.session = client.open_session_with_secret(secret);
 
     let command = create_call("notify", &(ByteString(vec![0; 1_000_000]),));
@@ -313,7 +319,7 @@ fn session_with_too_many_unconfirmed_events_waits_for_a_confirmation() {
     client.cluster.crash_shard(ShardId::ROOT);
     assert_eq!(get_reply_status(&client.submit_command(accepted_count + 1, command)), Status::Overloaded);
 
-    client.credential = receiver;
+    (client.credential, client.party) = receiver;
     let position = client.create_position(0, [1, 0, accepted_count + 1]);
     assert_eq!(client.submit_command(2, create_account_command()), [position]);
     assert_eq!(client.resume_session(10).len(), 3, "two events fill the answer to one Resume");

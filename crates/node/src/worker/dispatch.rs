@@ -1,7 +1,7 @@
 //! Decodes frames from peers and clients, and hands each record to its receiver.
 
 use bytes::Bytes;
-use kenvat_protocol::client::{ClientAddress, ClientRequest, ClientResponse, NodeEndpoint};
+use kenvat_protocol::client::{ClientAddress, ClientRequest, ClientResponse, NodeEndpoint, Party};
 use kenvat_protocol::codec::{DecodeError, Reader, decode_value};
 use kenvat_protocol::session::SessionRequest;
 use kenvat_protocol::{Clock, ConnectionId, ShardId, WorkerId};
@@ -13,6 +13,11 @@ use crate::frame::{self, Content, ControlMessage, FrameHeader, LinkMessage, Reco
 const MAX_CLIENT_REQUEST_BYTES: usize = 16 << 20;
 
 impl Worker {
+    /// Returns who `connection` is charged to.
+    pub fn get_client_party(&self, connection: ConnectionId) -> Party {
+        self.clients.get_party(connection)
+    }
+
     pub fn handle_peer_frame(&mut self, from: WorkerId, frame: Bytes, clock: Clock) {
         self.set_clock(clock);
         if self.fenced_nodes.contains(&from.node()) {

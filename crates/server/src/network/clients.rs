@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use std::{io, mem};
 
+use kenvat_protocol::client::{Holding, Party, select_evictions};
 use kenvat_protocol::{ConnectionId, HashMap, Timestamp};
 use mio::Registry;
 use mio::event::Event;
@@ -135,27 +136,39 @@ impl Clients {
         }
     }
 
-    /// Closes connections, unauthenticated ones first, until every limit holds.
-    pub fn enforce_limits(&mut self, now: Timestamp, is_authenticated: impl Fn(ConnectionId) -> bool) {
-        while let Some((&id, &deadline)) = self.authentication_deadlines.first_key_value()
-            && (deadline <= now || self.clients.len() > self.max_connection_count)
-        {
-            self.authentication_deadlines.remove(&id);
-            if !is_authenticated(id) {
+    /// Closes connections until every limit holds, starting with those of the party that holds the most.
+    pub fn enforce_limits(&mut self, now: Timestamp, get_party: impl Fn(ConnectionId) -> Party) {
+        while let Some(entry) = self.authentication_deadlines.first_entry().filter(|entry| *entry.get() <= now) {
+            let (id, _) = entry.remove_entry();
+            if get_party(id).account.is_none() {
                 self.close_connection(id, "it has presented no valid token");
             }
         }
-        while self.clients.len() > self.max_connection_count
-            && let Some(&newest_id) = self.clients.keys().max()
-        {
-            self.close_connection(newest_id, "the worker has reached max_client_connections");
+        if self.clients.len() > self.max_connection_count {
+            let reason = "the worker has reached max_client_connections";
+            self.evict_connections(self.max_connection_count, |_| 1, &get_party, reason);
         }
-        while self.total_buffered_bytes > MAX_TOTAL_BUFFERED_BYTES {
-            let holders = self.clients.iter().filter(|(_, client)| client.counted_bytes > 0);
-            let largest = holders.max_by_key(|&(&id, client)| (!is_authenticated(id), client.counted_bytes));
-            let (&id, _) = largest.expect("buffered bytes belong to a connection");
-            self.close_connection(id, "client buffers are full");
+        if self.total_buffered_bytes > MAX_TOTAL_BUFFERED_BYTES {
+            let reason = "client buffers are full";
+            self.evict_connections(MAX_TOTAL_BUFFERED_BYTES, |client| client.counted_bytes, &get_party, reason);
         }
+    }
+
+    fn evict_connections(
+        &mut self,
+        capacity: usize,
+        get_size: fn(&Client) -> usize,
+        get_party: impl Fn(ConnectionId) -> Party,
+        reason: &str,
+    ) {
+        let describe_connection = |(&key, client): (&ConnectionId, &Client)| {
+            let party = get_party(key);
+            // A new connection needs time to authenticate. An old authenticated one may carry many parties' sessions.
+            let rank = if party.account.is_none() { key.0 } else { !key.0 };
+            Holding { key, party, size: get_size(client), rank }
+        };
+        let holdings = Vec::from_iter(self.clients.iter().map(describe_connection));
+        select_evictions(&holdings, capacity).into_iter().for_each(|id| self.close_connection(id, reason));
     }
 
     pub fn close_connection(&mut self, id: ConnectionId, reason: &str) {

@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kenvat_node::FrameSink;
+use kenvat_protocol::client::Party;
 use kenvat_protocol::cluster::ClusterMap;
 use kenvat_protocol::status::{Metrics, add_metric};
 use kenvat_protocol::{ConnectionId, Timestamp, WorkerId};
@@ -166,10 +167,10 @@ impl Network {
     }
 
     /// Writes each connection's frames of this iteration together.
-    pub fn flush(&mut self, map: &ClusterMap, is_client_authenticated: impl Fn(ConnectionId) -> bool) {
+    pub fn flush(&mut self, map: &ClusterMap, get_client_party: impl Fn(ConnectionId) -> Party) {
         self.links.flush(map, self.iteration_start);
         self.clients.flush();
-        self.clients.enforce_limits(self.iteration_start, is_client_authenticated);
+        self.clients.enforce_limits(self.iteration_start, get_client_party);
     }
 
     pub fn collect_metrics(&self, metrics: &mut Metrics) {

@@ -30,7 +30,7 @@ struct TestWorker {
 }
 
 impl TestWorker {
-    fn run_iteration(&mut self, map: &ClusterMap, now: Timestamp, authenticated: &[ConnectionId]) {
+    fn run_iteration(&mut self, map: &ClusterMap, now: Timestamp, authenticated: &[(ConnectionId, Party)]) {
         self.network.wait_for_events(Duration::from_millis(1)).unwrap();
         let mut inputs = Vec::new();
         self.network.mailbox().take_inputs(&mut inputs);
@@ -39,7 +39,9 @@ impl TestWorker {
             self.network.handle_input(input, now);
         }
         self.events.extend(self.network.read_sockets(now));
-        self.network.flush(map, |connection| authenticated.contains(&connection));
+        self.network.flush(map, |connection| {
+            authenticated.iter().find(|(id, _)| *id == connection).map_or(Party::ANONYMOUS, |&(_, party)| party)
+        });
     }
 
     fn list_frames(&self) -> Vec<&[u8]> {
@@ -62,7 +64,7 @@ struct TestCluster {
     map: ClusterMap,
     workers: Vec<TestWorker>,
     now: Timestamp,
-    authenticated: Vec<ConnectionId>,
+    authenticated: Vec<(ConnectionId, Party)>,
 }
 
 impl TestCluster {
@@ -133,8 +135,11 @@ impl TestCluster {
         self.workers[0].events.clear();
         self.wait_until(|workers| !workers[0].list_frames().is_empty());
         assert_eq!(stream.read_record::<ServerHello>().unwrap(), ServerHello::Accepted { worker: FIRST });
-        let NetworkEvent::ClientFrame(connection, _) = self.workers[0].events[0] else { panic!("expected a frame") };
-        (stream, connection)
+        let get_sender = |event: &NetworkEvent| match *event {
+            NetworkEvent::ClientFrame(connection, _) => Some(connection),
+            _ => None,
+        };
+        (stream, self.workers[0].events.iter().find_map(get_sender).expect("a frame has arrived"))
     }
 }
 
@@ -289,7 +294,7 @@ fn closes_only_unauthenticated_clients_at_the_limit_and_after_the_timeout() {
     let max_client_connections = NonZeroUsize::new(2).unwrap();
     let mut cluster = TestCluster::start(NodeConfig { max_client_connections, ..NodeConfig::default() });
     let (_authenticated_stream, authenticated_id) = cluster.connect_client();
-    cluster.authenticated.push(authenticated_id);
+    cluster.authenticated.push((authenticated_id, Party::AUTHENTICATED));
     let (_older_stream, older_id) = cluster.connect_client();
     let (_newer_stream, newer_id) = cluster.connect_client();
     cluster.wait_until(|workers| workers[0].events.contains(&NetworkEvent::ClientClosed(older_id)));
@@ -298,4 +303,17 @@ fn closes_only_unauthenticated_clients_at_the_limit_and_after_the_timeout() {
     cluster.now = cluster.now + Duration::from_secs(3600);
     cluster.wait_until(|workers| workers[0].events.contains(&NetworkEvent::ClientClosed(newer_id)));
     assert_eq!(cluster.workers[0].network.clients.connection_count(), 1);
+}
+
+#[test]
+fn account_that_holds_every_connection_loses_its_newest_to_another() {
+    let max_client_connections = NonZeroUsize::new(4).unwrap();
+    let mut cluster = TestCluster::start(NodeConfig { max_client_connections, ..NodeConfig::default() });
+    let connections = [1, 1, 1, 1, 2, 2].map(|account| {
+        let (stream, id) = cluster.connect_client();
+        cluster.authenticated.push((id, Party { account: Some(kenvat_protocol::AccountId(account)), member: 0 }));
+        (stream, id)
+    });
+    let is_open = |&(_, id): &(_, ConnectionId)| cluster.workers[0].network.clients.send_frame(id, b"");
+    assert_eq!(connections.each_ref().map(is_open), [true, true, false, false, true, true]);
 }

@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use kenvat_client::Token;
 use serde_json::{Value, json};
 
 use crate::fixture::{Fixture, RunCommand, TEST_TIMEOUT};
@@ -55,8 +56,11 @@ impl Api {
     }
 
     pub fn open_session(&self) -> Result<Caller<'_>> {
-        let opened =
-            self.create_caller(self.fixture.token.expose_secret()).send_request(0, "POST /v1/sessions", "", 201)?;
+        self.open_session_with_token(&self.fixture.token)
+    }
+
+    pub fn open_session_with_token(&self, token: &Token) -> Result<Caller<'_>> {
+        let opened = self.create_caller(token.expose_secret()).send_request(0, "POST /v1/sessions", "", 201)?;
         let get_text = |name: &str| opened[name].as_str().map(str::to_owned).context("a field is not text");
         Ok(Caller {
             path_prefix: format!("/v1/sessions/{}", get_text("id")?),
