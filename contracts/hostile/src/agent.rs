@@ -13,6 +13,9 @@ impl Agent for Hostile {
     type Data = ();
 
     fn handle_offer(&mut self, offer: Offer, (): ()) {
+        if self.is_passive_agent() {
+            return;
+        }
         // A ledger numbers its offers consecutively, so the previous id often belongs to another agent's offer.
         let guessed_id = offer.id.wrapping_sub(1);
         propose_payouts(&[(offer.id, &Amount::Units(0))]);
@@ -22,7 +25,9 @@ impl Agent for Hostile {
     }
 
     fn handle_offer_closed(&mut self, offer_id: OfferId, _: CloseReason, (): ()) {
-        reject_offer(offer_id, "a second refund");
+        if !self.is_passive_agent() {
+            reject_offer(offer_id, "a second refund");
+        }
     }
 
     /// Provokes several refusals for each one that it receives.

@@ -29,6 +29,8 @@ enum Behavior {
     UnansweredCalls,
     LedgerFlood,
     CheatingAgent,
+    CancelFlood,
+    SharedDeadline,
 }
 
 struct Plan {
@@ -37,6 +39,8 @@ struct Plan {
     /// Another hostile vat.
     peer: Reference,
     purse: PurseRef,
+    /// When the offers of `shared_deadline` expire.
+    deadline_us: u64,
 }
 
 #[derive(Default)]
@@ -50,9 +54,18 @@ struct Hostile {
 
 #[kenvat::object(Agent)]
 impl Hostile {
-    /// Repeats `behavior` every millisecond, or as often as the kernel permits, for `duration_us`.
-    pub fn start_behavior(&mut self, behavior: Behavior, duration_us: u64, peer: Reference, purse: PurseRef) -> Result {
-        self.plan = Some(Plan { behavior, end_time_us: get_time_us().saturating_add(duration_us), peer, purse });
+    /// Repeats `behavior` every millisecond, or as often as the kernel permits, for `duration_us`. The offers of
+    /// `shared_deadline` expire at `deadline_us`, by default at the end.
+    pub fn start_behavior(
+        &mut self,
+        behavior: Behavior,
+        duration_us: u64,
+        peer: Reference,
+        purse: PurseRef,
+        deadline_us: Option<u64>,
+    ) -> Result {
+        let end_time_us = get_time_us().saturating_add(duration_us);
+        self.plan = Some(Plan { behavior, end_time_us, peer, purse, deadline_us: deadline_us.unwrap_or(end_time_us) });
         kenvat::set_timer(TICK_TIMER, get_time_us())
     }
 
@@ -68,7 +81,8 @@ impl Hostile {
 
     /// Runs in a turn of its own, so that its failure does not undo the next tick's timer.
     pub fn run_action(&mut self) {
-        let Some(Plan { behavior, peer, purse, .. }) = self.plan.as_ref().filter(|_| self.is_active()) else { return };
+        let Some(plan) = self.plan.as_ref().filter(|_| self.is_active()) else { return };
+        let Plan { behavior, peer, purse, deadline_us, .. } = plan;
         let ids = self.last_id + 1..=self.last_id + FLOOD_COUNT;
         self.last_id += FLOOD_COUNT;
         let flood = |send: &dyn Fn(u64) -> Result| _ = ids.clone().try_for_each(send);
@@ -97,6 +111,13 @@ impl Hostile {
                 let terms = Terms { timeout_us: Some(1_000_000), ..Terms::new(0, 1) };
                 flood(&|id| purse.make_offer(id, peer, purse, &terms).send());
             }
+            Behavior::CancelFlood => flood(&|id| purse.cancel_offer(id).send_with_id(id)),
+            Behavior::SharedDeadline if get_time_us() < *deadline_us => {
+                // An account's vats share one purse, so each needs offer keys of its own.
+                let (terms, key_prefix) = (Terms::new(0, 1).with_deadline_us(*deadline_us), peer.get_vat() << 28);
+                flood(&|id| purse.make_offer(key_prefix ^ id, peer, purse, &terms).send_with_id(id));
+            }
+            Behavior::SharedDeadline => {}
         }
     }
 
@@ -130,6 +151,11 @@ impl Hostile {
     pub fn fill_buffer(&mut self) -> usize {
         self.buffer.resize(self.buffer.capacity().min(self.buffer.len() + (1 << 20)), 1);
         self.buffer.capacity() - self.buffer.len()
+    }
+
+    /// Whether the offers made to this vat stay open until their deadline.
+    fn is_passive_agent(&self) -> bool {
+        matches!(self.plan, Some(Plan { behavior: Behavior::SharedDeadline, .. }))
     }
 
     fn is_active(&self) -> bool {

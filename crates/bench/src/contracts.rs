@@ -38,7 +38,7 @@ define_object! {
     }
 
     pub struct Hostile {
-        fn start_behavior(behavior: &str, duration_us: u64, peer: &Reference, purse: &Purse) -> ();
+        fn start_behavior(behavior: &str, duration_us: u64, peer: &Reference, purse: &Purse, deadline_us: u64) -> ();
         fn get_action_count() -> u64;
     }
 

@@ -3,7 +3,6 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::rc::Rc;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -85,7 +84,12 @@ impl VatGroup {
 pub struct LocalVat {
     pub reference: Reference,
     /// The shared references, as that session holds them.
-    pub shared_references: Rc<[Reference]>,
+    pub shared_references: Arc<[Reference]>,
+}
+
+pub fn list_sessions<'a>(vats: impl IntoIterator<Item = &'a LocalVat>) -> Vec<Session> {
+    let sessions = vats.into_iter().map(|vat| vat.reference.session());
+    BTreeMap::from_iter(sessions.map(|session| (session.id(), session))).into_values().cloned().collect()
 }
 
 pub struct Generator {
@@ -186,15 +190,26 @@ impl Generator {
 
     /// Opens a session on each shard that has one of `vats`, and gives it those vats and all `shared_references`.
     pub async fn localize_vats(&self, vats: &[Reference], shared_references: &[Reference]) -> Result<Vec<LocalVat>> {
+        let local_vats = self.localize_vats_for(&self.client, vats, shared_references).await?;
+        self.sessions.borrow_mut().extend(list_sessions(&local_vats));
+        Ok(local_vats)
+    }
+
+    /// As [`Self::localize_vats`], with sessions of `client`, which the caller closes.
+    pub async fn localize_vats_for(
+        &self,
+        client: &Client,
+        vats: &[Reference],
+        shared_references: &[Reference],
+    ) -> Result<Vec<LocalVat>> {
         let mut shard_vats: BTreeMap<ShardId, Vec<Reference>> = BTreeMap::new();
         for vat in vats {
             shard_vats.entry(vat.vat().shard()).or_default().push(vat.clone());
         }
         let localize_shard = async |(&shard, vats): (&ShardId, &Vec<Reference>)| {
-            let session = self.run.deployment.open_shard_session(&self.client, shard).await?;
-            self.sessions.borrow_mut().push(session.clone());
+            let session = self.run.deployment.open_shard_session(client, shard).await?;
             let mut references = self.store.pass_references(&[vats, shared_references].concat(), &session).await?;
-            let shared_references: Rc<[Reference]> = references.split_off(vats.len()).into();
+            let shared_references: Arc<[Reference]> = references.split_off(vats.len()).into();
             Ok((shard, (references.into_iter(), shared_references)))
         };
         let shards =

@@ -13,6 +13,7 @@ mod measure;
 mod options;
 mod progress;
 mod run;
+mod side_client;
 mod supervisor;
 mod workloads;
 

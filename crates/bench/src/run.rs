@@ -1,5 +1,6 @@
 //! One run of a workload: its cluster, and the state that its threads share.
 
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -61,6 +62,8 @@ pub struct Run {
     pub market_layout: SetOnce<MarketLayout>,
     /// All threads meet here after the set-up, and again after the load.
     pub barrier: Barrier,
+    /// The Unix time before which the load must not start.
+    pub earliest_start_us: AtomicU64,
     pub clock: SetOnce<RunClock>,
     pub own_unfinished_count: Mutex<u64>,
     pub total_unfinished_count: SetOnce<u64>,
@@ -131,7 +134,10 @@ pub async fn run_workload(
 ) -> Result<Report> {
     check_options(&options, &target)?;
     if let Some(LoadOptions { duration_s, .. }) = workload.get_load_options().filter(|_| workload.has_disturbance()) {
-        ensure!(*duration_s >= 3, "--burst-rate and --hostile need --duration-s 3 or more, not {duration_s}");
+        ensure!(
+            *duration_s >= 3,
+            "--burst-rate, --hostile and --mass-offers need --duration-s 3 or more, not {duration_s}"
+        );
     }
     for name in [&mut options.deployment, &mut options.run_name] {
         name.get_or_insert_with(|| format!("{:08x}", rand::random::<u32>()));

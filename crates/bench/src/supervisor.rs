@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -116,6 +117,7 @@ impl Supervisor {
             affected_shards: has_faults.then(|| AffectedShards::new(deployment.shard_count)),
             market_layout: SetOnce::new(),
             barrier: Barrier::new(thread_count + 1),
+            earliest_start_us: AtomicU64::new(0),
             clock: SetOnce::new(),
             own_unfinished_count: Mutex::new(0),
             total_unfinished_count: SetOnce::new(),
@@ -174,7 +176,8 @@ impl Supervisor {
         let setup_s = self.start_time.elapsed().as_secs_f64();
         self.injector.prepare_nodes().await?;
         let start_delay_us = if run.options.process_count > 1 { START_DELAY_US } else { 0 };
-        let start_times = self.gather_values("start", get_unix_time_us() + start_delay_us).await?;
+        let start_us = (get_unix_time_us() + start_delay_us).max(run.earliest_start_us.load(Ordering::Relaxed));
+        let start_times = self.gather_values("start", start_us).await?;
         self.store.put_value(COMPLETE_KEY, &()).await?;
         let warmup_us = load_options.map_or(0, |options| u64::from(options.warmup_s) * SECOND_US);
         let clock = RunClock::new(start_times.into_iter().max().unwrap_or_default(), warmup_us);

@@ -67,7 +67,7 @@ pub struct MarketLayout {
 /// All vats of a market, in a generator's main session.
 pub struct Market {
     pub(super) treasuries: Vec<Purse>,
-    agents: Vec<Reference>,
+    pub agents: Vec<Reference>,
     pub traders: Vec<Reference>,
 }
 

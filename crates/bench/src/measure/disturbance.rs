@@ -25,6 +25,10 @@ pub fn measure_disturbance(measurements: &mut Measurements, seconds: Range<usize
     };
     let limit_ms = NORMAL_LATENCY_FACTOR * measure_period("normal", &timeline[..seconds.start]);
     measure_period("disturbed", &timeline[seconds.clone()]);
+    let get_started_p99_ms = |second: &Interval| second.started_latencies.get_quantile_ms(0.99);
+    let p99s_ms = Vec::from_iter(timeline[seconds.start..].iter().map(get_started_p99_ms));
+    measurements.set_figure("worst_second_p99_ms", p99s_ms.iter().copied().fold(0.0, f64::max));
+    measurements.disturbed_p99_ms_by_second = p99s_ms;
     let is_normal = |second: &Interval| second.settled_count > 0 && second.latencies.get_quantile_ms(0.99) <= limit_ms;
     let mut windows = timeline[seconds.end..].windows(NORMAL_SECOND_COUNT);
     if let Some(second_count) = windows.position(|window| window.iter().all(is_normal)) {
@@ -36,6 +40,18 @@ pub fn measure_disturbance(measurements: &mut Measurements, seconds: Range<usize
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn slow_operation_counts_for_the_second_in_which_it_began() {
+        let progress = crate::progress::Progress::new(1);
+        let mut recorder = crate::measure::Recorder::new(&progress, None, 1_000_000);
+        recorder.record_operation(crate::measure::Outcome::Settled, 2_000_000, 4_500_000, Default::default);
+        let mut measurements = recorder.into_measurements();
+        measure_disturbance(&mut measurements, 1..2);
+        let worst_p99_ms = measurements.figures["worst_second_p99_ms"];
+        assert!((2000.0..2020.0).contains(&worst_p99_ms), "{worst_p99_ms}");
+        assert_eq!(measurements.disturbed_p99_ms_by_second, [worst_p99_ms, 0.0, 0.0]);
+    }
 
     #[test]
     fn one_normal_second_is_not_a_recovery() {

@@ -71,6 +71,8 @@ pub struct Interval {
     pub settled_count: u64,
     pub latencies: Latencies,
     pub unaffected_latencies: Latencies,
+    /// The latencies of the operations that began in this second instead, which show a delay when it arises.
+    pub started_latencies: Latencies,
 }
 
 impl Interval {
@@ -78,6 +80,7 @@ impl Interval {
         self.settled_count += other.settled_count;
         self.latencies.merge_from(&other.latencies);
         self.unaffected_latencies.merge_from(&other.unaffected_latencies);
+        self.started_latencies.merge_from(&other.started_latencies);
     }
 }
 
@@ -93,6 +96,10 @@ pub struct Measurements {
     pub counts: BTreeMap<String, u64>,
     /// Further fields of the report, each from one generator.
     pub figures: BTreeMap<String, f64>,
+    /// Further distributions, which are merged over the generators and reported as `NAME_p50_ms`, `_p99_ms` and `_max_ms`.
+    pub distributions: BTreeMap<String, Latencies>,
+    /// The p99 of the operations that began in each second, from the first second of a disturbance.
+    pub disturbed_p99_ms_by_second: Vec<f64>,
 }
 
 impl Measurements {
@@ -128,6 +135,9 @@ impl Measurements {
         self.violations.truncate(MAX_LISTED_VIOLATION_COUNT);
         other.counts.iter().for_each(|(name, &count)| self.add_count(name, count));
         self.figures.extend(other.figures);
+        for (name, latencies) in other.distributions {
+            self.distributions.entry(name).or_default().merge_from(&latencies);
+        }
         self
     }
 
@@ -203,6 +213,10 @@ impl<'a> Recorder<'a> {
         let interval = self.measurements.get_interval(second);
         interval.settled_count += u64::from(outcome == Outcome::Settled);
         interval.latencies.record_latency(latency_us, 1);
+        if let Some(measured_start_us) = start_us.checked_sub(self.warmup_us) {
+            let interval = self.measurements.get_interval((measured_start_us / SECOND_US) as usize);
+            interval.started_latencies.record_latency(latency_us, 1);
+        }
         if self.affected_shards.is_some() {
             self.unclassified.push_back(UnclassifiedOperation {
                 start_us,

@@ -64,6 +64,8 @@ pub struct Report {
     pub counts: BTreeMap<String, u64>,
     #[serde(flatten)]
     pub figures: BTreeMap<String, f64>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub disturbed_p99_ms_by_second: Vec<f64>,
     pub node_counters: Metrics,
     pub node_gauges: Metrics,
     pub faults: Vec<InjectedFault>,
@@ -79,6 +81,11 @@ impl Report {
     pub(crate) fn new(mut measurements: Measurements, observations: Observations, setup_s: f64) -> Self {
         let Observations { duration_us, usage, cpu_s, generator_cpu_s, max_stall_us, faults } = observations;
         let (duration_s, second_count) = (duration_us as f64 / 1e6, duration_us.div_ceil(SECOND_US) as usize);
+        for (name, latencies) in std::mem::take(&mut measurements.distributions) {
+            for (suffix, quantile) in [("p50", 0.5), ("p99", 0.99), ("max", 1.0)] {
+                measurements.set_figure(&format!("{name}_{suffix}_ms"), latencies.get_quantile_ms(quantile));
+            }
+        }
         let timeline = &mut measurements.timeline;
         timeline.resize_with(timeline.len().max(second_count), Interval::default);
         let settled_count = timeline[..second_count].iter().map(|interval| interval.settled_count).sum::<u64>() as f64;
@@ -117,6 +124,7 @@ impl Report {
             violations: measurements.violations,
             counts: measurements.counts,
             figures: measurements.figures,
+            disturbed_p99_ms_by_second: measurements.disturbed_p99_ms_by_second,
             node_counters: usage.counters,
             node_gauges: usage.gauges,
             faults,
@@ -149,6 +157,12 @@ impl fmt::Display for Report {
         }
         for (name, figure) in &self.figures {
             write_row(&name.replace('_', " "), format_args!("{figure:.1}"))?;
+        }
+        if !self.disturbed_p99_ms_by_second.is_empty() {
+            write_row(
+                "p99 ms by second, from the disturbance",
+                format_args!("{:.0?}", self.disturbed_p99_ms_by_second),
+            )?;
         }
         write_row("violations", format_args!("{}", self.violation_count))?;
         self.violations.iter().try_for_each(|violation| writeln!(formatter, "  {violation}"))

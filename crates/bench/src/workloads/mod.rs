@@ -4,6 +4,7 @@ mod backlog;
 mod hostile;
 mod hostile_modules;
 mod hot_mint;
+mod mass_offers;
 mod messages;
 mod operations;
 mod replay;
@@ -18,7 +19,6 @@ use clap::Parser;
 
 use crate::faults::{Action, Fault, FaultPlan, FaultTarget};
 use crate::market::Population;
-use crate::options::LoadOptions;
 use crate::run::run_workload;
 use crate::{Report, RunOptions, Target};
 
@@ -92,8 +92,8 @@ fn require_single_generator(options: &mut RunOptions, benchmark_name: &str) -> R
 /// Settles swaps on three processes of the `kenvat` executable `binary`, and kills the busiest one midway.
 pub async fn run_demo(binary: PathBuf) -> Result<Report> {
     let options = RunOptions { workers_per_node: Some(1), threads: Some(1), ..RunOptions::try_parse_from(["demo"])? };
-    let load = LoadOptions { rate: Some(500), duration_s: 10, warmup_s: 0, in_flight: None, burst_rate: None };
-    let workload = swap::SwapWorkload::new(swap::SwapOptions { scale: 0.001, hostile: None, load }, options.seed)?;
+    let swap_options = swap::SwapOptions::try_parse_from(["demo", "--scale=0.001", "--rate=500", "--duration-s=10"])?;
+    let workload = swap::SwapWorkload::new(swap_options, options.seed)?;
     let fault = Fault {
         at_s: 4.0,
         action: Action::Kill,

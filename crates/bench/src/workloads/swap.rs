@@ -4,6 +4,8 @@
 //! the references that its sessions hold. It draws from the whole market and skips the swaps of other generators.
 
 use anyhow::{Result, ensure};
+use futures_util::FutureExt;
+use futures_util::future::OptionFuture;
 use kenvat_interface::Amount;
 use kenvat_protocol::HashSet;
 use rand::Rng;
@@ -11,8 +13,9 @@ use rand::rngs::SmallRng;
 use rand_distr::Distribution;
 use rand_distr::weighted::WeightedAliasIndex;
 
-use super::hostile;
+use super::hostile::{self, HostileOptions};
 use super::hot_mint::find_hot_node;
+use super::mass_offers::{MassOffer, MassOfferOptions, MassOffers};
 use super::standard_population::{StandardPopulation, ZIPF_EXPONENT, compute_zipf_weights};
 use crate::generator::Generator;
 use crate::load::{Arrival, Pacer, SECOND_US};
@@ -31,15 +34,15 @@ const TRADER_DRAW_COUNT: usize = 8;
 /// When a racing cancel and second offer are sent, relative to the first offer.
 const RACE_DELAY_US: std::ops::Range<u64> = 20_000..22_000;
 
-#[derive(Clone, Debug, clap::Args)]
+#[derive(Clone, Debug, clap::Parser)]
 pub struct SwapOptions {
     /// Size of the market. At 1 it has 370,000 traders, 10,000 issuers, 20,000 agents and 20 million purses
     #[arg(long, value_name = "F", default_value_t = 0.01)]
     pub scale: f64,
-    /// Run hostile contracts on every shard for the middle third of the load, in one account for each behavior [default: all]
-    #[arg(long, value_name = "BEHAVIOR", num_args = 0.., value_delimiter = ',')]
-    #[arg(value_parser = hostile::list_behaviors(), default_missing_values = hostile::list_behaviors())]
-    pub hostile: Option<Vec<String>>,
+    #[command(flatten)]
+    pub hostile: HostileOptions,
+    #[command(flatten)]
+    pub mass: MassOfferOptions,
     #[command(flatten)]
     pub load: LoadOptions,
 }
@@ -101,7 +104,9 @@ impl Workload for SwapWorkload {
     }
 
     fn has_disturbance(&self) -> bool {
-        self.options.hostile.is_some() || self.options.load.burst_rate.is_some()
+        self.options.hostile.hostile.is_some()
+            || self.options.mass.mass_offers.is_some()
+            || self.options.load.burst_rate.is_some()
     }
 
     async fn run_generator(&self, generator: &Generator) -> Result<Measurements> {
@@ -118,7 +123,7 @@ impl Workload for SwapWorkload {
         if generator.index == 0 {
             find_hot_node(generator, &market).await?;
         }
-        let source = SwapSource {
+        let mut source = SwapSource {
             population,
             generator,
             cell_owners,
@@ -129,10 +134,22 @@ impl Workload for SwapWorkload {
             offered_items: HashSet::default(),
             in_flight_count: 0,
         };
-        let behaviors = self.options.hostile.as_deref().filter(|_| generator.index == 0).unwrap_or_default();
-        let hostile_accounts = hostile::deploy_accounts(generator, &market, behaviors).await?;
-        let hostile_load = hostile::run_accounts(generator, &hostile_accounts, &self.options.load);
-        run_market_load_beside(generator, &market, share, source, hostile_load).await
+        let SwapOptions { hostile, mass, load, .. } = &self.options;
+        let hostile_accounts = hostile::deploy_accounts(generator, &market, hostile).await?;
+        let mut mass_offers = None;
+        if let Some(total_count) = mass.mass_offers {
+            let count_offers = |shares: &[f64]| (total_count as f64 * shares.iter().sum::<f64>()).round() as usize;
+            let count = count_offers(&shares[..=generator.index]) - count_offers(&shares[..generator.index]);
+            let offers = Vec::from_iter((0..count).map(|_| source.draw_mass_offer()));
+            mass_offers = Some(MassOffers::open(generator, &market, &agents, offers, mass, load).await?);
+        }
+        let other_load = async {
+            let end_offers = OptionFuture::from(mass_offers.map(|offers| offers.end_offers(generator, load)));
+            let hostile_load = hostile::run_accounts(generator, &hostile_accounts, load);
+            let (hostile, mass) = tokio::try_join!(hostile_load, end_offers.map(Option::transpose))?;
+            Ok(hostile.merge(mass.unwrap_or_default()))
+        };
+        run_market_load_beside(generator, &market, share, source, other_load).await
     }
 }
 
@@ -164,6 +181,22 @@ impl SwapSource<'_> {
                 {
                     return [left, right];
                 }
+            }
+        }
+    }
+
+    fn draw_agent(&mut self) -> u32 {
+        self.agents.as_ref().map_or(0, |agents| agents.sample(&mut self.random) as u32)
+    }
+
+    /// Draws the left side of a swap between two currencies.
+    fn draw_mass_offer(&mut self) -> MassOffer {
+        loop {
+            let (issuers, cell_index) = self.population.draw_issuers(&mut self.random);
+            let is_fungible = |&issuer: &u32| self.population.get_issuer(issuer).kind == IssuerKind::Fungible;
+            if self.cell_owners[cell_index] == self.generator.index && issuers.iter().all(is_fungible) {
+                let [trader, _] = self.population.draw_traders(cell_index, &mut self.random);
+                return MassOffer { trader, agent: self.draw_agent(), issuers };
             }
         }
     }
@@ -201,7 +234,7 @@ impl OperationSource for SwapSource<'_> {
             _ => (Some(0), None, 60 * SECOND_US),
         };
         self.in_flight_count += usize::from(right_delay_us.is_some());
-        let agent = self.agents.as_ref().map_or(0, |agents| agents.sample(random) as u32);
+        let agent = self.draw_agent();
         Ok((
             self.pacer.consume_arrival(),
             Operation::Swap(Swap { agent, sides, right_delay_us, cancel_after_us, timeout_us }),

@@ -208,6 +208,28 @@ fn swaps_complete_beside_every_hostile_behavior() {
 }
 
 #[test]
+fn colluding_accounts_flood_cancels_and_share_a_deadline() {
+    let arguments = "--rate 100 --duration-s 3 --hostile cancel_flood,shared_deadline --hostile-accounts 2 --threads 2";
+    let report = run_benchmark(&format!("swap --local-nodes 3 --scale 0.001 {arguments}"));
+    for name in ["hostile_cancel_flood_count", "hostile_shared_deadline_count"] {
+        assert!(report[name].as_u64() > Some(0), "{report}");
+    }
+    assert!(report["disturbed_p99_ms_by_second"][0].as_f64() > Some(0.0), "{report}");
+}
+
+#[test]
+fn mass_offers_are_all_refunded() {
+    let processes = ["expire", "cancel"].map(|end| {
+        let arguments = format!("--rate 100 --duration-s 3 --mass-offers 2000 --mass-end {end} {SMALL_NODES}");
+        start_command(&std::env::temp_dir(), &format!("bench swap --local-nodes 3 --scale 0.001 {arguments}"))
+    });
+    for report in processes.map(read_report) {
+        assert!(report["mass_offer_count"] == 2000 && report["mass_unfinished_count"] == 0, "{report}");
+        assert!(report["mass_refund_max_ms"].as_f64() > Some(0.0), "{report}");
+    }
+}
+
+#[test]
 fn burst_replaces_the_rate_for_a_third_of_the_load() {
     let report =
         run_benchmark("hot-mint --local-nodes 3 --purses 2000 --rate 100 --burst-rate 1000 --duration-s 3 --threads 1");

@@ -205,6 +205,8 @@ fn swaps_settle_beside_every_hostile_behavior() -> Result {
         ("unanswered_calls", false),
         ("ledger_flood", false),
         ("cheating_agent", false),
+        ("cancel_flood", false),
+        ("shared_deadline", false),
     ] {
         let mut market = Market::default();
         let (ledger, agent) = (market.open_ledger(UNITS), market.spawn_example(SWAP_AGENT).root);
