@@ -157,6 +157,8 @@ impl LedgerState {
             want_ledger: None,
             want: None,
             deadline_us: None,
+            account: None,
+            is_agent_suspended: None,
         };
         match self.purses[purse].offers.get(offer_key) {
             Some(entry @ OfferEntry::Held(hold)) => {

@@ -39,13 +39,12 @@ pub struct HarnessOptions {
 
 impl Default for HarnessOptions {
     fn default() -> Self {
-        let (ledger, escrow) = (Bytes::from_static(kenvat_modules::LEDGER), Bytes::from_static(kenvat_modules::ESCROW));
         Self {
             shard_count: 3,
             seed: 0,
             faults: Faults::default(),
             kernel: KernelOptions::default(),
-            system_modules: SystemModules { ledger, escrow },
+            system_modules: SystemModules { ledger: Bytes::from_static(kenvat_modules::LEDGER) },
         }
     }
 }

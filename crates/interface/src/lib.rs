@@ -41,6 +41,7 @@ pub use ledger::{
     PurseId, Supply,
 };
 pub use offer::{
-    Allocation, CloseReason, Fee, HoldInfo, OfferId, OfferInfo, OfferState, OfferView, Outcome, Receipt, Terms,
+    Allocation, CloseReason, Fee, HoldInfo, OfferFilter, OfferId, OfferInfo, OfferState, OfferView, Outcome, Receipt,
+    Terms,
 };
 pub use values::{ByteString, NoArguments};

@@ -153,4 +153,19 @@ pub struct OfferInfo {
     pub want_ledger: Option<u64>,
     pub want: Option<Amount>,
     pub deadline_us: Option<u64>,
+    /// The account that made the offer.
+    pub account: Option<u64>,
+    /// A suspended agent decides nothing until the operator resumes it.
+    pub is_agent_suspended: Option<bool>,
+}
+
+/// Selects the offers that match every field which is present.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[value(crate = crate)]
+pub struct OfferFilter {
+    /// A ledger that the offer gives or wants.
+    pub ledger: Option<u64>,
+    pub account: Option<u64>,
+    /// The agent's vat id.
+    pub agent: Option<u64>,
 }

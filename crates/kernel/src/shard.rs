@@ -63,6 +63,8 @@ pub struct Shard {
     /// The messages that may still be delivered before the next slice. The rest of a packet makes it negative.
     remaining_input_count: i64,
     recovery_end: Timestamp,
+    /// While a stored escrow awaits its conversion, the last message in the shard's channel to itself.
+    conversion_sequence: Option<u64>,
     received_messages: Vec<Message>,
     uncommitted_sizes: VecDeque<(BatchId, usize)>,
     uncommitted_bytes: usize,
@@ -82,7 +84,10 @@ impl Shard {
     pub fn open(id: ShardId, standby: Option<Standby>, context: &mut Context<'_>) -> Result<Self, StateError> {
         // A hand-over leaves no backlog, and short slices would give a busy shard one.
         let is_hand_over = standby.as_ref().is_some_and(|standby| standby.role == StandbyRole::Successor);
-        let services = Services::open(id, standby, context)?;
+        let mut services = Services::open(id, standby, context)?;
+        let position =
+            services.router.channels.handle_operator_request(id, ChannelRequest::GetPosition, context.state)?;
+        let conversion_sequence = services.vats.is_converting_escrow().then_some(position.last_sequence);
         let sessions = Sessions::open(&services, context)?;
         let recovery_end = if is_hand_over || services.vats.is_empty() {
             Timestamp::ZERO
@@ -99,6 +104,7 @@ impl Shard {
             packet_lead_bytes: 0,
             remaining_input_count: RECOVERY_SLICE_INPUT_COUNT,
             recovery_end,
+            conversion_sequence,
             received_messages: Vec::new(),
             uncommitted_sizes: VecDeque::new(),
             uncommitted_bytes: 0,
@@ -201,7 +207,7 @@ impl Shard {
         }
         if self.can_run_turns() {
             let remaining_input_count = self.remaining_input_count;
-            self.services.vats.run_turns(&mut context.as_vat_context(), &mut self.services.router)?;
+            self.run_turns(context)?;
             BuiltInObjects { services: &mut self.services, sessions: &mut self.sessions, context }
                 .send_withheld_releases()?;
             self.services.router.send_held_messages(context.state)?;
@@ -219,6 +225,22 @@ impl Shard {
         context.runtime.load_shedder.handle_samples(&mut router.pressure_samples, now);
         self.mean_pressure = context.runtime.load_shedder.mean_pressure();
         Ok(())
+    }
+
+    /// The escrow goes first, so that agents hear of its refunds in this slice.
+    fn run_turns(&mut self, context: &mut Context<'_>) -> Result<(), StateError> {
+        // Version 0.1.0 sent the calls between agents and their escrow through the channel. New ones must not overtake them.
+        if let Some(sequence) = self.conversion_sequence {
+            if self.handle_channel_request(self.services.shard, ChannelRequest::GetPosition, context)?.accepted_sequence
+                < sequence
+            {
+                return Ok(());
+            }
+            self.conversion_sequence = None;
+        }
+        self.services.vats.run_escrow(&mut context.as_vat_context(), &mut self.services.router)?;
+        self.deliver_immediate_messages(context)?;
+        self.services.vats.run_turns(&mut context.as_vat_context(), &mut self.services.router)
     }
 
     /// Decides after a slice how many messages the next one gets.
@@ -290,13 +312,18 @@ impl Shard {
             self.deliver_message(from, message, context)?;
             self.deliver_immediate_messages(context)?;
             if is_call {
-                self.report_congestion(flow, from, context.clock.now);
-                if self.services.vats.is_queue_quota_exceeded(flow, context.state)? {
-                    self.report_congestion(flow.widen_to_shard(), from, context.clock.now);
-                }
+                self.report_call(flow, from, context)?;
             }
         }
         self.received_messages = messages;
+        Ok(())
+    }
+
+    fn report_call(&mut self, flow: Flow, from: ShardId, context: &mut Context<'_>) -> Result<(), StateError> {
+        self.report_congestion(flow, from, context.clock.now);
+        if self.services.vats.is_queue_quota_exceeded(flow, context.state)? {
+            self.report_congestion(flow.widen_to_shard(), from, context.clock.now);
+        }
         Ok(())
     }
 
@@ -320,7 +347,14 @@ impl Shard {
 
     fn deliver_immediate_messages(&mut self, context: &mut Context<'_>) -> Result<(), StateError> {
         while let Some(message) = self.services.router.immediate_messages.pop_front() {
+            let flow = Flow { target: message.receiver(), account: message.account };
+            let is_between_vats = matches!(message.sender.role(), Some(Role::Contract | Role::Escrow))
+                && flow.target.role() != Some(Role::Session);
+            let is_call = matches!(message.kind, MessageKind::Call { .. });
             self.deliver_message(self.services.shard, message, context)?;
+            if is_between_vats && is_call {
+                self.report_call(flow, self.services.shard, context)?;
+            }
         }
         Ok(())
     }
@@ -338,6 +372,9 @@ impl Shard {
             Some(Role::Session) => sessions.deliver_message(message, services, context),
             Some(Role::Kernel | Role::Account) => {
                 BuiltInObjects { services, sessions, context }.deliver_message(message)
+            }
+            Some(Role::Escrow) => {
+                services.vats.deliver_to_escrow(message, &mut context.as_vat_context(), &mut services.router)
             }
             _ => services.vats.deliver(message, &mut context.as_vat_context()),
         }?;

@@ -1,4 +1,4 @@
-//! Measures each turn of a swap in the sandbox alone, with a minimal stand-in for the kernel.
+//! Measures each turn of a swap in the sandbox alone, with a minimal stand-in for the kernel and the escrow.
 //!
 //! `cargo run --release -p kenvat-modules --example profile_swap [MODULE_DIRECTORY] [TRADER_METHOD]`
 
@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use kenvat_interface::{
     Encode, LedgerOptions, NoArguments, Outcome, Receipt, Supply, Terms, decode_payload, encode_payload,
 };
-use kenvat_protocol::abi::{Handle, InputKind, Role, Syscall};
+use kenvat_protocol::abi::{Handle, InputKind, PEER_OBJECT, Role, Syscall};
 use kenvat_protocol::{ShardId, VatId};
 use kenvat_sandbox::{
     Engine, EngineOptions, ExecutionMode, Executor, Guest, Heap, HeapChange, Host, TurnFailure, TurnLimits,
@@ -18,6 +18,7 @@ const SWAP_COUNT: u64 = 20_000;
 const LIMITS: TurnLimits =
     TurnLimits { max_fuel: 10_000_000, is_fuel_scaled: false, max_heap_bytes: 1 << 30, max_written_bytes: 1 << 20 };
 const CLIENT: u64 = VatId::new(ShardId(1), Role::Session, 1).0;
+const ESCROW: u64 = VatId::new(ShardId(1), Role::Escrow, 0).0;
 const ACCOUNT: u64 = VatId::new(ShardId(1), Role::Account, 1).0;
 
 /// All handles are direct.
@@ -126,7 +127,16 @@ impl Kernel {
 /// A turn's name, and its nanoseconds, fuel, patch bytes and sent bytes.
 type Sample = (String, [u64; 4]);
 
+#[derive(Clone, Copy)]
+struct OpenOffer {
+    ledger: u64,
+    hold: (u64, u64),
+    destination: Handle,
+    receipt: Handle,
+}
+
 struct Profiler {
+    offers: BTreeMap<u64, OpenOffer>,
     executor: Executor,
     kernel: Kernel,
     vats: BTreeMap<u64, (&'static str, Heap)>,
@@ -148,6 +158,27 @@ impl Profiler {
         let method = if kind == InputKind::Call { String::from_utf8_lossy(&message.method) } else { "(reply)".into() };
         self.samples.push((format!("{name} {method}"), figures));
         self.kernel.take_messages()
+    }
+
+    /// Stands in for the escrow, which runs outside the sandbox.
+    fn run_escrow(&mut self, mut call: Message) -> Vec<Message> {
+        let create_call = |target, reply, method: &str, arguments: &dyn Encode| {
+            let (payload, handles) = encode_payload(arguments);
+            Message { target, reply, sender: ESCROW, method: method.into(), payload, handles }
+        };
+        if call.method == b"swap" {
+            let (left_id, right_id) = decode_payload(&call.payload, &mut []).expect("the proposal is valid");
+            let [left, right] = [left_id, right_id].map(|id| self.offers.remove(&id).expect("the offer is open"));
+            return Vec::from([(left, right), (right, left)].map(|(payer, payee)| {
+                let ledger = Handle { kind: payer.ledger, value: PEER_OBJECT };
+                create_call(ledger, payee.receipt, "pay", &(payer.hold, payee.destination, ACCOUNT))
+            }));
+        }
+        let (id, hold, account, agent, destination, terms): (u64, _, u64, Handle, Handle, Terms) =
+            decode_payload(&call.payload, &mut call.handles).expect("the offer is valid");
+        self.offers.insert(id, OpenOffer { ledger: call.sender, hold, destination, receipt: call.reply });
+        let view = (id, account, call.sender, terms.give, destination.kind, terms.want, u64::MAX, true);
+        vec![create_call(agent, Handle::NONE, "handle_offer", &(Handle { kind: ESCROW, value: 0 }, view, terms.data))]
     }
 
     fn spawn_vat(&mut self, name: &'static str, role: Role, arguments: &dyn Encode) -> Handle {
@@ -175,6 +206,7 @@ impl Profiler {
             match message.target.kind.checked_sub(Handle::REPLY_FLAG) {
                 Some(CLIENT) => last_reply = message,
                 Some(_) => queue.extend(self.run_turn(InputKind::Reply, &message)),
+                None if message.target.kind == ESCROW => queue.extend(self.run_escrow(message)),
                 None => queue.extend(self.run_turn(InputKind::Call, &message)),
             }
         }
@@ -186,8 +218,8 @@ impl Profiler {
 fn profile_swaps(mode: ExecutionMode) -> Vec<Sample> {
     let executor = Executor::new(Engine::new(EngineOptions { mode, ..EngineOptions::default() }));
     let kernel = Kernel { time_us: 1_800_000_000_000_000, ..Kernel::default() };
-    let mut profiler = Profiler { executor, kernel, vats: BTreeMap::new(), samples: Vec::new() };
-    profiler.spawn_vat("escrow", Role::Escrow, &NoArguments);
+    let mut profiler =
+        Profiler { offers: BTreeMap::new(), executor, kernel, vats: BTreeMap::new(), samples: Vec::new() };
     let agent = profiler.spawn_vat("swap-agent", Role::Contract, &NoArguments);
     let traders = [(); 2].map(|()| profiler.spawn_vat("trader", Role::Contract, &NoArguments));
     for key in 0..2 {

@@ -4,8 +4,6 @@
 
 /// The system contract that holds one issuer's purses and holds.
 pub const LEDGER: &[u8] = include_bytes!("../wasm/ledger.wasm");
-/// The system contract that decides the offers made to one shard's agents.
-pub const ESCROW: &[u8] = include_bytes!("../wasm/escrow.wasm");
 
 /// Holds purses and makes offers for its owner.
 pub const TRADER: &[u8] = include_bytes!("../wasm/trader.wasm");

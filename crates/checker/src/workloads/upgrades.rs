@@ -7,24 +7,18 @@ use kenvat_client::protocol::{CodeHash, VatId};
 use rand::seq::IndexedRandom;
 use serde_json::json;
 
-use super::context::{Context, describe_preparation};
+use super::context::Context;
 use crate::history::Operation;
 
 const VARIANT_COUNT: u8 = 4;
 const ROUNDS_PER_SYSTEM_UPGRADE: u32 = 6;
 const UPGRADES_PER_DEFECTIVE_UPGRADE: u32 = 4;
 
-/// Upgrades `ledgers` and the escrows of all shards, one at a time.
+/// Upgrades `ledgers`, one at a time.
 pub async fn upgrade_system_contracts(context: &Context, ledgers: &[VatId]) -> Result<()> {
     while context.wait_for_rounds(ROUNDS_PER_SYSTEM_UPGRADE).await {
-        if rand::random() {
-            let ledger = *ledgers.choose(&mut rand::rng()).context("`ledgers` is empty")?;
-            upgrade_vat(context, ledger, None, kenvat_modules::LEDGER).await?;
-        } else {
-            let (method, arguments) = ("get_escrow", json!([context.choose_shard()]));
-            let reply = context.call_administration(describe_preparation(method), method, arguments).await?;
-            upgrade_vat(context, reply.get_reference(0)?.vat(), None, kenvat_modules::ESCROW).await?;
-        }
+        let ledger = *ledgers.choose(&mut rand::rng()).context("`ledgers` is empty")?;
+        upgrade_vat(context, ledger, None, kenvat_modules::LEDGER).await?;
     }
     Ok(())
 }

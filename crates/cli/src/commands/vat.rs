@@ -42,7 +42,7 @@ enum Command {
     /// The upgrade first waits for the contract's tasks in progress, while new calls are queued. If some remain after
     /// the timeout, it fails, names what they wait for, and changes nothing.
     Upgrade {
-        /// A deployed name, or for administrators the id of a ledger or escrow
+        /// A deployed name, or for administrators the id of a ledger
         vat: VatSelector,
         /// A project directory to build, or a .wasm file
         #[arg(default_value = ".")]

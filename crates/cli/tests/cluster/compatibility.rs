@@ -14,7 +14,7 @@ use kenvat_client::interface::{Amount, ItemRange, LedgerOptions, Outcome, Receip
 use kenvat_client::objects::{Home, Purse};
 use kenvat_client::{Profile, Reply};
 use kenvat_local_cluster::{LocalCluster, LocalClusterOptions};
-use kenvat_modules::{COUNTER, ESCROW, LEDGER, SWAP_AGENT, TRADER};
+use kenvat_modules::{COUNTER, LEDGER, SWAP_AGENT, TRADER};
 use serde_json::json;
 
 use crate::fixture::{
@@ -127,15 +127,12 @@ async fn assert_open_offer_settles(home: &Home) -> Result<()> {
     Ok(())
 }
 
-/// The current system contracts must import the state that the archived ones export.
-async fn upgrade_system_contracts(fixture: &Fixture) -> Result<()> {
-    let agent_shard = fixture.home.get_reference("agent").await?.vat().shard();
-    let escrow = open_administration(&fixture.cluster, &fixture.client).await?.get_escrow(agent_shard.0).await?.vat;
+/// The current ledger must import the state that the archived one exports.
+async fn upgrade_ledger(fixture: &Fixture) -> Result<()> {
     // The ledger of the seats keeps its code, so that old and new contracts settle together.
-    for (vat, module) in [(fixture.home.get_reference("money").await?.vat().0, LEDGER), (escrow, ESCROW)] {
-        fs::write(fixture.cluster.directory().join("current.wasm"), module)?;
-        fixture.build_admin_command(&format!("vat upgrade {vat} current.wasm")).assert_prints("upgraded");
-    }
+    let vat = fixture.home.get_reference("money").await?.vat();
+    fs::write(fixture.cluster.directory().join("current.wasm"), LEDGER)?;
+    fixture.build_admin_command(&format!("vat upgrade {vat} current.wasm")).assert_prints("upgraded");
     Ok(())
 }
 
@@ -155,7 +152,7 @@ async fn check_archive(archive_path: &Path) -> Result<()> {
     // A node would also recover by discarding an unreadable replica, but it would then report an alarm.
     fixture.wait_until_healthy()?;
     fixture.build_account_command("call counter add 1").assert_prints("6");
-    with_timeout(upgrade_system_contracts(&fixture)).await??;
+    with_timeout(upgrade_ledger(&fixture)).await??;
     with_timeout(assert_open_offer_settles(&fixture.home)).await??;
     assert_eq!(fixture.build_admin_command("audit").get_json()?["balanced_count"], 2);
     fixture.cluster.check_processes()

@@ -7,7 +7,7 @@ use std::process::Stdio;
 
 use anyhow::Result;
 use kenvat_client::interface::Outcome;
-use kenvat_modules::{COUNTER, ESCROW, LEDGER};
+use kenvat_modules::{COUNTER, LEDGER};
 use kenvat_protocol::NodeId;
 use rustix::fs::{OFlags, fcntl_setfl};
 use rustix::process::{Pid, Signal, kill_process};
@@ -35,28 +35,25 @@ async fn status_names_the_command_that_ends_an_outage() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn upgrades_ledgers_and_an_escrow_under_load() -> Result<()> {
+async fn upgrades_ledgers_under_load() -> Result<()> {
     /// An empty custom section named "2", which changes a module's hash and nothing else.
     const CUSTOM_SECTION: &[u8] = &[0, 2, 1, b'2'];
     let fixture = Fixture::start(3).await?;
     let market = Market::create(&fixture).await?;
     let administration = open_administration(&fixture.cluster, &fixture.client).await?;
-    let escrow = administration.get_escrow(market.agent.vat().shard().0).await?.vat;
     let ledgers = [0, 1].map(|side| market.treasuries[side].0.vat().0);
-    for (name, module) in [("ledger.wasm", LEDGER), ("escrow.wasm", ESCROW), ("counter.wasm", COUNTER)] {
+    for (name, module) in [("ledger.wasm", LEDGER), ("counter.wasm", COUNTER)] {
         std::fs::write(fixture.cluster.directory().join(name), [module, CUSTOM_SECTION].concat())?;
     }
     let swap_id = market.allocate_swap_id();
     let open_offer = market.make_offer(0, swap_id, LONG_OFFER_TIMEOUT);
 
     let upgrade_each_contract = async {
-        for (vat, module, wrong_module) in
-            [(ledgers[0], "ledger", "escrow"), (escrow, "escrow", "ledger"), (ledgers[1], "ledger", "counter")]
-        {
+        for vat in ledgers {
             let old_code_hash = administration.describe_vat(vat).await?.code_hash;
-            let arguments = format!("vat upgrade {vat} {module}.wasm");
+            let arguments = format!("vat upgrade {vat} ledger.wasm");
             fixture.build_account_command(&arguments).assert_fails_with("needs the administrator token");
-            fixture.build_admin_command(&format!("vat upgrade {vat} {wrong_module}.wasm")).capture_output(false)?;
+            fixture.build_admin_command(&format!("vat upgrade {vat} counter.wasm")).capture_output(false)?;
             assert_eq!(administration.describe_vat(vat).await?.code_hash, old_code_hash);
             fixture.build_admin_command(&arguments).assert_prints("upgraded");
             assert_ne!(administration.describe_vat(vat).await?.code_hash, old_code_hash);

@@ -110,7 +110,7 @@ impl BuiltInObjects<'_, '_> {
         let Restriction { methods, expiry_us } = restriction;
         let role = vat.role().map(|role| format!("{role:?}").to_lowercase()).unwrap_or_default();
         let mut description = Description { vat: vat.0, role, methods, expiry_us, ..Description::default() };
-        if !matches!(vat.role(), Some(Role::Kernel | Role::Account | Role::Session)) {
+        if !matches!(vat.role(), Some(Role::Kernel | Role::Account | Role::Session | Role::Escrow)) {
             let VatDescription { account, code_hash, is_upgradable, state, heap_bytes, inbox_message_count, .. } =
                 self.get_vat_description(vat)?;
             description.code_hash = Some(code_hash.to_string());

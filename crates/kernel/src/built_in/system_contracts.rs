@@ -43,8 +43,9 @@ pub fn get_escrow(_objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> Met
 
 pub fn upgrade_system_contract(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
     let (vat, UpgradeOptions { code, .. }): (VatId, _) = call.decode_arguments()?;
-    if !vat.role().is_some_and(Role::is_system_contract) {
-        return Err(Failure::new_invalid_argument(format!("vat {vat} is neither a ledger nor an escrow")));
+    if vat.role() != Some(Role::Ledger) {
+        let hint = if vat.role() == Some(Role::Escrow) { "; an escrow is upgraded with its nodes" } else { "" };
+        return Err(Failure::new_invalid_argument(format!("vat {vat} is not a ledger{hint}")));
     }
     objects.send_code(call, call.owner_account(), code, vat.shard(), CodeUse::Upgrade(vat))
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kenvat_protocol::session::{SESSION_IDLE_TIMEOUT, SessionResponse};
 use kenvat_protocol::state::{StateError, StateKey};
-use kenvat_protocol::{BatchId, Clock, Timestamp};
+use kenvat_protocol::{BatchId, Clock, Role, Timestamp, VatId};
 
 use super::Sessions;
 use super::session::{Progress, Session, SessionRecord};
@@ -113,6 +113,7 @@ impl Sessions {
         services.vats.modify_usage(record.token.account, &mut context.as_vat_context())?.session_count -= 1;
         replace_charged_usage(record.token.account, [charged_usage, SessionUsage::default()], services, context)?;
         services.batch.put(create_key(ENDED_SESSIONS, index), &[]);
+        services.vats.refund_agent_offers(VatId::new(services.shard, Role::Session, index));
         self.schedule_cleanup(services);
         let Some(session) = self.resident.remove(&index) else { return Ok(()) };
         self.resident_weight -= session.get_resident_weight();

@@ -4,9 +4,9 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use kenvat_protocol::abi::ATTEST_METHOD;
-use kenvat_protocol::message::{Message, MessageKind, ObjectReference, ReplyTarget};
+use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference, ReplyTarget};
 use kenvat_protocol::state::StateError;
-use kenvat_protocol::{Role, Status, Timestamp};
+use kenvat_protocol::{CodeHash, Role, Status, Timestamp};
 use serde::Serialize;
 
 use super::clist::get_content_bytes;
@@ -141,6 +141,9 @@ impl Dispatcher<'_, '_> {
         if self.vat.wait.is_some() || (self.vat.instance.is_some() && !self.ensure_resident()?) {
             return Ok(false);
         }
+        if self.vat.id.role() == Some(Role::Escrow) {
+            return self.run_conversion_step();
+        }
         if self.vat.long_turn.is_some() {
             if !self.is_stopped() {
                 return self.start_long_turn().map(|()| false);
@@ -193,7 +196,7 @@ impl Dispatcher<'_, '_> {
         } else if let Some(refusal) = self.find_refusal(&message) {
             self.refuse_message(message, &refusal);
         } else if matches!(&message.kind, MessageKind::Call { method, .. } if method == ATTEST_METHOD) {
-            self.send_attestation(message);
+            send_attestation(message, self.vat.record.code_hash, self.vat.record.is_upgradable, self.sink);
         } else if self.vat.record.is_suspended {
             self.shared.enqueue_message(self.vat, InboxKind::Deferred, &message);
         } else if self.ensure_resident()? {
@@ -211,9 +214,8 @@ impl Dispatcher<'_, '_> {
             return Some(create_deleted_refusal(self.vat.id));
         }
         let MessageKind::Call { target, method, reply, is_pre_admitted } = &message.kind else { return None };
-        let time_us = self.shared.clock.time_us();
-        if !target.permits(method, time_us) && method != ATTEST_METHOD {
-            return Some(Refusal::new(Status::Forbidden, describe_restriction(target, method, time_us)));
+        if let Err(refusal) = check_restriction(target, method, self.shared.clock.time_us()) {
+            return Some(refusal);
         }
         // Only a caller that hears of the refusal can repeat its message. The others wait until the vat resumes.
         let reply = reply.filter(|_| !is_pre_admitted)?;
@@ -231,21 +233,6 @@ impl Dispatcher<'_, '_> {
         refuse_message(message, refusal, |reply| self.sink.send(reply));
     }
 
-    fn send_attestation(&mut self, mut message: Message) {
-        if let Some(target) = take_reply_target(&mut message) {
-            let role = match self.vat.id.role() {
-                Some(Role::Ledger) => "ledger",
-                Some(Role::Escrow) => "escrow",
-                _ => "contract",
-            };
-            let (code_hash, is_upgradable) = (self.vat.record.code_hash.to_string(), self.vat.record.is_upgradable);
-            let payload = minicbor_serde::to_vec(Attestation { role, code_hash, is_upgradable })
-                .expect("an attestation serializes into a Vec without errors");
-            self.sink.send(Message::new_reply(self.vat.id, message.account, target, Status::Ok, payload.into()));
-        }
-        self.refuse_message(message, &Refusal::new(Status::Abandoned, format!("{ATTEST_METHOD} takes no references")));
-    }
-
     /// Raises an alarm for the vat, and runs its blocked inputs again within [`RETRY_INTERVAL`].
     pub fn schedule_retry(&mut self, cause: &dyn Display) {
         self.shared.retry_causes.insert(self.vat.id, cause.to_string());
@@ -257,6 +244,35 @@ impl Dispatcher<'_, '_> {
         self.vat.wait = Some(Wait::Retry);
         self.schedule_retry(cause);
     }
+}
+
+/// Answers a call of [`ATTEST_METHOD`].
+pub fn send_attestation(mut message: Message, code_hash: CodeHash, is_upgradable: bool, sink: &mut dyn MessageSink) {
+    let vat = message.receiver();
+    if let Some(target) = take_reply_target(&mut message) {
+        let role = match vat.role() {
+            Some(Role::Ledger) => "ledger",
+            Some(Role::Escrow) => "escrow",
+            _ => "contract",
+        };
+        let payload = minicbor_serde::to_vec(Attestation { role, code_hash: code_hash.to_string(), is_upgradable })
+            .expect("an attestation serializes into a Vec without errors");
+        sink.send(Message::new_reply(vat, message.account, target, Status::Ok, payload.into()));
+    }
+    for reference in &message.references {
+        if let Reference::Reply(target) = reference {
+            let text = format!("{ATTEST_METHOD} takes no references");
+            sink.send(Message::new_error_reply(vat, message.account, *target, Status::Abandoned, text));
+        }
+    }
+}
+
+#[inline]
+pub fn check_restriction(target: &ObjectReference, method: &[u8], time_us: u64) -> Result<(), Refusal> {
+    if target.permits(method, time_us) || method == ATTEST_METHOD.as_bytes() {
+        return Ok(());
+    }
+    Err(Refusal::new(Status::Forbidden, describe_restriction(target, method, time_us)))
 }
 
 fn take_reply_target(message: &mut Message) -> Option<ReplyTarget> {

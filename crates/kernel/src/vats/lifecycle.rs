@@ -8,7 +8,6 @@ use kenvat_protocol::{AccountId, CodeHash, Role, Status, VatId};
 use serde::Serialize;
 use smallvec::SmallVec;
 
-use super::accounts::SYSTEM_ACCOUNT;
 use super::dispatch::Dispatcher;
 use super::input::Input;
 use super::keys::{
@@ -159,12 +158,8 @@ impl Vats {
     pub fn delete(&mut self, id: VatId, context: &mut VatContext) -> Result<Result<(), Refusal>, StateError> {
         match check_is_contract(id).and(self.find_vat(id, context)?) {
             Ok((vat, shared)) => {
-                for table in
-                    [TABLE_DATA, TABLE_TIMER].into_iter().chain(vat.record.is_upgradable.then_some(TABLE_AWAITED_CALL))
-                {
-                    shared.reclamation.add_range(table, id, ALL_SECTIONS, &shared.epochs, &mut shared.overlay);
-                }
-                shared.delete_record(vat, context).map(Ok)
+                shared.refund_agent_offers(id);
+                shared.delete_vat(vat, context).map(Ok)
             }
             Err(refusal) => Ok(Err(refusal)),
         }
@@ -215,7 +210,7 @@ impl Shared {
         code_hash: CodeHash,
         is_upgradable: bool,
         context: &mut VatContext,
-    ) -> Result<VatRecord, StateError> {
+    ) -> Result<(), StateError> {
         let record = VatRecord {
             state: VatState::Starting,
             is_upgradable,
@@ -228,22 +223,25 @@ impl Shared {
         self.overlay.put_record(get_vat_key(TABLE_RECORD, id), &record);
         self.accounts.load_account(account, context.state)?;
         self.update_vat_count(account, 1);
-        Ok(record)
+        Ok(())
     }
 
-    /// Returns the record of `id`. The shard's escrow is created when it is first needed.
+    /// The escrow has no record. Its entry holds only its inbox.
     pub fn read_record(&mut self, id: VatId, context: &mut VatContext) -> Result<VatRecord, StateError> {
-        match self.overlay.read_record(context.state, get_vat_key(TABLE_RECORD, id))? {
-            None if id == VatId::new(self.shard, Role::Escrow, 0) => {
-                let code_hash = self.insert_module(context.runtime.escrow_code.clone(), context)?;
-                self.create_record(id, SYSTEM_ACCOUNT, code_hash, false, context)
-            }
-            record => Ok(record.unwrap_or_default()),
-        }
+        Ok(self.overlay.read_record(context.state, get_vat_key(TABLE_RECORD, id))?.unwrap_or_default())
     }
 
     pub fn save_record(&mut self, vat: &Vat) {
         self.overlay.put_record(get_vat_key(TABLE_RECORD, vat.id), &vat.record);
+    }
+
+    /// Deletes the record of `vat` now, and its other state in later slices.
+    pub fn delete_vat(&mut self, vat: &mut Vat, context: &mut VatContext) -> Result<(), StateError> {
+        for table in [TABLE_DATA, TABLE_TIMER].into_iter().chain(vat.record.is_upgradable.then_some(TABLE_AWAITED_CALL))
+        {
+            self.reclamation.add_range(table, vat.id, ALL_SECTIONS, &self.epochs, &mut self.overlay);
+        }
+        self.delete_record(vat, context)
     }
 
     fn delete_record(&mut self, vat: &mut Vat, context: &mut VatContext) -> Result<(), StateError> {
@@ -312,13 +310,8 @@ impl Dispatcher<'_, '_> {
         if !self.ensure_resident()? {
             return Ok(false);
         }
-        let trigger = if self.vat.id.role() == Some(Role::Escrow) {
-            Trigger::EscrowStart
-        } else {
-            let (message, source) = self.read_start_message()?;
-            Trigger::Start(message, source)
-        };
-        self.run_turn(&Turn::new(trigger)).map(|()| true)
+        let (message, source) = self.read_start_message()?;
+        self.run_turn(&Turn::new(Trigger::Start(message, source))).map(|()| true)
     }
 
     /// Returns the message that [`Vats::spawn`] queued, and its inbox. Nobody can send another before it has run.
@@ -339,7 +332,8 @@ impl Dispatcher<'_, '_> {
             self.refuse_message(message, &refusal);
             return self.shared.delete_record(self.vat, self.context);
         }
-        self.mark_started();
+        self.vat.record.state = VatState::Started;
+        self.shared.save_record(self.vat);
         if let Some(target) = Input::from_message(&message).reply {
             let payload = Bytes::from_static(CBOR_FIRST_REFERENCE);
             let mut reply = Message::new_reply(self.vat.id, message.account, target, Status::Ok, payload);
@@ -347,18 +341,5 @@ impl Dispatcher<'_, '_> {
             self.sink.send(reply);
         }
         Ok(())
-    }
-
-    /// Until the escrow has started, its messages wait.
-    pub fn finish_escrow_start(&mut self, result: Result<(), String>) {
-        match result {
-            Ok(()) => self.mark_started(),
-            Err(reason) => self.wait_for_retry(&reason),
-        }
-    }
-
-    fn mark_started(&mut self) {
-        self.vat.record.state = VatState::Started;
-        self.shared.save_record(self.vat);
     }
 }

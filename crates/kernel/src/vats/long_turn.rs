@@ -92,7 +92,7 @@ impl Dispatcher<'_, '_> {
             Trigger::Timer(timer, account) => {
                 self.vat.get_instance().get_timers(id).update_timer(*timer, Some(*account));
             }
-            Trigger::EscrowStart | Trigger::TrialExport | Trigger::Export { .. } | Trigger::Import { .. } => {}
+            Trigger::TrialExport | Trigger::Export { .. } | Trigger::Import { .. } => {}
         }
         self.vat.long_turn = Some(Box::new(LongTurn { turn, admission: PresumedAdmission::default() }));
         self.shared.counters.long_turn_count += 1;

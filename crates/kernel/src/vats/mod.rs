@@ -13,6 +13,8 @@ mod congestion;
 mod dispatch;
 mod drain;
 mod epochs;
+mod escrow;
+mod escrow_conversion;
 mod eviction;
 mod guest_call;
 mod inbox;
@@ -63,6 +65,7 @@ pub(crate) use self::clist::{BYTES_PER_WEIGHT, get_content_bytes, get_weight};
 use self::clock::ShardClock;
 pub use self::drain::DrainPolicy;
 use self::epochs::{Epoch, Epochs};
+use self::escrow::EscrowRunner;
 use self::eviction::ResidentSet;
 pub use self::job_queues::{Job, JobLane, JobQueues};
 use self::jobs::Jobs;
@@ -97,6 +100,11 @@ pub trait MessageSink {
         Ok(())
     }
 
+    /// Returns whether the escrow must not refund the expired offers of `account` now. It asks again within a millisecond.
+    fn should_postpone_expiries(&mut self, _account: AccountId) -> bool {
+        false
+    }
+
     fn send(&mut self, message: Message);
 }
 
@@ -115,6 +123,7 @@ struct Shared {
     /// The tables that ordinary turns do not change.
     overlay: StateOverlay,
     accounts: Accounts,
+    escrow: EscrowRunner,
     scheduler: Scheduler,
     /// Measures the long turns that each account causes in the shard's system contracts.
     system_pacer: Pacer,
@@ -181,12 +190,14 @@ impl Vats {
     /// Opens the committed state. It reads one record per vat with pending work, and no heap, timer or message.
     /// `standby` must have followed every batch of that state.
     pub fn open(shard: ShardId, standby: Option<Standby>, context: &mut VatContext) -> Result<Self, StateError> {
+        let escrow = EscrowRunner::open(shard, context)?;
         let (state, options, overlay) = (&mut *context.state, &context.runtime.options, StateOverlay::default());
         let shared = Shared {
             shard,
             clock: ShardClock::open(state, context.clock)?,
             epochs: Epochs::default(),
             accounts: Accounts::open(options.default_quotas, state)?,
+            escrow,
             scheduler: Scheduler::default(),
             system_pacer: Pacer::default(),
             system_load: SystemLoad::default(),
@@ -219,6 +230,7 @@ impl Vats {
         standby.map_or(Ok(()), |standby| vats.adopt_standby(standby, context.clock.now))?;
         vats.open_inboxes(context)?;
         vats.open_upgrades(context)?;
+        vats.resume_escrow(context)?;
         vats.read_validations(*StateKey::get_prefix_range(TABLE_VALIDATION, &[]).start(), context)?;
         Ok(vats)
     }
@@ -270,7 +282,8 @@ impl Vats {
 
     /// Estimates what [`Self::write_changes`] would add. The owner bounds it, because a batch must fit into one frame.
     pub fn estimate_unwritten_bytes(&self) -> usize {
-        self.shared.unwritten_bytes as usize + self.shared.overlay.dirty_bytes()
+        let Shared { unwritten_bytes, overlay, escrow, .. } = &self.shared;
+        *unwritten_bytes as usize + overlay.dirty_bytes() + escrow.escrow.estimate_unwritten_bytes()
     }
 
     /// Returns whether a batch is needed.
@@ -295,6 +308,7 @@ impl Vats {
         shared.unwritten_bytes = 0;
         shared.arrivals.reset_entries();
         shared.waiting_calls.write_changes(batch);
+        shared.escrow.escrow.write_changes(batch, batch_id);
         shared.clock.write_changes(batch);
         shared.accounts.write_changes(batch, context.clock.now);
         shared.overlay.write_changes(batch, batch_id);
@@ -306,6 +320,7 @@ impl Vats {
         let shared = &mut self.shared;
         shared.epochs.handle_commit(batch_id);
         shared.overlay.handle_commit(batch_id);
+        shared.escrow.escrow.handle_commit(batch_id);
         while let Some((_, id)) = shared.commit_waiters.pop_front_if(|waiter| shared.epochs.is_committed(waiter.0)) {
             if let Some(vat) = self.table.get_mut(&id) {
                 vat.inboxes.iter_mut().flatten().for_each(|inbox| inbox.handle_commit(&shared.epochs));
@@ -326,6 +341,7 @@ impl Vats {
         wakeup
             .min(shared.scheduler.next_deadline())
             .min(shared.next_retry)
+            .min(shared.get_escrow_deadline())
             .min(shared.drain_deadlines.first().map_or(Timestamp::MAX, |&(deadline, _)| deadline))
             .min(shared.reclamation.next_deadline(&shared.epochs))
             .min(shared.resident_set.next_deadline())

@@ -30,6 +30,12 @@ pub fn is_refusal_report(message: &Message) -> bool {
 /// Consumes `message` and answers every right to reply in it, so that no caller waits for ever. A contract that has
 /// requested no reply finds the refusal in its log.
 pub fn refuse_message(message: Message, refusal: &Refusal, mut send: impl FnMut(Message)) {
+    // An offer stays open if its maker has restricted the agent's reference, as it does if the agent ignores it.
+    if refusal.status != Status::Forbidden
+        && let Some(report) = kenvat_escrow::create_failure_report(&message, &refusal.reason)
+    {
+        send(report);
+    }
     if let MessageKind::Call { method, reply: None, .. } = &message.kind
         && message.sender.role() == Some(Role::Contract)
         && message.sender != message.receiver()

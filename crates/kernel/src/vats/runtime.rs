@@ -34,6 +34,8 @@ pub struct VatOptions {
     pub max_inline_fuel: u64,
     /// A larger module is loaded by a job.
     pub max_inline_module_bytes: usize,
+    /// The open offers that each shard's escrow keeps in memory. The others are on disk only.
+    pub max_resident_offer_count: usize,
     /// The quotas of an account for which the operator has set none.
     pub default_quotas: Quotas,
     /// Returns the CPU time of the calling thread. With it, a contract whose instructions are slow, such as one that
@@ -52,17 +54,17 @@ impl Default for VatOptions {
             slice_fuel: 10_000_000,
             max_inline_fuel: 500_000,
             max_inline_module_bytes: 8 << 10,
+            max_resident_offer_count: kenvat_escrow::DEFAULT_RESIDENT_OFFER_COUNT,
             default_quotas: Quotas::default(),
             read_cpu_time: None,
         }
     }
 }
 
-/// The code with which new ledgers and escrows start.
+/// The code with which new ledgers start.
 #[derive(Clone, Debug)]
 pub struct SystemModules {
     pub ledger: Bytes,
-    pub escrow: Bytes,
 }
 
 /// A module with its hash.
@@ -83,7 +85,6 @@ pub struct VatRuntime {
     pub(super) executor: Executor,
     pub(super) options: VatOptions,
     pub(super) ledger_code: HashedCode,
-    pub(super) escrow_code: HashedCode,
     pub(super) rng: ChaCha12Rng,
     pub(super) memory_budget: Arc<MemoryBudget>,
     pub(super) standby_budget: Arc<MemoryBudget>,
@@ -99,7 +100,6 @@ impl VatRuntime {
         Self {
             executor: Executor::new(engine),
             ledger_code: HashedCode::new(system_modules.ledger),
-            escrow_code: HashedCode::new(system_modules.escrow),
             rng: ChaCha12Rng::from_seed(seed),
             memory_budget: Arc::new(MemoryBudget::new(options.memory_budget_bytes)),
             standby_budget: Arc::new(MemoryBudget::new(options.standby_budget_bytes)),

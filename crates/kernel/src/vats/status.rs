@@ -101,6 +101,7 @@ impl Vats {
             add_metric(&mut status.metrics, "storage_allowance_bytes", bytes);
         }
         shared.orphaned_payouts.collect_status(status);
+        shared.escrow.collect_status(status);
         status.alarms.extend(shared.retry_causes.iter().take(MAX_ALARM_COUNT).map(|(vat, cause)| {
             let (kind, name) = match vat.role() {
                 Some(Role::Ledger) => (ProblemKind::BlockedLedger, "Ledger"),

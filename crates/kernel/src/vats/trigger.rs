@@ -1,10 +1,10 @@
 //! What causes a turn, and what follows from the turn's result.
 
 use bytes::Bytes;
-use kenvat_protocol::abi::{EXPORT_TRIAL, InputKind, ROOT_OBJECT};
+use kenvat_protocol::abi::{EXPORT_TRIAL, InputKind};
 use kenvat_protocol::message::Message;
 use kenvat_protocol::state::StateError;
-use kenvat_protocol::{AccountId, Status, VatId};
+use kenvat_protocol::{AccountId, Role, Status, VatId};
 use kenvat_sandbox::TurnFailure;
 
 use super::Refusal;
@@ -14,15 +14,12 @@ use super::logs::LEVEL_ERROR;
 use super::timers::Timer;
 use super::vat::{InboxKind, is_system_contract};
 
-const CBOR_EMPTY_ARRAY: &[u8] = &[0x80];
-
 #[derive(Clone)]
 pub enum Trigger {
     /// A message, and the inbox that still holds it.
     Message(Message, Option<InboxKind>),
     /// The same for the message that [`Vats::spawn`](super::Vats::spawn) queued.
     Start(Message, Option<InboxKind>),
-    EscrowStart,
     /// A timer that has been consumed, because its turn may set it again.
     Timer(Timer, AccountId),
     /// An `Export` turn that only shows whether tasks are in progress.
@@ -58,9 +55,6 @@ impl Turn {
         let input = match &self.trigger {
             Trigger::Message(message, _) => Input::from_message(message),
             Trigger::Start(message, _) => Input { kind: InputKind::Start, reply: None, ..Input::from_message(message) },
-            Trigger::EscrowStart => {
-                Input { payload: CBOR_EMPTY_ARRAY, ..Input::new(InputKind::Start, ROOT_OBJECT, charged_account) }
-            }
             Trigger::Timer(timer, account) => create_input(InputKind::Timer, timer.id, *account),
             Trigger::TrialExport => {
                 Input { status: EXPORT_TRIAL, ..create_input(InputKind::Export, 0, charged_account) }
@@ -104,9 +98,9 @@ impl Dispatcher<'_, '_> {
             Trigger::Start(message, source) => {
                 self.finish_start(message.clone(), *source, result.map_err(create_refusal))?
             }
-            Trigger::EscrowStart => self.finish_escrow_start(result),
             Trigger::Timer(..) => {}
             Trigger::TrialExport => self.finish_trial(result)?,
+            Trigger::Export { .. } if self.vat.id.role() == Some(Role::Escrow) => self.import_escrow_chunk(result)?,
             Trigger::Export { chunk_index } => self.finish_export(*chunk_index, result)?,
             Trigger::Import { chunk_index, is_last, .. } => self.finish_import(*chunk_index, *is_last, result)?,
         }

@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use kenvat_protocol::message::{Message, ReplyTarget};
 use kenvat_protocol::state::{StateError, StateKey};
-use kenvat_protocol::{CodeHash, Role, Status, VatId};
+use kenvat_protocol::{CodeHash, Status, VatId};
 use kenvat_sandbox::Heap;
 use serde::{Deserialize, Serialize};
 
@@ -86,8 +86,7 @@ fn check_is_upgradable(vat: &Vat) -> Result<(), Refusal> {
         let reason = format!("vat {} is already being upgraded to module {}", vat.id, upgrade.code_hash);
         return Err(Refusal::new(Status::Overloaded, reason));
     }
-    // An escrow that has never been used starts just before its upgrade.
-    if vat.id.role() == Some(Role::Escrow) { Ok(()) } else { check_is_started(vat) }
+    check_is_started(vat)
 }
 
 impl Dispatcher<'_, '_> {

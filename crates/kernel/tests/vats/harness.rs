@@ -18,7 +18,6 @@ use kenvat_sandbox::{Engine, EngineOptions};
 use crate::program::{Literal, Program, build_module};
 
 pub const SHARD: ShardId = ShardId(7);
-pub const ESCROW: VatId = VatId::new(SHARD, Role::Escrow, 0);
 /// A contract on another shard, which sends the tests' calls.
 pub const CALLER: VatId = VatId::new(ShardId(8), Role::Contract, 1);
 pub const ALICE: AccountId = AccountId(VatId::new(ShardId(1), Role::Account, 1).0);
@@ -84,15 +83,14 @@ impl Harness {
         Self::with_options(VatOptions::default(), &[])
     }
 
-    /// Ledgers and the escrow run the interpreter with `system_handlers`.
+    /// Ledgers run the interpreter with `system_handlers`.
     pub fn with_options(options: VatOptions, system_handlers: Handlers) -> Self {
         Self::with_engine(Engine::new(EngineOptions::default()), options, system_handlers)
     }
 
     pub fn with_engine(engine: Engine, options: VatOptions, system_handlers: Handlers) -> Self {
         let code = build_module(system_handlers);
-        let mut runtime =
-            VatRuntime::new(engine, options, SystemModules { ledger: code.clone(), escrow: code }, [1; 32]);
+        let mut runtime = VatRuntime::new(engine, options, SystemModules { ledger: code }, [1; 32]);
         let clock = Clock { now: Timestamp(SECOND_US), unix_time_us: START_TIME_US };
         let mut state = CountingState::default();
         let vats =

@@ -76,6 +76,9 @@ fn flood_stays_on_disk_and_does_not_starve_another_sender() {
     let options = VatOptions { inbox_memory_bytes: 256 << 10, slice_fuel: 1, ..VatOptions::default() };
     let mut harness = Harness::with_options(options, &[]);
     let vat = harness.spawn_contract(&[]);
+    harness.state.read_key_count = 0;
+    harness.fail_over();
+    let idle_key_count = harness.state.read_key_count;
     for index in 0..30_000 {
         harness.deliver(create_report_message(vat, index));
         if index % 1000 == 999 {
@@ -85,7 +88,8 @@ fn flood_stays_on_disk_and_does_not_starve_another_sender() {
     }
     harness.state.read_key_count = 0;
     harness.fail_over();
-    assert!(harness.state.read_key_count < 10, "opening read {} keys", harness.state.read_key_count);
+    let added_key_count = harness.state.read_key_count - idle_key_count;
+    assert!(added_key_count <= 4, "the backlog added {added_key_count} keys to the opening");
     assert_eq!(harness.vats.get_inbox_length(vat) as usize + harness.output.len(), 30_000);
 
     let earlier_count = harness.output.len();

@@ -52,8 +52,6 @@
       (i32.le_u (i32.load (i32.const 8192)) (i32.const 2))))
   (block $done (loop $next
     (br_if $done (i32.ge_u (local.get $index) (i32.load (local.get $program))))
-    ;; The escrow's Start turn has no program.
-    (br_if $done (i32.and (i32.eq (i32.load (i32.const 8192)) (i32.const 1)) (i32.eq (i32.load (i32.const 8264)) (i32.const 1))))
     (local.set $instruction (i32.add (i32.add (local.get $program) (i32.const 8)) (i32.mul (local.get $index) (i32.const 120))))
     ;; The upper half of the operation is the number of repetitions. Address 128 counts them down.
     (local.set $repetitions (i32.load offset=4 (local.get $instruction)))

@@ -49,17 +49,18 @@ fn measure_turn_cost() {
 #[ignore = "a measurement"]
 fn measure_two_million_timers() {
     let mut harness = create_compiled_harness(VatOptions::default());
+    let ledger = harness.spawn_ledger();
     let (start, mut log_bytes) = (Instant::now(), 0);
     for index in 1..=2000 {
         let program = Program::new().set_timer(REPETITION, START_TIME_US + index * SECOND_US).repeat(1000);
-        harness.deliver(create_call(ESCROW, &program));
+        harness.deliver(create_call(ledger, &program));
         log_bytes += harness.run_iteration();
     }
     let resident_bytes = harness.get_metric("resident_vat_bytes");
     println!("set in {:?} with {log_bytes} log bytes and {resident_bytes} resident bytes", start.elapsed());
     let start = Instant::now();
     harness.fail_over();
-    harness.read_counter(ESCROW);
+    harness.read_counter(ledger);
     println!("failover and first call in {:?}", start.elapsed());
     harness.collect_reports_after(2000 * SECOND_US);
     println!("fired in {:?}", start.elapsed());

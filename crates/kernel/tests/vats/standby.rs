@@ -154,7 +154,7 @@ fn adopted_vats_can_be_evicted_before_their_first_turn() {
 fn follower_loads_and_compiles_a_busy_module_on_other_threads() {
     let (mut harness, _) = create_large_vat(VatOptions::default());
     let (engine, code) = (Engine::new(EngineOptions::default()), build_module(&[]));
-    let system_modules = SystemModules { ledger: code.clone(), escrow: code.clone() };
+    let system_modules = SystemModules { ledger: code.clone() };
     let mut runtime = VatRuntime::new(engine.clone(), VatOptions::default(), system_modules, [2; 32]);
     let mut standby = Standby::new(SHARD, &runtime);
     standby.set_working_set(harness.vats.describe_working_set(StandbyRole::Follower, &runtime), &runtime);

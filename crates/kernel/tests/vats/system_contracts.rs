@@ -1,4 +1,4 @@
-//! What the kernel does differently for ledgers and escrows.
+//! What the kernel does differently for ledgers.
 
 use std::mem::offset_of;
 
@@ -43,15 +43,16 @@ fn sender_is_revealed_only_to_or_about_system_contracts() {
 #[test]
 fn pre_admitted_send_passes_an_overload() {
     let mut harness = Harness::new();
+    let ledger = harness.spawn_ledger();
     let send = |flags| Program::new().send_call(Send { flags, ..Send::to([Literal(REMOTE_LEDGER.0), Literal(5)]) });
     for (is_overloaded, flags) in [(false, SEND_ADMIT_NOW), (true, SEND_PRE_ADMITTED)] {
         harness.sink.is_overloaded = is_overloaded;
-        let output = harness.run_message(create_call(ESCROW, &send(flags)));
+        let output = harness.run_message(create_call(ledger, &send(flags)));
         assert_eq!(output[0].receiver(), REMOTE_LEDGER);
         assert!(matches!(output[0].kind, MessageKind::Call { is_pre_admitted: true, .. }));
     }
     for flags in [0, SEND_ADMIT_NOW] {
-        assert_eq!(harness.run_program(ESCROW, send(flags)), [negate_status(Status::Overloaded)]);
+        assert_eq!(harness.run_program(ledger, send(flags)), [negate_status(Status::Overloaded)]);
     }
 }
 
@@ -72,16 +73,17 @@ fn failed_guaranteed_inputs_are_kept_in_order_with_an_alarm() {
     for is_failover in [false, true] {
         let handlers = [(InputKind::Timer, create_faulty_program(INPUT_ID))];
         let mut harness = Harness::with_options(VatOptions::default(), &handlers);
+        let ledger = harness.spawn_ledger();
         for program in [create_faulty_program(Literal(11)), Program::new().report_word(Literal(12))] {
-            harness.deliver(create_peer_call(ESCROW, &program).without_reply().into_pre_admitted());
+            harness.deliver(create_peer_call(ledger, &program).without_reply().into_pre_admitted());
         }
-        harness.deliver(create_call(ESCROW, &Program::new().report_word(Literal(20)).set_timer(Literal(30), 0)));
+        harness.deliver(create_call(ledger, &Program::new().report_word(Literal(20)).set_timer(Literal(30), 0)));
         harness.run_slice();
         assert_eq!(harness.collect_reports_after(0), [20], "other senders continue");
         assert_eq!(harness.collect_reports_after(SECOND_US), []);
         assert!(harness.get_status().alarms[0].cause.contains("division by zero"));
 
-        harness.run_program(ESCROW, Program::new().add_to_counter(Literal(1)));
+        harness.run_program(ledger, Program::new().add_to_counter(Literal(1)));
         if is_failover {
             harness.fail_over();
         }
@@ -148,12 +150,13 @@ fn third_party_cannot_block_a_system_contract() {
 #[test]
 fn system_contracts_cannot_be_suspended_or_deleted() {
     let mut harness = Harness::new();
-    for vat in [harness.spawn_ledger(), ESCROW] {
+    let ledger = harness.spawn_ledger();
+    for vat in [ledger, VatId::new(SHARD, Role::Escrow, 0)] {
         assert_eq!(harness.apply(|vats, context| vats.delete(vat, context)).unwrap_err().status, Status::Forbidden);
-        let refusal = harness.apply(|vats, context| vats.set_suspended(vat, true, context)).unwrap_err();
-        assert_eq!(refusal.status, Status::Forbidden);
-        assert_eq!(harness.read_counter(vat), 0);
     }
+    let refusal = harness.apply(|vats, context| vats.set_suspended(ledger, true, context)).unwrap_err();
+    assert_eq!(refusal.status, Status::Forbidden);
+    assert_eq!(harness.read_counter(ledger), 0);
 }
 
 #[test]
@@ -170,17 +173,15 @@ fn popular_agent_is_not_refused_for_deciding_the_offers_of_others() {
     let (agent, flooder) = (ALICE, BOB);
     for _ in 0..20 {
         for index in 0..200 {
-            harness.deliver(create_guaranteed_call(ESCROW, AccountId(100 + index % 20)));
             harness.deliver(Message { account: AccountId(100 + index % 20), ..create_report_message(ledger, 0) });
         }
         for _ in 0..1_500 {
-            harness.deliver(create_guaranteed_call(ESCROW, flooder));
-            harness.deliver(Message { account: agent, ..create_report_message(ESCROW, 0) });
+            harness.deliver(Message { account: flooder, ..create_report_message(ledger, 0) });
             harness.deliver(create_guaranteed_call(ledger, agent));
         }
         harness.run_until_idle();
         harness.advance_time(10_000);
     }
-    let flows = [(ESCROW, agent), (ledger, agent), (ESCROW, flooder)];
-    assert_eq!(flows.map(|(vat, account)| harness.vats.exceeds_share(vat, account)), [false, false, true]);
+    let flows = [(ledger, agent), (ledger, flooder)];
+    assert_eq!(flows.map(|(vat, account)| harness.vats.exceeds_share(vat, account)), [false, true]);
 }

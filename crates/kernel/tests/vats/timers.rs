@@ -49,13 +49,13 @@ fn timer_quota_counts_pending_timers() {
     assert_eq!(harness.run_program(vat, program), [refused, 0, 0, refused]);
 }
 
-/// The escrow has more timers than it keeps in memory, and changes them while batches are uncommitted.
+/// A ledger has more timers than it keeps in memory, and changes them while batches are uncommitted.
 #[test]
 fn system_timers_match_a_model() {
     for seed in 0..4 {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let mut harness = Harness::with_options(VatOptions::default(), &create_timer_handlers());
-        let mut model = BTreeSet::new();
+        let (ledger, mut model) = (harness.spawn_ledger(), BTreeSet::new());
         let mut expected_reports = Vec::new();
         for step in 0..50 {
             let deadline_us = harness.clock.unix_time_us + rng.random_range(1..10) * SECOND_US;
@@ -68,7 +68,7 @@ fn system_timers_match_a_model() {
                 timers.for_each(|timer| _ = model.remove(&timer));
                 Program::new().cancel_timer(REPETITION, deadline_us)
             };
-            harness.deliver(create_call(ESCROW, &program.repeat(timer_count)));
+            harness.deliver(create_call(ledger, &program.repeat(timer_count)));
             harness.run_slice();
             harness.take_batch();
             harness.advance_time(if step == 49 { 10 } else { u64::from(rng.random_bool(0.3)) } * SECOND_US);
@@ -91,10 +91,11 @@ fn system_timers_match_a_model() {
 #[test]
 fn pending_timers_do_not_slow_a_failover() {
     let mut harness = Harness::new();
-    harness.run_program(ESCROW, Program::new().set_timer(REPETITION, u64::MAX).repeat(50_000));
+    let ledger = harness.spawn_ledger();
+    harness.run_program(ledger, Program::new().set_timer(REPETITION, u64::MAX).repeat(50_000));
     harness.state.read_key_count = 0;
     harness.fail_over();
-    assert_eq!(harness.read_counter(ESCROW), 0);
+    assert_eq!(harness.read_counter(ledger), 0);
     assert!(harness.state.read_key_count < 2000, "the failover read {} keys", harness.state.read_key_count);
 }
 

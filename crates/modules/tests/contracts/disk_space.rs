@@ -4,12 +4,11 @@ use std::time::Duration;
 
 use kenvat_harness::{PendingCall, ShardId, SpawnOptions, StorageAllowance, create_own_handle};
 use kenvat_interface::{ByteString, Handle, NoArguments, Result, Status, Supply};
-use kenvat_modules::{ESCROW, REGISTRY, SWAP_AGENT, TRADER};
+use kenvat_modules::{REGISTRY, SWAP_AGENT, TRADER};
 
 use crate::market::{
     ITEMS, Market, OFFER_TIMEOUT, UNITS, assert_error, create_payout_receipt, create_refund_receipt, create_terms,
 };
-use crate::upgrade::upgrade_system_contract;
 
 const SHARD: ShardId = ShardId(1);
 const DISK_BYTES: u64 = 48 << 20;
@@ -31,7 +30,12 @@ fn store_value(market: &mut Market, registry: Handle, key: u32) -> Option<Pendin
 }
 
 fn list_alarms(market: &mut Market) -> Vec<String> {
-    market.cluster().get_statuses().flat_map(|status| status.alarms).map(|alarm| alarm.summary).collect()
+    market
+        .cluster()
+        .get_statuses()
+        .flat_map(|status| status.alarms)
+        .map(|alarm| format!("{}: {}", alarm.summary, alarm.cause))
+        .collect()
 }
 
 #[test]
@@ -105,7 +109,7 @@ fn burst_of_large_receipts_reaches_a_client_whose_shard_was_down() -> Result {
         market.spawn_with_options(home, module, &NoArguments, options).unwrap().root
     });
     market.call::<()>(trader, "add_purse", &(0, treasury))?;
-    // The trader forwards another account's rights to reply, which the system contracts keep in slots.
+    // The trader forwards another account's rights to reply, which a ledger keeps in slots.
     let [client_trader, client_agent] =
         [trader, agent].map(|handle| market.share_reference(handle, client_home).unwrap());
     let list_items = |key: u64| Vec::from_iter((0..120).map(|index| (key + 1) << 32 | index));
@@ -117,8 +121,7 @@ fn burst_of_large_receipts_reaches_a_client_whose_shard_was_down() -> Result {
         }
         call
     }));
-    let escrow = market.get_escrow_inspection(agent);
-    upgrade_system_contract(&mut market, escrow, ESCROW)?;
+    market.crash_all_shards();
 
     let client_shard = market.get_vat_id(client_home).shard();
     market.cluster().set_storage_allowance(StorageAllowance { spare_bytes: None, shard_reserve_bytes: 0 });

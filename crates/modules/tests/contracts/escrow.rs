@@ -72,12 +72,11 @@ fn binding_offer_ends_at_the_earlier_deadline() -> Result {
 fn cancel_and_deadline_need_no_working_agent() -> Result {
     let mut market = Market::default();
     let purse = market.open_ledger(UNITS).treasury;
-    let (non_agent, deleted_agent) = (market.spawn_fixture().root, market.spawn_example(kenvat_modules::SWAP_AGENT));
-    market.query::<()>(deleted_agent.control, "delete");
+    let non_agent = market.spawn_fixture().root;
     let (administration, suspended_agent) = (market.administration(), market.spawn_fixture().root);
     let suspended_vat = market.get_vat_id(suspended_agent).0;
     market.call::<()>(administration, "suspend_vat", &(suspended_vat,))?;
-    for agent in [non_agent, deleted_agent.root, suspended_agent] {
+    for agent in [non_agent, suspended_agent] {
         let [cancelled, expiring] = [(); 2].map(|()| market.make_offer(purse, agent, purse, create_terms(10, 1)));
         market.cancel_offer(cancelled)?;
         assert_eq!(market.wait_for_receipt(cancelled)?, create_refund_receipt(10, "cancelled"));

@@ -91,8 +91,13 @@ fn agent_that_traps_loops_or_stalls_delays_no_refund() -> Result {
         let agent = create_impostor(&mut market, &answer)?;
         let [cancelled, expiring] = [(); 2].map(|()| market.make_offer(purse, agent, purse, create_terms(10, 1)));
         market.cancel_offer(cancelled)?;
-        assert_eq!(market.wait_for_receipt(cancelled)?.reason.as_deref(), Some("cancelled"));
-        assert_eq!(market.wait_for_receipt(expiring)?.reason.as_deref(), Some("expired"));
+        let expected_reason = if answer == "never" { "expired" } else { "declined: the agent's handle_offer failed" };
+        let reasons = [cancelled, expiring].map(|offer| market.wait_for_receipt(offer).unwrap().reason.unwrap());
+        assert!(
+            reasons[0] == "cancelled" || (answer != "never" && reasons[0].starts_with(expected_reason)),
+            "{reasons:?}"
+        );
+        assert!(reasons[1].starts_with(expected_reason), "{reasons:?}");
         market.assert_balance(purse, 1000);
     }
     Ok(())

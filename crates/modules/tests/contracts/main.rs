@@ -2,6 +2,8 @@
 
 mod disk_space;
 mod escrow;
+mod escrow_conversion;
+mod escrow_runtime;
 mod examples;
 mod exchange_flaws;
 mod exhaustion;

@@ -129,7 +129,7 @@ fn work_after_the_approval_is_charged_to_the_offering_account() -> Result {
         let report: BTreeMap<String, BTreeMap<String, u64>> = market.query(home, "get_usage");
         turn_counts.push(report["usage"]["turn_count"]);
     }
-    // The offer at the ledger and at the escrow, the deadline and the refund.
-    assert_eq!(turn_counts, [4, 4]);
+    // The offer and its refund at the ledger.
+    assert_eq!(turn_counts, [2, 2]);
     Ok(())
 }

@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use kenvat_interface::{Amount, Handle, Result};
-use kenvat_modules::{ESCROW, LEDGER, SWAP_AGENT};
+use kenvat_modules::{LEDGER, SWAP_AGENT};
 
 use crate::market::{ITEMS, Market, create_payout_receipt, create_refund_receipt, create_terms};
 use crate::upgrade::upgrade_system_contract;
@@ -34,7 +34,7 @@ fn measure_fuel(market: &mut Market, purse: Handle, agent: Handle) -> Result<[u6
     Ok(lowest_fuel)
 }
 
-/// Puts all offers in one purse and one escrow, and then upgrades both contracts.
+/// Puts all offers in one purse and one escrow, and then upgrades the ledger.
 fn check_large_market(purse_count: u64, offer_count: u64) -> Result {
     let mut market = Market::default();
     let ledger = market.open_ledger(kenvat_interface::Supply::Units(u64::MAX));
@@ -56,12 +56,9 @@ fn check_large_market(purse_count: u64, offer_count: u64) -> Result {
     println!("fuel of [swap, cancel]: {small_fuel:?} when empty, {large_fuel:?} with {offer_count} open offers");
     assert!(large_fuel[0] < 2 * small_fuel[0] && large_fuel[1] < 2 * small_fuel[1] && large_fuel[1] < large_fuel[0]);
 
-    let escrow = market.get_escrow_inspection(agent);
-    for (name, reference, module) in [("ledger", ledger.mint, LEDGER), ("escrow", escrow, ESCROW)] {
-        let (start, start_time_us) = (Instant::now(), market.get_time_us());
-        upgrade_system_contract(&mut market, reference, module)?;
-        println!("{name} upgrade: {:?}, {} us of virtual time", start.elapsed(), market.get_time_us() - start_time_us);
-    }
+    let (start, start_time_us) = (Instant::now(), market.get_time_us());
+    upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
+    println!("ledger upgrade: {:?}, {} us of virtual time", start.elapsed(), market.get_time_us() - start_time_us);
     market.call::<()>(ledger.treasury, "cancel_offer", &(1_u64 << 32,))?;
     market.run_until_idle();
     let read_counters =

@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use kenvat_harness::{DrainOptions, Faults, Harness, HarnessOptions, SpawnOptions, SpawnedVat};
 use kenvat_interface::{AccountUsage, Amount, ByteString, Handle, NoArguments, Page, Result, Status};
-use kenvat_modules::{COUNTER, ESCROW, LEDGER, REGISTRY};
+use kenvat_modules::{COUNTER, LEDGER, REGISTRY};
 
 use crate::market::{
     FIXTURE, ITEMS, Market, TEST_AGENT, UNITS, assert_error, create_payout_receipt, create_refund_receipt, create_terms,
@@ -155,9 +155,9 @@ fn system_contracts_are_upgraded_with_open_holds() -> Result {
     let [cancelled, expiring] = [5, 6].map(|amount| market.open_offer(facet, funds, create_terms(amount, 9)).made);
     let expected_reports = [money, tickets].map(|ledger| market.audit_ledger(ledger));
 
-    for (reference, module) in [(money.mint, LEDGER), (tickets.mint, LEDGER), (buyer.escrow, ESCROW)] {
-        upgrade_system_contract(&mut market, reference, module)?;
-    }
+    [money, tickets].into_iter().try_for_each(|ledger| upgrade_system_contract(&mut market, ledger.mint, LEDGER))?;
+    let result = upgrade_system_contract(&mut market, buyer.escrow, LEDGER);
+    assert_error(result, Status::InvalidArgument, "an escrow is upgraded with its nodes");
     assert_eq!([money, tickets].map(|ledger| market.audit_ledger(ledger)), expected_reports);
     market.transfer(money.treasury, funds, 1)?;
     assert_eq!(market.wait_for_message(home).method, "handle_deposit");

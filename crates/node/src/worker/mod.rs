@@ -127,10 +127,7 @@ impl Worker {
         let WorkerConfig { id, settings, join_token_hashes, initial_map, seed, options } = config;
         let mut rng = ChaCha12Rng::from_seed(seed);
         let incarnation = rng.random();
-        let system_modules = SystemModules {
-            ledger: Bytes::from_static(kenvat_modules::LEDGER),
-            escrow: Bytes::from_static(kenvat_modules::ESCROW),
-        };
+        let system_modules = SystemModules { ledger: Bytes::from_static(kenvat_modules::LEDGER) };
         let mut worker = Self {
             id,
             incarnation,

@@ -1,8 +1,8 @@
-//! Upgrades, suspensions, deletions and failed turns under load. None may change a balance or lose a message.
+//! Upgrades, refunds, suspensions, deletions and failed turns under load. None may change a balance or lose a message.
 
 use kenvat_client::objects::Code;
-use kenvat_interface::Encode;
-use kenvat_protocol::{Role, Status, VatId};
+use kenvat_interface::{Decode, Encode, Handle, NoArguments, OfferInfo, Page};
+use kenvat_protocol::{Status, VatId};
 use rand::Rng;
 
 use super::Workload;
@@ -18,6 +18,12 @@ struct UpgradeOptions<'a> {
     code: Code<'a>,
 }
 
+#[derive(Decode)]
+#[value(crate = kenvat_interface, extensible)]
+struct EscrowEntry {
+    inspection: Handle,
+}
+
 impl Workload<'_> {
     pub(super) async fn intervene(&self) -> Result {
         let (simulation, market) = (self.simulation, &self.market);
@@ -25,11 +31,10 @@ impl Workload<'_> {
         let ledger = simulation.random().choose_value(&market.auditors).vat;
         // The first trader stays available for the checks that expect a particular error.
         let trader = simulation.random().choose_value(&market.traders[1..])[0].vat;
-        let escrow = VatId::new(agent.shard(), Role::Escrow, 0);
         let choice = simulation.random().random_range(0..8);
         let (name, result) = match choice {
             0 => ("ledger upgrades", self.upgrade_system_contract(ledger, kenvat_modules::LEDGER).await),
-            1 => ("escrow upgrades", self.upgrade_system_contract(escrow, kenvat_modules::ESCROW).await),
+            1 => ("operator's refunds", self.refund_first_offer(agent).await),
             2 => ("agent deletions", self.administration.call("delete_vat", &(agent.0,)).await),
             3 | 4 => ("suspensions", self.suspend_briefly(trader).await),
             5 => ("suspensions", self.suspend_briefly(agent).await),
@@ -47,6 +52,17 @@ impl Workload<'_> {
         self.administration
             .call("upgrade_system_contract", &(vat.0, UpgradeOptions { code: Code::Inline(module) }))
             .await
+    }
+
+    /// The refund races the decision of the offer's agent.
+    async fn refund_first_offer(&self, agent: VatId) -> std::result::Result<(), CallError> {
+        let EscrowEntry { inspection } = self.administration.call("get_escrow", &(agent.shard().0,)).await?;
+        let inspection = self.administration.session.get_object(inspection);
+        let page: Page<OfferInfo> = inspection.call("list_offers", &NoArguments).await?;
+        match page.entries.first() {
+            Some(offer) => inspection.call::<bool>("refund_offer", &(offer.id,)).await.map(drop),
+            None => Ok(()),
+        }
     }
 
     /// Makes the vat's input pile up in its durable inbox.

@@ -206,13 +206,9 @@ impl LargeMarket<'_> {
         }
         let administration = self.open_administration().await?;
         let escrow = administration.get_escrow(self.agents[0].vat().shard().0).await?;
-        for (name, vat, module) in [
-            ("upgrade_large_ledger", self.purses[0].0.vat().0, kenvat_modules::LEDGER),
-            ("upgrade_large_escrow", escrow.vat, kenvat_modules::ESCROW),
-        ] {
-            let upgrade = || administration.upgrade_system_contract(vat, UpgradeOptions { code: Code::Inline(module) });
-            suite.time_once(name, retry_overloaded(upgrade)).await?;
-        }
+        let (vat, module) = (self.purses[0].0.vat().0, kenvat_modules::LEDGER);
+        let upgrade = || administration.upgrade_system_contract(vat, UpgradeOptions { code: Code::Inline(module) });
+        suite.time_once("upgrade_large_ledger", retry_overloaded(upgrade)).await?;
         let restart_and_call = async {
             suite.restart_nodes()?;
             Ok(tokio::try_join!(self.purses[0].get_id(), escrow.inspection.get_usage(0))?)

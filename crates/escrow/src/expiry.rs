@@ -1,0 +1,93 @@
+//! Refunds the offers whose deadline has passed, round-robin across accounts and in bounded steps.
+//!
+//! A late refund is safe, because an offer past its deadline cannot settle.
+
+use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
+
+use kenvat_interface::{CloseReason, OfferId};
+use kenvat_protocol::state::StateError;
+use kenvat_protocol::{AccountId, HashMap};
+
+use crate::operation::Operation;
+
+/// The offers of one account that are refunded before the next account's, from each tier of the store.
+const QUANTUM_OFFER_COUNT: usize = 32;
+/// How often the host is asked again about a postponed account.
+const RECHECK_INTERVAL_US: u64 = 1_000;
+
+/// The accounts that have offers past their deadline.
+#[derive(Default)]
+pub struct ExpiryQueue {
+    /// The ids of each account's resident offers among those. Each account is in `rotation` or in `postponed_accounts`.
+    due_ids: HashMap<AccountId, VecDeque<OfferId>>,
+    rotation: VecDeque<AccountId>,
+    postponed_accounts: Vec<AccountId>,
+    last_step_us: u64,
+}
+
+impl ExpiryQueue {
+    fn insert_account(&mut self, account: AccountId) -> &mut VecDeque<OfferId> {
+        match self.due_ids.entry(account) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                self.rotation.push_back(account);
+                entry.insert(VecDeque::new())
+            }
+        }
+    }
+
+    pub fn next_deadline_us(&self) -> Option<u64> {
+        let recheck_us = (!self.postponed_accounts.is_empty()).then_some(self.last_step_us + RECHECK_INTERVAL_US);
+        if self.rotation.is_empty() { recheck_us } else { Some(0) }
+    }
+}
+
+impl Operation<'_> {
+    pub fn expire_offers(&mut self, max_fuel: u64) -> Result<(), StateError> {
+        let (queue, offers) = (&mut self.escrow.expiries, &mut self.escrow.offers);
+        queue.last_step_us = self.time_us;
+        queue.rotation.extend(queue.postponed_accounts.drain(..));
+        while let Some((account, id)) = offers.resident.pop_due_offer(self.time_us) {
+            queue.insert_account(account).push_back(id);
+        }
+        while let Some(account) = offers.archive.pop_due_account(self.time_us) {
+            queue.insert_account(account);
+        }
+        while let Some(account) = self.escrow.expiries.rotation.pop_front() {
+            if self.host.should_postpone_expiries(account) {
+                self.escrow.expiries.postponed_accounts.push(account);
+            } else if self.expire_quantum(account)? {
+                self.escrow.expiries.rotation.push_back(account);
+            } else {
+                self.escrow.expiries.due_ids.remove(&account);
+            }
+            if self.fuel_used >= max_fuel {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether `account` may have further offers past their deadline.
+    fn expire_quantum(&mut self, account: AccountId) -> Result<bool, StateError> {
+        for _ in 0..QUANTUM_OFFER_COUNT {
+            let Some(id) = self.escrow.expiries.insert_account(account).pop_front() else { break };
+            // An offer that has moved to the archive is found there.
+            let Some(stored) = self.escrow.offers.resident.find_offer(id)? else { continue };
+            self.charge_offer(&stored);
+            if stored.offer.deadline_us <= self.time_us {
+                self.close_offer(&stored, "expired", CloseReason::Expired);
+            } else {
+                // The operator has set the shard's time back, so the offer awaits its deadline again.
+                self.escrow.offers.modify_offer(stored, |_| {}, self.host);
+            }
+        }
+        let archived_offers = self.escrow.offers.archive.read_due_offers(account, QUANTUM_OFFER_COUNT, self.host)?;
+        for stored in &archived_offers {
+            self.charge_offer(stored);
+            self.close_offer(stored, "expired", CloseReason::Expired);
+        }
+        Ok(archived_offers.len() == QUANTUM_OFFER_COUNT || !self.escrow.expiries.insert_account(account).is_empty())
+    }
+}

@@ -1,0 +1,117 @@
+//! What the operator and the holders of purses learn about open offers, and the operator's refund.
+
+use kenvat_interface::limits::MAX_PAGE_ENTRY_COUNT;
+use kenvat_interface::{AccountUsage, CloseReason, OfferFilter, OfferId, OfferInfo, OfferState, Page};
+use kenvat_protocol::AccountId;
+use kenvat_protocol::message::Message;
+use kenvat_protocol::state::StateError;
+
+use crate::AgentState;
+use crate::arguments::decode_arguments;
+use crate::offer::Offer;
+use crate::operation::{MethodResult, Operation, create_method_error};
+use crate::store::StoredOffer;
+
+/// A page ends after this much work, so a filter that matches few offers gives short or empty pages.
+const MAX_PAGE_FUEL: u64 = 20_000_000;
+/// The archived offers that one read takes.
+const READ_OFFER_COUNT: usize = 64;
+const SORTED_ID_FUEL: u64 = 200;
+
+fn is_selected(offer: &Offer, filter: &OfferFilter) -> bool {
+    let ledgers = [offer.get_give_ledger().0, offer.get_want_ledger().0];
+    filter.ledger.is_none_or(|ledger| ledgers.contains(&ledger))
+        && filter.account.is_none_or(|account| account == offer.account.0)
+        && filter.agent.is_none_or(|agent| agent == offer.agent.vat.0)
+}
+
+impl Operation<'_> {
+    pub fn call_operator_method(&mut self, method: &[u8], message: &Message) -> MethodResult {
+        match method {
+            b"list_offers" => {
+                decode_arguments!(message, "list_offers", cursor: Option<u64>, filter: Option<OfferFilter>);
+                let page = self.list_offers(cursor.unwrap_or(0), &filter.unwrap_or_default())?;
+                self.send_result(message, &page);
+            }
+            b"inspect_offer" => {
+                decode_arguments!(message, "inspect_offer", offer_id: OfferId);
+                let info = self.find_offer(offer_id)?.map(|stored| self.create_info(stored.offer)).transpose()?;
+                self.send_result(message, &info);
+            }
+            b"refund_offer" => {
+                decode_arguments!(message, "refund_offer", offer_id: OfferId);
+                let found = self.find_offer(offer_id)?;
+                if let Some(stored) = &found {
+                    self.close_offer(stored, "declined: the operator refunded the offer", CloseReason::Cancelled);
+                }
+                self.send_result(message, &found.is_some());
+            }
+            b"get_usage" => {
+                decode_arguments!(message, "get_usage", account: u64);
+                let offer_weight = self.escrow.offers.get_usage(AccountId(account)).try_into().unwrap_or(u32::MAX);
+                self.send_result(message, &AccountUsage { offer_weight, ..AccountUsage::default() });
+            }
+            _ => return Err(create_method_error(method, "list_offers, inspect_offer, refund_offer, get_usage")),
+        }
+        Ok(())
+    }
+
+    /// Answers a ledger's caller with the offer, or with the ledger's `fallback` if it is already decided.
+    pub fn describe_offer(&mut self, message: &Message) -> MethodResult {
+        decode_arguments!(message, "describe_offer", id: OfferId, fallback: OfferInfo);
+        let info = match self.find_offer(id)?.filter(|stored| stored.offer.hold_vat == message.sender) {
+            Some(stored) => self.create_info(stored.offer)?,
+            None => fallback,
+        };
+        self.send_result(message, &info);
+        Ok(())
+    }
+
+    fn create_info(&mut self, offer: Offer) -> Result<OfferInfo, StateError> {
+        Ok(OfferInfo {
+            state: OfferState::Open,
+            waiting_for: offer.agent.vat.0,
+            give_ledger: offer.get_give_ledger().0,
+            purse: offer.hold.0,
+            offer_key: offer.hold.1,
+            id: Some(offer.id),
+            want_ledger: Some(offer.get_want_ledger().0),
+            deadline_us: Some(offer.deadline_us),
+            account: Some(offer.account.0),
+            is_agent_suspended: Some(self.host.get_agent_state(offer.agent.vat)? == AgentState::Suspended),
+            give: offer.give,
+            want: Some(offer.want),
+        })
+    }
+
+    /// Lists the offers from `first_id` on, in the order of their ids.
+    fn list_offers(&mut self, first_id: OfferId, filter: &OfferFilter) -> Result<Page<OfferInfo>, StateError> {
+        let resident_ids = self.escrow.offers.resident.list_ids(first_id);
+        self.fuel_used += resident_ids.len() as u64 * SORTED_ID_FUEL;
+        let mut resident_ids = resident_ids.into_iter().peekable();
+        let (mut archived_offers, mut next_archived_id) = (Vec::new().into_iter().peekable(), Some(first_id));
+        let (mut page, mut weight) = (Page { entries: Vec::new(), next: None }, 0);
+        loop {
+            if let Some(id) = next_archived_id.filter(|_| archived_offers.peek().is_none()) {
+                let offers = self.escrow.offers.archive.read_offers(id, READ_OFFER_COUNT, self.host)?;
+                offers.iter().for_each(|stored| self.charge_offer(stored));
+                next_archived_id = offers.get(READ_OFFER_COUNT - 1).and_then(|stored| stored.offer.id.checked_add(1));
+                archived_offers = offers.into_iter().peekable();
+            }
+            let archived_id = archived_offers.peek().map(|stored: &StoredOffer| stored.offer.id);
+            let found = match resident_ids.next_if(|&id| archived_id.is_none_or(|archived_id| id < archived_id)) {
+                Some(id) => self.find_offer(id)?,
+                None => archived_offers.next(),
+            };
+            let Some(stored) = found else { return Ok(page) };
+            let is_exhausted = self.fuel_used >= MAX_PAGE_FUEL && stored.offer.id > first_id;
+            if weight >= MAX_PAGE_ENTRY_COUNT || is_exhausted {
+                return Ok(Page { next: Some(stored.offer.id), ..page });
+            }
+            if is_selected(&stored.offer, filter) {
+                weight += stored.get_weight() as usize;
+                page.entries.push(self.create_info(stored.offer)?);
+            }
+        }
+    }
+}

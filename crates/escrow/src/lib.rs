@@ -1,0 +1,100 @@
+//! A shard's escrow: holds the offers made to the shard's agents, and decides each one once.
+//!
+//! An offer is decided by the operation that removes its record, and that operation sends every payout of the decision. The
+//! kernel puts both into one batch. Nothing here is undone, so each method checks everything before its first change.
+//!
+//! A ledger sends `add` once for each hold, and the escrow answers it with exactly one `pay`, `refund` or entry of
+//! `distribute`. The right to reply to `make_offer` travels with those messages. `docs/rights.md` has the methods, and
+//! `journal/native-escrow.md` the reasons for the storage layout.
+
+mod arguments;
+mod conversion;
+mod deleted_agents;
+mod expiry;
+mod host;
+mod inspection;
+mod lifecycle;
+mod offer;
+mod operation;
+mod outgoing;
+mod settlement;
+mod store;
+
+use kenvat_protocol::message::Message;
+use kenvat_protocol::state::{StateError, StateReader, WriteBatch};
+use kenvat_protocol::{BatchId, Role, ShardId, VatId};
+
+pub use self::host::{AgentState, Host};
+pub use self::lifecycle::create_failure_report;
+pub use self::offer::BYTES_PER_WEIGHT;
+use self::operation::Operation;
+use self::{deleted_agents::DeletedAgents, expiry::ExpiryQueue, store::OfferStore};
+
+/// The object that the kernel gives to the operator.
+pub const OPERATOR_OBJECT: u64 = 1;
+/// The default number of offers that an escrow keeps in memory. They take at most 24 MiB, and 7 MiB at an ordinary size.
+pub const DEFAULT_RESIDENT_OFFER_COUNT: usize = 32_768;
+
+/// The escrow of one shard, on its leader. Like the kernel, it runs ahead of the disk.
+pub struct Escrow {
+    id: VatId,
+    offers: OfferStore,
+    expiries: ExpiryQueue,
+    deleted_agents: DeletedAgents,
+}
+
+impl Escrow {
+    /// Opens the committed state. It reads the resident offers, and one record for each account that has others.
+    pub fn open(shard: ShardId, max_resident_count: usize, state: &mut dyn StateReader) -> Result<Self, StateError> {
+        Ok(Self {
+            id: VatId::new(shard, Role::Escrow, 0),
+            offers: OfferStore::open(max_resident_count, state)?,
+            expiries: ExpiryQueue::default(),
+            deleted_agents: DeletedAgents::open(state)?,
+        })
+    }
+
+    pub fn id(&self) -> VatId {
+        self.id
+    }
+
+    pub fn open_offer_count(&self) -> u64 {
+        self.offers.get_count()
+    }
+
+    /// Handles a message for the escrow, and returns its cost in fuel.
+    #[inline]
+    pub fn handle_message(&mut self, message: Message, host: &mut dyn Host) -> Result<u64, StateError> {
+        Operation::run(self, host, |operation| operation.dispatch_message(message))
+    }
+
+    /// Refunds expired offers and those of deleted agents, for about `max_fuel`.
+    pub fn run_step(&mut self, max_fuel: u64, host: &mut dyn Host) -> Result<(), StateError> {
+        Operation::run(self, host, |operation| {
+            operation.mark_orphaned_offers(max_fuel / 2)?;
+            operation.expire_offers(max_fuel)
+        })
+        .map(drop)
+    }
+
+    /// Returns the time at which [`Self::run_step`] next has work.
+    pub fn next_deadline_us(&self) -> Option<u64> {
+        let deadlines_us = [self.offers.next_deadline_us(), self.expiries.next_deadline_us()];
+        if self.deleted_agents.is_empty() { deadlines_us.into_iter().flatten().min() } else { Some(0) }
+    }
+
+    /// Estimates what [`Self::write_changes`] would add. It is zero only if there is nothing to add.
+    pub fn estimate_unwritten_bytes(&self) -> usize {
+        self.offers.estimate_unwritten_bytes()
+    }
+
+    /// Adds the net changes of the resident offers since the last call to `batch`.
+    pub fn write_changes(&mut self, batch: &mut WriteBatch, batch_id: BatchId) {
+        self.offers.write_changes(batch, batch_id);
+    }
+
+    /// Records that all batches through `batch_id` have committed.
+    pub fn handle_commit(&mut self, batch_id: BatchId) {
+        self.offers.handle_commit(batch_id);
+    }
+}

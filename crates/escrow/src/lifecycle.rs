@@ -1,0 +1,157 @@
+//! Opens offers, and refunds them.
+
+use kenvat_interface::limits::MAX_REASON_BYTES;
+use kenvat_interface::{CloseReason, Decoder, Handle, OfferId, Receipt, Terms};
+use kenvat_protocol::abi::ROOT_OBJECT;
+use kenvat_protocol::message::{Message, MessageKind, ObjectReference};
+use kenvat_protocol::state::StateError;
+use kenvat_protocol::{AccountId, Role, VatId};
+
+use crate::arguments::{decode_arguments, resolve_object};
+use crate::offer::{HoldKey, Offer};
+use crate::operation::{ARCHIVE_FUEL, MethodResult, Operation, get_reply_target};
+use crate::outgoing::{Call, NEXT_REFERENCE};
+use crate::store::StoredOffer;
+
+const OFFER_METHOD: &str = "handle_offer";
+
+/// Shortens a third party's text to the length that a receipt may carry.
+fn truncate_reason(reason: &str) -> &str {
+    &reason[..reason.floor_char_boundary(MAX_REASON_BYTES)]
+}
+
+/// If `message` is an escrow's `handle_offer`, returns the call that makes the escrow refund the offer. The kernel sends it
+/// when the agent's turn has failed or the agent does not exist. No third party has a reference to the call's target.
+pub fn create_failure_report(message: &Message, cause: &str) -> Option<Message> {
+    let MessageKind::Call { target, method, .. } = &message.kind else { return None };
+    if message.sender.role() != Some(Role::Escrow) || method != OFFER_METHOD {
+        return None;
+    }
+    let mut handles = [NEXT_REFERENCE];
+    let mut decoder = Decoder::new(&message.payload, &mut handles);
+    decoder.begin_array().and_then(|_| decoder.take_handle()).and_then(|_| decoder.begin_array()).ok()?;
+    let arguments = (decoder.read_u64().ok()?, truncate_reason(cause));
+    Some(Call::to_peer(message.sender, "decline", &arguments).into_message(target.vat, message.account))
+}
+
+impl Operation<'_> {
+    #[inline]
+    pub fn add_offer(&mut self, message: &Message) -> MethodResult {
+        decode_arguments!(message, "add", id: OfferId, hold: HoldKey, account: u64, agent: Handle, destination: Handle, terms: Terms);
+        let Terms { give, want, data, deadline_us, timeout_us, is_cancellable } = terms;
+        let timeout_deadline_us = self.time_us.saturating_add(timeout_us.unwrap_or(u64::MAX));
+        let offer = Offer {
+            id,
+            hold_vat: message.sender,
+            hold,
+            account: AccountId(account),
+            agent: resolve_object(message, agent)?,
+            destination: resolve_object(message, destination)?,
+            receipt: get_reply_target(message),
+            give,
+            want,
+            data,
+            deadline_us: deadline_us.unwrap_or(u64::MAX).min(timeout_deadline_us),
+            is_refusal_sent: false,
+            is_agent_deleted: false,
+        };
+        if let Some(reason) = self.prepare_offer(&offer)? {
+            self.send_refund(&offer, &reason);
+            return Ok(());
+        }
+        self.insert_prepared(&offer)?;
+        // The fields of `OfferView`.
+        let (give_ledger, want_ledger) = (offer.get_give_ledger().0, offer.get_want_ledger().0);
+        let is_cancellable = is_cancellable != Some(false);
+        let view = (id, account, give_ledger, &offer.give, want_ledger, &offer.want, offer.deadline_us, is_cancellable);
+        let call = Call::new(offer.agent.clone(), OFFER_METHOD, &(NEXT_REFERENCE, view, &offer.data));
+        let call = call.with_object(ObjectReference::new(self.escrow.id, ROOT_OBJECT));
+        self.send_call(offer.account, Call { is_pre_admitted: false, ..call });
+        Ok(())
+    }
+
+    /// Encodes the record of a new offer. Returns the reason for its refund if the escrow does not accept it.
+    #[inline]
+    fn prepare_offer(&mut self, offer: &Offer) -> Result<Option<String>, StateError> {
+        let (offers, account, agent) = (&mut self.escrow.offers, offer.account, offer.agent.vat);
+        let (weight, limit) = (offers.prepare_record(offer), self.host.get_offer_quota(account)?);
+        Ok(Some(if offer.deadline_us <= self.time_us {
+            "expired".into()
+        } else if offers.contains_id(offer.id, self.host)? {
+            // Each ledger counts from a random base, so ids collide only by a very rare accident.
+            "declined: the offer's id is in use; retry".into()
+        } else if offers.get_usage(account) + weight > limit {
+            let vat = self.escrow.id;
+            format!("declined: account {account} would exceed its limit of {limit} open offers in vat {vat}")
+        } else if !self.host.admit_call(account, agent, OFFER_METHOD.as_bytes()) {
+            format!("declined: agent {agent} is overloaded; retry later")
+        } else {
+            return Ok(None);
+        }))
+    }
+
+    #[inline]
+    pub fn insert_prepared(&mut self, offer: &Offer) -> Result<(), StateError> {
+        self.fuel_used += u64::from(self.escrow.offers.insert_prepared(offer, self.host)?) * ARCHIVE_FUEL;
+        Ok(())
+    }
+
+    fn send_refund(&mut self, offer: &Offer, reason: &str) {
+        let call = Call::to_peer(offer.hold_vat, "refund", &(offer.hold, reason));
+        self.send_call(offer.account, call.with_reply(offer.receipt));
+    }
+
+    /// Refunds an offer without telling its agent.
+    pub fn refund_offer(&mut self, stored: &StoredOffer, reason: &str) {
+        self.remove_offer(stored);
+        self.send_refund(&stored.offer, reason);
+    }
+
+    /// Refunds an offer that its agent has not decided, and tells the agent.
+    pub fn close_offer(&mut self, stored: &StoredOffer, reason: &str, close_reason: CloseReason) {
+        let offer = &stored.offer;
+        if offer.is_agent_deleted {
+            return self.refund_offer(stored, &format!("declined: agent {} was deleted", offer.agent.vat));
+        }
+        self.refund_offer(stored, reason);
+        let call = Call::new(offer.agent.clone(), "handle_offer_closed", &(offer.id, close_reason, &offer.data));
+        self.send_call(offer.account, call);
+    }
+
+    pub fn cancel_offer(&mut self, message: &Message) -> MethodResult {
+        decode_arguments!(message, "cancel", id: OfferId);
+        if let Some(stored) = self.find_offer(id)?.filter(|stored| stored.offer.hold_vat == message.sender) {
+            self.close_offer(&stored, "cancelled", CloseReason::Cancelled);
+        }
+        self.send_result(message, &());
+        Ok(())
+    }
+
+    pub fn reject_offer(&mut self, message: &Message) -> MethodResult {
+        decode_arguments!(message, "reject", offer_id: OfferId, reason: &str);
+        if let Some(stored) = self.find_decidable_offer(offer_id, message.sender)? {
+            self.refund_offer(&stored, &format!("rejected: {}", truncate_reason(reason)));
+        }
+        self.send_result(message, &());
+        Ok(())
+    }
+
+    /// Handles the result of [`create_failure_report`].
+    #[cold]
+    pub fn decline_failed_offer(&mut self, message: &Message) -> MethodResult {
+        decode_arguments!(message, "decline", id: OfferId, cause: &str);
+        if let Some(stored) = self.find_decidable_offer(id, message.sender)? {
+            self.refund_offer(&stored, &format!("declined: the agent's {OFFER_METHOD} failed: {cause}"));
+        }
+        Ok(())
+    }
+
+    /// Passes a receipt to the ledger that returns its change, behind the message that credits that change.
+    pub fn relay_receipt(&mut self, message: &Message) -> MethodResult {
+        decode_arguments!(message, "relay_receipt", ledger: u64, receipt: Receipt);
+        let purse = receipt.purse.map(|handle| resolve_object(message, handle)).transpose()?;
+        let call = Call::to_peer(VatId(ledger), "deliver_receipt", &(receipt,)).with_reply(get_reply_target(message));
+        self.send_call(message.account, purse.into_iter().fold(call, Call::with_object));
+        Ok(())
+    }
+}

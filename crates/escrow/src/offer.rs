@@ -1,0 +1,126 @@
+//! An open offer and its stored record.
+
+use kenvat_interface::{Amount, Data, OfferId, decode_payload};
+use kenvat_protocol::codec::{DecodeError, Reader, write_varint};
+use kenvat_protocol::message::{ObjectReference, ReplyTarget};
+use kenvat_protocol::{AccountId, VatId};
+
+/// An offer weighs 1 for each started multiple of this many bytes of its record.
+pub const BYTES_PER_WEIGHT: usize = 256;
+
+const FLAG_HAS_RECEIPT: u8 = 1;
+const FLAG_GIVES_ITEMS: u8 = 1 << 1;
+const FLAG_WANTS_ITEMS: u8 = 1 << 2;
+const FLAG_IS_REFUSAL_SENT: u8 = 1 << 3;
+const FLAG_IS_AGENT_DELETED: u8 = 1 << 4;
+
+/// A purse id and an offer key, which name a hold within its vat.
+pub type HoldKey = (u64, u64);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Offer {
+    pub id: OfferId,
+    /// The vat that sent `add`, which is a ledger or one of its partitions.
+    pub hold_vat: VatId,
+    pub hold: HoldKey,
+    pub account: AccountId,
+    pub agent: ObjectReference,
+    pub destination: ObjectReference,
+    /// The right to answer `make_offer`.
+    pub receipt: Option<ReplyTarget>,
+    pub give: Amount,
+    pub want: Amount,
+    pub data: Data,
+    pub deadline_us: u64,
+    /// Whether the offer has used its one pre-admitted `handle_settlement_refused`.
+    pub is_refusal_sent: bool,
+    /// Such an offer has deadline 0.
+    pub is_agent_deleted: bool,
+}
+
+pub fn get_weight(record: &[u8]) -> u64 {
+    record.len().div_ceil(BYTES_PER_WEIGHT) as u64
+}
+
+impl Offer {
+    /// Returns the attested id of the ledger that holds `give`.
+    pub fn get_give_ledger(&self) -> VatId {
+        self.hold_vat.get_ledger_vat()
+    }
+
+    /// Returns the attested id of the ledger from which `want` must come.
+    pub fn get_want_ledger(&self) -> VatId {
+        self.destination.vat.get_ledger_vat()
+    }
+
+    /// Appends the record. It ends with `data`, so the container must record its length.
+    pub fn encode(&self, output: &mut Vec<u8>) {
+        let flags = [
+            (FLAG_HAS_RECEIPT, self.receipt.is_some()),
+            (FLAG_GIVES_ITEMS, matches!(self.give, Amount::Items(_))),
+            (FLAG_WANTS_ITEMS, matches!(self.want, Amount::Items(_))),
+            (FLAG_IS_REFUSAL_SENT, self.is_refusal_sent),
+            (FLAG_IS_AGENT_DELETED, self.is_agent_deleted),
+        ];
+        output.push(flags.into_iter().map(|(flag, is_set)| flag * u8::from(is_set)).sum());
+        output.extend_from_slice(&self.id.to_le_bytes());
+        output.extend_from_slice(&self.deadline_us.to_le_bytes());
+        for value in [self.hold_vat.0, self.hold.0, self.hold.1, self.account.0] {
+            write_varint(output, value);
+        }
+        self.agent.encode(output);
+        self.destination.encode(output);
+        if let Some(ReplyTarget { vat, call_id, account }) = self.receipt {
+            [vat.0, call_id, account.0].into_iter().for_each(|value| write_varint(output, value));
+        }
+        encode_amount(&self.give, output);
+        encode_amount(&self.want, output);
+        output.extend_from_slice(self.data.as_bytes());
+    }
+
+    pub fn decode(record: &[u8]) -> Result<Self, DecodeError> {
+        let reader = &mut Reader::new(record);
+        let (flags, id, deadline_us) = (reader.read_u8()?, read_word(reader)?, read_word(reader)?);
+        let has_flag = |flag| flags & flag != 0;
+        let create_data_error = |_| DecodeError::InvalidValue { field: "data of offer", value: id };
+        Ok(Self {
+            id,
+            deadline_us,
+            hold_vat: VatId(reader.read_varint()?),
+            hold: (reader.read_varint()?, reader.read_varint()?),
+            account: AccountId(reader.read_varint()?),
+            agent: ObjectReference::decode(reader)?,
+            destination: ObjectReference::decode(reader)?,
+            receipt: has_flag(FLAG_HAS_RECEIPT).then(|| decode_reply_target(reader)).transpose()?,
+            give: decode_amount(has_flag(FLAG_GIVES_ITEMS), reader)?,
+            want: decode_amount(has_flag(FLAG_WANTS_ITEMS), reader)?,
+            data: decode_payload(reader.remaining(), &mut []).map_err(create_data_error)?,
+            is_refusal_sent: has_flag(FLAG_IS_REFUSAL_SENT),
+            is_agent_deleted: has_flag(FLAG_IS_AGENT_DELETED),
+        })
+    }
+}
+
+fn read_word(reader: &mut Reader<'_>) -> Result<u64, DecodeError> {
+    reader.read_exact(size_of::<u64>())?.try_into().map(u64::from_le_bytes).map_err(|_| DecodeError::Truncated)
+}
+
+fn decode_reply_target(reader: &mut Reader<'_>) -> Result<ReplyTarget, DecodeError> {
+    let (vat, call_id) = (VatId(reader.read_varint()?), reader.read_varint()?);
+    Ok(ReplyTarget { vat, call_id, account: AccountId(reader.read_varint()?) })
+}
+
+/// Item ids are stored whole, not as differences, so that an offer's weight bounds the size of its messages too.
+fn encode_amount(amount: &Amount, output: &mut Vec<u8>) {
+    write_varint(output, amount.count());
+    amount.items().iter().for_each(|&item| write_varint(output, item));
+}
+
+fn decode_amount(has_items: bool, reader: &mut Reader<'_>) -> Result<Amount, DecodeError> {
+    let count = reader.read_varint()?;
+    if has_items {
+        (0..count).map(|_| reader.read_varint()).collect::<Result<_, _>>().map(Amount::Items)
+    } else {
+        Ok(Amount::Units(count))
+    }
+}

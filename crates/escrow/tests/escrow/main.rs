@@ -1,0 +1,121 @@
+mod model;
+
+use std::collections::BTreeSet;
+
+use kenvat_escrow::OPERATOR_OBJECT;
+use kenvat_interface::{Encode, Terms, encode_payload};
+use kenvat_protocol::abi::{PEER_OBJECT, ROOT_OBJECT};
+use kenvat_protocol::message::{Message, MessageKind, ObjectReference, ReplyTarget};
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+use crate::model::{ACTION_BYTES, Driver, OpenOffer, get_account, get_ledger};
+
+const DEADLINE_US: u64 = 2000;
+
+fn add_offer(driver: &mut Driver, id: u64, account_index: u8, data: &str) -> bool {
+    let (account, agent, ledger) = (get_account(account_index), driver.get_agent(0), get_ledger(0));
+    let terms = Terms::new(1, 1).with_data(data).with_deadline_us(DEADLINE_US);
+    driver.add_offer(id, OpenOffer { account, agent, give_ledger: ledger, want_ledger: ledger, terms })
+}
+
+fn swap_offers(driver: &mut Driver, left_id: u64, right_id: u64) {
+    let (ids, _) = driver.call_method(driver.get_agent(0), ROOT_OBJECT, "swap", &(left_id, right_id));
+    assert_eq!(ids, BTreeSet::from([left_id, right_id]));
+}
+
+proptest! {
+    #[test]
+    fn every_sequence_of_actions_matches_the_model(
+        max_resident_count in 1..24_usize,
+        actions in vec(any::<[u8; ACTION_BYTES]>(), 0..600),
+        payload in vec(any::<u8>(), 0..24),
+    ) {
+        let mut driver = Driver::new(max_resident_count);
+        actions.into_iter().for_each(|action| driver.run_action(action, &payload));
+        driver.check_end();
+    }
+}
+
+#[test]
+fn brief_offer_costs_one_short_record_and_no_read() {
+    let mut driver = Driver::new(16);
+    assert!(add_offer(&mut driver, 1, 0, "") && add_offer(&mut driver, 2, 0, ""));
+    swap_offers(&mut driver, 1, 2);
+    assert_eq!(driver.commit_batch(), 0, "both offers ended in their first batch");
+
+    assert!(add_offer(&mut driver, 3, 0, ""));
+    assert!((40..80).contains(&driver.commit_batch()));
+    assert!(add_offer(&mut driver, 4, 0, ""));
+    swap_offers(&mut driver, 3, 4);
+    assert!((1..=4).contains(&driver.commit_batch()));
+    assert_eq!((driver.current.host.read_count, driver.paid_count), (0, 4));
+}
+
+#[test]
+fn new_offers_need_no_read_beside_archived_ones() {
+    let mut driver = Driver::new(4);
+    (0..100).for_each(|id| assert!(add_offer(&mut driver, id, 0, "")));
+    driver.commit_batch();
+    driver.restart_escrow();
+    driver.current.host.read_count = 0;
+    (100..1000).for_each(|id| assert!(add_offer(&mut driver, id, 0, "")));
+    assert_eq!(driver.current.host.read_count, 1);
+    assert!(!add_offer(&mut driver, 500, 0, ""), "the id is in use");
+    driver.check_end();
+}
+
+#[test]
+fn quota_counts_the_size_of_an_offer_until_its_end_has_committed() {
+    let mut driver = Driver::new(16);
+    driver.current.host.quota = 6;
+    assert!(add_offer(&mut driver, 1, 0, &"x".repeat(1000)) && add_offer(&mut driver, 2, 0, ""));
+    assert!(!add_offer(&mut driver, 3, 0, "") && add_offer(&mut driver, 3, 1, ""));
+    swap_offers(&mut driver, 1, 2);
+    assert!(!add_offer(&mut driver, 4, 0, ""));
+    driver.commit_batch();
+    assert!(add_offer(&mut driver, 4, 0, ""));
+}
+
+#[test]
+fn mass_expiry_takes_bounded_steps_and_delays_no_other_account() {
+    let mut driver = Driver::new(1000);
+    (0..20_000).for_each(|id| assert!(add_offer(&mut driver, id, 0, "")));
+    assert!(add_offer(&mut driver, 20_000, 1, "") && add_offer(&mut driver, 20_001, 2, ""));
+    let host = &mut driver.current.host;
+    (host.time_us, host.postponed_account) = (DEADLINE_US, Some(get_account(2)));
+    let ids = driver.run_step(2_000_000);
+    assert!(ids.contains(&20_000) && !ids.contains(&20_001) && ids.len() < 500, "{} refunds", ids.len());
+    driver.current.host.postponed_account = None;
+    assert!(driver.run_step(2_000_000).contains(&20_001));
+    driver.check_end();
+}
+
+#[test]
+fn contract_of_the_same_shard_gets_at_once_only_the_answers_to_its_decisions() {
+    let mut driver = Driver::new(16);
+    let (escrow, agent, account) = (driver.escrow.id(), driver.get_agent(0), get_account(0));
+    // Returns how often the call or its answer to `agent` takes the shard's channel to itself.
+    let mut count_commits = |sender, object_id, method: &'static str, arguments: &dyn Encode| {
+        let (target, reply) =
+            (ObjectReference::new(escrow, object_id), Some(ReplyTarget { vat: agent, call_id: 1, account }));
+        let kind = MessageKind::Call { target, method: method.into(), reply, is_pre_admitted: false };
+        let mut message = Message {
+            sender,
+            account,
+            kind,
+            references: Default::default(),
+            payload: encode_payload(arguments).0.into(),
+        };
+        let delivery_count = (1..).find(|_| {
+            driver.escrow.handle_message(message.clone(), &mut driver.current.host).unwrap();
+            message = driver.current.host.messages.pop().unwrap();
+            message.receiver() == agent
+        });
+        delivery_count.unwrap() - 1
+    };
+    assert_eq!(count_commits(agent, ROOT_OBJECT, "reject", &(1, "no")), 0);
+    assert_eq!(count_commits(get_ledger(0), PEER_OBJECT, "cancel", &(1,)), 1);
+    assert_eq!(count_commits(get_ledger(0), ROOT_OBJECT, "unknown", &(1,)), 1);
+    assert_eq!(count_commits(agent, OPERATOR_OBJECT, "refund_offer", &(1,)), 2, "both the call and its answer wait");
+}

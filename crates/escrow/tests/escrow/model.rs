@@ -1,0 +1,373 @@
+//! Drives an escrow with arbitrary actions and crashes, and compares it with a map of open offers. The fuzz target `escrow`
+//! shares this file.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+use kenvat_escrow::{AgentState, Escrow, Host, OPERATOR_OBJECT};
+use kenvat_interface::{
+    Allocation, Amount, Decoder, Encode, Handle, NoArguments, OfferFilter, OfferId, OfferInfo, Page, Terms,
+    decode_payload, encode_payload,
+};
+use kenvat_protocol::abi::{PEER_OBJECT, ROOT_OBJECT};
+use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference, ReplyTarget};
+use kenvat_protocol::state::{MemoryState, StateError, StateKey, WriteBatch};
+use kenvat_protocol::{AccountId, BatchId, Role, ShardId, Status, VatId};
+
+const SHARD: ShardId = ShardId(1);
+const SESSION: VatId = VatId::new(ShardId(2), Role::Session, 1);
+const HANDLE: Handle = Handle { kind: Handle::SLOT, value: 0 };
+/// An action is a selector and its operands.
+pub const ACTION_BYTES: usize = 5;
+
+pub fn get_ledger(index: u8) -> VatId {
+    VatId::new(ShardId(2), Role::Ledger, u64::from(index % 2) + 1)
+}
+
+pub fn get_account(index: u8) -> AccountId {
+    AccountId(VatId::new(SHARD, Role::Account, u64::from(index % 3) + 1).0)
+}
+
+#[derive(Clone, Default)]
+pub struct TestHost {
+    pub time_us: u64,
+    pub state: MemoryState,
+    pub messages: Vec<Message>,
+    pub postponed_account: Option<AccountId>,
+    pub quota: u64,
+    pub read_count: u64,
+}
+
+impl Host for TestHost {
+    fn get_time_us(&self) -> u64 {
+        self.time_us
+    }
+
+    fn read_value(&mut self, key: StateKey) -> Result<Option<Bytes>, StateError> {
+        Ok(self.scan_values(key..=key, 1)?.pop().map(|(_, value)| value))
+    }
+
+    fn scan_values(
+        &mut self,
+        range: RangeInclusive<StateKey>,
+        limit: usize,
+    ) -> Result<Vec<(StateKey, Bytes)>, StateError> {
+        self.read_count += 1;
+        Ok(self.state.values.range(range).take(limit).map(|(key, value)| (*key, value.clone().into())).collect())
+    }
+
+    fn put_value(&mut self, key: StateKey, value: Bytes) {
+        self.state.values.insert(key, value.into());
+    }
+
+    fn delete_value(&mut self, key: StateKey) {
+        assert!(self.state.values.remove(&key).is_some(), "{key:?} is not stored");
+    }
+
+    fn get_offer_quota(&mut self, _account: AccountId) -> Result<u64, StateError> {
+        Ok(self.quota)
+    }
+
+    fn get_agent_state(&mut self, _agent: VatId) -> Result<AgentState, StateError> {
+        Ok(AgentState::Running)
+    }
+
+    fn admit_call(&mut self, _account: AccountId, _agent: VatId, _method: &[u8]) -> bool {
+        true
+    }
+
+    fn send_message(&mut self, message: Message) {
+        self.messages.push(message);
+    }
+
+    fn create_refusals(&self, message: &Message, status: Status, reason: &str) -> Vec<Message> {
+        let MessageKind::Call { reply: Some(target), .. } = message.kind else { return Vec::new() };
+        vec![Message::new_error_reply(message.receiver(), message.account, target, status, reason)]
+    }
+
+    fn should_postpone_expiries(&mut self, account: AccountId) -> bool {
+        self.postponed_account == Some(account)
+    }
+}
+
+#[derive(Clone)]
+pub struct OpenOffer {
+    pub account: AccountId,
+    pub agent: VatId,
+    pub give_ledger: VatId,
+    pub want_ledger: VatId,
+    pub terms: Terms,
+}
+
+/// What a crash restores.
+#[derive(Clone, Default)]
+pub struct Snapshot {
+    pub host: TestHost,
+    pub offers: BTreeMap<OfferId, OpenOffer>,
+    /// Agents with a lower index are deleted.
+    first_agent_index: u64,
+}
+
+pub struct Driver {
+    pub escrow: Escrow,
+    pub current: Snapshot,
+    committed: Snapshot,
+    max_resident_count: usize,
+    last_batch: u64,
+    /// The offers whose holds a `pay` or `distribute` has released.
+    pub paid_count: usize,
+}
+
+pub fn get_method(message: &Message) -> &[u8] {
+    if let MessageKind::Call { method, .. } = &message.kind { method } else { b"" }
+}
+
+/// Returns the offer keys of the holds that `message` releases. The driver uses each offer's id as its key.
+fn list_released_holds(message: &Message) -> Vec<OfferId> {
+    let mut decoder = Decoder::new(&message.payload, &mut []);
+    _ = decoder.begin_array();
+    match get_method(message) {
+        b"pay" | b"refund" => vec![decoder.read::<(u64, u64)>().unwrap().1],
+        b"distribute" => {
+            decoder.read::<Vec<((u64, u64), Option<Amount>)>>().unwrap().iter().map(|hold| hold.0.1).collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
+impl Driver {
+    pub fn new(max_resident_count: usize) -> Self {
+        let mut current = Snapshot {
+            host: TestHost { time_us: 1000, quota: u64::MAX, ..TestHost::default() },
+            ..Snapshot::default()
+        };
+        let escrow = Escrow::open(SHARD, max_resident_count, &mut current.host.state).unwrap();
+        Self { escrow, committed: current.clone(), current, max_resident_count, last_batch: 0, paid_count: 0 }
+    }
+
+    /// Returns the size of what the escrow has added to the batch.
+    pub fn commit_batch(&mut self) -> usize {
+        let mut batch = WriteBatch::default();
+        self.last_batch += 1;
+        let estimated_bytes = self.escrow.estimate_unwritten_bytes();
+        self.escrow.write_changes(&mut batch, BatchId(self.last_batch));
+        self.escrow.handle_commit(BatchId(self.last_batch));
+        let batch = batch.into_bytes();
+        assert!(batch.len() <= estimated_bytes);
+        self.current.host.state.apply_batch(&batch).unwrap();
+        self.committed = self.current.clone();
+        batch.len()
+    }
+
+    pub fn restart_escrow(&mut self) {
+        self.current = self.committed.clone();
+        self.escrow = Escrow::open(SHARD, self.max_resident_count, &mut self.current.host.state).unwrap();
+    }
+
+    /// Removes the offers whose holds the escrow has just released, and returns their ids and all messages.
+    fn take_output(&mut self) -> (BTreeSet<OfferId>, Vec<Message>) {
+        let (messages, mut ids) = (std::mem::take(&mut self.current.host.messages), BTreeSet::new());
+        for message in &messages {
+            for id in list_released_holds(message) {
+                let offer = self.current.offers.remove(&id).expect("a hold is released once");
+                assert_eq!(message.receiver(), offer.give_ledger);
+                self.paid_count += usize::from(get_method(message) != b"refund");
+                ids.insert(id);
+            }
+        }
+        (ids, messages)
+    }
+
+    fn send_call(&mut self, sender: VatId, object_id: u64, method: &'static str, payload: Vec<u8>, objects: &[VatId]) {
+        let (account, target) = (get_account(0), ObjectReference::new(self.escrow.id(), object_id));
+        let reply = (object_id != ROOT_OBJECT).then_some(ReplyTarget { vat: SESSION, call_id: 1, account });
+        let kind = MessageKind::Call { target, method: method.into(), reply, is_pre_admitted: false };
+        let references = objects.iter().map(|&vat| Reference::Object(ObjectReference::new(vat, 9))).collect();
+        let message = Message { sender, account, kind, references, payload: payload.into() };
+        self.escrow.handle_message(message, &mut self.current.host).unwrap();
+    }
+
+    pub fn call_method(
+        &mut self,
+        sender: VatId,
+        object_id: u64,
+        method: &'static str,
+        arguments: &dyn Encode,
+    ) -> (BTreeSet<OfferId>, Vec<Message>) {
+        self.send_call(sender, object_id, method, encode_payload(arguments).0, &[]);
+        self.take_output()
+    }
+
+    pub fn get_agent(&self, index: u8) -> VatId {
+        VatId::new(SHARD, Role::Contract, self.current.first_agent_index + u64::from(index % 2) + 1)
+    }
+
+    /// Returns whether the escrow has accepted the offer.
+    pub fn add_offer(&mut self, id: OfferId, offer: OpenOffer) -> bool {
+        let payload = encode_payload(&(id, (0, id), offer.account.0, HANDLE, HANDLE, &offer.terms)).0;
+        self.send_call(offer.give_ledger, PEER_OBJECT, "add", payload, &[offer.agent, offer.want_ledger]);
+        let [message] = &std::mem::take(&mut self.current.host.messages)[..] else {
+            panic!("`add` causes one message")
+        };
+        assert_eq!(message.account, offer.account);
+        let is_accepted = get_method(message) == b"handle_offer";
+        assert!(is_accepted || list_released_holds(message) == [id]);
+        is_accepted && self.current.offers.insert(id, offer).is_none_or(|_| panic!("id {id} was in use"))
+    }
+
+    /// Runs one step, and returns the offers that it has refunded.
+    pub fn run_step(&mut self, max_fuel: u64) -> BTreeSet<OfferId> {
+        let unexpired_ids = Vec::from_iter(self.current.offers.keys().copied().filter(|&id| !self.is_due(id)));
+        self.escrow.run_step(max_fuel, &mut self.current.host).unwrap();
+        let ids = self.take_output().0;
+        assert!(!unexpired_ids.iter().any(|id| ids.contains(id)), "an offer was refunded early");
+        ids
+    }
+
+    fn is_due(&self, id: OfferId) -> bool {
+        let (offer, current) = (&self.current.offers[&id], &self.current);
+        let has_ended =
+            offer.terms.deadline_us <= Some(current.host.time_us) || offer.agent.index() <= current.first_agent_index;
+        has_ended && current.host.postponed_account != Some(offer.account)
+    }
+
+    fn run_until_idle(&mut self, max_fuel: u64) {
+        self.run_step(max_fuel);
+        while self.escrow.next_deadline_us().is_some_and(|deadline_us| deadline_us <= self.current.host.time_us) {
+            self.run_step(max_fuel);
+        }
+        assert!(!self.current.offers.keys().any(|&id| self.is_due(id)), "an offer has outlived its deadline");
+    }
+
+    fn select_id(&self, index: u8) -> OfferId {
+        self.current.offers.keys().nth(usize::from(index) % (self.current.offers.len() + 1)).copied().unwrap_or(7)
+    }
+
+    fn find_decidable_offer(&self, id: OfferId, agent: VatId) -> Option<&OpenOffer> {
+        let is_open =
+            |offer: &&OpenOffer| offer.agent == agent && offer.terms.deadline_us > Some(self.current.host.time_us);
+        self.current.offers.get(&id).filter(is_open)
+    }
+
+    fn check_new_offer(&mut self, [id, parties, amounts, lifetime]: [u8; 4]) {
+        // Some offers are too large to be resident, and some reuse an id.
+        let data = "x".repeat(if amounts >= 224 { 600 } else { 0 });
+        let deadline_us = self.current.host.time_us + u64::from(lifetime);
+        let terms = Terms::new(u64::from(amounts % 2 + 1), u64::from(amounts / 2 % 3))
+            .with_data(&data)
+            .with_deadline_us(deadline_us);
+        let (give_ledger, want_ledger) = (get_ledger(parties), get_ledger(parties / 2));
+        let (agent, id) = (self.get_agent(parties / 4), give_ledger.index() << 40 | u64::from(id));
+        let should_accept = lifetime > 0 && !self.current.offers.contains_key(&id);
+        let offer = OpenOffer { account: get_account(parties / 8), agent, give_ledger, want_ledger, terms };
+        assert_eq!(self.add_offer(id, offer), should_accept);
+    }
+
+    fn check_settlement(&mut self, [left_id, right_id]: [OfferId; 2], agent: VatId, is_swap: bool) {
+        let satisfies = |payer: &OpenOffer, payee: &OpenOffer| {
+            payer.give_ledger == payee.want_ledger && payer.terms.give.covers(&payee.terms.want)
+        };
+        let offers = self.find_decidable_offer(left_id, agent).zip(self.find_decidable_offer(right_id, agent));
+        let is_valid =
+            left_id != right_id && offers.is_some_and(|(left, right)| satisfies(left, right) && satisfies(right, left));
+        let allocations = [(left_id, right_id), (right_id, left_id)].map(|(offer_id, payer_id)| {
+            let payer = self.current.offers.get(&payer_id).filter(|_| is_valid);
+            Allocation {
+                offer_id,
+                payout: payer.map_or(Amount::Units(9), |payer| payer.terms.give.clone()),
+                change: None,
+            }
+        });
+        let (ids, _) = if is_swap {
+            self.call_method(agent, ROOT_OBJECT, "swap", &(left_id, right_id))
+        } else {
+            self.call_method(agent, ROOT_OBJECT, "settle", &(allocations, NoArguments))
+        };
+        assert_eq!(ids, BTreeSet::from_iter([left_id, right_id].into_iter().filter(|_| is_valid)));
+    }
+
+    fn check_refund(&mut self, id: OfferId, selector: u8) {
+        let (agent, ledger, offer) =
+            (self.get_agent(selector / 3), get_ledger(selector / 3), self.current.offers.get(&id));
+        let (is_permitted, (ids, _)) = match selector % 3 {
+            0 => (
+                self.find_decidable_offer(id, agent).is_some(),
+                self.call_method(agent, ROOT_OBJECT, "reject", &(id, "no")),
+            ),
+            1 => (
+                offer.is_some_and(|offer| offer.give_ledger == ledger),
+                self.call_method(ledger, PEER_OBJECT, "cancel", &(id,)),
+            ),
+            _ => (offer.is_some(), self.call_method(SESSION, OPERATOR_OBJECT, "refund_offer", &(id,))),
+        };
+        assert_eq!(ids, BTreeSet::from_iter(is_permitted.then_some(id)));
+    }
+
+    pub fn check_listing(&mut self, account: Option<AccountId>) {
+        let filter = OfferFilter { account: account.map(|account| account.0), ..OfferFilter::default() };
+        let (mut ids, mut cursor) = (Vec::new(), Some(0));
+        while cursor.is_some() {
+            let (_, messages) = self.call_method(SESSION, OPERATOR_OBJECT, "list_offers", &(cursor, &filter));
+            let page: Page<OfferInfo> = decode_payload(&messages[0].payload, &mut []).unwrap();
+            ids.extend(page.entries.iter().filter_map(|info| info.id));
+            cursor = page.next;
+        }
+        let offers =
+            self.current.offers.iter().filter(|(_, offer)| account.is_none_or(|account| account == offer.account));
+        assert_eq!(ids, Vec::from_iter(offers.map(|(&id, _)| id)));
+    }
+
+    /// `payload` is the argument of a malformed call.
+    pub fn run_action(&mut self, [selector, operands @ ..]: [u8; ACTION_BYTES], payload: &[u8]) {
+        let ([first, second, third, _], host) = (operands, &mut self.current.host);
+        match selector % 32 {
+            0..12 => self.check_new_offer(operands),
+            12..18 => self.check_settlement(
+                [first, second].map(|index| self.select_id(index)),
+                self.get_agent(third),
+                third < 128,
+            ),
+            18 | 19 => self.check_refund(self.select_id(first), second),
+            20 => host.time_us += u64::from(first / 4),
+            21 => host.time_us -= u64::from(first / 8).min(host.time_us - 1),
+            22 => _ = self.run_step(u64::from(first) * 200),
+            23 => self.run_until_idle(u64::from(first) * 200),
+            24 => host.postponed_account = (first < 128).then(|| get_account(first)),
+            25 | 26 => _ = self.commit_batch(),
+            27 => self.restart_escrow(),
+            28 if first < 64 => {
+                let agent = self.get_agent(0);
+                self.escrow.handle_deleted_agent(agent, |key| self.current.host.put_value(key, Bytes::new()));
+                self.current.first_agent_index += 1;
+            }
+            29 => self.check_listing((first < 128).then(|| get_account(first))),
+            _ => {
+                let methods = [
+                    (ROOT_OBJECT, "swap"),
+                    (ROOT_OBJECT, "settle"),
+                    (ROOT_OBJECT, "reject"),
+                    (OPERATOR_OBJECT, "list_offers"),
+                ];
+                let (object_id, method) = methods[usize::from(first) % methods.len()];
+                let sender = if object_id == ROOT_OBJECT { self.get_agent(second) } else { SESSION };
+                self.send_call(sender, object_id, method, payload.into(), &[get_ledger(third)]);
+                self.take_output();
+            }
+        }
+        assert_eq!(self.escrow.open_offer_count(), self.current.offers.len() as u64);
+    }
+
+    /// Lets every offer expire, which must leave no key and no usage.
+    pub fn check_end(&mut self) {
+        self.check_listing(None);
+        (self.current.host.time_us, self.current.host.postponed_account) = (u64::MAX / 2, None);
+        self.run_until_idle(100_000);
+        self.commit_batch();
+        assert_eq!(self.current.host.state, MemoryState::default());
+        for account in (0..3).map(get_account) {
+            let (_, messages) = self.call_method(SESSION, OPERATOR_OBJECT, "get_usage", &(account.0,));
+            assert_eq!(decode_payload(&messages[0].payload, &mut []), Ok(kenvat_interface::AccountUsage::default()));
+        }
+    }
+}
