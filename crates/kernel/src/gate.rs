@@ -27,6 +27,7 @@ pub struct OutputGate {
     outputs: VecDeque<(BatchId, GatedOutput)>,
     sealed_batch: BatchId,
     released_batch: BatchId,
+    requested_batch: BatchId,
 }
 
 impl OutputGate {
@@ -47,8 +48,14 @@ impl OutputGate {
         self.outputs.push_front((self.released_batch, GatedOutput::Response(to, response)));
     }
 
+    pub fn request_batch(&mut self) -> BatchId {
+        self.requested_batch = self.open_batch();
+        self.requested_batch
+    }
+
     pub fn needs_batch(&self) -> bool {
-        self.outputs.back().is_some_and(|(batch, _)| *batch > self.sealed_batch)
+        self.requested_batch > self.sealed_batch
+            || self.outputs.back().is_some_and(|(batch, _)| *batch > self.sealed_batch)
     }
 
     pub fn seal_batch(&mut self) -> BatchId {

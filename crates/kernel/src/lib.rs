@@ -14,6 +14,7 @@ mod object_ids;
 mod overlay;
 mod quotas;
 mod reply_windows;
+pub mod restore;
 mod router;
 mod runtime;
 mod services;

@@ -413,6 +413,11 @@ impl Shard {
         Some((batch_id, std::mem::replace(batch, next_batch).into_bytes()))
     }
 
+    /// Makes [`Self::take_batch`] return the open batch even if it is empty, and returns its id.
+    pub fn request_batch(&mut self) -> BatchId {
+        self.services.gate.request_batch()
+    }
+
     /// Records that the batches through `batch` have committed, and are visible through `context.state`.
     pub fn handle_commit(&mut self, batch: BatchId, _context: &mut Context<'_>) {
         while let Some((_, size_bytes)) = self.uncommitted_sizes.pop_front_if(|(batch_id, _)| *batch_id <= batch) {

@@ -9,7 +9,8 @@ pub const CHANNEL_JOURNAL: u8 = 32;
 pub const CHANNEL_COUNTERS: u8 = 33;
 /// `[peer shard, chunk index]`: consecutive unacknowledged messages.
 pub const OUTBOX_CHUNKS: u8 = 34;
-/// `[]`: the last serial number given to a session, token, pending call or withheld release.
+/// `[]`: the last serial number given to a session, token, pending call or withheld release. `[1]`: the last one before a
+/// restore.
 pub const LAST_SERIAL: u8 = 35;
 /// `[caller's account, callee's account, receivers]`: the sizes of a flow's unreleased and held replies.
 pub const REPLY_WINDOWS: u8 = 36;

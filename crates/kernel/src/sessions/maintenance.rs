@@ -41,11 +41,11 @@ pub struct Maintenance {
 }
 
 impl Maintenance {
-    pub fn new(now: Timestamp) -> Self {
+    pub fn new(now: Timestamp, is_sweep_due: bool) -> Self {
         Self {
             cleanup_batch: Some(BatchId(0)),
             last_ending_batch: BatchId(0),
-            next_sweep_step: now + FIRST_SWEEP_DELAY,
+            next_sweep_step: if is_sweep_due { now } else { now + FIRST_SWEEP_DELAY },
             sweep_cursor: 0,
             revocation_cursor: StateKey::default(),
             deletion_cursor: StateKey::default(),
@@ -150,7 +150,7 @@ impl Sessions {
         let entries = services.overlay.scan_records::<Progress>(context.state, range, STEP_KEY_COUNT)?;
         for (key, saved_progress) in &entries {
             let progress = self.resident.get(&key.parts[0]).map_or(saved_progress, |session| &session.progress);
-            if progress.last_request_day < first_valid_day {
+            if progress.last_request_day < first_valid_day || key.parts[0] <= self.last_ended_index {
                 self.end_session(key.parts[0], "the session expired", services, context)?;
             }
         }

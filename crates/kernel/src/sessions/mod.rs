@@ -48,6 +48,8 @@ pub struct Sessions {
     dirty_indexes: Vec<u64>,
     /// The serials in [`REVOKED_TOKENS`].
     revoked_tokens: BTreeSet<u64>,
+    /// A restore has ended the sessions through this index. The expiry sweep deletes them.
+    last_ended_index: u64,
     committed_batch: BatchId,
     maintenance: Maintenance,
     /// Slot lookups and reads of saved events. An account that exceeds it waits, and is not refused.
@@ -65,14 +67,19 @@ impl Sessions {
     pub fn open(services: &Services, context: &mut Context<'_>) -> Result<Self, StateError> {
         let range = StateKey::get_prefix_range(REVOKED_TOKENS, &[]);
         let revoked_tokens = services.overlay.scan_bytes(context.state, range, usize::MAX)?;
+        let last_ended_index = crate::restore::read_last_ended_session(context.state)?;
+        let ended_range = create_key(SESSION_PROGRESS, 0)..=create_key(SESSION_PROGRESS, last_ended_index);
+        let is_sweep_due =
+            last_ended_index > 0 && !services.overlay.scan_bytes(context.state, ended_range, 1)?.is_empty();
         Ok(Self {
+            last_ended_index,
             resident: HashMap::default(),
             resident_weight: 0,
             slots: Slots::default(),
             dirty_indexes: Vec::new(),
             revoked_tokens: revoked_tokens.iter().map(|(key, _)| key.parts[0]).collect(),
             committed_batch: BatchId(0),
-            maintenance: Maintenance::new(context.clock.now),
+            maintenance: Maintenance::new(context.clock.now, is_sweep_due),
             work_budget: WorkBudget::default(),
             buffer: Vec::new(),
         })
@@ -89,7 +96,7 @@ impl Sessions {
         services: &'a mut Services,
         context: &'a mut Context<'context>,
     ) -> Result<Option<ActiveSession<'a, 'context>>, StateError> {
-        if id != VatId::new(services.shard, Role::Session, id.index()) {
+        if id != VatId::new(services.shard, Role::Session, id.index()) || id.index() <= self.last_ended_index {
             return Ok(None);
         }
         let Self { resident, resident_weight, slots, dirty_indexes, work_budget, buffer, revoked_tokens, .. } = self;
@@ -187,8 +194,12 @@ impl Sessions {
         let token = find_token(TokenHash::from_secret(token_secret), services, context)?
             .ok_or_else(|| Failure::new_refusal(Status::Forbidden, "the token is unknown or revoked"))?;
         let (root_vat, party, index_key) = (token.target.vat, token.get_party(), create_index_key(token.serial, key));
-        if let Some(index) = services.overlay.read_record(context.state, index_key)? {
-            return Ok((VatId::new(services.shard, Role::Session, index), root_vat, party));
+        match services.overlay.read_record(context.state, index_key)? {
+            Some(index) if index <= self.last_ended_index => {
+                self.end_session(index, UNKNOWN_SESSION_REASON, services, context)?;
+            }
+            Some(index) => return Ok((VatId::new(services.shard, Role::Session, index), root_vat, party)),
+            None => {}
         }
         let session_count = services.vats.get_usage(token.account, &mut context.as_vat_context())?.session_count + 1;
         QuotaOverrides::read(token.account, &services.overlay, context.state)?.check_usage(
