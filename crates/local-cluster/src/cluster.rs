@@ -22,6 +22,7 @@ const SEED_COUNT: usize = 3;
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// Bounds one run of `kenvat cluster form`, so that a node's exit is detected between runs.
 const FORMATION_ATTEMPT_TIMEOUT_S: u32 = 5;
+const FOUNDING_IDENTITY_SUFFIX: &str = ".founding-identity";
 const LOG_TAIL_LINE_COUNT: usize = 15;
 
 #[derive(Clone, Debug)]
@@ -163,6 +164,11 @@ impl LocalCluster {
         self.layout.get_node_path(node_index, "")
     }
 
+    /// Returns a copy of the founder's identity file as `kenvat cluster create` wrote it.
+    pub fn get_founding_identity_path(&self) -> PathBuf {
+        self.layout.get_node_path(0, FOUNDING_IDENTITY_SUFFIX)
+    }
+
     pub fn get_log_path(&self, node_index: usize) -> PathBuf {
         self.layout.get_node_path(node_index, ".log")
     }
@@ -302,6 +308,7 @@ fn create_cluster(options: &LocalClusterOptions, layout: &Layout) -> Result<()> 
     }
     let output = command.output().with_context(|| format!("cannot start {}", options.binary.display()))?;
     ensure!(output.status.success(), "cluster creation failed: {}", String::from_utf8_lossy(&output.stderr).trim());
+    fs::copy(layout.get_node_path(0, "").join("identity"), layout.get_node_path(0, FOUNDING_IDENTITY_SUFFIX))?;
     Ok(())
 }
 

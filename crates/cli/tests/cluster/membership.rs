@@ -126,7 +126,7 @@ async fn swaps_and_failover_continue_without_a_control_quorum() -> Result<()> {
 /// Leaves what `kenvat cluster create` wrote: the identity file, whose map has one node and no shards.
 fn restore_pristine_directory(fixture: &Fixture, founder: usize) -> Result<()> {
     let directory = fixture.cluster.get_data_directory(founder);
-    let identity = fs::read(directory.join("identity"))?;
+    let identity = fs::read(fixture.cluster.get_founding_identity_path())?;
     fixture.cluster.wipe_node(founder)?;
     fs::create_dir(&directory)?;
     Ok(fs::write(directory.join("identity"), identity)?)
