@@ -1,5 +1,6 @@
 export { Client, type ClientOptions, type ResumeOptions } from "./client.js";
 export { KenvatError, type Outcome, withTimeout } from "./errors.js";
+export * from "./escrow.js";
 export * from "./home.js";
 export { type HttpRequest, type Transport, fetchTransport } from "./nodes.js";
 export * from "./reference.js";

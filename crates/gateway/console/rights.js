@@ -19,7 +19,15 @@ const WAIT_DESCRIPTIONS = {
   awaiting_payout: (vat) => `The escrow has decided. Waits for the payout or refund to reach ledger ${vat}.`,
 };
 
-const formatAmount = (amount) => (Array.isArray(amount) ? `items [${amount.join(", ")}]` : formatCount(amount));
+const MAX_SHOWN_ITEM_COUNT = 8;
+
+function formatAmount(amount) {
+  if (!Array.isArray(amount)) return formatCount(amount);
+  const rest =
+    amount.length > MAX_SHOWN_ITEM_COUNT ? ` and ${formatCount(amount.length - MAX_SHOWN_ITEM_COUNT)} more` : "";
+  return `items [${amount.slice(0, MAX_SHOWN_ITEM_COUNT).join(", ")}]${rest}`;
+}
+
 const formatTime = (timeUs) =>
   timeUs && `${new Date(Number(timeUs) / 1000).toISOString().slice(0, 19).replace("T", " ")} UTC`;
 
@@ -86,7 +94,9 @@ export function showOffer(fetchJson) {
   const fields = getElement("offer-form").elements;
   const [ledger, purse, offerKey] = [fields.ledger, fields.purse, fields.offerKey].map((field) => field.value.trim());
   showAnswer("offer", fetchJson(`v1/ledgers/${ledger}/purses/${purse}/offers/${offerKey}`), (offer) => {
-    const badge = createBadge(offer.state === "open" ? "healthy" : "degraded", offer.state.replace("_", " "));
+    const badge = offer.is_agent_suspended
+      ? createBadge("degraded", "agent suspended")
+      : createBadge(offer.state === "open" ? "healthy" : "degraded", offer.state.replace("_", " "));
     const details = createDefinitions([
       ["Gives", `${formatAmount(offer.give)} of ledger ${offer.give_ledger}`],
       ["Wants", offer.want_ledger && `${formatAmount(offer.want)} of ledger ${offer.want_ledger}`],
@@ -114,13 +124,20 @@ export function showOpenOffers(fetchJson, shard, cursor) {
     defineColumn("Offer key", (offer) => offer.offer_key),
     defineColumn("Gives", (offer) => formatAmount(offer.give)),
     defineColumn("Wants", (offer) => formatAmount(offer.want)),
-    defineColumn("Agent vat", (offer) => offer.waiting_for),
+    defineColumn("Account", (offer) => offer.account),
+    defineColumn("Agent vat", (offer) => `${offer.waiting_for}${offer.is_agent_suspended ? " (suspended)" : ""}`),
     defineColumn("Deadline", (offer) => formatTime(offer.deadline_us)),
     defineColumn("", (offer) => createElement("button", { onclick: () => selectOffer(offer) }, "Inspect")),
   ];
-  const query = cursor === undefined ? "" : `?cursor=${cursor}`;
+  const { ledger, account } = getElement("escrow-form").elements;
+  const parameters = Object.entries({ cursor, ledger: ledger.value.trim(), account: account.value.trim() });
+  const query = `?${new URLSearchParams(parameters.filter(([, value]) => value))}`;
   showAnswer("open-offers", fetchJson(`v1/shards/${shard}/offers${query}`), ({ entries, next }) => {
     updateNextButton("next-offers", next, (nextCursor) => showOpenOffers(fetchJson, shard, nextCursor));
-    return createTable(columns, entries, `No offer is open at the agents of shard ${shard}.`);
+    return createTable(
+      columns,
+      entries,
+      next == null ? `No such offer is open at the agents of shard ${shard}.` : "This page has no such offer.",
+    );
   });
 }

@@ -1,7 +1,8 @@
-//! The read-only views behind the console. The cluster checks the administrator token on every request.
+//! The views behind the console, and the operator's refund. The cluster checks the administrator token on every request.
 
 use axum::Json;
 use axum::extract::{FromRequestParts, Path, Query};
+use axum::http::StatusCode;
 use axum::http::request::Parts;
 use futures_util::StreamExt;
 use kenvat_client::audit::{self, AuditSummary, LedgerAudit, list_ledgers};
@@ -33,6 +34,15 @@ pub struct Administrator(Operator);
 #[serde(default, deny_unknown_fields)]
 pub struct PageQuery {
     cursor: Option<u64>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct OfferQuery {
+    cursor: Option<u64>,
+    ledger: Option<u64>,
+    account: Option<u64>,
+    agent: Option<u64>,
 }
 
 impl FromRequestParts<SharedState> for Administrator {
@@ -94,13 +104,28 @@ pub async fn audit_ledgers(
 pub async fn list_offers(
     administrator: Administrator,
     Checked(Path(shard)): Checked<Path<u32>>,
-    Checked(Query(PageQuery { cursor })): Checked<Query<PageQuery>>,
+    Checked(Query(OfferQuery { cursor, ledger, account, agent })): Checked<Query<OfferQuery>>,
 ) -> ApiResult<Json<Value>> {
     let query = async |administration: Administration| {
-        let escrow = administration.get_escrow(shard).await?;
-        Ok(escrow.inspection.0.call_json("list_offers", &json!([cursor])).await?.to_json()?)
+        let (escrow, filter) =
+            (administration.get_escrow(shard).await?, json!({ "ledger": ledger, "account": account, "agent": agent }));
+        Ok(escrow.inspection.0.call_json("list_offers", &json!([cursor, filter])).await?.to_json()?)
     };
     administrator.run_query(query).await
+}
+
+pub async fn refund_offer(
+    administrator: Administrator,
+    Checked(Path((shard, id))): Checked<Path<(u32, u64)>>,
+) -> ApiResult<StatusCode> {
+    let query = async |administration: Administration| {
+        let was_open = administration.get_escrow(shard).await?.inspection.refund_offer(id).await?;
+        let create_error = || {
+            ApiError::new_not_found(format!("shard {shard} has no open offer {id}: it has ended, or was never made"))
+        };
+        was_open.then_some(Value::Null).ok_or_else(create_error)
+    };
+    administrator.run_query(query).await.map(|_| StatusCode::NO_CONTENT)
 }
 
 pub async fn inspect_offer(

@@ -8,7 +8,7 @@ use axum::extract::{Request, State};
 use axum::http::{HeaderValue, Method, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
-use axum::routing::{MethodRouter, get, post};
+use axum::routing::{MethodRouter, delete, get, post};
 use axum::{Extension, Router};
 use futures_util::future::{Either, select};
 use tokio::time::timeout;
@@ -35,6 +35,7 @@ pub fn list_api_routes() -> Vec<(&'static str, MethodRouter<SharedState>)> {
         ("/v1/cluster", get(administration::get_cluster)),
         ("/v1/audits", get(administration::audit_ledgers)),
         ("/v1/shards/{shard}/offers", get(administration::list_offers)),
+        ("/v1/shards/{shard}/offers/{offer_id}", delete(administration::refund_offer)),
         ("/v1/ledgers/{ledger}/purses/{purse}/offers/{offer_key}", get(administration::inspect_offer)),
         ("/v1/openapi.json", get(([(header::CONTENT_TYPE, "application/json")], OPENAPI_DESCRIPTION))),
         ("/metrics", get(monitoring::get_metrics)),

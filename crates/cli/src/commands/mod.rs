@@ -13,6 +13,7 @@ mod dev;
 mod logs;
 mod new;
 mod node;
+mod offer;
 mod reference;
 mod status;
 mod vat;
@@ -49,6 +50,8 @@ pub enum Command {
     Status(status::Arguments),
     /// Check each issuer's total against its purses and holds
     Audit(audit::Arguments),
+    /// List the open offers, or refund one
+    Offer(offer::Arguments),
     /// Manage accounts, their tokens and their quotas
     Account(account::Arguments),
     /// Create a cluster, or change its membership
@@ -77,6 +80,7 @@ impl Command {
             Self::Vat(arguments) => block_on(vat::run(arguments, output)),
             Self::Status(arguments) => block_on(status::run(arguments, output)),
             Self::Audit(arguments) => block_on(audit::run(arguments, output)),
+            Self::Offer(arguments) => block_on(offer::run(arguments, output)),
             Self::Account(arguments) => block_on(account::run(arguments, output)),
             Self::Cluster(command) => block_on(cluster::run(command, output)),
             Self::Node(arguments) => node::run(arguments, output),

@@ -164,3 +164,29 @@ async fn formation_says_that_nodes_share_a_machine() -> Result<()> {
     wait_for_formation_message(directory.path(), "3 of 3 nodes are running, on 1 of at least 3 machines; the replicas")
         .await
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn operator_finds_and_refunds_an_offer_to_a_suspended_agent() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let market = Market::create(&fixture).await?;
+    let offer = market.make_offer(0, market.allocate_swap_id(), LONG_OFFER_TIMEOUT);
+    let list_offers = |filter: String| {
+        Ok::<_, anyhow::Error>(
+            fixture.build_admin_command(&format!("offer list {filter}")).get_json()?["offers"].take(),
+        )
+    };
+    crate::fixture::wait_until(async || Ok(list_offers("--account tester".into())?[0].is_object())).await?;
+    assert_eq!(list_offers(format!("--ledger {}", market.agent.vat()))?, serde_json::json!([]));
+    fixture.build_admin_command("offer list --account nobody").assert_fails_with("no account has the name");
+    fixture.build_admin_command(&format!("vat suspend {}", market.agent.vat())).capture_output(true)?;
+    let table = fixture.build_admin_command("offer list").capture_output(true)?;
+    assert!(table.contains("(suspended)"), "{table}");
+
+    let row = Vec::from_iter(table.lines().nth(1).unwrap_or_default().split_whitespace());
+    let command = format!("offer refund {} {}", row[0], row[1]);
+    fixture.build_account_command(&command).capture_output(false)?;
+    fixture.build_admin_command(&command).assert_prints("Refunded");
+    assert_eq!(offer.await?, Outcome::Refunded);
+    fixture.build_admin_command(&command).assert_fails_with("has no open offer");
+    Ok(())
+}

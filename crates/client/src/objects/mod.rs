@@ -1,6 +1,7 @@
 //! Typed references to the built-in objects (`docs/built-in-objects.md`) and the system contracts (`docs/rights.md`).
 
 mod administration;
+mod escrow;
 mod home;
 mod rights;
 

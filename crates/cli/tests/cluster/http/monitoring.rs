@@ -47,8 +47,18 @@ fn use_every_operation(api: &Api) -> Result<()> {
     assert_eq!(get_path("/v1/shards/2/offers")?["entries"], json!([expected_offer]));
     administrator.send_request(2, &format!("GET /v1/ledgers/{}/purses/0/offers/1", ledger["vat"]), "", 404)?;
     administrator.send_request(2, "GET /v1/shards/99/offers", "", 422)?;
+    for (query, expected_entries) in
+        [(format!("ledger={}", ledger["vat"]), json!([expected_offer])), ("account=1".into(), json!([]))]
+    {
+        assert_eq!(get_path(&format!("/v1/shards/2/offers?{query}"))?["entries"], expected_entries);
+    }
     let report = get_path("/v1/audits")?["entries"][0].take();
     assert_eq!((&report["result"], &report["hold_total"]), (&json!("balanced"), &json!(5)));
+    let offer_id =
+        expected_offer["id"]["$int"].as_str().map_or_else(|| expected_offer["id"].to_string(), str::to_owned);
+    for expected_status in [204, 404] {
+        administrator.send_request(2, &format!("DELETE /v1/shards/2/offers/{offer_id}"), "", expected_status)?;
+    }
     assert_eq!(report["purse_total"]["$int"], (u64::MAX - 5).to_string());
     ["/v1/cluster", "/v1/openapi.json", "/metrics", "/healthz", "/readyz"]
         .into_iter()

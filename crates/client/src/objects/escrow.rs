@@ -1,0 +1,22 @@
+//! The operator's filtered list of open offers, and its refund of one.
+
+use kenvat_interface::{OfferFilter, OfferId, OfferInfo, Page};
+
+use super::EscrowInspector;
+use crate::ClientError;
+
+impl EscrowInspector {
+    /// As [`Self::list_offers`], for the offers that match `filter`. A page can be empty and still have a successor.
+    pub async fn list_matching_offers(
+        &self,
+        cursor: Option<u64>,
+        filter: &OfferFilter,
+    ) -> Result<Page<OfferInfo>, ClientError> {
+        self.0.call_typed("list_offers", &(cursor, filter)).await
+    }
+
+    /// Refunds an offer, even a binding one. Returns false if it is not open.
+    pub async fn refund_offer(&self, offer_id: OfferId) -> Result<bool, ClientError> {
+        self.0.call_typed("refund_offer", &(offer_id,)).await
+    }
+}
