@@ -58,14 +58,15 @@ impl RetryingOperator {
 
     /// Drains `node` for a random time, and activates it again.
     pub async fn interrupt_drain(&self, node: NodeId) -> Result<()> {
-        self.drain_node(node).await?;
+        self.try_set_draining(node, true).await?;
         tokio::time::sleep(Duration::from_millis(rand::random_range(0..MAX_DRAIN_DURATION_MS))).await;
-        Ok(self.send_control_request(ControlRequest::Activate(node)).await?)
+        while !self.try_set_draining(node, false).await? {}
+        Ok(())
     }
 
     pub async fn remove_node(&self, node: NodeId) -> Result<()> {
         while !self.try_control_request(ControlRequest::Remove(node)).await? {
-            self.drain_node(node).await?;
+            self.try_set_draining(node, true).await?;
         }
         Ok(())
     }
@@ -84,14 +85,9 @@ impl RetryingOperator {
         }
     }
 
-    /// Makes `node` the only draining node, unless it is removed. A delayed duplicate can have drained another again.
-    async fn drain_node(&self, node: NodeId) -> Result<()> {
-        for other in self.get_cluster_map().await?.nodes {
-            if other.id != node && other.state == NodeState::Draining {
-                self.try_control_request(ControlRequest::Activate(other.id)).await?;
-            }
-        }
-        self.try_control_request(ControlRequest::Drain(node)).await.map(drop)
+    async fn try_set_draining(&self, node: NodeId, is_draining: bool) -> Result<bool> {
+        let map_version = self.get_cluster_map().await?.version;
+        self.try_control_request(ControlRequest::SetDraining { node, is_draining, map_version }).await
     }
 
     /// Returns whether `request` was accepted. After a refusal it waits for [`RETRY_DELAY`].

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use kenvat_protocol::cluster::{ClusterMap, ClusterSettings, NodeRecord};
-use kenvat_protocol::operator::{OperatorRequest, OperatorResponse};
+use kenvat_protocol::operator::{ControlRequest, OperatorError, OperatorRequest, OperatorResponse};
 use kenvat_protocol::status::WorkerStatus;
-use kenvat_protocol::{Token, WorkerId};
+use kenvat_protocol::{NodeId, Token, WorkerId};
 
 use crate::{Client, ClientError};
 
@@ -34,6 +34,22 @@ impl Operator {
 
     pub async fn get_cluster_map(&self) -> Result<(ClusterSettings, ClusterMap), ClientError> {
         self.client.request_cluster_map(&self.token).await.map(|(settings, map, _)| (settings, map))
+    }
+
+    /// Starts or cancels the drain of `node`. A refusal is final only if the cluster map has not changed meanwhile.
+    pub async fn set_draining(&self, node: NodeId, is_draining: bool) -> Result<(), ClientError> {
+        let mut map_version = self.get_cluster_map().await?.1.version;
+        loop {
+            let request = ControlRequest::SetDraining { node, is_draining, map_version };
+            let result = self.send_request(OperatorRequest::Control(request)).await.map(drop);
+            if !matches!(result, Err(ClientError::Operator(OperatorError::Refused(_)))) {
+                return result;
+            }
+            let current_version = self.get_cluster_map().await?.1.version;
+            if std::mem::replace(&mut map_version, current_version) >= current_version {
+                return result;
+            }
+        }
     }
 
     /// Omits the unreachable workers.

@@ -85,6 +85,9 @@ pub struct Controller {
     map: ClusterMap,
     /// The last map that was handed to the caller.
     proposed_map: ClusterMap,
+    /// The map version that holds the last decision on each node's drain. Any other is in the `initial_version` or before.
+    drain_versions: BTreeMap<NodeId, u64>,
+    initial_version: u64,
     started_at: Timestamp,
     next_balancing_at: Timestamp,
     /// When each node last sent a report or a join request.
@@ -104,6 +107,8 @@ impl Controller {
             settings,
             shards: vec![ShardObservation::default(); map.placements.len()],
             proposed_map: map.clone(),
+            drain_versions: BTreeMap::new(),
+            initial_version: map.version,
             map,
             started_at: now,
             last_contact_times: BTreeMap::new(),
@@ -139,8 +144,9 @@ impl Controller {
                 self.last_contact_times.insert(node, now);
                 return Ok(Some(node));
             }
-            ControlRequest::Drain(node) => membership::drain_node(&mut self.map, node)?,
-            ControlRequest::Activate(node) => membership::set_node_state(&mut self.map, node, NodeState::Active)?,
+            ControlRequest::SetDraining { node, is_draining, map_version } => {
+                self.set_draining(node, is_draining, map_version)?
+            }
             ControlRequest::Remove(node) => membership::remove_node(&mut self.map, node)?,
             ControlRequest::GrowShards { .. } | ControlRequest::RotateAdminToken(_) if !self.map.is_formed() => {
                 return Err("the cluster is not formed; run `kenvat cluster form` first".to_owned());
@@ -202,11 +208,30 @@ impl Controller {
 
     /// Returns the next version of the map, if anything changed since the last call.
     pub fn take_changed_map(&mut self) -> Option<ClusterMap> {
-        (self.map != self.proposed_map).then(|| {
+        let has_drain_decision = self.drain_versions.values().any(|&version| version > self.map.version);
+        (has_drain_decision || self.map != self.proposed_map).then(|| {
             self.map.version += 1;
             self.proposed_map = self.map.clone();
             self.map.clone()
         })
+    }
+
+    /// A request that changes nothing is a decision too, because it must overrule one that is still in flight.
+    fn set_draining(&mut self, node: NodeId, is_draining: bool, map_version: u64) -> Result<(), String> {
+        let state = if is_draining { NodeState::Draining } else { NodeState::Active };
+        let decided_version = self.drain_versions.get(&node).copied().unwrap_or(self.initial_version);
+        if map_version < decided_version && self.map.get_node(node).is_some_and(|record| record.state != state) {
+            return Err(format!(
+                "the request for node {node} is older than cluster map {decided_version}; repeat the command"
+            ));
+        }
+        if is_draining {
+            membership::drain_node(&mut self.map, node)?;
+        } else {
+            membership::set_node_state(&mut self.map, node, state)?;
+        }
+        self.drain_versions.insert(node, self.map.version + 1);
+        Ok(())
     }
 
     fn form_cluster(&mut self, now: Timestamp) -> Result<(), String> {

@@ -51,6 +51,10 @@ impl TestCluster {
         result
     }
 
+    fn set_draining(&mut self, node: NodeId, is_draining: bool) -> Result<Option<NodeId>, String> {
+        self.send_request(ControlRequest::SetDraining { node, is_draining, map_version: self.map.version })
+    }
+
     fn commit_map(&mut self) {
         let Some(map) = self.controller.take_changed_map() else { return };
         for placement in &map.placements {
@@ -137,7 +141,7 @@ fn refuses_formation_without_initial_nodes_on_three_machines() {
 #[test]
 fn forms_cluster_after_removal_of_initial_node() {
     let mut cluster = TestCluster::join_nodes(4, 1, 1);
-    cluster.send_request(ControlRequest::Drain(NodeId(4))).unwrap();
+    cluster.set_draining(NodeId(4), true).unwrap();
     cluster.send_request(ControlRequest::Remove(NodeId(4))).unwrap();
     cluster.send_request(ControlRequest::Form).unwrap();
     assert_eq!((cluster.map.shard_count(), cluster.count_replicas(NodeId(4))), (12, 0));
@@ -185,12 +189,12 @@ fn keeps_replicas_when_many_nodes_are_silent() {
 fn drains_and_removes_node() {
     let mut cluster = TestCluster::new(4, 1, 2);
     assert!(cluster.send_request(ControlRequest::Remove(NodeId(1))).unwrap_err().contains("drain it first"));
-    cluster.send_request(ControlRequest::Drain(NodeId(1))).unwrap();
-    assert!(cluster.send_request(ControlRequest::Drain(NodeId(2))).unwrap_err().contains("2 machines"));
+    cluster.set_draining(NodeId(1), true).unwrap();
+    assert!(cluster.set_draining(NodeId(2), true).unwrap_err().contains("2 machines"));
     cluster.run_seconds(30);
     cluster.send_request(ControlRequest::Remove(NodeId(1))).unwrap();
     assert_eq!(cluster.map.nodes[0].state, NodeState::Removed);
-    assert!(cluster.send_request(ControlRequest::Activate(NodeId(1))).is_err());
+    assert!(cluster.set_draining(NodeId(1), false).is_err());
     assert_eq!(cluster.send_request(ControlRequest::Join(describe_node(0, 0, 2))), Ok(Some(NodeId(5))));
 }
 
@@ -211,7 +215,7 @@ fn never_balances_a_replica_within_its_machine() {
     cluster.run_seconds(60);
     assert_eq!(cluster.count_replicas(NodeId(4)), 0);
 
-    cluster.send_request(ControlRequest::Drain(NodeId(1))).unwrap();
+    cluster.set_draining(NodeId(1), true).unwrap();
     cluster.run_seconds(60);
     assert_eq!(cluster.count_replicas(NodeId(1)), 0, "a drain uses the same machine if there is no other");
 }
@@ -360,10 +364,30 @@ fn repair_copies_no_replica_to_a_hot_worker() {
 fn drained_founder_is_removed_only_once_the_control_group_runs() {
     let mut cluster = TestCluster::join_nodes(3, 1, 1);
     cluster.send_request(ControlRequest::Join(describe_node(3, 3, 1))).unwrap();
-    cluster.send_request(ControlRequest::Drain(NodeId::FOUNDER)).unwrap();
+    cluster.set_draining(NodeId::FOUNDER, true).unwrap();
     cluster.send_request(ControlRequest::Form).unwrap();
     let reason = cluster.send_request(ControlRequest::Remove(NodeId::FOUNDER)).unwrap_err();
     assert!(reason.contains("holds the cluster map"), "{reason}");
     cluster.run_seconds(1);
     cluster.send_request(ControlRequest::Remove(NodeId::FOUNDER)).unwrap();
+}
+
+#[test]
+fn delayed_drain_does_not_undo_an_activation() {
+    for (was_drain_delivered, has_leader_changed) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut cluster = TestCluster::new(4, 1, 1);
+        let drain =
+            ControlRequest::SetDraining { node: NodeId(2), is_draining: true, map_version: cluster.map.version };
+        if was_drain_delivered {
+            cluster.send_request(drain.clone()).unwrap();
+        }
+        cluster.set_draining(NodeId(2), false).unwrap();
+        if has_leader_changed {
+            cluster.controller =
+                Controller::new(cluster.map.clone(), Default::default(), Default::default(), cluster.now);
+        }
+        assert!(cluster.send_request(drain).unwrap_err().contains("is older than"));
+        assert_eq!(cluster.map.nodes[1].state, NodeState::Active);
+        cluster.set_draining(NodeId(2), true).unwrap();
+    }
 }

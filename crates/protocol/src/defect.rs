@@ -8,6 +8,8 @@ pub enum Defect {
     VoteFromRolledBackDisk,
     DroppedPayout,
     UncheckedClock,
+    FencingDisabled,
+    RejoinOfTwoEmptyDisks,
 }
 
 #[cfg(feature = "defect-injection")]

@@ -18,6 +18,8 @@ pub enum OperatorRequest {
     Channel { worker: WorkerId, shard: ShardId, peer: ShardId, request: ChannelRequest },
     /// Makes `worker`, if it leads `shard`, move that shard's time back to the cluster's.
     ResetTime { worker: WorkerId, shard: ShardId },
+    /// Makes the replica of `shard` on `worker` count as intact, if it waits for disks that will not return.
+    AcceptDataLoss { worker: WorkerId, shard: ShardId },
     /// Is answered by the control group.
     Control(ControlRequest),
     /// Is answered by `worker`, if it leads `shard`, with the payouts that the shard's ledgers could not apply.
@@ -30,6 +32,7 @@ impl OperatorRequest {
         match *self {
             Self::GetWorkerStatus { worker }
             | Self::DeclareLost { worker, .. }
+            | Self::AcceptDataLoss { worker, .. }
             | Self::Channel { worker, .. }
             | Self::Payouts { worker, .. } => Some(worker),
             Self::ResetTime { worker, .. } => Some(worker),
@@ -96,10 +99,14 @@ pub struct OrphanedPayout {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ControlRequest {
     Join(NodeDescriptor),
-    /// Moves the node's replicas to other nodes.
-    Drain(NodeId),
-    /// Cancels a drain.
-    Activate(NodeId),
+    /// Starts to move the node's replicas to other nodes, or cancels that.
+    SetDraining {
+        node: NodeId,
+        is_draining: bool,
+        /// That of the sender's map. The request is refused if another for `node` was decided after it, so a delayed
+        /// duplicate cannot undo a later request.
+        map_version: u64,
+    },
     /// Fences a node that holds no replicas.
     Remove(NodeId),
     /// Adds shards until there are `shard_count`.

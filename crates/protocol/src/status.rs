@@ -85,6 +85,10 @@ pub struct ReplicaStatus {
     pub lagging_followers: Vec<WorkerId>,
     /// The peers whose answers a rejoining replica still needs.
     pub awaited_peers: Vec<WorkerId>,
+    /// The replicas that have lost their data, if a rejoining replica waits because they may have made a quorum.
+    pub empty_replicas: Vec<WorkerId>,
+    /// Whether the replica knows no leader, or lacks entries that its leader has reported as committed.
+    pub is_behind: bool,
 }
 
 impl ReplicaStatus {

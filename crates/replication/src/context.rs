@@ -11,6 +11,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::budget::CatchUpBudget;
 use crate::disk::DiskMonitor;
+use crate::fencing::{Fencing, FencingRecord};
 use crate::message::{Fitness, GroupMessage, Message};
 use crate::peers::Peers;
 use crate::{Event, ReplicationOptions, Urgency};
@@ -22,6 +23,7 @@ pub struct WorkerState {
     pub options: ReplicationOptions,
     pub fitness: Fitness,
     pub peers: Peers,
+    pub fencing: Fencing,
     pub disk: DiskMonitor,
     pub budget: CatchUpBudget,
     pub random: ChaCha8Rng,
@@ -37,13 +39,14 @@ pub struct WorkerState {
 }
 
 impl WorkerState {
-    pub fn new(id: WorkerId, incarnation: u64, options: ReplicationOptions) -> Self {
+    pub fn new(id: WorkerId, incarnation: u64, record: FencingRecord, options: ReplicationOptions) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(incarnation);
         random.set_stream(id.0.into());
         Self {
             id,
             fitness: Fitness::Healthy,
             peers: Peers::new(options.election_timeout_ticks),
+            fencing: Fencing::new(id, incarnation, record),
             disk: DiskMonitor::default(),
             budget: CatchUpBudget::new(options.catch_up_bytes_per_s),
             random,
@@ -140,5 +143,6 @@ define_counters!(
     demotions,
     rejoins,
     repairs,
+    takeovers,
     installed_snapshots
 );

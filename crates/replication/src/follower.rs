@@ -30,6 +30,8 @@ pub struct Follower {
     /// The ticks for which the leader has expected a response and received none.
     unanswered_ticks: u32,
     pub has_responded_since_tick: bool,
+    /// Whether some voter was unreachable for it at its last acknowledgment.
+    pub misses_voter: bool,
     pub in_sync_ticks: u32,
     out_of_sync_ticks: u32,
     /// The commit index at the first tick after it was added, restarted or last silent. Its backlog ends there.
@@ -53,6 +55,7 @@ impl Follower {
             is_probe_due: true,
             unanswered_ticks: 0,
             has_responded_since_tick: false,
+            misses_voter: false,
             in_sync_ticks: 0,
             out_of_sync_ticks: 0,
             return_index: None,
@@ -114,7 +117,8 @@ impl Follower {
         (self.unanswered_ticks, self.has_responded_since_tick) = (0, true);
         // raft 0.7 lets a delayed rejection move `next_idx` to or below `matched`.
         progress.next_idx = progress.next_idx.max(progress.matched + 1);
-        if let RaftMessage::AppendAccepted { index, placement_version, .. } = *response {
+        if let RaftMessage::AppendAccepted { index, placement_version, misses_voter, .. } = *response {
+            self.misses_voter = misses_voter;
             self.placement_version = self.placement_version.max(placement_version);
             // raft 0.7 ignores the success of a probe at `matched`. Index 0 is its answer to an append of an earlier term.
             if progress.state == ProgressState::Probe && index == progress.matched && index > 0 {

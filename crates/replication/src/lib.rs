@@ -5,6 +5,7 @@ mod consensus;
 mod context;
 mod disk;
 mod election;
+mod fencing;
 mod follower;
 mod incarnation;
 mod leader;
@@ -21,6 +22,7 @@ mod replicator;
 mod snapshot;
 mod source;
 
+pub use fencing::{DiskId, Epoch, EpochList, FencingError, FencingRecord};
 use kenvat_protocol::{BatchId, ShardId, WorkerId};
 pub use options::ReplicationOptions;
 pub use replicator::Replicator;

@@ -8,6 +8,7 @@ use kenvat_protocol::state::{Operation, StateError, StateKey, WriteBatch, read_o
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
+use crate::fencing::EpochList;
 use crate::membership::Membership;
 use crate::message::LogSegment;
 
@@ -16,10 +17,12 @@ pub const BATCH_KIND: u8 = 0;
 /// An entry whose data is a write batch that puts [`MEMBERSHIP_KEY`], so that snapshots include the membership.
 pub const MEMBERSHIP_KIND: u8 = 1;
 const MEMBERSHIP_KEY: StateKey = StateKey::new(0, [0; 3]);
+/// The epochs of the members, as the leader knew them. With these, a new voter fences processes that it never met.
+const EPOCHS_KEY: StateKey = StateKey::new(0, [1, 0, 0]);
 /// Bounds the time for which one replica's backlog of committed entries delays the worker's other work.
 const MAX_APPLY_BYTES: usize = 1 << 20;
 
-/// The replica's metadata. The commit index is not stored: after a start it is the applied index.
+/// The start of the replica's metadata. The commit index is not stored: after a start it is the applied index.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ballot {
     pub term: u64,
@@ -29,6 +32,8 @@ pub struct Ballot {
 #[derive(Default)]
 pub struct ReplicaLog {
     ballot: Ballot,
+    /// Whether the replica has finished a rejoin since it was last empty. If not, it may have lost committed entries.
+    is_complete: bool,
     last: LogPosition,
     commit_index: u64,
     applied_index: u64,
@@ -43,13 +48,17 @@ impl ReplicaLog {
         let stored = context.storage.get_replica(context.shard);
         let mut log = Self::default();
         if !stored.metadata.is_empty() {
-            log.ballot = decode_value(&stored.metadata)?;
+            let mut reader = Reader::new(&stored.metadata);
+            log.ballot = reader.read_value()?;
+            // Version 1 of the log has no such field.
+            log.is_complete = reader.is_empty() || reader.read_value()?;
         }
         log.reset_to_applied_state(context)?;
         while log.last.index < stored.last.index {
             let indexes = log.last.index + 1..stored.last.index + 1;
             log.record_entries(&context.storage.read_entries(context.shard, indexes, MAX_APPLY_BYTES)?, context)?;
         }
+        log.is_complete &= log.last.index > 0;
         Ok(log)
     }
 
@@ -63,6 +72,9 @@ impl ReplicaLog {
             let value = context.storage.read_state(context.shard, MEMBERSHIP_KEY)?;
             let value = value.ok_or_else(|| StateError(format!("no membership at index {}", self.applied_index)))?;
             self.applied_membership = decode_value(&value)?;
+            if let Some(value) = context.storage.read_state(context.shard, EPOCHS_KEY)? {
+                context.worker.fencing.learn_epochs(decode_value::<EpochList>(&value)?);
+            }
         }
         context.worker.peers.is_stale = true;
         if self.last.term > self.ballot.term {
@@ -73,6 +85,10 @@ impl ReplicaLog {
 
     pub fn ballot(&self) -> Ballot {
         self.ballot
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.is_complete
     }
 
     pub fn last(&self) -> LogPosition {
@@ -131,8 +147,14 @@ impl ReplicaLog {
     pub fn save_ballot(&mut self, ballot: Ballot, context: &mut Context) {
         if ballot != self.ballot {
             self.ballot = ballot;
-            let sequence = context.storage.save_metadata(context.shard, encode_value(&ballot).into());
-            self.record_write(sequence, context);
+            self.save_metadata(context);
+        }
+    }
+
+    /// Records that the writes so far include every entry that an earlier incarnation may have acknowledged.
+    pub fn mark_complete(&mut self, context: &mut Context) {
+        if !std::mem::replace(&mut self.is_complete, true) {
+            self.save_metadata(context);
         }
     }
 
@@ -216,12 +238,20 @@ impl ReplicaLog {
                 context.worker.peers.is_stale = true;
             }
             if entry.kind == MEMBERSHIP_KIND {
-                self.unapplied_memberships.push((index, decode_membership(&entry.data)?));
+                let (membership, epochs) = decode_membership(&entry.data)?;
+                self.unapplied_memberships.push((index, membership));
+                context.worker.fencing.learn_epochs(epochs);
                 context.worker.peers.is_stale = true;
             }
             self.last = entry.position;
         }
         Ok(())
+    }
+
+    fn save_metadata(&mut self, context: &mut Context) {
+        let sequence =
+            context.storage.save_metadata(context.shard, encode_value(&(self.ballot, self.is_complete)).into());
+        self.record_write(sequence, context);
     }
 
     fn record_write(&mut self, sequence: WriteSequence, context: &mut Context) {
@@ -231,15 +261,25 @@ impl ReplicaLog {
 }
 
 /// Returns the data of an entry of [`MEMBERSHIP_KIND`].
-pub fn encode_membership(membership: &Membership) -> Bytes {
+pub fn encode_membership(membership: &Membership, epochs: &EpochList) -> Bytes {
     let mut batch = WriteBatch::default();
     batch.put(MEMBERSHIP_KEY, &encode_value(membership));
+    if !epochs.is_empty() {
+        batch.put(EPOCHS_KEY, &encode_value(epochs));
+    }
     batch.into_bytes()
 }
 
-fn decode_membership(data: &[u8]) -> Result<Membership, StateError> {
-    match read_operation(&mut Reader::new(data))? {
-        (MEMBERSHIP_KEY, Operation::Put(value)) => Ok(decode_value(value)?),
+fn decode_membership(data: &[u8]) -> Result<(Membership, EpochList), StateError> {
+    let mut reader = Reader::new(data);
+    let membership = decode_value(read_put(&mut reader, MEMBERSHIP_KEY)?)?;
+    let epochs = if reader.is_empty() { EpochList::new() } else { decode_value(read_put(&mut reader, EPOCHS_KEY)?)? };
+    Ok((membership, epochs))
+}
+
+fn read_put<'a>(reader: &mut Reader<'a>, expected_key: StateKey) -> Result<&'a [u8], StateError> {
+    match read_operation(reader)? {
+        (key, Operation::Put(value)) if key == expected_key => Ok(value),
         (key, _) => Err(StateError(format!("a membership entry changes {key:?}"))),
     }
 }

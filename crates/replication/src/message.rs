@@ -1,4 +1,5 @@
-//! The messages between replicators: a `postcard` header, then entry or snapshot data that is never copied.
+//! The messages between replicators: a `postcard` header that starts with a [`Stamp`], then entry or
+//! snapshot data that is never copied.
 
 use bytes::Bytes;
 use kenvat_protocol::ShardId;
@@ -7,6 +8,7 @@ use kenvat_protocol::replica_storage::{LogEntry, LogPosition};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::fencing::{Claim, DiskId, FencingMessage, Stamp};
 use crate::rejoin_rule::Report;
 
 /// The bound on received terms and indexes, below which arithmetic on them cannot overflow.
@@ -16,6 +18,7 @@ const MAX_COUNTER: u64 = 1 << 62;
 pub enum Message {
     Heartbeat(Heartbeat),
     Group(ShardId, GroupMessage),
+    Fencing(FencingMessage),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +26,9 @@ pub struct Heartbeat {
     /// Whether the sender receives the recipient's messages. It is false in a one-way partition.
     pub is_receiving: bool,
     pub fitness: Fitness,
+    /// The highest [`Stamp::round`] that the sender has received from the recipient.
+    pub peer_round: u64,
+    pub disk: DiskId,
 }
 
 /// How suitable a worker is as a leader, best first.
@@ -41,6 +47,7 @@ pub enum GroupMessage {
     /// A rejoining replica asks for a [`Report`].
     Query {
         nonce: u64,
+        claim: Claim,
     },
     Report {
         nonce: u64,
@@ -83,6 +90,8 @@ pub enum RaftMessage {
         index: u64,
         commit_index: u64,
         placement_version: u64,
+        /// Whether some voter is unreachable for the sender.
+        misses_voter: bool,
     },
     /// The log does not match the leader's at `index`, and may match at `hint`.
     AppendRejected {
@@ -175,9 +184,9 @@ impl RaftMessage {
 
 impl Message {
     /// Returns the parts of the encoding. The first is `header`, which is overwritten.
-    pub fn encode<'a>(&'a self, header: &'a mut Vec<u8>) -> SmallVec<[&'a [u8]; 8]> {
+    pub fn encode<'a>(&'a self, stamp: Stamp, header: &'a mut Vec<u8>) -> SmallVec<[&'a [u8]; 8]> {
         header.clear();
-        write_value(header, self);
+        write_value(header, &(stamp, self));
         let mut parts = SmallVec::<[&[u8]; 8]>::from_slice(&[&[]]);
         match self {
             Self::Group(
@@ -202,10 +211,13 @@ impl Message {
         parts
     }
 
-    pub fn decode(input: &Bytes) -> Result<Self, DecodeError> {
+    pub fn decode(input: &Bytes) -> Result<(Stamp, Self), DecodeError> {
         let mut reader = Reader::new(input);
-        let mut message: Self = reader.read_value()?;
-        let Self::Group(_, group_message) = &mut message else { return Ok(message) };
+        let (stamp, mut message): (Stamp, Self) = reader.read_value()?;
+        if stamp.time_ms.unsigned_abs() >= MAX_COUNTER / 2 {
+            return Err(DecodeError::InvalidValue { field: "time_ms", value: stamp.time_ms.unsigned_abs() });
+        }
+        let Self::Group(_, group_message) = &mut message else { return Ok((stamp, message)) };
         match group_message {
             // The raft crate takes a message of term 0 for a local one.
             GroupMessage::Raft(RaftEnvelope { term, .. }) if !(1..MAX_COUNTER).contains(term) => {
@@ -218,7 +230,7 @@ impl Message {
             GroupMessage::Chunk(chunk) => chunk.data = input.slice_ref(reader.remaining()),
             _ => {}
         }
-        Ok(message)
+        Ok((stamp, message))
     }
 }
 

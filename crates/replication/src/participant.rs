@@ -35,6 +35,8 @@ pub struct Participant {
     announced_term: u64,
     /// The term whose leader has asked this replica to succeed it.
     succession_term: Option<u64>,
+    /// The highest commit index that a leader has sent, which may be after the end of the log.
+    pub leader_commit_index: u64,
 }
 
 struct HeldMessage {
@@ -59,6 +61,7 @@ impl Participant {
             pending_positions: VecDeque::new(),
             announced_term: 0,
             succession_term: None,
+            leader_commit_index: 0,
         }
     }
 
@@ -102,7 +105,10 @@ impl Participant {
         self.consensus.handle_message(from, term, message);
         let mut entries: &[LogEntry] = &[];
         match message {
-            RaftMessage::Append(segment) => entries = &segment.entries,
+            RaftMessage::Append(segment) => {
+                entries = &segment.entries;
+                self.leader_commit_index = self.leader_commit_index.max(segment.commit_index);
+            }
             RaftMessage::AppendAccepted { .. } | RaftMessage::AppendRejected { .. } => {
                 if (term, StateRole::Leader) == (self.consensus.term(), self.consensus.role())
                     && let Some(follower) = self.leader.as_mut().and_then(|leader| leader.find_follower(from))
@@ -268,7 +274,8 @@ impl Participant {
         context: &mut Context,
     ) {
         let mut has_granted_vote = false;
-        for (to, term, message) in self.consensus.drain_messages(placement.version) {
+        let misses_voter = log.membership().voters.iter().any(|&voter| !context.worker.peers.is_reachable(voter));
+        for (to, term, message) in self.consensus.drain_messages(placement.version, misses_voter) {
             has_granted_vote |= matches!(message, RaftMessage::VoteResponse { is_granted: true, .. });
             let token =
                 request_token.filter(|_| message.is_response()).unwrap_or_else(|| self.incarnations.get_token(to));

@@ -9,7 +9,8 @@ use kenvat_protocol::replica_storage::{LogEntry, LogPosition};
 use kenvat_protocol::state::StateError;
 use rand::Rng;
 
-use crate::context::Context;
+use crate::context::{Context, WorkerState};
+use crate::fencing::EpochList;
 use crate::log::{MEMBERSHIP_KIND, ReplicaLog, encode_membership};
 use crate::membership::{MIN_VOTER_COUNT, Membership, WorkerList};
 use crate::message::{Fetch, GroupMessage, LogSegment};
@@ -17,6 +18,8 @@ use crate::rejoin_rule::{RejoinStep, Report, decide_rejoin_step};
 
 /// The ticks without a response after which a fetch is repeated, and the peers are queried again.
 const FETCH_TIMEOUT_TICKS: u32 = 3;
+/// The ticks after which a wait for lost disks is logged. A shorter one may come from an old report.
+const DISK_WAIT_LOG_TICKS: u32 = 10;
 
 pub struct Rejoin {
     nonce: u64,
@@ -24,6 +27,10 @@ pub struct Rejoin {
     reports: Vec<(WorkerId, Report)>,
     queried_peers: BTreeSet<WorkerId>,
     pub awaited_peers: WorkerList,
+    /// The replicas whose disks the rejoin waits for, and the ticks since it began to.
+    pub empty_replicas: WorkerList,
+    disk_wait_ticks: u32,
+    pub is_data_loss_accepted: bool,
     copy: Option<LogCopy>,
 }
 
@@ -34,12 +41,18 @@ struct LogCopy {
     unanswered_ticks: u32,
 }
 
-pub fn create_report(log: &ReplicaLog, placement: &Placement) -> Report {
+pub fn create_report(log: &ReplicaLog, placement: &Placement, context: &Context) -> Report {
+    let fencing = &context.worker.fencing;
     Report {
         term: log.ballot().term,
         last: log.last(),
         membership: log.membership().clone(),
         reached_version: placement.is_initialized.then_some(placement.reached_version),
+        is_incomplete: !log.is_complete(),
+        epochs: fencing.list_epochs(placement.members().chain(log.membership().members()).chain([context.worker.id])),
+        disk: (!context.storage.may_have_kept_entries(context.shard)).then_some(fencing.disks.own_id()),
+        first_disks: fencing.disks.list_first_ids(log.membership().electors()),
+        is_unsynced: !fencing.is_durable(),
     }
 }
 
@@ -50,19 +63,33 @@ impl Rejoin {
             reports,
             queried_peers: BTreeSet::new(),
             awaited_peers: WorkerList::new(),
+            empty_replicas: WorkerList::new(),
+            disk_wait_ticks: 0,
+            is_data_loss_accepted: false,
             copy: None,
         }
+    }
+
+    pub fn create_own_report(&self, log: &ReplicaLog, placement: &Placement, context: &Context) -> Report {
+        let report = create_report(log, placement, context);
+        Report { is_incomplete: report.is_incomplete && !self.is_data_loss_accepted, ..report }
+    }
+
+    fn send_query(&self, peer: WorkerId, context: &mut Context) {
+        let claim = context.worker.fencing.own_claim().clone();
+        context.send_message(peer, GroupMessage::Query { nonce: self.nonce, claim });
     }
 
     /// Queries `peer` unless that was done before. A stale disk and a stale placement may not name the current members.
     pub fn add_peer(&mut self, peer: WorkerId, context: &mut Context) {
         if peer != context.worker.id && self.queried_peers.insert(peer) {
-            context.send_message(peer, GroupMessage::Query { nonce: self.nonce });
+            self.send_query(peer, context);
         }
     }
 
     /// Repeats the query to `peer`, which has just started, if the first one came too early.
     pub fn handle_query(&mut self, peer: WorkerId, context: &mut Context) {
+        self.discard_fenced_reports(context);
         if self.reports.iter().all(|(reporter, _)| *reporter != peer) {
             self.queried_peers.remove(&peer);
             self.add_peer(peer, context);
@@ -71,6 +98,7 @@ impl Rejoin {
 
     pub fn handle_report(&mut self, from: WorkerId, nonce: u64, report: Report, context: &mut Context) {
         if nonce == self.nonce {
+            context.worker.fencing.learn_epochs(report.epochs.iter().copied());
             report.membership.members().for_each(|member| self.add_peer(member, context));
             self.reports.retain(|(reporter, _)| *reporter != from);
             self.reports.insert(0, (from, report));
@@ -103,6 +131,15 @@ impl Rejoin {
     }
 
     pub fn handle_tick(&mut self, log: &ReplicaLog, context: &mut Context) {
+        self.disk_wait_ticks = if self.empty_replicas.is_empty() { 0 } else { self.disk_wait_ticks.saturating_add(1) };
+        if self.disk_wait_ticks == DISK_WAIT_LOG_TICKS {
+            tracing::error!(
+                shard = %context.shard,
+                empty_replicas = Vec::from_iter(self.empty_replicas.iter().map(WorkerId::to_string)).join(", "),
+                "the shard waits, because its newest turns may be only on the disks that these replicas have lost; \
+                 start their nodes with the intact data directories, or see `kenvat status`"
+            );
+        }
         // New reports would move the target of a rejoin that makes progress, so that it might never end.
         if !log.is_durable(context) {
             return;
@@ -118,7 +155,7 @@ impl Rejoin {
             self.copy = None;
         }
         for &peer in &self.queried_peers {
-            context.send_message(peer, GroupMessage::Query { nonce: self.nonce });
+            self.send_query(peer, context);
         }
     }
 
@@ -139,20 +176,24 @@ impl Rejoin {
             return Ok(log.is_durable(context));
         }
         log.apply_committed(context)?;
+        self.discard_fenced_reports(context);
         let is_lost = |peer| context.worker.peers.is_lost(peer);
-        self.reports.retain(|(peer, _)| !is_lost(*peer));
         self.awaited_peers.clear();
+        self.empty_replicas.clear();
+        let own_report = self.create_own_report(log, placement, context);
         let copy = self.copy.take();
-        match decide_rejoin_step(context.worker.id, &create_report(log, placement), &self.reports, placement, is_lost) {
+        match decide_rejoin_step(context.worker.id, &own_report, &self.reports, placement, is_lost) {
             RejoinStep::Await(peers) => self.awaited_peers = peers,
+            RejoinStep::AwaitDisks(replicas) => self.empty_replicas = replicas,
             RejoinStep::Form if placement.replicas.len() < MIN_VOTER_COUNT => {}
             // The group may have formed although the placement does not show it.
             RejoinStep::Form if context.storage.may_have_kept_entries(context.shard) => {}
             RejoinStep::Form => {
                 let position = LogPosition { term: 1, index: 1 };
-                let data = encode_membership(&Membership::from_placement(placement));
+                let data = encode_membership(&Membership::from_placement(placement), &EpochList::new());
                 log.adopt_term(position.term.max(log.ballot().term), context);
                 log.append_entries(&[LogEntry { position, kind: MEMBERSHIP_KIND, data }], context)?;
+                log.mark_complete(context);
             }
             RejoinStep::Copy { term, source, target } => {
                 log.adopt_term(term, context);
@@ -172,9 +213,16 @@ impl Rejoin {
             }
             RejoinStep::Finish { term } => {
                 log.adopt_term(term, context);
-                return Ok(log.is_durable(context));
+                log.mark_complete(context);
+                return Ok(log.is_durable(context) && context.worker.fencing.is_durable());
             }
         }
         Ok(false)
+    }
+
+    fn discard_fenced_reports(&mut self, context: &Context) {
+        let WorkerState { peers, fencing, .. } = &*context.worker;
+        self.reports
+            .retain(|(peer, report)| !peers.is_lost(*peer) && !report.is_superseded(*peer, fencing.get_epoch(*peer)));
     }
 }

@@ -2,10 +2,12 @@
 
 use kenvat_protocol::WorkerId;
 use kenvat_protocol::cluster::Placement;
+use kenvat_protocol::defect::{Defect, is_injected};
 use kenvat_protocol::replica_storage::LogPosition;
 use serde::{Deserialize, Serialize};
 
-use crate::membership::{Membership, WorkerList};
+use crate::fencing::{DiskId, Epoch, EpochList};
+use crate::membership::{MIN_VOTER_COUNT, Membership, WorkerList};
 
 /// What a replica tells a rejoining peer, after it has fenced the peer's earlier incarnations.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -15,12 +17,31 @@ pub struct Report {
     pub membership: Membership,
     /// The last placement version that the group is known to have reached, or `None` if it may not have formed.
     pub reached_version: Option<u64>,
+    /// The replica started empty and has not finished a rejoin, so its log proves nothing.
+    pub is_incomplete: bool,
+    /// `None` if the replica was discarded as damaged.
+    pub disk: Option<DiskId>,
+    /// The disks with which the reporter first saw its peers. An incomplete replica on such a disk never had any data.
+    pub first_disks: Vec<(WorkerId, DiskId)>,
+    /// The highest epochs that the reporter knows of the group's members, itself included.
+    pub epochs: EpochList,
+    /// The reporter's disk has stalled, so a crash would make it forget the fence.
+    pub is_unsynced: bool,
+}
+
+impl Report {
+    /// Returns whether the process that sent this report as `reporter` is fenced, given that worker's `highest_epoch`.
+    pub fn is_superseded(&self, reporter: WorkerId, highest_epoch: Option<Epoch>) -> bool {
+        self.epochs.iter().any(|&(worker, epoch)| worker == reporter && Some(epoch) < highest_epoch)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum RejoinStep {
     /// Wait for reports, or newer reports, from these peers.
     Await(WorkerList),
+    /// These replicas, which may have made a quorum, have lost their data. Wait for the disks that hold it.
+    AwaitDisks(WorkerList),
     /// All replicas of a new group are empty. Each writes the same first entry.
     Form,
     /// Adopt `term`, and copy the log of `source` through `target`.
@@ -31,8 +52,8 @@ pub enum RejoinStep {
 
 /// Returns the reports with which the first rejoin of a process starts. A process that is older than the group cannot have
 /// forgotten any of it, so it may use the reports that its peers would have given at the creation, when all were empty.
-pub fn list_initial_reports(id: WorkerId, incarnation: u64, placement: &Placement) -> Vec<(WorkerId, Report)> {
-    let is_founder = placement.is_founding_incarnation(id, incarnation);
+pub fn list_initial_reports(id: WorkerId, epoch: Epoch, placement: &Placement) -> Vec<(WorkerId, Report)> {
+    let is_founder = placement.is_founding_incarnation(id, epoch.0);
     let peers = placement.replicas.iter().filter(|&&peer| is_founder && peer != id);
     peers.map(|&peer| (peer, Report::default())).collect()
 }
@@ -61,13 +82,41 @@ pub fn decide_rejoin_step(
     if is_empty || is_outdated || highest.membership.find_sole_survivor(&is_lost) == Some(id) {
         awaited.extend_from_slice(&placement.replicas);
     }
-    let has_reported = |peer| reports.iter().any(|(reporter, _)| *reporter == peer);
-    awaited.retain(|&mut peer| peer != id && !is_lost(peer) && !has_reported(peer));
+    let find_report = |peer| reports.iter().find(|(reporter, _)| *reporter == peer).map(|(_, report)| report);
+    awaited.retain(|&mut peer| peer != id && !is_lost(peer));
     awaited.sort_unstable();
     awaited.dedup();
+    // One stalled disk blocks no rejoin, but the fence must be durable on some peer.
+    if !awaited.iter().all(|&peer| find_report(peer).is_some_and(|report| report.is_unsynced)) {
+        awaited.retain(|&mut peer| find_report(peer).is_none());
+    }
 
-    if is_outdated || !awaited.is_empty() {
+    let electors: WorkerList =
+        if is_empty { placement.replicas.iter().copied().collect() } else { highest.membership.electors().collect() };
+    let complete_reports =
+        || reports.iter().map(|(_, report)| report).chain([own]).filter(|report| !report.is_incomplete);
+    let has_lost_data = |&peer: &WorkerId| {
+        let report = if peer == id { Some(own) } else { find_report(peer) };
+        let Some(report) = report.filter(|report| report.is_incomplete) else {
+            return false;
+        };
+        let is_first_disk =
+            |witness: &Report| report.disk.is_some_and(|disk| witness.first_disks.contains(&(peer, disk)));
+        !complete_reports().any(is_first_disk)
+    };
+    let empty_electors: WorkerList = electors.iter().copied().filter(has_lost_data).collect();
+    let lost_count = electors.iter().filter(|&peer| is_lost(*peer) && !empty_electors.contains(peer)).count();
+    let is_forming = reached_version.is_none() && highest.last.index <= 1;
+    let has_lost_quorum = !is_forming
+        && (is_empty || !is_outdated)
+        && !empty_electors.is_empty()
+        && empty_electors.len() + lost_count >= MIN_VOTER_COUNT
+        && !is_injected(Defect::RejoinOfTwoEmptyDisks);
+
+    if !awaited.is_empty() || is_outdated && !has_lost_quorum {
         RejoinStep::Await(awaited)
+    } else if has_lost_quorum {
+        RejoinStep::AwaitDisks(empty_electors)
     } else if is_empty {
         RejoinStep::Form
     } else if source == id {
@@ -92,7 +141,7 @@ mod tests {
         let (id, former_voter) = (WorkerId(0), WorkerId(1));
         let placement = Placement { replicas: vec![id, former_voter], is_initialized: true, ..Placement::default() };
         let (last, membership) = (LogPosition { term: 1, index: 1 }, Membership::from_placement(&placement));
-        let own = Report { term: 1, last, membership, reached_version: Some(0) };
+        let own = Report { term: 1, last, membership, reached_version: Some(0), ..Report::default() };
         let decide_step = |reached_version| {
             let reports = [(former_voter, Report { reached_version, ..Report::default() })];
             decide_rejoin_step(id, &own, &reports, &placement, |_| false)

@@ -1,5 +1,7 @@
 //! One worker's replica of one shard. It rejoins, then takes part in Raft, and in both phases serves its peers.
 
+use std::collections::BTreeMap;
+
 use kenvat_protocol::cluster::Placement;
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::status::{ReplicaRole, ReplicaStatus};
@@ -7,6 +9,7 @@ use kenvat_protocol::{ShardId, WorkerId};
 
 use crate::consensus::StateRole;
 use crate::context::{Context, WorkerState};
+use crate::fencing::Claim;
 use crate::leader::Leader;
 use crate::log::ReplicaLog;
 use crate::message::{Fitness, GroupMessage, RaftMessage};
@@ -22,6 +25,8 @@ pub struct Replica {
     phase: Phase,
     source: Source,
     download: Option<Download>,
+    /// The nonce of each peer's latest query, while its report waits for the fence to be durable.
+    pending_queries: BTreeMap<WorkerId, u64>,
 }
 
 enum Phase {
@@ -30,11 +35,12 @@ enum Phase {
 }
 
 impl Replica {
-    /// Returns an empty replica, on which [`Self::load_log`] is due. `incarnation` is that of the worker.
-    pub fn new(placement: Placement, incarnation: u64, context: &mut Context) -> Self {
-        let reports = list_initial_reports(context.worker.id, incarnation, &placement);
+    /// Returns an empty replica, on which [`Self::load_log`] is due.
+    pub fn new(placement: Placement, context: &mut Context) -> Self {
+        let reports = list_initial_reports(context.worker.id, context.worker.fencing.own_epoch(), &placement);
         let phase = Phase::Rejoining(Box::new(Rejoin::new(reports, context)));
-        Self { placement, log: ReplicaLog::default(), phase, source: Source::default(), download: None }
+        let (log, source, download, pending_queries) = Default::default();
+        Self { placement, log, phase, source, download, pending_queries }
     }
 
     pub fn load_log(&mut self, context: &mut Context) -> Result<(), StateError> {
@@ -80,7 +86,7 @@ impl Replica {
                 }
             }
             (GroupMessage::Raft(_), Phase::Rejoining(rejoin)) => rejoin.add_peer(from, context),
-            (GroupMessage::Query { nonce }, _) => self.handle_query(from, nonce, context),
+            (GroupMessage::Query { nonce, claim }, _) => self.handle_query(from, nonce, claim, context),
             (GroupMessage::Report { nonce, report }, Phase::Rejoining(rejoin)) => {
                 rejoin.handle_report(from, nonce, *report, context)
             }
@@ -124,6 +130,7 @@ impl Replica {
 
     pub fn advance(&mut self, context: &mut Context) -> Result<(), StateError> {
         self.advance_download(context)?;
+        self.send_reports(context);
         if self.is_installing() {
             return Ok(());
         }
@@ -133,6 +140,7 @@ impl Replica {
         {
             tracing::debug!(shard = %context.shard, last = ?self.log.last(), "rejoined");
             context.worker.counters.rejoins += 1;
+            context.worker.fencing.record_rejoin();
             self.phase = Phase::Participating(Box::new(Participant::new(&self.log, context)));
         }
         match &mut self.phase {
@@ -144,6 +152,7 @@ impl Replica {
     /// Returns whether the replica needs no ticks.
     pub fn is_idle(&self, context: &Context) -> bool {
         self.download.is_none()
+            && self.pending_queries.is_empty()
             && self.source.is_idle()
             && self.participant().is_some_and(|Participant { leader, consensus, .. }| {
                 leader.as_ref().is_none_or(|leader| leader.is_idle(consensus, &self.log, context))
@@ -152,6 +161,13 @@ impl Replica {
 
     pub fn is_rejoining(&self) -> bool {
         self.participant().is_none()
+    }
+
+    /// Makes a rejoin that waits for lost disks treat this replica as intact.
+    pub fn accept_data_loss(&mut self) {
+        if let Phase::Rejoining(rejoin) = &mut self.phase {
+            rejoin.is_data_loss_accepted |= !rejoin.empty_replicas.is_empty();
+        }
     }
 
     pub fn leader(&self) -> Option<&Leader> {
@@ -188,10 +204,10 @@ impl Replica {
 
     pub fn get_status(&self, shard: ShardId, id: WorkerId) -> ReplicaStatus {
         let membership = self.log.membership();
-        let mut awaited_peers = Vec::new();
+        let (mut awaited_peers, mut empty_replicas) = Default::default();
         let role = match &self.phase {
             Phase::Rejoining(rejoin) => {
-                awaited_peers = rejoin.awaited_peers.to_vec();
+                (awaited_peers, empty_replicas) = (rejoin.awaited_peers.to_vec(), rejoin.empty_replicas.to_vec());
                 ReplicaRole::Rejoining
             }
             Phase::Participating(participant) => match participant.consensus.role() {
@@ -214,6 +230,10 @@ impl Replica {
             learners: membership.learners().collect(),
             lagging_followers: lagging_followers.unwrap_or_default(),
             awaited_peers,
+            empty_replicas,
+            is_behind: self.participant().is_none_or(|participant| {
+                participant.consensus.leader().is_none() || participant.leader_commit_index > self.log.last().index
+            }),
         }
     }
 
@@ -232,19 +252,33 @@ impl Replica {
         self.download.as_ref().is_some_and(Download::is_installing)
     }
 
-    fn restart_rejoin(&mut self, context: &mut Context) {
+    pub fn restart_rejoin(&mut self, context: &mut Context) {
         if let Phase::Participating(participant) = &mut self.phase {
             participant.end_leadership(context);
         }
         self.phase = Phase::Rejoining(Box::new(Rejoin::new(Vec::new(), context)));
     }
 
-    fn handle_query(&mut self, from: WorkerId, nonce: u64, context: &mut Context) {
-        let report = Box::new(create_report(&self.log, &self.placement));
-        context.send_message(from, GroupMessage::Report { nonce, report });
+    fn handle_query(&mut self, from: WorkerId, nonce: u64, claim: Claim, context: &mut Context) {
+        context.worker.fencing.learn_claim(from, claim);
+        self.pending_queries.insert(from, nonce);
         match &mut self.phase {
             Phase::Rejoining(rejoin) => rejoin.handle_query(from, context),
             Phase::Participating(participant) => participant.handle_query(from, nonce, context),
+        }
+    }
+
+    fn send_reports(&mut self, context: &mut Context) {
+        let fencing = &context.worker.fencing;
+        if self.pending_queries.is_empty() || !fencing.is_durable() && !fencing.is_sync_stalled() {
+            return;
+        }
+        let report = match &self.phase {
+            Phase::Rejoining(rejoin) => rejoin.create_own_report(&self.log, &self.placement, context),
+            Phase::Participating(_) => create_report(&self.log, &self.placement, context),
+        };
+        for (peer, nonce) in std::mem::take(&mut self.pending_queries) {
+            context.send_message(peer, GroupMessage::Report { nonce, report: Box::new(report.clone()) });
         }
     }
 

@@ -5,23 +5,24 @@ use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use kenvat_protocol::cluster::Placement;
-use kenvat_protocol::replica_storage::ReplicaStorage;
+use kenvat_protocol::replica_storage::{ReplicaStorage, WriteSequence};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::status::{Metrics, ReplicaStatus, add_metric};
 use kenvat_protocol::{BatchId, HashMap, HashSet, NodeId, ShardId, Timestamp, WorkerId};
 
 use crate::context::{Context, WorkerState};
+use crate::fencing::{Epoch, FencingError, FencingRecord};
 use crate::leader::Leader;
 use crate::message::{Fitness, Message};
 use crate::replica::Replica;
-use crate::{Event, ReplicationOptions, Transport};
+use crate::{Event, ReplicationOptions, Transport, Urgency};
 
 /// All Raft groups of one worker.
 ///
 /// After any input, including a disk completion, call [`Self::advance`]. Drain [`Self::poll_event`] before proposing.
+/// Store [`Self::create_fencing_record`] whenever [`Self::is_fencing_record_changed`], and exit on [`Self::fencing_error`].
 pub struct Replicator {
     worker: WorkerState,
-    incarnation: u64,
     replicas: HashMap<ShardId, Replica>,
     /// The replicas that the next `advance` runs.
     ready_shards: ShardQueue,
@@ -53,18 +54,55 @@ impl ShardQueue {
 }
 
 impl Replicator {
-    /// `incarnation` must be random, and differ on every start.
-    pub fn new(id: WorkerId, incarnation: u64, options: ReplicationOptions, now: Timestamp) -> Self {
+    /// `incarnation` must be random, and differ on every start. `record` is the last one stored, if there is one.
+    pub fn new(
+        id: WorkerId,
+        incarnation: u64,
+        record: FencingRecord,
+        options: ReplicationOptions,
+        now: Timestamp,
+    ) -> Self {
         Self {
             next_tick: now + options.tick_interval,
-            worker: WorkerState::new(id, incarnation, options),
-            incarnation,
+            worker: WorkerState::new(id, incarnation, record, options),
             replicas: HashMap::default(),
             ready_shards: ShardQueue::default(),
             active_shards: ShardQueue::default(),
             is_shutting_down: false,
             has_new_lost_node: false,
             header_buffer: Vec::new(),
+        }
+    }
+
+    /// Identifies this process in [`Placement::founding_incarnations`].
+    pub fn epoch(&self) -> Epoch {
+        self.worker.fencing.own_epoch()
+    }
+
+    pub fn fencing_error(&self) -> Option<FencingError> {
+        self.worker.fencing.error()
+    }
+
+    pub fn is_fencing_record_changed(&self) -> bool {
+        self.worker.fencing.is_record_changed()
+    }
+
+    pub fn create_fencing_record(&self) -> FencingRecord {
+        self.worker.fencing.create_record()
+    }
+
+    /// Reports that the write `sequence` stores the current [`Self::create_fencing_record`].
+    pub fn handle_fencing_record_write(&mut self, sequence: WriteSequence) {
+        if self.is_fencing_record_changed() {
+            self.worker.fencing.record_write(sequence);
+        }
+    }
+
+    /// Lets `shard` continue from the data that is left, if its replica waits for disks that will not return.
+    pub fn accept_data_loss(&mut self, shard: ShardId) {
+        if let Some(replica) = self.replicas.get_mut(&shard) {
+            replica.accept_data_loss();
+            self.ready_shards.push(shard);
         }
     }
 
@@ -78,12 +116,15 @@ impl Replicator {
         now: Timestamp,
         storage: &mut dyn ReplicaStorage,
     ) {
+        // A founder asks nobody for a report, so its placement must fence its predecessors.
+        let founders = placement.replicas.iter().zip(&placement.founding_incarnations);
+        self.worker.fencing.learn_epochs(founders.map(|(&founder, &epoch)| (founder, Epoch(epoch))));
         match self.replicas.get_mut(&shard) {
             Some(replica) if replica.placement == *placement || replica.placement.version > placement.version => return,
             Some(replica) => replica.placement = placement.clone(),
             None => {
                 let context = &mut Context { shard, now, storage, worker: &mut self.worker };
-                self.replicas.insert(shard, Replica::new(placement.clone(), self.incarnation, context));
+                self.replicas.insert(shard, Replica::new(placement.clone(), context));
                 self.run_replica(shard, now, storage, Replica::load_log);
             }
         }
@@ -119,13 +160,21 @@ impl Replicator {
             return;
         }
         match Message::decode(&message) {
-            Ok(message) => {
+            Ok((_, Message::Fencing(message))) => self.worker.fencing.handle_message(from, message, now),
+            Ok((stamp, _)) if !self.worker.fencing.admit_message(from, stamp, now) => {}
+            Ok((_, message)) => {
                 self.worker.peers.record_message(from, &message);
-                if let Message::Group(shard, message) = message {
-                    self.run_replica(shard, now, storage, |replica, context| {
-                        replica.handle_message(from, message, context)
-                    });
-                    self.ready_shards.push(shard);
+                match message {
+                    Message::Heartbeat(heartbeat) => {
+                        self.worker.fencing.handle_heartbeat(from, heartbeat);
+                    }
+                    Message::Group(shard, message) if !self.worker.fencing.is_fenced() => {
+                        self.run_replica(shard, now, storage, |replica, context| {
+                            replica.handle_message(from, message, context)
+                        });
+                        self.ready_shards.push(shard);
+                    }
+                    _ => {}
                 }
             }
             Err(error) => {
@@ -137,6 +186,7 @@ impl Replicator {
 
     pub fn handle_link_opened(&mut self, peer: WorkerId) {
         self.worker.peers.set_link_closed(peer, false);
+        self.worker.fencing.continuity.handle_link_opened(peer);
     }
 
     /// Treats `peer` as failed until its link opens or a message from it arrives.
@@ -182,6 +232,8 @@ impl Replicator {
         while let Some(shard) = self.worker.disk.poll_durable_shard(durable) {
             self.ready_shards.push(shard);
         }
+        // Reports and rejoins wait for the record.
+        self.worker.peers.has_changed |= self.worker.fencing.handle_durable(durable);
         while let Some(&Reverse((deadline, shard))) = self.worker.timers.peek()
             && deadline <= now
         {
@@ -193,17 +245,15 @@ impl Replicator {
         if now >= self.next_tick {
             self.handle_tick(now, storage);
         }
+        if self.worker.fencing.poll_takeover() {
+            self.restart_rejoins(now, storage);
+        }
         self.advance_peers(now, storage);
         while let Some(shard) = self.worker.budget.poll_waiting_shard(now).or_else(|| self.ready_shards.pop()) {
             self.run_replica(shard, now, storage, Replica::advance);
             self.active_shards.push(shard);
         }
-        for (to, message, urgency) in self.worker.outbox.drain(..).filter(|(to, ..)| !self.worker.peers.is_lost(*to)) {
-            let parts = message.encode(&mut self.header_buffer);
-            self.worker.counters.sent_messages += 1;
-            self.worker.counters.sent_bytes += parts.iter().map(|part| part.len() as u64).sum::<u64>();
-            transport.send_message(to, &parts, urgency);
-        }
+        self.send_messages(now, transport);
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {
@@ -246,6 +296,32 @@ impl Replicator {
         }
     }
 
+    fn send_messages(&mut self, now: Timestamp, transport: &mut dyn Transport) {
+        let WorkerState { outbox, fencing, peers, counters, .. } = &mut self.worker;
+        if fencing.is_fenced() {
+            outbox.retain(|(_, message, _)| !matches!(message, Message::Group(..)));
+        }
+        // A replacement must meet its rival before it finishes a rejoin, so these come first.
+        let notices = fencing.drain_messages().map(|(to, message)| (to, Message::Fencing(message), Urgency::Immediate));
+        outbox.splice(..0, notices);
+        for (to, message, urgency) in outbox.drain(..).filter(|(to, ..)| !peers.is_lost(*to)) {
+            let parts = message.encode(fencing.create_stamp(to, now), &mut self.header_buffer);
+            counters.sent_messages += 1;
+            counters.sent_bytes += parts.iter().map(|part| part.len() as u64).sum::<u64>();
+            transport.send_message(to, &parts, urgency);
+        }
+    }
+
+    /// Nothing that the replicas did under the previous epoch may leave under the new one.
+    fn restart_rejoins(&mut self, now: Timestamp, storage: &mut dyn ReplicaStorage) {
+        self.worker.outbox.clear();
+        self.worker.counters.takeovers += 1;
+        (self.worker.peers.has_changed, self.worker.peers.is_heartbeat_due) = (true, true);
+        for (&shard, replica) in &mut self.replicas {
+            replica.restart_rejoin(&mut Context { shard, now, storage, worker: &mut self.worker });
+        }
+    }
+
     fn list_shards(&self) -> BTreeSet<ShardId> {
         self.replicas.keys().copied().collect()
     }
@@ -273,6 +349,7 @@ impl Replicator {
         self.next_tick = now + self.worker.options.tick_interval;
         self.worker.has_started_handover = false;
         self.worker.peers.handle_tick();
+        self.worker.fencing.handle_tick(now);
         let disk_fitness = self.worker.disk.handle_tick();
         if !self.is_shutting_down {
             self.set_fitness(disk_fitness);
@@ -299,7 +376,7 @@ impl Replicator {
                 replica.handle_lost_node(&mut Context { shard, now, storage, worker: &mut self.worker });
             }
         }
-        let WorkerState { id, peers, fitness, outbox, .. } = &mut self.worker;
+        let WorkerState { id, peers, fitness, fencing, outbox, .. } = &mut self.worker;
         if peers.is_stale {
             peers.set_peers(self.replicas.values().flat_map(Replica::list_peers).filter(|peer| peer != id).collect());
         }
@@ -307,7 +384,7 @@ impl Replicator {
             self.replicas.keys().for_each(|&shard| self.ready_shards.push(shard));
         }
         if peers.is_heartbeat_due {
-            peers.send_heartbeats(*fitness, outbox);
+            peers.send_heartbeats(*fitness, fencing, outbox);
         }
     }
 }

@@ -73,6 +73,8 @@ pub struct Problem {
 enum ShardCause {
     /// A restarted replica may not vote until these unreachable nodes have answered.
     RejoinBlocked(BTreeSet<NodeId>),
+    /// The replicas on these nodes may have made a quorum, and have lost their data.
+    DisksLost(BTreeSet<NodeId>),
     QuorumLost(BTreeSet<NodeId>),
     NoLeader,
     ReplicasUnreachable(BTreeSet<NodeId>),
@@ -166,7 +168,10 @@ fn diagnose_shard(
     let unreachable_nodes: BTreeSet<_> = placement.members().filter(is_unreachable).map(WorkerId::node).collect();
     let awaited_peers = replicas.values().flat_map(|replica| replica.awaited_peers.iter().copied());
     let awaited_nodes: BTreeSet<_> = awaited_peers.filter(is_unreachable).map(WorkerId::node).collect();
+    let empty_nodes: BTreeSet<_> =
+        replicas.values().flat_map(|replica| &replica.empty_replicas).map(|id| id.node()).collect();
     let cause = match leader {
+        None if !empty_nodes.is_empty() => Some(ShardCause::DisksLost(empty_nodes)),
         Some(_) if placement.replicas.iter().all(|worker| healthy_replicas.contains(&worker)) => None,
         None if unreachable_nodes.len() > 1 => Some(ShardCause::QuorumLost(unreachable_nodes)),
         _ if !awaited_nodes.is_empty() => Some(ShardCause::RejoinBlocked(awaited_nodes)),
@@ -190,6 +195,12 @@ fn explain_shards(condition: Condition, cause: &ShardCause, shards: &[ShardId]) 
                 "start that node; if its disk is gone for good, run {}",
                 format_ids(nodes.iter().map(|node| format!("`kenvat cluster declare-lost {node} --yes`")))
             ),
+        ),
+        ShardCause::DisksLost(nodes) => (
+            format!("nodes {} have lost their data, and only their disks may have the newest turns", format_ids(nodes)),
+            "start those nodes with their intact data directories, which may not be mounted; if the disks are gone for \
+             good, restore a backup or run `kenvat cluster accept-data-loss`"
+                .to_owned(),
         ),
         ShardCause::QuorumLost(nodes) => (
             format!("a commit needs 2 of 3 replicas, and nodes {} are unreachable", format_ids(nodes)),

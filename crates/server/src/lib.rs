@@ -19,6 +19,7 @@ mod readiness;
 mod run_history;
 mod scheduling;
 mod spare_cores;
+mod superseded;
 mod threads;
 
 pub use address::{Address, DEFAULT_PORT};

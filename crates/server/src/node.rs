@@ -33,7 +33,7 @@ use crate::run_history::RunHistory;
 use crate::scheduling::avoid_disk_interrupt_core;
 use crate::spare_cores::SpareCore;
 use crate::threads::{DiskThreads, LifecycleEvent, Supervisor, run_compile_jobs, spawn_job_threads};
-use crate::{Address, Faults, JoinToken, NodeConfig, TlsMaterial};
+use crate::{Address, Faults, JoinToken, NodeConfig, TlsMaterial, superseded};
 
 /// Lets 1,000 nodes join at once. The kernel caps it at `net.core.somaxconn`.
 const LISTEN_BACKLOG: i32 = 4096;
@@ -70,6 +70,7 @@ impl Node {
     /// Joins the cluster if the data directory has no identity, which blocks until a seed answers, and starts serving.
     pub fn start(mut config: NodeConfig, join_token: &JoinToken, faults: Option<Arc<Faults>>) -> Result<Self> {
         let data_directory = DataDirectory::open(config.get_data_directory()?, join_token.cluster_id())?;
+        superseded::check_marker(config.get_data_directory()?)?;
         let stored_identity = data_directory.load_identity()?;
         let descriptor = match &stored_identity {
             Some(identity) => check_descriptor(&identity.descriptor, &config).map(|()| identity.descriptor.clone())?,
@@ -156,7 +157,10 @@ impl Node {
                     self.handle.mailboxes.iter().for_each(|mailbox| mailbox.send(Input::BeginShutdown));
                 }
                 Ok(LifecycleEvent::WorkerStopped) => running_worker_count -= 1,
-                Ok(LifecycleEvent::ThreadFailed(error)) => return Err(error),
+                Ok(LifecycleEvent::ThreadFailed(error)) => {
+                    superseded::record_exit(self.config.get_data_directory()?, &error);
+                    return Err(error);
+                }
                 Ok(LifecycleEvent::ShutdownRequested) | Err(_) => {
                     warn!(running_worker_count, "stopping before all leadership is handed over");
                     break;

@@ -16,12 +16,14 @@ use kenvat_simulator::{Report, RunOptions, Simulator};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const DEFECTS: [(&str, Defect); 5] = [
+const DEFECTS: [(&str, Defect); 7] = [
     ("skipped-sync", Defect::SkippedSync),
     ("output-before-commit", Defect::OutputBeforeCommit),
     ("dedup-disabled", Defect::DedupDisabled),
     ("vote-from-rolled-back-disk", Defect::VoteFromRolledBackDisk),
     ("dropped-payout", Defect::DroppedPayout),
+    ("fencing-disabled", Defect::FencingDisabled),
+    ("rejoin-of-two-empty-disks", Defect::RejoinOfTwoEmptyDisks),
 ];
 
 /// Simulates kenvat clusters under faults, and exits with status 1 if any seed violates a promise.

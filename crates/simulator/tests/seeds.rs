@@ -25,6 +25,8 @@ fn keeps_the_promises_and_reaches_the_recovery_paths() {
         "held_reply_bytes",
         "ledger upgrades",
         "availability checks",
+        "superseded processes",
+        "fault TwoUnmountedDisks",
         "replication_installed_snapshots_total",
         "replication_membership_changes_total",
         "storage_damage_reports_total",
@@ -75,6 +77,16 @@ fn catches_disabled_dedup() {
 #[test]
 fn catches_a_vote_from_a_rolled_back_disk() {
     assert_caught(Defect::VoteFromRolledBackDisk, Check::Durability);
+}
+
+#[test]
+fn catches_disabled_fencing() {
+    assert_caught(Defect::FencingDisabled, Check::Durability);
+}
+
+#[test]
+fn catches_a_rejoin_of_two_empty_disks() {
+    assert_caught(Defect::RejoinOfTwoEmptyDisks, Check::Durability);
 }
 
 #[test]

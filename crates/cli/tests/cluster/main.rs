@@ -1,11 +1,13 @@
 //! Tests of real `kenvat` processes on loopback, through the public client and the command line.
 
+mod alarms;
 mod audit;
 mod bad_input;
 mod compatibility;
 mod contract_commands;
 mod examples;
 mod exhaustion;
+mod fencing;
 mod fixture;
 mod http;
 mod membership;

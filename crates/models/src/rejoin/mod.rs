@@ -1,4 +1,4 @@
-//! One Raft group with its formation, restarts, disk faults, snapshots and membership changes.
+//! One Raft group with its formation, restarts, disk faults, duplicated processes, snapshots and membership changes.
 //!
 //! Raft is abstracted to atomic steps between two replicas. The rejoin decision and the membership steps are the
 //! product's own functions.
@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use kenvat_protocol::WorkerId;
 use kenvat_protocol::cluster::Placement;
+use kenvat_replication::Epoch;
 use kenvat_replication::membership::{MemberHealth, Membership};
 use kenvat_replication::rejoin_rule::{RejoinStep, decide_rejoin_step, list_initial_reports};
 use state::{Entry, Role};
@@ -21,9 +22,10 @@ pub const CAN_RECOVER: &str = "after a restart of all replicas, all rejoin and o
 
 /// The incarnation of every process until its first restart or disk fault.
 pub const FIRST_INCARNATION: u64 = 0;
+const FIRST_EPOCH: u8 = 0;
 
 /// The product's rule, or a simpler one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Rule {
     Complete,
     /// Plain Raft: a replica trusts its disk.
@@ -42,6 +44,16 @@ pub enum Rule {
     TransitionalCampaigns,
     /// Any process of a new group may assume that its peers are empty, not only one that is older than the group.
     AnyIncarnationFounds,
+    /// The messages of a superseded process are accepted.
+    NoFencing,
+    /// A process that learns of its successor relies on its peers to ignore it.
+    SupersededProcessContinues,
+    /// A report gives only the reporter's own epoch.
+    NoEpochsInReports,
+    /// A membership entry has no epochs.
+    NoEpochsInMemberships,
+    /// The report of a replica that has lost its data counts like any other.
+    EmptyDisksCount,
 }
 
 #[derive(Clone)]
@@ -65,6 +77,10 @@ pub struct Budget {
     pub restarts: u8,
     /// A disk fault waits until the replica of the previous one has rejoined.
     pub disk_faults: u8,
+    /// Further disks that are emptied without that wait.
+    pub concurrent_wipes: u8,
+    /// At most one. The start of either process of a duplicated worker waits like a disk fault.
+    pub duplications: u8,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -92,6 +108,11 @@ pub enum Action {
     RollBack {
         length: usize,
     },
+    ConcurrentWipe,
+    /// Starts a second process of the same worker from a disk with a prefix of the log. The first keeps running.
+    Duplicate {
+        length: usize,
+    },
     Query {
         peer: usize,
     },
@@ -106,19 +127,28 @@ fn get_id(index: usize) -> WorkerId {
 impl RejoinModel {
     fn start_process(&self, state: &mut State, index: usize, incarnation: u64) {
         let incarnation = if self.rule == Rule::AnyIncarnationFounds { FIRST_INCARNATION } else { incarnation };
-        let reports = list_initial_reports(get_id(index), incarnation, &self.placement);
+        let reports = list_initial_reports(state.replicas[index].id(), Epoch(incarnation), &self.placement);
+        if let Some(duplicate) = state.find_duplicate(index) {
+            state.get_replica_mut(index).epoch = state.replicas[index].epoch.max(state.replicas[duplicate].epoch) + 1;
+            state.damaged_replica = Some(index);
+        }
         state.get_replica_mut(index).role = Role::Rejoining { reports };
     }
 
-    fn decide_step(&self, index: usize, replica: &Replica) -> RejoinStep {
+    fn decide_step(&self, replica: &Replica) -> RejoinStep {
         let Role::Rejoining { reports } = &replica.role else { unreachable!("only a rejoining replica decides") };
         let (mut own, mut reports) = (replica.create_report(&self.placement), reports.clone());
         if self.rule == Rule::NoTransitional {
             own.membership.transitional = None;
             reports.iter_mut().for_each(|(_, report)| report.membership.transitional = None);
         }
+        if self.rule == Rule::EmptyDisksCount {
+            own.is_incomplete = false;
+            reports.iter_mut().for_each(|(_, report)| report.is_incomplete = false);
+        }
         let is_satisfied = matches!(self.rule, Rule::AnyReport | Rule::LeaderReport) && !reports.is_empty();
-        match (self.rule, decide_rejoin_step(get_id(index), &own, &reports, &self.placement, |_| is_satisfied)) {
+        own.is_incomplete &= !is_satisfied;
+        match (self.rule, decide_rejoin_step(replica.id(), &own, &reports, &self.placement, |_| is_satisfied)) {
             (Rule::NoRejoin, _) => RejoinStep::Finish { term: own.term },
             (Rule::NoCopy, RejoinStep::Copy { term, .. }) => RejoinStep::Finish { term },
             (_, step) => step,
@@ -126,22 +156,25 @@ impl RejoinModel {
     }
 
     fn advance_rejoin(&self, state: &mut State, index: usize) -> Option<()> {
-        match self.decide_step(index, &state.replicas[index]) {
-            RejoinStep::Await(_) => return None,
+        match self.decide_step(&state.replicas[index]) {
+            RejoinStep::Await(_) | RejoinStep::AwaitDisks(_) => return None,
             RejoinStep::Form => {
                 let replica = state.get_replica_mut(index);
-                replica.term = replica.term.max(1);
+                (replica.term, replica.is_complete) = (replica.term.max(1), true);
                 replica.log.push(Entry::create_first(&self.initial_membership));
             }
             RejoinStep::Copy { term, source, target } => {
-                let source = source.0 as usize;
-                state.replicas[source].log.get(target.index as usize - 1).filter(|entry| entry.term == target.term)?;
+                let source = state.replicas.iter().position(|replica| {
+                    let entry = replica.log.get(target.index as usize - 1);
+                    replica.id() == source && entry.is_some_and(|entry| entry.term == target.term)
+                })?;
                 state.copy_entry(source, index);
                 state.get_replica_mut(index).term = term;
             }
             RejoinStep::Finish { term } => {
                 let replica = state.get_replica_mut(index);
                 (replica.term, replica.role) = (term, Role::Follower { has_voted: self.rule != Rule::UnspentVote });
+                replica.is_complete = true;
                 state.damaged_replica.take_if(|damaged| *damaged == index);
             }
         }
@@ -149,12 +182,11 @@ impl RejoinModel {
     }
 
     fn can_recover(&self, state: &State) -> bool {
-        let reports: Vec<_> = state
-            .replicas
-            .iter()
-            .enumerate()
-            .map(|(index, replica)| (get_id(index), replica.create_report(&self.placement)))
-            .collect();
+        let is_current = |&index: &usize| {
+            state.find_duplicate(index).is_none_or(|other| state.replicas[other].epoch < state.replicas[index].epoch)
+        };
+        let replicas = (0..state.replicas.len()).filter(is_current).map(|index| &state.replicas[index]);
+        let reports: Vec<_> = replicas.map(|replica| (replica.id(), replica.create_report(&self.placement))).collect();
         let (_, highest) = reports.iter().max_by_key(|(_, report)| report.last).expect("the group has replicas");
         // Every replica then holds the highest log, so any of its voters gets every vote.
         reports.iter().all(|(id, own)| match decide_rejoin_step(*id, own, &reports, &self.placement, |_| false) {
@@ -162,13 +194,14 @@ impl RejoinModel {
             RejoinStep::Finish { .. } => own.last == highest.last,
             RejoinStep::Form => highest.last.index == 0,
             RejoinStep::Await(_) => false,
+            RejoinStep::AwaitDisks(_) => state.budget.concurrent_wipes < self.budget.concurrent_wipes,
         })
     }
 }
 
 fn list_actions(rule: Rule, state: &State, index: usize) -> Vec<Action> {
     let (replica, budget, mut actions) = (&state.replicas[index], state.budget, Vec::new());
-    let peers = (0..state.replicas.len()).filter(|&peer| peer != index);
+    let peers = (0..state.replicas.len()).filter(|&peer| state.replicas[peer].id() != replica.id());
     match replica.role {
         Role::Rejoining { .. } => {
             let sources = peers.filter(|&peer| rule != Rule::LeaderReport || state.replicas[peer].is_leader());
@@ -180,7 +213,7 @@ fn list_actions(rule: Rule, state: &State, index: usize) -> Vec<Action> {
                 Role::Leader { .. } => Some(Action::Replicate { leader: peer }),
                 _ => None,
             }));
-            let (id, membership) = (get_id(index), replica.membership());
+            let (id, membership) = (replica.id(), replica.membership());
             let is_eligible = membership.voters.contains(&id)
                 || rule == Rule::TransitionalCampaigns && membership.transitional == Some(id);
             let can_campaign = is_eligible && !replica.is_leader();
@@ -193,10 +226,10 @@ fn list_actions(rule: Rule, state: &State, index: usize) -> Vec<Action> {
         let is_membership_committed = replica.log[commit_length..].iter().all(|entry| entry.membership.is_none());
         if budget.membership_changes > 0 && commit_length > 0 && is_membership_committed {
             // The leader may take any one replica, or none, for silent, whatever its real state.
-            for silent in (0..state.replicas.len()).map(get_id) {
+            for silent in state.replicas.iter().map(|replica| replica.id()) {
                 let get_health = |id| if id == silent { MemberHealth::Silent } else { MemberHealth::InSync };
                 actions
-                    .extend(replica.membership().plan_change(get_id(index), get_health).map(Action::ChangeMembership));
+                    .extend(replica.membership().plan_change(replica.id(), get_health).map(Action::ChangeMembership));
             }
         }
     } else if budget.snapshots > 0 {
@@ -204,10 +237,20 @@ fn list_actions(rule: Rule, state: &State, index: usize) -> Vec<Action> {
             (1..=state.committed.len()).filter(|&length| !replica.log.starts_with(&state.committed[..length]));
         actions.extend(lengths.map(|length| Action::InstallSnapshot { length }));
     }
-    actions.extend((budget.restarts > 0).then_some(Action::Restart));
-    if budget.disk_faults > 0 && state.damaged_replica.is_none() {
-        actions.extend((0..=replica.log.len()).map(|length| Action::RollBack { length }));
+    let may_start = state.find_duplicate(index).is_none()
+        || state.damaged_replica.is_none_or(|damaged| state.replicas[damaged].id() == replica.id());
+    actions.extend((budget.restarts > 0 && may_start).then_some(Action::Restart));
+    if state.damaged_replica.is_none() {
+        for length in 0..=replica.log.len() {
+            actions.extend((budget.disk_faults > 0).then_some(Action::RollBack { length }));
+            actions.extend((budget.duplications > 0).then_some(Action::Duplicate { length }));
+        }
     }
+    // The promises cover two empty disks, but not a rolled-back one together with an empty one.
+    let is_empty = |damaged: usize| !state.replicas[damaged].is_complete;
+    actions.extend(
+        (budget.concurrent_wipes > 0 && state.damaged_replica.is_some_and(is_empty)).then_some(Action::ConcurrentWipe),
+    );
     actions
 }
 
@@ -218,7 +261,7 @@ impl Model for RejoinModel {
 
     fn init_states(&self) -> Vec<State> {
         let replica_count = self.initial_membership.members().count();
-        let mut state = State::new(replica_count, self.budget);
+        let mut state = State::new(self.rule, replica_count, self.budget);
         if self.placement.is_initialized {
             state.commit_first_entry(&self.initial_membership);
         } else {
@@ -241,11 +284,13 @@ impl Model for RejoinModel {
             Action::Vote { candidate } => state.request_vote(candidate, index)?,
             Action::Propose => {
                 state.budget.proposals -= 1;
-                state.get_replica_mut(index).log.push(Entry { term, membership: None });
+                state.get_replica_mut(index).log.push(Entry::create_batch(term));
             }
             Action::ChangeMembership(membership) => {
                 state.budget.membership_changes -= 1;
-                state.get_replica_mut(index).log.push(Entry { term, membership: Some(Arc::new(membership)) });
+                let has_epochs = self.rule != Rule::NoEpochsInMemberships;
+                let epochs = if has_epochs { state.replicas[index].list_epochs() } else { Default::default() };
+                state.get_replica_mut(index).log.push(Entry { term, membership: Some(Arc::new(membership)), epochs });
             }
             Action::Replicate { leader } => state.replicate_entry(leader, index)?,
             Action::Commit { is_own_log_synced } => state.advance_commit(index, is_own_log_synced)?,
@@ -255,10 +300,23 @@ impl Model for RejoinModel {
                 self.start_process(&mut state, index, FIRST_INCARNATION + 1);
             }
             Action::RollBack { length } => {
+                state.budget.disk_faults -= 1;
                 state.roll_back_disk(index, length);
                 self.start_process(&mut state, index, FIRST_INCARNATION + 1);
             }
-            Action::Query { peer } => state.query_peer(index, peer, &self.placement),
+            Action::ConcurrentWipe => {
+                state.budget.concurrent_wipes -= 1;
+                state.roll_back_disk(index, 0);
+                self.start_process(&mut state, index, FIRST_INCARNATION + 1);
+            }
+            Action::Duplicate { length } => {
+                state.budget.duplications -= 1;
+                let duplicate = state.replicas.len();
+                state.replicas.push(state.replicas[index].clone());
+                state.roll_back_disk(duplicate, length);
+                self.start_process(&mut state, duplicate, FIRST_INCARNATION + 1);
+            }
+            Action::Query { peer } => state.query_peer(index, peer, &self.placement)?,
             Action::AdvanceRejoin => self.advance_rejoin(&mut state, index)?,
         }
         Some(state)

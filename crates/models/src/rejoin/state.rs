@@ -7,20 +7,30 @@ use kenvat_protocol::cluster::Placement;
 use kenvat_protocol::replica_storage::LogPosition;
 use kenvat_replication::membership::Membership;
 use kenvat_replication::rejoin_rule::Report;
+use kenvat_replication::{DiskId, Epoch, EpochList};
 
-use super::{Budget, get_id};
+use super::{Budget, FIRST_EPOCH, Rule, get_id};
 
 const MAX_REPLICA_COUNT: usize = 4;
+
+/// The highest known epoch of each worker.
+pub type EpochTable = [u8; MAX_REPLICA_COUNT];
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Entry {
     pub term: u64,
     pub membership: Option<Arc<Membership>>,
+    /// What the leader knew when it appended `membership`.
+    pub epochs: EpochTable,
 }
 
 impl Entry {
     pub fn create_first(membership: &Membership) -> Self {
-        Self { term: 1, membership: Some(Arc::new(membership.clone())) }
+        Self { term: 1, membership: Some(Arc::new(membership.clone())), ..Self::create_batch(1) }
+    }
+
+    pub fn create_batch(term: u64) -> Self {
+        Self { term, membership: None, epochs: EpochTable::default() }
     }
 }
 
@@ -42,14 +52,48 @@ pub enum Role {
     },
 }
 
+/// One process with its disk. Two of them may run as one worker.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Replica {
+    pub(super) worker_index: usize,
+    /// It is raised only for a worker that has two processes, because no other is ever fenced.
+    pub(super) epoch: u8,
+    pub(super) peer_epochs: EpochTable,
+    pub(super) is_complete: bool,
+    /// Whether its disk is no longer the one with which its peers first saw it.
+    is_wiped: bool,
     pub(super) term: u64,
     pub(super) log: Vec<Entry>,
     pub(super) role: Role,
 }
 
 impl Replica {
+    pub(super) fn id(&self) -> WorkerId {
+        get_id(self.worker_index)
+    }
+
+    /// Returns whether the process knows of a higher epoch of its own worker, and so stays silent.
+    fn is_fenced(&self) -> bool {
+        self.peer_epochs[self.worker_index] > self.epoch
+    }
+
+    pub(super) fn list_epochs(&self) -> EpochTable {
+        let mut epochs = self.peer_epochs;
+        epochs[self.worker_index] = self.epoch;
+        epochs
+    }
+
+    /// Fences lower epochs, and discards their reports.
+    pub(super) fn learn_epochs(&mut self, epochs: EpochTable) {
+        for (index, epoch) in epochs.into_iter().enumerate() {
+            self.peer_epochs[index] = self.peer_epochs[index].max(epoch);
+        }
+        if let Role::Rejoining { reports } = &mut self.role {
+            let get_epoch = |peer: WorkerId| Some(Epoch(self.peer_epochs[peer.0 as usize].into()));
+            reports.retain(|(peer, report)| !report.is_superseded(*peer, get_epoch(*peer)));
+        }
+    }
+
     pub(super) fn is_leader(&self) -> bool {
         matches!(self.role, Role::Leader { .. })
     }
@@ -61,7 +105,19 @@ impl Replica {
 
     pub(super) fn create_report(&self, placement: &Placement) -> Report {
         let reached_version = placement.is_initialized.then_some(placement.reached_version);
-        Report { term: self.term, last: self.last(), membership: self.membership().clone(), reached_version }
+        let epochs: EpochList = vec![(self.id(), Epoch(self.epoch.into()))];
+        let (term, last, membership) = (self.term, self.last(), self.membership().clone());
+        Report {
+            term,
+            last,
+            membership,
+            reached_version,
+            is_incomplete: !self.is_complete,
+            disk: Some(DiskId(self.is_wiped.into())),
+            first_disks: self.membership().electors().map(|id| (id, DiskId(0))).collect(),
+            epochs,
+            is_unsynced: false,
+        }
     }
 
     fn last(&self) -> LogPosition {
@@ -71,6 +127,7 @@ impl Replica {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct State {
+    rule: Rule,
     pub(super) replicas: Vec<Arc<Replica>>,
     pub(super) budget: Budget,
     pub(super) damaged_replica: Option<usize>,
@@ -83,10 +140,20 @@ pub struct State {
 
 impl State {
     /// Returns empty replicas that have no reports.
-    pub(super) fn new(replica_count: usize, budget: Budget) -> Self {
-        let replica = Arc::new(Replica { term: 0, log: Vec::new(), role: Role::Rejoining { reports: Vec::new() } });
+    pub(super) fn new(rule: Rule, replica_count: usize, budget: Budget) -> Self {
+        let create_replica = |worker_index| Replica {
+            worker_index,
+            epoch: FIRST_EPOCH,
+            peer_epochs: EpochTable::default(),
+            is_complete: false,
+            is_wiped: false,
+            term: 0,
+            log: Vec::new(),
+            role: Role::Rejoining { reports: Vec::new() },
+        };
         Self {
-            replicas: vec![replica; replica_count],
+            rule,
+            replicas: (0..replica_count).map(create_replica).map(Arc::new).collect(),
             budget,
             damaged_replica: None,
             committed: Vec::new(),
@@ -103,12 +170,38 @@ impl State {
                 0 => Role::Leader { matched_lengths: [1; MAX_REPLICA_COUNT], commit_length: 1 },
                 _ => Role::Follower { has_voted: true },
             };
-            *replica = Arc::new(Replica { term: 1, log: self.committed.clone(), role });
+            let replica = Arc::make_mut(replica);
+            (replica.term, replica.log, replica.role, replica.is_complete) = (1, self.committed.clone(), role, true);
         }
     }
 
     pub(super) fn get_replica_mut(&mut self, index: usize) -> &mut Replica {
         Arc::make_mut(&mut self.replicas[index])
+    }
+
+    /// Returns the other process of the same worker.
+    pub(super) fn find_duplicate(&self, index: usize) -> Option<usize> {
+        (0..self.replicas.len()).find(|&other| other != index && self.replicas[other].id() == self.replicas[index].id())
+    }
+
+    /// Returns whether `receiver` accepts a message from `sender`, whose epoch it then knows.
+    fn admit_message(&mut self, sender: usize, receiver: usize) -> bool {
+        if self.replicas[sender].is_fenced() && self.rule != Rule::SupersededProcessContinues {
+            return false;
+        }
+        let Replica { worker_index, epoch, .. } = *self.replicas[sender];
+        let known_epoch = self.replicas[receiver].peer_epochs[worker_index];
+        if epoch > known_epoch && self.rule != Rule::NoFencing {
+            self.get_replica_mut(receiver)
+                .learn_epochs(std::array::from_fn(|index| epoch * u8::from(index == worker_index)));
+        }
+        epoch >= known_epoch || self.rule == Rule::NoFencing
+    }
+
+    fn learn_epochs(&mut self, index: usize, epochs: EpochTable) {
+        if self.rule != Rule::NoFencing {
+            self.get_replica_mut(index).learn_epochs(epochs);
+        }
     }
 
     pub(super) fn commit_term(&self) -> u64 {
@@ -125,21 +218,27 @@ impl State {
         self.budget.campaigns -= 1;
         let replica = self.get_replica_mut(index);
         replica.term += 1;
-        replica.role = Role::Candidate { votes: std::array::from_fn(|voter| voter == index) };
+        replica.role = Role::Candidate { votes: std::array::from_fn(|voter| voter == replica.worker_index) };
     }
 
     pub(super) fn request_vote(&mut self, candidate_index: usize, voter_index: usize) -> Option<()> {
         let (candidate, voter) = (self.replicas[candidate_index].clone(), &self.replicas[voter_index]);
         let can_vote = candidate.term > voter.term
             || candidate.term == voter.term && voter.role == Role::Follower { has_voted: false };
-        if !can_vote || !candidate.membership().voters.contains(&get_id(voter_index)) {
+        let (has_voted, voter_id) = (candidate.last() >= voter.last(), voter.id());
+        if !can_vote
+            || !candidate.membership().voters.contains(&voter_id)
+            || !self.admit_message(candidate_index, voter_index)
+        {
             return None;
         }
-        let has_voted = candidate.last() >= voter.last();
         let voter = self.get_replica_mut(voter_index);
         (voter.term, voter.role) = (candidate.term, Role::Follower { has_voted });
+        if !self.admit_message(voter_index, candidate_index) {
+            return Some(());
+        }
         let Role::Candidate { votes } = &mut self.get_replica_mut(candidate_index).role else { return None };
-        votes[voter_index] |= has_voted;
+        votes[voter_id.0 as usize] |= has_voted;
         if candidate.membership().has_quorum(|id| votes[id.0 as usize]) {
             self.elect_leader(candidate_index);
         }
@@ -149,10 +248,10 @@ impl State {
     fn elect_leader(&mut self, index: usize) {
         let leader = self.get_replica_mut(index);
         let mut matched_lengths = [0; MAX_REPLICA_COUNT];
-        matched_lengths[index] = leader.log.len();
+        matched_lengths[leader.worker_index] = leader.log.len();
         leader.role = Role::Leader { matched_lengths, commit_length: 0 };
         let term = leader.term;
-        leader.log.push(Entry { term, membership: None });
+        leader.log.push(Entry::create_batch(term));
         self.elected_terms.push(term);
         self.elected_terms.sort_unstable();
     }
@@ -165,6 +264,7 @@ impl State {
         let Some(entry) = source.log.get(length) else { return length };
         log.truncate(length);
         log.push(entry.clone());
+        self.learn_epochs(destination, entry.epochs);
         length + 1
     }
 
@@ -172,7 +272,8 @@ impl State {
         let leader = &self.replicas[leader_index];
         let term = leader.term;
         if term < self.replicas[follower_index].term
-            || leader.membership().members().all(|id| id != get_id(follower_index))
+            || leader.membership().members().all(|id| id != self.replicas[follower_index].id())
+            || !self.admit_message(leader_index, follower_index)
         {
             return None;
         }
@@ -180,7 +281,9 @@ impl State {
         let follower = self.get_replica_mut(follower_index);
         let has_voted = follower.term == term && follower.role != Role::Follower { has_voted: false };
         (follower.term, follower.role) = (term, Role::Follower { has_voted });
-        self.set_matched_length(leader_index, follower_index, length);
+        if self.admit_message(follower_index, leader_index) {
+            self.set_matched_length(leader_index, follower_index, length);
+        }
         Some(())
     }
 
@@ -188,7 +291,7 @@ impl State {
         let leader = self.replicas[index].clone();
         let Role::Leader { mut matched_lengths, commit_length } = leader.role else { return None };
         if is_own_log_synced {
-            matched_lengths[index] = leader.log.len();
+            matched_lengths[leader.worker_index] = leader.log.len();
         }
         let commit_length = (commit_length + 1..=leader.log.len()).rfind(|&length| {
             leader.log[length - 1].term == leader.term
@@ -206,6 +309,7 @@ impl State {
     pub(super) fn install_snapshot(&mut self, index: usize, length: usize) {
         self.budget.snapshots -= 1;
         let log = self.committed[..length].to_vec();
+        log.iter().for_each(|entry| self.learn_epochs(index, entry.epochs));
         let replica = self.get_replica_mut(index);
         replica.log = log;
         if let Role::Candidate { .. } = replica.role {
@@ -217,31 +321,42 @@ impl State {
         self.budget.restarts -= 1;
         let replica = self.get_replica_mut(index);
         if let Role::Leader { matched_lengths, .. } = replica.role {
-            replica.log.truncate(matched_lengths[index]);
+            replica.log.truncate(matched_lengths[replica.worker_index]);
         }
     }
 
     pub(super) fn roll_back_disk(&mut self, index: usize, length: usize) {
-        self.budget.disk_faults -= 1;
         self.damaged_replica = Some(index);
         let replica = self.get_replica_mut(index);
         replica.log.truncate(length);
         replica.term = replica.last().term;
+        replica.is_complete &= length > 0;
+        replica.is_wiped |= length == 0;
+        replica.peer_epochs = EpochTable::default();
     }
 
-    pub(super) fn query_peer(&mut self, index: usize, peer: usize, placement: &Placement) {
+    pub(super) fn query_peer(&mut self, index: usize, peer: usize, placement: &Placement) -> Option<()> {
+        self.admit_message(index, peer).then_some(())?;
         self.set_matched_length(peer, index, 0);
-        let report = self.replicas[peer].create_report(placement);
-        if let Role::Rejoining { reports } = &mut self.get_replica_mut(index).role {
-            reports.retain(|(reporter, _)| *reporter != get_id(peer));
-            reports.push((get_id(peer), report));
-            reports.sort_by_key(|(reporter, _)| *reporter);
+        if !self.admit_message(peer, index) {
+            return Some(());
         }
+        let reporter = self.replicas[peer].clone();
+        if self.rule != Rule::NoEpochsInReports {
+            self.learn_epochs(index, reporter.list_epochs());
+        }
+        if let Role::Rejoining { reports } = &mut self.get_replica_mut(index).role {
+            reports.retain(|(id, _)| *id != reporter.id());
+            reports.push((reporter.id(), reporter.create_report(placement)));
+            reports.sort_by_key(|(id, _)| *id);
+        }
+        Some(())
     }
 
     fn set_matched_length(&mut self, leader_index: usize, follower_index: usize, length: usize) {
+        let worker_index = self.replicas[follower_index].worker_index;
         if let Role::Leader { matched_lengths, .. } = &mut self.get_replica_mut(leader_index).role {
-            matched_lengths[follower_index] = length;
+            matched_lengths[worker_index] = length;
         }
     }
 }

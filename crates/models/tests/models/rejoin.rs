@@ -7,8 +7,17 @@ use kenvat_replication::membership::Membership;
 
 use crate::{assert_properties, assert_violation};
 
-const ONE_FAULT: Budget =
-    Budget { campaigns: 1, proposals: 0, membership_changes: 0, snapshots: 0, restarts: 0, disk_faults: 1 };
+const ONE_FAULT: Budget = Budget {
+    campaigns: 1,
+    proposals: 0,
+    membership_changes: 0,
+    snapshots: 0,
+    restarts: 0,
+    disk_faults: 1,
+    concurrent_wipes: 0,
+    duplications: 0,
+};
+const ONE_DUPLICATE: Budget = Budget { disk_faults: 0, duplications: 1, ..ONE_FAULT };
 const ALL: &[u32] = &[0, 1, 2];
 
 fn create_model(voters: &[u32], target: &[u32], budget: Budget) -> RejoinModel {
@@ -62,6 +71,26 @@ fn new_group_is_safe_with_and_without_founders() {
     for founder_count in [0, 3] {
         assert_properties(create_new_group(founder_count, Budget { campaigns: 2, ..ONE_FAULT }));
     }
+}
+
+#[test]
+fn rule_is_safe_with_a_duplicated_process() {
+    assert_properties(create_model(ALL, ALL, Budget { campaigns: 2, ..ONE_DUPLICATE }));
+    assert_properties(create_model(ALL, ALL, Budget { proposals: 1, ..ONE_DUPLICATE }));
+}
+
+#[test]
+fn rule_is_safe_with_two_empty_disks() {
+    assert_properties(create_model(ALL, ALL, Budget { proposals: 1, concurrent_wipes: 1, ..ONE_FAULT }));
+}
+
+#[test]
+#[ignore = "takes several minutes"]
+fn duplicated_process_is_safe_within_larger_bounds() {
+    assert_properties(create_model(ALL, ALL, Budget { proposals: 1, restarts: 1, ..ONE_DUPLICATE }));
+    assert_properties(create_model(ALL, ALL, Budget { proposals: 1, disk_faults: 1, ..ONE_DUPLICATE }));
+    assert_properties(create_model(ALL, ALL, Budget { membership_changes: 2, snapshots: 1, ..ONE_DUPLICATE }));
+    assert_properties(create_model(&[0, 1], ALL, Budget { membership_changes: 2, proposals: 1, ..ONE_DUPLICATE }));
 }
 
 #[test]
@@ -130,4 +159,31 @@ fn founding_a_group_from_a_later_process_loses_entries() {
     assert_violation(RejoinModel { rule: Rule::AnyIncarnationFounds, ..model.clone() }, HAS_ONE_LEADER_PER_TERM);
     let budget = Budget { proposals: 1, ..model.budget };
     assert_violation(RejoinModel { rule: Rule::AnyIncarnationFounds, budget, ..model }, KEEPS_COMMITTED_ENTRIES);
+}
+
+#[test]
+fn accepting_a_superseded_process_elects_two_leaders() {
+    let model = create_model(ALL, ALL, Budget { campaigns: 2, ..ONE_DUPLICATE });
+    assert_violation(RejoinModel { rule: Rule::NoFencing, ..model }, HAS_ONE_LEADER_PER_TERM);
+}
+
+#[test]
+#[ignore = "takes several minutes"]
+fn reports_without_epochs_lose_entries() {
+    let model = create_model(ALL, ALL, Budget { proposals: 1, disk_faults: 1, ..ONE_DUPLICATE });
+    assert_violation(RejoinModel { rule: Rule::NoEpochsInReports, ..model }, KEEPS_COMMITTED_ENTRIES);
+}
+
+#[test]
+fn promotion_after_a_replacement_needs_the_epochs_of_its_membership_entry() {
+    let model = create_model(&[0, 1], ALL, Budget { membership_changes: 2, proposals: 1, ..ONE_DUPLICATE });
+    for rule in [Rule::NoEpochsInMemberships, Rule::SupersededProcessContinues] {
+        assert_violation(RejoinModel { rule, ..model.clone() }, KEEPS_COMMITTED_ENTRIES);
+    }
+}
+
+#[test]
+fn counting_the_reports_of_two_empty_disks_loses_entries() {
+    let model = create_model(ALL, ALL, Budget { proposals: 1, concurrent_wipes: 1, ..ONE_FAULT });
+    assert_violation(RejoinModel { rule: Rule::EmptyDisksCount, ..model }, KEEPS_COMMITTED_ENTRIES);
 }

@@ -101,7 +101,7 @@ impl Worker {
                 .map(|placement| placement.version),
         });
         let report = WorkerReport {
-            incarnation: self.incarnation,
+            incarnation: self.replicator.epoch().0,
             led_shards: led_shards.collect(),
             lost_nodes: self.list_unremoved_lost_nodes().collect(),
         };

@@ -68,6 +68,9 @@ impl Worker {
             self.replicator.repair_replica(shard, self.clock.now, &mut self.storage);
         }
         self.replicator.advance(self.clock.now, &mut self.storage, &mut self.router.links);
+        if self.replicator.is_fencing_record_changed() {
+            self.save_membership();
+        }
         let events: Vec<_> = std::iter::from_fn(|| self.replicator.poll_event()).collect();
         // A successor's entries may already be applied, so a deposed kernel must not run even for earlier events.
         for event in &events {

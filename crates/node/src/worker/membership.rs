@@ -1,21 +1,30 @@
-//! Stores the cluster map and the fenced nodes, and starts and stops replicas to match them.
+//! Stores the cluster map and the fenced nodes and processes, and starts and stops replicas to match them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use kenvat_protocol::cluster::{ClusterMap, NodeState};
-use kenvat_protocol::codec::{DecodeError, decode_value, encode_value};
+use kenvat_protocol::codec::{DecodeError, Reader, encode_value};
 use kenvat_protocol::replica_storage::{ReplicaStorage, WriteSequence};
 use kenvat_protocol::{NodeId, ShardId};
+use kenvat_replication::FencingRecord;
+use kenvat_storage::Storage;
 
 use super::Worker;
 use crate::routing::FOUNDING_WORKER;
 
+/// The cluster map and the worker's `lost_nodes`.
+type StoredMembership = (ClusterMap, BTreeMap<NodeId, u64>);
+
+pub(super) fn read_worker_record(storage: &Storage) -> Result<(StoredMembership, Option<FencingRecord>), DecodeError> {
+    let Some(record) = storage.worker_record() else { return Ok(Default::default()) };
+    let mut reader = Reader::new(&record);
+    let membership = reader.read_value()?;
+    // Version 1 of the log has no fencing record.
+    Ok((membership, if reader.is_empty() { None } else { Some(reader.read_value()?) }))
+}
+
 impl Worker {
-    pub(super) fn load_membership(&mut self, initial_map: ClusterMap) -> Result<(), DecodeError> {
-        let (stored_map, lost_nodes): (ClusterMap, BTreeMap<NodeId, u64>) = match self.storage.worker_record() {
-            Some(record) => decode_value(&record)?,
-            None => Default::default(),
-        };
+    pub(super) fn load_membership(&mut self, (stored_map, lost_nodes): StoredMembership, initial_map: ClusterMap) {
         for &node in lost_nodes.keys() {
             self.fence_node(node);
         }
@@ -24,7 +33,6 @@ impl Worker {
         if self.id == FOUNDING_WORKER && !self.cluster_map().is_formed() {
             self.start_control_leader(self.cluster_map().clone());
         }
-        Ok(())
     }
 
     /// Adopts `map` if it is newer than the current one. Returns the write that stores it.
@@ -97,8 +105,11 @@ impl Worker {
         }
     }
 
-    fn save_membership(&mut self) -> WriteSequence {
-        self.storage.save_worker_record(encode_value(&(self.router.map(), &self.lost_nodes)).into())
+    pub(super) fn save_membership(&mut self) -> WriteSequence {
+        let record = (self.router.map(), &self.lost_nodes, self.replicator.create_fencing_record());
+        let write = self.storage.save_worker_record(encode_value(&record).into());
+        self.replicator.handle_fencing_record_write(write);
+        write
     }
 }
 

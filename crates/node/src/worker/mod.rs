@@ -28,7 +28,7 @@ use kenvat_protocol::replica_storage::{ReplicaStorage, WriteSequence};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::status::{LatencyHistogram, Metrics, ReplicaRole};
 use kenvat_protocol::{Clock, ConnectionId, HashSet, NodeId, ShardId, Timestamp, TokenHash, WorkerId};
-use kenvat_replication::Replicator;
+use kenvat_replication::{FencingError, FencingRecord, Replicator};
 use kenvat_sandbox::Engine;
 use kenvat_storage::{DiskCompletion, DiskJob, FileSystem, Storage, StorageError};
 use leadership::LedShard;
@@ -70,6 +70,16 @@ pub enum WorkerError {
          erase this node's data directory and start it again"
     )]
     ConflictingNodeId(NodeId),
+    #[error(
+        "this process is superseded: another one has taken over node {0}, from a replaced or copied data directory; \
+         leave this one stopped"
+    )]
+    Superseded(NodeId),
+    #[error(
+        "this process was resumed from a snapshot of its machine: the peers of node {0} have received later messages \
+         from it; erase its data directory and start it again"
+    )]
+    ResumedFromSnapshot(NodeId),
 }
 
 pub struct Worker {
@@ -128,14 +138,17 @@ impl Worker {
         let mut rng = ChaCha12Rng::from_seed(seed);
         let incarnation = rng.random();
         let system_modules = SystemModules { ledger: Bytes::from_static(kenvat_modules::LEDGER) };
+        let storage = Storage::open(file_system, options.storage.clone())?;
+        let (membership, fencing_record) = membership::read_worker_record(&storage)?;
+        let fencing_record = fencing_record.unwrap_or_else(|| FencingRecord::new(incarnation, &storage));
         let mut worker = Self {
             id,
             incarnation,
             clock: Clock { now: clock.now, unix_time_us: 0 },
             own_clock: clock,
             cluster_clock: ClusterClock::new(incarnation),
-            storage: Storage::open(file_system, options.storage.clone())?,
-            replicator: Replicator::new(id, incarnation, options.replication.clone(), clock.now),
+            storage,
+            replicator: Replicator::new(id, incarnation, fencing_record, options.replication.clone(), clock.now),
             router: Router::new(id, options.routing.clone()),
             clients: Clients::default(),
             runtime: Runtime::new(
@@ -167,7 +180,7 @@ impl Worker {
             join_token_hashes,
             options,
         };
-        worker.load_membership(initial_map)?;
+        worker.load_membership(membership, initial_map);
         Ok(worker)
     }
 
@@ -211,9 +224,14 @@ impl Worker {
         Ok(self.storage.handle_completion(completion)?)
     }
 
-    /// Fails once the worker has learned that its node id is another node's.
+    /// Fails once the worker has learned that its node id is another node's or another process's.
     pub fn check_identity(&self) -> Result<(), WorkerError> {
-        if self.has_conflicting_id { Err(WorkerError::ConflictingNodeId(self.id.node())) } else { Ok(()) }
+        match self.replicator.fencing_error() {
+            _ if self.has_conflicting_id => Err(WorkerError::ConflictingNodeId(self.id.node())),
+            Some(FencingError::Superseded) => Err(WorkerError::Superseded(self.id.node())),
+            Some(FencingError::ResumedFromSnapshot) => Err(WorkerError::ResumedFromSnapshot(self.id.node())),
+            None => Ok(()),
+        }
     }
 
     /// Prepares the acknowledgments and the committed output that need not wait for the turns of [`Self::advance`], and
@@ -291,7 +309,7 @@ impl Worker {
         self.process_metrics = metrics;
     }
 
-    /// Returns whether the cluster is formed, and each of this worker's replicas is a voter that knows its leader.
+    /// Returns whether the cluster is formed, and each of this worker's replicas is a voter that has caught up with its leader.
     pub fn is_ready(&self) -> bool {
         let mut replicas = self.replicator.get_status();
         // An outgoing replica may already have been dropped by its group.
@@ -301,7 +319,7 @@ impl Worker {
         self.cluster_map().is_formed()
             && !self.fenced_nodes.contains(&self.id.node())
             && replicas.iter().all(|replica| {
-                replica.leader.is_some() && matches!(replica.role, ReplicaRole::Leader | ReplicaRole::Follower)
+                !replica.is_behind && matches!(replica.role, ReplicaRole::Leader | ReplicaRole::Follower)
             })
     }
 

@@ -86,6 +86,10 @@ impl Worker {
                 self.declare_lost(node, token_generation);
                 Ok(OperatorResponse::Done)
             }
+            OperatorRequest::AcceptDataLoss { shard, .. } => {
+                self.replicator.accept_data_loss(shard);
+                Ok(OperatorResponse::Done)
+            }
             OperatorRequest::Channel { shard, peer, request, .. } => self.query_kernel(shard, |kernel, context| {
                 kernel.handle_channel_request(peer, request, context).map(OperatorResponse::ChannelPosition)
             }),

@@ -192,7 +192,11 @@ impl Consensus {
     }
 
     /// Drains the messages to send, as (recipient, term, message). They must wait for the writes that precede them.
-    pub fn drain_messages(&mut self, placement_version: u64) -> impl Iterator<Item = (WorkerId, u64, RaftMessage)> {
+    pub fn drain_messages(
+        &mut self,
+        placement_version: u64,
+        misses_voter: bool,
+    ) -> impl Iterator<Item = (WorkerId, u64, RaftMessage)> {
         self.raft.msgs.drain(..).filter_map(move |output| {
             let Message { msg_type, index, log_term, .. } = output;
             let is_pre_vote =
@@ -203,7 +207,7 @@ impl Consensus {
                     hint: LogPosition { term: log_term, index: output.reject_hint },
                 },
                 MessageType::MsgAppendResponse => {
-                    RaftMessage::AppendAccepted { index, commit_index: output.commit, placement_version }
+                    RaftMessage::AppendAccepted { index, commit_index: output.commit, placement_version, misses_voter }
                 }
                 MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => {
                     RaftMessage::VoteRequest { is_pre_vote, last: LogPosition { term: log_term, index } }

@@ -85,8 +85,9 @@ impl Leader {
                 context.worker.counters.demotions += 1;
             }
             let position = consensus.append_entry(context);
+            let epochs = context.worker.fencing.list_epochs(membership.members());
             log.append_entries(
-                &[LogEntry { position, kind: MEMBERSHIP_KIND, data: encode_membership(&membership) }],
+                &[LogEntry { position, kind: MEMBERSHIP_KIND, data: encode_membership(&membership, &epochs) }],
                 context,
             )?;
             consensus.set_membership(&membership);
@@ -132,9 +133,12 @@ impl Leader {
             return None;
         }
         let next = membership.adopt_placement(placement).or_else(|| membership.plan_change(id, get_health))?;
-        // With two voters the group needs both, so the other must not have failed unnoticed.
-        let is_confirmed =
-            |voter| self.followers.iter().all(|follower| follower.id != voter || follower.has_responded_since_tick);
+        // With two voters the group needs both, so the other must not have failed unnoticed. A voter that only this leader
+        // cannot reach still makes a quorum with the other, and is kept.
+        let is_unreachable = next.transitional.is_some_and(|voter| !context.worker.peers.is_reachable(voter));
+        let agrees =
+            |follower: &Follower| follower.has_responded_since_tick && (follower.misses_voter || !is_unreachable);
+        let is_confirmed = |voter| self.followers.iter().all(|follower| follower.id != voter || agrees(follower));
         let loses_redundancy = next.voters.len() == MIN_VOTER_COUNT && membership.voters.len() > MIN_VOTER_COUNT;
         (!loses_redundancy || next.has_quorum(is_confirmed)).then_some(next)
     }

@@ -73,7 +73,8 @@ fn idle_groups_send_nothing_and_still_fail_over() {
     cluster.assert_recovery();
     (cluster.environment.network.message_count, cluster.environment.network.sent_bytes) = (0, 0);
     cluster.run_for(seconds(10));
-    assert_eq!((cluster.environment.network.message_count, cluster.environment.network.sent_bytes), (600, 1800));
+    assert_eq!(cluster.environment.network.message_count, 600);
+    assert!(cluster.environment.network.sent_bytes <= 600 * 20, "a heartbeat with its stamp has at most 20 bytes here");
     assert_eq!(cluster.sum_metric("replication_active_replicas"), 0);
 
     cluster.cut_power(0);

@@ -125,3 +125,37 @@ fn learner_that_cannot_catch_up_does_not_become_a_fourth_voter() {
     assert_eq!(cluster.get_status(0).lagging_followers, [get_worker_id(3)]);
     assert_eq!(cluster.get_voters(0), [0, 1, 2]);
 }
+
+#[test]
+fn voter_that_only_the_leader_cannot_reach_is_kept_until_its_replacement_has_data() {
+    let mut cluster = Cluster::with_one_shard(4);
+    [(0, 2), (2, 0)].into_iter().for_each(|(from, to)| cluster.block_link(from, to));
+    cluster.machines[3].is_paused = true;
+    cluster.run_for(seconds(2));
+    cluster.move_shard(SHARD, &[0, 1, 3]);
+    cluster.run_for(seconds(8));
+    assert_eq!(cluster.get_voters(0), [0, 1, 2]);
+
+    // The leader cannot rejoin across the broken link, so the other two must make the quorum.
+    cluster.repair_replica(0, SHARD);
+    assert!(cluster.measure_stall(seconds(5)) < seconds(3));
+    cluster.machines[3].is_paused = false;
+    cluster.heal_network();
+    cluster.assert_recovery();
+}
+
+#[test]
+fn slow_voter_is_behind_until_it_has_caught_up() {
+    let mut cluster = Cluster::with_one_shard(3);
+    cluster.machines[2].is_paused = true;
+    cluster.machines[2].sync_duration = milliseconds(400);
+    cluster.environment.batch_bytes = 100_000;
+    cluster.run_for(seconds(3));
+    cluster.machines[2].is_paused = false;
+    cluster.run_for(seconds(3));
+    assert!(cluster.get_status(2).is_behind && !cluster.get_status(1).is_behind);
+    (cluster.environment.batch_bytes, cluster.machines[2].sync_duration) = (100, milliseconds(1));
+    let backlog_index = cluster.get_status(0).applied_index;
+    cluster.wait_until(|cluster| !cluster.get_status(2).is_behind);
+    assert!(cluster.get_status(2).last_index >= backlog_index);
+}

@@ -1,5 +1,6 @@
 //! The nodes, their processes and their disks.
 
+mod dormant;
 mod network;
 mod node;
 
@@ -10,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kenvat_node::{Worker, WorkerConfig, WorkerError};
 use kenvat_protocol::cluster::{ClusterMap, NodeDescriptor};
-use kenvat_protocol::status::Metrics;
+use kenvat_protocol::status::{Metrics, add_metric};
 use kenvat_protocol::{ConnectionId, HashMap, NodeId, Timestamp, TokenHash, WorkerId};
 use kenvat_sandbox::{Engine, EngineOptions, ExecutionMode};
 use kenvat_storage::{DiskCompletion, DiskQueue, StorageError};
@@ -183,12 +184,25 @@ impl Cluster {
         let is_injected = match error {
             WorkerError::Storage(StorageError::DiskFull { .. }) => true,
             WorkerError::Storage(StorageError::Damaged { .. }) => node.may_report_damage(),
+            WorkerError::Superseded(_) | WorkerError::ResumedFromSnapshot(_) => node.was_duplicated,
             _ => error.to_string().contains("simulated"),
         };
         ensure!(is_injected, NoUnexpectedError, "{:?} failed: {error}", node.id);
         tracing::info!(node = ?node.id, %error, "process failed");
         let is_power_loss = self.random.random();
         self.stop_node(node_index, is_power_loss);
+        match error {
+            // If the other process has ended too, the operator starts this directory again.
+            WorkerError::Superseded(_) => {
+                add_metric(&mut self.coverage, "superseded processes", 1);
+                self.restore_dormant_process(node_index);
+            }
+            WorkerError::ResumedFromSnapshot(_) => {
+                add_metric(&mut self.coverage, "exits of resumed snapshots", 1);
+                self.nodes[node_index].disks.iter().for_each(|disk| disk.restore_image(&Default::default()));
+            }
+            _ => {}
+        }
         Ok(())
     }
 

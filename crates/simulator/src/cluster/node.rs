@@ -7,6 +7,7 @@ use kenvat_storage::{DiskJob, SimulatedFileSystem};
 use rand::Rng;
 
 use super::WorkerInput;
+use super::dormant::DormantProcess;
 use super::network::WorkerOutput;
 
 pub(super) const START_UNIX_TIME_US: u64 = 1_800_000_000_000_000;
@@ -28,6 +29,9 @@ pub struct Node {
     pub is_decommissioned: bool,
     /// Whether faults may destroy what this node has synced.
     pub has_faulty_disk: bool,
+    pub dormant: Option<DormantProcess>,
+    /// Whether it has ever had two processes at once.
+    pub was_duplicated: bool,
     /// The number of faults in progress that fail its reads.
     pub read_fault_count: u32,
     pub clock_offset_us: i64,
@@ -49,6 +53,8 @@ impl Node {
             is_powered_off: false,
             is_decommissioned: false,
             has_faulty_disk: false,
+            dormant: None,
+            was_duplicated: false,
             read_fault_count: 0,
             clock_offset_us: 0,
             stopped_until: Timestamp::ZERO,

@@ -21,15 +21,27 @@ pub enum DataLoss {
     RollbackOfQuorum,
     /// The node never returns, and an operator declares it lost.
     Destruction,
+    /// The node hangs, is replaced, and returns.
+    Duplication,
 }
 
 impl DataLoss {
-    pub const ALL: [Self; 6] =
-        [Self::BitFlips, Self::MissingFile, Self::Wipe, Self::Rollback, Self::RollbackOfQuorum, Self::Destruction];
+    pub const ALL: [Self; 7] = [
+        Self::BitFlips,
+        Self::MissingFile,
+        Self::Wipe,
+        Self::Rollback,
+        Self::RollbackOfQuorum,
+        Self::Destruction,
+        Self::Duplication,
+    ];
 }
 
 /// Returns the run's faulty node, which becomes `candidate_index` if there is none yet.
 fn select_faulty_node(cluster: &mut Cluster, candidate_index: usize) -> Option<usize> {
+    if cluster.nodes.iter().any(|node| node.dormant.is_some()) {
+        return None;
+    }
     if let Some(node_index) = cluster.nodes.iter().position(|node| node.has_faulty_disk) {
         return Some(node_index);
     }
@@ -43,7 +55,7 @@ fn select_faulty_node(cluster: &mut Cluster, candidate_index: usize) -> Option<u
 }
 
 /// Returns the preferred leader and the other follower of a random shard that `node_index` follows.
-fn find_other_replicas(cluster: &mut Cluster, node_index: usize) -> Option<(usize, usize)> {
+pub(super) fn find_other_replicas(cluster: &mut Cluster, node_index: usize) -> Option<(usize, usize)> {
     let placements = cluster.find_newest_map()?.placements.iter().skip(1);
     let candidates = placements.filter_map(|placement| {
         let indexes: Vec<_> = placement.replicas.iter().filter_map(|&worker| cluster.find_node_index(worker)).collect();
@@ -91,6 +103,7 @@ impl FaultInjector<'_> {
                 isolate_nodes(&mut cluster.borrow_mut(), [leader].into(), rollback_time + election_duration);
                 simulation.sleep(election_duration).await;
             }
+            DataLoss::Duplication => return Ok(self.duplicate_node(node_index).await),
             DataLoss::Destruction => return self.destroy_node(node_index, duration).await,
         }
         Ok(true)

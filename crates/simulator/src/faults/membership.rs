@@ -46,12 +46,12 @@ impl FaultInjector<'_> {
             }
             Change::DrainAndActivate | Change::DrainAndRemove => {
                 let Some(node) = self.reserve_operator(node_index) else { return Ok(false) };
-                let is_draining = self.send_control_request(ControlRequest::Drain(node)).await;
+                let is_draining = self.set_draining(node, true).await;
                 if is_draining && matches!(change, Change::DrainAndRemove) {
                     self.remove_node(node, node_index).await;
                 } else {
                     self.simulation.sleep(duration).await;
-                    self.send_control_request(ControlRequest::Activate(node)).await;
+                    self.set_draining(node, false).await;
                 }
                 self.is_operator_busy.set(false);
                 is_draining
@@ -60,7 +60,7 @@ impl FaultInjector<'_> {
     }
 
     /// Returns the id of a node that is in service, unless the operator is busy with another.
-    fn reserve_operator(&self, node_index: usize) -> Option<NodeId> {
+    pub(super) fn reserve_operator(&self, node_index: usize) -> Option<NodeId> {
         let node = &self.simulation.cluster.borrow().nodes[node_index];
         // A node whose join is in flight would become a new member after its removal.
         let has_joined = node.initial_map.is_some();
@@ -75,13 +75,24 @@ impl FaultInjector<'_> {
         result.is_ok()
     }
 
+    /// Returns whether the request was accepted with a current map.
+    async fn set_draining(&self, node: NodeId, is_draining: bool) -> bool {
+        let get_version = || self.simulation.cluster.borrow().find_newest_map().map_or(0, |map| map.version);
+        loop {
+            let map_version = get_version();
+            let is_accepted =
+                self.send_control_request(ControlRequest::SetDraining { node, is_draining, map_version }).await;
+            if is_accepted || get_version() <= map_version {
+                return is_accepted;
+            }
+        }
+    }
+
     async fn remove_node(&self, node: NodeId, node_index: usize) {
         while !self.send_control_request(ControlRequest::Remove(node)).await {
             self.simulation.sleep(RETRY_DELAY).await;
-            // A delayed duplicate of an earlier request may have activated this node or drained another.
-            if !self.send_control_request(ControlRequest::Drain(node)).await
-                && self.send_control_request(ControlRequest::Activate(node)).await
-            {
+            // A machine that is lost meanwhile may leave too few for the drain.
+            if !self.set_draining(node, true).await && self.set_draining(node, false).await {
                 return;
             }
         }

@@ -1,6 +1,7 @@
 //! Chooses and injects faults. Each run enables a random subset, so that rare combinations are not diluted.
 
 mod data_loss;
+mod duplicates;
 mod membership;
 mod read_errors;
 
@@ -24,6 +25,7 @@ enum Fault {
     DataLoss(data_loss::DataLoss),
     Membership(membership::Change),
     FullDisk,
+    TwoUnmountedDisks,
     ReadErrors,
 }
 
@@ -55,7 +57,7 @@ fn list_faults() -> impl Iterator<Item = Fault> {
     (transient_faults.map(Fault::Transient))
         .chain(data_loss::DataLoss::ALL.map(Fault::DataLoss))
         .chain(membership::Change::ALL.map(Fault::Membership))
-        .chain([Fault::FullDisk, Fault::ReadErrors])
+        .chain([Fault::FullDisk, Fault::TwoUnmountedDisks, Fault::ReadErrors])
 }
 
 pub struct FaultInjector<'a> {
@@ -119,6 +121,7 @@ impl<'a> FaultInjector<'a> {
                 read_errors::inject_read_errors(simulation, duration).await;
                 true
             }
+            Fault::TwoUnmountedDisks => self.unmount_two_disks(node_index, duration).await,
             Fault::DataLoss(fault) => self.inject_data_loss(fault, node_index, duration).await?,
             Fault::Membership(change) => self.change_membership(change, node_index, duration).await?,
         };
@@ -210,7 +213,7 @@ pub fn stop_all_nodes(cluster: &mut Cluster, is_power_loss: bool) {
 }
 
 /// Separates `side` from all other nodes.
-fn isolate_nodes(cluster: &mut Cluster, side: BTreeSet<usize>, end: Timestamp) {
+pub fn isolate_nodes(cluster: &mut Cluster, side: BTreeSet<usize>, end: Timestamp) {
     let others = (0..cluster.nodes.len()).filter(|index| !side.contains(index)).collect();
     separate_nodes(cluster, side, others, end);
 }

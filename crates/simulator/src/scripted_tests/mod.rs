@@ -1,6 +1,7 @@
 //! Fixed scenarios that random runs reach too rarely or never. The seed varies only the delays.
 
 mod clocks;
+mod fencing;
 mod idle_cost;
 mod membership;
 mod read_errors;

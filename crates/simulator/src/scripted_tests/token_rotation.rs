@@ -30,7 +30,8 @@ fn worker_with_an_old_map_lends_no_authority_to_a_replaced_token() {
 
         // Consecutive requests start at different workers.
         for _ in 0..8 {
-            assert_eq!(send_with_old_token(ControlRequest::Drain(NodeId(2))).await, Err(OperatorError::Unauthorized));
+            let drain = ControlRequest::SetDraining { node: NodeId(2), is_draining: true, map_version: u64::MAX };
+            assert_eq!(send_with_old_token(drain).await, Err(OperatorError::Unauthorized));
         }
         assert_eq!(count_updated_workers(&simulation.cluster.borrow()), 3);
 

@@ -1,6 +1,7 @@
 //! `kenvat cluster`: creation, membership, credentials and repair.
 
 mod channels;
+mod data_loss;
 mod orphaned_payouts;
 mod time;
 mod tokens;
@@ -9,7 +10,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use kenvat_client::{ClientError, Operator};
+use kenvat_client::ClientError;
 use kenvat_protocol::cluster::{ClusterMap, NodeRecord, Placement};
 use kenvat_protocol::operator::{ControlRequest, OperatorError, OperatorRequest};
 use kenvat_protocol::{NodeId, WorkerId};
@@ -42,6 +43,8 @@ pub enum Command {
         #[command(flatten)]
         member: MemberArguments,
     },
+    /// Name the shards that wait for two lost disks, and with --yes resume them from the third
+    AcceptDataLoss(data_loss::Arguments),
     /// Add shards, for example after adding machines
     AddShards {
         /// The number of shards that the cluster should have in all
@@ -91,6 +94,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         Command::RotateJoinToken(arguments) => return tokens::rotate_join_token(arguments, output).await,
         Command::ReopenChannels(arguments) => return channels::reopen_channels(arguments, output).await,
         Command::ResetTime(arguments) => return time::reset_time(arguments, output).await,
+        Command::AcceptDataLoss(arguments) => return data_loss::accept_data_loss(arguments, output).await,
         Command::AddShards { total, connection } => {
             send_control_request(connection, ControlRequest::GrowShards { shard_count: *total }).await?;
             return output.print_result(&json!({ "shard_count": total }), format!("The cluster has {total} shards."));
@@ -98,7 +102,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         Command::Drain(member) => drain_node(member, output).await.map(|()| (member, "drained"))?,
         Command::DeclareLost { member, .. } => declare_lost(member).await.map(|()| (member, "fenced"))?,
         Command::Activate(member) => {
-            send_control_request(&member.connection, ControlRequest::Activate(NodeId(member.node))).await?;
+            member.connection.connect_operator()?.set_draining(NodeId(member.node), false).await?;
             (member, "active")
         }
         Command::Remove(member) => {
@@ -145,15 +149,15 @@ async fn form_cluster(connection: &ConnectionArguments, output: Output) -> Resul
     output.print_result(&json!({ "state": "formed" }), "The cluster is formed.")
 }
 
-async fn send_control_request(connection: &ConnectionArguments, request: ControlRequest) -> Result<Operator> {
-    let operator = connection.connect_operator()?;
-    operator.send_request(OperatorRequest::Control(request)).await?;
-    Ok(operator)
+async fn send_control_request(connection: &ConnectionArguments, request: ControlRequest) -> Result<()> {
+    connection.connect_operator()?.send_request(OperatorRequest::Control(request)).await?;
+    Ok(())
 }
 
 async fn drain_node(member: &MemberArguments, output: Output) -> Result<()> {
     let node = NodeId(member.node);
-    let operator = send_control_request(&member.connection, ControlRequest::Drain(node)).await?;
+    let operator = member.connection.connect_operator()?;
+    operator.set_draining(node, true).await?;
     let initial_count = count_replicas(&operator.get_cluster_map().await?.1, node);
     let progress = output.start_progress("Moving replicas", Some(initial_count));
     let wait_until_drained = async {

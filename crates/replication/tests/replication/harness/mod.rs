@@ -156,7 +156,7 @@ impl Cluster {
 
     /// Adds a shard whose founders are the processes that now run on `replicas`.
     pub fn add_shard(&mut self, replicas: &[usize]) {
-        let get_incarnation = |&index: &usize| self.get_process(index).incarnation;
+        let get_incarnation = |&index: &usize| self.get_process(index).replicator.epoch().0;
         let placement = Placement {
             replicas: replicas.iter().copied().map(get_worker_id).collect(),
             founding_incarnations: replicas.iter().map(get_incarnation).collect(),

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kenvat_protocol::cluster::Placement;
+use kenvat_protocol::codec::{decode_value, encode_value};
 use kenvat_protocol::replica_storage::ReplicaStorage;
 use kenvat_protocol::{BatchId, ShardId, Timestamp, WorkerId};
-use kenvat_replication::{Event, ReplicationOptions, Replicator, Transport, Urgency};
+use kenvat_replication::{Event, FencingRecord, ReplicationOptions, Replicator, Transport, Urgency};
 use kenvat_storage::{DiskJob, DiskQueue, SimulatedFileSystem, Storage, StorageOptions};
 
 use super::history::{History, encode_batch, read_values};
@@ -28,7 +29,6 @@ pub struct Environment {
 
 pub struct Process {
     id: WorkerId,
-    pub incarnation: u64,
     pub replicator: Replicator,
     pub storage: Storage,
     pub leaderships: BTreeMap<ShardId, Leadership>,
@@ -66,11 +66,13 @@ impl Process {
         options: ReplicationOptions,
         now: Timestamp,
     ) -> Self {
+        let storage = Storage::open(Arc::new(disk.clone()), StorageOptions::for_simulation()).unwrap();
+        let record = storage.worker_record().map(|record| decode_value(&record).unwrap());
+        let record = record.unwrap_or_else(|| FencingRecord::new(incarnation, &storage));
         Self {
             id,
-            incarnation,
-            replicator: Replicator::new(id, incarnation, options, now),
-            storage: Storage::open(Arc::new(disk.clone()), StorageOptions::for_simulation()).unwrap(),
+            replicator: Replicator::new(id, incarnation, record, options, now),
+            storage,
             leaderships: BTreeMap::new(),
             disk_queues: Default::default(),
             next_proposal_time: now,
@@ -145,6 +147,11 @@ impl Process {
     fn advance_replicator(&mut self, environment: &mut Environment) {
         let now = environment.now;
         self.replicator.advance(now, &mut self.storage, &mut Link { from: self.id, environment });
+        assert_eq!(self.replicator.fencing_error(), None, "worker {} has only one process", self.id);
+        if self.replicator.is_fencing_record_changed() {
+            let write = self.storage.save_worker_record(encode_value(&self.replicator.create_fencing_record()).into());
+            self.replicator.handle_fencing_record_write(write);
+        }
         while let Some(event) = self.replicator.poll_event() {
             match event {
                 Event::BecameLeader { shard, term } => self.start_leadership(shard, term, environment),

@@ -1,0 +1,52 @@
+//! `kenvat cluster accept-data-loss`: resumes the shards that wait for disks that will not return.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, ensure};
+use kenvat_protocol::cluster::NodeRecord;
+use kenvat_protocol::operator::OperatorRequest;
+use kenvat_protocol::problem::format_ids;
+use serde_json::json;
+
+use crate::connection::ConnectionArguments;
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Accept that these shards may lose confirmed turns, including payments
+    #[arg(long)]
+    yes: bool,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+pub async fn accept_data_loss(arguments: &Arguments, output: Output) -> Result<()> {
+    let operator = arguments.connection.connect_operator()?;
+    let (_, map) = operator.get_cluster_map().await?;
+    let statuses = operator.get_worker_statuses(map.members().flat_map(NodeRecord::workers)).await;
+    let replicas = statuses.iter().flat_map(|status| status.replicas.iter().map(|replica| (status.worker, replica)));
+    let waiting_replicas: Vec<_> = replicas.clone().filter(|(_, replica)| !replica.empty_replicas.is_empty()).collect();
+    ensure!(!waiting_replicas.is_empty(), "no shard waits for lost disks; see `kenvat status`");
+    let shards: BTreeSet<_> = waiting_replicas.iter().map(|(_, replica)| replica.shard).collect();
+    let shards_with_data = replicas.filter(|(_, replica)| replica.last_index > 0).map(|(_, replica)| replica.shard);
+    let empty_shards = &shards - &shards_with_data.collect();
+    ensure!(
+        empty_shards.is_empty(),
+        "no replica of shards {} has any data; start the nodes with their intact data directories, or restore a backup",
+        format_ids(&empty_shards)
+    );
+    ensure!(
+        arguments.yes,
+        "shards {} would continue from their one remaining replica, and lose any turn that it lacks; repeat with --yes",
+        format_ids(&shards)
+    );
+    let requests = waiting_replicas
+        .iter()
+        .map(|&(worker, replica)| OperatorRequest::AcceptDataLoss { worker, shard: replica.shard });
+    ensure!(
+        operator.query_workers(requests).await.iter().all(Option::is_some),
+        "a worker did not answer; repeat this command"
+    );
+    let text = format!("Shards {} continue. Run `kenvat status --wait` and `kenvat audit`.", format_ids(&shards));
+    output.print_result(&json!({ "shards": shards }), text)
+}

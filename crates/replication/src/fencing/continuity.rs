@@ -1,0 +1,157 @@
+//! Detects a process that was resumed from a snapshot of its machine.
+//!
+//! Such a process keeps its epoch and does not rejoin, although it has forgotten what it did after the snapshot. Its peers
+//! notice either of two signs, and then drop its messages:
+//!
+//! - **Its round is behind.** A worker starts its next round with a peer when that peer's heartbeat repeats the current
+//!   one. A copy that is behind is never answered in its own round, so it cannot catch up.
+//! - **Its monotonic clock has lost time.** This needs no message after the snapshot, so a peer that was cut off sees it
+//!   too. It is checked only on a new link, because a snapshot keeps no connection, and a slow link delays messages.
+//!
+//! If the clock was advanced instead, the process sees a gap between its ticks. It then waits briefly for its peers to repeat
+//! its rounds, so that it commits nothing with one of them before another can object.
+
+use std::collections::BTreeMap;
+
+use kenvat_protocol::{Timestamp, WorkerId};
+use serde::{Deserialize, Serialize};
+
+use super::Epoch;
+
+/// The time that a peer's clock may lose, or by which its first message on a link may be delayed.
+const MAX_LAG_MS: i64 = 2000;
+/// How long a process waits for its peers after a gap of more than that.
+const CONFIRMATION_TICKS: u32 = 3;
+/// Clocks may differ in rate by one part in this many.
+const DRIFT_DIVISOR: i64 = 1000;
+
+/// Precedes every message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    pub epoch: Epoch,
+    /// The sender's monotonic clock, of which only differences have a meaning.
+    pub time_ms: i64,
+    /// The sender's round with the recipient.
+    pub round: u64,
+}
+
+/// Tells a peer that its message with `stamp` was dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Discontinuity {
+    pub stamp: Stamp,
+    pub highest_round: u64,
+}
+
+#[derive(Default)]
+pub struct Continuity {
+    peers: BTreeMap<WorkerId, PeerHistory>,
+    /// The time of a message that a peer found late, and when the peer's notice arrived.
+    late_message: Option<(i64, Timestamp)>,
+    last_tick_ms: Option<i64>,
+    /// The peers that have not repeated their round since a gap, and the ticks for which they are still awaited.
+    awaited_peers: Vec<WorkerId>,
+    remaining_ticks: u32,
+}
+
+#[derive(Default)]
+struct PeerHistory {
+    own_round: u64,
+    /// The other fields describe this process of the peer.
+    epoch: Epoch,
+    highest_round: u64,
+    /// An upper bound of the local clock minus the peer's, and the local time at which it was measured.
+    clock_offset: Option<(i64, i64)>,
+    /// The peer's time in its last message of this tick, and of the previous tick.
+    recent_times_ms: [Option<i64>; 2],
+    is_link_verified: bool,
+}
+
+impl PeerHistory {
+    fn get_max_offset_ms(&self, now: Timestamp) -> Option<i64> {
+        self.clock_offset.map(|(offset_ms, time_ms)| offset_ms + (to_milliseconds(now) - time_ms) / DRIFT_DIVISOR)
+    }
+}
+
+fn to_milliseconds(time: Timestamp) -> i64 {
+    (time.0 / 1000).cast_signed()
+}
+
+impl Continuity {
+    pub fn create_stamp(&self, epoch: Epoch, to: WorkerId, now: Timestamp) -> Stamp {
+        Stamp { epoch, time_ms: to_milliseconds(now), round: self.peers.get(&to).map_or(0, |peer| peer.own_round) }
+    }
+
+    /// Returns the round that the next heartbeat to `peer` repeats.
+    pub fn get_peer_round(&self, peer: WorkerId) -> u64 {
+        self.peers.get(&peer).map_or(0, |peer| peer.highest_round)
+    }
+
+    pub fn handle_repeated_round(&mut self, from: WorkerId, round: u64) {
+        let peer = self.peers.entry(from).or_default();
+        if round == peer.own_round {
+            peer.own_round += 1;
+            self.awaited_peers.retain(|&awaited_peer| awaited_peer != from);
+        }
+    }
+
+    pub fn is_awaiting_peers(&self) -> bool {
+        self.remaining_ticks > 0 && !self.awaited_peers.is_empty()
+    }
+
+    pub fn handle_link_opened(&mut self, peer: WorkerId) {
+        self.peers.entry(peer).or_default().is_link_verified = false;
+    }
+
+    /// Fails if the message with `stamp`, whose epoch is the highest of its sender, is late or from a resumed snapshot.
+    pub fn check_stamp(&mut self, from: WorkerId, stamp: Stamp, now: Timestamp) -> Result<(), Discontinuity> {
+        let peer = self.peers.entry(from).or_default();
+        if peer.epoch.nonce() != stamp.epoch.nonce() {
+            peer.highest_round = 0;
+        }
+        if std::mem::replace(&mut peer.epoch, stamp.epoch) != stamp.epoch {
+            (peer.clock_offset, peer.recent_times_ms) = (None, [None; 2]);
+        }
+        let is_late = !peer.is_link_verified
+            && (peer.get_max_offset_ms(now))
+                .is_some_and(|offset_ms| to_milliseconds(now) - stamp.time_ms > offset_ms + MAX_LAG_MS);
+        if is_late || stamp.round < peer.highest_round {
+            return Err(Discontinuity { stamp, highest_round: peer.highest_round });
+        }
+        (peer.highest_round, peer.is_link_verified) = (stamp.round, true);
+        peer.recent_times_ms[0] = Some(stamp.time_ms);
+        Ok(())
+    }
+
+    /// Returns whether `from` has seen a round that this process has not reached, which only a copy can have sent.
+    pub fn handle_discontinuity(&mut self, from: WorkerId, notice: Discontinuity, now: Timestamp) -> bool {
+        let is_recent = to_milliseconds(now) - notice.stamp.time_ms < MAX_LAG_MS / 2;
+        if notice.stamp.round >= notice.highest_round && is_recent {
+            self.late_message.get_or_insert((notice.stamp.time_ms, now));
+        }
+        notice.highest_round > self.peers.entry(from).or_default().own_round
+    }
+
+    /// Returns whether this process has lost time: a message that a peer found late was answered in less than that lag.
+    ///
+    /// A process can be paused after it has read the clock, so only a later reading bounds the time of an arrival.
+    pub fn handle_tick(&mut self, now: Timestamp) -> bool {
+        let now_ms = to_milliseconds(now);
+        self.remaining_ticks = self.remaining_ticks.saturating_sub(1);
+        if self.last_tick_ms.replace(now_ms).is_some_and(|tick_ms| now_ms - tick_ms > MAX_LAG_MS) {
+            let recent_peers = self.peers.iter().filter(|(_, peer)| peer.recent_times_ms != [None; 2]);
+            (self.awaited_peers, self.remaining_ticks) =
+                (recent_peers.map(|(&id, _)| id).collect(), CONFIRMATION_TICKS);
+        }
+        for peer in self.peers.values_mut() {
+            let [current_time_ms, previous_time_ms] = peer.recent_times_ms;
+            peer.recent_times_ms = [None, current_time_ms];
+            if let Some(offset_ms) = previous_time_ms.map(|time_ms| now_ms - time_ms)
+                && peer.get_max_offset_ms(now).is_none_or(|max_offset_ms| offset_ms < max_offset_ms)
+            {
+                peer.clock_offset = Some((offset_ms, now_ms));
+            }
+        }
+        let late_message = self.late_message.take_if(|(_, arrival_time)| *arrival_time < now);
+        late_message.is_some_and(|(time_ms, _)| now_ms - time_ms < MAX_LAG_MS * 3 / 4)
+    }
+}
