@@ -23,7 +23,14 @@ export type UpgradeOptions = {
   drop_tasks?: boolean;
 };
 
-export type LedgerOptions<S extends Supply> = { name: string; supply: S; policy?: Target; policy_timeout_us?: number };
+export type LedgerOptions<S extends Supply> = {
+  name: string;
+  supply: S;
+  policy?: Target;
+  policy_timeout_us?: number;
+  /** Divides the purses of a fungible ledger among this many vats, each of which can use one thread. */
+  partition_count?: number;
+};
 
 export interface VatDescription {
   vat: bigint;

@@ -72,6 +72,9 @@ export function widenIntegers<Result>(value: Value): Result {
   return Object.fromEntries(fields.map(([key, field]) => [key, widenIntegers(field)])) as Result;
 }
 
+/** A ledger that still runs the code of 0.1.0 refuses even a null in place of an argument that it does not know. */
+const listIfPresent = (argument?: number) => (argument === undefined ? [] : [argument]);
+
 /** A built-in object or a system contract. All integers in its results are `bigint`. */
 export class SystemObject extends RemoteObject {
   protected async call<Result>(method: string, ...callArguments: Value[]): Promise<Result> {
@@ -110,12 +113,13 @@ export class Mint<A extends Amount = bigint> extends SystemObject {
 
 /** The public facet of a ledger. */
 export class Ledger<A extends Amount = bigint> extends SystemObject {
-  getInfo(): Promise<{ name: string; supply: Supply; policy?: bigint }> {
+  getInfo(): Promise<{ name: string; supply: Supply; policy?: bigint; partition_count?: bigint }> {
     return this.call("get_info");
   }
 
-  async createPurse(): Promise<Purse<A>> {
-    return new Purse(await this.call("create_purse"));
+  /** By default, all purses that one session creates in a partitioned ledger share a `partition`. */
+  async createPurse(partition?: number): Promise<Purse<A>> {
+    return new Purse(await this.call("create_purse", ...listIfPresent(partition)));
   }
 
   getItemMetadata(item: bigint): Promise<string | null> {
@@ -172,8 +176,9 @@ export class Purse<A extends Amount = bigint> extends SystemObject {
     return this.call("deposit", source, amount, memo);
   }
 
-  async withdraw(amount: A): Promise<Purse<A>> {
-    return new Purse(await this.call("withdraw", amount));
+  /** `partition` is that of the new purse. */
+  async withdraw(amount: A, partition?: number): Promise<Purse<A>> {
+    return new Purse(await this.call("withdraw", amount, ...listIfPresent(partition)));
   }
 
   /** Offers `terms.give` to `agent`. `key` must differ from that of every other open offer of this purse. */

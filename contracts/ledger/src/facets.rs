@@ -1,8 +1,8 @@
 //! The object ids of a ledger. A purse's facets are derived from its id, so they take no memory.
 
 use kenvat::rights::{LedgerRef, PurseId, PurseRef};
-use kenvat::system::get_sender_account;
-use kenvat::{Decode, Encode, Error, Page, Reference, Result, format_error, get_target_object};
+use kenvat::system::{create_direct_reference, get_direct_target, get_ledger_vat_id, is_restricted};
+use kenvat::{Decode, Encode, Error, Page, Reference, Reply, Result, format_error, get_own_vat, get_target_object};
 
 use crate::LedgerState;
 
@@ -39,8 +39,13 @@ fn get_record_id(object_id: u64) -> PurseId {
     (object_id - FIRST_PURSE_OBJECT) / FACETS.len() as u64
 }
 
+pub fn create_full_facet(purse: PurseId) -> PurseRef {
+    Facet::Full.create_reference(purse)
+}
+
+/// Returns the public facet, which is in the first partition.
 pub fn create_public_reference() -> LedgerRef {
-    LedgerRef(Reference::from_own_object(PUBLIC_OBJECT))
+    LedgerRef(create_direct_reference(get_ledger_vat_id(get_own_vat()), PUBLIC_OBJECT))
 }
 
 #[derive(Encode, Decode)]
@@ -71,16 +76,53 @@ fn create_facet_error(facet: Facet) -> Error {
     format_error!(Forbidden, "the operation needs a full purse{expected}")
 }
 
+/// Succeeds if `object_id` is either a full purse or its facet `facet`.
+#[inline(always)]
+fn check_facet(object_id: u64, facet: Facet) -> Result {
+    let actual_facet = Facet::from_object(object_id);
+    let is_permitted = object_id >= FIRST_PURSE_OBJECT && (actual_facet == Facet::Full || actual_facet == facet);
+    if is_permitted { Ok(()) } else { Err(create_facet_error(facet)) }
+}
+
+/// Returns the object id of an argument that points into any partition of this ledger, and permits `facet` and `method`.
+#[inline]
+fn resolve_argument(purse: &PurseRef, facet: Facet, method: &str) -> Result<u64> {
+    let object_id = match get_direct_target(purse) {
+        Some((vat, object_id)) if get_ledger_vat_id(vat) == get_ledger_vat_id(get_own_vat()) => object_id,
+        _ => purse.resolve_own_object(method).map_err(|error| {
+            Error::from_format(error.status(), format_args!("expected a purse of this ledger that permits `{method}`"))
+        })?,
+    };
+    check_facet(object_id, facet).map(|()| object_id)
+}
+
+/// Returns the purse that the destination of an offer names, unless the reference cannot receive. It may be closed.
+#[inline]
+pub fn get_payee(destination: &PurseRef) -> Option<PurseId> {
+    resolve_argument(destination, Facet::Deposit, "deposit").ok().map(get_record_id)
+}
+
+/// Removes from a restricted reference the method names that will never be called, because the kernel stores them for as
+/// long as the ledger keeps the reference.
+pub fn trim_restriction(reference: &mut Reference, methods: &[&str]) {
+    if is_restricted(reference)
+        && let Ok(trimmed_reference) = reference.restrict_methods(methods)
+    {
+        *reference = trimmed_reference;
+    }
+}
+
+pub fn get_source_object(source: &PurseRef) -> Result<u64> {
+    resolve_argument(source, Facet::Spending, "transfer").map_err(|error| error.add_context("`source`"))
+}
+
 impl LedgerState {
     /// Returns the purse behind an object that is either the full purse or its facet `facet`.
     #[inline]
     fn resolve_object(&self, object_id: u64, facet: Facet) -> Result<Access> {
-        let actual_facet = Facet::from_object(object_id);
-        if object_id < FIRST_PURSE_OBJECT || actual_facet != Facet::Full && actual_facet != facet {
-            return Err(create_facet_error(facet));
-        }
+        check_facet(object_id, facet)?;
         let mut access = Access { purse: get_record_id(object_id), spending_facet: None };
-        if actual_facet == Facet::Spending {
+        if Facet::from_object(object_id) == Facet::Spending {
             let limit = self.spending_limits.get(access.purse).ok_or_else(create_closed_error)?;
             access = Access { purse: limit.purse, spending_facet: Some(access.purse) };
         }
@@ -93,45 +135,49 @@ impl LedgerState {
         self.resolve_object(get_target_object(), facet)
     }
 
-    #[inline]
-    fn resolve_argument(&self, purse: &PurseRef, facet: Facet, method: &str) -> Result<Access> {
-        let object_id = purse.resolve_own_object(method).map_err(|error| {
-            Error::from_format(error.status(), format_args!("expected a purse of this ledger that permits `{method}`"))
-        })?;
-        self.resolve_object(object_id, facet)
-    }
-
+    /// Returns an open purse of this partition, or any purse of another.
     #[inline]
     pub fn resolve_destination(&self, destination: &PurseRef) -> Result<PurseId> {
-        let access = self.resolve_argument(destination, Facet::Deposit, "deposit");
-        access.map(|access| access.purse).map_err(|error| error.add_context("`destination`"))
+        let purse = resolve_argument(destination, Facet::Deposit, "deposit").map(get_record_id).and_then(|purse| {
+            let is_usable = self.partitions.find_remote_partition(purse).is_some() || self.purses.contains_purse(purse);
+            if is_usable { Ok(purse) } else { Err(create_closed_error()) }
+        });
+        purse.map_err(|error| error.add_context("`destination`"))
     }
 
     /// Frees a spending facet, also one whose purse is closed.
     pub fn revoke_spending_facet(&mut self, object_id: u64) -> Result {
         self.spending_limits.remove(get_record_id(object_id)).ok_or_else(create_closed_error)?;
-        self.purses.remove_purse(get_record_id(object_id));
+        self.remove_purse(get_record_id(object_id));
         Ok(())
     }
 
-    pub fn resolve_source(&self, source: &PurseRef) -> Result<Access> {
-        self.resolve_argument(source, Facet::Spending, "transfer").map_err(|error| error.add_context("`source`"))
+    pub fn find_remote_source(&self, source_object: u64) -> Option<u32> {
+        self.partitions.find_remote_partition(get_record_id(source_object))
+    }
+
+    pub fn resolve_source(&self, source_object: u64) -> Result<Access> {
+        self.resolve_object(source_object, Facet::Spending).map_err(|error| error.add_context("`source`"))
+    }
+
+    pub fn create_purse_page(&self, account: u64, cursor: Option<u64>) -> Result<Page<PurseRef>> {
+        let create_error =
+            || format_error!(InvalidArgument, "the purse at `cursor` was closed; start again without it");
+        let purses = self.purses.iterate_account(account, cursor).ok_or_else(create_error)?;
+        Ok(Page::from_entries(purses.map(|purse| {
+            let facet = if self.spending_limits.contains_key(purse) { Facet::Spending } else { Facet::Full };
+            (purse, facet.create_reference(purse), 1)
+        })))
     }
 }
 
 #[kenvat::interface]
 pub trait Recovery {
-    fn recover_purses(&self, cursor: Option<u64>) -> Result<Page<PurseRef>>;
+    fn recover_purses(&self, cursor: Option<u64>, reply: &mut Reply<Page<PurseRef>>) -> Result;
 }
 
 impl Recovery for LedgerState {
-    fn recover_purses(&self, cursor: Option<u64>) -> Result<Page<PurseRef>> {
-        let create_error =
-            || format_error!(InvalidArgument, "the purse at `cursor` was closed; start again without it");
-        let purses = self.purses.iterate_account(get_sender_account(), cursor).ok_or_else(create_error)?;
-        Ok(Page::from_entries(purses.map(|purse| {
-            let facet = if self.spending_limits.contains_key(purse) { Facet::Spending } else { Facet::Full };
-            (purse, facet.create_reference(purse), 1)
-        })))
+    fn recover_purses(&self, cursor: Option<u64>, reply: &mut Reply<Page<PurseRef>>) -> Result {
+        self.send_purse_page(cursor, reply)
     }
 }

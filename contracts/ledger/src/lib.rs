@@ -7,33 +7,46 @@ extern crate alloc;
 
 mod audit;
 mod balances;
+mod budget;
 mod facets;
+mod id_table;
 mod item_leaf;
 mod items;
 mod mint;
 mod offers;
 mod operations;
+mod partitions;
 mod payouts;
 mod policy;
+mod protocol;
 mod purse;
 mod purse_table;
 mod upgrade;
 
-use kenvat::rights::limits::{DEFAULT_POLICY_TIMEOUT_US, MAX_MEMO_BYTES, MAX_TIMEOUT_US};
-use kenvat::rights::{Auditor, DepositListenerRef, ItemRange, Ledger, LedgerOptions, OfferId, Purse, PurseId, Supply};
-use kenvat::system::{PEER_OBJECT, Quota, get_sender_account};
-use kenvat::{Call, Contract, IdMap, Response, Result, Role, Shared, dispatch_interface, ensure, format_error};
-use system_common::Budget;
-use system_common::protocol::{LedgerPeer, OPERATOR_OBJECT};
+use alloc::vec::Vec;
+
+use kenvat::rights::limits::DEFAULT_POLICY_TIMEOUT_US;
+use kenvat::rights::{Auditor, DepositListenerRef, Ledger, LedgerOptions, Mint, OfferId, Purse, PurseId, Supply};
+use kenvat::system::{PEER_OBJECT, get_ledger_vat_id, get_sender_account};
+use kenvat::{
+    Call, Contract, IdMap, Object, Response, Result, Role, Shared, dispatch_interface, ensure, format_error,
+    get_own_vat, get_sender_vat,
+};
 
 use crate::audit::AuditState;
+use crate::budget::{Budget, Pool};
 use crate::facets::{FIRST_PURSE_OBJECT, PUBLIC_OBJECT, RECOVERY_OBJECT, Recovery, SpendingLimit};
 use crate::items::ItemTable;
 use crate::mint::MetadataTable;
+use crate::partitions::{
+    PartitionChoice, PartitionPeer, PartitionState, PartitionedAuditor, PartitionedLedger, PartitionedMint,
+    PartitionedPurse, Partitions,
+};
 use crate::policy::PendingOperations;
+use crate::protocol::{LedgerPeer, OPERATOR_OBJECT};
 use crate::purse_table::PurseTable;
 
-/// The first purse of every ledger.
+/// The first purse of every ledger, in its first partition.
 const TREASURY: PurseId = 0;
 
 struct LedgerState {
@@ -46,27 +59,45 @@ struct LedgerState {
     /// By purse id.
     listeners: IdMap<DepositListenerRef>,
     pending: PendingOperations,
-    /// Counts holds and pending operations.
-    offer_budget: Budget,
+    budget: Budget,
     last_offer_id: OfferId,
     audit: AuditState,
+    partitions: Partitions,
+    partition: PartitionState,
 }
 
 impl LedgerState {
     /// Returns a ledger that has no purse yet.
-    fn new(options: LedgerOptions, last_offer_id: OfferId) -> Self {
+    fn new(options: LedgerOptions, last_offer_id: OfferId, partitions: Partitions) -> Self {
         Self {
             options,
-            purses: PurseTable::new(),
+            purses: PurseTable::new(partitions.own_index(), partitions.count()),
             items: ItemTable::default(),
             metadata: MetadataTable::default(),
             spending_limits: IdMap::new(),
             listeners: IdMap::new(),
             pending: PendingOperations::default(),
-            offer_budget: Budget::new(Quota::OpenOffers),
+            budget: Budget::default(),
             last_offer_id,
             audit: AuditState::default(),
+            partitions,
+            partition: PartitionState::default(),
         }
+    }
+
+    fn insert_purse(&mut self, account: u64) -> Result<PurseId> {
+        self.budget.reserve_usage(account, Pool::Purses, 1)?;
+        Ok(self.purses.insert_record(account))
+    }
+
+    fn insert_purse_over_quota(&mut self, account: u64) -> PurseId {
+        self.budget.add_usage(account, Pool::Purses, 1);
+        self.purses.insert_record(account)
+    }
+
+    fn remove_purse(&mut self, purse: PurseId) {
+        let account = self.purses.remove_record(purse);
+        self.budget.release_usage(account, Pool::Purses, 1);
     }
 
     fn get_policy_timeout_us(&self) -> u64 {
@@ -80,23 +111,44 @@ fn check_text_size(parameter: &str, text: Option<&str>, limit: usize) -> Result 
     Ok(())
 }
 
+/// Serves a call with the first of `$interface`s that has its method, of which all but the last need a partitioned ledger.
+macro_rules! dispatch_partitioned {
+    ($($override:path),+; $interface:path, $this:expr, $call:expr) => {{
+        let is_partitioned = $this.borrow().partitions.is_partitioned();
+        if is_partitioned && ($(<Self as $override>::dispatch_method($this, $call)?)||+) {
+            Ok(())
+        } else {
+            dispatch_interface!($interface, $this, $call)
+        }
+    }};
+}
+
+impl Object for LedgerState {
+    const METHOD_LISTS: &'static [&'static str] = &[<Self as Mint>::METHOD_NAMES];
+
+    fn dispatch_call(this: &Shared<Self>, call: &mut Call<'_>) -> Result<bool> {
+        dispatch_partitioned!(PartitionedMint; Mint, this, call).map(|()| true)
+    }
+}
+
 impl Contract for LedgerState {
-    type Arguments = (LedgerOptions,);
+    /// The kernel adds the vat ids of a partitioned ledger's partitions.
+    type Arguments = (LedgerOptions, Option<Vec<u64>>);
 
     const ERRORS_HAVE_NO_EFFECT: bool = true;
 
-    fn start((options,): (LedgerOptions,)) -> Result<Self> {
-        check_text_size("name", Some(&options.name), MAX_MEMO_BYTES)?;
-        let is_valid_timeout = options.policy_timeout_us.is_none_or(|timeout| (1..=MAX_TIMEOUT_US).contains(&timeout));
-        ensure!(is_valid_timeout, InvalidArgument, "`policy_timeout_us` must be from 1 to {MAX_TIMEOUT_US}");
-        if let Supply::Items(ItemRange { first, last }) = options.supply {
-            ensure!(first <= last, InvalidArgument, "the supply's first item {first} exceeds its last item {last}");
-        }
+    fn start((options, partition_vats): Self::Arguments) -> Result<Self> {
+        options.check_values()?;
+        let partitions = Partitions::new(partition_vats)?;
+        ensure!(partitions.count() == options.partition_count.unwrap_or(1), InvalidArgument, "expected only `options`");
         // A random base makes offer ids distinct across ledgers. They stay below 2^62 because they are timer ids.
         let mut random_bytes = [0; 8];
         kenvat::fill_random(&mut random_bytes)?;
-        let mut ledger = Self::new(options, u64::from_le_bytes(random_bytes) >> 3);
-        ledger.purses.insert_purse_over_quota(get_sender_account());
+        let mut ledger = Self::new(options, u64::from_le_bytes(random_bytes) >> 3, partitions);
+        if ledger.partitions.own_index() > 0 {
+            return Ok(ledger);
+        }
+        ledger.insert_purse_over_quota(get_sender_account());
         match ledger.options.supply {
             Supply::Units(unit_count) => ledger.purses[TREASURY].unit_count = unit_count,
             Supply::Items(range) => ledger.items.append_range(TREASURY, range),
@@ -115,10 +167,15 @@ impl Contract for LedgerState {
     #[inline]
     fn dispatch_facet(this: &Shared<Self>, object_id: u64, call: &mut Call<'_>) -> Result {
         match object_id {
-            FIRST_PURSE_OBJECT.. => dispatch_interface!(Purse, this, call),
+            FIRST_PURSE_OBJECT.. if call.has_method("withdraw") => dispatch_interface!(PartitionChoice, this, call),
+            FIRST_PURSE_OBJECT.. => dispatch_partitioned!(PartitionedPurse; Purse, this, call),
             PEER_OBJECT if kenvat::is_sent_by(Role::Escrow) => dispatch_interface!(LedgerPeer, this, call),
-            PUBLIC_OBJECT => dispatch_interface!(Ledger, this, call),
-            OPERATOR_OBJECT => dispatch_interface!(Auditor, this, call),
+            PEER_OBJECT if get_ledger_vat_id(get_sender_vat()) == get_ledger_vat_id(get_own_vat()) => {
+                dispatch_interface!(PartitionPeer, this, call)
+            }
+            PUBLIC_OBJECT if call.has_method("create_purse") => dispatch_interface!(PartitionChoice, this, call),
+            PUBLIC_OBJECT => dispatch_partitioned!(PartitionedLedger; Ledger, this, call),
+            OPERATOR_OBJECT => dispatch_partitioned!(PartitionedLedger, PartitionedAuditor; Auditor, this, call),
             RECOVERY_OBJECT => dispatch_interface!(Recovery, this, call),
             _ => Err(format_error!(Forbidden, "the caller cannot use this object of the ledger")),
         }

@@ -1,26 +1,29 @@
 //! The facets of the whole ledger: the issuer's, the public one and the auditor's.
 
+use alloc::rc::Rc;
 use alloc::string::String;
 
 use kenvat::rights::limits::{MAX_METADATA_BYTES, METADATA_CAPACITY_BYTES};
 use kenvat::rights::{
-    AccountUsage, Amount, Audit, Auditor, AuditorRef, HoldInfo, Ledger, LedgerInfo, LedgerRef, Mint, OfferInfo,
-    PurseId, PurseRef,
+    AccountUsage, Amount, Audit, Auditor, AuditorRef, HoldInfo, Ledger, LedgerInfo, LedgerOptions, LedgerRef, Mint,
+    OfferInfo, PurseId, PurseRef,
 };
 use kenvat::{IdMap, Page, Reference, Reply, Result, ensure};
-use system_common::protocol::OPERATOR_OBJECT;
 
-use crate::facets::{Access, Facet, create_public_reference};
+use crate::facets::{Access, Facet, create_public_reference, get_source_object};
 use crate::operations::{Operation, Transfer};
+use crate::partitions::{DepositRequest, PartitionChoice};
+use crate::protocol::OPERATOR_OBJECT;
 use crate::{LedgerState, TREASURY, check_text_size};
 
 /// The memory of an entry besides its text.
 const METADATA_ENTRY_BYTES: usize = 40;
 
-/// The text that each item was issued with. It outlives the item's redemption.
+/// The text that each item was issued with. It outlives the item's redemption. The items of one call share it, so
+/// the call's work is linear in its size.
 #[derive(Default)]
 pub struct MetadataTable {
-    pub text_by_item: IdMap<String>,
+    pub text_by_item: IdMap<Rc<str>>,
     total_bytes: usize,
 }
 
@@ -28,21 +31,31 @@ impl MetadataTable {
     fn check_insertion(&self, items: &[u64], text: &str) -> Result {
         check_text_size("metadata", Some(text), MAX_METADATA_BYTES)?;
         ensure!(!items.is_empty(), InvalidArgument, "`metadata` needs an amount with at least one item");
+        let (mut new_count, mut equal_text) = (0, None);
         for &item in items {
-            let is_unchanged = self.text_by_item.get(item).is_none_or(|existing_text| existing_text == text);
-            ensure!(is_unchanged, InvalidArgument, "item {item} already has different metadata");
+            match self.text_by_item.get(item) {
+                Some(existing_text) if equal_text.is_some_and(|equal_text| Rc::ptr_eq(equal_text, existing_text)) => {}
+                Some(existing_text) => {
+                    ensure!(**existing_text == *text, InvalidArgument, "item {item} already has different metadata");
+                    equal_text = Some(existing_text);
+                }
+                None => new_count += 1,
+            }
         }
-        let total_bytes = self.total_bytes + items.len() * (METADATA_ENTRY_BYTES + text.len());
+        let total_bytes = self.total_bytes + new_count * (METADATA_ENTRY_BYTES + text.len());
         let limit = METADATA_CAPACITY_BYTES as usize;
         ensure!(total_bytes <= limit, LimitExceeded, "the ledger's metadata would exceed {limit} bytes");
         Ok(())
     }
 
-    pub fn insert_text(&mut self, item: u64, text: &str) {
-        self.text_by_item.get_or_insert_with(item, || {
-            self.total_bytes += METADATA_ENTRY_BYTES + text.len();
-            text.into()
-        });
+    pub fn insert_text(&mut self, items: &[u64], text: &str) {
+        let text = Rc::<str>::from(text);
+        for &item in items {
+            self.text_by_item.get_or_insert_with(item, || {
+                self.total_bytes += METADATA_ENTRY_BYTES + text.len();
+                text.clone()
+            });
+        }
     }
 }
 
@@ -51,13 +64,18 @@ impl LedgerState {
         self.options.policy.as_ref().map(|policy| policy.get_vat())
     }
 
+    pub fn get_account_usage(&self, account: u64) -> AccountUsage {
+        let usage = self.budget.get_usage(account);
+        AccountUsage { offer_weight: usage.get_offer_weight(), purse_count: usage.get_purse_count() }
+    }
+
     fn check_purse_id(&self, purse_id: PurseId) -> Result<PurseId> {
         ensure!(self.purses.contains_purse(purse_id), InvalidArgument, "purse_id {purse_id} is unknown or closed");
         Ok(purse_id)
     }
 }
 
-#[kenvat::object]
+#[kenvat::facet]
 impl Mint for LedgerState {
     fn get_ledger(&self) -> LedgerRef {
         create_public_reference()
@@ -76,15 +94,22 @@ impl Mint for LedgerState {
         let transfer = Transfer { source, destination: self.resolve_destination(&destination)?, amount, memo: None };
         let items = transfer.amount.items();
         metadata.map(|text| self.metadata.check_insertion(items, text)).transpose()?;
-        self.execute_transfer(&transfer)?;
+        self.execute_local_transfer(&transfer)?;
         if let Some(text) = metadata {
-            items.iter().for_each(|&item| self.metadata.insert_text(item, text));
+            self.metadata.insert_text(items, text);
         }
         Ok(())
     }
 
     fn redeem(&mut self, source: PurseRef, amount: Amount, reply: &mut Reply) -> Result {
-        let transfer = Transfer { source: self.resolve_source(&source)?, destination: TREASURY, amount, memo: None };
+        let source_object = get_source_object(&source)?;
+        if self.find_remote_source(source_object).is_some() {
+            let request =
+                DepositRequest { source_object, destination: TREASURY, amount, needs_approval: false, memo: None };
+            return self.submit_deposit(request, reply);
+        }
+        let transfer =
+            Transfer { source: self.resolve_source(source_object)?, destination: TREASURY, amount, memo: None };
         self.submit_operation(Operation::Redeem(transfer, reply.take()));
         Ok(())
     }
@@ -93,15 +118,18 @@ impl Mint for LedgerState {
 #[kenvat::facet]
 impl Ledger for LedgerState {
     fn get_info(&self) -> LedgerInfo {
-        LedgerInfo { name: self.options.name.clone(), supply: self.options.supply, policy: self.get_policy_vat() }
+        let LedgerOptions { ref name, supply, partition_count, .. } = self.options;
+        let partition_count = partition_count.filter(|&count| count > 1);
+        LedgerInfo { name: name.clone(), supply, policy: self.get_policy_vat(), partition_count }
     }
 
     fn create_purse(&mut self, reply: &mut Reply<PurseRef>) {
-        self.submit_operation(Operation::CreatePurse(reply.take()));
+        let result = PartitionChoice::create_purse(self, None, reply);
+        reply.send_if_error(result);
     }
 
     fn get_item_metadata(&self, item: u64) -> Option<String> {
-        self.metadata.text_by_item.get(item).cloned()
+        self.metadata.text_by_item.get(item).map(|text| String::from(&**text))
     }
 
     fn audit(&mut self, run: Option<u64>) -> Audit {
@@ -128,8 +156,6 @@ impl Auditor for LedgerState {
     }
 
     fn get_usage(&self, account: u64) -> AccountUsage {
-        let (offer_weight, purse_count) =
-            (self.offer_budget.get_usage(account), self.purses.budget().get_usage(account));
-        AccountUsage { offer_weight, purse_count }
+        self.get_account_usage(account)
     }
 }

@@ -2,15 +2,15 @@
 
 use kenvat::rights::limits::MAX_TIMEOUT_US;
 use kenvat::rights::{Amount, HoldInfo, OfferId, OfferInfo, OfferState, PurseId, PurseRef, Receipt, Terms};
-use kenvat::system::get_escrow_vat_id;
+use kenvat::system::{get_escrow_vat_id, get_ledger_vat_id};
 use kenvat::{Decode, Encode, Page, Reference, Reply, Result, Role, ensure, get_own_vat, get_time_us};
-use system_common::protocol::{EscrowPeerRef, HoldKey, send_required};
-use system_common::{weigh_amount, weigh_terms};
 
 use crate::LedgerState;
+use crate::budget::{Pool, weigh_amount};
 use crate::facets::Access;
 use crate::operations::Operation;
 use crate::payouts::create_refund_receipt;
+use crate::protocol::{EscrowPeerRef, HoldKey, send_required};
 
 #[derive(Encode, Decode)]
 #[value(positional)]
@@ -39,7 +39,7 @@ pub struct Hold {
 
 #[derive(Encode, Decode)]
 pub enum OfferEntry {
-    /// The id of the operation that waits for the policy.
+    /// The id of the operation that waits for the policy, or for earlier operations of the purse.
     Pending(u64),
     Held(Hold),
 }
@@ -66,15 +66,15 @@ impl LedgerState {
     /// Funds an offer, and passes it to the escrow with the right to send its receipt.
     pub fn create_hold(&mut self, account: u64, request: OfferRequest, reply: &mut Reply<Receipt>) -> Result {
         let OfferRequest { source, offer_key, agent, destination, terms } = request;
-        let (escrow, offer_id, weight) =
-            (get_escrow_vat_id(agent.get_vat()), self.last_offer_id + 1, weigh_terms(&terms));
+        let (escrow, offer_id) = (get_escrow_vat_id(agent.get_vat()), self.last_offer_id + 1);
+        let (pool, weight) = Pool::weigh_hold(&terms.give);
         self.check_debit(source, &terms.give)?;
-        self.offer_budget.reserve_usage(account, weight)?;
+        self.budget.reserve_usage(account, pool, weight)?;
         EscrowPeerRef::from_vat(escrow)
             .add(offer_id, HoldKey(source.purse, offer_key), account, &agent, &destination, &terms)
             .admit_once()
             .forward(reply)
-            .inspect_err(|_| self.offer_budget.release_usage(account, weight))?;
+            .inspect_err(|_| self.budget.release_usage(account, pool, weight))?;
 
         self.last_offer_id = offer_id;
         self.apply_debit(source, &terms.give);
@@ -146,10 +146,11 @@ impl LedgerState {
 
     /// Answers for an offer without a hold, and lets the escrow answer for any other.
     pub fn describe_offer(&self, purse: PurseId, offer_key: u64, reply: &mut Reply<Option<OfferInfo>>) -> Result {
+        let ledger = get_ledger_vat_id(get_own_vat());
         let create_info = |entry, state, waiting_for| OfferInfo {
             state,
             waiting_for,
-            give_ledger: get_own_vat(),
+            give_ledger: ledger,
             purse,
             offer_key,
             give: self.describe_entry(offer_key, entry).amount,
@@ -162,11 +163,11 @@ impl LedgerState {
         };
         match self.purses[purse].offers.get(offer_key) {
             Some(entry @ OfferEntry::Held(hold)) => {
-                let fallback = create_info(entry, OfferState::AwaitingPayout, get_own_vat());
+                let fallback = create_info(entry, OfferState::AwaitingPayout, ledger);
                 EscrowPeerRef::from_vat(hold.escrow).describe_offer(hold.offer_id, fallback).forward(reply)?;
             }
             entry => {
-                let policy = self.get_policy_vat().unwrap_or_default();
+                let policy = self.get_policy_vat().unwrap_or(ledger);
                 reply.send_value(entry.map(|entry| create_info(entry, OfferState::AwaitingPolicy, policy)));
             }
         }

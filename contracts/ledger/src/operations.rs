@@ -1,14 +1,15 @@
-//! The operations that keep their order per purse and that a policy may delay.
+//! The operations that keep their order per purse and that a policy or another partition may delay.
 
 use alloc::string::String;
 
 use kenvat::rights::{Amount, Deposit, PurseId, PurseRef, Receipt};
 use kenvat::{Decode, Encode, Error, Reply, Result, Status};
-use system_common::{weigh_amount, weigh_bytes, weigh_terms};
 
 use crate::LedgerState;
-use crate::facets::{Access, Facet, create_closed_error};
+use crate::budget::{weigh_amount, weigh_bytes};
+use crate::facets::{Access, create_closed_error, create_full_facet};
 use crate::offers::OfferRequest;
+use crate::partitions::{DepositRequest, PartitionPeerRef, send_notice};
 
 #[derive(Encode, Decode)]
 #[value(positional)]
@@ -24,20 +25,33 @@ pub struct Transfer {
 pub enum Operation {
     ReadBalance(PurseId, Reply<Amount>),
     CreatePurse(Reply<PurseRef>),
-    Withdraw(Access, Amount, Reply<PurseRef>),
+    /// The last field is the partition of the new purse, unless that is this one.
+    Withdraw(Access, Amount, Reply<PurseRef>, Option<u32>),
     Transfer(Transfer, Reply),
-    /// A transfer into the treasury, which needs no approval.
+    /// A transfer by the mint, which needs no approval.
     Redeem(Transfer, Reply),
     Offer(OfferRequest, Reply<Receipt>),
+    CreateRemotePurse(u32, Reply<PurseRef>),
+    Close(PurseId, Reply),
+    /// Asks another partition for a transfer into a purse of this one.
+    Deposit(DepositRequest, Reply),
+    /// The transfer of a `Deposit`, with the vat that waits for its end.
+    Pull(Transfer, u64, Reply),
 }
 
 impl Operation {
     /// Returns the source and the amount of a debit.
     pub fn get_debit(&self) -> Option<(Access, &Amount)> {
         match self {
-            Self::ReadBalance(..) | Self::CreatePurse(_) => None,
-            Self::Withdraw(source, amount, _) => Some((*source, amount)),
-            Self::Transfer(transfer, _) | Self::Redeem(transfer, _) => Some((transfer.source, &transfer.amount)),
+            Self::ReadBalance(..)
+            | Self::CreatePurse(_)
+            | Self::CreateRemotePurse(..)
+            | Self::Close(..)
+            | Self::Deposit(..) => None,
+            Self::Withdraw(source, amount, ..) => Some((*source, amount)),
+            Self::Transfer(transfer, _) | Self::Redeem(transfer, _) | Self::Pull(transfer, ..) => {
+                Some((transfer.source, &transfer.amount))
+            }
             Self::Offer(request, _) => Some((request.source, &request.terms.give)),
         }
     }
@@ -45,78 +59,128 @@ impl Operation {
     /// Returns the purse among whose operations this one is ordered.
     pub fn get_purse(&self) -> Option<PurseId> {
         match self {
-            Self::ReadBalance(purse, _) => Some(*purse),
+            Self::ReadBalance(purse, _) | Self::Close(purse, _) => Some(*purse),
+            Self::Deposit(request, _) => Some(request.destination),
             _ => self.get_debit().map(|(source, _)| source.purse),
         }
     }
 
+    /// Returns the weight of the operation while it waits.
+    ///
+    /// A large one weighs far more than its memory, because the allocator keeps the peak of each size class.
     pub fn get_weight(&self) -> u32 {
-        match self {
-            Self::Offer(request, _) => weigh_terms(&request.terms),
-            Self::Transfer(Transfer { amount, memo: Some(memo), .. }, _) => {
-                1 + weigh_amount(amount) + weigh_bytes(memo.as_bytes())
+        1 + match self {
+            Self::Offer(OfferRequest { terms, .. }, _) => {
+                weigh_amount(&terms.give) + weigh_amount(&terms.want) + weigh_bytes(terms.data.as_bytes())
             }
-            _ => 1 + self.get_debit().map_or(0, |(_, amount)| weigh_amount(amount)),
+            Self::Transfer(Transfer { amount, memo, .. }, _)
+            | Self::Pull(Transfer { amount, memo, .. }, ..)
+            | Self::Deposit(DepositRequest { amount, memo, .. }, _) => {
+                weigh_amount(amount) + weigh_bytes(memo.as_deref().unwrap_or_default().as_bytes())
+            }
+            _ => self.get_debit().map_or(0, |(_, amount)| weigh_amount(amount)),
         }
     }
 
     pub fn send_error(self, error: Error) {
         match self {
             Self::ReadBalance(_, mut reply) => reply.send_error(error),
-            Self::CreatePurse(mut reply) | Self::Withdraw(_, _, mut reply) => reply.send_error(error),
-            Self::Transfer(_, mut reply) | Self::Redeem(_, mut reply) => reply.send_error(error),
+            Self::CreatePurse(mut reply)
+            | Self::CreateRemotePurse(_, mut reply)
+            | Self::Withdraw(_, _, mut reply, _) => {
+                reply.send_error(error);
+            }
+            Self::Transfer(_, mut reply)
+            | Self::Redeem(_, mut reply)
+            | Self::Close(_, mut reply)
+            | Self::Deposit(_, mut reply) => reply.send_error(error),
             Self::Offer(_, mut reply) => reply.send_error(error),
+            Self::Pull(transfer, destination_vat, mut reply) => {
+                reply.send_error(error);
+                send_notice(PartitionPeerRef::from_vat(destination_vat).end_deposit(transfer.destination));
+            }
         }
     }
 }
 
 impl LedgerState {
-    /// Performs an operation of `account` and answers it.
+    /// Performs an operation of `account`, and answers it or passes its right to reply on.
     #[inline(always)]
     pub fn execute_operation(&mut self, account: u64, operation: Operation) {
         match operation {
             Operation::ReadBalance(purse, mut reply) => reply.send_result(self.read_balance(purse)),
-            Operation::CreatePurse(mut reply) => {
-                reply.send_result(self.purses.insert_purse(account).map(|purse| Facet::Full.create_reference(purse)));
+            Operation::CreatePurse(mut reply) => reply.send_result(self.insert_purse(account).map(create_full_facet)),
+            Operation::CreateRemotePurse(partition, mut reply) => {
+                let result = self.partitions.get_peer(partition).create_purse().admit_once().forward(&mut reply);
+                reply.send_if_error(result);
             }
-            Operation::Withdraw(source, amount, mut reply) => {
+            Operation::Withdraw(source, amount, mut reply, None) => {
                 reply.send_result(self.execute_withdrawal(account, source, &amount));
             }
-            Operation::Transfer(transfer, mut reply) | Operation::Redeem(transfer, mut reply) => {
-                reply.send_result(self.execute_transfer(&transfer));
+            Operation::Withdraw(source, amount, mut reply, Some(partition)) => {
+                let result = self.send_transfer((source, &amount, None), (partition, None), &mut reply);
+                reply.send_if_error(result);
+            }
+            Operation::Transfer(transfer, reply) | Operation::Redeem(transfer, reply) => {
+                self.execute_transfer(&transfer, reply);
             }
             Operation::Offer(request, mut reply) => {
                 let result = self.create_hold(account, request, &mut reply);
                 reply.send_if_error(result);
+            }
+            Operation::Close(purse, mut reply) => reply.send_result(self.close_purse(purse)),
+            Operation::Deposit(request, mut reply) => {
+                let result = self.execute_deposit(&request, &mut reply);
+                reply.send_if_error(result);
+            }
+            Operation::Pull(transfer, destination_vat, reply) => {
+                self.execute_transfer(&transfer, reply);
+                send_notice(PartitionPeerRef::from_vat(destination_vat).end_deposit(transfer.destination));
             }
         }
     }
 
     fn execute_withdrawal(&mut self, account: u64, source: Access, amount: &Amount) -> Result<PurseRef> {
         self.check_debit(source, amount)?;
-        let purse = self.purses.insert_purse(account)?;
+        let purse = self.insert_purse(account)?;
         self.apply_debit(source, amount);
         self.apply_credit(purse, amount);
-        Ok(Facet::Full.create_reference(purse))
+        Ok(create_full_facet(purse))
     }
 
-    pub fn execute_transfer(&mut self, transfer: &Transfer) -> Result {
+    fn execute_transfer(&mut self, transfer: &Transfer, mut reply: Reply) {
         let Transfer { source, destination, ref amount, ref memo } = *transfer;
-        self.check_debit(source, amount)?;
-        // The destination may have been closed while the policy was consulted.
+        match self.partitions.find_remote_partition(destination) {
+            None => reply.send_result(self.execute_local_transfer(transfer)),
+            Some(partition) => {
+                let result =
+                    self.send_transfer((source, amount, memo.as_deref()), (partition, Some(destination)), &mut reply);
+                reply.send_if_error(result);
+            }
+        }
+    }
+
+    pub fn execute_local_transfer(&mut self, transfer: &Transfer) -> Result {
+        self.check_debit(transfer.source, &transfer.amount)?;
+        self.announce_deposit(transfer)?;
+        self.apply_debit(transfer.source, &transfer.amount);
+        self.apply_credit(transfer.destination, &transfer.amount);
+        Ok(())
+    }
+
+    /// Tells the listener of the destination. If this succeeds, the caller must credit the transfer in this turn.
+    pub fn announce_deposit(&self, transfer: &Transfer) -> Result {
+        let Transfer { source, destination, ref amount, ref memo } = *transfer;
+        // The destination may have been closed while the transfer waited.
         if !self.purses.contains_purse(destination) {
             return Err(create_closed_error().add_context("`destination`"));
         }
-        if let Some(listener) = self.listeners.get(destination) {
-            let deposit = Deposit { source: source.purse, destination, amount: amount.clone(), memo: memo.clone() };
-            // The payee relies on hearing of every transfer, unless it restricted the listener itself.
-            match listener.handle_deposit(deposit).admit_once().send() {
-                Err(error) if error.status() != Status::Forbidden => return Err(error),
-                _ => {}
-            }
+        let Some(listener) = self.listeners.get(destination) else { return Ok(()) };
+        let deposit = Deposit { source: source.purse, destination, amount: amount.clone(), memo: memo.clone() };
+        // The payee relies on hearing of every transfer, unless it restricted the listener itself.
+        match listener.handle_deposit(deposit).admit_once().send() {
+            Err(error) if error.status() != Status::Forbidden => Err(error),
+            _ => Ok(()),
         }
-        self.apply_debit(source, amount);
-        self.apply_credit(destination, amount);
-        Ok(())
     }
 }

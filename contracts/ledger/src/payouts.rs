@@ -8,11 +8,13 @@ use alloc::vec::Vec;
 use kenvat::rights::{Amount, Outcome, PurseId, PurseRef, Receipt};
 use kenvat::system::run_as_account;
 use kenvat::{Reply, get_own_vat, get_sender_vat};
-use system_common::protocol::{Credit, EscrowPeerRef, HoldKey, LedgerPeer, send_required};
 
 use crate::LedgerState;
-use crate::facets::{Access, Facet};
+use crate::budget::Pool;
+use crate::facets::{Access, create_full_facet, get_payee};
 use crate::offers::OfferEntry;
+use crate::partitions::ChangeRoute;
+use crate::protocol::{Credit, EscrowPeerRef, HoldKey, LedgerPeer, SettlementPool, send_required};
 
 const OVERFLOW_REASON: &str = "the destination is unusable and the account is at its purse quota; use recover_purses";
 
@@ -36,7 +38,7 @@ impl LedgerState {
     fn release_hold(&mut self, HoldKey(purse, offer_key): HoldKey) -> (Access, u64, Amount) {
         match self.purses[purse].offers.remove(offer_key) {
             Some(OfferEntry::Held(hold)) if hold.escrow == get_sender_vat() => {
-                self.offer_budget.release_usage(hold.account, hold.weight);
+                self.budget.release_usage(hold.account, Pool::weigh_hold(&hold.amount).0, hold.weight);
                 self.audit.record_hold_change(purse, offer_key, hold.amount.count(), -1);
                 (Access { purse, spending_facet: hold.spending_facet }, hold.account, hold.amount)
             }
@@ -46,12 +48,12 @@ impl LedgerState {
 
     /// Credits a payout to `destination`, or to another purse of `account` if that is unusable.
     #[inline]
-    fn credit_payout(&mut self, destination: &PurseRef, account: u64, amount: Amount) -> Receipt {
+    pub fn credit_payout(&mut self, destination: Option<PurseId>, account: u64, amount: Amount) -> Receipt {
         let mut receipt = Receipt { outcome: Outcome::Paid, amount, change: None, reason: None, purse: None };
-        let purse = match self.resolve_destination(destination) {
-            Ok(purse) => purse,
-            Err(_) if receipt.amount.is_empty() => return receipt,
-            Err(_) => self.create_fallback_purse(account, &mut receipt),
+        let purse = match destination.filter(|&purse| self.purses.contains_purse(purse)) {
+            Some(purse) => purse,
+            None if receipt.amount.is_empty() => return receipt,
+            None => self.create_fallback_purse(account, &mut receipt),
         };
         self.apply_credit(purse, &receipt.amount);
         receipt
@@ -61,12 +63,44 @@ impl LedgerState {
     #[cold]
     #[inline(never)]
     fn create_fallback_purse(&mut self, account: u64, receipt: &mut Receipt) -> PurseId {
-        if let Ok(purse) = self.purses.insert_purse(account) {
-            receipt.purse = Some(Facet::Full.create_reference(purse));
+        if let Ok(purse) = self.insert_purse(account) {
+            receipt.purse = Some(create_full_facet(purse));
             return purse;
         }
         receipt.reason = Some(OVERFLOW_REASON.into());
-        self.purses.get_or_insert_overflow_purse(account)
+        let purse = self.purses.find_overflow_purse(account).unwrap_or_else(|| self.insert_purse_over_quota(account));
+        self.purses.set_overflow_purse(account, purse);
+        purse
+    }
+
+    /// Returns the partition and the id of a `destination` that is in another partition.
+    #[inline(always)]
+    fn locate_remote_purse(&self, destination: Option<PurseId>) -> Option<(u32, PurseId)> {
+        destination.and_then(|purse| Some((self.partitions.find_remote_partition(purse)?, purse)))
+    }
+
+    /// Pays `credits` of `escrow` from `unpaid_count` units or items that have left their holds.
+    pub fn pay_credits(&mut self, escrow: u64, mut unpaid_count: u64, credits: Vec<Credit>) {
+        for Credit { destination, account, amount, receipt: mut reply, change } in credits {
+            unpaid_count -= amount.count();
+            let destination = get_payee(&destination);
+            if let Some(location) = self.locate_remote_purse(destination) {
+                let change = change.map(|(ledger, amount)| ChangeRoute { escrow, ledger, amount });
+                self.send_remote_payout(location, (account, amount, change), &mut reply);
+                continue;
+            }
+            let (change_ledger, change) = change.unzip();
+            let receipt = Receipt { change, ..self.credit_payout(destination, account, amount) };
+            run_as_account(account, || {
+                match change_ledger.filter(|&ledger| ledger != get_own_vat() && reply.is_expected()) {
+                    Some(ledger) => {
+                        send_required(EscrowPeerRef::from_vat(escrow).relay_receipt(ledger, receipt), &mut reply)
+                    }
+                    None => reply.send_value(receipt),
+                }
+            });
+        }
+        assert!(unpaid_count == 0, "a distribution leaves {unpaid_count} units or items unpaid");
     }
 }
 
@@ -74,7 +108,11 @@ impl LedgerPeer for LedgerState {
     #[inline]
     fn pay(&mut self, hold: HoldKey, destination: PurseRef, account: u64, receipt: &mut Reply<Receipt>) {
         let (_, _, amount) = self.release_hold(hold);
-        send_receipt(receipt, account, self.credit_payout(&destination, account, amount));
+        let destination = get_payee(&destination);
+        match self.locate_remote_purse(destination) {
+            None => send_receipt(receipt, account, self.credit_payout(destination, account, amount)),
+            Some(location) => self.send_remote_payout(location, (account, amount, None), receipt),
+        }
     }
 
     fn refund(&mut self, hold: HoldKey, reason: &str, receipt: &mut Reply<Receipt>) {
@@ -83,7 +121,12 @@ impl LedgerPeer for LedgerState {
         send_receipt(receipt, account, create_refund_receipt(amount, reason));
     }
 
-    fn distribute(&mut self, holds: Vec<(HoldKey, Option<Amount>)>, credits: Vec<Credit>) {
+    fn distribute(
+        &mut self,
+        holds: Vec<(HoldKey, Option<Amount>)>,
+        credits: Vec<Credit>,
+        pool: Option<SettlementPool>,
+    ) {
         let mut unpaid_count = 0;
         for (hold, change) in holds {
             let (source, _, amount) = self.release_hold(hold);
@@ -93,23 +136,10 @@ impl LedgerPeer for LedgerState {
                 self.reverse_debit(source, &change);
             }
         }
-        for Credit { destination, account, amount, receipt: mut reply, change } in credits {
-            unpaid_count -= amount.count();
-            let (change_ledger, change) = change.unzip();
-            let receipt = Receipt { change, ..self.credit_payout(&destination, account, amount) };
-            run_as_account(account, || {
-                match change_ledger.filter(|&ledger| ledger != get_own_vat() && reply.is_expected()) {
-                    Some(ledger) => {
-                        send_required(
-                            EscrowPeerRef::from_vat(get_sender_vat()).relay_receipt(ledger, receipt),
-                            &mut reply,
-                        );
-                    }
-                    None => reply.send_value(receipt),
-                }
-            });
+        match pool {
+            None => self.pay_credits(get_sender_vat(), unpaid_count, credits),
+            Some(pool) => self.pool_units(pool, unpaid_count, credits),
         }
-        assert!(unpaid_count == 0, "a distribution leaves {unpaid_count} units or items unpaid");
     }
 
     fn deliver_receipt(&self, receipt: Receipt) -> Receipt {

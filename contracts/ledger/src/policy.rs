@@ -1,16 +1,18 @@
-//! Consults the issuer's policy.
+//! Queues the operations of a purse, while they wait for the issuer's policy or for a transfer between partitions.
 //!
 //! Each request goes to the policy at once, but an approved operation waits for the earlier ones of its purse. An
 //! operation that is vetoed, cancelled or timed out has no effect, so it leaves its queue immediately.
 
 use alloc::collections::BTreeSet;
 
+use kenvat::rights::limits::MAX_REASON_BYTES;
 use kenvat::rights::{self, PolicyRequest, PurseId};
 use kenvat::system::{get_sender_account, run_as_account};
 use kenvat::{Decode, Encode, Error, IdMap, Result, format_error, get_time_us};
-use system_common::truncate_reason;
 
 use crate::LedgerState;
+use crate::budget::Pool;
+use crate::facets::trim_restriction;
 use crate::offers::OfferEntry;
 use crate::operations::Operation;
 
@@ -31,20 +33,29 @@ pub struct PendingOperation {
 pub struct PendingOperations {
     pub operations: IdMap<PendingOperation>,
     queues: BTreeSet<(PurseId, u64)>,
+    /// The entries of `queues` that are an [`Operation::Pull`].
+    pulls: BTreeSet<(PurseId, u64)>,
     pub last_id: u64,
+}
+
+fn find_first_id(queues: &BTreeSet<(PurseId, u64)>, purse: PurseId) -> Option<u64> {
+    queues.range((purse, 0)..).next().filter(|(owner, _)| *owner == purse).map(|&(_, id)| id)
 }
 
 impl PendingOperations {
     pub fn insert_operation(&mut self, operation_id: u64, pending: PendingOperation) {
         if let Some(purse) = pending.operation.get_purse() {
             self.queues.insert((purse, operation_id));
+            if matches!(pending.operation, Operation::Pull(..)) {
+                self.pulls.insert((purse, operation_id));
+            }
         }
         self.operations.insert(operation_id, pending);
     }
 
     /// Returns the id of the oldest pending operation of `purse`.
     pub fn find_oldest(&self, purse: PurseId) -> Option<u64> {
-        self.queues.range((purse, 0)..).next().filter(|(owner, _)| *owner == purse).map(|&(_, id)| id)
+        find_first_id(&self.queues, purse)
     }
 
     fn is_approved(&self, operation_id: u64) -> bool {
@@ -52,11 +63,20 @@ impl PendingOperations {
     }
 }
 
+/// Sets a timer on which a pending operation depends. The kernel does not refuse a ledger's timer.
+fn set_required_timer(timer_id: u64, deadline_us: u64) {
+    assert!(kenvat::set_timer(timer_id, deadline_us).is_ok(), "a system timer was refused");
+}
+
 /// Returns `None` for an operation that needs no approval.
 fn create_policy_request(account: u64, operation: &Operation) -> Option<PolicyRequest> {
     let (kind, agent, destination) = match operation {
-        Operation::ReadBalance(..) | Operation::Redeem(..) => return None,
-        Operation::CreatePurse(_) => (rights::Operation::CreatePurse, None, None),
+        Operation::ReadBalance(..)
+        | Operation::Redeem(..)
+        | Operation::Close(..)
+        | Operation::Deposit(..)
+        | Operation::Pull(..) => return None,
+        Operation::CreatePurse(_) | Operation::CreateRemotePurse(..) => (rights::Operation::CreatePurse, None, None),
         Operation::Withdraw(..) => (rights::Operation::Withdraw, None, None),
         Operation::Transfer(transfer, _) => (rights::Operation::Transfer, None, Some(transfer.destination)),
         Operation::Offer(request, _) => (rights::Operation::Offer, Some(request.agent.get_vat()), None),
@@ -69,9 +89,10 @@ impl LedgerState {
     /// Executes the caller's operation now, or once the policy and the purse's earlier operations allow it.
     #[inline(always)]
     pub fn submit_operation(&mut self, operation: Operation) {
-        match self.options.policy {
-            None => self.execute_operation(get_sender_account(), operation),
-            Some(_) => self.enqueue_operation(get_sender_account(), operation),
+        if self.options.policy.is_none() && self.partition.in_flight.is_empty() && self.pending.operations.is_empty() {
+            self.execute_operation(get_sender_account(), operation);
+        } else {
+            self.enqueue_operation(get_sender_account(), operation);
         }
     }
 
@@ -81,46 +102,57 @@ impl LedgerState {
     }
 
     #[inline(never)]
-    fn enqueue_operation(&mut self, account: u64, operation: Operation) {
-        let request = create_policy_request(account, &operation);
-        if request.is_none() && operation.get_purse().and_then(|purse| self.pending.find_oldest(purse)).is_none() {
+    fn enqueue_operation(&mut self, account: u64, mut operation: Operation) {
+        let request = self.options.policy.as_ref().and_then(|_| create_policy_request(account, &operation));
+        let purse = operation.get_purse();
+        if request.is_none()
+            && purse.and_then(|purse| self.pending.find_oldest(purse)).is_none()
+            && !self.must_wait(&operation)
+        {
             return self.execute_approved(account, operation);
         }
         let (operation_id, weight) = (self.pending.last_id + 1, operation.get_weight());
-        if let Err(error) = self.offer_budget.reserve_usage(account, weight) {
+        if let Err(error) = self.budget.reserve_usage(account, Pool::PendingOperations, weight) {
             return operation.send_error(error);
         }
         let deadline_us = match request.map(|request| self.call_policy(operation_id, &request)).transpose() {
             Ok(deadline_us) => deadline_us,
             Err(error) => {
-                self.offer_budget.release_usage(account, weight);
+                self.budget.release_usage(account, Pool::PendingOperations, weight);
                 return operation.send_error(error);
             }
         };
-        if let Operation::Offer(request, _) = &operation {
+        if let Operation::Offer(request, _) = &mut operation {
+            trim_restriction(&mut request.agent, &["handle_offer", "handle_offer_closed", "handle_settlement_refused"]);
+            trim_restriction(&mut request.destination.0, &["deposit"]);
             self.purses[request.source.purse].offers.insert(request.offer_key, OfferEntry::Pending(operation_id));
         }
         self.pending.last_id = operation_id;
+        let is_pull = matches!(operation, Operation::Pull(..));
         self.pending.insert_operation(operation_id, PendingOperation { account, operation, deadline_us });
+        if let Some(purse) = purse.filter(|_| is_pull) {
+            self.drain_queue(purse);
+        }
     }
 
     /// Returns the deadline of the policy's answer.
     fn call_policy(&self, operation_id: u64, request: &PolicyRequest) -> Result<u64> {
-        let policy = self.options.policy.as_ref().expect("only a ledger with a policy queues operations");
+        let policy = self.options.policy.as_ref().expect("only a ledger with a policy has requests");
         policy.approve(request).send_with_id(operation_id)?;
         let deadline_us = get_time_us().saturating_add(self.get_policy_timeout_us());
-        system_common::set_required_timer(operation_id, deadline_us);
+        set_required_timer(operation_id, deadline_us);
         Ok(deadline_us)
     }
 
     fn remove_pending(&mut self, operation_id: u64) -> Option<PendingOperation> {
         let pending = self.pending.operations.remove(operation_id)?;
-        self.offer_budget.release_usage(pending.account, pending.operation.get_weight());
+        self.budget.release_usage(pending.account, Pool::PendingOperations, pending.operation.get_weight());
         if let Some(deadline_us) = pending.deadline_us {
             kenvat::cancel_timer(operation_id, deadline_us);
         }
         if let Some(purse) = pending.operation.get_purse() {
             self.pending.queues.remove(&(purse, operation_id));
+            self.pending.pulls.remove(&(purse, operation_id));
         }
         if let Operation::Offer(request, _) = &pending.operation {
             self.purses[request.source.purse].offers.remove(request.offer_key);
@@ -150,12 +182,24 @@ impl LedgerState {
         self.abort_pending(operation_id, |operation| operation.send_error(error));
     }
 
-    /// Executes the approved operations at the front of a purse's queue.
-    fn drain_queue(&mut self, purse: PurseId) {
+    /// Returns the operation of `purse` that can be executed next.
+    fn find_ready_operation(&self, purse: PurseId) -> Option<u64> {
+        let oldest_id = self.pending.find_oldest(purse)?;
+        let oldest = self.pending.operations.get(oldest_id)?;
+        if oldest.deadline_us.is_none() && !self.must_wait(&oldest.operation) {
+            return Some(oldest_id);
+        }
+        // The deposit for which the oldest operation waits may itself wait for a pull, which must therefore overtake it.
+        let waits_for_deposits = self.partition.in_flight.get(purse)?.outgoing_count == 0;
+        find_first_id(&self.pending.pulls, purse).filter(|_| waits_for_deposits)
+    }
+
+    /// Executes the operations of `purse` that wait for nothing any more.
+    pub fn drain_queue(&mut self, purse: PurseId) {
         let mut executed_weight = 0;
-        while let Some(operation_id) = self.pending.find_oldest(purse).filter(|&id| self.pending.is_approved(id)) {
+        while let Some(operation_id) = self.find_ready_operation(purse) {
             if executed_weight >= DRAIN_WEIGHT_PER_TURN {
-                return system_common::set_required_timer(operation_id, get_time_us());
+                return set_required_timer(operation_id, get_time_us());
             }
             executed_weight += self.execute_pending(operation_id);
         }
@@ -165,7 +209,8 @@ impl LedgerState {
     pub fn handle_policy_reply(&mut self, operation_id: u64, verdict: Result) {
         let Some(pending) = self.pending.operations.get_mut(operation_id) else { return };
         if let Err(error) = verdict {
-            let reason = truncate_reason(error.message());
+            let reason = error.message();
+            let reason = &reason[..reason.floor_char_boundary(MAX_REASON_BYTES)];
             return self.fail_pending(operation_id, format_error!(Forbidden, "the issuer's policy refused: {reason}"));
         }
         if let Some(deadline_us) = pending.deadline_us.take() {

@@ -7,9 +7,10 @@ use kenvat::rights::{
 use kenvat::system::get_sender_account;
 use kenvat::{Page, Reference, Reply, Result, ensure, get_target_object};
 
-use crate::facets::{Access, Facet, SpendingLimit, create_public_reference};
+use crate::facets::{Access, Facet, SpendingLimit, create_public_reference, get_source_object, trim_restriction};
 use crate::offers::OfferRequest;
 use crate::operations::{Operation, Transfer};
+use crate::partitions::{DepositRequest, PartitionChoice};
 use crate::{LedgerState, TREASURY, check_text_size};
 
 impl LedgerState {
@@ -26,14 +27,14 @@ impl LedgerState {
         Ok(())
     }
 
-    fn close_purse(&mut self, purse: PurseId) -> Result {
+    pub fn close_purse(&mut self, purse: PurseId) -> Result {
         ensure!(purse != TREASURY, Forbidden, "the treasury cannot be closed");
         ensure!(!self.has_balance(purse), Forbidden, "the purse is not empty");
         // Refunds and queued operations rely on their purse.
         let is_idle = self.purses[purse].offers.is_empty() && self.pending.find_oldest(purse).is_none();
-        ensure!(is_idle, Forbidden, "the purse has open offers or operations that wait for the policy");
+        ensure!(is_idle, Forbidden, "the purse has open offers or pending operations");
         self.listeners.remove(purse);
-        self.purses.remove_purse(purse);
+        self.remove_purse(purse);
         Ok(())
     }
 }
@@ -73,14 +74,17 @@ impl Purse for LedgerState {
     }
 
     fn deposit(&mut self, source: PurseRef, amount: Amount, memo: Option<&str>, reply: &mut Reply) -> Result {
-        let purses = (self.resolve_source(&source)?, self.resolve_target(Facet::Deposit)?.purse);
-        self.submit_transfer(purses, amount, memo, reply)
+        let (source_object, destination) = (get_source_object(&source)?, self.resolve_target(Facet::Deposit)?.purse);
+        if self.find_remote_source(source_object).is_none() {
+            return self.submit_transfer((self.resolve_source(source_object)?, destination), amount, memo, reply);
+        }
+        check_text_size("memo", memo, MAX_MEMO_BYTES)?;
+        let memo = memo.map(Into::into);
+        self.submit_deposit(DepositRequest { source_object, destination, amount, needs_approval: true, memo }, reply)
     }
 
     fn withdraw(&mut self, amount: Amount, reply: &mut Reply<PurseRef>) -> Result {
-        let source = self.resolve_target(Facet::Spending)?;
-        self.submit_operation(Operation::Withdraw(source, amount, reply.take()));
-        Ok(())
+        PartitionChoice::withdraw(self, amount, None, reply)
     }
 
     #[inline]
@@ -115,7 +119,7 @@ impl Purse for LedgerState {
 
     fn create_spending_facet(&mut self, limit: u64) -> Result<PurseRef> {
         let purse = self.resolve_target(Facet::Full)?.purse;
-        let facet = self.purses.insert_purse(get_sender_account())?;
+        let facet = self.insert_purse(get_sender_account())?;
         self.spending_limits.insert(facet, SpendingLimit { purse, remaining_count: limit });
         Ok(Facet::Spending.create_reference(facet))
     }
@@ -129,7 +133,10 @@ impl Purse for LedgerState {
     fn set_listener(&mut self, listener: Option<DepositListenerRef>) -> Result {
         let purse = self.resolve_target(Facet::Full)?.purse;
         match listener {
-            Some(listener) => self.listeners.insert(purse, listener),
+            Some(mut listener) => {
+                trim_restriction(&mut listener.0, &["handle_deposit"]);
+                self.listeners.insert(purse, listener)
+            }
             None => self.listeners.remove(purse),
         };
         Ok(())

@@ -4,13 +4,14 @@ use alloc::vec::Vec;
 use core::ops::{Index, IndexMut};
 
 use kenvat::rights::PurseId;
-use kenvat::system::Quota;
 use kenvat::{Decode, Encode, IdMap, Result, StateReader, StateWriter};
-use system_common::Budget;
 
+use crate::budget::{Budget, Pool};
 use crate::offers::OfferEntry;
 
-/// The low bits of a purse id are its record's index, and the rest counts the purses that used the record before.
+/// The low bits of a purse id are its record's index, and the rest is its generation. That starts at the partition's
+/// index and grows by the number of partitions each time the record is reused, so a purse id also names its partition.
+///
 /// Half of the indexes are beyond the purse capacity, so there is always one for an overflow purse.
 const INDEX_BITS: u32 = 25;
 /// Records are allocated in blocks, so that growth never copies them.
@@ -44,12 +45,27 @@ pub struct PurseTable {
     record_count: u32,
     first_free_index: u32,
     accounts: IdMap<AccountPurses>,
-    budget: Budget,
+    first_generation: u32,
+    generation_step: u32,
 }
 
 #[inline(always)]
 pub fn get_index(purse: PurseId) -> u32 {
     purse as u32 % (1 << INDEX_BITS)
+}
+
+#[inline(always)]
+pub fn get_generation(purse: PurseId) -> u32 {
+    (purse >> INDEX_BITS) as u32
+}
+
+/// Returns the cursor that stands for the start of an account's list in `partition`. No record has its index.
+pub fn create_list_start(partition: u32) -> u64 {
+    (u64::from(partition + 1) << INDEX_BITS) - 1
+}
+
+pub fn is_list_start(cursor: u64) -> bool {
+    get_index(cursor) == get_index(create_list_start(0))
 }
 
 impl Index<PurseId> for PurseTable {
@@ -72,13 +88,15 @@ impl IndexMut<PurseId> for PurseTable {
 }
 
 impl PurseTable {
-    pub fn new() -> Self {
-        let budget = Budget::new(Quota::Purses);
-        Self { blocks: Vec::new(), record_count: 0, first_free_index: NO_INDEX, accounts: IdMap::new(), budget }
-    }
-
-    pub fn budget(&self) -> &Budget {
-        &self.budget
+    pub fn new(partition: u32, partition_count: u32) -> Self {
+        Self {
+            blocks: Vec::new(),
+            record_count: 0,
+            first_free_index: NO_INDEX,
+            accounts: IdMap::new(),
+            first_generation: partition,
+            generation_step: partition_count,
+        }
     }
 
     #[inline]
@@ -97,22 +115,13 @@ impl PurseTable {
         Some(u64::from(self.get_record(index)?.generation) << INDEX_BITS | u64::from(index))
     }
 
-    pub fn insert_purse(&mut self, account: u64) -> Result<PurseId> {
-        self.budget.reserve_usage(account, 1)?;
-        Ok(self.link_new_record(account))
+    /// Returns the one purse by which an account can exceed its quota, if it is open.
+    pub fn find_overflow_purse(&self, account: u64) -> Option<PurseId> {
+        self.accounts.get(account)?.overflow_purse.filter(|&purse| self.contains_purse(purse))
     }
 
-    pub fn insert_purse_over_quota(&mut self, account: u64) -> PurseId {
-        self.budget.add_usage(account, 1);
-        self.link_new_record(account)
-    }
-
-    /// Returns the one purse by which an account can exceed its quota.
-    pub fn get_or_insert_overflow_purse(&mut self, account: u64) -> PurseId {
-        let existing_purse = self.get_account(account).overflow_purse.filter(|&purse| self.contains_purse(purse));
-        let purse = existing_purse.unwrap_or_else(|| self.insert_purse_over_quota(account));
+    pub fn set_overflow_purse(&mut self, account: u64, purse: PurseId) {
         self.get_account(account).overflow_purse = Some(purse);
-        purse
     }
 
     fn get_account(&mut self, account: u64) -> &mut AccountPurses {
@@ -130,14 +139,14 @@ impl PurseTable {
         self.record_count += 1;
     }
 
-    fn link_new_record(&mut self, account: u64) -> PurseId {
+    pub fn insert_record(&mut self, account: u64) -> PurseId {
         let free_purse = self.get_id(self.first_free_index);
-        let purse = free_purse.unwrap_or(self.record_count.into());
+        let purse = free_purse.unwrap_or(u64::from(self.first_generation) << INDEX_BITS | u64::from(self.record_count));
         let next_index = core::mem::replace(&mut self.get_account(account).first_index, get_index(purse));
         if next_index != NO_INDEX {
             self[next_index.into()].previous_index = get_index(purse);
         }
-        let (offers, generation) = (IdMap::new(), (purse >> INDEX_BITS) as u32);
+        let (offers, generation) = (IdMap::new(), get_generation(purse));
         let record = PurseRecord { unit_count: 0, offers, generation, account, previous_index: NO_INDEX, next_index };
         match free_purse {
             Some(purse) => self.first_free_index = core::mem::replace(&mut self[purse], record).next_index,
@@ -146,8 +155,8 @@ impl PurseTable {
         purse
     }
 
-    /// Frees the record of an empty purse.
-    pub fn remove_purse(&mut self, purse: PurseId) {
+    /// Frees the record of an empty purse, and returns its account.
+    pub fn remove_record(&mut self, purse: PurseId) -> u64 {
         let PurseRecord { account, previous_index, next_index, generation, .. } = self[purse];
         match previous_index {
             NO_INDEX => self.get_account(account).first_index = next_index,
@@ -156,13 +165,13 @@ impl PurseTable {
         if next_index != NO_INDEX {
             self[next_index.into()].previous_index = previous_index;
         }
-        self.budget.release_usage(account, 1);
         self[purse].account = NO_ACCOUNT;
         // A record that has used its last generation stays unused, so that no purse id repeats.
-        if let Some(generation) = generation.checked_add(1) {
+        if let Some(generation) = generation.checked_add(self.generation_step) {
             (self[purse].generation, self[purse].next_index) = (generation, self.first_free_index);
             self.first_free_index = get_index(purse);
         }
+        account
     }
 
     /// Iterates over an account's purses from `start`, newest first. Returns `None` if `start` is not one of them.
@@ -186,23 +195,29 @@ impl PurseTable {
         writer.write_sequence(self.accounts.iter()).await;
     }
 
-    pub async fn import_state(reader: &mut StateReader, mut visit_offer: impl FnMut(&OfferEntry)) -> Result<Self> {
+    /// Fills an empty table, and counts its purses in `budget`.
+    pub async fn import_state(
+        &mut self,
+        reader: &mut StateReader,
+        budget: &mut Budget,
+        prepare_entry: impl Fn(&mut OfferEntry, &mut Budget),
+    ) -> Result {
         let (record_count, first_free_index): (u32, u32) = reader.read_record().await?;
-        let mut table = Self { first_free_index, ..Self::new() };
+        self.first_free_index = first_free_index;
         for _ in 0..record_count {
             let (unit_count, generation, account, previous_index, next_index, has_offers) =
                 reader.read_record().await?;
             let mut offers = IdMap::new();
-            while has_offers && let Some((offer_key, entry)) = reader.read_element().await? {
-                visit_offer(&entry);
+            while has_offers && let Some((offer_key, mut entry)) = reader.read_element().await? {
+                prepare_entry(&mut entry, budget);
                 offers.insert(offer_key, entry);
             }
             if account != NO_ACCOUNT {
-                table.budget.add_usage(account, 1);
+                budget.add_usage(account, Pool::Purses, 1);
             }
-            table.append_record(PurseRecord { unit_count, offers, generation, account, previous_index, next_index });
+            self.append_record(PurseRecord { unit_count, offers, generation, account, previous_index, next_index });
         }
-        table.accounts = reader.read_id_map().await?;
-        Ok(table)
+        self.accounts = reader.read_id_map().await?;
+        Ok(())
     }
 }

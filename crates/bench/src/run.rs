@@ -50,6 +50,7 @@ pub struct Run {
     /// Is weak so that the nodes stop when the supervising thread returns, whatever the generators are doing.
     pub local_cluster: Weak<LocalCluster>,
     pub worker_count: usize,
+    pub shard_count: u32,
     pub thread_count: usize,
     pub deployment: Deployment,
     /// Whether an earlier run made the set-up.

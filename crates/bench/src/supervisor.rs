@@ -110,6 +110,7 @@ impl Supervisor {
             admin_token,
             local_cluster: local_cluster.as_ref().map(Arc::downgrade).unwrap_or_default(),
             worker_count: observer.view().list_workers().len(),
+            shard_count: observer.view().map.shard_count(),
             thread_count,
             is_reused,
             progress: Progress::new(thread_count),

@@ -3,8 +3,8 @@
 use alloc::string::String;
 use alloc::vec::Vec;
 
-use crate::limits::MAX_PAGE_ENTRY_COUNT;
-use crate::{Amount, Decode, Encode, Handle};
+use crate::limits::{MAX_MEMO_BYTES, MAX_PAGE_ENTRY_COUNT, MAX_PARTITION_COUNT, MAX_TIMEOUT_US};
+use crate::{Amount, Decode, Encode, Handle, Result, ensure};
 
 /// Names a purse within its ledger. It is never reused and confers no authority. The treasury is purse 0.
 pub type PurseId = u64;
@@ -52,11 +52,32 @@ pub struct LedgerOptions<R = Handle> {
     /// The object that approves each new purse, transfer and offer.
     pub policy: Option<R>,
     pub policy_timeout_us: Option<u64>,
+    /// The number of vats among which the purses are divided, 1 by default. Each can use one thread.
+    pub partition_count: Option<u32>,
 }
 
 impl<R> LedgerOptions<R> {
     pub fn new(name: impl Into<String>, supply: Supply) -> Self {
-        Self { name: name.into(), supply, policy: None, policy_timeout_us: None }
+        Self { name: name.into(), supply, policy: None, policy_timeout_us: None, partition_count: None }
+    }
+
+    pub fn with_partition_count(self, partition_count: u32) -> Self {
+        Self { partition_count: Some(partition_count), ..self }
+    }
+
+    /// Fails if no ledger can start with these options.
+    pub fn check_values(&self) -> Result {
+        let (name_size, limit) = (self.name.len(), MAX_MEMO_BYTES);
+        ensure!(name_size <= limit, LimitExceeded, "`name` of {name_size} bytes exceeds the limit of {limit}");
+        let is_valid_timeout = self.policy_timeout_us.is_none_or(|timeout| (1..=MAX_TIMEOUT_US).contains(&timeout));
+        ensure!(is_valid_timeout, InvalidArgument, "`policy_timeout_us` must be from 1 to {MAX_TIMEOUT_US}");
+        let (count, limit) = (self.partition_count.unwrap_or(1), MAX_PARTITION_COUNT);
+        ensure!((1..=limit).contains(&count), InvalidArgument, "`partition_count` {count} is not from 1 to {limit}");
+        if let Supply::Items(ItemRange { first, last }) = self.supply {
+            ensure!(first <= last, InvalidArgument, "the supply's first item {first} exceeds its last item {last}");
+            ensure!(count == 1, InvalidArgument, "`partition_count` {count} needs a supply of units, not of items");
+        }
+        Ok(())
     }
 }
 
@@ -67,6 +88,17 @@ pub struct LedgerInfo {
     pub supply: Supply,
     /// The vat id of the policy.
     pub policy: Option<u64>,
+    /// Absent for a ledger that is not partitioned.
+    pub partition_count: Option<u32>,
+}
+
+/// Returns the partition of the purses that vat `caller` creates without naming one.
+#[inline]
+pub fn choose_partition(caller: u64, partition_count: u32) -> u32 {
+    const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
+    let hash = caller.wrapping_mul(MULTIPLIER);
+    let hash = (hash ^ hash >> 32).wrapping_mul(MULTIPLIER);
+    (((hash >> 32) * u64::from(partition_count)) >> 32) as u32
 }
 
 /// One part of a long list.

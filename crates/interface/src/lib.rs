@@ -38,7 +38,7 @@ pub use kenvat_abi::{Handle, Role, Status};
 pub use kenvat_sdk_macros::{Decode, Encode};
 pub use ledger::{
     AccountUsage, Audit, AuditReport, Deposit, ItemRange, LedgerInfo, LedgerOptions, Operation, Page, PolicyRequest,
-    PurseId, Supply,
+    PurseId, Supply, choose_partition,
 };
 pub use offer::{
     Allocation, CloseReason, Fee, HoldInfo, OfferFilter, OfferId, OfferInfo, OfferState, OfferView, Outcome, Receipt,

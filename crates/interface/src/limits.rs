@@ -16,6 +16,8 @@ pub const MAX_SETTLEMENT_ENTRY_COUNT: usize = 64;
 pub const MAX_PAGE_ENTRY_COUNT: usize = 256;
 
 pub const DEFAULT_POLICY_TIMEOUT_US: u64 = 30_000_000;
+/// The partitions of one ledger. The capacities below apply to each.
+pub const MAX_PARTITION_COUNT: u32 = 256;
 /// The purses of one ledger.
 pub const PURSE_CAPACITY: u32 = 1 << 24;
 /// The weight of all open offers in one ledger or escrow.

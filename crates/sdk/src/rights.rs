@@ -5,12 +5,13 @@ use alloc::vec::Vec;
 
 pub use kenvat_interface::{
     AccountUsage, Allocation, Amount, Audit, AuditReport, CloseReason, Deposit, HoldInfo, ItemRange, LedgerInfo,
-    OfferId, OfferInfo, OfferState, OfferView, Operation, Outcome, PolicyRequest, PurseId, Supply, Terms, limits,
+    OfferId, OfferInfo, OfferState, OfferView, Operation, Outcome, PolicyRequest, PurseId, Supply, Terms,
+    choose_partition, limits,
 };
 
 pub use crate::agent::{Agent, Offer, propose_settlement, reject_offer, settle_offers, settle_swap};
 pub use crate::sale::fill_offer;
-use crate::{Page, Reference, Reply, Result};
+use crate::{Encode, EncodeAs, Page, Reference, Reply, Request, Result};
 
 pub type Receipt = kenvat_interface::Receipt<PurseRef>;
 pub type Fee = kenvat_interface::Fee<PurseRef>;
@@ -72,6 +73,24 @@ pub trait Ledger {
     fn get_item_metadata(&self, item: u64) -> Option<String>;
     /// Advances an audit. Repeat the call with the returned `run` until the result has a report.
     fn audit(&mut self, run: Option<u64>) -> Audit;
+}
+
+impl PurseRef {
+    /// As [`Self::withdraw`], into a new purse in `partition`, which is below the ledger's `partition_count`.
+    pub fn withdraw_to_partition(
+        &self,
+        amount: impl EncodeAs<Amount>,
+        partition: u32,
+    ) -> Request<'_, impl Encode, Self> {
+        self.0.create_request("withdraw", (amount, partition))
+    }
+}
+
+impl LedgerRef {
+    /// As [`Self::create_purse`], in `partition`, which is below the ledger's `partition_count`.
+    pub fn create_purse_in_partition(&self, partition: u32) -> Request<'_, impl Encode, PurseRef> {
+        self.0.create_request("create_purse", (partition,))
+    }
 }
 
 /// The issuer's facet of a ledger.

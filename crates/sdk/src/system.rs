@@ -1,7 +1,7 @@
 //! Operations that the kernel permits only to ledgers and escrows.
 
 use kenvat_abi::{Handle, SEND_ADMIT_NOW, SEND_PRE_ADMITTED, Syscall};
-pub use kenvat_abi::{PEER_OBJECT, Quota, get_escrow_vat_id};
+pub use kenvat_abi::{PEER_OBJECT, Quota, get_escrow_vat_id, get_ledger_vat_id};
 
 use crate::input::get_header;
 use crate::syscall::invoke_syscall;
@@ -12,6 +12,16 @@ use crate::{Reference, Request};
 pub fn create_direct_reference(vat_id: u64, object_id: u64) -> Reference {
     assert!(vat_id > Handle::OWN);
     Reference(Handle { kind: vat_id, value: object_id })
+}
+
+/// Returns the vat id and the object id of an unrestricted reference into another vat.
+#[inline(always)]
+pub fn get_direct_target(reference: &Reference) -> Option<(u64, u64)> {
+    (reference.0.kind > Handle::OWN).then_some((reference.0.kind, reference.0.value))
+}
+
+pub fn is_restricted(reference: &Reference) -> bool {
+    reference.0.kind == Handle::SLOT
 }
 
 /// Returns the account that caused this turn.

@@ -301,11 +301,15 @@ fn apply_outcome(
 fn list_shards(market: &Market, share: &MarketShare, operation: &Operation) -> SmallVec<[ShardId; 8]> {
     let mut shards = SmallVec::new();
     let mut add_party = |trader: u32, issuer: u32| {
-        shards.extend([share.traders[&trader].reference.vat().shard(), market.get_ledger_shard(issuer)]);
+        shards.extend([share.traders[&trader].reference.vat().shard(), market.get_purse_shard(trader, issuer)]);
     };
     match *operation {
         Operation::Swap(ref swap) => {
             swap.sides.iter().for_each(|side| add_party(side.trader, side.issuer));
+            let [left, right] = &swap.sides;
+            shards.extend(
+                [(left, right), (right, left)].map(|(payee, payer)| market.get_purse_shard(payee.trader, payer.issuer)),
+            );
             shards.push(share.traders[&swap.sides[LEFT].trader].shared_references[swap.agent as usize].vat().shard());
         }
         Operation::Transfer { issuer, source: PurseName { trader, .. }, .. }

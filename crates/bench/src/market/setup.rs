@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail};
 use kenvat_client::objects::{Home, Purse};
 use kenvat_client::{Reference, Status};
 use kenvat_interface::limits::MAX_ITEM_COUNT;
-use kenvat_interface::{Amount, ItemRange, LedgerOptions, Supply};
+use kenvat_interface::{Amount, ItemRange, LedgerOptions, Supply, choose_partition};
 use kenvat_protocol::{HashMap, ShardId};
 use serde::Deserialize;
 
@@ -35,6 +35,7 @@ pub enum IssuerKind {
 pub struct IssuerPlan {
     pub kind: IssuerKind,
     pub has_policy: bool,
+    pub partition_count: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -67,6 +68,8 @@ pub struct MarketLayout {
 /// All vats of a market, in a generator's main session.
 pub struct Market {
     pub(super) treasuries: Vec<Purse>,
+    partition_counts: Vec<u32>,
+    shard_count: u32,
     pub agents: Vec<Reference>,
     pub traders: Vec<Reference>,
 }
@@ -86,6 +89,10 @@ impl Market {
     pub async fn deploy(generator: &Generator, population: &impl Population) -> Result<Self> {
         let market = Self {
             treasuries: deploy_issuers(generator, population).await?,
+            partition_counts: (0..population.issuer_count())
+                .map(|issuer| population.get_issuer(issuer).partition_count)
+                .collect(),
+            shard_count: generator.run.shard_count,
             agents: deploy_agents(generator, population.agent_count()).await?,
             traders: deploy_traders(generator, population).await?,
         };
@@ -111,6 +118,12 @@ impl Market {
 
     pub fn get_ledger_shard(&self, issuer: u32) -> ShardId {
         self.get_treasury(issuer).0.vat().shard()
+    }
+
+    /// Returns the shard of the partition in which `trader` has opened its purses of `issuer`.
+    pub(super) fn get_purse_shard(&self, trader: u32, issuer: u32) -> ShardId {
+        let partition = choose_partition(self.traders[trader as usize].vat().0, self.partition_counts[issuer as usize]);
+        ShardId((self.get_ledger_shard(issuer).0 - 1 + partition) % self.shard_count + 1)
     }
 
     pub(super) fn get_purse_issuer(&self, key: u32) -> u32 {
@@ -205,7 +218,11 @@ pub async fn create_issuer(home: &Home, issuer_index: u32, plan: IssuerPlan) -> 
         IssuerKind::NonFungible => Supply::Items(ItemRange { first: 0, last: u64::MAX }),
     };
     let policy = plan.has_policy.then(|| issuer.0.clone());
-    let options = LedgerOptions { policy, ..LedgerOptions::new(format!("issuer-{issuer_index}"), supply) };
+    let options = LedgerOptions {
+        policy,
+        partition_count: Some(plan.partition_count),
+        ..LedgerOptions::new(format!("issuer-{issuer_index}"), supply)
+    };
     let mint = retry_overloaded(|| home.create_ledger(&options)).await?.root;
     let treasury = retry_overloaded(|| issuer.set_mint(&mint)).await?;
     let ledger = retry_overloaded(|| mint.get_ledger()).await?;

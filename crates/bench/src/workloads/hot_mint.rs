@@ -74,7 +74,7 @@ impl Population for HotMint {
     }
 
     fn get_issuer(&self, _issuer: u32) -> IssuerPlan {
-        IssuerPlan { kind: IssuerKind::Fungible, has_policy: self.policy }
+        IssuerPlan { kind: IssuerKind::Fungible, has_policy: self.policy, partition_count: 1 }
     }
 
     fn list_purses(&self, trader: u32) -> Vec<InitialPurse> {

@@ -9,6 +9,7 @@ use std::collections::BinaryHeap;
 use std::ops::Range;
 
 use kenvat_interface::Amount;
+use kenvat_interface::limits::MAX_PARTITION_COUNT;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::Distribution;
@@ -22,7 +23,7 @@ const FULL_AGENT_COUNT: u64 = 20_000;
 const FULL_PURSE_COUNT: u64 = 20_000_000;
 const ISSUERS_PER_BLOCK: u32 = 26;
 pub const ZIPF_EXPONENT: f64 = 0.8;
-/// The fraction of swaps with issuer 0 on one side.
+/// The default fraction of swaps with issuer 0 on one side.
 const HOT_ISSUER_SHARE: f64 = 0.2;
 /// A swap within one block, or with issuer 0, may use any cell of that block. It draws the other block by this power of
 /// its weight, which favors the cells of the busiest traders. Those need twice their weight, as a trader takes one side.
@@ -40,6 +41,24 @@ pub fn compute_zipf_weights(count: u32, exponent: f64) -> Vec<f64> {
     weights
 }
 
+/// How much of the traffic issuer 0 has, and among how many partitions it divides that.
+#[derive(Clone, Copy, Debug, PartialEq, clap::Args)]
+pub struct HotIssuer {
+    /// Fraction of swaps that have issuer 0 on one side
+    #[arg(long, value_name = "F", default_value_t = HOT_ISSUER_SHARE)]
+    pub hot_share: f64,
+    /// Partitions of issuer 0's ledger. Each other fungible issuer gets as many as its share of the traffic needs
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=i64::from(MAX_PARTITION_COUNT)))]
+    pub partitions: u32,
+}
+
+impl Default for HotIssuer {
+    fn default() -> Self {
+        Self { hot_share: HOT_ISSUER_SHARE, partitions: 1 }
+    }
+}
+
 pub struct Cell {
     blocks: [u32; 2],
     /// The fraction of swaps between the cell's traders.
@@ -49,6 +68,7 @@ pub struct Cell {
 
 pub struct StandardPopulation {
     seed: u64,
+    hot_issuer: HotIssuer,
     issuer_count: u32,
     agent_count: u32,
     trader_count: u32,
@@ -66,12 +86,18 @@ pub struct StandardPopulation {
 }
 
 impl StandardPopulation {
+    #[cfg(test)]
     pub fn new(scale: f64, seed: u64) -> Self {
+        Self::with_hot_issuer(scale, HotIssuer::default(), seed)
+    }
+
+    pub fn with_hot_issuer(scale: f64, hot_issuer: HotIssuer, seed: u64) -> Self {
         let scale_count = |full_count: u64, min_count: u32| ((full_count as f64 * scale).round() as u32).max(min_count);
         let (issuer_count, trader_count) = (scale_count(FULL_ISSUER_COUNT, 3), scale_count(FULL_TRADER_COUNT, 4));
         let issuer_weights = [vec![0.0], compute_zipf_weights(issuer_count - 1, ZIPF_EXPONENT)].concat();
         let mut population = Self {
             seed,
+            hot_issuer,
             issuer_count,
             agent_count: scale_count(FULL_AGENT_COUNT, 1),
             trader_count,
@@ -95,7 +121,7 @@ impl StandardPopulation {
 
     /// Draws the issuers of a swap's two sides, and the index of a cell whose traders have purses of both.
     pub fn draw_issuers(&self, random: &mut SmallRng) -> ([u32; 2], usize) {
-        let is_hot = random.random_bool(HOT_ISSUER_SHARE);
+        let is_hot = random.random_bool(self.hot_issuer.hot_share);
         let is_reversed: bool = random.random();
         let mut draw_issuer = || self.issuer_distribution.sample(random) as u32;
         let [first, second] = loop {
@@ -143,14 +169,14 @@ impl StandardPopulation {
     /// Computes the probability with which [`Self::draw_issuers`] returns each cell.
     fn create_cells(&self) -> Vec<Cell> {
         let (weights, squares) = (&self.block_weights, self.sum_blocks(|weight| weight * weight));
-        let pair_share = (1.0 - HOT_ISSUER_SHARE) / (1.0 - squares.iter().sum::<f64>());
+        let pair_share = (1.0 - self.hot_issuer.hot_share) / (1.0 - squares.iter().sum::<f64>());
         let get_second_weight = |block| {
             self.second_block_distribution.weight(block).expect("the block exists")
                 / self.second_block_distribution.total_weight()
         };
         let get_ordered_weight = |first: usize, second: usize| {
             let single_block_weight =
-                HOT_ISSUER_SHARE * weights[first] + pair_share * (weights[first].powi(2) - squares[first]);
+                self.hot_issuer.hot_share * weights[first] + pair_share * (weights[first].powi(2) - squares[first]);
             pair_share * weights[first] * weights[second]
                 + single_block_weight * get_second_weight(second) / (1.0 - get_second_weight(first))
         };
@@ -185,6 +211,16 @@ impl StandardPopulation {
         self.cell_distributions = self.cells.iter().map(create_distribution).collect();
     }
 
+    /// Returns the fewest partitions that are no busier than those of issuer 0, and at most as many as it has.
+    fn count_partitions(&self, issuer: u32) -> u32 {
+        let HotIssuer { hot_share, partitions } = self.hot_issuer;
+        if issuer == 0 || partitions == 1 {
+            return partitions;
+        }
+        let share = self.issuer_weights[issuer as usize] * (2.0 - hot_share);
+        ((f64::from(partitions) * share / hot_share).ceil() as u32).clamp(1, partitions)
+    }
+
     fn create_amount(&self, trader: u32, issuer: u32, random: &mut SmallRng) -> Amount {
         if self.get_issuer(issuer).kind == IssuerKind::Fungible {
             return Amount::Units(random.random_range(MIN_INITIAL_UNITS..2 * MIN_INITIAL_UNITS));
@@ -211,7 +247,8 @@ impl Population for StandardPopulation {
 
     fn get_issuer(&self, issuer: u32) -> IssuerPlan {
         let kind = if issuer % 10 == 3 { IssuerKind::NonFungible } else { IssuerKind::Fungible };
-        IssuerPlan { kind, has_policy: issuer % 10 == 5 }
+        let partition_count = if kind == IssuerKind::Fungible { self.count_partitions(issuer) } else { 1 };
+        IssuerPlan { kind, has_policy: issuer % 10 == 5, partition_count }
     }
 
     fn list_purses(&self, trader: u32) -> Vec<InitialPurse> {
@@ -255,6 +292,19 @@ mod tests {
         let count_keys =
             |trader| BTreeSet::from_iter(population.list_purses(trader).iter().map(|purse| purse.key)).len();
         assert_eq!((0..3_700).map(count_keys).sum::<usize>(), 200_000);
+    }
+
+    #[test]
+    fn hot_share_and_partitions_follow_their_options() {
+        let create_population =
+            |hot_share| StandardPopulation::with_hot_issuer(1.0, HotIssuer { hot_share, partitions: 32 }, 1);
+        let count_partitions = |population: &StandardPopulation| {
+            [0, 1, 2, 3, 100].map(|issuer| population.get_issuer(issuer).partition_count)
+        };
+        assert_eq!(count_partitions(&create_population(0.2)), [32, 11, 7, 1, 1]);
+        let (population, mut random) = (create_population(1.0), SmallRng::seed_from_u64(1));
+        assert_eq!(count_partitions(&population), [32, 2, 1, 1, 1]);
+        assert!((0..1000).all(|_| population.draw_issuers(&mut random).0.contains(&0)));
     }
 
     #[test]

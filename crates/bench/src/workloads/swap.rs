@@ -16,7 +16,7 @@ use rand_distr::weighted::WeightedAliasIndex;
 use super::hostile::{self, HostileOptions};
 use super::hot_mint::find_hot_node;
 use super::mass_offers::{MassOffer, MassOfferOptions, MassOffers};
-use super::standard_population::{StandardPopulation, ZIPF_EXPONENT, compute_zipf_weights};
+use super::standard_population::{HotIssuer, StandardPopulation, ZIPF_EXPONENT, compute_zipf_weights};
 use crate::generator::Generator;
 use crate::load::{Arrival, Pacer, SECOND_US};
 use crate::market::{
@@ -44,6 +44,8 @@ pub struct SwapOptions {
     #[command(flatten)]
     pub mass: MassOfferOptions,
     #[command(flatten)]
+    pub hot_issuer: HotIssuer,
+    #[command(flatten)]
     pub load: LoadOptions,
 }
 
@@ -56,7 +58,9 @@ impl SwapWorkload {
     pub fn new(options: SwapOptions, seed: u64) -> Result<Self> {
         let scale = options.scale;
         ensure!(scale > 0.0 && scale <= MAX_SCALE, "--scale {scale} must be above 0 and at most {MAX_SCALE}");
-        Ok(Self { options, population: StandardPopulation::new(scale, seed) })
+        let hot_share = options.hot_issuer.hot_share;
+        ensure!((0.0..=1.0).contains(&hot_share), "--hot-share {hot_share} must be from 0 to 1");
+        Ok(Self { population: StandardPopulation::with_hot_issuer(scale, options.hot_issuer, seed), options })
     }
 }
 
@@ -96,7 +100,10 @@ fn divide_market(population: &StandardPopulation, agent_weights: &[f64], generat
 
 impl Workload for SwapWorkload {
     fn describe_deployment(&self) -> String {
-        format!("swap --scale {}", self.options.scale)
+        let hot_issuer @ HotIssuer { hot_share, partitions } = self.options.hot_issuer;
+        let flags =
+            (hot_issuer != HotIssuer::default()).then(|| format!(" --hot-share {hot_share} --partitions {partitions}"));
+        format!("swap --scale {}{}", self.options.scale, flags.unwrap_or_default())
     }
 
     fn get_load_options(&self) -> Option<&LoadOptions> {

@@ -6,6 +6,7 @@ use std::io::{BufRead, BufReader, Read};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use encoding_rs_io::DecodeReaderBytes;
 use kenvat_interface::Amount;
+use kenvat_interface::limits::MAX_PARTITION_COUNT;
 use kenvat_protocol::HashSet;
 use serde::Deserialize;
 
@@ -32,6 +33,7 @@ enum TraceLine {
         kind: IssuerKind,
         #[serde(default)]
         policy: bool,
+        partition_count: Option<u32>,
     },
     Purse {
         trader: u32,
@@ -103,6 +105,12 @@ impl TraceSetup {
 
     fn add_issuer(&mut self, issuer: u32, plan: IssuerPlan) -> Result<()> {
         check_index("issuer", issuer, self.issuer_count)?;
+        let count = plan.partition_count;
+        ensure!(
+            (1..=MAX_PARTITION_COUNT).contains(&count),
+            "partition_count {count} is not from 1 to {MAX_PARTITION_COUNT}"
+        );
+        ensure!(count == 1 || plan.kind == IssuerKind::Fungible, "partition_count {count} needs a fungible issuer");
         ensure!(self.issuers.insert(issuer, plan).is_none(), "issuer {issuer} is declared twice");
         Ok(())
     }
@@ -193,7 +201,11 @@ impl Population for TraceSetup {
 
     /// No line can use an undeclared issuer, so its kind does not matter.
     fn get_issuer(&self, issuer: u32) -> IssuerPlan {
-        self.issuers.get(&issuer).copied().unwrap_or(IssuerPlan { kind: IssuerKind::Fungible, has_policy: false })
+        self.issuers.get(&issuer).copied().unwrap_or(IssuerPlan {
+            kind: IssuerKind::Fungible,
+            has_policy: false,
+            partition_count: 1,
+        })
     }
 
     fn list_purses(&self, trader: u32) -> Vec<InitialPurse> {
@@ -230,9 +242,10 @@ impl<R: Read> TraceReader<R> {
             let (mut setup, mut issued) = (TraceSetup::from_header(reader.parse_line()?)?, IssuedRights::default());
             loop {
                 match reader.parse_line()? {
-                    Some(TraceLine::Issuer { issuer, kind, policy }) => {
-                        setup.add_issuer(issuer, IssuerPlan { kind, has_policy: policy })?
-                    }
+                    Some(TraceLine::Issuer { issuer, kind, policy, partition_count }) => setup.add_issuer(
+                        issuer,
+                        IssuerPlan { kind, has_policy: policy, partition_count: partition_count.unwrap_or(1) },
+                    )?,
                     Some(TraceLine::Purse { trader, issuer, amount }) => {
                         setup.add_purse(trader, issuer, amount.0, &mut issued)?
                     }

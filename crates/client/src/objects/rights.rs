@@ -66,6 +66,27 @@ define_object! {
     }
 }
 
+impl Ledger {
+    /// As [`Self::create_purse`], in `partition`, which is below the ledger's `partition_count`.
+    pub fn create_purse_in_partition(
+        &self,
+        partition: u32,
+    ) -> impl Future<Output = Result<Purse, ClientError>> + Send + use<> {
+        self.0.call_typed("create_purse", &(partition,))
+    }
+}
+
+impl Purse {
+    /// As [`Self::withdraw`], into a new purse in `partition`, which is below the ledger's `partition_count`.
+    pub fn withdraw_to_partition(
+        &self,
+        amount: &Amount,
+        partition: u32,
+    ) -> impl Future<Output = Result<Self, ClientError>> + Send + use<> {
+        self.0.call_typed("withdraw", &(amount, partition))
+    }
+}
+
 /// Recomputes a ledger's total from its actual purses and holds, in bounded turns, while it keeps serving.
 /// `ledger` is the reference of a [`Ledger`] or an [`Auditor`].
 pub async fn audit_ledger(ledger: &Reference) -> Result<AuditReport, ClientError> {

@@ -1,7 +1,7 @@
 //! Accounts fill ledgers, escrows and their own quotas as far as they can.
 
 use kenvat_interface::limits::{MAX_ITEM_COUNT, OFFER_CAPACITY};
-use kenvat_interface::{Amount, Handle, LedgerOptions, Receipt, Result, Status, Terms};
+use kenvat_interface::{Amount, Handle, LedgerOptions, Receipt, Result, Status, Supply, Terms};
 use kenvat_modules::SWAP_AGENT;
 
 use crate::market::{
@@ -11,53 +11,104 @@ use crate::market::{
 
 const COLLUDING_ACCOUNT_COUNT: usize = 80;
 
-/// Makes ever smaller offers until even the smallest is refused. Returns those that are open, with their weights.
-fn fill_allowance(market: &mut Market, purse: Handle, agent: Handle) -> Vec<(MadeOffer, u64)> {
+/// Returns whether `offer` stays open. It may be refused or declined only for a quota or for load.
+fn check_admission(market: &mut Market, offer: MadeOffer) -> std::result::Result<(), Status> {
+    market.run_until_idle();
+    let status = match market.poll_reply::<Receipt>(offer.call) {
+        None => return Ok(()),
+        Some(Ok(Receipt { reason: Some(reason), .. })) if reason.contains("open offers") => Status::QuotaExceeded,
+        Some(result) => result.unwrap_err().status(),
+    };
+    assert!([Status::QuotaExceeded, Status::Overloaded].contains(&status), "{status:?}");
+    Err(status)
+}
+
+/// Makes ever smaller offers, with the terms that `create_terms` gives each weight, until even the smallest is refused.
+/// Returns those that are open, with what they give.
+fn fill_allowance(
+    market: &mut Market,
+    (purse, agent): (Handle, Handle),
+    mut create_terms: impl FnMut(u64) -> Terms,
+) -> Vec<(MadeOffer, Amount)> {
     let mut open_offers = Vec::new();
     for weight in (0..=MAX_ITEM_COUNT.ilog2()).rev().map(|exponent| 1 << exponent) {
-        let terms = Terms::new(0, Amount::from_items(0..weight)).with_timeout(1000 * OFFER_TIMEOUT);
         loop {
+            let terms = create_terms(weight).with_timeout(1000 * OFFER_TIMEOUT);
             let offer = market.make_offer(purse, agent, purse, terms.clone());
-            market.run_until_idle();
-            match market.poll_reply::<Receipt>(offer.call).map(|result| result.unwrap_err().status()) {
-                None => open_offers.push((offer, weight)),
-                Some(Status::QuotaExceeded) => break,
-                Some(status) => assert_eq!(status, Status::Overloaded),
+            match check_admission(market, offer) {
+                Ok(()) => open_offers.push((offer, terms.give)),
+                Err(Status::QuotaExceeded) => break,
+                Err(_) => {}
             }
         }
     }
     open_offers
 }
 
+/// Gives a new account `purse`, and a reference through which `agent` never hears of offers, so that they stay open.
+fn create_attacker(market: &mut Market, index: usize, purse: Handle, agent: Handle) -> Result<(Handle, Handle)> {
+    let home = market.create_account(&format!("mallory-{index}"));
+    let restricted_agent = market.attenuate(agent, Some(&["none"]), None)?;
+    Ok((market.share_reference(purse, home)?, market.share_reference(restricted_agent, home)?))
+}
+
+#[test]
+fn accounts_without_funds_do_not_limit_funded_offers() -> Result {
+    const OFFER_COUNT: u64 = 5000;
+    let mut market = Market::default();
+    let (ledger, agent) = (market.open_ledger(Supply::Units(OFFER_COUNT)), market.spawn_example(SWAP_AGENT).root);
+    // What they ask for would weigh three quarters of the capacity.
+    let terms = create_terms(0, Amount::from_items(0..MAX_ITEM_COUNT as u64));
+    for index in 0..2 {
+        let purse = market.open_purse(ledger, 0);
+        let (purse, agent) = create_attacker(&mut market, index, purse, agent)?;
+        for _ in 0..OFFER_CAPACITY as usize / MAX_ITEM_COUNT / 8 * 3 {
+            let offer = market.make_offer(purse, agent, purse, terms.clone());
+            assert_eq!(check_admission(&mut market, offer), Ok(()));
+        }
+    }
+    for swap_id in 0..OFFER_COUNT {
+        market.make_offer(ledger.treasury, agent, ledger.treasury, create_terms(1, 1).with_data(&swap_id));
+        if swap_id % 100 == 0 {
+            market.run_until_idle();
+        }
+    }
+    market.run_until_idle();
+    assert_eq!(market.audit_ledger(ledger).hold_total, OFFER_COUNT.into());
+    Ok(())
+}
+
 #[test]
 fn colluding_accounts_cannot_exhaust_a_ledger_or_an_escrow() -> Result {
     let mut market = Market::default();
-    let (ledger, agent) = (market.open_ledger(UNITS), market.spawn_example(SWAP_AGENT).root);
-    // The agent never hears of offers that are made through this reference, so they stay open.
-    let restricted_agent = market.attenuate(agent, Some(&["none"]), None)?;
-    let mut open_offers = Vec::new();
+    let (ledger, agent) = (market.open_ledger(ITEMS), market.spawn_example(SWAP_AGENT).root);
+    let (mut open_offers, mut next_item) = (Vec::new(), 1000);
     for index in 0..COLLUDING_ACCOUNT_COUNT {
-        let (home, purse) = (market.create_account(&format!("mallory-{index}")), market.open_purse(ledger, 0));
-        let (purse, agent) = (market.share_reference(purse, home)?, market.share_reference(restricted_agent, home)?);
-        open_offers.extend(fill_allowance(&mut market, purse, agent));
+        let references = create_attacker(&mut market, index, ledger.treasury, agent)?;
+        open_offers.extend(fill_allowance(&mut market, references, |weight| {
+            next_item += weight;
+            Terms::new(Amount::from_items(next_item - weight..next_item), 0)
+        }));
     }
-    assert!(open_offers.iter().map(|(_, weight)| weight).sum::<u64>() > u64::from(OFFER_CAPACITY) / 4 * 3);
+    assert!(open_offers.iter().map(|(_, give)| give.count()).sum::<u64>() > u64::from(OFFER_CAPACITY) / 4 * 3);
 
     // The first 200 offers are all open before their counterparts arrive.
     let purse = ledger.treasury;
-    let swap_ids = (0..200_u64).chain(0..50);
-    let offers =
-        Vec::from_iter(swap_ids.map(|id| market.make_offer(purse, agent, purse, create_terms(1, 1).with_data(&id))));
-    for (index, offer) in offers.into_iter().enumerate() {
-        let is_unmatched = (50..200).contains(&index);
-        let expected_receipt =
-            if is_unmatched { create_refund_receipt(1, "expired") } else { create_payout_receipt(1) };
+    let offers = Vec::from_iter(
+        (0..250_u64)
+            .map(|item| market.make_offer(purse, agent, purse, create_terms([item], 0).with_data(&(item % 200)))),
+    );
+    for (item, offer) in (0..).zip(offers) {
+        let expected_receipt = match item {
+            ..50 => create_payout_receipt([item + 200]),
+            50..200 => create_refund_receipt([item], "expired"),
+            _ => create_payout_receipt([item - 200]),
+        };
         assert_eq!(market.wait_for_receipt(offer)?, expected_receipt);
     }
-    market.assert_balance(purse, 1000);
-    for (offer, _) in open_offers {
+    for (offer, give) in open_offers {
         market.cancel_offer(offer)?;
-        assert_eq!(market.wait_for_receipt(offer)?, create_refund_receipt(0, "cancelled"));
+        assert_eq!(market.wait_for_receipt(offer)?, create_refund_receipt(give, "cancelled"));
     }
     assert_eq!(market.audit_ledger(ledger).hold_count, 0);
     market.assert_no_turn_failed();
@@ -72,9 +123,9 @@ fn more_ledgers_gain_no_memory() -> Result {
     let ledgers = [(); 5].map(|()| market.open_ledger(ITEMS));
     let offer = market.open_offer(ledgers[0].treasury, ledgers[0].treasury, create_terms([u64::MAX], 0)).made;
     let mut stored_bytes = 0;
-    for (ledger, first_item) in ledgers.iter().cycle().zip((0..20_000).step_by(100)) {
-        let arguments = (ledger.treasury, Amount::from_items(first_item..first_item + 100), "m".repeat(1000));
-        stored_bytes += market.call(ledger.mint, "issue", &arguments).map_or(0, |()| 100_000);
+    for (ledger, item) in ledgers.iter().cycle().zip(0..6000) {
+        let arguments = (ledger.treasury, Amount::from([item]), "m".repeat(1000));
+        stored_bytes += market.call(ledger.mint, "issue", &arguments).map_or(0, |()| 1000);
     }
     assert!((QUOTA_BYTES / 2..QUOTA_BYTES).contains(&stored_bytes), "{stored_bytes} bytes of metadata were stored");
 

@@ -18,7 +18,7 @@ pub(super) async fn create_treasury(suite: &Suite<'_>, kind: IssuerKind, has_pol
     let treasury = create_issuer(
         suite.home,
         suite.issuer_count.replace(suite.issuer_count.get() + 1),
-        IssuerPlan { kind, has_policy },
+        IssuerPlan { kind, has_policy, partition_count: 1 },
     )
     .await?;
     Ok(Purse(treasury))

@@ -7,7 +7,7 @@ use kenvat::IdMap;
 /// An [`IdMap`] that is divided into `BUCKET_COUNT` buckets, a power of two. Up to about that many entries, an operation
 /// reads one node and changes one pointer, instead of missing the cache at each level of a tree.
 pub struct IdTable<V, const BUCKET_COUNT: usize> {
-    /// Selected by the highest bits of a key's position, so the order of iteration is that of one map.
+    /// Selected by the highest bits of a key's position.
     buckets: Box<[IdMap<V>; BUCKET_COUNT]>,
 }
 
@@ -41,20 +41,5 @@ impl<V, const BUCKET_COUNT: usize> IdTable<V, BUCKET_COUNT> {
     #[inline]
     pub fn get_or_insert_with(&mut self, key: u64, create_value: impl FnOnce() -> V) -> &mut V {
         self.get_bucket_mut(key).get_or_insert_with(key, create_value)
-    }
-
-    #[inline]
-    pub fn insert(&mut self, key: u64, value: V) -> Option<V> {
-        self.get_bucket_mut(key).insert(key, value)
-    }
-
-    #[inline]
-    pub fn remove(&mut self, key: u64) -> Option<V> {
-        self.get_bucket_mut(key).remove(key)
-    }
-
-    /// See [`IdMap::iter_from`].
-    pub fn iter_from(&self, start: u64) -> impl Iterator<Item = (u64, &V)> {
-        self.buckets[Self::get_bucket_index(start)..].iter().flat_map(move |bucket| bucket.iter_from(start))
     }
 }

@@ -31,6 +31,11 @@ pub struct Credit {
     pub change: Option<(u64, Amount)>,
 }
 
+/// Joins the parts of a settlement that has holds in several partitions of one ledger: a key that no other settlement
+/// has, and the vat of the partition that gets the credits.
+#[derive(Clone, Copy, Encode, Decode)]
+pub struct SettlementPool(pub u64, pub u64);
+
 /// An escrow as ledgers call it.
 #[kenvat::interface]
 pub trait EscrowPeer {
@@ -60,7 +65,7 @@ pub trait LedgerPeer {
     fn pay(&mut self, hold: HoldKey, destination: PurseRef, account: u64, receipt: &mut Reply<Receipt>);
     fn refund(&mut self, hold: HoldKey, reason: &str, receipt: &mut Reply<Receipt>);
     /// Releases holds, each with the change for its source purse, and pays the rest as `credits`.
-    fn distribute(&mut self, holds: Vec<(HoldKey, Option<Amount>)>, credits: Vec<Credit>);
+    fn distribute(&mut self, holds: Vec<(HoldKey, Option<Amount>)>, credits: Vec<Credit>, pool: Option<SettlementPool>);
     fn deliver_receipt(&self, receipt: Receipt) -> Receipt;
 }
 

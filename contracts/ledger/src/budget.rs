@@ -1,0 +1,137 @@
+//! Limits on what each account keeps in the ledger's heap.
+
+use kenvat::rights::Amount;
+use kenvat::rights::limits::{OFFER_CAPACITY, PURSE_CAPACITY};
+use kenvat::system::{Quota, get_quota};
+use kenvat::{Error, Result, format_error};
+
+use crate::id_table::IdTable;
+
+/// What competes for one capacity. An account without funds can use no [`Pool::FundedHolds`], so it cannot limit them.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Pool {
+    FundedHolds,
+    /// The holds of offers that give nothing.
+    EmptyHolds,
+    /// Operations that wait for the policy or for another partition.
+    PendingOperations,
+    Purses,
+}
+
+impl Pool {
+    /// Returns the pool and the weight of a hold. The ledger keeps nothing else of an offer's terms.
+    #[inline]
+    pub fn weigh_hold(amount: &Amount) -> (Self, u32) {
+        (if amount.is_empty() { Self::EmptyHolds } else { Self::FundedHolds }, 1 + weigh_amount(amount))
+    }
+
+    #[inline]
+    fn get_capacity(self) -> u32 {
+        match self {
+            Self::FundedHolds | Self::EmptyHolds => OFFER_CAPACITY,
+            Self::PendingOperations => OFFER_CAPACITY / 2,
+            Self::Purses => PURSE_CAPACITY,
+        }
+    }
+}
+
+/// Returns what an amount adds to the weight of its operation.
+#[inline]
+pub fn weigh_amount(amount: &Amount) -> u32 {
+    amount.items().len().saturating_sub(1) as u32
+}
+
+/// Returns what a memo or an offer's data adds to the weight of its operation. An encoded integer adds nothing.
+pub fn weigh_bytes(bytes: &[u8]) -> u32 {
+    (bytes.len() / 8).saturating_sub(1) as u32
+}
+
+/// Returns how much of `capacity` an account can use, if all accounts together would then use `total_usage`.
+///
+/// In the first three quarters, an account leaves a third of what it found. The last quarter is reserved, in three parts
+/// for ever more and ever smaller accounts. Only accounts within a part's allowance can take from it, so filling it takes
+/// as many as its divisor, in whatever order they act.
+#[inline]
+fn get_allowance(capacity: u32, total_usage: u32) -> u32 {
+    let sixteenth = capacity / 16;
+    match total_usage.div_ceil(sixteenth) {
+        ..=13 => (2 * (12 * sixteenth).saturating_sub(total_usage)).max(sixteenth / 64),
+        14 => sixteenth / 1024,
+        15 | 16 => 2 * sixteenth / 32_768,
+        _ => 0,
+    }
+}
+
+/// The use of each [`Pool`], by one account or by all.
+#[derive(Clone, Copy, Default)]
+pub struct Usage([u32; 4]);
+
+impl Usage {
+    #[inline(always)]
+    pub fn get_purse_count(self) -> u32 {
+        self.0[Pool::Purses as usize]
+    }
+
+    /// Returns what counts towards `max_open_offers`.
+    #[inline(always)]
+    pub fn get_offer_weight(self) -> u32 {
+        let [funded_weight, empty_weight, pending_weight, _] = self.0;
+        funded_weight + empty_weight + pending_weight
+    }
+}
+
+#[derive(Default)]
+pub struct Budget {
+    total_usage: Usage,
+    usage_by_account: IdTable<Usage, 256>,
+}
+
+impl Budget {
+    pub fn total_usage(&self) -> Usage {
+        self.total_usage
+    }
+
+    pub fn get_usage(&self, account: u64) -> Usage {
+        self.usage_by_account.get(account).copied().unwrap_or_default()
+    }
+
+    /// Adds to an account's usage, unless that would exceed its quota or [`get_allowance`].
+    #[inline]
+    pub fn reserve_usage(&mut self, account: u64, pool: Pool, weight: u32) -> Result {
+        let usage = self.usage_by_account.get_or_insert_with(account, Usage::default);
+        let (quota, quota_usage) = match pool {
+            Pool::Purses => (get_quota(account, Quota::Purses), usage.get_purse_count()),
+            _ => (get_quota(account, Quota::OpenOffers), usage.get_offer_weight()),
+        };
+        let (pool_usage, total_usage) = (usage.0[pool as usize] + weight, self.total_usage.0[pool as usize] + weight);
+        let allowance = get_allowance(pool.get_capacity(), total_usage);
+        if u64::from(quota_usage + weight) > quota {
+            return Err(create_quota_error(pool, account, quota));
+        } else if pool_usage > allowance {
+            return Err(create_quota_error(pool, account, allowance.into()));
+        }
+        (usage.0[pool as usize], self.total_usage.0[pool as usize]) = (pool_usage, total_usage);
+        Ok(())
+    }
+
+    /// Adds to an account's usage without a check.
+    pub fn add_usage(&mut self, account: u64, pool: Pool, weight: u32) {
+        self.usage_by_account.get_or_insert_with(account, Usage::default).0[pool as usize] += weight;
+        self.total_usage.0[pool as usize] += weight;
+    }
+
+    #[inline]
+    pub fn release_usage(&mut self, account: u64, pool: Pool, weight: u32) {
+        if let Some(usage) = self.usage_by_account.get_mut(account) {
+            usage.0[pool as usize] -= weight;
+            self.total_usage.0[pool as usize] -= weight;
+        }
+    }
+}
+
+#[cold]
+#[inline(never)]
+fn create_quota_error(pool: Pool, account: u64, limit: u64) -> Error {
+    let (resource, vat) = (if pool == Pool::Purses { "purses" } else { "open offers" }, kenvat::get_own_vat());
+    format_error!(QuotaExceeded, "account {account} would exceed its limit of {limit} {resource} in vat {vat}")
+}

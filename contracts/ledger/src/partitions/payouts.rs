@@ -1,0 +1,97 @@
+//! Payouts from the holds of one partition to the purses of another.
+
+use alloc::vec::Vec;
+
+use kenvat::rights::{Amount, PurseId, Receipt};
+use kenvat::system::run_as_account;
+use kenvat::{Decode, Encode, Reply, get_own_vat, get_sender_vat};
+
+use super::send_notice;
+use crate::LedgerState;
+use crate::protocol::{Credit, EscrowPeerRef, SettlementPool, send_required};
+
+/// The way of a receipt that must arrive after its change: through `escrow` to the vat that returns that change.
+#[derive(Encode, Decode)]
+#[value(positional)]
+pub struct ChangeRoute {
+    pub escrow: u64,
+    pub ledger: u64,
+    pub amount: Amount,
+}
+
+/// A settlement with holds in several partitions, at the one that pays it out.
+#[derive(Default, Encode, Decode)]
+#[value(positional)]
+pub struct PooledSettlement {
+    /// What the released holds have contributed so far.
+    pub unit_count: u64,
+    /// The escrow and its credits, once they have arrived.
+    credits: Option<(u64, Vec<Credit>)>,
+}
+
+impl LedgerState {
+    #[inline]
+    pub fn send_remote_payout(
+        &mut self,
+        (partition, destination): (u32, PurseId),
+        (account, amount, change): (u64, Amount, Option<ChangeRoute>),
+        receipt: &mut Reply<Receipt>,
+    ) {
+        let (peer, cut_number) = (self.partitions.get_peer(partition), self.record_departure(partition));
+        match change {
+            None => send_required(peer.create_request("pay", (cut_number, destination, account, amount)), receipt),
+            change => send_required(peer.pay(cut_number, destination, account, amount, change), receipt),
+        }
+    }
+
+    #[inline]
+    pub(super) fn credit_remote_payout(
+        &mut self,
+        destination: PurseId,
+        account: u64,
+        amount: Amount,
+        change: Option<ChangeRoute>,
+        reply: &mut Reply<Receipt>,
+    ) {
+        let receipt = self.credit_payout(Some(destination), account, amount);
+        match change.filter(|_| reply.is_expected()) {
+            None => reply.send_value(receipt),
+            // Even this partition may not have returned the change yet.
+            Some(ChangeRoute { escrow, ledger, amount }) => run_as_account(account, || {
+                let receipt = Receipt { change: Some(amount), ..receipt };
+                send_required(EscrowPeerRef::from_vat(escrow).relay_receipt(ledger, receipt), reply);
+            }),
+        }
+    }
+
+    /// Passes on the `unit_count` that this partition's holds contribute to `pool`.
+    pub fn pool_units(
+        &mut self,
+        SettlementPool(key, collector): SettlementPool,
+        unit_count: u64,
+        credits: Vec<Credit>,
+    ) {
+        if collector == get_own_vat() {
+            return self.extend_settlement(key, unit_count, Some((get_sender_vat(), credits)));
+        }
+        assert!(credits.is_empty(), "only the collector of a settlement gets credits");
+        // The collector pays as soon as it has all units, so it expects no empty contribution.
+        if unit_count > 0 {
+            let partition = self.partitions.find_index(collector);
+            let cut_number = self.record_departure(partition);
+            send_notice(self.partitions.get_peer(partition).contribute(cut_number, key, unit_count));
+        }
+    }
+
+    pub(super) fn extend_settlement(&mut self, key: u64, unit_count: u64, credits: Option<(u64, Vec<Credit>)>) {
+        let mut settlement = self.partition.settlements.remove(key).unwrap_or_default();
+        settlement.unit_count += unit_count;
+        let sum_credits = |credits: &[Credit]| credits.iter().map(|credit| credit.amount.count()).sum::<u64>();
+        match credits.or(settlement.credits) {
+            Some((escrow, credits)) if sum_credits(&credits) <= settlement.unit_count => {
+                self.pay_credits(escrow, settlement.unit_count, credits);
+            }
+            credits => _ = self.partition.settlements.insert(key, PooledSettlement { credits, ..settlement }),
+        }
+    }
+}
