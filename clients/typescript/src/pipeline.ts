@@ -3,8 +3,10 @@
 import { KenvatError, type ErrorBody } from "./errors.js";
 import type { NodePool } from "./nodes.js";
 
-/** No command is sent further than this beyond the last admitted one. Resuming a session relies on this bound. */
-export const WINDOW_COMMAND_COUNT = 1024;
+/** The most numbers that a fence skips. No client sends further than this beyond the last admitted command. */
+const MAX_FENCED_SEQUENCE_COUNT = 1 << 22;
+/** No command is sent further than this beyond the last admitted one. */
+const WINDOW_COMMAND_COUNT = 1024;
 /** Commands share a batch up to this length in UTF-16 units, which keeps the body within the node's limit. */
 export const MAX_BATCH_LENGTH = 1 << 20;
 /** Failures shrink batches down to this length, because some proxies answer a large body by closing the connection. */
@@ -71,6 +73,8 @@ export class Pipeline {
   #maxBatchLength = MAX_BATCH_LENGTH;
   /** Halves after a failure, and grows back to `#maxBatchLength` as requests succeed. */
   #batchLength = MAX_BATCH_LENGTH;
+  /** The fence that follows `#commands`, until it is admitted. */
+  #fence?: { sequence: number; handleAdmission(): void };
   #receivedIndex = 0;
   #isScheduled = false;
   #isStopped = false;
@@ -91,6 +95,16 @@ export class Pipeline {
 
   enqueueCommand(json: string): void {
     this.#commands.set(this.nextSequence, json);
+    this.scheduleRequests();
+  }
+
+  /**
+   * After the queued commands, skips every number that an earlier process may have used. No command may be queued until
+   * then, because a successor of this process would choose the same fence and the same numbers after it.
+   */
+  enqueueFence(handleAdmission: () => void): void {
+    this.#highestSentSequence = this.#admittedSequence + 1 + MAX_FENCED_SEQUENCE_COUNT;
+    this.#fence = { sequence: this.#highestSentSequence, handleAdmission };
     this.scheduleRequests();
   }
 
@@ -116,13 +130,21 @@ export class Pipeline {
   #needsRequest(): boolean {
     const requests = [...this.#requests];
     if (this.#isStopped || requests.length >= MAX_REQUEST_COUNT) return false;
-    if (requests.length === 0) return this.#commands.size > 0 || this.#owner.expectsEvents();
+    if (requests.length === 0) return this.#commands.size > 0 || !!this.#fence || this.#owner.expectsEvents();
     if (this.#isWindowFull()) return requests.every((request) => request.waitMs > 0);
     const recentCount = requests.filter((request) => request.isRecent).length;
     return this.#commands.has(this.#sentSequence + 1) && recentCount < MAX_RECENT_REQUEST_COUNT;
   }
 
   #takeBatch(): Batch {
+    if (this.#fence && this.#commands.size === 0) {
+      const firstSequence = this.#fence.sequence;
+      return {
+        firstSequence,
+        commandCount: 1,
+        body: `{"first_sequence":${firstSequence},"commands":[{"fence":true}]}`,
+      };
+    }
     const firstSequence = this.#sentSequence + 1;
     let commands = "";
     while (!this.#isWindowFull()) {
@@ -138,7 +160,7 @@ export class Pipeline {
 
   /** With a wait of zero, the node answers as soon as the commands are admitted. */
   #chooseWaitMs(): number {
-    if (this.#isWindowFull() || !this.#owner.expectsEvents()) return 0;
+    if (this.#fence || this.#isWindowFull() || !this.#owner.expectsEvents()) return 0;
     return this.#commands.size > 0 ? SUBMIT_WAIT_MS : POLL_WAIT_MS;
   }
 
@@ -174,16 +196,21 @@ export class Pipeline {
     if (admittedSequence > this.#admittedSequence) {
       this.#batchLength = Math.min(1.25 * this.#batchLength, this.#maxBatchLength);
     }
-    while (this.#admittedSequence < admittedSequence) {
+    while (this.#admittedSequence < admittedSequence && this.#commands.size > 0) {
       const sequence = ++this.#admittedSequence;
       if (sequence <= this.#sentSequence) this.#sentLength -= this.#commands.get(sequence)!.length;
       this.#commands.delete(sequence);
     }
+    this.#admittedSequence = Math.max(this.#admittedSequence, admittedSequence);
     this.#sentSequence = Math.max(this.#sentSequence, this.#admittedSequence);
     for (const event of events) {
       if (event.index <= this.#receivedIndex) continue;
       this.#receivedIndex = event.index;
       this.#owner.handleEvent(event);
+    }
+    if (this.#fence?.sequence === this.#admittedSequence) {
+      this.#fence.handleAdmission();
+      this.#fence = undefined;
     }
   }
 

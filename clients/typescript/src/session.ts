@@ -1,13 +1,6 @@
 import { KenvatError, type Outcome } from "./errors.js";
 import type { NodePool } from "./nodes.js";
-import {
-  type EventBody,
-  MAX_BATCH_LENGTH,
-  PLACEHOLDER_COMMAND,
-  PLACEHOLDER_SLOT,
-  Pipeline,
-  WINDOW_COMMAND_COUNT,
-} from "./pipeline.js";
+import { type EventBody, MAX_BATCH_LENGTH, PLACEHOLDER_COMMAND, PLACEHOLDER_SLOT, Pipeline } from "./pipeline.js";
 import { Reference, type SavedReference } from "./reference.js";
 import { type Value, decodeValue, encodeValue, refuseArgument } from "./values.js";
 
@@ -138,14 +131,15 @@ export class Session {
 
   /**
    * Commands of the earlier process may still be on their way. If a new command took the number of one, it could be
-   * ignored as a duplicate and get the other's reply. So every number that may be in use is first given to a call that
-   * is always rejected: each earlier command has then either run or never will.
+   * ignored as a duplicate and get the other's reply. A fence therefore skips every number that may be in use: each
+   * earlier command has then either run or never will. The numbers of `sequences` first go to a call that is always
+   * rejected, so that each has a reply.
    * @internal
    */
   async takeOver(sequences: readonly number[]): Promise<void> {
     const position = await this.#sendRequest<{ admitted_sequence: number }>("GET");
     this.#pipeline = this.#createPipeline(position.admitted_sequence);
-    let lastSequence = position.admitted_sequence + WINDOW_COMMAND_COUNT;
+    let lastSequence = position.admitted_sequence;
     for (const sequence of sequences) {
       const reply = new Promise<Value>((resolve, reject) => this.#pendingReplies.set(sequence, { resolve, reject }));
       // The application can attach its handler only after the session has been returned.
@@ -154,10 +148,12 @@ export class Session {
       lastSequence = Math.max(lastSequence, sequence);
     }
     while (this.nextSequence <= lastSequence) this.#pipeline.enqueueCommand(PLACEHOLDER_COMMAND);
-    await this.submitCommand({ target: PLACEHOLDER_SLOT, method: "" }).catch((error: KenvatError) => {
-      if (error.code !== "NeverArrived") throw error;
+    const fenceAdmission = new Promise<Value>((resolve, reject) => {
+      // No command has this number, and the end of the session rejects the entry.
+      this.#pendingReplies.set(0, { resolve, reject });
     });
-    this.confirmReply(lastSequence + 1);
+    this.#pipeline.enqueueFence(() => this.#takePendingReply(0)?.resolve(null));
+    await fenceAdmission;
   }
 
   #createPipeline(admittedSequence: number): Pipeline {

@@ -191,3 +191,22 @@ test("a call that has run gets its reply although a proxy refuses its repeat", T
   assert.match(await home.upload(readModule("counter")), /^[0-9a-f]{64}$/);
   assert.equal(attemptCount, 2);
 });
+
+test("a resume fences numbers far beyond those that it names", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context);
+  const send = createNodeTransport(cluster.options.caCertificate);
+  const oldSession = await new Client(cluster.options).openSession(cluster.token);
+  const { root: counter } = await new Home(oldSession.root).spawn({ code: readModule("counter") });
+  await oldSession.detach();
+  const commands = listCounts(3000).map(() => ({ target: counter.slot, method: "add", arguments: [100] }));
+
+  const session = await new Client(cluster.options).resumeSession(oldSession.exposeSecret());
+  const { status } = await send(`${cluster.options.urls[0]}/v1/sessions/${session.id}/calls?wait_ms=0`, {
+    method: "POST",
+    headers: { authorization: `Bearer ${session.exposeSecret()}` },
+    body: JSON.stringify({ first_sequence: oldSession.nextSequence, commands }),
+    signal: new AbortController().signal,
+  });
+  assert.equal(status, 200);
+  assert.equal(await session.restoreReference(counter.toJSON()).call("add", 5), 5);
+});

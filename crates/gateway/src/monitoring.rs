@@ -5,7 +5,7 @@ use std::fmt;
 use std::time::{Duration, Instant};
 
 use axum::extract::State;
-use axum::http::{StatusCode, header};
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::IntoResponse;
 use bytes::Bytes;
 use kenvat_protocol::problem::ProblemKind;
@@ -53,10 +53,13 @@ pub async fn check_readiness(State(state): State<SharedState>) -> (StatusCode, &
     if state.node.is_ready() { (StatusCode::OK, "ready\n") } else { (StatusCode::SERVICE_UNAVAILABLE, "not ready\n") }
 }
 
-pub async fn get_metrics(State(state): State<SharedState>) -> ApiResult<impl IntoResponse> {
+pub async fn get_metrics(State(state): State<SharedState>, headers: HeaderMap) -> ApiResult<impl IntoResponse> {
     // A task of its own stores the result even if the scraper disconnects.
     let text = tokio::spawn(get_recent_scrape(state)).await.map_err(ApiError::new_unavailable)?;
-    Ok(([(header::CONTENT_TYPE, CONTENT_TYPE)], text.map_err(ApiError::new_unavailable)?))
+    let prefers_plain_text =
+        headers.get(header::ACCEPT).is_some_and(|types| types.as_bytes().starts_with(b"text/plain"));
+    let content_type = if prefers_plain_text { "text/plain; charset=utf-8" } else { CONTENT_TYPE };
+    Ok(([(header::CONTENT_TYPE, content_type)], text.map_err(ApiError::new_unavailable)?))
 }
 
 async fn get_recent_scrape(state: SharedState) -> anyhow::Result<Bytes> {

@@ -291,7 +291,8 @@ impl<T> SessionState<T> {
         self.resume_delay = context.options.resume_delay;
         // The shard discards a command that follows a gap, and a resend takes `retry_interval`. So a command that has
         // overtaken its predecessor waits for it, unless it is alone: then another client probably sent the predecessor.
-        let is_due = sequence <= self.sent_sequence + 1 || self.pending_commands.is_empty();
+        let is_due =
+            sequence <= self.sent_sequence + 1 || self.pending_commands.is_empty() || command == Command::Fence;
         let pending_count = self.pending_commands.len();
         let command = self.pending_commands.entry(sequence).or_insert(PendingCommand { command, tag }).command.clone();
         if self.pending_commands.len() == pending_count {

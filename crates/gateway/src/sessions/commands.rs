@@ -31,7 +31,7 @@ pub struct Sequence(pub u64);
 struct Slot(u64);
 
 #[derive(Deserialize)]
-#[serde(deny_unknown_fields, expecting = "an object with `method`, `attenuate` or `drop`")]
+#[serde(deny_unknown_fields, expecting = "an object with `method`, `attenuate`, `drop` or `fence`")]
 struct CommandBody {
     #[serde(default)]
     target: Slot,
@@ -39,6 +39,8 @@ struct CommandBody {
     arguments: Option<Vec<Value>>,
     attenuate: Option<Restriction>,
     drop: Option<Vec<Slot>>,
+    #[serde(default)]
+    fence: bool,
 }
 
 #[derive(Deserialize)]
@@ -100,27 +102,28 @@ pub fn parse_command(body: &[u8]) -> ApiResult<Command> {
     if body.len() > MAX_UNCHECKED_BODY_BYTES {
         check_limit("size in bytes of the parsed objects and arrays", estimate_tree_bytes(body), MAX_TREE_BYTES)?;
     }
-    let CommandBody { target: Slot(slot), method, arguments, attenuate, drop } = parse_body(body)?;
-    match (method, arguments, attenuate, drop) {
-        (Some(method), arguments, None, None) => {
+    let CommandBody { target: Slot(slot), method, arguments, attenuate, drop, fence } = parse_body(body)?;
+    match (method, arguments, attenuate, drop, fence) {
+        (Some(method), arguments, None, None, false) => {
             let arguments = encode_json(&Value::Array(arguments.unwrap_or_default()));
             let Arguments { payload, handles } = arguments.map_err(ApiError::new_invalid_request)?;
             check_limit("method name length", method.len(), MAX_METHOD_BYTES)?;
             check_limit("payload size", payload.len(), MAX_BUILT_IN_PAYLOAD_BYTES)?;
             Ok(Command::Call { target_slot: slot, method, payload, handles })
         }
-        (None, None, Some(Restriction { methods, expiry_us }), None) => {
+        (None, None, Some(Restriction { methods, expiry_us }), None, false) => {
             check_limit("method count", methods.as_ref().map_or(0, Vec::len), MAX_RESTRICTION_METHOD_COUNT)?;
             let max_length = methods.iter().flatten().map(String::len).max().unwrap_or(0);
             check_limit("method name length", max_length, MAX_METHOD_BYTES)?;
             Ok(Command::Attenuate { slot, methods, expiry_us })
         }
-        (None, None, None, Some(slots)) => {
+        (None, None, None, Some(slots), false) => {
             check_limit("dropped slot count", slots.len(), MAX_DROPPED_SLOT_COUNT)?;
             Ok(Command::Drop { slots: slots.into_iter().map(|Slot(slot)| slot).collect() })
         }
+        (None, None, None, None, true) => Ok(Command::Fence),
         _ => Err(ApiError::new_invalid_request(
-            "a command has exactly one of `method` (with `arguments`), `attenuate` and `drop`",
+            "a command has exactly one of `method` (with `arguments`), `attenuate`, `drop` and `fence`",
         )),
     }
 }

@@ -230,8 +230,8 @@ pub async fn submit_call(
     let serve_request = async |lease: SessionLease| {
         let command = request.parse_body(body, parse_command).await?;
         // Only a report of the shard reveals that a command has no reply.
-        let needs_report =
-            matches!(command, Command::Drop { .. }) || sequence <= lease.session.position().admitted_sequence;
+        let needs_report = matches!(command, Command::Drop { .. } | Command::Fence)
+            || sequence <= lease.session.position().admitted_sequence;
         submit_commands(&lease, sequence, vec![command])?;
         if needs_report {
             lease.session.request_position();

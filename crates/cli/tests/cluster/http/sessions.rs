@@ -6,6 +6,7 @@ use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result};
 use kenvat_client::json::convert_bytes;
+use kenvat_protocol::session::MAX_FENCED_SEQUENCE_COUNT;
 use serde_json::{Value, json};
 
 use super::api::{Api, Caller};
@@ -246,5 +247,21 @@ async fn batch_gets_200_only_once_it_is_admitted() -> Result<()> {
     session.send_request(1, "POST /calls", json!({ "first_sequence": 5, "commands": commands }), 200)?;
     let page = session.send_request(1, "POST /calls?wait_ms=0", create_batch(2000), 202)?;
     assert_eq!(page["events"].as_array().map(Vec::len), Some(1024), "a blocked batch still yields a full page");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fence_ends_the_commands_that_wait_behind_a_gap() -> Result<()> {
+    let api = Api::start().await?;
+    let session = api.open_session()?;
+    let counter = spawn_counter(&session)?;
+    let commands = json!([{ "target": counter, "method": "add", "arguments": [100] }]);
+    session.send_request(0, "POST /calls?pipelined=true", json!({ "first_sequence": 3, "commands": commands }), 200)?;
+    let fence_sequence = 2 + MAX_FENCED_SEQUENCE_COUNT;
+    session.send_request(0, &format!("PUT /calls/{fence_sequence}"), json!({ "fence": true }), 204)?;
+    for sequence in [2, 3] {
+        session.send_request(1, &format!("PUT /calls/{sequence}"), &commands[0], 204)?;
+    }
+    assert_eq!(session.call_method(2, fence_sequence + 1, &counter, "add", json!([1]))?, 1);
     Ok(())
 }
