@@ -30,6 +30,22 @@ A session must be on its trader's shard, or each side pays two more messages. It
 session for each trader would need 370,000 × 20,000 slots. One session for each thread and shard, with the agents divided
 among the threads, needs shards × 20,000 slots however many generators run.
 
+## Realistic sessions
+
+With one session for each trader, a client would look an agent up when it first needs it. At Zipf 0.8 over 20,000 agents nearly every
+offer would then pay for a `lookup` on the root shard, and the run would measure the directory. Limiting each trader to a few agents
+would change who meets whom. So the swaps' parties are drawn before the load, and each session gets exactly the agents that it will use.
+
+## Operations that span generators
+
+A trace pairs any two traders, so it has no cells. Giving each swap to one generator would reorder a trader's operations. Traders
+therefore keep one generator each, and the right side reports its receipt to the left. Collecting those reports at the end would need
+memory for the whole trace, so they stream through the registries, one batch per pair of processes every 250 ms.
+
+The same exchange splits the busiest cell. With 4.1% of the swaps it would need 41,000 swaps/s from one thread at a million in all.
+From 16 generators on, others make its swaps between currencies and report their net changes. Swaps of items stay with the owner, who
+alone knows which items are free.
+
 ## Coordination
 
 Processes meet through registry vats instead of sockets of their own. That reuses TLS and tokens, needs no listener, and

@@ -20,7 +20,7 @@ define_object! {
         /// Returns the key, status and message of each entry that failed.
         fn open_purses(entries: &[(u32, &Purse, Amount)]) -> Vec<(u32, u32, String)>;
         fn add_purse(key: u64, purse: &Purse) -> ();
-        fn get_purse(key: u32) -> Purse;
+        fn get_purse(key: u64) -> Purse;
         fn get_deposit_facet(key: u32) -> Purse;
         fn get_balances(cursor: u64, max_count: u32) -> Page<(u64, Amount)>;
     }

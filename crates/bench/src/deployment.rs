@@ -115,6 +115,14 @@ impl Deployment {
         Ok(Token { shard: ShardId(account.with_context(|| format!("cannot create account {name}"))?.shard), secret })
     }
 
+    /// Returns the token of an account that [`Self::create_account`] has created.
+    pub async fn find_token(&self, administration: &Administration, name_suffix: &str) -> Result<Token> {
+        let name = format!("{}{name_suffix}", self.name);
+        let account = retry_overloaded(|| administration.find_account(&name)).await?;
+        let shard = ShardId(account.with_context(|| format!("account {name} does not exist"))?.shard);
+        Ok(Token { shard, secret: self.derive_secret(name_suffix) })
+    }
+
     /// Exempts an account that [`Self::create_account`] has created from pacing.
     pub async fn raise_fuel_quota(&self, administration: &Administration, name_suffix: &str) -> Result<()> {
         let arguments = serde_json::json!([format!("{}{name_suffix}", self.name), { "fuel_per_second": 1_u64 << 50 }]);
@@ -159,6 +167,10 @@ impl Deployment {
     }
 }
 
+fn count_parts(data: &[u8], references: &[Reference]) -> usize {
+    data.len().div_ceil(MAX_PART_BYTES).max(references.len().div_ceil(MAX_MESSAGE_REFERENCES)).max(1)
+}
+
 fn get_registry_name(shard: ShardId) -> String {
     format!("registry-{shard}")
 }
@@ -180,6 +192,14 @@ impl Store {
         Ok(entry.map(|(data, _)| decode_value(&data)).transpose()?)
     }
 
+    /// As [`Self::find_value`], and removes the entry.
+    pub async fn take_value<T: DeserializeOwned>(&self, key: &str) -> Result<Option<T>> {
+        let registry = self.locate_key(key).await?;
+        let Some((data, _)) = self.read_entry(&registry, key).await? else { return Ok(None) };
+        self.remove_entry(&registry, key, count_parts(&data, &[])).await?;
+        Ok(Some(decode_value(&data)?))
+    }
+
     pub async fn put_references(&self, key: &str, references: &[Reference]) -> Result<()> {
         self.write_entry(&self.locate_key(key).await?, key, &[], references).await.map(drop)
     }
@@ -191,13 +211,28 @@ impl Store {
 
     /// Gives `references` to a session from [`Deployment::open_shard_session`], and returns them as it holds them.
     pub async fn pass_references(&self, references: &[Reference], receiver: &Session) -> Result<Vec<Reference>> {
-        let key = format!("session-{}", receiver.id());
-        let registry = self.get_registry(receiver.id().shard()).await?;
+        self.pass_through_registry(references, &Registry(receiver.root())).await
+    }
+
+    /// As [`Self::pass_references`], to the session of another store.
+    pub async fn pass_references_to_store(&self, references: &[Reference], receiver: &Self) -> Result<Vec<Reference>> {
+        let shard = ShardId(1 + (receiver.home.0.vat().shard().0 - 1) % self.deployment.shard_count);
+        self.pass_through_registry(references, &receiver.get_registry(shard).await?).await
+    }
+
+    /// `receiver` is a registry as the receiving session holds it.
+    async fn pass_through_registry(&self, references: &[Reference], receiver: &Registry) -> Result<Vec<Reference>> {
+        let key = format!("session-{}-{}", self.home.0.session().id(), receiver.0.session().id());
+        let registry = self.get_registry(receiver.0.vat().shard()).await?;
         let part_count = self.write_entry(&registry, &key, &[], references).await?;
-        let entry = self.read_entry(&Registry(receiver.root()), &key).await?;
-        let remove_part = async |index| retry_overloaded(|| registry.remove(&self.get_part_key(&key, index))).await;
-        try_join_all((0..part_count).map(remove_part)).await?;
+        let entry = self.read_entry(receiver, &key).await?;
+        self.remove_entry(&registry, &key, part_count).await?;
         Ok(entry.context("a registry lost an entry")?.1)
+    }
+
+    async fn remove_entry(&self, registry: &Registry, key: &str, part_count: usize) -> Result<()> {
+        let remove_part = async |index| retry_overloaded(|| registry.remove(&self.get_part_key(key, index))).await;
+        try_join_all((0..part_count).map(remove_part)).await.map(drop)
     }
 
     /// Also returns `None` while the first registry is not yet published.
@@ -238,8 +273,7 @@ impl Store {
         data: &[u8],
         references: &[Reference],
     ) -> Result<usize> {
-        let part_count =
-            data.len().div_ceil(MAX_PART_BYTES).max(references.len().div_ceil(MAX_MESSAGE_REFERENCES)).max(1);
+        let part_count = count_parts(data, references);
         let write_part = async |index| {
             let part_data =
                 ByteString(encode_value(&(part_count, data.chunks(MAX_PART_BYTES).nth(index).unwrap_or_default())));

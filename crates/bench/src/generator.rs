@@ -243,6 +243,11 @@ impl Generator {
         *self.run.total_unfinished_count.wait().await
     }
 
+    /// Makes [`Self::close_sessions`] close `session`.
+    pub fn register_session(&self, session: Session) {
+        self.sessions.borrow_mut().push(session);
+    }
+
     pub async fn close_sessions(&self) -> Result<()> {
         let close_session = async |session: Session| Ok(session.close().await?);
         map_concurrently(self.sessions.take(), CONCURRENT_SESSION_COUNT, close_session).await.map(drop)

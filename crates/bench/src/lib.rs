@@ -7,6 +7,7 @@ mod contracts;
 mod deployment;
 mod faults;
 mod generator;
+mod http_transport;
 mod load;
 mod market;
 mod measure;

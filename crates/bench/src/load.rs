@@ -7,12 +7,17 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
+use futures_util::future::Either;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use kenvat_client::{ClientError, PendingReply, Reference, Reply};
 use kenvat_interface::Encode;
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rand_distr::Exp1;
 
 use crate::generator::Generator;
+use crate::http_transport::{HttpReply, HttpTransport};
 use crate::options::LoadOptions;
 
 pub const SECOND_US: u64 = 1_000_000;
@@ -46,8 +51,12 @@ pub struct RunClock {
 impl RunClock {
     pub fn new(start_unix_us: u64, warmup_us: u64) -> Self {
         let (now, unix_time_us) = (Instant::now(), get_unix_time_us());
-        let start_unix_us = start_unix_us.max(unix_time_us);
-        Self { start_time: now + Duration::from_micros(start_unix_us - unix_time_us), start_unix_us, warmup_us }
+        let offset = Duration::from_micros(start_unix_us.abs_diff(unix_time_us));
+        Self {
+            start_time: if start_unix_us < unix_time_us { now - offset } else { now + offset },
+            start_unix_us,
+            warmup_us,
+        }
     }
 
     pub fn get_time_us(&self) -> u64 {
@@ -100,6 +109,8 @@ pub struct Pacer {
     next_time_us: f64,
     max_in_flight_count: usize,
     operation_numbers: StepBy<RangeFrom<u64>>,
+    /// Draws the intervals of a Poisson process. Without it they are equal.
+    pub poisson_random: Option<SmallRng>,
 }
 
 impl Pacer {
@@ -118,6 +129,7 @@ impl Pacer {
             next_time_us: interval_us.unwrap_or_default() * generator.index as f64 / generator.count as f64,
             max_in_flight_count: (in_flight_count as f64 * share).ceil() as usize,
             operation_numbers: (generator.index as u64 + 1..).step_by(generator.count),
+            poisson_random: None,
         }
     }
 
@@ -139,14 +151,15 @@ impl Pacer {
     /// Returns a number for the operation, from 1, that no other generator uses.
     pub fn consume_arrival(&mut self) -> u64 {
         let is_burst = self.burst_period_us.contains(&(self.next_time_us as u64));
-        self.next_time_us += self.burst_interval_us.filter(|_| is_burst).or(self.interval_us).unwrap_or_default();
+        let mean_interval_us = self.burst_interval_us.filter(|_| is_burst).or(self.interval_us).unwrap_or_default();
+        self.next_time_us += mean_interval_us * self.poisson_random.as_mut().map_or(1.0, |random| random.sample(Exp1));
         self.operation_numbers.next().unwrap_or_default()
     }
 }
 
 struct TaggedCall<T> {
     tag: T,
-    reply: PendingReply,
+    reply: Either<PendingReply, HttpReply>,
 }
 
 impl<T: Copy + Unpin> Future for TaggedCall<T> {
@@ -162,7 +175,24 @@ pub struct Calls<T>(FuturesUnordered<TaggedCall<T>>);
 
 impl<T> Calls<T> {
     pub fn submit_call(&mut self, tag: T, target: &Reference, method: &str, arguments: &impl Encode) -> Result<()> {
-        self.0.push(TaggedCall { tag, reply: target.call(method, target.session().encode_arguments(arguments)?) });
+        self.submit_call_through(None, tag, target, method, arguments)
+    }
+
+    /// As [`Self::submit_call`], through the HTTP API if there is a `transport`.
+    pub fn submit_call_through(
+        &mut self,
+        transport: Option<&HttpTransport>,
+        tag: T,
+        target: &Reference,
+        method: &str,
+        arguments: &impl Encode,
+    ) -> Result<()> {
+        let arguments = target.session().encode_arguments(arguments)?;
+        let reply = match transport {
+            None => Either::Left(target.call(method, arguments)),
+            Some(transport) => Either::Right(transport.submit_call(target, method, &arguments)?),
+        };
+        self.0.push(TaggedCall { tag, reply });
         Ok(())
     }
 }

@@ -101,9 +101,7 @@ impl Run {
             let keys = Vec::from_iter((values.len()..count).map(get_key));
             let found_values = try_join_all(keys.iter().map(|key| store.find_value(key))).await?;
             values.extend(found_values.into_iter().map_while(|value| value));
-            if let Some(reason) = store.find_value::<String>(&self.get_run_key("failure")).await? {
-                bail!("another process failed: {reason}");
-            }
+            self.check_other_processes(store).await?;
             Ok((values.len() == count).then(|| std::mem::take(&mut values)))
         })
         .await
@@ -114,7 +112,15 @@ impl Run {
         store.put_value(&self.get_run_key("failure"), &format!("{error:#}")).await
     }
 
-    fn get_run_key(&self, name: &str) -> String {
+    /// Fails if another process has called [`Self::report_failure`].
+    pub async fn check_other_processes(&self, store: &Store) -> Result<()> {
+        match store.find_value::<String>(&self.get_run_key("failure")).await? {
+            Some(reason) => bail!("another process failed: {reason}"),
+            None => Ok(()),
+        }
+    }
+
+    pub fn get_run_key(&self, name: &str) -> String {
         format!("run/{}/{name}", self.options.run_name.as_deref().unwrap_or_default())
     }
 }

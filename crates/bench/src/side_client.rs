@@ -11,8 +11,8 @@ pub struct SideClient {
     runtime: BackgroundRuntime,
 }
 
-/// Unlike a plain runtime, it may be dropped within another.
-struct BackgroundRuntime(Option<Runtime>);
+/// One thread. Unlike a plain runtime, it may be dropped within another.
+pub struct BackgroundRuntime(Option<Runtime>);
 
 impl Drop for BackgroundRuntime {
     fn drop(&mut self) {
@@ -21,7 +21,11 @@ impl Drop for BackgroundRuntime {
 }
 
 impl BackgroundRuntime {
-    fn spawn_task<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+    pub fn start(thread_name: &str) -> Result<Self> {
+        Ok(Self(Some(Builder::new_multi_thread().worker_threads(1).thread_name(thread_name).enable_all().build()?)))
+    }
+
+    pub fn spawn_task<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
         &self,
         task: F,
     ) -> impl Future<Output = Result<T>> + use<T, F> {
@@ -32,8 +36,7 @@ impl BackgroundRuntime {
 
 impl SideClient {
     pub async fn connect(profile: &Profile) -> Result<Self> {
-        let runtime = Builder::new_multi_thread().worker_threads(1).thread_name("side-client").enable_all().build()?;
-        let (runtime, profile) = (BackgroundRuntime(Some(runtime)), profile.clone());
+        let (runtime, profile) = (BackgroundRuntime::start("side-client")?, profile.clone());
         Ok(Self { client: runtime.spawn_task(async move { connect_client(&profile).await }).await?, runtime })
     }
 

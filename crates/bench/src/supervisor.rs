@@ -181,7 +181,9 @@ impl Supervisor {
         let start_times = self.gather_values("start", start_us).await?;
         self.store.put_value(COMPLETE_KEY, &()).await?;
         let warmup_us = load_options.map_or(0, |options| u64::from(options.warmup_s) * SECOND_US);
-        let clock = RunClock::new(start_times.into_iter().max().unwrap_or_default(), warmup_us);
+        // Several processes must use the same time, even if one learns it late.
+        let own_start_us = (run.options.process_count == 1).then(get_unix_time_us);
+        let clock = RunClock::new(start_times.into_iter().chain(own_start_us).max().unwrap_or_default(), warmup_us);
         _ = run.clock.set(clock);
 
         let load_end = SetOnce::new();

@@ -77,7 +77,25 @@ impl Trader {
         self.get_purse(give_key)?.make_offer(offer_key, &agent, self.get_purse(want_key)?, terms).relay(reply)
     }
 
-    /// Returns how many `trade` calls were paid.
+    /// Like `trade`, written as most contracts would: a task awaits the receipt, and stays in the heap until then.
+    pub async fn await_trade(
+        this: Shared<Self>,
+        offer_key: u64,
+        agent: Reference,
+        give_key: u64,
+        want_key: u64,
+        terms: Terms,
+    ) -> Result<Receipt> {
+        let promise = {
+            let trader = this.borrow();
+            trader.get_purse(give_key)?.make_offer(offer_key, &agent, trader.get_purse(want_key)?, &terms).start()?
+        };
+        let receipt = promise.await?;
+        this.borrow_mut().paid_count += u64::from(receipt.outcome == Outcome::Paid);
+        Ok(receipt)
+    }
+
+    /// Returns how many `trade` and `await_trade` calls were paid.
     pub fn get_paid_count(&self) -> u64 {
         self.paid_count
     }

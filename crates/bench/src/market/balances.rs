@@ -6,14 +6,15 @@ use std::collections::BTreeMap;
 
 use kenvat_interface::Amount;
 use kenvat_protocol::{HashMap, HashSet};
+use serde::{Deserialize, Serialize};
 
 use super::PurseName;
 
 /// How often each item is in a purse. While replies are in flight, a count can be other than one.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ItemCounts(BTreeMap<u64, i32>);
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Balance {
     /// Wraps while replies are in flight.
     Units(u64),
@@ -29,8 +30,17 @@ impl From<&Amount> for Balance {
     }
 }
 
+impl ItemCounts {
+    fn add_count(&mut self, item: u64, change: i32) {
+        let count = self.0.remove(&item).unwrap_or_default() + change;
+        self.0.extend((count != 0).then_some((item, count)));
+    }
+}
+
 #[derive(Default)]
 pub struct Balances {
+    /// The net changes of the purses that other generators check.
+    foreign_changes: HashMap<PurseName, Balance>,
     purses: HashMap<PurseName, Balance>,
     trader_keys: HashMap<u32, Box<[u32]>>,
     /// The purses that an operation with an unknown outcome may have changed.
@@ -44,6 +54,10 @@ impl Balances {
             key
         };
         self.trader_keys.insert(trader, purses.map(insert_purse).collect());
+    }
+
+    pub fn has_trader(&self, trader: u32) -> bool {
+        self.trader_keys.contains_key(&trader)
     }
 
     pub fn list_keys(&self, trader: u32) -> &[u32] {
@@ -68,17 +82,38 @@ impl Balances {
 
     /// Adds `amount` if `sign` is 1, and removes it if `sign` is -1. Returns false if the purse does not exist.
     pub fn apply_change(&mut self, purse: PurseName, amount: &Amount, sign: i32) -> bool {
-        let Some(balance) = self.purses.get_mut(&purse) else { return false };
+        let create_zero =
+            || if let Amount::Units(_) = amount { Balance::Units(0) } else { Balance::Items(Box::default()) };
+        let balance = match self.purses.get_mut(&purse) {
+            Some(balance) => balance,
+            None if self.trader_keys.contains_key(&purse.trader) => return false,
+            None => self.foreign_changes.entry(purse).or_insert_with(create_zero),
+        };
         match balance {
             Balance::Units(unit_count) => {
                 *unit_count = unit_count.wrapping_add(amount.count().wrapping_mul(sign as u64))
             }
-            Balance::Items(counts) => {
-                for &item in amount.items() {
-                    let count = counts.0.remove(&item).unwrap_or_default() + sign;
-                    counts.0.extend((count != 0).then_some((item, count)));
-                }
+            Balance::Items(counts) => amount.items().iter().for_each(|&item| counts.add_count(item, sign)),
+        }
+        true
+    }
+
+    /// Returns the changes of other generators' purses, with `None` for an unknown one.
+    pub fn take_foreign_changes(&mut self) -> Vec<(PurseName, Option<Balance>)> {
+        let uncertain_purses = self.uncertain_purses.extract_if(|purse| !self.trader_keys.contains_key(&purse.trader));
+        let changes = self.foreign_changes.drain().map(|(purse, change)| (purse, Some(change)));
+        changes.chain(uncertain_purses.map(|purse| (purse, None))).collect()
+    }
+
+    /// Applies an entry of [`Self::take_foreign_changes`]. Returns false if no such purse exists.
+    pub fn merge_change(&mut self, purse: PurseName, change: Option<Balance>) -> bool {
+        match (self.purses.get_mut(&purse), change) {
+            (_, None) => self.mark_uncertain(purse),
+            (Some(Balance::Units(count)), Some(Balance::Units(change))) => *count = count.wrapping_add(change),
+            (Some(Balance::Items(counts)), Some(Balance::Items(changes))) => {
+                changes.0.into_iter().for_each(|(item, change)| counts.add_count(item, change));
             }
+            _ => return false,
         }
         true
     }

@@ -34,7 +34,7 @@ pub(super) async fn read_purses(trader: &Trader, keys: &[u32]) -> Result<Vec<Amo
     for &key in keys {
         amounts.push(match listed_amounts.remove(&u64::from(key)) {
             Some(amount) => amount,
-            None => read_purse(&retry_overloaded(|| trader.get_purse(key)).await?).await?,
+            None => read_purse(&retry_overloaded(|| trader.get_purse(key.into())).await?).await?,
         });
     }
     Ok(amounts)
@@ -87,7 +87,8 @@ pub(super) async fn check_purses(
         }
         Ok(())
     };
-    let (traders, limit) = (share.traders.keys().copied(), get_trader_concurrency(generator));
+    let traders = share.traders.keys().copied().filter(|&trader| share.balances.has_trader(trader));
+    let limit = get_trader_concurrency(generator);
     let count_purses = |&trader: &u32| share.balances.list_keys(trader).len();
     generator.run_phase("purses checked", traders, limit, count_purses, check_trader).await.map(drop)
 }

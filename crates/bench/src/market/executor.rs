@@ -2,24 +2,28 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::time::Duration;
 
 use anyhow::Result;
 use kenvat_client::{ClientError, Reference, Reply};
-use kenvat_interface::{Amount, Receipt, Terms};
-use kenvat_protocol::ShardId;
+use kenvat_interface::{Amount, Encode, Receipt, Terms};
+use kenvat_protocol::{HashMap, ShardId};
 use slab::Slab;
 use smallvec::SmallVec;
 
+use super::exchange::Note;
 use super::history::HistoryLine;
 use super::swap::{LEFT, OfferEnd, RIGHT, classify_error, judge_swap};
 use super::{Balances, JsonAmount, Market, MarketShare, Operation, PurseName, Swap};
+use crate::generator::Generator;
 use crate::load::{Arrival, Calls, Load, RunClock};
 use crate::measure::{Measurements, Outcome, Recorder};
-use crate::run::Run;
 
 /// The report's counts of transfers and balance reads beside swaps, indexed by [`Outcome`].
-pub(super) const OTHER_COUNT_NAMES: [&str; 4] =
+const OTHER_COUNT_NAMES: [&str; 4] =
     ["other_ok_count", "other_ok_count", "other_rejected_count", "other_unfinished_count"];
+
+const NOTE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Supplies a market's operations in order of time.
 pub trait OperationSource {
@@ -32,6 +36,18 @@ pub trait OperationSource {
 
     /// Returns the next operation and its line number, which no other operation of the run has.
     fn take_operation(&mut self, balances: &Balances) -> Result<(u64, Operation)>;
+
+    /// Returns the method of the traders that makes an offer.
+    fn get_trade_method(&self) -> &'static str {
+        "trade"
+    }
+
+    /// Returns when the load stops being representative, so that later operations must not count towards its latency.
+    fn get_timing_end_us(&self) -> u64 {
+        u64::MAX
+    }
+
+    fn handle_right_offer(&mut self, _swap: &Swap) {}
 
     fn handle_completion(&mut self, _operation: &Operation) {}
 }
@@ -74,7 +90,7 @@ pub(super) enum CallTag {
 }
 
 pub(super) struct Executor<'a, S> {
-    run: &'a Run,
+    generator: &'a Generator,
     market: &'a Market,
     share: &'a mut MarketShare,
     source: S,
@@ -82,17 +98,107 @@ pub(super) struct Executor<'a, S> {
     recorder: Recorder<'a>,
     operations: Slab<OpenOperation>,
     steps: BinaryHeap<Reverse<ScheduledStep>>,
+    /// By line, the keys of the swaps whose right side another generator has yet to report.
+    split_swaps: HashMap<u64, usize>,
+    /// By line, the reports that arrived before this generator started their swaps.
+    early_right_ends: HashMap<u64, OfferEnd>,
+    finished_generator_count: usize,
+    note_poll_time_us: u64,
+    pub unanswered_call_count: u64,
     has_printed_failure: bool,
 }
 
 impl<'a, S: OperationSource> Executor<'a, S> {
-    pub fn new(run: &'a Run, market: &'a Market, share: &'a mut MarketShare, source: S, clock: RunClock) -> Self {
-        let (recorder, operations, steps) = (run.create_recorder(clock), Slab::new(), BinaryHeap::new());
-        Self { run, market, share, source, clock, recorder, operations, steps, has_printed_failure: false }
+    pub fn new(
+        generator: &'a Generator,
+        market: &'a Market,
+        share: &'a mut MarketShare,
+        source: S,
+        clock: RunClock,
+    ) -> Self {
+        let mut recorder = generator.run.create_recorder(clock);
+        recorder.timing_end_us = source.get_timing_end_us();
+        Self {
+            generator,
+            market,
+            share,
+            source,
+            clock,
+            recorder,
+            operations: Slab::new(),
+            steps: BinaryHeap::new(),
+            split_swaps: HashMap::default(),
+            early_right_ends: HashMap::default(),
+            finished_generator_count: 0,
+            note_poll_time_us: 0,
+            unanswered_call_count: 0,
+            has_printed_failure: false,
+        }
     }
 
     pub fn into_measurements(self) -> Measurements {
         self.recorder.into_measurements()
+    }
+
+    /// Sends the changes of other generators' purses, and handles notes until every generator has sent its last.
+    pub async fn exchange_final_notes(&mut self) {
+        let changes = self.share.balances.take_foreign_changes();
+        let Some(exchange) = self.share.exchange.clone() else {
+            return assert!(
+                changes.is_empty(),
+                "without an exchange, a generator changes only its own traders' purses"
+            );
+        };
+        changes
+            .into_iter()
+            .for_each(|(purse, change)| exchange.send_note(purse.trader, Note::PurseChange { purse, change }));
+        exchange.finish_sending();
+        while self.finished_generator_count < self.generator.count {
+            tokio::time::sleep(NOTE_POLL_INTERVAL).await;
+            self.handle_notes();
+        }
+        let open_count = self.operations.len() + self.early_right_ends.len();
+        if open_count > 0 {
+            self.recorder.measurements.record_violation(format!("{open_count} swaps lack one side; the traces differ"));
+        }
+    }
+
+    fn handle_notes(&mut self) {
+        for note in
+            self.share.exchange.as_ref().map(|exchange| exchange.take_notes(self.generator.index)).unwrap_or_default()
+        {
+            match note {
+                Note::RightOfferEnd { line, end } => match self.split_swaps.remove(&line) {
+                    Some(operation_key) => {
+                        self.operations[operation_key].offer_ends[RIGHT] = Some(end);
+                        self.finish_swap_if_ended(operation_key);
+                    }
+                    None => _ = self.early_right_ends.insert(line, end),
+                },
+                Note::PurseChange { purse, change } => {
+                    if !self.share.balances.merge_change(purse, change) {
+                        self.recorder.measurements.record_violation(format!("{purse:?} changed, but does not exist"));
+                    }
+                }
+                Note::Finished => self.finished_generator_count += 1,
+            }
+        }
+    }
+
+    /// Returns whether this generator makes the calls of a side of `swap`.
+    fn is_own_side(&self, swap: &Swap, side_index: usize) -> bool {
+        self.share.exchange.is_none() || self.share.traders.contains_key(&swap.sides[side_index].trader)
+    }
+
+    fn submit_call(
+        &self,
+        calls: &mut Calls<CallTag>,
+        tag: CallTag,
+        trader: &Reference,
+        method: &str,
+        arguments: &impl Encode,
+    ) -> Result<()> {
+        calls.submit_call_through(self.share.http_transport.as_ref(), tag, trader, method, arguments)
     }
 
     /// An agent remembers cancelled ids for a while, so successive runs on one deployment use different ranges.
@@ -106,7 +212,13 @@ impl<'a, S: OperationSource> Executor<'a, S> {
 
     fn start_operation(&mut self, at_us: u64, now_us: u64, calls: &mut Calls<CallTag>) -> Result<()> {
         let (line, operation) = self.source.take_operation(&self.share.balances)?;
-        let operation_key = self.operations.insert(OpenOperation { operation, line, at_us, offer_ends: [None; 2] });
+        let mut offer_ends = [None; 2];
+        if matches!(&operation, Operation::Swap(swap) if swap.right_delay_us.is_some() && !self.is_own_side(swap, RIGHT))
+        {
+            offer_ends[RIGHT] = self.early_right_ends.remove(&line);
+            self.split_swaps.extend(offer_ends[RIGHT].is_none().then(|| (line, self.operations.vacant_key())));
+        }
+        let operation_key = self.operations.insert(OpenOperation { operation, line, at_us, offer_ends });
         let tag = CallTag::Operation { operation_key, side_index: LEFT, sent_us: now_us };
         let get_trader = |trader| &self.share.traders[trader].reference;
         match &self.operations[operation_key].operation {
@@ -122,10 +234,10 @@ impl<'a, S: OperationSource> Executor<'a, S> {
             }
             Operation::Transfer { source, destination, amount, .. } => {
                 let arguments = (source.key, destination.get_key_for(source.trader), amount);
-                calls.submit_call(tag, get_trader(&source.trader), "transfer", &arguments)
+                self.submit_call(calls, tag, get_trader(&source.trader), "transfer", &arguments)
             }
             Operation::Balance { trader, issuer } => {
-                calls.submit_call(tag, get_trader(trader), "get_balance", &(issuer,))
+                self.submit_call(calls, tag, get_trader(trader), "get_balance", &(issuer,))
             }
         }
     }
@@ -138,16 +250,19 @@ impl<'a, S: OperationSource> Executor<'a, S> {
         now_us: u64,
         calls: &mut Calls<CallTag>,
     ) -> Result<()> {
+        if !self.is_own_side(swap, side_index) {
+            return Ok(());
+        }
         let OpenOperation { line, at_us, .. } = self.operations[operation_key];
         let (own, other) = (&swap.sides[side_index], &swap.sides[1 - side_index]);
         let terms = Terms::new(own.amount.0.clone(), other.amount.0.clone())
             .with_data(&self.get_swap_id(line))
             .with_deadline_us(self.clock.start_unix_us + at_us + swap.timeout_us);
         let trader = &self.share.traders[&own.trader];
-        let agent = &trader.shared_references[swap.agent as usize];
+        let agent = self.share.get_agent(own.trader, swap.agent);
         let arguments = (self.get_offer_key(line, side_index), agent, own.issuer, other.issuer, terms);
         let tag = CallTag::Operation { operation_key, side_index, sent_us: now_us };
-        calls.submit_call(tag, &trader.reference, "trade", &arguments)
+        self.submit_call(calls, tag, &trader.reference, self.source.get_trade_method(), &arguments)
     }
 
     /// Returns the step's swap unless it has ended.
@@ -158,14 +273,27 @@ impl<'a, S: OperationSource> Executor<'a, S> {
         }
     }
 
-    fn submit_step(&self, step: ScheduledStep, now_us: u64, calls: &mut Calls<CallTag>) -> Result<()> {
+    fn submit_step(&mut self, step: ScheduledStep, now_us: u64, calls: &mut Calls<CallTag>) -> Result<()> {
         let Some(swap) = self.find_swap(&step) else { return Ok(()) };
         let Step::Cancel { side_index } = step.step else {
-            return self.submit_offer(step.operation_key, swap, RIGHT, now_us, calls);
+            self.submit_offer(step.operation_key, swap, RIGHT, now_us, calls)?;
+            if let Operation::Swap(swap) = &self.operations[step.operation_key].operation {
+                self.source.handle_right_offer(swap);
+            }
+            return Ok(());
         };
+        if !self.is_own_side(swap, side_index) {
+            return Ok(());
+        }
         let side = &swap.sides[side_index];
         let arguments = (side.issuer, self.get_offer_key(step.line, side_index));
-        calls.submit_call(CallTag::Cancel, &self.share.traders[&side.trader].reference, "cancel_offer", &arguments)
+        self.submit_call(
+            calls,
+            CallTag::Cancel,
+            &self.share.traders[&side.trader].reference,
+            "cancel_offer",
+            &arguments,
+        )
     }
 
     /// Returns the offer's outcome and the reason for a refund.
@@ -189,25 +317,39 @@ impl<'a, S: OperationSource> Executor<'a, S> {
                 .measurements
                 .record_violation(format!("line {line}: {own:?} got the wrong receipt {result:?}"));
         }
-        match *offer_ends {
-            [Some(left), right] if right.is_some() || swap.right_delay_us.is_none() => {
-                let ((outcome, is_one_sided), latency_us) =
-                    (judge_swap(left, right), swap.compute_latency_us(left, right));
-                if is_one_sided {
-                    self.recorder
-                        .measurements
-                        .record_violation(format!("line {line}: only one side of {swap:?} was paid"));
-                }
-                self.finish_operation(operation_key, outcome, latency_us, now_us);
-            }
-            _ if S::CANCELS_UNMATCHED_OFFERS && (end.outcome == Outcome::Rejected || is_declined(&result)) => {
-                let time_us = now_us.max(*at_us + swap.right_delay_us.unwrap_or_default());
-                let step = Step::Cancel { side_index: 1 - side_index };
-                self.steps.push(Reverse(ScheduledStep { time_us, line: *line, step, operation_key }));
-            }
-            _ => {}
+        let (line, right_offer_us) = (*line, *at_us + swap.right_delay_us.unwrap_or_default());
+        let left_trader = swap.sides[LEFT].trader;
+        if let Some(exchange) = self.share.exchange.as_ref().filter(|_| !self.share.traders.contains_key(&left_trader))
+        {
+            exchange.send_note(left_trader, Note::RightOfferEnd { line, end });
+            self.operations.remove(operation_key);
+        } else if !self.finish_swap_if_ended(operation_key)
+            && S::CANCELS_UNMATCHED_OFFERS
+            && (end.outcome == Outcome::Rejected || is_declined(&result))
+        {
+            let (time_us, step) = (now_us.max(right_offer_us), Step::Cancel { side_index: 1 - side_index });
+            self.steps.push(Reverse(ScheduledStep { time_us, line, step, operation_key }));
         }
         (end.outcome, result.map_or_else(|error| Some(error.to_string()), |receipt| receipt.reason))
+    }
+
+    /// Judges the swap if all its offers have ended, and returns whether they have.
+    fn finish_swap_if_ended(&mut self, operation_key: usize) -> bool {
+        let OpenOperation { operation: Operation::Swap(ref swap), line, at_us, offer_ends: [Some(left), right] } =
+            self.operations[operation_key]
+        else {
+            return false;
+        };
+        if right.is_none() && swap.right_delay_us.is_some() {
+            return false;
+        }
+        let ((outcome, is_one_sided), latency_us) = (judge_swap(left, right), swap.compute_latency_us(left, right));
+        if is_one_sided {
+            self.recorder.measurements.record_violation(format!("line {line}: only one side of {swap:?} was paid"));
+        }
+        let end_us = at_us + left.end_us.max(right.map_or(0, |right| right.end_us));
+        self.finish_operation(operation_key, outcome, latency_us, end_us);
+        true
     }
 
     /// Handles the reply to a transfer or a balance read.
@@ -239,6 +381,10 @@ impl<S: OperationSource> Load for Executor<'_, S> {
     type Tag = CallTag;
 
     fn peek_arrival(&mut self, now_us: u64) -> Arrival {
+        if now_us >= self.note_poll_time_us {
+            self.note_poll_time_us = now_us + NOTE_POLL_INTERVAL.as_micros() as u64;
+            self.handle_notes();
+        }
         while self.steps.peek().is_some_and(|Reverse(step)| self.find_swap(step).is_none()) {
             self.steps.pop();
         }
@@ -273,10 +419,14 @@ impl<S: OperationSource> Load for Executor<'_, S> {
             (None, result.ok().flatten().map(JsonAmount), end)
         };
         let reason = reason.as_deref();
+        self.unanswered_call_count += u64::from(outcome == Outcome::Unfinished);
         if outcome >= Outcome::Rejected && !std::mem::replace(&mut self.has_printed_failure, true) {
-            self.run.progress.print_line(format!("first failure: line {line}: {:?}", reason.unwrap_or_default()));
+            self.generator
+                .run
+                .progress
+                .print_line(format!("first failure: line {line}: {:?}", reason.unwrap_or_default()));
         }
-        let Some(history) = &self.run.history else { return Ok(()) };
+        let Some(history) = &self.generator.run.history else { return Ok(()) };
         let outcome = [if side.is_some() { "paid" } else { "ok" }, "refunded", "rejected", "unknown"][outcome as usize];
         history.write_line(&HistoryLine::Result { line, side, outcome, reason, amount, sent_us, completed_us: now_us })
     }
@@ -301,7 +451,7 @@ fn apply_outcome(
 fn list_shards(market: &Market, share: &MarketShare, operation: &Operation) -> SmallVec<[ShardId; 8]> {
     let mut shards = SmallVec::new();
     let mut add_party = |trader: u32, issuer: u32| {
-        shards.extend([share.traders[&trader].reference.vat().shard(), market.get_purse_shard(trader, issuer)]);
+        shards.extend([market.traders[trader as usize].vat().shard(), market.get_purse_shard(trader, issuer)]);
     };
     match *operation {
         Operation::Swap(ref swap) => {
@@ -310,7 +460,7 @@ fn list_shards(market: &Market, share: &MarketShare, operation: &Operation) -> S
             shards.extend(
                 [(left, right), (right, left)].map(|(payee, payer)| market.get_purse_shard(payee.trader, payer.issuer)),
             );
-            shards.push(share.traders[&swap.sides[LEFT].trader].shared_references[swap.agent as usize].vat().shard());
+            shards.push(share.get_agent(swap.sides[LEFT].trader, swap.agent).vat().shard());
         }
         Operation::Transfer { issuer, source: PurseName { trader, .. }, .. }
         | Operation::Balance { trader, issuer } => {

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::ops::Range;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use kenvat_client::objects::{Home, Purse};
@@ -12,12 +13,15 @@ use kenvat_protocol::{HashMap, ShardId};
 use serde::Deserialize;
 
 use super::check::read_purses;
-use super::{Balances, PurseName};
+use super::trader_accounts::spawn_in_own_accounts;
+use super::{Balances, Exchange, PurseName};
 use crate::contracts::{Issuer, Trader};
 use crate::deployment::{Store, poll_until, retry_overloaded};
-use crate::generator::{Generator, LocalVat, VatGroup, map_concurrently, spawn_variant, spawn_vats};
+use crate::generator::{Generator, LocalVat, VatGroup, list_sessions, map_concurrently, spawn_variant, spawn_vats};
+use crate::http_transport::HttpTransport;
 
 const CONTRACTS_PER_ACCOUNT: u32 = 16;
+pub const DEFAULT_TRADERS_PER_ACCOUNT: u32 = 256;
 const PURSES_PER_CALL: usize = 64;
 /// Larger purses are opened empty and filled afterwards, so that a call stays within the payload limit.
 const MAX_INLINE_ITEM_COUNT: usize = 512;
@@ -53,9 +57,9 @@ pub trait Population {
     fn get_issuer(&self, issuer: u32) -> IssuerPlan;
     fn list_purses(&self, trader: u32) -> Vec<InitialPurse>;
 
-    /// Must keep an account within its default quota of purses in one ledger.
+    /// Must keep an account within its default quota of purses in one ledger. With 1, see [`Market::open_trader_sessions`].
     fn traders_per_account(&self) -> u32 {
-        256
+        DEFAULT_TRADERS_PER_ACCOUNT
     }
 }
 
@@ -74,11 +78,31 @@ pub struct Market {
     pub traders: Vec<Reference>,
 }
 
-/// The traders that only one generator uses.
+/// The traders that a generator calls. It checks the purses of those that are in `balances`.
 pub struct MarketShare {
-    /// The shared references of each are the generator's agents.
+    /// The shared references of each are the generator's agents, or those of them that `held_agents` lists.
     pub(super) traders: HashMap<u32, LocalVat>,
+    /// In ascending order, for each trader with a session of its own.
+    pub(super) held_agents: HashMap<u32, Vec<u32>>,
     pub(super) balances: Balances,
+    /// Is needed where an operation involves traders of several generators.
+    pub(super) exchange: Option<Arc<Exchange>>,
+    pub(super) http_transport: Option<HttpTransport>,
+}
+
+impl MarketShare {
+    /// Returns agent number `agent` of the generator's share, in the session of `trader`.
+    pub(super) fn get_agent(&self, trader: u32, agent: u32) -> &Reference {
+        let index =
+            self.held_agents.get(&trader).map_or(agent as usize, |agents| agents.partition_point(|&held| held < agent));
+        &self.traders[&trader].shared_references[index]
+    }
+
+    /// Makes the load use the HTTP API. See [`HttpTransport::start`].
+    pub async fn start_http_transport(&mut self, generator: &Generator, urls: &[String]) -> Result<()> {
+        self.http_transport = Some(HttpTransport::start(generator, urls, list_sessions(self.traders.values())).await?);
+        Ok(())
+    }
 }
 
 pub(super) fn get_trader_concurrency(generator: &Generator) -> usize {
@@ -133,26 +157,43 @@ impl Market {
     /// Gives trader `payer` a deposit facet of another trader's `purse`, under [`PurseName::get_key_for`].
     pub async fn introduce_purse(&self, payer: u32, purse: PurseName) -> Result<()> {
         let facet = retry_overloaded(|| self.get_trader(purse.trader).get_deposit_facet(purse.key)).await?;
-        retry_overloaded(|| self.get_trader(payer).add_purse(purse.get_key_for(payer), &facet)).await?;
+        let (payer, key) = (self.get_trader(payer), purse.get_key_for(payer));
+        // An earlier run on this deployment may have added it.
+        if let Err(error) = retry_overloaded(|| payer.add_purse(key, &facet)).await {
+            retry_overloaded(|| payer.get_purse(key)).await.map_err(|_| error)?.0.release()?;
+        }
         Ok(facet.0.release()?)
     }
 
-    /// Opens the sessions through which this generator alone calls `traders`, and passes them `agents`.
+    /// Opens the sessions through which this generator calls `traders`, and passes them `agents`. Without an `exchange`, no
+    /// other generator may change those traders' purses.
     pub async fn claim_share(
         &self,
         generator: &Generator,
         population: &impl Population,
         traders: &[u32],
         agents: &[u32],
+        exchange: Option<Arc<Exchange>>,
     ) -> Result<MarketShare> {
         let select = |vats: &[Reference], indexes: &[u32]| {
             Vec::from_iter(indexes.iter().map(|&index| vats[index as usize].clone()))
         };
         let local_vats =
             generator.localize_vats(&select(&self.traders, traders), &select(&self.agents, agents)).await?;
-        let traders: HashMap<u32, LocalVat> = traders.iter().copied().zip(local_vats).collect();
+        Self::create_share(generator, population, traders.iter().copied().zip(local_vats).collect(), exchange).await
+    }
+
+    pub(super) async fn create_share(
+        generator: &Generator,
+        population: &impl Population,
+        traders: HashMap<u32, LocalVat>,
+        exchange: Option<Arc<Exchange>>,
+    ) -> Result<MarketShare> {
+        let is_checked =
+            |trader: u32| exchange.as_ref().is_none_or(|exchange| exchange.get_owner(trader) == generator.index);
+        let checked_traders = traders.iter().filter(|&(&trader, _)| is_checked(trader));
         let balances = RefCell::new(Balances::default());
-        for &trader in traders.keys() {
+        for (&trader, _) in checked_traders.clone() {
             let purses = population.list_purses(trader);
             balances.borrow_mut().insert_trader(trader, purses.iter().map(|purse| (purse.key, &purse.amount)));
         }
@@ -166,10 +207,11 @@ impl Market {
             };
             let limit = get_trader_concurrency(generator);
             generator
-                .run_phase("purses read", traders.iter(), limit, |&(&trader, _)| list_keys(trader).len(), read_trader)
+                .run_phase("purses read", checked_traders, limit, |&(&trader, _)| list_keys(trader).len(), read_trader)
                 .await?;
         }
-        Ok(MarketShare { traders, balances: balances.into_inner() })
+        let (balances, held_agents) = (balances.into_inner(), HashMap::default());
+        Ok(MarketShare { traders, held_agents, balances, exchange, http_transport: None })
     }
 
     fn get_trader(&self, trader: u32) -> Trader {
@@ -263,8 +305,14 @@ async fn deploy_agents(generator: &Generator, vat_count: u32) -> Result<Vec<Refe
 
 async fn deploy_traders(generator: &Generator, population: &impl Population) -> Result<Vec<Reference>> {
     let (vat_count, vats_per_account) = (population.trader_count(), population.traders_per_account());
+    let has_own_accounts = vats_per_account == 1;
+    // The group's accounts then only list the traders.
+    let vats_per_account = if has_own_accounts { DEFAULT_TRADERS_PER_ACCOUNT } else { vats_per_account };
     let group = VatGroup { name: "traders", progress_label: "traders spawned", vat_count, vats_per_account };
     let spawn_traders = async |store: &Store, indexes: Range<u32>| {
+        if has_own_accounts {
+            return spawn_in_own_accounts(generator, store, indexes).await;
+        }
         spawn_vats(&store.home, kenvat_modules::TRADER, indexes.map(|_| None)).await
     };
     generator.deploy_group(group, spawn_traders).await

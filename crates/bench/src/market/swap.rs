@@ -2,6 +2,7 @@
 
 use kenvat_client::{ClientError, Reference, Status};
 use kenvat_interface::{Amount, Outcome as ReceiptOutcome, Receipt};
+use serde::{Deserialize, Serialize};
 
 use super::Swap;
 use crate::measure::Outcome;
@@ -10,7 +11,7 @@ pub(super) const LEFT: usize = 0;
 pub(super) const RIGHT: usize = 1;
 
 /// How one offer ended. `end_us` is relative to the left side's scheduled offer.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct OfferEnd {
     pub outcome: Outcome,
     pub is_expired: bool,

@@ -17,7 +17,7 @@ const MAX_LISTED_VIOLATION_COUNT: usize = 20;
 /// An external fault is noticed late, so operations are classified as unaffected only after this delay.
 const CLASSIFICATION_DELAY_US: u64 = 5 * SECOND_US;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Outcome {
     Settled,
     Refunded,
@@ -183,6 +183,8 @@ pub struct Recorder<'a> {
     /// `None` in a run without faults.
     affected_shards: Option<&'a AffectedShards>,
     warmup_us: u64,
+    /// Successful operations that begin from this time on are counted, but not timed.
+    pub timing_end_us: u64,
     unclassified: VecDeque<UnclassifiedOperation>,
 }
 
@@ -193,6 +195,7 @@ impl<'a> Recorder<'a> {
             progress,
             affected_shards,
             warmup_us,
+            timing_end_us: u64::MAX,
             unclassified: VecDeque::new(),
         }
     }
@@ -209,6 +212,9 @@ impl<'a> Recorder<'a> {
         self.measurements.outcome_counts[outcome as usize] += 1;
         let Some(measured_us) = end_us.checked_sub(self.warmup_us) else { return };
         let (start_us, second) = (end_us.saturating_sub(latency_us), (measured_us / SECOND_US) as usize);
+        if start_us >= self.timing_end_us && outcome < Outcome::Rejected {
+            return;
+        }
         let latency_us = if outcome >= Outcome::Rejected { FAILURE_LATENCY_US } else { latency_us };
         let interval = self.measurements.get_interval(second);
         interval.settled_count += u64::from(outcome == Outcome::Settled);

@@ -98,7 +98,7 @@ impl Workload for HotMint {
     async fn run_generator(&self, generator: &Generator) -> Result<Measurements> {
         let market = Market::deploy(generator, self).await?;
         let own_traders = Vec::from_iter(generator.select_share(0..self.trader_count()));
-        let share = market.claim_share(generator, self, &own_traders, &[]).await?;
+        let share = market.claim_share(generator, self, &own_traders, &[], None).await?;
         let hot_shards = find_hot_node(generator, &market).await?;
         let is_remote = |&trader: &u32| !hot_shards.contains(&market.traders[trader as usize].vat().shard());
         let traders = Vec::from_iter(own_traders.into_iter().filter(is_remote));

@@ -1,6 +1,7 @@
 //! The benchmarks and the demonstration.
 
 mod backlog;
+mod division;
 mod hostile;
 mod hostile_modules;
 mod hot_mint;
@@ -73,7 +74,6 @@ impl Benchmark {
                 run_workload(workload, target, options, plan).await
             }
             Self::Replay { trace } => {
-                require_single_generator(&mut options, "replay")?;
                 let workload = replay::Replay::open(&trace)?;
                 let plan = FaultPlan::load(&options, workload.setup.issuer_count(), workload.setup.agent_count())?;
                 run_workload(workload, target, options, plan).await

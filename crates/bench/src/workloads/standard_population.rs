@@ -15,7 +15,7 @@ use rand::{Rng, SeedableRng};
 use rand_distr::Distribution;
 use rand_distr::weighted::{WeightedAliasIndex, WeightedIndex};
 
-use crate::market::{InitialPurse, IssuerKind, IssuerPlan, Population};
+use crate::market::{DEFAULT_TRADERS_PER_ACCOUNT, InitialPurse, IssuerKind, IssuerPlan, Population};
 
 const FULL_TRADER_COUNT: u64 = 370_000;
 const FULL_ISSUER_COUNT: u64 = 10_000;
@@ -67,6 +67,7 @@ pub struct Cell {
 }
 
 pub struct StandardPopulation {
+    pub has_trader_accounts: bool,
     seed: u64,
     hot_issuer: HotIssuer,
     issuer_count: u32,
@@ -96,6 +97,7 @@ impl StandardPopulation {
         let (issuer_count, trader_count) = (scale_count(FULL_ISSUER_COUNT, 3), scale_count(FULL_TRADER_COUNT, 4));
         let issuer_weights = [vec![0.0], compute_zipf_weights(issuer_count - 1, ZIPF_EXPONENT)].concat();
         let mut population = Self {
+            has_trader_accounts: false,
             seed,
             hot_issuer,
             issuer_count,
@@ -249,6 +251,10 @@ impl Population for StandardPopulation {
         let kind = if issuer % 10 == 3 { IssuerKind::NonFungible } else { IssuerKind::Fungible };
         let partition_count = if kind == IssuerKind::Fungible { self.count_partitions(issuer) } else { 1 };
         IssuerPlan { kind, has_policy: issuer % 10 == 5, partition_count }
+    }
+
+    fn traders_per_account(&self) -> u32 {
+        if self.has_trader_accounts { 1 } else { DEFAULT_TRADERS_PER_ACCOUNT }
     }
 
     fn list_purses(&self, trader: u32) -> Vec<InitialPurse> {

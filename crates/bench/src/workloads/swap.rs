@@ -1,18 +1,19 @@
-//! The standard workload.
-//!
-//! Each generator owns whole cells of traders, so it alone knows their purses, and a share of the agents, which bounds
-//! the references that its sessions hold. It draws from the whole market and skips the swaps of other generators.
+//! The standard workload, and its realistic variant.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, OnceLock};
 
 use anyhow::{Result, ensure};
 use futures_util::FutureExt;
 use futures_util::future::OptionFuture;
 use kenvat_interface::Amount;
 use kenvat_protocol::HashSet;
-use rand::Rng;
 use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use rand_distr::Distribution;
 use rand_distr::weighted::WeightedAliasIndex;
 
+use super::division::{Division, are_currencies};
 use super::hostile::{self, HostileOptions};
 use super::hot_mint::find_hot_node;
 use super::mass_offers::{MassOffer, MassOfferOptions, MassOffers};
@@ -20,7 +21,7 @@ use super::standard_population::{HotIssuer, StandardPopulation, ZIPF_EXPONENT, c
 use crate::generator::Generator;
 use crate::load::{Arrival, Pacer, SECOND_US};
 use crate::market::{
-    Balances, IssuerKind, JsonAmount, Market, Operation, OperationSource, Population, PurseName, Side, Swap,
+    Balances, Exchange, IssuerKind, JsonAmount, Market, Operation, OperationSource, Population, PurseName, Side, Swap,
     run_market_load_beside,
 };
 use crate::measure::Measurements;
@@ -33,12 +34,27 @@ const MAX_SWAPPED_UNITS: u64 = 1_000;
 const TRADER_DRAW_COUNT: usize = 8;
 /// When a racing cancel and second offer are sent, relative to the first offer.
 const RACE_DELAY_US: std::ops::Range<u64> = 20_000..22_000;
+/// How long half of the first offers rest with `--realistic`.
+const REST_US: std::ops::RangeInclusive<u64> = SECOND_US..=15 * SECOND_US;
+/// How many swaps are planned with `--realistic`. A longer run repeats their parties, with new amounts and times.
+const PLANNED_SWAP_COUNTS: std::ops::RangeInclusive<usize> = 20_000..=4_000_000;
+/// The expected swaps per second of a saturated worker.
+const PLANNED_RATE_PER_WORKER: usize = 8_000;
 
 #[derive(Clone, Debug, clap::Parser)]
 pub struct SwapOptions {
     /// Size of the market. At 1 it has 370,000 traders, 10,000 issuers, 20,000 agents and 20 million purses
     #[arg(long, value_name = "F", default_value_t = 0.01)]
     pub scale: f64,
+    /// Give each trader its own account and session, draw Poisson arrivals, await receipts, and let half of the first offers rest for 1 to 15 s
+    #[arg(long)]
+    pub realistic: bool,
+    /// Send the load through the HTTP API
+    #[arg(long)]
+    pub http: bool,
+    /// Base URLs for --http, such as a load balancer's [default: every node, at its own port plus 1000]
+    #[arg(long, value_name = "URL", value_delimiter = ',', requires = "http")]
+    pub http_url: Vec<String>,
     #[command(flatten)]
     pub hostile: HostileOptions,
     #[command(flatten)]
@@ -52,6 +68,7 @@ pub struct SwapOptions {
 pub struct SwapWorkload {
     options: SwapOptions,
     pub population: StandardPopulation,
+    division: OnceLock<(Division, Option<Arc<Exchange>>)>,
 }
 
 impl SwapWorkload {
@@ -60,42 +77,10 @@ impl SwapWorkload {
         ensure!(scale > 0.0 && scale <= MAX_SCALE, "--scale {scale} must be above 0 and at most {MAX_SCALE}");
         let hot_share = options.hot_issuer.hot_share;
         ensure!((0.0..=1.0).contains(&hot_share), "--hot-share {hot_share} must be from 0 to 1");
-        Ok(Self { population: StandardPopulation::with_hot_issuer(scale, options.hot_issuer, seed), options })
+        let mut population = StandardPopulation::with_hot_issuer(scale, options.hot_issuer, seed);
+        population.has_trader_accounts = options.realistic;
+        Ok(Self { options, population, division: OnceLock::new() })
     }
-}
-
-/// Gives each item, heaviest first, to the bin that is furthest below its target. Every bin gets at least one item if
-/// there are enough. Returns each item's bin.
-fn assign_bins(weights: &[f64], mut targets: Vec<f64>) -> Vec<usize> {
-    let mut order = Vec::from_iter(0..weights.len());
-    order.sort_by(|&left, &right| weights[right].total_cmp(&weights[left]));
-    let (mut bins, mut is_empty) = (vec![0; weights.len()], vec![true; targets.len()]);
-    for item in order {
-        let compare_need = |&left: &usize, &right: &usize| {
-            is_empty[left].cmp(&is_empty[right]).then(targets[left].total_cmp(&targets[right]))
-        };
-        let bin = (0..targets.len()).max_by(compare_need).unwrap_or_default();
-        (bins[item], is_empty[bin]) = (bin, false);
-        targets[bin] -= weights[item];
-    }
-    bins
-}
-
-/// Which generator owns each cell and agent.
-struct Division {
-    cell_owners: Vec<usize>,
-    agent_owners: Vec<usize>,
-    /// Each generator's fraction of the swaps. In a tiny market some have none.
-    shares: Vec<f64>,
-}
-
-fn divide_market(population: &StandardPopulation, agent_weights: &[f64], generator_count: usize) -> Division {
-    let active_count = generator_count.min(population.cells.len()).min(agent_weights.len());
-    let cell_weights = Vec::from_iter(population.cells.iter().map(|cell| cell.weight));
-    let cell_owners = assign_bins(&cell_weights, vec![1.0; active_count]);
-    let mut shares = vec![0.0; generator_count];
-    cell_owners.iter().zip(&cell_weights).for_each(|(&owner, weight)| shares[owner] += weight);
-    Division { cell_owners, agent_owners: assign_bins(agent_weights, shares[..active_count].to_vec()), shares }
 }
 
 impl Workload for SwapWorkload {
@@ -104,6 +89,7 @@ impl Workload for SwapWorkload {
         let flags =
             (hot_issuer != HotIssuer::default()).then(|| format!(" --hot-share {hot_share} --partitions {partitions}"));
         format!("swap --scale {}{}", self.options.scale, flags.unwrap_or_default())
+            + if self.options.realistic { " --realistic" } else { "" }
     }
 
     fn get_load_options(&self) -> Option<&LoadOptions> {
@@ -119,21 +105,27 @@ impl Workload for SwapWorkload {
     async fn run_generator(&self, generator: &Generator) -> Result<Measurements> {
         let population = &self.population;
         let agent_weights = compute_zipf_weights(population.agent_count(), ZIPF_EXPONENT);
-        let Division { cell_owners, agent_owners, shares } = divide_market(population, &agent_weights, generator.count);
-        let cells = population.cells.iter().zip(&cell_owners).filter(|&(_, &owner)| owner == generator.index);
-        let traders = Vec::from_iter(cells.flat_map(|(cell, _)| &cell.traders).copied());
-        let agents = (0..population.agent_count()).filter(|&agent| agent_owners[agent as usize] == generator.index);
+        let (division, exchange) = self.division.get_or_init(|| {
+            let division = Division::new(population, &agent_weights, generator.count);
+            let exchange = division.list_trader_owners(population).map(|owners| Exchange::new(owners, generator.count));
+            (division, exchange.map(Arc::new))
+        });
+        let (shares, traders) = (&division.shares, division.list_traders(population, generator.index));
+        let agents =
+            (0..population.agent_count()).filter(|&agent| division.agent_owners[agent as usize] == generator.index);
         let agents = Vec::from_iter(agents);
 
         let market = Market::deploy(generator, population).await?;
-        let share = market.claim_share(generator, population, &traders, &agents).await?;
         if generator.index == 0 {
             find_hot_node(generator, &market).await?;
         }
         let mut source = SwapSource {
             population,
             generator,
-            cell_owners,
+            options: &self.options,
+            division,
+            plan: Vec::new(),
+            next_plan_index: 0,
             agents: WeightedAliasIndex::new(agents.iter().map(|&agent| agent_weights[agent as usize]).collect()).ok(),
 
             pacer: Pacer::new(&self.options.load, generator, shares[generator.index]),
@@ -141,6 +133,17 @@ impl Workload for SwapWorkload {
             offered_items: HashSet::default(),
             in_flight_count: 0,
         };
+        let mut share = if self.options.realistic {
+            source.pacer.poisson_random = Some(SmallRng::from_rng(&mut source.random));
+            market
+                .open_trader_sessions(generator, population, source.plan_swaps(&traders), &agents, exchange.clone())
+                .await?
+        } else {
+            market.claim_share(generator, population, &traders, &agents, exchange.clone()).await?
+        };
+        if self.options.http {
+            share.start_http_transport(generator, &self.options.http_url).await?;
+        }
         let SwapOptions { hostile, mass, load, .. } = &self.options;
         let hostile_accounts = hostile::deploy_accounts(generator, &market, hostile).await?;
         let mut mass_offers = None;
@@ -160,36 +163,74 @@ impl Workload for SwapWorkload {
     }
 }
 
+#[derive(Clone, Copy)]
+struct PlannedSwap {
+    issuers: [u32; 2],
+    traders: [u32; 2],
+    agent: u32,
+}
+
 struct SwapSource<'a> {
     population: &'a StandardPopulation,
     generator: &'a Generator,
-    cell_owners: Vec<usize>,
+    options: &'a SwapOptions,
+    division: &'a Division,
+    /// With `--realistic`, the parties of the swaps, since each trader's session must hold its agents beforehand.
+    plan: Vec<PlannedSwap>,
+    next_plan_index: usize,
     /// `None` if the generator has no share of the load.
     agents: Option<WeightedAliasIndex<f64>>,
     pacer: Pacer,
     random: SmallRng,
     /// The issuer and id of each item in an unfinished swap.
     offered_items: HashSet<(u32, u64)>,
-    /// Excludes the swaps that only wait for their deadline.
+    /// Excludes the swaps that only wait for their deadline, and those whose first offer still rests.
     in_flight_count: usize,
 }
 
 impl SwapSource<'_> {
-    fn draw_sides(&mut self, balances: &Balances) -> [Side; 2] {
-        loop {
-            let (issuers, cell_index) = self.population.draw_issuers(&mut self.random);
-            if self.cell_owners[cell_index] != self.generator.index {
-                continue;
+    /// Returns the sides of the next swap, and its agent if that is planned.
+    fn draw_sides(&mut self, balances: &Balances) -> ([Side; 2], Option<u32>) {
+        while let Some(&PlannedSwap { issuers, traders, agent }) = self.plan.get(self.next_plan_index) {
+            self.next_plan_index = (self.next_plan_index + 1) % self.plan.len();
+            if let Some(sides) = self.draw_amounts(traders, issuers, balances) {
+                return (sides, Some(agent));
             }
+        }
+        loop {
+            let (issuers, cell_index) = self.draw_issuers();
             for _ in 0..TRADER_DRAW_COUNT {
                 let traders = self.population.draw_traders(cell_index, &mut self.random);
-                if let [Some(left), Some(right)] =
-                    [0, 1].map(|index| self.draw_side(traders[index], issuers[index], balances))
-                {
-                    return [left, right];
+                if let Some(sides) = self.draw_amounts(traders, issuers, balances) {
+                    return (sides, None);
                 }
             }
         }
+    }
+
+    fn draw_issuers(&mut self) -> ([u32; 2], usize) {
+        self.division.draw_issuers(self.population, self.generator.index, &mut self.random)
+    }
+
+    fn draw_amounts(&mut self, traders: [u32; 2], issuers: [u32; 2], balances: &Balances) -> Option<[Side; 2]> {
+        let [left, right] = [0, 1].map(|index| self.draw_side(traders[index], issuers[index], balances));
+        Some([left?, right?])
+    }
+
+    /// Draws the parties of the generator's swaps in advance, and returns the agents that each of `traders` needs.
+    fn plan_swaps(&mut self, traders: &[u32]) -> BTreeMap<u32, BTreeSet<u32>> {
+        let LoadOptions { rate, burst_rate, duration_s, warmup_s, .. } = self.options.load;
+        let rate = rate.max(burst_rate).unwrap_or(PLANNED_RATE_PER_WORKER * self.generator.run.worker_count);
+        let swap_count = (rate * (duration_s + usize::from(warmup_s)))
+            .clamp(*PLANNED_SWAP_COUNTS.start(), *PLANNED_SWAP_COUNTS.end());
+        let mut held_agents = BTreeMap::from_iter(traders.iter().map(|&trader| (trader, BTreeSet::new())));
+        for _ in 0..(swap_count as f64 * self.division.shares[self.generator.index]).ceil() as usize {
+            let (issuers, cell_index) = self.draw_issuers();
+            let (traders, agent) = (self.population.draw_traders(cell_index, &mut self.random), self.draw_agent());
+            traders.iter().for_each(|&trader| _ = held_agents.entry(trader).or_default().insert(agent));
+            self.plan.push(PlannedSwap { issuers, traders, agent });
+        }
+        held_agents
     }
 
     fn draw_agent(&mut self) -> u32 {
@@ -199,9 +240,8 @@ impl SwapSource<'_> {
     /// Draws the left side of a swap between two currencies.
     fn draw_mass_offer(&mut self) -> MassOffer {
         loop {
-            let (issuers, cell_index) = self.population.draw_issuers(&mut self.random);
-            let is_fungible = |&issuer: &u32| self.population.get_issuer(issuer).kind == IssuerKind::Fungible;
-            if self.cell_owners[cell_index] == self.generator.index && issuers.iter().all(is_fungible) {
+            let (issuers, cell_index) = self.draw_issuers();
+            if are_currencies(self.population, issuers) {
                 let [trader, _] = self.population.draw_traders(cell_index, &mut self.random);
                 return MassOffer { trader, agent: self.draw_agent(), issuers };
             }
@@ -232,20 +272,39 @@ impl OperationSource for SwapSource<'_> {
     }
 
     fn take_operation(&mut self, balances: &Balances) -> Result<(u64, Operation)> {
-        let sides = self.draw_sides(balances);
+        let (sides, planned_agent) = self.draw_sides(balances);
         self.offered_items.extend(list_offered_items(&sides));
         let random = &mut self.random;
+        let rest_us = if self.options.realistic && random.random() { random.random_range(REST_US) } else { 0 };
         let (right_delay_us, cancel_after_us, timeout_us) = match random.random_range(0..20) {
-            0 => (None, None, SECOND_US),
-            1 => (Some(random.random_range(RACE_DELAY_US)), Some(random.random_range(RACE_DELAY_US)), SECOND_US),
-            _ => (Some(0), None, 60 * SECOND_US),
+            0 => (None, None, SECOND_US.max(rest_us)),
+            1 => {
+                let [right_delay_us, cancel_after_us] =
+                    [(); 2].map(|()| Some(rest_us + random.random_range(RACE_DELAY_US)));
+                (right_delay_us, cancel_after_us, rest_us + SECOND_US)
+            }
+            _ => (Some(rest_us), None, rest_us + 60 * SECOND_US),
         };
-        self.in_flight_count += usize::from(right_delay_us.is_some());
-        let agent = self.draw_agent();
+        self.in_flight_count += usize::from(right_delay_us.is_some() && rest_us == 0);
+        let agent = planned_agent.unwrap_or_else(|| self.draw_agent());
         Ok((
             self.pacer.consume_arrival(),
             Operation::Swap(Swap { agent, sides, right_delay_us, cancel_after_us, timeout_us }),
         ))
+    }
+
+    fn get_trade_method(&self) -> &'static str {
+        if self.options.realistic { "await_trade" } else { "trade" }
+    }
+
+    /// Resting offers are decided for 15 s after the last arrival, on a cluster with less and less load.
+    fn get_timing_end_us(&self) -> u64 {
+        let LoadOptions { warmup_s, duration_s, .. } = self.options.load;
+        if self.options.realistic { (u64::from(warmup_s) + duration_s as u64) * SECOND_US } else { u64::MAX }
+    }
+
+    fn handle_right_offer(&mut self, swap: &Swap) {
+        self.in_flight_count += usize::from(swap.right_delay_us >= Some(*REST_US.start()));
     }
 
     fn handle_completion(&mut self, operation: &Operation) {
@@ -253,30 +312,5 @@ impl OperationSource for SwapSource<'_> {
             self.in_flight_count -= usize::from(swap.right_delay_us.is_some());
             list_offered_items(&swap.sides).for_each(|item| _ = self.offered_items.remove(&item));
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn generators_get_even_shares_that_their_agents_match() {
-        let population = StandardPopulation::new(1.0, 1);
-        let agent_weights = compute_zipf_weights(population.agent_count(), ZIPF_EXPONENT);
-        let Division { agent_owners, shares, .. } = divide_market(&population, &agent_weights, 20);
-        for (generator, share) in shares.into_iter().enumerate() {
-            let owned_weights = agent_weights.iter().zip(&agent_owners).filter(|&(_, &owner)| owner == generator);
-            let agent_share: f64 = owned_weights.map(|(weight, _)| weight).sum();
-            assert!((share - 0.05).abs() < 1e-4 && (agent_share - 0.05).abs() < 1e-4, "{share} {agent_share}");
-        }
-    }
-
-    #[test]
-    fn generator_with_load_has_an_agent_in_a_tiny_market() {
-        let population = StandardPopulation::new(0.01, 1);
-        let Division { agent_owners, shares, .. } = divide_market(&population, &compute_zipf_weights(3, 0.8), 8);
-        assert!((shares.iter().sum::<f64>() - 1.0).abs() < 1e-9);
-        assert!((0..8).all(|generator| (shares[generator] > 0.0) == agent_owners.contains(&generator)));
     }
 }

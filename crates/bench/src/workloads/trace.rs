@@ -90,6 +90,20 @@ impl TraceSetup {
         self.purses.contains_key(&purse)
     }
 
+    /// Returns a hash of the set-up that does not depend on the order or the spelling of its lines.
+    pub fn compute_hash(&self) -> u64 {
+        let counts = [self.issuer_count, self.trader_count, self.agent_count].map(u64::from);
+        let describe_issuer = |(&issuer, plan): (&u32, &IssuerPlan)| {
+            [issuer, plan.kind as u32, plan.has_policy.into(), plan.partition_count].map(u64::from)
+        };
+        let purse_words = self.purses.iter().flat_map(|(purse, amount)| {
+            [purse.trader.into(), purse.key.into(), amount.count()].into_iter().chain(amount.items().iter().copied())
+        });
+        let words = counts.into_iter().chain(self.issuers.iter().flat_map(describe_issuer)).chain(purse_words);
+        // Processes of different builds must agree, which the standard hashers do not promise.
+        words.fold(0, |hash: u64, word| (hash.rotate_left(29) ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15))
+    }
+
     fn from_header(line: Option<TraceLine>) -> Result<Self> {
         let Some(TraceLine::Header { version, issuer_count, trader_count, agent_count }) = line else {
             bail!("a trace must start with a header line");
@@ -214,7 +228,7 @@ impl Population for TraceSetup {
     }
 }
 
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TimedOperation {
     pub line: u64,
     pub at_us: u64,

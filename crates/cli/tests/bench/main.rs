@@ -114,6 +114,74 @@ fn replay_writes_each_result_and_then_each_purse() {
     assert_eq!(select_fields(&lines[7..], ["trader", "issuer", "amount"]), expected_purses);
 }
 
+/// Returns a trace in which 40 traders swap, transfer and read, and the final units of each trader's two purses.
+fn create_ring_trace() -> (String, Vec<[u64; 2]>) {
+    let mut lines =
+        vec![json!({"type": "header", "version": 1, "issuer_count": 2, "trader_count": 40, "agent_count": 3})];
+    lines.extend((0..2).map(|issuer| json!({"type": "issuer", "issuer": issuer, "kind": "fungible"})));
+    lines.extend(
+        (0..80).map(|index| json!({"type": "purse", "trader": index / 2, "issuer": index % 2, "amount": 10_000})),
+    );
+    let mut balances = vec![[10_000; 2]; 40];
+    for index in 0..400 {
+        let (left, right, amount, at_us) = (index % 40, (index + 1 + index / 40) % 40, 1 + index as u64, index * 1_000);
+        let is_cancelled = index % 10 == 0;
+        lines.push(json!({"type": "swap", "at_us": at_us, "agent": index % 3, "timeout_us": 600_000_000,
+            "left": {"trader": left, "issuer": 0, "amount": amount}, "right": {"trader": right, "issuer": 1, "amount": 2},
+            "right_delay_us": (!is_cancelled).then_some(index % 2 * 5_000), "cancel_after_us": is_cancelled.then_some(0)}));
+        lines.push(json!({"type": "transfer", "at_us": at_us, "issuer": 1, "from": left, "to": right, "amount": 7}));
+        let (paid_amount, returned_amount) = if is_cancelled { (0, 0) } else { (amount, 2) };
+        balances[left] = [balances[left][0] - paid_amount, balances[left][1] + returned_amount - 7];
+        balances[right] = [balances[right][0] + paid_amount, balances[right][1] + 7 - returned_amount];
+    }
+    (lines.iter().map(|line| format!("{line}\n")).collect(), balances)
+}
+
+#[test]
+fn processes_replay_one_trace_and_a_later_run_reuses_its_setup() {
+    let (cluster, (trace, expected_balances)) = (start_cluster(), create_ring_trace());
+    std::fs::write(cluster.directory().join("trace.jsonl"), trace).unwrap();
+    let arguments = "replay trace.jsonl --deployment ring";
+    let start_process = |index| {
+        let flags =
+            format!("--threads 2 --process-count 2 --process-index {index} --run-name first --history {index}.jsonl");
+        start_remote_benchmark(&cluster, &format!("{arguments} {flags}"))
+    };
+    let [first_report, second_report] = [1, 0].map(start_process).map(read_report);
+    let (mut balances, mut result_count) = (vec![[0; 2]; 40], 0);
+    for index in 0..2 {
+        for line in std::fs::read_to_string(cluster.directory().join(format!("{index}.jsonl"))).unwrap().lines() {
+            let line: Value = serde_json::from_str(line).unwrap();
+            let get_number = |name: &str| line[name].as_u64().unwrap();
+            match line["type"].as_str() {
+                Some("purse") => {
+                    balances[get_number("trader") as usize][get_number("issuer") as usize] += get_number("amount")
+                }
+                _ => result_count += 1,
+            }
+        }
+    }
+    assert_eq!((balances, result_count), (expected_balances, 400 + 360 + 400));
+    let later_report = read_report(start_remote_benchmark(&cluster, &format!("{arguments} --threads 3")));
+    for report in [first_report, second_report, later_report] {
+        let counts =
+            ["settled_count", "refunded_count", "other_ok_count", "checked_purse_count"].map(|name| &report[name]);
+        assert_eq!(counts, [360, 40, 400, 80], "{report}");
+    }
+}
+
+#[test]
+fn realistic_swaps_settle_through_the_http_api() {
+    let report = run_benchmark("swap --local-nodes 3 --scale 0.0003 --rate 100 --duration-s 2 --realistic --http");
+    assert!(report["settled_count"].as_u64() > Some(100) && report["unchecked_purse_count"].is_null(), "{report}");
+}
+
+#[test]
+fn many_threads_share_the_busiest_cells() {
+    let report = run_benchmark("swap --local-nodes 3 --scale 0.002 --rate 1000 --duration-s 2 --threads 16");
+    assert!(report["settled_count"].as_u64() > Some(1_000) && report["checked_purse_count"] == 14_800, "{report}");
+}
+
 #[test]
 fn processes_share_a_deployment_and_a_later_run_reuses_it() {
     let cluster = start_cluster();
