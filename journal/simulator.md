@@ -120,8 +120,9 @@ Seeds 0 to 99,999 then passed at 089a612: 15 simulated days, in 16 minutes.
 No seed broke one of the five promises, and two stalled.
 
 - **31961** was the simulator's error. A wiped machine's join was in flight when the operator removed it, so it became a member that never ran.
-- **5191 is open.** While one link was broken, a move demoted the outgoing voter 20 ms after it began, before the new replica had data. Serving the snapshot
+- **5191** was a fault of the system. While one link was broken, a move demoted the outgoing voter 20 ms after it began, before the new replica had data. Serving the snapshot
   then exposed older damage on one of the two remaining voters, and the shard waited. That is two faults, but without the demotion it would have had a
-  quorum. Excluding broken links from that check was rejected as less strict.
+  quorum. Excluding broken links from that check was rejected as less strict. A voter that the leader cannot reach is now
+  demoted only if the remaining follower misses it too, whether or not it is outgoing. A longer timeout would only have moved the failure.
 
 Earlier, seed 9969 met two faults in the single-fault check: a crash point that no recovery had reached was still armed. The check now disarms them.
