@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use grid::Grid;
-use kenvat_protocol::cluster::{ClusterMap, NodeState, Placement};
+use kenvat_protocol::cluster::{ClusterMap, NodeRecord, NodeState, Placement};
 use kenvat_protocol::codec::write_value;
 use kenvat_protocol::{NodeId, ShardId, Timestamp, WorkerId};
 use links::Links;
@@ -121,10 +121,19 @@ impl Router {
         Some(LeaderHint { shard, leader: known.leader?, term: known.term })
     }
 
-    /// Returns the worker to which records for `shard` are addressed.
+    /// Returns the worker to which records for `shard` are addressed. It is never on a removed node, which has no link
+    /// whose failure would make anybody look for its successor.
     pub fn get_presumed_leader(&self, shard: ShardId) -> Option<WorkerId> {
         match self.leaders.get(shard.0 as usize) {
-            Some(known) => known.leader.or_else(|| self.map.get_placement(shard)?.replicas.first().copied()),
+            Some(known) => {
+                let replicas = self.map.get_placement(shard)?.replicas.iter().copied();
+                let is_removed = |node: &NodeRecord| node.state == NodeState::Removed;
+                known
+                    .leader
+                    .into_iter()
+                    .chain(replicas)
+                    .find(|id| !self.map.get_node(id.node()).is_some_and(is_removed))
+            }
             None => (shard == ShardId::CONTROL).then_some(FOUNDING_WORKER),
         }
     }

@@ -1,7 +1,7 @@
 //! Follows one record through the routers of a grid with three rows.
 
 use kenvat_protocol::ConnectionId;
-use kenvat_protocol::cluster::{NodeDescriptor, NodeRecord, Placement};
+use kenvat_protocol::cluster::{NodeDescriptor, Placement};
 use kenvat_protocol::codec::Reader;
 
 use super::*;
@@ -84,4 +84,15 @@ fn avoids_any_single_link_that_is_down() {
             assert!(is_delivered, "path {path:?} to {destination}, down_link {down_link:?}");
         }
     }
+}
+
+#[test]
+fn addresses_another_replica_when_the_known_leader_is_removed() {
+    let mut router = create_router(9, &[]);
+    let mut map = router.map().clone();
+    map.placements[0].replicas = [1, 2, 3].map(get_worker).into();
+    map.nodes[0].state = NodeState::Removed;
+    router.set_map(map);
+    router.record_leader(LeaderHint { shard: ShardId::CONTROL, leader: get_worker(1), term: 2 });
+    assert_eq!(router.get_presumed_leader(ShardId::CONTROL), Some(get_worker(2)));
 }

@@ -34,6 +34,7 @@ pub struct Node {
     pub was_duplicated: bool,
     /// The number of faults in progress that fail its reads.
     pub read_fault_count: u32,
+    pub had_read_fault: bool,
     pub clock_offset_us: i64,
     pub stopped_until: Timestamp,
     pub paused_until: Timestamp,
@@ -56,6 +57,7 @@ impl Node {
             dormant: None,
             was_duplicated: false,
             read_fault_count: 0,
+            had_read_fault: false,
             clock_offset_us: 0,
             stopped_until: Timestamp::ZERO,
             paused_until: Timestamp::ZERO,
@@ -66,6 +68,12 @@ impl Node {
 
     pub fn is_running(&self) -> bool {
         !self.threads.is_empty()
+    }
+
+    /// Returns whether a replica may be unreadable, or not yet rebuilt after it was.
+    pub fn may_lack_replicas(&self) -> bool {
+        let is_ready = self.is_running() && self.threads.iter().all(|thread| thread.worker.is_ready());
+        self.read_fault_count > 0 || self.had_read_fault && !is_ready
     }
 
     pub fn may_report_damage(&self) -> bool {

@@ -45,7 +45,7 @@ fn select_faulty_node(cluster: &mut Cluster, candidate_index: usize) -> Option<u
     if let Some(node_index) = cluster.nodes.iter().position(|node| node.has_faulty_disk) {
         return Some(node_index);
     }
-    if cluster.nodes.iter().any(|node| node.read_fault_count > 0) {
+    if cluster.nodes.iter().any(|node| node.may_lack_replicas()) {
         return None;
     }
     // Until the control group has formed, the founder's disk is the only copy of the cluster map.

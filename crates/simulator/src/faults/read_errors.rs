@@ -25,6 +25,7 @@ pub async fn fail_reads(simulation: &Simulation, node_indexes: &[usize], read_co
     for &node_index in node_indexes {
         let cluster = &mut *simulation.cluster.borrow_mut();
         cluster.nodes[node_index].read_fault_count += 1;
+        cluster.nodes[node_index].had_read_fault = true;
         cluster.nodes[node_index].disks.iter().for_each(|disk| disk.fail_next_reads(read_count));
         if cluster.random.random_ratio(2, 3) {
             cluster.stop_node(node_index, false);

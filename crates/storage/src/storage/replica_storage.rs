@@ -119,10 +119,8 @@ impl ReplicaStorage for Storage {
             return;
         }
         // Share the cached entry's memory, or else copy, so that `batch` keeps no larger buffer alive.
-        let batch = match slot.data.as_ref().filter(|data| data.ends_with(&batch)) {
-            Some(data) => data.slice(data.len() - batch.len()..),
-            None => Bytes::copy_from_slice(&batch),
-        };
+        let is_cached = |data: &Bytes| data.as_ptr_range().end == batch.as_ptr_range().end && data.len() >= batch.len();
+        let batch = if slot.data.as_ref().is_some_and(is_cached) { batch } else { Bytes::copy_from_slice(&batch) };
         let added_bytes = replica.store.memtable.push_batch(batch);
         let is_replica_full = replica.store.memtable.size_bytes() >= replica_limit_bytes;
         self.memtable_bytes += added_bytes;
