@@ -29,6 +29,7 @@ current figures.
 | [nearly-full-disks](nearly-full-disks.md) | What happens before a disk fills |
 | [reply-windows](reply-windows.md) | Why replies cannot fill a disk |
 | [exhaustion-attacks](exhaustion-attacks.md) | What one account can do to a node's memory and disk |
+| [batch-bounds](batch-bounds.md) | Why every batch can be replicated |
 | [scans-over-deleted-keys](scans-over-deleted-keys.md) | Why a queue does not scan its deleted keys |
 
 ## Messages and overload

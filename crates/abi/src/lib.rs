@@ -254,6 +254,8 @@ define_codes! {
         SetAccount = 15,
         /// `[has_tasks]`: in a trial [`InputKind::Export`] turn, says whether a task is in progress, and ends the turn.
         ReportTasks = 16,
+        /// `[status, text slice]`: undoes a contract's `Call` turn, and answers the call with that error.
+        Reject = 17,
     }
 }
 

@@ -4,12 +4,15 @@
 //! back all output until the batch that the output reveals has committed.
 
 mod admission;
+mod batch_limits;
 mod built_in;
 mod channels;
+mod delivery_queue;
 mod failure;
 mod gate;
 mod input_queue;
 mod load_shedding;
+mod metered_state;
 mod object_ids;
 mod overlay;
 mod quotas;

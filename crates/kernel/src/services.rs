@@ -13,6 +13,7 @@ use crate::gate::OutputGate;
 use crate::overlay::StateOverlay;
 use crate::reply_windows::ReplyWindows;
 use crate::router::Router;
+use crate::sessions::TokenUsages;
 use crate::tables::{LAST_SERIAL, create_key};
 use crate::vats::{Refusal, Standby, Vats};
 use crate::work_budget::WorkBudget;
@@ -31,6 +32,7 @@ pub struct Services {
     pub retained_bytes: usize,
     /// The work of built-in objects.
     pub work_budget: WorkBudget,
+    pub token_usages: TokenUsages,
     /// The shard of the last vat that a home on this shard has placed. It starts at random.
     pub placement_cursor: u32,
     last_serial: u64,
@@ -50,6 +52,7 @@ impl Services {
             batch: WriteBatch::default(),
             retained_bytes: 0,
             work_budget: WorkBudget::default(),
+            token_usages: TokenUsages::default(),
             placement_cursor: context.runtime.rng.random(),
             last_serial: overlay.read_record(context.state, create_key(LAST_SERIAL, 0))?.unwrap_or(0),
             overlay,
@@ -88,9 +91,20 @@ impl Services {
         }
     }
 
+    /// Estimates all writes of the open batch.
+    pub fn estimate_batch_bytes(&self) -> usize {
+        self.get_written_bytes() + self.vats.estimate_unwritten_bytes()
+    }
+
     /// Returns the size of the open batch, apart from the changes that the vats have yet to write.
     pub fn get_open_bytes(&self) -> usize {
+        self.get_written_bytes() + self.retained_bytes
+    }
+
+    /// The same without the memory that the batch only retains.
+    #[inline]
+    pub fn get_written_bytes(&self) -> usize {
         let router_bytes = self.router.channels.open_bytes() + self.router.reply_windows.overlay.dirty_bytes();
-        self.batch.len() + self.overlay.dirty_bytes() + router_bytes + self.retained_bytes
+        self.batch.len() + self.overlay.dirty_bytes() + router_bytes
     }
 }

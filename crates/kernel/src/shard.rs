@@ -15,8 +15,10 @@ use kenvat_protocol::status::{ShardStatus, add_metric};
 use kenvat_protocol::{BatchId, Role, ShardId, Timestamp};
 
 use crate::admission::{Congestion, CongestionReporter, Flow, Notice};
+use crate::batch_limits::{DELIVERY_LIMIT_FACTOR, MAX_INPUT_BYTES, MAX_UNCOMMITTED_BYTES, TURN_LIMIT_FACTOR};
 use crate::built_in::BuiltInObjects;
 use crate::channels::RECOVERY_PERIOD;
+use crate::delivery_queue::DeliveryQueue;
 use crate::gate::GatedOutput;
 use crate::input_queue::InputQueue;
 use crate::reply_windows::{ReplyCharge, Stage};
@@ -54,6 +56,7 @@ pub trait Output {
 pub struct Shard {
     services: Services,
     sessions: Sessions,
+    undelivered: DeliveryQueue,
     congestion: CongestionReporter,
     /// Input that arrived while the shard was saturated, and the shard's packets to itself.
     queued_packets: InputQueue<(ShardId, Bytes)>,
@@ -74,6 +77,7 @@ pub struct Shard {
     checked_token_generation: Option<u64>,
     malformed_packet_count: u64,
     written_bytes: u64,
+    largest_batch_bytes: usize,
     /// That of the worker, for the status.
     mean_pressure: u64,
 }
@@ -98,6 +102,7 @@ impl Shard {
         Ok(Self {
             services,
             sessions,
+            undelivered: DeliveryQueue::open(context.state)?,
             congestion: CongestionReporter::default(),
             queued_packets: InputQueue::new(options.max_queued_input_bytes),
             queued_requests: InputQueue::new(options.max_queued_input_bytes),
@@ -108,11 +113,12 @@ impl Shard {
             received_messages: Vec::new(),
             uncommitted_sizes: VecDeque::new(),
             uncommitted_bytes: 0,
-            max_batch_bytes: options.max_batch_bytes,
-            max_uncommitted_bytes: options.max_uncommitted_bytes,
+            max_batch_bytes: options.max_batch_bytes.min(MAX_INPUT_BYTES),
+            max_uncommitted_bytes: options.max_uncommitted_bytes.min(MAX_UNCOMMITTED_BYTES),
             checked_token_generation: None,
             malformed_packet_count: 0,
             written_bytes: 0,
+            largest_batch_bytes: 0,
             mean_pressure: 0,
         })
     }
@@ -123,7 +129,7 @@ impl Shard {
     }
 
     fn can_take_input(&self) -> bool {
-        self.remaining_input_count > 0 && !self.is_saturated()
+        self.remaining_input_count > 0 && !self.is_saturated() && self.undelivered.is_empty()
     }
 
     /// Handles a packet that shard `from` passed to [`Output::send_packet`].
@@ -198,6 +204,7 @@ impl Shard {
         router.channels.drain_packet(*shard, context.state, &context.runtime.credit, now, |to, _, packet| {
             self.queued_packets.push_input(packet.len(), (to, Bytes::copy_from_slice(packet)), now);
         })?;
+        self.resume_deliveries(context)?;
         self.process_queued_input(context)?;
         let is_recovering = now < self.recovery_end;
         if !is_recovering {
@@ -258,8 +265,8 @@ impl Shard {
 
     /// Turns get a margin above the input's limit, so that constant input cannot starve them.
     fn can_run_turns(&self) -> bool {
-        self.services.get_open_bytes() / 2 < self.max_batch_bytes
-            && self.services.vats.estimate_unwritten_bytes() / 4 < self.max_batch_bytes
+        self.services.get_open_bytes() / DELIVERY_LIMIT_FACTOR < self.max_batch_bytes
+            && self.services.vats.estimate_unwritten_bytes() / TURN_LIMIT_FACTOR < self.max_batch_bytes
             && self.uncommitted_bytes < self.max_uncommitted_bytes
     }
 
@@ -359,7 +366,40 @@ impl Shard {
         Ok(())
     }
 
+    /// Returns whether the open batch has room for the effects of a delivery.
+    #[inline]
+    fn can_deliver(&self) -> bool {
+        self.services.get_written_bytes() / DELIVERY_LIMIT_FACTOR < self.max_batch_bytes
+            && self.services.vats.estimate_unwritten_bytes() / TURN_LIMIT_FACTOR < self.max_batch_bytes
+    }
+
+    fn resume_deliveries(&mut self, context: &mut Context<'_>) -> Result<(), StateError> {
+        while self.can_run_turns()
+            && let Some((from, message)) = self.undelivered.pop_message(&mut self.services.batch)
+        {
+            self.services.retained_bytes += size_of::<Message>() + get_content_bytes(&message) as usize;
+            self.dispatch_message(from, message, context)?;
+            self.deliver_immediate_messages(context)?;
+        }
+        Ok(())
+    }
+
+    /// Delivers `message`, or saves it for a later batch. Either way, messages are dispatched in the order of these calls.
+    #[inline]
     fn deliver_message(
+        &mut self,
+        from: ShardId,
+        message: Message,
+        context: &mut Context<'_>,
+    ) -> Result<(), StateError> {
+        if self.undelivered.is_empty() && self.can_deliver() {
+            return self.dispatch_message(from, message, context);
+        }
+        self.undelivered.push_message(from, message, &mut self.services.batch);
+        Ok(())
+    }
+
+    fn dispatch_message(
         &mut self,
         from: ShardId,
         message: Message,
@@ -405,6 +445,7 @@ impl Shard {
         self.uncommitted_sizes.push_back((batch_id, size_bytes));
         self.uncommitted_bytes += size_bytes;
         self.written_bytes += batch.len() as u64;
+        self.largest_batch_bytes = self.largest_batch_bytes.max(batch.len());
         if is_injected(Defect::OutputBeforeCommit) {
             gate.release_output(batch_id);
             router.channels.release_output(batch_id);
@@ -460,14 +501,19 @@ impl Shard {
     /// that waits to be taken does not count.
     pub fn next_deadline(&self) -> Timestamp {
         let Services { vats, router, gate, .. } = &self.services;
-        if gate.has_released_output() || (self.has_queued_input() && !self.is_saturated()) {
+        if gate.has_released_output()
+            || (self.has_queued_input() && !self.is_saturated() && self.undelivered.is_empty())
+        {
             return Timestamp::ZERO;
         }
         let output_deadline = router.channels.next_output_deadline();
         if !self.can_run_turns() {
             return output_deadline;
         }
-        if self.services.withheld_releases.is_due() || router.reply_windows.has_due_flows() {
+        if !self.undelivered.is_empty()
+            || self.services.withheld_releases.is_due()
+            || router.reply_windows.has_due_flows()
+        {
             return Timestamp::ZERO;
         }
         let write_deadline = Some(router.channels.next_write_deadline()).filter(|_| self.uncommitted_sizes.is_empty());
@@ -487,8 +533,9 @@ impl Shard {
         for (name, value) in [
             ("batches_total", self.services.gate.open_batch().0 - 1),
             ("batch_bytes_total", self.written_bytes),
+            ("largest_batch_bytes", self.largest_batch_bytes as u64),
             ("uncommitted_bytes", self.uncommitted_bytes as u64),
-            ("runnable_messages", self.services.vats.get_backlog()),
+            ("runnable_messages", self.services.vats.get_backlog() + self.undelivered.len() as u64),
             ("resident_sessions", self.sessions.resident_count() as u64),
             ("overloaded_calls_total", self.services.router.refused_call_count),
             ("held_reply_bytes", self.services.router.reply_windows.sum_bytes(Stage::Held)),

@@ -69,6 +69,12 @@ pub const ACCOUNT_COUNT: u8 = 61;
 /// `[account, code hash; 2]`: this shard holds the module for an upload of the account.
 pub const UPLOAD_COPIES: u8 = 62;
 
+/// `[index, sender's shard]`: an accepted message that waits for a batch with room for its effects.
+pub const UNDELIVERED_MESSAGES: u8 = 17;
+
+/// `[token serial]`: what the sessions of a token use.
+pub const TOKEN_USAGE: u8 = 18;
+
 pub const fn create_key(table: u8, first_part: u64) -> StateKey {
     StateKey::new(table, [first_part, 0, 0])
 }

@@ -10,7 +10,7 @@ use crate::object_ids::OPERATOR_ACCOUNT;
 /// An account may use one part in this many of the time.
 const TIME_SHARE_DIVISOR: u32 = 4;
 /// How far an account may run ahead of its share.
-const MAX_DEBT: Duration = Duration::from_secs(8);
+const MAX_DEBT: Duration = Duration::from_secs(3);
 
 /// Estimates of CPU time.
 pub const LOOKUP_COST: Duration = Duration::from_nanos(250);
@@ -18,7 +18,8 @@ pub const CALL_COST: Duration = Duration::from_micros(3);
 pub const SCAN_COST: Duration = Duration::from_micros(100);
 pub const MESSAGE_COST: Duration = Duration::from_micros(10);
 pub const PAYLOAD_BYTE_COST: Duration = Duration::from_nanos(2);
-pub const VALIDATED_BYTE_COST: Duration = Duration::from_nanos(20);
+pub const HASHED_BYTE_COST: Duration = Duration::from_nanos(2);
+pub const WRITTEN_BYTE_COST: Duration = Duration::from_nanos(5);
 
 #[derive(Default)]
 pub struct WorkBudget {
@@ -28,7 +29,13 @@ pub struct WorkBudget {
 
 impl WorkBudget {
     pub fn has_budget(&self, account: AccountId, now: Timestamp) -> bool {
-        account == OPERATOR_ACCOUNT || self.repaid_at.get(&account).is_none_or(|&repaid_at| repaid_at - now < MAX_DEBT)
+        self.has_budget_for_token(account, false, now)
+    }
+
+    /// The holders of delegated tokens stop at half of the budget, which leaves the rest to the account's owner.
+    pub fn has_budget_for_token(&self, account: AccountId, is_delegated: bool, now: Timestamp) -> bool {
+        let max_debt = if is_delegated { MAX_DEBT / 2 } else { MAX_DEBT };
+        account == OPERATOR_ACCOUNT || self.repaid_at.get(&account).is_none_or(|&repaid_at| repaid_at - now < max_debt)
     }
 
     pub fn charge_work(&mut self, account: AccountId, cost: Duration, now: Timestamp) {

@@ -1,8 +1,8 @@
 //! A bump allocator with a LIFO free list per size class.
 //!
 //! Every heap word that a turn changes is replicated, so the allocator changes few: one to allocate and two to free.
-//! LIFO reuse also puts a record where a similar one was, whose equal words then do not change. Blocks are never split
-//! or merged, so the heap is the sum of each class's peak.
+//! LIFO reuse also puts a record where a similar one was, whose equal words then do not change. Blocks of up to 16 KiB
+//! are never split or merged. Larger ones are, so that inputs of many sizes do not each leave a block behind.
 #![allow(unsafe_code)]
 
 const ALIGNMENT_BYTES: usize = 8;
@@ -34,6 +34,17 @@ mod global {
     use crate::local::VatLocal;
 
     const PAGE_BYTES: usize = 65_536;
+    /// A larger block is freed to [`Allocator::free_ranges`].
+    const MAX_CLASS_BYTES: usize = 16 << 10;
+
+    /// The start of free memory that any class can use.
+    #[repr(C)]
+    struct FreeRange {
+        next: Link,
+        size: Cell<usize>,
+    }
+
+    type Link = Cell<*mut FreeRange>;
 
     unsafe extern "C" {
         /// The linker's symbol for the end of the static data.
@@ -45,17 +56,96 @@ mod global {
         end_address: Cell<usize>,
         /// The first word of a free block points to the next one.
         free_lists: [Cell<*mut u8>; CLASS_COUNT],
+        /// In ascending order. No range touches another one or `end_address`.
+        free_ranges: Link,
     }
 
     #[global_allocator]
     static ALLOCATOR: VatLocal<Allocator> = VatLocal::new(Allocator {
         end_address: Cell::new(0),
         free_lists: [const { Cell::new(ptr::null_mut()) }; CLASS_COUNT],
+        free_ranges: Cell::new(ptr::null_mut()),
     });
+
+    fn follow_link(link: &Link) -> Option<&'static FreeRange> {
+        // SAFETY: a link is null or points to a header that `write_range` wrote into memory that is still free.
+        unsafe { link.get().as_ref() }
+    }
+
+    /// # Safety
+    ///
+    /// The `size` bytes at `address` must be free and in no other range. Both must be positive multiples of the alignment.
+    unsafe fn write_range(link: &Link, address: usize, size: usize, next: *mut FreeRange) {
+        link.set(ptr::with_exposed_provenance_mut(address));
+        // SAFETY: a header has the size of the alignment.
+        unsafe { link.get().write(FreeRange { next: Cell::new(next), size: Cell::new(size) }) };
+    }
+
+    /// Cuts a block from the first range that is large enough.
+    fn take_from_range(block_bytes: usize) -> Option<ptr::NonNull<u8>> {
+        let mut link = &ALLOCATOR.free_ranges;
+        loop {
+            let (range, block) = (follow_link(link)?, link.get().cast::<u8>());
+            let (size, next) = (range.size.get(), range.next.get());
+            if size > block_bytes {
+                // SAFETY: the rest of the range stays free.
+                unsafe { write_range(link, block.addr() + block_bytes, size - block_bytes, next) };
+                return ptr::NonNull::new(block);
+            } else if size == block_bytes {
+                link.set(next);
+                return ptr::NonNull::new(block);
+            } else if size <= MAX_CLASS_BYTES {
+                // A remainder joins the largest class that it can hold, so that no search passes it again.
+                link.set(next);
+                // SAFETY: the range is free, and at least as large as a block of that class.
+                unsafe { push_free_block(block, select_class(size + 1).0 - 1) };
+            } else {
+                link = &range.next;
+            }
+        }
+    }
+
+    /// # Safety
+    ///
+    /// See [`write_range`].
+    #[cold]
+    #[inline(never)]
+    unsafe fn free_range(mut start: usize, size: usize) {
+        let (mut link, mut end) = (&ALLOCATOR.free_ranges, start + size);
+        while let Some(range) = follow_link(link).filter(|_| link.get().addr() <= end) {
+            let (range_start, range_end) = (link.get().addr(), link.get().addr() + range.size.get());
+            if range_end < start {
+                link = &range.next;
+            } else {
+                (start, end) = (start.min(range_start), end.max(range_end));
+                link.set(range.next.get());
+            }
+        }
+        if end == ALLOCATOR.end_address.get() {
+            ALLOCATOR.end_address.set(start);
+        } else {
+            // SAFETY: the memory is the caller's block, and the ranges next to it, which are unlinked.
+            unsafe { write_range(link, start, end - start, link.get()) };
+        }
+    }
+
+    /// # Safety
+    ///
+    /// `block` must be free, aligned and at least as large as the blocks of `class`.
+    #[inline(always)]
+    unsafe fn push_free_block(block: *mut u8, class: usize) {
+        // SAFETY: every block has the size and alignment of a pointer.
+        unsafe { block.cast::<*mut u8>().write(ALLOCATOR.free_lists[class % CLASS_COUNT].replace(block)) };
+    }
 
     #[cold]
     #[inline(never)]
     fn extend_heap(size: usize, alignment: usize) -> Option<ptr::NonNull<u8>> {
+        if alignment <= ALIGNMENT_BYTES
+            && let Some(block) = take_from_range(select_class(size).1)
+        {
+            return Some(block);
+        }
         let start = ALLOCATOR.end_address.get().max((&raw const __heap_base).addr());
         let start = start.checked_next_multiple_of(alignment.max(ALIGNMENT_BYTES))?;
         let end = start.checked_add(select_class(size).1)?;
@@ -84,13 +174,19 @@ mod global {
     /// `block` must come from `allocate_block` with the same `size`, and must not be used again.
     #[inline(never)]
     unsafe fn free_block(block: *mut u8, size: usize) {
-        let free_list = &ALLOCATOR.free_lists[select_class(size).0 % CLASS_COUNT];
-        // SAFETY: every block has the size and alignment of a pointer.
-        unsafe { block.cast::<*mut u8>().write(free_list.replace(block)) };
+        let (class, block_bytes) = select_class(size);
+        // SAFETY: the caller gives up the block, whose size is that of its class.
+        unsafe {
+            if size > MAX_CLASS_BYTES {
+                free_range(block.expose_provenance(), block_bytes)
+            } else {
+                push_free_block(block, class)
+            }
+        }
     }
 
-    // SAFETY: blocks are disjoint, aligned and as large as any size of their class, and each is either allocated or in
-    // one free list.
+    // SAFETY: blocks are disjoint, aligned and as large as any size of their class, and each is either allocated, in
+    // one free list or in one range.
     unsafe impl GlobalAlloc for VatLocal<Allocator> {
         unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
             allocate_block(layout.size(), layout.align())

@@ -2,7 +2,7 @@
 
 use core::cell::{Cell, OnceCell};
 
-use kenvat_abi::{InputKind, ROOT_OBJECT};
+use kenvat_abi::{InputKind, ROOT_OBJECT, Syscall};
 use kenvat_interface::decode_payload;
 
 use crate::call_id::{Route, decode_id};
@@ -10,6 +10,7 @@ use crate::input::{self, Input};
 use crate::local::VatLocal;
 use crate::log::{abort_turn, install_panic_hook};
 use crate::object::{call_exported_object, call_object};
+use crate::syscall::{get_address, invoke_syscall};
 use crate::waiter;
 use crate::{Call, DecodeOwned, Error, Object, Reply, Response, Result, Shared, Status, task};
 
@@ -140,8 +141,21 @@ fn handle_call<T: Contract>(this: &Shared<T>, input: Input<'_>) {
         ROOT_OBJECT => call_object(this, &mut call),
         _ => T::dispatch_facet(this, object_id, &mut call),
     };
-    call.take_reply::<()>().send_if_error(result);
+    if let Err(error) = result {
+        reject_call(&mut call, error);
+    }
     task::run_tasks();
+}
+
+/// Answers a call that has reached no method. Undoing its turn frees all that its input and its arguments have allocated.
+#[cold]
+#[inline(never)]
+fn reject_call(call: &mut Call<'_>, error: Error) {
+    if input::is_in_heap() && error.status() != Status::Application {
+        let text = error.message().as_bytes();
+        invoke_syscall(Syscall::Reject, &[error.status() as u64, get_address(text), text.len() as u64]);
+    }
+    call.take_reply::<()>().send_error(error);
 }
 
 #[inline(never)]

@@ -92,6 +92,11 @@ pub fn get_header() -> InputHeader {
     unsafe { CURRENT_INPUT.get().read() }
 }
 
+/// Returns whether the input was too large for the stack.
+pub fn is_in_heap() -> bool {
+    CURRENT_INPUT.get().addr() >= kenvat_abi::SCRATCH_BYTES as usize
+}
+
 /// Calls `function` with the payload of the current turn.
 pub fn inspect_payload<T>(function: impl FnOnce(&[u8]) -> T) -> T {
     let header = get_header();

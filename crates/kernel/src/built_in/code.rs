@@ -19,7 +19,7 @@ use crate::quotas::{MAX_SHARD_MODULE_BYTES, MAX_UPLOADED_BYTES};
 use crate::tables::{UPLOAD_COPIES, UPLOADS, create_hash_key};
 use crate::value::Value;
 use crate::vats::{DrainPolicy, Refusal, Validation, VatCode};
-use crate::work_budget::VALIDATED_BYTE_COST;
+use crate::work_budget::HASHED_BYTE_COST;
 
 /// What an upload counts towards its quota besides the module, so that the number of uploads is bounded too.
 const UPLOAD_OVERHEAD_BYTES: u64 = 4096;
@@ -178,23 +178,16 @@ impl BuiltInObjects<'_, '_> {
         ))
     }
 
-    fn store_module(&mut self, call: &Call<'_>, hash: CodeHash, code: Bytes) -> Result<(), StateError> {
-        self.charge_work(call, VALIDATED_BYTE_COST * code.len() as u32);
+    fn store_module(&mut self, hash: CodeHash, code: Bytes) -> Result<(), StateError> {
         self.services.vats.store_module(hash, code, &mut self.context.as_vat_context())
     }
 
     /// Holds the module until [`Self::release_upload`]. Both are idempotent, because a home learns late of a refusal.
-    fn store_upload(
-        &mut self,
-        call: &Call<'_>,
-        account: AccountId,
-        hash: CodeHash,
-        code: Bytes,
-    ) -> Result<(), StateError> {
+    fn store_upload(&mut self, account: AccountId, hash: CodeHash, code: Bytes) -> Result<(), StateError> {
         let key = create_hash_key(UPLOAD_COPIES, account.0, &hash.0);
         if !self.has_record(key)? {
             self.services.overlay.put_record(key, &());
-            self.store_module(call, hash, code)?;
+            self.store_module(hash, code)?;
         }
         Ok(())
     }
@@ -228,7 +221,10 @@ impl BuiltInObjects<'_, '_> {
         let (hash, code, uploader) = match transfer {
             CodeTransfer::Stored(hash) => (hash, None, None),
             CodeTransfer::Upload(account, hash, code) => (hash, Some(code), Some(account)),
-            CodeTransfer::Inline(code) => (CodeHash::from_code(&code), Some(code), None),
+            CodeTransfer::Inline(code) => {
+                self.charge_work(call, HASHED_BYTE_COST * code.len() as u32);
+                (CodeHash::from_code(&code), Some(code), None)
+            }
         };
         let charge = self.check_module_quota(hash, code.as_ref(), code_use).inspect_err(|_| {
             if let Some(account) = uploader {
@@ -237,8 +233,8 @@ impl BuiltInObjects<'_, '_> {
             }
         })?;
         match (code, uploader) {
-            (Some(code), Some(account)) => self.store_upload(call, account, hash, code)?,
-            (Some(code), None) => self.store_module(call, hash, code)?,
+            (Some(code), Some(account)) => self.store_upload(account, hash, code)?,
+            (Some(code), None) => self.store_module(hash, code)?,
             (None, _) => {}
         }
         if let Some((account, size_bytes)) = charge {
@@ -357,7 +353,7 @@ pub fn upload_module(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> M
             objects.services.vats.storage_allowance(),
             record.uploaded_bytes,
         )?;
-        objects.store_upload(call, account, hash, code)?;
+        objects.store_upload(account, hash, code)?;
         let mut upload = UploadRecord { hash, size_bytes, shard_bitmap: Vec::new() };
         upload.insert_shard(objects.services.shard);
         objects.services.overlay.put_record(key, &upload);

@@ -1,10 +1,9 @@
 //! Operations on one vat: those of its control facet, the operator's, and attestation for any holder of a reference.
 
-use kenvat_protocol::message::{MAX_PAYLOAD_BYTES, ObjectReference, Restriction};
-use kenvat_protocol::state::StateError;
-use kenvat_protocol::{CodeHash, Role, Status, VatId};
+use kenvat_protocol::message::{ObjectReference, Restriction};
+
+use kenvat_protocol::{Role, Status, VatId};
 use serde::{Deserialize, Serialize};
-use wasmparser::{Parser, Payload};
 
 use super::code::{CodeSource, CodeUse, UpgradeOptions};
 use super::{BuiltInObjects, Call, Method, MethodResult, Outcome, PeerRequest, REPLY_NULL};
@@ -12,10 +11,6 @@ use crate::failure::Failure;
 use crate::value::Value;
 use crate::vats::VatDescription;
 use crate::work_budget::SCAN_COST;
-
-const INTERFACE_SECTION: &str = "kenvat.interface";
-/// Leaves room for the other fields in a payload that a contract can receive.
-const MAX_INTERFACE_BYTES: usize = MAX_PAYLOAD_BYTES / 2;
 
 /// The methods of a control facet.
 pub const METHODS: &[Method] = &[
@@ -93,9 +88,12 @@ impl BuiltInObjects<'_, '_> {
                 REPLY_NULL
             }
             VatOperation::Delete => {
-                let account = self.get_vat_description(vat)?.account;
+                let VatDescription { account, state, .. } = self.get_vat_description(vat)?;
                 self.services.vats.delete(vat, &mut self.context.as_vat_context())??;
-                self.report_released_vat(account);
+                // A spawn that is still waiting fails, and releases the vat itself.
+                if state != "starting" {
+                    self.report_released_vat(account);
+                }
                 REPLY_NULL
             }
         }
@@ -115,25 +113,11 @@ impl BuiltInObjects<'_, '_> {
                 self.get_vat_description(vat)?;
             description.code_hash = Some(code_hash.to_string());
             description.upgradable = is_upgradable;
-            description.interface = self.read_interface(code_hash)?;
+            description.interface = self.services.vats.read_interface(code_hash, &mut self.context.as_vat_context())?;
             description.details =
                 has_details.then_some(Details { account: account.0, state, heap_bytes, inbox_message_count });
         }
         Ok(Outcome::Reply(Value::from_data(description)))
-    }
-
-    /// Returns the module's interface sections, unless they are absent, too large or not UTF-8.
-    fn read_interface(&mut self, hash: CodeHash) -> Result<Option<String>, StateError> {
-        let code = self.services.vats.read_module(hash, &mut self.context.as_vat_context())?.unwrap_or_default();
-        let mut interface = Vec::new();
-        for payload in Parser::new(0).parse_all(&code).map_while(Result::ok) {
-            if let Payload::CustomSection(section) = payload
-                && section.name() == INTERFACE_SECTION
-            {
-                interface.extend_from_slice(section.data());
-            }
-        }
-        Ok(String::from_utf8(interface).ok().filter(|text| (1..=MAX_INTERFACE_BYTES).contains(&text.len())))
     }
 }
 

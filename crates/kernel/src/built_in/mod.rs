@@ -34,11 +34,13 @@ use self::peer::{Caller, PeerRequest};
 pub use self::reply_releases::WithheldReleases;
 use crate::Context;
 use crate::failure::Failure;
+use crate::metered_state::MeteredState;
 use crate::object_ids::{ADMINISTRATION, KERNEL_PEER_OBJECT};
 use crate::services::Services;
 use crate::sessions::Sessions;
 use crate::value::{References, Value};
-use crate::work_budget::{CALL_COST, PAYLOAD_BYTE_COST};
+use crate::vats::get_content_bytes;
+use crate::work_budget::{CALL_COST, PAYLOAD_BYTE_COST, WRITTEN_BYTE_COST};
 
 /// Builds a [`Value::Map`] whose fields are serializable data.
 macro_rules! data_map {
@@ -99,7 +101,22 @@ pub struct BuiltInObjects<'a, 'context> {
 
 impl BuiltInObjects<'_, '_> {
     /// Handles a message for a vat whose role is [`Role::Kernel`] or [`Role::Account`].
+    ///
+    /// Whatever the method is, the message's account is charged for the payload and for all that is read and written.
     pub fn deliver_message(&mut self, message: Message) -> Result<(), StateError> {
+        let Context { clock, state, runtime, shard_count } = self.context;
+        let (account, mut state) = (message.account, MeteredState::new(*state));
+        let mut cost = CALL_COST + PAYLOAD_BYTE_COST * get_content_bytes(&message) as u32;
+        let initial_bytes = self.services.estimate_batch_bytes();
+        let context = &mut Context { clock: *clock, state: &mut state, runtime, shard_count: *shard_count };
+        BuiltInObjects { services: self.services, sessions: self.sessions, context }.handle_message(message)?;
+        cost += state.get_cost()
+            + WRITTEN_BYTE_COST * self.services.estimate_batch_bytes().saturating_sub(initial_bytes) as u32;
+        self.services.work_budget.charge_work(account, cost, clock.now);
+        Ok(())
+    }
+
+    fn handle_message(&mut self, message: Message) -> Result<(), StateError> {
         let (target, method, reply) = match &message.kind {
             MessageKind::Reply { target, status } => {
                 return self.resume_pending_call(target.call_id, *status, &message);
@@ -142,14 +159,19 @@ impl BuiltInObjects<'_, '_> {
         if call.references.iter().any(|reference| matches!(reference, Reference::Reply(_))) {
             return Err(Failure::new_invalid_argument(format!("{name} takes no right to reply as an argument")));
         }
-        if !self.services.work_budget.has_budget(call.caller.account, self.context.clock.now) {
-            let reason = format!("account {} calls built-in objects too often; retry later", call.caller.account);
-            return Err(Failure::new_refusal(Status::Overloaded, reason));
-        }
-        self.charge_work(&call, CALL_COST + PAYLOAD_BYTE_COST * call.payload.len() as u32);
+        self.check_budget(&call)?;
         handler(self, &Call { signature: (name, parameters), ..call })
     }
 
+    fn check_budget(&self, call: &Call<'_>) -> Result<(), Failure> {
+        if self.services.work_budget.has_budget(call.caller.account, self.context.clock.now) {
+            return Ok(());
+        }
+        let reason = format!("account {} calls built-in objects too often; retry later", call.caller.account);
+        Err(Failure::new_refusal(Status::Overloaded, reason))
+    }
+
+    /// Charges for work that the reads and writes of `call` do not show.
     fn charge_work(&mut self, call: &Call<'_>, cost: Duration) {
         self.services.work_budget.charge_work(call.caller.account, cost, self.context.clock.now);
     }

@@ -21,8 +21,8 @@ use crate::quotas::{NamedValues, QuotaOverrides};
 use crate::reply_windows::ReplyCharge;
 use crate::tables::{PENDING_CALLS, create_key};
 use crate::value::{References, Value};
-use crate::vats::{DrainPolicy, MessageSink, SYSTEM_ACCOUNT, VatCode};
-use crate::work_budget::PAYLOAD_BYTE_COST;
+use crate::vats::{DrainPolicy, MessageSink, SYSTEM_ACCOUNT, VatCode, get_content_bytes};
+use crate::work_budget::WRITTEN_BYTE_COST;
 
 /// Outboxes store the encoding, so new variants go at the end.
 #[derive(Serialize, Deserialize)]
@@ -52,6 +52,24 @@ pub enum PeerRequest {
     ReleaseReply(ReplyCharge),
     UnlistRefusedUpload { account: AccountId, hash: CodeHash, shard: ShardId },
     SendUpgradeWithPolicy { account: AccountId, hash: CodeHash, vat: VatId, policy: DrainPolicy },
+}
+
+/// Returns whether no shard has changed anything for `request` yet. The homes of all shards can send an account's requests
+/// to one, so that one must be able to refuse them.
+fn is_refusable(request: &PeerRequest) -> bool {
+    matches!(
+        request,
+        PeerRequest::LookUp { .. }
+            | PeerRequest::ListDirectory(_)
+            | PeerRequest::ListVats { .. }
+            | PeerRequest::GrantControl { .. }
+            | PeerRequest::SendUpgrade { .. }
+            | PeerRequest::SendUpgradeWithPolicy { .. }
+            | PeerRequest::OperateOnVat(
+                _,
+                VatOperation::Attest(_) | VatOperation::DescribeInDetail | VatOperation::GetLogs { .. }
+            )
+    )
 }
 
 /// Who waits for the result of a built-in method.
@@ -115,7 +133,8 @@ impl BuiltInObjects<'_, '_> {
     pub(super) fn answer_caller(&mut self, caller: Caller, result: &Value) {
         if let Some(reply) = caller.reply {
             let message = result.to_reply(get_kernel_vat(self.services.shard), caller.account, reply);
-            let cost = PAYLOAD_BYTE_COST * message.payload.len() as u32;
+            // A reply to a session of this shard is written after the method has returned.
+            let cost = WRITTEN_BYTE_COST * get_content_bytes(&message) as u32;
             self.services.work_budget.charge_work(caller.account, cost, self.context.clock.now);
             self.services.router.send(message);
         }
@@ -148,6 +167,9 @@ impl BuiltInObjects<'_, '_> {
                 self.services.shard
             ))
         })?;
+        if is_refusable(&request) {
+            self.check_budget(call)?;
+        }
         match request {
             PeerRequest::CreateHome { account, name, token_hash } => self.create_home(call, account, name, token_hash),
             PeerRequest::RotateToken { account, token_hash } => self.replace_home_tokens(call, account, token_hash),

@@ -6,7 +6,6 @@ use super::{BuiltInObjects, Call, MethodResult, Outcome, PeerRequest, data_map};
 use crate::failure::Failure;
 use crate::object_ids::get_control_facet;
 use crate::value::Value;
-use crate::work_budget::LOOKUP_COST;
 
 /// The records that one page covers, whichever account they belong to.
 const SCANNED_RECORD_COUNT: usize = 1024;
@@ -21,7 +20,7 @@ impl BuiltInObjects<'_, '_> {
     pub(super) fn list_vat_page(&mut self, call: &Call<'_>, account: AccountId, start: VatId) -> MethodResult {
         let context = &mut self.context.as_vat_context();
         let vats = self.services.vats.list_vats(start, SCANNED_RECORD_COUNT + 1, context)?;
-        self.charge_work(call, LOOKUP_COST * vats.len() as u32);
+
         let next_shard = Some(ShardId(start.shard().0 + 1)).filter(|shard| shard.0 <= call.shard_count);
         let next = vats.get(SCANNED_RECORD_COUNT).map(|&(vat, _)| vat).or(next_shard.map(get_first_cursor));
         let own_vats = vats.iter().take(SCANNED_RECORD_COUNT).filter(|(_, description)| description.account == account);

@@ -62,7 +62,8 @@ impl ActiveSession<'_, '_> {
     }
 
     pub fn has_budget(&self) -> bool {
-        self.work_budget.has_budget(self.session.record.token.account, self.context.clock.now)
+        let token = &self.session.record.token;
+        self.work_budget.has_budget_for_token(token.account, token.is_delegated(), self.context.clock.now)
     }
 
     pub fn charge_work(&mut self, cost: Duration) {
@@ -114,6 +115,16 @@ impl ActiveSession<'_, '_> {
             payload.len(),
             if is_built_in { MAX_BUILT_IN_PAYLOAD_BYTES } else { MAX_PAYLOAD_BYTES },
         )?;
+        let token = &self.session.record.token;
+        if is_built_in
+            && token.is_delegated()
+            && !self.services.work_budget.has_budget_for_token(token.account, true, self.context.clock.now)
+        {
+            return Err(Failure::new_refusal(
+                Status::Overloaded,
+                "the account's tokens call built-in objects too often; retry later",
+            ));
+        }
         check_size("method name length", method.len(), MAX_METHOD_BYTES)?;
         check_size("reference count", handles.len(), MAX_REFERENCE_COUNT)?;
         let (sender, account) = (self.session.id, self.session.record.token.account);

@@ -111,7 +111,10 @@ impl Sessions {
             overlay.delete(key);
         }
         services.vats.modify_usage(record.token.account, &mut context.as_vat_context())?.session_count -= 1;
-        replace_charged_usage(record.token.account, [charged_usage, SessionUsage::default()], services, context)?;
+        replace_charged_usage(&record.token, [charged_usage, SessionUsage::default()], services, context)?;
+        record
+            .token
+            .update_usage(services, context, |usage| usage.session_count = usage.session_count.saturating_sub(1))?;
         services.batch.put(create_key(ENDED_SESSIONS, index), &[]);
         services.vats.refund_agent_offers(VatId::new(services.shard, Role::Session, index));
         self.schedule_cleanup(services);

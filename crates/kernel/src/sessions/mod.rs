@@ -4,6 +4,7 @@ mod commands;
 mod maintenance;
 mod session;
 mod slots;
+mod token_usage;
 mod tokens;
 mod usage;
 
@@ -26,6 +27,7 @@ use self::maintenance::{Maintenance, get_current_day};
 pub use self::session::send_saved_events;
 use self::session::{Progress, Session, SessionRecord, create_index_key};
 use self::slots::Slots;
+pub use self::token_usage::TokenUsages;
 pub use self::tokens::{find_token, insert_token};
 use crate::Context;
 use crate::failure::Failure;
@@ -205,8 +207,9 @@ impl Sessions {
         QuotaOverrides::read(token.account, &services.overlay, context.state)?.check_usage(
             MAX_SESSIONS,
             services.vats.storage_allowance(),
-            session_count,
+            token.weigh_session_count(session_count, token.read_usage(services, context.state)?),
         )?;
+        token.update_usage(services, context, |usage| usage.session_count += 1)?;
 
         let id = VatId::new(services.shard, Role::Session, services.allocate_serial());
         let record = SessionRecord::new(token, key);

@@ -3,12 +3,14 @@
 //! A reply that arrives is always saved. The quotas therefore stop commands: one limits the events and references that are
 //! saved, and the other the number of replies that can still arrive. [`crate::reply_windows`] bounds their size.
 
+use kenvat_protocol::Status;
 use kenvat_protocol::session::{CANCEL_METHOD, MAX_SAVED_EVENT_BYTES, MAX_SLOT_COUNT};
 use kenvat_protocol::state::StateError;
-use kenvat_protocol::{AccountId, Status};
 use serde::{Deserialize, Serialize};
 
 use super::commands::ActiveSession;
+use super::token_usage::TokenUsage;
+use super::tokens::TokenRecord;
 use crate::Context;
 use crate::admission::Flow;
 use crate::failure::Failure;
@@ -33,24 +35,42 @@ pub struct SessionUsage {
     pub slot_bytes: u64,
 }
 
-/// Replaces one session's part of the usage of `account`.
+/// Replaces one session's part of the usage of `token` and of its account.
 pub fn replace_charged_usage(
-    account: AccountId,
+    token: &TokenRecord,
     [previous, current]: [SessionUsage; 2],
     services: &mut Services,
     context: &mut Context<'_>,
 ) -> Result<(), StateError> {
-    let usage = services.vats.modify_usage(account, &mut context.as_vat_context())?;
+    let usage = services.vats.modify_usage(token.account, &mut context.as_vat_context())?;
     usage.pending_call_count = usage.pending_call_count - previous.pending_call_count + current.pending_call_count;
     usage.session_event_bytes = usage.session_event_bytes - previous.event_bytes + current.event_bytes;
     usage.session_slot_bytes = usage.session_slot_bytes - previous.slot_bytes + current.slot_bytes;
-    Ok(())
+    if !token.is_delegated() {
+        return Ok(());
+    }
+    token.update_usage(services, context, |TokenUsage { sessions, .. }| {
+        sessions.pending_call_count =
+            (sessions.pending_call_count + current.pending_call_count).saturating_sub(previous.pending_call_count);
+        sessions.event_bytes = (sessions.event_bytes + current.event_bytes).saturating_sub(previous.event_bytes);
+        sessions.slot_bytes = (sessions.slot_bytes + current.slot_bytes).saturating_sub(previous.slot_bytes);
+    })
 }
 
 impl ActiveSession<'_, '_> {
+    /// Returns the usage as it counts for this session, in which that of a delegated token counts twice.
     fn read_account(&mut self) -> Result<(Usage, Quotas), StateError> {
         let (account, context) = (self.session.record.token.account, &mut self.context.as_vat_context());
-        Ok((self.services.vats.get_usage(account, context)?, self.services.vats.get_quotas(account, context)?))
+        let (mut usage, quotas) =
+            (self.services.vats.get_usage(account, context)?, self.services.vats.get_quotas(account, context)?);
+        if self.session.record.token.is_delegated() {
+            let TokenUsage { sessions, .. } =
+                self.session.record.token.read_usage(self.services, self.context.state)?;
+            usage.pending_call_count += sessions.pending_call_count;
+            usage.session_event_bytes += sessions.event_bytes;
+            usage.session_slot_bytes += sessions.slot_bytes;
+        }
+        Ok((usage, quotas))
     }
 
     #[inline]
@@ -73,7 +93,7 @@ impl ActiveSession<'_, '_> {
         }
         self.session.progress.charged_usage = current;
         self.mark_dirty();
-        replace_charged_usage(self.session.record.token.account, [charged, current], self.services, self.context)
+        replace_charged_usage(&self.session.record.token, [charged, current], self.services, self.context)
     }
 
     /// Returns whether a command, or a call of `added_bytes` to the client's objects, must wait until the client confirms events.

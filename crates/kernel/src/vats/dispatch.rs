@@ -18,6 +18,7 @@ use super::turn::TURN_OVERHEAD_FUEL;
 use super::vat::{InboxKind, Vat, VatState, Wait, is_system_contract};
 use super::{MessageSink, Refusal, Shared, VatContext, Vats};
 use crate::admission::is_genuine_cancel;
+use crate::batch_limits::{INPUT_OVERHEAD_BYTES, MESSAGE_OVERHEAD_BYTES, SLICE_OUTPUT_BYTES};
 
 /// A vat keeps running until it has used this much fuel, while its memory is in the cache.
 const QUANTUM_FUEL: u64 = 250_000;
@@ -25,8 +26,7 @@ const QUANTUM_FUEL: u64 = 250_000;
 /// spend its time writing messages to inboxes, which costs more than running them.
 const DELIVERY_FUEL: u64 = 50_000;
 const MAX_SLICE_FACTOR: u64 = 8;
-/// A slice also ends once its turns have added this much to the batch.
-const SLICE_OUTPUT_BYTES: usize = 4 << 20;
+
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// The most vats that one slice wakes for their timers.
 const SLICE_WAKEUP_COUNT: usize = 1024;
@@ -44,12 +44,13 @@ impl Vats {
         if now >= self.shared.next_retry {
             self.retry_blocked_inputs(context)?;
         }
+        let max_unwritten_bytes = self.estimate_unwritten_bytes() + SLICE_OUTPUT_BYTES;
         self.apply_job_outcomes(context, sink)?;
         self.run_validations(context, sink)?;
         let base_fuel = context.runtime.options.slice_fuel;
         let delivered_fuel = std::mem::take(&mut self.shared.delivered_count) * DELIVERY_FUEL;
         let mut remaining_fuel = delivered_fuel.clamp(base_fuel, base_fuel.saturating_mul(MAX_SLICE_FACTOR));
-        let max_unwritten_bytes = self.estimate_unwritten_bytes() + SLICE_OUTPUT_BYTES;
+
         while remaining_fuel > 0
             && self.estimate_unwritten_bytes() < max_unwritten_bytes
             && let Some((group, id)) = self.shared.scheduler.pop_vat(&context.runtime.pacer, now)
@@ -128,6 +129,7 @@ impl Dispatcher<'_, '_> {
                 return Ok(());
             }
             self.fuel_used = self.fuel_used.max(initial_fuel + TURN_OVERHEAD_FUEL);
+            self.shared.unwritten_bytes += INPUT_OVERHEAD_BYTES;
             if self.fuel_used >= QUANTUM_FUEL {
                 self.shared.schedule_vat(self.vat);
                 return Ok(());
@@ -230,7 +232,13 @@ impl Dispatcher<'_, '_> {
     }
 
     pub fn refuse_message(&mut self, message: Message, refusal: &Refusal) {
-        refuse_message(message, refusal, |reply| self.sink.send(reply));
+        // A message can hold a thousand rights to reply, each of which gets the reason.
+        refuse_message(message, refusal, |reply| {
+            let size_bytes = MESSAGE_OVERHEAD_BYTES + reply.payload.len() as u64;
+            self.shared.unwritten_bytes += size_bytes;
+            self.fuel_used += size_bytes;
+            self.sink.send(reply);
+        });
     }
 
     /// Raises an alarm for the vat, and runs its blocked inputs again within [`RETRY_INTERVAL`].

@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use kenvat_escrow::{AgentState, Escrow, Host};
 use kenvat_protocol::abi::ATTEST_METHOD;
-use kenvat_protocol::message::{Message, MessageKind};
+use kenvat_protocol::message::{Message, MessageKind, Reference};
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
 use kenvat_protocol::status::{ShardStatus, add_metric};
 use kenvat_protocol::{AccountId, CodeHash, Role, ShardId, Status, Timestamp, VatId};
@@ -20,6 +20,9 @@ use super::pacer::{SHORT_TURN_FUEL, TurnCost};
 use super::vat::VatRecord;
 use super::{MessageSink, Refusal, Shared, VatContext, Vats, refuse_message};
 use crate::overlay::StateOverlay;
+
+/// What each right to reply in a message takes from the slice. It exceeds the size of the longest refusal.
+const REFUSAL_FUEL: u64 = 2_500;
 
 /// The escrow, and the state of its scheduling.
 pub struct EscrowRunner {
@@ -137,6 +140,9 @@ impl Shared {
     ) -> Result<(), StateError> {
         let (sender, account) = (message.sender, message.account);
         self.escrow.message_count += 1;
+        let reply_count =
+            message.references.iter().filter(|reference| matches!(reference, Reference::Reply(_))).count();
+        self.escrow.remaining_fuel = self.escrow.remaining_fuel.saturating_sub(REFUSAL_FUEL * (1 + reply_count as u64));
         if let MessageKind::Call { target, method, reply, is_pre_admitted } = &message.kind {
             if method == ATTEST_METHOD {
                 send_attestation(message, CodeHash::default(), false, sink);

@@ -78,7 +78,7 @@ impl GuestCall {
             timers,
             timer_count: timers.map_or(0, |timers| timers.get_loaded_count() as u64),
             pending_call_count: self.pending_call_count,
-            sent_bytes: 0,
+
             lowered_quota: None,
             effects,
             accounts,

@@ -20,7 +20,8 @@ use super::vat::{InboxKind, Vat, VatRecord, VatState, is_system_contract};
 use super::{Refusal, Shared, VatContext, Vats};
 use crate::admission::Flow;
 
-/// A failover can change a vat's count of unanswered calls by less than this.
+/// A failover can lower a vat's count of unanswered calls by less than this. It never raises it, because no reply would
+/// release the excess.
 const MAX_UNSAVED_CALL_COUNT: i64 = 64;
 /// Tag 39 around index 0.
 const CBOR_FIRST_REFERENCE: &[u8] = &[0xd8, 39, 0];
@@ -269,11 +270,13 @@ impl Shared {
     #[inline]
     pub fn update_pending_call_count(&mut self, vat: &mut Vat, call_count: u64) {
         let difference = call_count as i64 - vat.record.pending_call_count as i64;
-        if difference.abs() < MAX_UNSAVED_CALL_COUNT && vat.instance.is_some() {
-            vat.unsaved_call_count = difference as i16;
-        } else {
-            self.save_pending_call_count(vat, call_count);
+        if vat.instance.is_none() || difference >= MAX_UNSAVED_CALL_COUNT {
+            return self.save_pending_call_count(vat, call_count);
         }
+        if difference < 0 {
+            self.save_pending_call_count(vat, call_count.saturating_sub(MAX_UNSAVED_CALL_COUNT as u64 / 2));
+        }
+        vat.unsaved_call_count = (call_count - vat.record.pending_call_count) as i16;
     }
 
     pub fn save_pending_call_count(&mut self, vat: &mut Vat, call_count: u64) {

@@ -20,6 +20,7 @@ mod guest_call;
 mod inbox;
 mod input;
 mod instance;
+mod interface;
 mod job_queues;
 mod jobs;
 mod keys;

@@ -4,7 +4,10 @@ use bytes::Bytes;
 use kenvat_protocol::state::{StateError, StateKey};
 use kenvat_protocol::{AccountId, CodeHash, Status};
 
-use super::keys::{TABLE_MODULE_BYTES, TABLE_MODULE_CHARGE, TABLE_MODULE_CODE, TABLE_MODULE_COUNT, get_module_key};
+use super::keys::{
+    TABLE_MODULE_BYTES, TABLE_MODULE_CHARGE, TABLE_MODULE_CODE, TABLE_MODULE_COUNT, TABLE_MODULE_INTERFACE,
+    get_module_key,
+};
 use super::runtime::HashedCode;
 use super::{Refusal, Shared, VatContext, Vats};
 
@@ -111,6 +114,7 @@ impl Shared {
                 self.remove_module_charge(hash, context)?;
                 self.overlay.delete(count_key);
                 self.overlay.delete(get_module_key(TABLE_MODULE_CODE, hash));
+                self.overlay.delete(get_module_key(TABLE_MODULE_INTERFACE, hash));
             }
             reference_count => self.overlay.put_record(count_key, &(reference_count - 1)),
         }

@@ -112,6 +112,16 @@ impl Dispatcher<'_, '_> {
         if !matches!(turn.trigger, Trigger::Message(..) | Trigger::Timer(..)) {
             return self.consume_trigger(&turn.trigger, Err(failure.to_string()));
         }
+        if let Some(status) = self.context.runtime.effects.rejection_status.take()
+            && let (Trigger::Message(message, source), TurnFailure::Aborted(reason)) = (&turn.trigger, failure)
+        {
+            if Input::from_message(message).reply.is_none() {
+                self.shared.append_log(self.vat, LEVEL_ERROR, format!("a one-way call was rejected: {reason}"));
+            }
+            self.shared.consume_message(self.vat, *source, message.account);
+            self.refuse_message(message.clone(), &Refusal::new(status, reason));
+            return Ok(());
+        }
         let input = turn.to_input(self.vat.id, self.vat.get_charged_account());
         if input.is_guaranteed && self.discard_orphaned_payout(&turn.trigger, failure)? {
             return Ok(());

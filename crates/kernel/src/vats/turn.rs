@@ -15,26 +15,25 @@ use super::runtime::VatRuntime;
 use super::syscalls::create_disk_failure;
 use super::trigger::Turn;
 use super::vat::is_system_contract;
+use crate::batch_limits::MAX_TURN_WRITTEN_BYTES;
 
 /// What the kernel's own work for one input takes from the slice and from the account's share.
 pub const TURN_OVERHEAD_FUEL: u64 = 10_000;
 /// Smaller vats fit into the cache, so their turns are not worth the two system calls of timing them.
 const MIN_TIMED_RESIDENT_BYTES: usize = 512 << 10;
-/// A turn commits whole, so its checkpoint must fit into one frame.
-const MAX_WRITTEN_BYTES: u64 = 32 << 20;
 
 /// For inputs that a system contract may refuse. They leave room for the guaranteed work that follows from them.
 const SYSTEM_LIMITS: TurnLimits = TurnLimits {
     max_fuel: 250_000_000,
     is_fuel_scaled: false,
     max_heap_bytes: 3 << 30,
-    max_written_bytes: MAX_WRITTEN_BYTES / 2,
+    max_written_bytes: MAX_TURN_WRITTEN_BYTES / 2,
 };
 const GUARANTEED_LIMITS: TurnLimits = TurnLimits {
     max_fuel: 1_000_000_000,
     is_fuel_scaled: false,
     max_heap_bytes: MAX_HEAP_BYTES,
-    max_written_bytes: MAX_WRITTEN_BYTES,
+    max_written_bytes: MAX_TURN_WRITTEN_BYTES,
 };
 
 impl Dispatcher<'_, '_> {
@@ -110,7 +109,7 @@ impl Dispatcher<'_, '_> {
             max_heap_bytes: quotas
                 .max_heap_bytes
                 .clamp(record.heap_bytes, record.heap_bytes.saturating_add(unused_bytes)),
-            max_written_bytes: quotas.max_turn_written_bytes.min(MAX_WRITTEN_BYTES),
+            max_written_bytes: quotas.max_turn_written_bytes.min(MAX_TURN_WRITTEN_BYTES),
         }
     }
 
@@ -140,7 +139,7 @@ impl Dispatcher<'_, '_> {
             effects.messages.iter().filter(|message| is_system_contract(message.receiver())).count();
         let fuel = outcome.scheduling_fuel + outcome.interpreter_fuel + system_turn_count as u64 * TURN_OVERHEAD_FUEL;
         let failure_penalty =
-            if outcome.turn.result.is_err() && effects.trial_outcome.is_none() { FAILURE_PENALTY_FUEL } else { 0 };
+            if outcome.turn.result.is_err() && !effects.is_undone_on_purpose() { FAILURE_PENALTY_FUEL } else { 0 };
         // A failure ends the quantum, since the pacer is consulted only between quanta.
         self.fuel_used += failure_penalty;
         let penalty = penalty + get_effect_penalty(effects.get_count()) + failure_penalty;
@@ -167,11 +166,14 @@ impl Dispatcher<'_, '_> {
         instance.is_recently_used = true;
         instance.last_change = self.shared.epochs.get_current();
         if outcome.result.is_ok() {
-            self.shared.unwritten_bytes += outcome.written_bytes + self.context.runtime.effects.get_output_bytes();
+            // A patch can have a header for every changed word.
+            let effect_bytes = self.context.runtime.effects.estimate_batch_bytes();
+            self.shared.unwritten_bytes += 2 * outcome.written_bytes + effect_bytes;
+            self.vat.get_instance().transfer.iter_mut().for_each(|transfer| transfer.effect_bytes += effect_bytes);
             self.apply_effects(account);
         } else {
             self.undo_effects();
-            self.shared.counters.failed_turn_count += u64::from(self.context.runtime.effects.trial_outcome.is_none());
+            self.shared.counters.failed_turn_count += u64::from(!self.context.runtime.effects.is_undone_on_purpose());
         }
         self.shared.mark_dirty(self.vat);
         outcome.result.map_err(|failure| self.attribute_failure(account, failure))
@@ -219,7 +221,7 @@ impl Dispatcher<'_, '_> {
         }
         let instance = self.vat.get_instance();
         effects.undo_log.clear();
-        effects.restriction_bytes = 0;
+        (effects.restriction_bytes, effects.content_bytes) = (0, 0);
         // A contract's timers are charged to its owner, so they need not store an account.
         let timer_account = if is_system_contract(id) { account } else { AccountId::default() };
         while let Some((timer, is_set)) = effects.timers.pop_first() {

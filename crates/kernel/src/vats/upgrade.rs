@@ -18,6 +18,7 @@ use super::lifecycle::{check_is_started, create_deleted_refusal, create_suspende
 use super::trigger::{Trigger, Turn};
 use super::vat::{Vat, VatState, is_system_contract};
 use super::{Refusal, VatContext, Vats};
+use crate::batch_limits::MAX_TURN_EFFECT_BYTES;
 
 /// Ends an upgrade whose old code never exports a last chunk.
 const MAX_CHUNK_COUNT: u64 = 1 << 20;
@@ -37,6 +38,8 @@ pub struct Transfer {
     pub heap: Heap,
     /// The answers for dropped rights to reply, which are sent at the switch.
     pub messages: Vec<Message>,
+    /// What those answers, the dropped references and the cancelled timers add to the batch of the switch.
+    pub effect_bytes: u64,
     chunk_count: u64,
 }
 
@@ -129,7 +132,8 @@ impl Dispatcher<'_, '_> {
         let code_hash = self.get_upgrade().code_hash;
         let Some(module) = self.load_module(code_hash)? else { return Ok(false) };
         let heap = Heap::new(&module);
-        self.vat.get_instance().transfer = Some(Box::new(Transfer { heap, messages: Vec::new(), chunk_count: 0 }));
+        self.vat.get_instance().transfer =
+            Some(Box::new(Transfer { heap, messages: Vec::new(), effect_bytes: 0, chunk_count: 0 }));
         let heap_section = self.vat.record.last_heap_section + 1;
         self.vat.record.last_heap_section = heap_section;
         self.shared.save_record(self.vat);
@@ -167,7 +171,14 @@ impl Dispatcher<'_, '_> {
         is_last: bool,
         result: Result<(), String>,
     ) -> Result<(), StateError> {
+        let effect_bytes = self.vat.get_instance().transfer.as_ref().map_or(0, |transfer| transfer.effect_bytes);
         match result {
+            Ok(()) if effect_bytes > MAX_TURN_EFFECT_BYTES => {
+                let reason = format!(
+                    "the calls, references and timers that the upgrade drops exceed the limit of {MAX_TURN_EFFECT_BYTES} bytes"
+                );
+                self.abort_upgrade(Refusal::new(Status::LimitExceeded, reason))
+            }
             Ok(()) if is_last => self.switch_code(),
             Ok(()) => Ok(()),
             Err(cause) => self.abort_transfer("import", chunk_index, &cause),
@@ -185,6 +196,7 @@ impl Dispatcher<'_, '_> {
         let instance = self.vat.get_instance();
         let transfer = instance.transfer.take().expect("the transfer has begun");
         let heap_bytes = transfer.heap.size_bytes();
+        self.shared.unwritten_bytes += transfer.effect_bytes;
         instance.heap = transfer.heap;
         self.shared.charge_module_memory(self.vat.get_memory_owner(), self.vat.get_instance());
         transfer.messages.into_iter().for_each(|message| self.sink.send(message));

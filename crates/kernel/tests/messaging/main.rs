@@ -1,11 +1,13 @@
 //! Whole shards, as clients and contracts see them.
 
 mod accounts;
+mod batch_sizes;
 mod built_in_objects;
 mod delivery;
 mod overload;
 mod queue_quotas;
 mod reply_windows;
 mod sessions;
+mod shared_quotas;
 mod spawning;
 mod support;

@@ -91,7 +91,8 @@ fn more_sessions_gain_no_event_quota() {
     let home = harness.create_account("alice");
     let registry = spawn_registry(&mut harness, home);
     let token = harness.export_token(home, registry).unwrap();
-    set_quota(&mut harness, "max_session_event_bytes", QUOTA_BYTES);
+    // A delegated token gets half.
+    set_quota(&mut harness, "max_session_event_bytes", 2 * QUOTA_BYTES);
     for index in 0..SESSION_COUNT {
         call_without_confirming(&mut harness, token, SessionKey([index; 16]), ("get", &("key",)), 30, 1);
         harness.crash_all_shards();
@@ -140,7 +141,8 @@ fn calls_beyond_the_pending_quota_are_refused_before_they_run() {
     let home = harness.create_account("alice");
     let callee = harness.spawn(home, HOSTILE, &NoArguments).unwrap();
     let token = harness.export_token(home, callee.root).unwrap();
-    set_quota(&mut harness, "max_pending_calls", 96);
+    // A delegated token gets half.
+    set_quota(&mut harness, "max_pending_calls", 2 * 96);
     // The second session gets only what every session is guaranteed.
     for expected_call_count in [96, 32] {
         let root = harness.open_session(token).unwrap();

@@ -58,6 +58,12 @@ pub fn spawn_checker(harness: &mut Harness, home: Handle, shard: u32) -> Spawned
     harness.spawn_with_options(home, SEQUENCE_CHECKER, &NoArguments, options).unwrap()
 }
 
+pub fn append_custom_section(module: &[u8], name: &str, content: &[u8]) -> Vec<u8> {
+    let mut extended = [module, &[0]].concat();
+    kenvat_protocol::codec::write_bytes(&mut extended, &[&[name.len() as u8], name.as_bytes(), content].concat());
+    extended
+}
+
 pub fn get_counts(harness: &mut Harness, checker: Handle) -> Counts {
     harness.call(checker, "get_counts", &NoArguments).unwrap()
 }

@@ -1,5 +1,6 @@
 //! Tests of a shard's vats through their public interface, with real Wasm and state in memory.
 
+mod batch_sizes;
 mod c_counter;
 mod drain;
 mod full_disk;

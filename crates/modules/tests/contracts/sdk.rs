@@ -211,3 +211,41 @@ fn description_lists_served_interfaces() -> Result {
     assert_eq!(Vec::from_iter(interface_names), ["Auditor", "Ledger", "Mint", "Purse"]);
     Ok(())
 }
+
+fn read_heap_bytes(market: &mut Market, control: Handle) -> Result<u64> {
+    #[derive(kenvat_interface::Decode)]
+    #[value(crate = kenvat_interface, extensible)]
+    struct Description {
+        details: Option<Details>,
+    }
+    #[derive(kenvat_interface::Decode)]
+    #[value(crate = kenvat_interface, extensible)]
+    struct Details {
+        heap_bytes: u64,
+    }
+    Ok(market.query::<Description>(control, "describe").details.unwrap().heap_bytes)
+}
+
+#[test]
+fn calls_of_many_sizes_do_not_grow_the_heap_for_good() -> Result {
+    let mut market = Market::default();
+    let vat = market.spawn_fixture();
+    let initial_bytes = read_heap_bytes(&mut market, vat.control)?;
+    let texts =
+        || std::iter::successors(Some(20_000), |size| Some(size * 11 / 10)).take(42).map(|size| "x".repeat(size));
+    for text in texts() {
+        assert_error(market.call::<()>(vat.root, "add", &(&text,)), Status::InvalidArgument, "amount");
+        assert_error(market.call::<()>(vat.root, "unknown", &(&text,)), Status::UnknownMethod, "add");
+    }
+    assert_eq!(read_heap_bytes(&mut market, vat.control)?, initial_bytes);
+    // These calls reach their method, and the objects between them stay allocated.
+    let mut cells = Vec::new();
+    for (index, text) in (0..).zip(texts()) {
+        market.call::<()>(vat.root, "send_one_way", &(vat.root, text, 0))?;
+        cells.push((index, market.call::<Handle>(vat.root, "create_cell", &(index,))?));
+    }
+    assert!(read_heap_bytes(&mut market, vat.control)? < initial_bytes + (5 << 18));
+    cells.into_iter().for_each(|(index, cell)| assert_eq!(market.call(cell, "add", &(1,)), Ok(index + 1_u64)));
+    market.assert_no_turn_failed();
+    Ok(())
+}

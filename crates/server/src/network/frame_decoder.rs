@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::{io, mem};
 
 use bytes::Bytes;
-use kenvat_protocol::codec::MAX_FRAME_BYTES;
+use kenvat_protocol::codec::{MAX_FRAME_BYTES, MAX_PEER_FRAME_BYTES};
 
 /// The limit for a connection's first frame, which holds a hello.
 const MAX_HELLO_BYTES: usize = 1 << 10;
@@ -18,6 +18,8 @@ pub(crate) struct FrameDecoder {
     header_length: usize,
     body: Vec<u8>,
     has_decoded_hello: bool,
+    /// Whether the frames come from an authenticated worker.
+    pub is_peer: bool,
     frames: VecDeque<Bytes>,
 }
 
@@ -55,7 +57,11 @@ impl FrameDecoder {
 
     fn check_frame_length(&self) -> io::Result<usize> {
         let frame_length = u32::from_le_bytes(self.header) as usize;
-        let limit = if self.has_decoded_hello { MAX_FRAME_BYTES } else { MAX_HELLO_BYTES };
+        let limit = match (self.has_decoded_hello, self.is_peer) {
+            (false, _) => MAX_HELLO_BYTES,
+            (true, false) => MAX_FRAME_BYTES,
+            (true, true) => MAX_PEER_FRAME_BYTES,
+        };
         if frame_length > limit {
             return Err(io::Error::other(format!("frame length {frame_length} exceeds the limit of {limit} bytes")));
         }

@@ -256,6 +256,7 @@ impl Links {
         let link = self.links.entry(peer).or_default();
         let stream = link.stream.as_mut().expect("a link opens on its attached stream");
         mem::take(&mut link.queued_frames).iter().for_each(|frame| stream.queue_frame(frame));
+        stream.accept_peer_frames();
         link.queued_bytes = 0;
         link.is_open = true;
         self.peer_last_dials.insert(peer, peer_last_dial);

@@ -44,6 +44,11 @@ impl FrameStream {
         Ok(Self { socket, tls, decoder, unsent_bytes: 0, is_write_blocked: false, has_seen_hangup: false })
     }
 
+    /// Raises the limit on the size of received frames to that for workers.
+    pub fn accept_peer_frames(&mut self) {
+        self.decoder.is_peer = true;
+    }
+
     /// Makes the kernel fail the connection when sent bytes stay unacknowledged for `timeout`, or an idle peer stops
     /// answering. Without it, TCP's retransmission backoff keeps a connection silent long after a partition heals.
     pub fn set_failure_timeout(&self, timeout: Duration) -> io::Result<()> {

@@ -93,7 +93,7 @@ impl TurnHost<'_> {
         guest.charge_fuel(MESSAGE_FUEL + payload_length * PAYLOAD_BYTE_FUEL)?;
 
         let mut references = SmallVec::new();
-        let mut sent_bytes = self.sent_bytes + payload_length;
+        let mut sent_bytes = self.effects.content_bytes + payload_length;
         let target = if let MessageKind::Call { target, .. } = &kind { Some(target) } else { None };
         sent_bytes += charge_reference(target, guest)?;
         for index in 0..handle_count {
@@ -106,7 +106,7 @@ impl TurnHost<'_> {
         }
         check_condition(sent_bytes <= MAX_TURN_SENT_BYTES || self.input.is_guaranteed, Status::LimitExceeded)?;
         let payload = Bytes::copy_from_slice(guest.read(payload_pointer, payload_length)?);
-        self.sent_bytes = sent_bytes;
+        self.effects.content_bytes = sent_bytes;
         Ok(Message { sender: self.vat, account: self.account, kind, references, payload })
     }
 }

@@ -21,6 +21,7 @@ use super::input::Input;
 use super::logs::{LEVEL_DEBUG, LEVEL_ERROR};
 use super::timers::{Timer, Timers};
 use super::vat::is_system_contract;
+use crate::batch_limits::{MAX_TURN_EFFECT_BYTES, MESSAGE_OVERHEAD_BYTES};
 
 // The fuel for host work includes what follows the turn: encoding, logging and replicating its effects.
 const SYSCALL_FUEL: u64 = 200;
@@ -31,6 +32,9 @@ const TIMER_FUEL: u64 = 2000;
 const LOG_FUEL: u64 = 10_000;
 const RANDOM_BYTE_FUEL: u64 = 8;
 
+/// The stored size of a timer or a c-list slot.
+const ENTRY_BYTES: u64 = 48;
+
 /// What a turn has requested. It is applied only if the turn succeeds.
 #[derive(Default)]
 pub struct TurnEffects {
@@ -39,6 +43,8 @@ pub struct TurnEffects {
     pub call_count: u64,
     /// The size of the restrictions that the turn has created or sent.
     pub restriction_bytes: u64,
+    /// The payloads and references of `messages`, and the text of `log_entries`.
+    pub content_bytes: u64,
     /// Whether each timer ends up set or cancelled.
     pub timers: BTreeMap<Timer, bool>,
     pub log_entries: Vec<(u8, String)>,
@@ -46,12 +52,19 @@ pub struct TurnEffects {
     pub state_chunk: Option<(Vec<u8>, bool)>,
     /// The result of a trial `Export` turn, which outlasts the failure that ends that turn.
     pub trial_outcome: Option<TrialOutcome>,
+    /// The status with which the contract has rejected its call. It outlasts the failure too.
+    pub rejection_status: Option<Status>,
     pub undo_log: UndoLog,
     /// The input's right to reply, followed by its references.
     input_handles: Vec<Handle>,
 }
 
 impl TurnEffects {
+    /// Returns whether the turn has failed on purpose, and not through a fault.
+    pub fn is_undone_on_purpose(&self) -> bool {
+        self.trial_outcome.is_some() || self.rejection_status.is_some()
+    }
+
     /// Returns the number of messages and timers.
     pub fn get_count(&self) -> u64 {
         (self.messages.len() + self.timers.len()) as u64
@@ -64,7 +77,19 @@ impl TurnEffects {
         payload_sizes.chain(text_sizes).sum::<usize>() as u64 + self.restriction_bytes
     }
 
+    /// Returns an upper bound of what the effects add to a batch.
+    #[inline]
+    pub fn estimate_batch_bytes(&self) -> u64 {
+        let (message_count, entry_count) =
+            (self.messages.len() + self.log_entries.len(), self.timers.len() + self.undo_log.get_position());
+        self.content_bytes
+            + self.restriction_bytes
+            + message_count as u64 * MESSAGE_OVERHEAD_BYTES
+            + entry_count as u64 * ENTRY_BYTES
+    }
+
     pub fn discard_requests(&mut self) {
+        self.content_bytes = 0;
         self.messages.clear();
         self.call_count = 0;
         self.restriction_bytes = 0;
@@ -112,7 +137,7 @@ pub struct TurnHost<'a> {
     pub timer_count: u64,
     /// The vat's unanswered calls before the turn.
     pub pending_call_count: u64,
-    pub sent_bytes: u64,
+
     /// The quota that has refused a syscall only because the storage allowance lowers it.
     pub lowered_quota: Option<&'static str>,
     pub effects: &'a mut TurnEffects,
@@ -129,6 +154,9 @@ impl Host for TurnHost<'_> {
         guest.charge_fuel(SYSCALL_FUEL)?;
         let undo_position = self.effects.undo_log.get_position();
         match self.run_syscall(operation, arguments.into(), guest) {
+            Ok(_) if self.effects.estimate_batch_bytes() > MAX_TURN_EFFECT_BYTES => Err(TurnFailure::Aborted(format!(
+                "the turn's messages, timers, references and log entries exceed the limit of {MAX_TURN_EFFECT_BYTES} bytes"
+            ))),
             Ok(result) => Ok(result as i64),
             Err(SyscallError::Refused(status)) => {
                 self.clist.undo_changes(&mut self.effects.undo_log, undo_position);
@@ -186,6 +214,7 @@ impl TurnHost<'_> {
             Syscall::GetQuota => self.get_quota(guest.read_words(arguments)?),
             Syscall::SetAccount => self.set_account(guest.read_words(arguments)?),
             Syscall::ReportTasks => self.report_tasks(guest.read_words(arguments)?),
+            Syscall::Reject => self.reject_call(guest.read_words(arguments)?, guest),
         }
     }
 
@@ -215,7 +244,9 @@ impl TurnHost<'_> {
     fn append_log(&mut self, [level, text @ ..]: [u64; 3], guest: &mut Guest) -> SyscallResult {
         check_condition((LEVEL_ERROR.into()..=LEVEL_DEBUG.into()).contains(&level), Status::InvalidArgument)?;
         guest.charge_fuel(LOG_FUEL)?;
-        self.effects.log_entries.push((level as u8, read_text(text, guest)?));
+        let text = read_text(text, guest)?;
+        self.effects.content_bytes += text.len() as u64;
+        self.effects.log_entries.push((level as u8, text));
         Ok(0)
     }
 
@@ -231,6 +262,14 @@ impl TurnHost<'_> {
         guest.charge_fuel(length)?;
         self.effects.state_chunk = Some((guest.read(pointer, length)?.to_vec(), is_last != 0));
         Ok(0)
+    }
+
+    fn reject_call(&mut self, [status, text @ ..]: [u64; 3], guest: &Guest) -> SyscallResult {
+        check_condition(self.input.kind == InputKind::Call && !self.input.is_guaranteed, Status::Forbidden)?;
+        let status = u32::try_from(status).ok().and_then(Status::from_code).filter(|&status| status != Status::Ok);
+        let (status, text) = (status.ok_or(Status::InvalidArgument)?, read_text(text, guest)?);
+        self.effects.rejection_status = Some(status);
+        Err(TurnFailure::Aborted(text).into())
     }
 
     fn report_tasks(&mut self, [has_tasks]: [u64; 1]) -> SyscallResult {
