@@ -101,7 +101,7 @@ impl Cluster {
 
     fn start_worker(&mut self, initial_map: ClusterMap) {
         let (index, join_token_hashes) = (self.workers.len(), vec![TokenHash::from_secret(&SECRET)]);
-        let settings = ClusterSettings { initial_node_count: NODE_COUNT as u32, shards_per_worker: 1 };
+        let settings = ClusterSettings { initial_node_count: NODE_COUNT as u32, shards_per_worker: 1, restore: None };
         let options = WorkerOptions { storage: StorageOptions::for_simulation(), ..WorkerOptions::default() };
         let (id, seed) = (get_worker_id(index), [index as u8; 32]);
         let config = WorkerConfig { id, settings, join_token_hashes, initial_map, seed, options };

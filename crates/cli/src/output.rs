@@ -3,14 +3,15 @@
 use std::borrow::Cow;
 use std::fmt::Display;
 use std::io::{self, Write};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use indicatif::{HumanBytes, ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
 use serde_json::{Value, json};
 
 const PROGRESS_REFRESH_INTERVAL: Duration = Duration::from_millis(100);
+const PROGRESS_LINE_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy)]
 pub struct Output {
@@ -41,6 +42,21 @@ impl Output {
         }
     }
 
+    /// Sets the message of `progress`. Without a terminal, a new message is printed as a line of text instead.
+    pub fn report_waiting_reason(self, progress: &ProgressBar, reason: String) {
+        if progress.is_hidden() && !self.is_json && progress.message() != reason {
+            eprintln!("waiting: {}", escape_control_characters(&reason));
+        }
+        progress.set_message(reason);
+    }
+
+    pub fn start_byte_progress(self) -> ByteProgress {
+        let template = "[{bar:30}] {bytes} of {total_bytes}, {bytes_per_sec} ({elapsed})";
+        let style = ProgressStyle::with_template(template).expect("the template is valid").progress_chars("=> ");
+        let bar = self.start_progress("", Some(0)).with_style(style);
+        ByteProgress { last_line_time: (bar.is_hidden() && !self.is_json).then(Instant::now), bar }
+    }
+
     /// Returns a bar with `step_count` steps, or a spinner without. It is drawn only on a terminal.
     pub fn start_progress(self, message: impl Into<Cow<'static, str>>, step_count: Option<u64>) -> ProgressBar {
         let (progress, template) = match step_count {
@@ -51,6 +67,23 @@ impl Output {
         let progress = progress.with_style(style).with_message(message).with_finish(ProgressFinish::AndClear);
         progress.enable_steady_tick(PROGRESS_REFRESH_INTERVAL);
         progress
+    }
+}
+
+/// A bar on a terminal, and otherwise an occasional line of text.
+pub struct ByteProgress {
+    bar: ProgressBar,
+    last_line_time: Option<Instant>,
+}
+
+impl ByteProgress {
+    pub fn update_bytes(&mut self, copied_bytes: u64, total_bytes: u64) {
+        self.bar.set_length(total_bytes);
+        self.bar.set_position(copied_bytes);
+        if let Some(time) = self.last_line_time.as_mut().filter(|time| time.elapsed() >= PROGRESS_LINE_INTERVAL) {
+            *time = Instant::now();
+            eprintln!("{} of {}", HumanBytes(copied_bytes), HumanBytes(total_bytes));
+        }
     }
 }
 

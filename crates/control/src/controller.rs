@@ -152,6 +152,14 @@ impl Controller {
                 return Err("the cluster is not formed; run `kenvat cluster form` first".to_owned());
             }
             ControlRequest::GrowShards { shard_count } => self.add_shards(shard_count, now)?,
+            ControlRequest::ConfirmMap { shard_count, token_generation } => {
+                if (shard_count, token_generation) != (self.shard_count(), self.admin_token_generation()) {
+                    return Err("shards were added, or the administrator token was replaced".to_owned());
+                }
+            }
+            ControlRequest::ChangeAddress { node, ref address } => {
+                membership::change_address(&mut self.map, node, address)?;
+            }
             ControlRequest::Form => self.form_cluster(now)?,
             ControlRequest::RotateAdminToken(token) => membership::rotate_admin_token(&mut self.map, token)?,
         }
@@ -267,6 +275,7 @@ impl Controller {
         }
         let occupancy = Occupancy::new(&self.map, |node| is_running(node.id));
         let shard_count = self.settings.shards_per_worker.saturating_mul(occupancy.workers.len() as u32);
+        let shard_count = self.settings.restore.map_or(shard_count, |restore| restore.shard_count);
         self.grow_shards(&occupancy, shard_count.clamp(1, placement::MAX_SHARD_COUNT))?;
         self.map.version = self.map.version.max(MAX_FOUNDING_MAP_VERSION);
         Ok(())

@@ -24,12 +24,24 @@ pub(crate) fn count_active_machines(map: &ClusterMap, is_counted: impl Fn(NodeId
     nodes.map(|node| &node.descriptor.machine).collect::<BTreeSet<_>>().len()
 }
 
-pub(crate) fn join_node(map: &mut ClusterMap, descriptor: &NodeDescriptor) -> Result<NodeId, String> {
-    for (field, value) in [("address", &descriptor.address), ("machine", &descriptor.machine)] {
-        if value.is_empty() || value.len() > MAX_NAME_BYTES || value.contains(char::is_control) {
-            return Err(format!("{field} must have 1 to {MAX_NAME_BYTES} bytes and no control characters"));
-        }
+fn check_name(field: &str, value: &str) -> Result<(), String> {
+    if value.is_empty() || value.len() > MAX_NAME_BYTES || value.contains(char::is_control) {
+        return Err(format!("{field} must have 1 to {MAX_NAME_BYTES} bytes and no control characters"));
     }
+    Ok(())
+}
+
+/// Another member may still have `address`, because nodes that exchange their addresses change them one at a time.
+pub(crate) fn change_address(map: &mut ClusterMap, node: NodeId, address: &str) -> Result<(), String> {
+    check_name("address", address)?;
+    let record = map.nodes.iter_mut().find(|record| record.id == node);
+    record.ok_or_else(|| format!("the cluster has no node {node}"))?.descriptor.address = address.to_owned();
+    Ok(())
+}
+
+pub(crate) fn join_node(map: &mut ClusterMap, descriptor: &NodeDescriptor) -> Result<NodeId, String> {
+    check_name("address", &descriptor.address)?;
+    check_name("machine", &descriptor.machine)?;
     if descriptor.worker_count == 0 {
         return Err("worker_count must be at least 1".to_owned());
     }

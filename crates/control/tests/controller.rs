@@ -31,7 +31,7 @@ impl TestCluster {
     }
 
     fn join_nodes(node_count: u32, nodes_per_machine: u32, worker_count: u8) -> Self {
-        let settings = ClusterSettings { initial_node_count: node_count, shards_per_worker: 4 };
+        let settings = ClusterSettings { initial_node_count: node_count, shards_per_worker: 4, restore: None };
         let map = create_founding_map(describe_node(0, 0, worker_count), TokenHash::default());
         let now = Timestamp::ZERO;
         let controller = Controller::new(map.clone(), settings, ControlOptions::default(), now);

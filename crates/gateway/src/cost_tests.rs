@@ -17,6 +17,7 @@ use http_body_util::BodyExt;
 use kenvat_client::objects::{Administration, Home};
 use kenvat_client::{Arguments, Client, Operator, Profile, Reference, Token};
 use kenvat_protocol::abi::{MAX_MESSAGE_REFERENCES, MAX_PAYLOAD_BYTES};
+use kenvat_protocol::cluster::ClusterSettings;
 use kenvat_protocol::operator::{ControlRequest, OperatorRequest};
 use kenvat_protocol::session::ClientHandle;
 use kenvat_server::{JoinToken, Node, NodeConfig, create_cluster};
@@ -75,7 +76,8 @@ impl TestGateway {
             cores: Some(NonZeroUsize::MIN),
             ..NodeConfig::default()
         });
-        let credentials = create_cluster(&configs[0], 3, 1, directory.path())?;
+        let settings = ClusterSettings { initial_node_count: 3, shards_per_worker: 1, restore: None };
+        let credentials = create_cluster(&configs[0], settings, 0, directory.path())?;
         let join_token: JoinToken = std::fs::read_to_string(credentials.join_token_file)?.parse()?;
         let profile = Profile::load(&credentials.admin_profile)?;
         let admin_token = profile.token.context("the profile has no token")?;

@@ -40,6 +40,8 @@ pub struct LocalClusterOptions {
     pub workers_per_node: Option<u8>,
     /// `None` uses the default of `kenvat cluster create`.
     pub shards_per_worker: Option<u32>,
+    /// Creates the cluster for this backup. It then waits for `kenvat restore`.
+    pub restore_location: Option<String>,
     /// The text of every node's TOML configuration file.
     pub node_configuration: String,
     /// Is added to every node's wall clock.
@@ -58,6 +60,7 @@ impl LocalClusterOptions {
             first_port: None,
             workers_per_node: None,
             shards_per_worker: None,
+            restore_location: None,
             node_configuration: String::new(),
             clock_offset_us: 0,
             timeout: Duration::from_secs(120),
@@ -303,6 +306,9 @@ fn create_cluster(options: &LocalClusterOptions, layout: &Layout) -> Result<()> 
     let mut command = build_command(&["cluster", "create"], options, layout, 0);
     command.arg("--nodes").arg(options.node_count.to_string());
     command.arg("--output-directory").arg(layout.credentials_directory());
+    if let Some(location) = &options.restore_location {
+        command.args(["--restore-from", location]);
+    }
     if let Some(shards_per_worker) = options.shards_per_worker {
         command.arg("--shards-per-worker").arg(shards_per_worker.to_string());
     }

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::backup::RestoreSettings;
 use crate::{NodeId, ShardId, TokenHash, WorkerId};
 
 /// Returns the number of columns of the routing grid, which the workers of all members fill row by row in id order.
@@ -15,6 +16,8 @@ pub struct ClusterSettings {
     /// Formation is refused until this many nodes, on at least three machines, have joined.
     pub initial_node_count: u32,
     pub shards_per_worker: u32,
+    /// Replaces `shards_per_worker` in a cluster that was created to restore a backup.
+    pub restore: Option<RestoreSettings>,
 }
 
 /// The administrator token that the cluster accepts.

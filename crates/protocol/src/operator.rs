@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::backup::{BackupRequest, BackupResponse};
 use crate::cluster::{AdminToken, ClusterMap, ClusterSettings, NodeDescriptor};
 use crate::status::WorkerStatus;
 use crate::{NodeId, ShardId, VatId, WorkerId};
@@ -20,6 +21,8 @@ pub enum OperatorRequest {
     ResetTime { worker: WorkerId, shard: ShardId },
     /// Makes the replica of `shard` on `worker` count as intact, if it waits for disks that will not return.
     AcceptDataLoss { worker: WorkerId, shard: ShardId },
+    /// Is answered by `worker`, for its replica of `shard`.
+    Backup { worker: WorkerId, shard: ShardId, request: BackupRequest },
     /// Is answered by the control group.
     Control(ControlRequest),
     /// Is answered by `worker`, if it leads `shard`, with the payouts that the shard's ledgers could not apply.
@@ -35,7 +38,7 @@ impl OperatorRequest {
             | Self::AcceptDataLoss { worker, .. }
             | Self::Channel { worker, .. }
             | Self::Payouts { worker, .. } => Some(worker),
-            Self::ResetTime { worker, .. } => Some(worker),
+            Self::ResetTime { worker, .. } | Self::Backup { worker, .. } => Some(worker),
             Self::GetClusterMap | Self::Control(_) => None,
         }
     }
@@ -118,6 +121,16 @@ pub enum ControlRequest {
     Form,
     /// Is refused unless the token's generation is the next one, so a delayed duplicate cannot undo a later rotation.
     RotateAdminToken(AdminToken),
+    /// Changes nothing, and is refused unless the current map has these values.
+    ConfirmMap {
+        shard_count: u32,
+        token_generation: u64,
+    },
+    /// Is sent with the join token, by a node that has started with its data directory at another address.
+    ChangeAddress {
+        node: NodeId,
+        address: String,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -140,6 +153,7 @@ pub enum OperatorResponse {
     },
     WorkerStatus(WorkerStatus),
     ChannelPosition(ChannelPosition),
+    Backup(BackupResponse),
     Payouts(PayoutReport),
 }
 

@@ -16,6 +16,7 @@ const MAX_LISTED_ID_COUNT: usize = 12;
 pub enum ProblemKind {
     // Membership and replication.
     NotFormed,
+    NotRestored,
     UnreachableNode,
     UnhealthyShard,
     RepeatedElections,

@@ -47,6 +47,11 @@ impl Address {
         Ok(Self { host: source.to_string(), port })
     }
 
+    /// Returns whether the host is an IP address that this machine does not have.
+    pub(crate) fn is_foreign_ip(&self) -> bool {
+        self.host.parse::<IpAddr>().is_ok_and(|ip| UdpSocket::bind((ip, 0)).is_err())
+    }
+
     /// Returns loopback for a loopback address, and otherwise all interfaces.
     pub(crate) fn to_listen_address(&self) -> SocketAddr {
         let ip = match self.host.parse::<IpAddr>() {

@@ -24,6 +24,8 @@ use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
 pub const PEER_ALPN: &[u8] = b"kenvat-peer";
+/// A node that has moved announces its address. It must present a certificate, as a peer does.
+pub(crate) const ANNOUNCEMENT_ALPN: &[u8] = b"kenvat-address";
 const JOIN_TOKEN_PREFIX: &str = "kvjoin1_";
 
 /// Whoever holds this token can run a trusted node of the cluster.
@@ -170,7 +172,7 @@ impl TlsMaterial {
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(verifier)
             .with_single_cert(self.certificate_chain.clone(), self.private_key.clone_key())?;
-        config.alpn_protocols = vec![PEER_ALPN.to_vec(), CLIENT_ALPN.to_vec()];
+        config.alpn_protocols = vec![PEER_ALPN.to_vec(), CLIENT_ALPN.to_vec(), ANNOUNCEMENT_ALPN.to_vec()];
         config.send_tls13_tickets = 0;
         Ok(Arc::new(config))
     }

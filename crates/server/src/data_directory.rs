@@ -67,7 +67,7 @@ impl DataDirectory {
              this build supports versions {OLDEST_FORMAT_VERSION} to {FORMAT_VERSION}",
             self.path.display()
         );
-        let identity: Identity = reader.read_value()?;
+        let identity = if version == 1 { read_identity_of_version_1(&mut reader)? } else { reader.read_value()? };
         if identity.cluster_id != self.cluster_id {
             return self.refuse_foreign_entry(IDENTITY_FILE, "cluster");
         }
@@ -106,7 +106,14 @@ impl DataDirectory {
     }
 }
 
-fn encode_identity(version: u32, identity: &Identity) -> Vec<u8> {
+/// Its settings lack `restore`.
+fn read_identity_of_version_1(reader: &mut Reader<'_>) -> Result<Identity> {
+    let (cluster_id, node, descriptor, initial_node_count, shards_per_worker, initial_map) = reader.read_value()?;
+    let settings = ClusterSettings { initial_node_count, shards_per_worker, restore: None };
+    Ok(Identity { cluster_id, node, descriptor, settings, initial_map })
+}
+
+fn encode_identity(version: u32, identity: &impl Serialize) -> Vec<u8> {
     let body = encode_value(&(version, identity));
     [&Sha256::digest(&body)[..], &body].concat()
 }
@@ -163,7 +170,8 @@ mod tests {
     fn raises_the_version_of_an_older_directory() {
         let (root, directory, identity) = create_directory();
         let path = root.path().join(IDENTITY_FILE);
-        fs::write(&path, encode_identity(1, &identity)).unwrap();
+        let fields = (&identity.cluster_id, identity.node, &identity.descriptor, 0u32, 0u32, &identity.initial_map);
+        fs::write(&path, encode_identity(1, &fields)).unwrap();
         assert_eq!(directory.load_identity().unwrap().as_ref(), Some(&identity));
         assert_eq!(fs::read(&path).unwrap(), encode_identity(FORMAT_VERSION, &identity));
     }

@@ -16,6 +16,7 @@ mod node;
 mod pacer;
 mod process;
 mod readiness;
+mod relocation;
 mod run_history;
 mod scheduling;
 mod spare_cores;

@@ -63,10 +63,11 @@ fn write_join_token(path: &Path, join_token: &JoinToken) -> Result<()> {
 }
 
 /// Writes the identity of the founding node that `config` describes, and the cluster's credentials.
+/// `admin_token_generation` is zero, unless the token must replace one in a backup.
 pub fn create_cluster(
     config: &NodeConfig,
-    initial_node_count: u32,
-    shards_per_worker: u32,
+    settings: ClusterSettings,
+    admin_token_generation: u64,
     output_directory: &Path,
 ) -> Result<ClusterCredentials> {
     let descriptor = describe_node(config)?;
@@ -78,14 +79,17 @@ pub fn create_cluster(
     let data_directory = DataDirectory::open(config.get_data_directory()?, join_token.cluster_id())?;
     ensure!(data_directory.load_identity()?.is_none(), "the data directory already has an identity");
 
+    let mut initial_map = kenvat_node::create_founding_map(descriptor.clone(), admin_token.to_hash());
+    initial_map.admin_token.generation = admin_token_generation;
+
     // The credentials come first, so that no failure leaves a cluster that nobody can use.
     credentials.write_files(&join_token, admin_token)?;
     data_directory.save_identity(&Identity {
         cluster_id: join_token.cluster_id(),
         node: NodeId::FOUNDER,
-        initial_map: kenvat_node::create_founding_map(descriptor.clone(), admin_token.to_hash()),
+        initial_map,
         descriptor,
-        settings: ClusterSettings { initial_node_count, shards_per_worker },
+        settings,
     })?;
     Ok(credentials)
 }
@@ -187,10 +191,11 @@ pub(crate) fn describe_node(config: &NodeConfig) -> Result<NodeDescriptor> {
     })
 }
 
-/// Refuses explicit settings that differ from those with which the node joined, because placement depends on them.
-pub(crate) fn check_descriptor(stored: &NodeDescriptor, config: &NodeConfig) -> Result<()> {
+/// Returns the descriptor of a node that has joined, with its current address. Refuses other explicit settings that differ
+/// from those of the join, because placement depends on them.
+pub(crate) fn update_descriptor(identity: &Identity, config: &NodeConfig) -> Result<NodeDescriptor> {
+    let stored = &identity.descriptor;
     for (key, stored_value, configured_value) in [
-        ("address", &stored.address, config.address.as_ref().map(Address::to_string)),
         ("machine", &stored.machine, config.machine.clone()),
         ("workers", &stored.worker_count.to_string(), config.workers.map(|count| count.to_string())),
     ] {
@@ -201,7 +206,18 @@ pub(crate) fn check_descriptor(stored: &NodeDescriptor, config: &NodeConfig) -> 
             );
         }
     }
-    Ok(())
+    let stored_address: Address = stored.address.parse()?;
+    let is_member =
+        |seed: &Address| identity.initial_map.members().any(|node| node.descriptor.address == seed.to_string());
+    let address = match &config.address {
+        Some(address) => address.clone(),
+        // A foreign address alone may be that of a router that translates it. With unknown seeds, the cluster has moved.
+        None if stored_address.is_foreign_ip() && !config.seeds.is_empty() && !config.seeds.iter().any(is_member) => {
+            Address::discover(&config.seeds, stored_address.port())?
+        }
+        None => stored_address,
+    };
+    Ok(NodeDescriptor { address: address.to_string(), ..stored.clone() })
 }
 
 fn list_other_seeds(seeds: &[Address], descriptor: &NodeDescriptor) -> Vec<String> {

@@ -24,11 +24,12 @@ use crate::data_directory::{DataDirectory, Identity};
 use crate::event_loop::EventLoop;
 use crate::faults::SlowDisk;
 use crate::mailbox::{Input, Mailbox};
-use crate::membership::{check_descriptor, describe_node, join_cluster};
+use crate::membership::{describe_node, join_cluster, update_descriptor};
 use crate::network::{Acceptor, Network};
 use crate::pacer::Pacer;
 use crate::process::{get_file_limit, read_clock};
 use crate::readiness::Readiness;
+use crate::relocation::Relocation;
 use crate::run_history::RunHistory;
 use crate::scheduling::avoid_disk_interrupt_core;
 use crate::spare_cores::SpareCore;
@@ -73,7 +74,7 @@ impl Node {
         superseded::check_marker(config.get_data_directory()?)?;
         let stored_identity = data_directory.load_identity()?;
         let descriptor = match &stored_identity {
-            Some(identity) => check_descriptor(&identity.descriptor, &config).map(|()| identity.descriptor.clone())?,
+            Some(identity) => update_descriptor(identity, &config)?,
             None => describe_node(&config)?,
         };
         limit_client_connections(&mut config, descriptor.worker_count);
@@ -84,7 +85,15 @@ impl Node {
         let listen_address = config.listen_address.unwrap_or_else(|| address.to_listen_address());
         let describe_listen_error = || format!("cannot listen on {listen_address}");
         let socket = bind_socket(listen_address).with_context(describe_listen_error)?;
+        let has_moved = stored_identity.as_ref().is_some_and(|identity| {
+            let mapped_descriptor = identity.initial_map.get_node(identity.node).map(|node| &node.descriptor);
+            identity.descriptor != descriptor || mapped_descriptor != Some(&descriptor)
+        });
         let identity = match stored_identity {
+            Some(identity) if has_moved => {
+                let identity = Identity { descriptor, ..identity };
+                data_directory.save_identity(&identity).map(|()| identity)?
+            }
             Some(identity) => identity,
             None => join_cluster(&config.seeds, descriptor, join_token, &tls_material, &data_directory)?,
         };
@@ -123,6 +132,12 @@ impl Node {
             faults,
         };
         node.spawn_threads(socket.into(), polls)?;
+        if has_moved {
+            let (seeds, secrets) = (node.config.seeds.clone(), join_token.derive_request_secrets().collect());
+            let relocation =
+                Relocation { node: node.handle.clone(), mailboxes: node.handle.mailboxes.clone(), seeds, secrets };
+            node.handle.supervisor.spawn_thread("relocation", || relocation.run())?;
+        }
         Ok(node)
     }
 
@@ -217,6 +232,7 @@ impl Node {
         let (engine, faults) = (self.engine.clone(), self.faults.clone());
         let crash_loop = self.crash_loop.clone();
         let reported_engine = (id.index() == 0).then(|| engine.clone());
+        let address = self.identity.descriptor.address.clone();
         let saved_map_version = (id.index() == 0).then_some(self.identity.initial_map.version);
         self.handle.supervisor.spawn_thread(&format!("worker-{}", id.index()), move || {
             let _span = error_span!("worker", %id).entered();
@@ -229,6 +245,7 @@ impl Node {
                 warn!(cause = alarm.cause, "this node is in a crash loop");
                 worker.raise_process_alarm(alarm, duration);
             }
+            worker.set_address(address);
             spawn_job_threads(&supervisor, worker.job_queues(), &engine, &spare_core, &mailboxes, id.index())?;
             EventLoop {
                 worker,

@@ -68,6 +68,7 @@ impl Configuration {
             settings: ClusterSettings {
                 initial_node_count: node_count as u32,
                 shards_per_worker: if is_small { random.choose_value(&[1, 1, 2]) } else { 2 },
+                restore: None,
             },
             worker_options,
             max_worker_count: if is_small && random.random_ratio(1, 5) { 2 } else { 1 },

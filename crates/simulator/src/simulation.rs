@@ -11,6 +11,7 @@ use std::time::Duration;
 use futures::channel::oneshot;
 use futures::stream::FuturesUnordered;
 use kenvat_protocol::Timestamp;
+use kenvat_protocol::backup::RestoreSettings;
 use kenvat_protocol::status::add_metric;
 use kenvat_sandbox::Engine;
 use rand::SeedableRng;
@@ -45,8 +46,14 @@ pub struct Simulation {
 
 impl Simulation {
     pub fn new(seed: u64, options: &RunOptions, engine: Engine) -> Self {
+        Self::new_with_restore(seed, options, engine, None)
+    }
+
+    pub fn new_with_restore(seed: u64, options: &RunOptions, engine: Engine, restore: Option<RestoreSettings>) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let configuration = Rc::new(Configuration::draw(&mut random, options));
+        let mut configuration = Configuration::draw(&mut random, options);
+        configuration.settings.restore = restore;
+        let configuration = Rc::new(configuration);
         tracing::debug!(settings = ?configuration.settings, options = ?configuration.worker_options);
         let cluster = Cluster::new(configuration.clone(), random, engine);
         let addresses = cluster.nodes.iter().take(6).map(|node| node.descriptor.address.clone()).collect();

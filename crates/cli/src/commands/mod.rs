@@ -2,6 +2,7 @@
 
 mod account;
 mod audit;
+mod backup;
 mod bench;
 mod build;
 mod call;
@@ -57,6 +58,11 @@ pub enum Command {
     /// Create a cluster, or change its membership
     #[command(subcommand)]
     Cluster(cluster::Command),
+    /// Copy a running cluster to a directory or an object store, or verify such a copy
+    #[command(subcommand)]
+    Backup(backup::Command),
+    /// Form a new cluster, and write a backup into it
+    Restore(backup::RestoreArguments),
     /// Run one node of a cluster
     Node(node::Arguments),
     /// Compile one module for the node that started this process
@@ -83,6 +89,8 @@ impl Command {
             Self::Offer(arguments) => block_on(offer::run(arguments, output)),
             Self::Account(arguments) => block_on(account::run(arguments, output)),
             Self::Cluster(command) => block_on(cluster::run(command, output)),
+            Self::Backup(command) => block_on(backup::run(command, output)),
+            Self::Restore(arguments) => block_on(backup::restore(arguments, output)),
             Self::Node(arguments) => node::run(arguments, output),
             Self::CompileModule => Ok(kenvat_sandbox::serve_compilation()?),
         }

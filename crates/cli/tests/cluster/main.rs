@@ -2,6 +2,7 @@
 
 mod alarms;
 mod audit;
+mod backup;
 mod bad_input;
 mod compatibility;
 mod contract_commands;
@@ -14,6 +15,7 @@ mod membership;
 mod operations;
 mod promises;
 mod recovery;
+mod relocation;
 mod stopped_channels;
 mod swaps;
 mod token_rotation;

@@ -161,8 +161,11 @@ async fn nodes_serve_and_exit_while_their_log_pipe_is_full() -> Result<()> {
 async fn formation_says_that_nodes_share_a_machine() -> Result<()> {
     let directory = tempfile::tempdir()?;
     let _nodes = start_nodes_on_one_machine(directory.path(), || Ok(Stdio::null()))?;
-    wait_for_formation_message(directory.path(), "3 of 3 nodes are running, on 1 of at least 3 machines; the replicas")
-        .await
+    wait_for_formation_message(
+        directory.path(),
+        "waiting: 3 of 3 nodes are running, on 1 of at least 3 machines; the replicas",
+    )
+    .await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]

@@ -41,6 +41,14 @@ impl Worker {
             let summary = format!("Shard {shard} is stopped and its data is kept");
             Alarm::new(ProblemKind::StoppedShard, summary, error, "run the release that wrote it")
         }));
+        if !self.restoring_shards.is_empty() {
+            alarms.push(Alarm::new(
+                ProblemKind::NotRestored,
+                "The cluster is not restored yet",
+                "it was created with --restore-from, so its shards start only when they have the backup's state",
+                "run `kenvat restore LOCATION`, or wait for it to end",
+            ));
+        }
         if let Some(spare_bytes @ ..ALARM_SPARE_BYTES) = self.disk_reports.get_spare_bytes(worker) {
             alarms.push(Alarm::new(
                 ProblemKind::DiskNearlyFull,

@@ -95,11 +95,19 @@ impl Worker {
     }
 
     fn handle_shard_commit(&mut self, shard: ShardId, batch: BatchId) {
-        let Some(led_shard) = self.led_shards.get_mut(&shard) else { return };
+        let Some(led_shard) = self.led_shards.get_mut(&shard) else { return self.handle_restore_commit(shard) };
         led_shard.working_set_deadline.get_or_insert(self.clock.now + WORKING_SET_INTERVAL);
         while let Some((_, proposed_at)) = led_shard.proposal_times.pop_front_if(|(proposed, _)| *proposed <= batch) {
             self.commit_latency.record_duration(self.clock.now - proposed_at);
         }
+        self.confirm_snapshots(shard, batch);
+        if !self.backups.withhold_commit(shard, batch) {
+            self.report_commit(shard, batch);
+        }
+    }
+
+    /// Makes the kernel release the output of the batches through `batch`.
+    pub(super) fn report_commit(&mut self, shard: ShardId, batch: BatchId) {
         self.call_kernel(shard, |kernel, context, output| {
             kernel.handle_commit(batch, context);
             kernel.drain_output(context, output)
@@ -174,6 +182,8 @@ impl Worker {
             self.runtime.vats().drop_in_job(led_shard);
         }
         self.stopped_shards.remove(&shard);
+        self.restoring_shards.remove(&shard);
+        self.fail_unconfirmed_attempts(shard);
         self.deferred_leaderships.remove(&shard);
     }
 
@@ -186,12 +196,12 @@ impl Worker {
         }
     }
 
-    fn start_leading(&mut self, shard: ShardId, term: u64) {
+    pub(super) fn start_leading(&mut self, shard: ShardId, term: u64) {
         if shard != ShardId::CONTROL && !self.cluster_clock.is_known() {
             self.deferred_leaderships.insert(shard, term);
             return;
         }
-        let result = if shard == ShardId::CONTROL { self.open_control_leader() } else { self.open_kernel(shard) };
+        let result = if shard == ShardId::CONTROL { self.open_control_leader() } else { self.open_kernel(shard, term) };
         if let Err(error) = result {
             return self.handle_state_error(shard, error);
         }
@@ -201,7 +211,10 @@ impl Worker {
         self.router.broadcast_leader(hint);
     }
 
-    fn open_kernel(&mut self, shard: ShardId) -> Result<(), StateError> {
+    fn open_kernel(&mut self, shard: ShardId, term: u64) -> Result<(), StateError> {
+        if self.resume_restore(shard, term)? {
+            return Ok(());
+        }
         let standby = self.take_standby(shard);
         let (clock, shard_count) = (self.clock, self.router.map().shard_count());
         let state = &mut self.storage.state_reader(shard);

@@ -35,6 +35,11 @@ impl Worker {
         }
     }
 
+    /// Tells the worker the address of its process, so that it accepts the map that moves its node there.
+    pub fn set_address(&mut self, address: String) {
+        self.address = Some(address);
+    }
+
     /// Adopts `map` if it is newer than the current one. Returns the write that stores it.
     pub(super) fn install_map(&mut self, map: ClusterMap) -> Option<WriteSequence> {
         if map.version <= self.cluster_map().version {
@@ -44,7 +49,15 @@ impl Worker {
         // vote as the same replica.
         let [known_descriptor, new_descriptor] =
             [self.cluster_map(), &map].map(|map| map.get_node(self.id.node()).map(|node| &node.descriptor));
-        if known_descriptor != new_descriptor {
+        if let Some((known, new)) = known_descriptor.zip(new_descriptor)
+            && (&known.machine, known.worker_count) == (&new.machine, new.worker_count)
+            && let Some(address) = &self.address
+        {
+            if known.address == *address && new.address != *address {
+                (self.foreign_address, self.has_conflicting_id) = (Some(new.address.clone()), true);
+                return None;
+            }
+        } else if known_descriptor != new_descriptor {
             self.has_conflicting_id = true;
             return None;
         }

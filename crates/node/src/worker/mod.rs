@@ -1,6 +1,7 @@
 //! The worker's state and its loop iteration.
 
 mod alarms;
+mod backup;
 mod control;
 mod disk_space;
 mod dispatch;
@@ -8,6 +9,7 @@ mod kept_files;
 mod leadership;
 mod membership;
 mod operator;
+mod restore;
 mod standby;
 #[cfg(test)]
 mod tests;
@@ -17,6 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use backup::Backups;
 use bytes::Bytes;
 use disk_space::DiskReports;
 use kenvat_kernel::{JobQueues, Runtime, SystemModules};
@@ -34,6 +37,7 @@ use kenvat_storage::{DiskCompletion, DiskJob, FileSystem, Storage, StorageError}
 use leadership::LedShard;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
+use restore::RestoringShard;
 use standby::StandbyShard;
 
 use crate::clients::Clients;
@@ -71,6 +75,11 @@ pub enum WorkerError {
     )]
     ConflictingNodeId(NodeId),
     #[error(
+        "node {node} now runs at {address}, from a copy of this data directory; \
+         erase this one before you start it again"
+    )]
+    Moved { node: NodeId, address: String },
+    #[error(
         "this process is superseded: another one has taken over node {0}, from a replaced or copied data directory; \
          leave this one stopped"
     )]
@@ -103,12 +112,18 @@ pub struct Worker {
     stopped_shards: BTreeMap<ShardId, StateError>,
     /// The terms of the leaderships whose kernels wait until the cluster's time is known.
     deferred_leaderships: BTreeMap<ShardId, u64>,
+    restoring_shards: BTreeMap<ShardId, RestoringShard>,
+    backups: Backups,
     standby_shards: BTreeMap<ShardId, StandbyShard>,
     control_leader: Option<ControlLeader>,
     /// The nodes that are removed or declared lost. Their frames are ignored.
     fenced_nodes: BTreeSet<NodeId>,
     /// The nodes that were declared lost on this worker, each with the generation of the token that authorized it.
     lost_nodes: BTreeMap<NodeId, u64>,
+    /// Where this process listens, which differs from the map's address until a change has committed.
+    address: Option<String>,
+    /// The other address to which a newer map has moved this node.
+    foreign_address: Option<String>,
     /// Whether a newer map has contradicted this node's identity. No frame leaves afterwards.
     has_conflicting_id: bool,
     /// No frame leaves until this write is durable. It covers the decisions that no Raft group commits.
@@ -161,10 +176,14 @@ impl Worker {
             led_shards: BTreeMap::new(),
             stopped_shards: BTreeMap::new(),
             deferred_leaderships: BTreeMap::new(),
+            restoring_shards: BTreeMap::new(),
+            backups: Backups::default(),
             standby_shards: BTreeMap::new(),
             control_leader: None,
             fenced_nodes: BTreeSet::new(),
             lost_nodes: BTreeMap::new(),
+            address: None,
+            foreign_address: None,
             has_conflicting_id: false,
             output_barrier: WriteSequence::default(),
             corrected_senders: HashSet::default(),
@@ -226,6 +245,9 @@ impl Worker {
 
     /// Fails once the worker has learned that its node id is another node's or another process's.
     pub fn check_identity(&self) -> Result<(), WorkerError> {
+        if let Some(address) = &self.foreign_address {
+            return Err(WorkerError::Moved { node: self.id.node(), address: address.clone() });
+        }
         match self.replicator.fencing_error() {
             _ if self.has_conflicting_id => Err(WorkerError::ConflictingNodeId(self.id.node())),
             Some(FencingError::Superseded) => Err(WorkerError::Superseded(self.id.node())),
@@ -252,6 +274,7 @@ impl Worker {
             self.handle_tick();
         }
         self.check_links();
+        self.expire_backups();
         // Commits come first, so that the messages they release run in this iteration's turns.
         self.advance_replication();
         self.start_deferred_leaderships();
@@ -295,7 +318,8 @@ impl Worker {
         } else {
             self.router.links.next_deadline().min(self.clients.next_deadline())
         };
-        let deadline = self.next_tick_at.min(self.replicator.next_deadline()).min(link_deadline);
+        let deadline =
+            self.next_tick_at.min(self.replicator.next_deadline()).min(link_deadline).min(self.backups.next_deadline());
         let standby_deadlines = self.standby_shards.values().map(|shard| shard.standby.next_deadline(self.clock.now));
         self.led_shards
             .values()

@@ -8,6 +8,7 @@ use kenvat_protocol::status::{WorkerStatus, add_metric};
 use kenvat_protocol::{NodeId, ShardId, TokenHash};
 
 use super::Worker;
+use super::backup::Requester;
 use crate::frame::{Content, ControlMessage, WorkerMessage};
 
 impl Worker {
@@ -44,7 +45,9 @@ impl Worker {
     ) {
         let token_hash = TokenHash::from_secret(secret);
         let is_authorized = match request {
-            OperatorRequest::Control(ControlRequest::Join(_)) => self.join_token_hashes.contains(&token_hash),
+            OperatorRequest::Control(ControlRequest::Join(_) | ControlRequest::ChangeAddress { .. }) => {
+                self.join_token_hashes.contains(&token_hash)
+            }
             _ => token_hash == self.cluster_map().admin_token.hash,
         };
         if !is_authorized {
@@ -96,6 +99,9 @@ impl Worker {
             OperatorRequest::Payouts { shard, request, .. } => self.query_kernel(shard, |kernel, context| {
                 kernel.handle_payout_request(&request, context).map(OperatorResponse::Payouts)
             }),
+            OperatorRequest::Backup { shard, request, .. } => {
+                return self.handle_backup_request(Requester { client, request_id }, shard, request);
+            }
             OperatorRequest::ResetTime { shard, .. } => self.reset_shard_time(shard),
             OperatorRequest::Control(request) => match self.find_returning_node(&request) {
                 Some(node) => Ok(self.build_join_response(node)),

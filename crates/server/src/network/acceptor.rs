@@ -22,9 +22,10 @@ use tracing::{debug, warn};
 use super::hello::{PeerHello, PeerReply};
 use super::stream::{FrameStream, ReadOutcome};
 use super::{MAX_EVENTS_PER_POLL, NetworkInput, poll_events};
-use crate::credentials::PEER_ALPN;
+use crate::credentials::{ANNOUNCEMENT_ALPN, PEER_ALPN};
 use crate::mailbox::Mailbox;
 use crate::process::get_file_limit;
+use crate::relocation::{Announcement, AnnouncementReply};
 
 /// At this limit the oldest handshake is dropped, so silent connections cannot keep new ones out.
 const MAX_HANDSHAKE_COUNT: usize = 2048;
@@ -53,6 +54,7 @@ pub(crate) struct Acceptor {
     max_handshake_count: usize,
     last_token: Token,
     assigned_client_count: usize,
+    announced_addresses: BTreeMap<NodeId, String>,
     read_buffer: Vec<u8>,
 }
 
@@ -77,6 +79,7 @@ impl Acceptor {
             max_handshake_count: MAX_HANDSHAKE_COUNT.min(get_file_limit() / 8),
             last_token: LISTENER_TOKEN,
             assigned_client_count: 0,
+            announced_addresses: BTreeMap::new(),
             read_buffer: vec![0; READ_BUFFER_BYTES],
         })
     }
@@ -146,11 +149,24 @@ impl Acceptor {
         };
         let mut stream = handshake.stream;
         stream.deregister(self.poll.registry())?;
-        if stream.tls().alpn_protocol() == Some(PEER_ALPN) {
-            self.hand_over_peer(stream, &hello_frame)
-        } else {
-            self.hand_over_client(stream, &hello_frame)
+        match stream.tls().alpn_protocol() {
+            Some(PEER_ALPN) => self.hand_over_peer(stream, &hello_frame),
+            Some(ANNOUNCEMENT_ALPN) => self.answer_announcement(stream, &hello_frame),
+            _ => self.hand_over_client(stream, &hello_frame),
         }
+    }
+
+    fn answer_announcement(&mut self, mut stream: FrameStream, frame: &[u8]) -> Result<()> {
+        ensure!(stream.tls().peer_certificates().is_some(), "a node must present a certificate of this cluster");
+        let Announcement { node, address, .. } = decode_hello(frame)?;
+        for mailbox in self.mailboxes.iter() {
+            mailbox.send(NetworkInput::AnnouncedAddresses(vec![(node, address.clone())]));
+        }
+        self.announced_addresses.insert(node, address);
+        let addresses = self.announced_addresses.clone().into_iter().collect();
+        stream.queue_frame(&encode_value(&AnnouncementReply { seed: self.node, addresses }));
+        stream.finish();
+        Ok(())
     }
 
     fn hand_over_peer(&self, stream: FrameStream, hello_frame: &[u8]) -> Result<()> {

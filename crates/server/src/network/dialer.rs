@@ -8,7 +8,7 @@ use std::{io, thread};
 use anyhow::{Context, Result};
 use kenvat_protocol::client::SERVER_NAME;
 use kenvat_protocol::codec::{WIRE_VERSION, encode_value};
-use kenvat_protocol::{HashMap, Timestamp, WorkerId};
+use kenvat_protocol::{HashMap, NodeId, Timestamp, WorkerId};
 use mio::net::TcpStream;
 use rustls::{ClientConfig, ClientConnection};
 
@@ -19,6 +19,8 @@ use crate::mailbox::Mailbox;
 
 /// A dial repeats a lookup that is older than this, and uses the old result meanwhile.
 const LOOKUP_LIFETIME: Duration = Duration::from_secs(2);
+/// How long an announced address replaces that in the map. A node repeats its announcement until the map has it.
+const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 struct Lookup {
@@ -33,12 +35,21 @@ pub(super) struct Dialer {
     mailboxes: Arc<[Mailbox]>,
     last_dial: DialId,
     lookups: HashMap<String, Lookup>,
+    /// Each with its expiry.
+    announced_addresses: HashMap<NodeId, (String, Timestamp)>,
 }
 
 impl Dialer {
     pub fn new(worker: WorkerId, tls_config: Arc<ClientConfig>, mailboxes: Arc<[Mailbox]>) -> Self {
         let last_dial = DialId { incarnation: rand::random(), sequence: 0 };
-        Self { worker, tls_config, mailboxes, last_dial, lookups: HashMap::default() }
+        Self {
+            worker,
+            tls_config,
+            mailboxes,
+            last_dial,
+            lookups: HashMap::default(),
+            announced_addresses: HashMap::default(),
+        }
     }
 
     pub fn last_dial(&self) -> DialId {
@@ -54,7 +65,14 @@ impl Dialer {
         attempt_index: u32,
         now: Timestamp,
     ) -> Result<Option<FrameStream>> {
-        let Some(socket_address) = self.resolve_address(address, attempt_index, now)? else { return Ok(None) };
+        // An announcement may be outdated too, so attempts alternate.
+        let announced = self.announced_addresses.get(&peer.node()).filter(|(_, expiry)| now < *expiry);
+        let (address, attempt_index) = match announced {
+            Some((announced, _)) if attempt_index.is_multiple_of(2) => (announced.clone(), attempt_index / 2),
+            Some(_) => (address.to_owned(), attempt_index / 2),
+            None => (address.to_owned(), attempt_index),
+        };
+        let Some(socket_address) = self.resolve_address(&address, attempt_index, now)? else { return Ok(None) };
         let socket = TcpStream::connect(socket_address)?;
         let mut stream =
             FrameStream::new(socket, ClientConnection::new(self.tls_config.clone(), SERVER_NAME.try_into()?)?)?;
@@ -62,6 +80,11 @@ impl Dialer {
         let hello = PeerHello { wire_version: WIRE_VERSION, from: self.worker, to: peer, dial: self.last_dial };
         stream.queue_frame(&encode_value(&hello));
         Ok(Some(stream))
+    }
+
+    pub fn record_addresses(&mut self, addresses: Vec<(NodeId, String)>, now: Timestamp) {
+        let entries = addresses.into_iter().map(|(node, address)| (node, (address, now + ANNOUNCEMENT_LIFETIME)));
+        self.announced_addresses.extend(entries);
     }
 
     pub fn handle_lookup(&mut self, address: String, result: io::Result<Vec<SocketAddr>>, now: Timestamp) {

@@ -20,7 +20,7 @@ use kenvat_node::FrameSink;
 use kenvat_protocol::client::Party;
 use kenvat_protocol::cluster::ClusterMap;
 use kenvat_protocol::status::{Metrics, add_metric};
-use kenvat_protocol::{ConnectionId, Timestamp, WorkerId};
+use kenvat_protocol::{ConnectionId, NodeId, Timestamp, WorkerId};
 use mio::{Events, Poll, Token};
 use rustls::ClientConfig;
 use tracing::warn;
@@ -43,6 +43,7 @@ pub(crate) enum NetworkInput {
     PeerConnection { hello: PeerHello, stream: FrameStream },
     ClientConnection(FrameStream),
     Lookup { address: String, result: io::Result<Vec<SocketAddr>> },
+    AnnouncedAddresses(Vec<(NodeId, String)>),
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -152,6 +153,7 @@ impl Network {
         let result = match input {
             NetworkInput::PeerConnection { hello, stream } => self.links.add_connection(hello, stream, now),
             NetworkInput::ClientConnection(stream) => self.clients.add_connection(stream, self.poll.registry(), now),
+            NetworkInput::AnnouncedAddresses(addresses) => return self.links.dialer.record_addresses(addresses, now),
             NetworkInput::Lookup { address, result } => return self.links.dialer.handle_lookup(address, result, now),
         };
         if let Err(error) = result {

@@ -70,11 +70,9 @@ impl Simulation {
 
     pub async fn send_operator_request(&self, secret: [u8; 32], request: OperatorRequest) -> OperatorResult {
         let (sender, receiver) = oneshot::channel();
-        {
-            let client = &mut *self.client.borrow_mut();
-            let request_id = client.endpoint.send_operator_request(secret, request, self.now());
-            client.pending_operator_requests.insert(request_id, sender);
-        }
+        let request_id = self.client.borrow_mut().endpoint.send_operator_request(secret, request, self.now());
+        self.client.borrow_mut().pending_operator_requests.insert(request_id, sender);
+        scopeguard::defer!(self.client.borrow_mut().endpoint.cancel_operator_request(request_id));
         receiver.await.expect("the client outlives its tasks")
     }
 }

@@ -1,5 +1,6 @@
 //! Chooses and injects faults. Each run enables a random subset, so that rare combinations are not diluted.
 
+mod backup;
 mod data_loss;
 mod duplicates;
 mod membership;
@@ -8,6 +9,7 @@ mod read_errors;
 use std::cell::Cell;
 use std::collections::BTreeSet;
 
+pub use backup::run_disturbed_backup;
 use kenvat_protocol::{Timestamp, WorkerId};
 pub use membership::MAX_ADDED_NODE_COUNT;
 use rand::Rng;
@@ -27,6 +29,7 @@ enum Fault {
     FullDisk,
     TwoUnmountedDisks,
     ReadErrors,
+    Backup,
 }
 
 /// A fault that takes effect at once and ends by itself.
@@ -57,7 +60,7 @@ fn list_faults() -> impl Iterator<Item = Fault> {
     (transient_faults.map(Fault::Transient))
         .chain(data_loss::DataLoss::ALL.map(Fault::DataLoss))
         .chain(membership::Change::ALL.map(Fault::Membership))
-        .chain([Fault::FullDisk, Fault::TwoUnmountedDisks, Fault::ReadErrors])
+        .chain([Fault::FullDisk, Fault::TwoUnmountedDisks, Fault::ReadErrors, Fault::Backup])
 }
 
 pub struct FaultInjector<'a> {
@@ -117,6 +120,7 @@ impl<'a> FaultInjector<'a> {
                 disks.iter().for_each(|disk| disk.set_full(false));
                 true
             }
+            Fault::Backup => run_disturbed_backup(simulation, node_index, duration).await?.is_some(),
             Fault::ReadErrors => {
                 read_errors::inject_read_errors(simulation, duration).await;
                 true

@@ -5,6 +5,7 @@ mod fencing;
 mod idle_cost;
 mod membership;
 mod read_errors;
+mod restore;
 mod token_rotation;
 
 use kenvat_protocol::Timestamp;

@@ -1,5 +1,6 @@
 //! The state machine that joins the log and the page stores.
 
+mod backup;
 mod completion;
 mod disk_space;
 mod health;

@@ -10,8 +10,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use kenvat_backup::BackupStore;
 use kenvat_client::ClientError;
-use kenvat_protocol::cluster::{ClusterMap, NodeRecord, Placement};
+use kenvat_protocol::cluster::{ClusterMap, ClusterSettings, NodeRecord, Placement};
 use kenvat_protocol::operator::{ControlRequest, OperatorError, OperatorRequest};
 use kenvat_protocol::{NodeId, WorkerId};
 use serde_json::json;
@@ -71,6 +72,9 @@ pub struct CreateArguments {
     /// Shards that each worker of those nodes leads
     #[arg(long, value_name = "COUNT", default_value_t = 2, value_parser = clap::value_parser!(u32).range(1..=64))]
     shards_per_worker: u32,
+    /// Give the cluster the shards of this backup, which `kenvat restore` then writes into it
+    #[arg(long, value_name = "LOCATION", conflicts_with = "shards_per_worker")]
+    restore_from: Option<String>,
     /// Directory for admin.toml, join-token and ca.pem
     #[arg(long, value_name = "DIRECTORY", default_value = ".")]
     output_directory: PathBuf,
@@ -88,7 +92,7 @@ pub struct MemberArguments {
 
 pub async fn run(command: Command, output: Output) -> Result<()> {
     let (member, state) = match &command {
-        Command::Create(arguments) => return create_cluster(arguments, output),
+        Command::Create(arguments) => return create_cluster(arguments, output).await,
         Command::Form(connection) => return form_cluster(connection, output).await,
         Command::RotateAdminToken(arguments) => return tokens::rotate_admin_token(arguments, output).await,
         Command::RotateJoinToken(arguments) => return tokens::rotate_join_token(arguments, output).await,
@@ -113,16 +117,24 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
     output.print_result(&json!({ "node": member.node, "state": state }), format!("Node {} is {state}.", member.node))
 }
 
-fn create_cluster(arguments: &CreateArguments, output: Output) -> Result<()> {
-    let CreateArguments { nodes, shards_per_worker, output_directory, founder } = arguments;
+async fn create_cluster(arguments: &CreateArguments, output: Output) -> Result<()> {
+    let CreateArguments { nodes, shards_per_worker, restore_from, output_directory, founder } = arguments;
     let config = founder.clone().load_config()?;
-    let credentials = kenvat_server::create_cluster(&config, *nodes, *shards_per_worker, output_directory)?;
+    let mut settings =
+        ClusterSettings { initial_node_count: *nodes, shards_per_worker: *shards_per_worker, restore: None };
+    let (mut token_generation, mut formation_command) = (0, "cluster form".to_owned());
+    if let Some(location) = restore_from {
+        let manifest = BackupStore::open(location)?.read_manifest().await?;
+        settings.restore = Some(manifest.to_restore_settings());
+        (token_generation, formation_command) = (manifest.get_next_token_generation(), format!("restore {location}"));
+    }
+    let credentials = kenvat_server::create_cluster(&config, settings, token_generation, output_directory)?;
     let (profile, token_file) = (credentials.admin_profile.display(), credentials.join_token_file.display());
     let text = format!(
         "Created the cluster. Keep {profile} and {token_file} secret.\n\
          Copy the join token to all {nodes} machines, and run on each, this one included:\n  \
          kenvat node --seed {} --join-token-file {token_file} --data-directory {}\n\
-         Then, once:\n  kenvat cluster form --profile {profile}\n  kenvat status --wait --profile {profile}",
+         Then, once:\n  kenvat {formation_command} --profile {profile}\n  kenvat status --wait --profile {profile}",
         credentials.seeds.join(","),
         config.data_directory.unwrap_or_default().display(),
     );
@@ -130,23 +142,30 @@ fn create_cluster(arguments: &CreateArguments, output: Output) -> Result<()> {
 }
 
 async fn form_cluster(connection: &ConnectionArguments, output: Output) -> Result<()> {
+    wait_for_formation(connection, output).await?;
+    output.print_result(&json!({ "state": "formed" }), "The cluster is formed.")
+}
+
+pub(super) async fn wait_for_formation(connection: &ConnectionArguments, output: Output) -> Result<()> {
     let operator = connection.connect_operator()?;
     let progress = output.start_progress("Waiting for the founding node", None);
     let request_formation = async {
         loop {
             match operator.send_request(OperatorRequest::Control(ControlRequest::Form)).await {
                 Ok(_) => return Ok(()),
-                Err(ClientError::Operator(OperatorError::Refused(reason))) => progress.set_message(reason),
-                Err(error @ ClientError::Unavailable { .. }) => progress.set_message(error.to_string()),
+                Err(ClientError::Operator(OperatorError::Refused(reason))) => {
+                    output.report_waiting_reason(&progress, reason)
+                }
+                Err(error @ ClientError::Unavailable { .. }) => {
+                    output.report_waiting_reason(&progress, error.to_string())
+                }
                 Err(error) => return Err(error.into()),
             }
             tokio::time::sleep(FORMATION_POLL_INTERVAL).await;
         }
     };
     let result = connection.limit_duration(request_formation, "the cluster is not known to be formed").await;
-    result.with_context(|| progress.message())?;
-    drop(progress);
-    output.print_result(&json!({ "state": "formed" }), "The cluster is formed.")
+    result.with_context(|| progress.message())
 }
 
 async fn send_control_request(connection: &ConnectionArguments, request: ControlRequest) -> Result<()> {

@@ -1,0 +1,160 @@
+//! Takes the snapshots of one point in time, and copies them to a store.
+
+use std::collections::BTreeMap;
+use std::num::NonZeroU32;
+use std::pin::pin;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Error, Result};
+use futures_util::future::{Either, join, select};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use kenvat_protocol::backup::is_portable_key;
+use kenvat_protocol::cluster::ClusterMap;
+use kenvat_protocol::codec::write_bytes;
+use kenvat_protocol::operator::ChannelPosition;
+use kenvat_protocol::{ShardId, WorkerId};
+
+use crate::channel_check::{ChannelTables, check_channels, filter_operations};
+use crate::manifest::{Manifest, ShardManifest};
+use crate::snapshots::{Snapshot, close_snapshots, find_leaders, renew_snapshots, take_snapshots};
+use crate::transport::{RETRY_DELAY, get_cluster_map};
+use crate::{BackupStore, MAX_CONCURRENT_SHARD_COUNT, Progress, Transport};
+
+/// Small enough for one request to any store, so that no multipart upload can be left behind.
+const PART_BYTES: usize = 8 << 20;
+/// The longest stall that each attempt may cause. Only a cluster that is too slow for the short ones gets a long one.
+const HOLD_TIMEOUTS_MS: [u64; 10] = [250, 250, 250, 250, 250, 250, 500, 500, 1000, 1000];
+
+#[derive(Clone, Debug)]
+pub struct BackupOptions {
+    /// Limits what each worker reads and sends.
+    pub max_worker_mib_per_s: NonZeroU32,
+    /// Random. The id of the backup is this plus the number of failed attempts.
+    pub first_id: u64,
+    /// Is recorded in the manifest.
+    pub start_time: SystemTime,
+}
+
+impl BackupOptions {
+    pub const DEFAULT_WORKER_MIB_PER_S: NonZeroU32 = NonZeroU32::new(16).unwrap();
+}
+
+impl Default for BackupOptions {
+    fn default() -> Self {
+        let max_worker_mib_per_s = Self::DEFAULT_WORKER_MIB_PER_S;
+        Self { max_worker_mib_per_s, first_id: rand::random(), start_time: SystemTime::now() }
+    }
+}
+
+enum Failure {
+    /// Another attempt may succeed.
+    Cluster(Error),
+    Permanent(Error),
+}
+
+struct Attempt<'a, T> {
+    transport: &'a T,
+    store: &'a BackupStore,
+    options: &'a BackupOptions,
+    progress: &'a Progress,
+    map: ClusterMap,
+    id: u64,
+}
+
+/// Writes a backup to `store`, which must not hold one. It starts again if a leader changes before its snapshot is
+/// confirmed, or stops before that is copied.
+pub async fn create_backup(
+    transport: &impl Transport,
+    store: &BackupStore,
+    options: &BackupOptions,
+    progress: &Progress,
+) -> Result<Manifest> {
+    store.check_unused().await?;
+    let mut attempt_index = 0;
+    loop {
+        let (id, (_, map)) = (options.first_id.wrapping_add(attempt_index as u64), get_cluster_map(transport).await?);
+        let attempt = Attempt { transport, store, options, progress, map, id };
+        let failure = match attempt.copy_cluster(Duration::from_millis(HOLD_TIMEOUTS_MS[attempt_index])).await {
+            Ok(manifest) => return store.write_manifest(&manifest).await.map(|()| manifest),
+            Err(failure) => failure,
+        };
+        if let Err(error) = store.delete_parts(id.to_be_bytes()).await {
+            tracing::warn!(%error, "cannot delete the parts of a failed backup");
+        }
+        attempt_index += 1;
+        match failure {
+            Failure::Cluster(error) if attempt_index < HOLD_TIMEOUTS_MS.len() => {
+                tracing::info!(error = format!("{error:#}"), "starting the backup again");
+                transport.sleep(RETRY_DELAY * attempt_index as u32).await;
+            }
+            Failure::Cluster(error) => return Err(error.context(format!("{attempt_index} attempts failed"))),
+            Failure::Permanent(error) => return Err(error),
+        }
+    }
+}
+
+impl<T: Transport> Attempt<'_, T> {
+    async fn copy_cluster(&self, hold_timeout: Duration) -> Result<Manifest, Failure> {
+        let leaders = find_leaders(self.transport, &self.map).await.map_err(Failure::Cluster)?;
+        let result = match take_snapshots(self.transport, &self.map, &leaders, self.id, hold_timeout).await {
+            Ok(snapshots) => {
+                let renewal = pin!(renew_snapshots(self.transport, &snapshots));
+                let Either::Left((result, _)) = select(pin!(self.copy_snapshots(&snapshots)), renewal).await;
+                result
+            }
+            Err(error) => Err(Failure::Cluster(error)),
+        };
+        close_snapshots(self.transport, &leaders, self.id).await;
+        result
+    }
+
+    /// Each worker sends one snapshot at a time.
+    async fn copy_snapshots(&self, snapshots: &[Snapshot]) -> Result<Manifest, Failure> {
+        self.progress.start_copy(snapshots.iter().map(|snapshot| snapshot.size_bytes).sum());
+        let mut workers: BTreeMap<WorkerId, Vec<&Snapshot>> = BTreeMap::new();
+        snapshots.iter().for_each(|snapshot| workers.entry(snapshot.leader.worker).or_default().push(snapshot));
+        let copies = stream::iter(workers.into_values()).map(|snapshots| {
+            stream::iter(snapshots).then(|snapshot| self.copy_snapshot(snapshot)).try_collect::<Vec<_>>()
+        });
+        let shards = copies.buffer_unordered(MAX_CONCURRENT_SHARD_COUNT).try_concat().await?;
+        let (shards, positions): (Vec<_>, Vec<_>) = BTreeMap::from_iter(shards).into_values().unzip();
+        check_channels(&positions).map_err(Failure::Permanent)?;
+        Ok(Manifest {
+            id: self.id.to_be_bytes(),
+            kenvat_version: env!("CARGO_PKG_VERSION").to_owned(),
+            unix_time_s: self.options.start_time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs(),
+            admin_token_generation: self.map.admin_token.generation,
+            shards,
+        })
+    }
+
+    async fn copy_snapshot(
+        &self,
+        snapshot: &Snapshot,
+    ) -> Result<(ShardId, (ShardManifest, Vec<ChannelPosition>)), Failure> {
+        let (shard, bytes_per_s) = (snapshot.leader.shard, u64::from(self.options.max_worker_mib_per_s.get()) << 20);
+        let (mut parts, mut contents, mut channels) = (Vec::new(), Vec::new(), ChannelTables::default());
+        let mut delay = Duration::ZERO;
+        for chunk_index in 0.. {
+            let (chunk, ()) = join(snapshot.read_chunk(self.transport, chunk_index), self.transport.sleep(delay)).await;
+            let chunk = chunk.map_err(Failure::Cluster)?;
+            if let Some(chunk) = &chunk {
+                let operations = filter_operations(chunk, is_portable_key).map_err(Failure::Permanent)?.into_bytes();
+                channels.apply_chunk(&operations).map_err(Failure::Permanent)?;
+                write_bytes(&mut contents, &operations);
+                self.progress.add_bytes(chunk.len());
+                delay = Duration::from_secs_f64(chunk.len() as f64 / bytes_per_s as f64);
+            }
+            if contents.len() >= PART_BYTES || chunk.is_none() && !contents.is_empty() {
+                let write =
+                    self.store.write_part(self.id.to_be_bytes(), shard, parts.len(), std::mem::take(&mut contents));
+                parts.push(write.await.map_err(Failure::Permanent)?);
+            }
+            if chunk.is_none() {
+                break;
+            }
+        }
+        let positions = channels.into_positions(shard, self.map.shard_count()).map_err(Failure::Permanent)?;
+        Ok((shard, (ShardManifest { position: snapshot.position, parts }, positions)))
+    }
+}

@@ -1,0 +1,119 @@
+//! The object that lists a backup's parts. It is written last, so a location without one holds no backup.
+
+use anyhow::{Context, Result, ensure};
+use kenvat_protocol::backup::RestoreSettings;
+use kenvat_protocol::codec::encode_value;
+use kenvat_protocol::replica_storage::LogPosition;
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+/// Covers the manifest, the parts and the shard state in them.
+const FORMAT_VERSION: u32 = 1;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    /// Random, and part of the name of every part.
+    #[serde(with = "hex")]
+    pub(crate) id: [u8; 8],
+    pub(crate) kenvat_version: String,
+    pub(crate) unix_time_s: u64,
+    pub(crate) admin_token_generation: u64,
+    /// From shard 1.
+    pub(crate) shards: Vec<ShardManifest>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ShardManifest {
+    pub position: LogPosition,
+    pub parts: Vec<Part>,
+}
+
+/// An object that holds length-prefixed write batches.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Part {
+    pub size_bytes: u64,
+    #[serde(with = "hex")]
+    pub sha256: [u8; 32],
+}
+
+/// What operators are told about a backup.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Summary {
+    pub id: String,
+    /// The backup has every turn that was saved before this time, by the clock of the machine that made it.
+    pub unix_time_s: u64,
+    pub shard_count: u32,
+    pub size_bytes: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct ManifestFile<T> {
+    format_version: u32,
+    /// Of the manifest's `postcard` encoding, so that reformatting the JSON does not change it.
+    #[serde(with = "hex")]
+    sha256: [u8; 32],
+    backup: T,
+}
+
+impl Manifest {
+    pub fn to_summary(&self) -> Summary {
+        Summary {
+            id: hex::encode(self.id),
+            unix_time_s: self.unix_time_s,
+            shard_count: self.shards.len() as u32,
+            size_bytes: self.shards.iter().flat_map(|shard| &shard.parts).map(|part| part.size_bytes).sum(),
+        }
+    }
+
+    /// Returns the setting of a cluster into which this backup can be restored.
+    pub fn to_restore_settings(&self) -> RestoreSettings {
+        RestoreSettings { backup_id: u64::from_be_bytes(self.id), shard_count: self.shards.len() as u32 }
+    }
+
+    /// Returns the generation with which such a cluster's administrator token replaces the one in the backup.
+    pub fn get_next_token_generation(&self) -> u64 {
+        self.admin_token_generation + 1
+    }
+
+    pub(crate) fn encode(&self) -> Result<Vec<u8>> {
+        let file = ManifestFile { format_version: FORMAT_VERSION, sha256: self.compute_checksum(), backup: self };
+        Ok(serde_json::to_vec_pretty(&file)?)
+    }
+
+    pub(crate) fn decode(contents: &[u8]) -> Result<Self> {
+        let file: serde_json::Value = serde_json::from_slice(contents).context("it is damaged")?;
+        let version = &file["format_version"];
+        ensure!(
+            *version == FORMAT_VERSION,
+            "it has format version {version}; this build reads version {FORMAT_VERSION}"
+        );
+        let file: ManifestFile<Self> = serde_json::from_value(file).context("it is damaged")?;
+        ensure!(file.sha256 == file.backup.compute_checksum(), "it is damaged: its checksum does not match");
+        Ok(file.backup)
+    }
+
+    fn compute_checksum(&self) -> [u8; 32] {
+        Sha256::digest(encode_value(self)).into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refuses_a_changed_manifest_and_an_unknown_version() {
+        let (kenvat_version, shards) = Default::default();
+        let manifest = Manifest { id: [7; 8], kenvat_version, unix_time_s: 1234, admin_token_generation: 0, shards };
+        let text = String::from_utf8(manifest.encode().unwrap()).unwrap();
+        assert_eq!(Manifest::decode(text.replace('\n', "\r\n").as_bytes()).unwrap(), manifest);
+        for (old_text, new_text, expected_text) in [
+            (": 1234", ": 1235", "checksum"),
+            ("version\": 1", "version\": 2", "format version 2"),
+            ("}", "", "damaged"),
+        ] {
+            let message = Manifest::decode(text.replace(old_text, new_text).as_bytes()).unwrap_err().to_string();
+            assert!(message.contains(expected_text), "{message}");
+        }
+    }
+}

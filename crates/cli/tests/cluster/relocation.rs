@@ -1,0 +1,99 @@
+//! Data directories that start at other addresses, or without their workers' files.
+
+use std::fs;
+use std::net::Ipv4Addr;
+use std::path::Path;
+
+use anyhow::Result;
+use kenvat_client::objects::Home;
+use kenvat_client::{Operator, Profile, Token};
+use kenvat_local_cluster::{ADMIN_PROFILE_PATH, LocalCluster, LocalClusterOptions};
+use kenvat_modules::COUNTER;
+use serde_json::json;
+
+use crate::fixture::{BINARY, Fixture, TEST_TIMEOUT, call_method, connect_client, wait_until};
+
+const NODE_COUNT: usize = 5;
+
+fn build_options(directory: &Path, ip_address: Ipv4Addr) -> LocalClusterOptions {
+    let (directory, workers_per_node, timeout) = (Some(directory.to_owned()), Some(1), TEST_TIMEOUT);
+    LocalClusterOptions {
+        directory,
+        ip_address,
+        workers_per_node,
+        timeout,
+        ..LocalClusterOptions::new(BINARY, NODE_COUNT)
+    }
+}
+
+/// Starts the cluster in `directory` at `ip_address`, and waits until its map has the new addresses.
+async fn resume_cluster(directory: &Path, ip_address: Ipv4Addr, token: Token) -> Result<Fixture> {
+    let (profile_path, host) = (directory.join(ADMIN_PROFILE_PATH), ip_address.to_string());
+    let mut profile = Profile::load(&profile_path)?;
+    profile.addresses.iter_mut().for_each(|address| address.replace_range(..address.find(':').unwrap(), &host));
+    profile.save(&profile_path)?;
+    let cluster = LocalCluster::start(build_options(directory, ip_address))?;
+    let operator = Operator { client: connect_client(&cluster)?, token: profile.token.unwrap() };
+    wait_until(async || {
+        Ok(operator.get_cluster_map().await?.1.nodes.iter().all(|node| node.descriptor.address.starts_with(&host)))
+    })
+    .await?;
+    let client = connect_client(&cluster)?;
+    Ok(Fixture { home: Home(client.open_session(&token).await?.root()), cluster, client, token })
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn whole_cluster_moves_to_new_addresses_and_back() -> Result<()> {
+    let (directory, [first_ip, second_ip]) =
+        (tempfile::tempdir()?, [1, 2].map(|host| Ipv4Addr::new(127, 107, 119, host)));
+    let mut fixture = Fixture::start_with_options(build_options(directory.path(), first_ip)).await?;
+    fixture.home.set_reference("counter", &fixture.spawn_vat(COUNTER, None).await?).await?;
+    for (expected_count, ip_address) in [(1, second_ip), (2, first_ip), (3, first_ip)] {
+        let token = fixture.token;
+        drop(fixture);
+        fixture = resume_cluster(directory.path(), ip_address, token).await?;
+        assert_eq!(
+            call_method(&fixture.home.get_reference("counter").await?, "add", json!([1])).await?,
+            expected_count
+        );
+        fixture.wait_until_healthy()?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn cluster_without_its_worker_directories_waits_for_them() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let (cluster, counter) = (&fixture.cluster, fixture.spawn_vat(COUNTER, None).await?);
+    assert_eq!(call_method(&counter, "add", json!([5])).await?, 5);
+    let operator = Operator { client: fixture.client.clone(), token: cluster.admin_profile().token.unwrap() };
+    wait_until(async || {
+        let (_, map, statuses) = operator.get_cluster_status().await?;
+        let is_known_everywhere = statuses.iter().all(|status| status.map_version == map.version);
+        Ok(is_known_everywhere && map.placements.iter().all(|placement| placement.is_initialized))
+    })
+    .await?;
+    cluster.stop_nodes(0..3)?;
+    let mut moves = Vec::new();
+    for node_index in 0..3 {
+        for entry in fs::read_dir(cluster.get_data_directory(node_index))? {
+            let entry = entry?;
+            if entry.file_type()?.is_dir() {
+                moves.push((entry.path(), cluster.directory().join(entry.file_name())));
+            }
+        }
+    }
+    moves.iter().try_for_each(|(path, saved_path)| fs::rename(path, saved_path))?;
+    (0..3).try_for_each(|node_index| cluster.restart_node(node_index))?;
+    fixture.wait_for_status_text("lost").await?;
+    let (_, _, statuses) = operator.get_cluster_status().await?;
+    assert!(statuses.iter().flat_map(|status| &status.replicas).all(|replica| replica.last_index == 0));
+
+    cluster.stop_nodes(0..3)?;
+    moves
+        .iter()
+        .try_for_each(|(path, saved_path)| fs::remove_dir_all(path).and_then(|()| fs::rename(saved_path, path)))?;
+    (0..3).try_for_each(|node_index| cluster.restart_node(node_index))?;
+    assert_eq!(call_method(&counter, "get_count", json!([])).await?, 5);
+    Ok(())
+}

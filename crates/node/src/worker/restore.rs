@@ -1,0 +1,99 @@
+//! A shard leader's part in a restore: it commits the chunks of a backup like any batches, and then opens the kernel.
+
+use kenvat_protocol::backup::{BackupResponse, RESTORE_PROGRESS_KEY, RestoreProgress, RestoreStep, is_portable_key};
+use kenvat_protocol::codec::{Reader, decode_value, encode_value};
+use kenvat_protocol::replica_storage::ReplicaStorage;
+use kenvat_protocol::state::{StateError, WriteBatch, read_operation};
+use kenvat_protocol::{BatchId, ShardId};
+
+use super::Worker;
+use super::backup::{BackupResult, Requester};
+
+/// A shard that this worker leads, and that has no kernel until its restore is finished.
+pub(super) struct RestoringShard {
+    term: u64,
+    last_batch: BatchId,
+    /// Waits for the commit of `last_batch`.
+    requester: Option<Requester>,
+}
+
+impl Worker {
+    /// Takes over the restore of `shard`, and returns false if it needs none.
+    pub(super) fn resume_restore(&mut self, shard: ShardId, term: u64) -> Result<bool, StateError> {
+        let is_restored = self.settings.restore.is_some_and(|restore| shard.0 <= restore.shard_count);
+        let is_unfinished = is_restored && !self.read_restore_progress(shard)?.is_finished;
+        if is_unfinished {
+            self.restoring_shards.insert(shard, RestoringShard { term, last_batch: BatchId(0), requester: None });
+        }
+        Ok(is_unfinished)
+    }
+
+    pub(super) fn handle_restore_step(
+        &mut self,
+        requester: Requester,
+        shard: ShardId,
+        backup_id: u64,
+        step: RestoreStep,
+    ) -> BackupResult {
+        if self.settings.restore.is_none_or(|restore| restore.backup_id != backup_id) {
+            return Err(format!("the cluster was not created to restore backup {backup_id:016x}"));
+        }
+        let progress = self.read_restore_progress(shard).map_err(|error| error.to_string())?;
+        let Some(restoring_shard) = self.restoring_shards.get_mut(&shard) else {
+            let refuse = || format!("worker {} does not lead shard {shard}", self.id);
+            return progress.is_finished.then_some(Some(BackupResponse::Progress(progress))).ok_or_else(refuse);
+        };
+        if restoring_shard.requester.is_some() {
+            restoring_shard.requester = Some(requester);
+            return Ok(None);
+        }
+        let (batch, next_progress) = match step {
+            RestoreStep::WriteChunk { chunk_index, operations } if chunk_index == progress.chunk_count => {
+                (decode_chunk(&operations), RestoreProgress { chunk_count: chunk_index + 1, ..progress })
+            }
+            RestoreStep::Finish { chunk_count } if chunk_count == progress.chunk_count => {
+                let batch = kenvat_kernel::restore::build_final_batch(&mut self.storage.state_reader(shard));
+                (batch, RestoreProgress { is_finished: true, ..progress })
+            }
+            _ => return Ok(Some(BackupResponse::Progress(progress))),
+        };
+        let mut batch = batch.map_err(|error| error.to_string())?;
+        batch.put(RESTORE_PROGRESS_KEY, &encode_value(&next_progress));
+        restoring_shard.requester = Some(requester);
+        restoring_shard.last_batch.0 += 1;
+        self.replicator.propose(shard, restoring_shard.last_batch, batch.into_bytes());
+        Ok(None)
+    }
+
+    pub(super) fn handle_restore_commit(&mut self, shard: ShardId) {
+        let Some(restoring_shard) = self.restoring_shards.get_mut(&shard) else { return };
+        let (term, requester) = (restoring_shard.term, restoring_shard.requester.take());
+        // Storage has reported an unreadable replica, whose repair ends this leadership.
+        let Ok(progress) = self.read_restore_progress(shard) else { return };
+        if progress.is_finished {
+            tracing::info!(worker = %self.id, %shard, "restored the shard");
+            self.restoring_shards.remove(&shard);
+            self.start_leading(shard, term);
+        }
+        if let Some(requester) = requester {
+            self.send_backup_result(requester, Ok(Some(BackupResponse::Progress(progress))));
+        }
+    }
+
+    fn read_restore_progress(&mut self, shard: ShardId) -> Result<RestoreProgress, StateError> {
+        let encoded = self.storage.read_state(shard, RESTORE_PROGRESS_KEY)?;
+        Ok(encoded.map(|encoded| decode_value(&encoded)).transpose()?.unwrap_or_default())
+    }
+}
+
+/// A malformed batch would count as damage on every replica.
+fn decode_chunk(operations: &[u8]) -> Result<WriteBatch, StateError> {
+    let (mut reader, mut batch) = (Reader::new(operations), WriteBatch::with_capacity(operations.len()));
+    while !reader.is_empty() {
+        match read_operation(&mut reader)? {
+            (key, operation) if is_portable_key(key) => batch.push(key, operation),
+            (key, _) => return Err(StateError(format!("a backup must not hold {key:?}"))),
+        }
+    }
+    Ok(batch)
+}

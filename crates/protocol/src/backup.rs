@@ -1,0 +1,75 @@
+//! Operator requests that copy a shard's state out of a cluster, and into a new one. `docs/backup.md` has the protocol.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::replica_storage::LogPosition;
+use crate::state::StateKey;
+
+/// On a restored shard, `[]`: its [`RestoreProgress`].
+pub const RESTORE_PROGRESS_KEY: StateKey = StateKey::new(u8::MAX, [0; 3]);
+
+/// Returns whether `key` belongs in a backup. The others describe one cluster's replicas, or its own restore.
+pub fn is_portable_key(key: StateKey) -> bool {
+    key.table != 0 && key.table != RESTORE_PROGRESS_KEY.table
+}
+
+/// Makes a cluster form with the shards of a backup, each of which serves only once it is restored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoreSettings {
+    pub backup_id: u64,
+    pub shard_count: u32,
+}
+
+/// Every request may be repeated. `attempt` is random, and the same for all shards of one point in time.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BackupRequest {
+    /// Succeeds on the shard's leader.
+    CheckLeader,
+    /// Retains a snapshot, and withholds the output of all later commits until a `Release` or the timeout.
+    Hold { attempt: u64, timeout_ms: u32 },
+    /// Ends the hold. Succeeds if the hold was still in force, once a commit has proved that the leader was too.
+    /// A repetition keeps the snapshot from expiring.
+    Release { attempt: u64, snapshot: u64 },
+    /// Reads the next chunk, or the last one again.
+    ReadChunk { attempt: u64, snapshot: u64, chunk_index: u64 },
+    /// Ends the hold, and discards the snapshot.
+    Close { attempt: u64 },
+    /// Is answered with the committed progress of the shard's leader.
+    Restore { backup_id: u64, step: RestoreStep },
+}
+
+/// A step is ignored unless it is the next one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RestoreStep {
+    GetProgress,
+    /// `operations` is an encoded write batch.
+    WriteChunk {
+        chunk_index: u64,
+        operations: Bytes,
+    },
+    /// Starts the shard.
+    Finish {
+        chunk_count: u64,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoreProgress {
+    pub chunk_count: u64,
+    pub is_finished: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BackupResponse {
+    Done,
+    /// `snapshot` identifies this hold among those of all processes.
+    Held {
+        snapshot: u64,
+        position: LogPosition,
+        size_bytes: u64,
+    },
+    /// An encoded write batch, or `None` after the last. Applied in order, the chunks give the shard's state.
+    Chunk(Option<Bytes>),
+    Progress(RestoreProgress),
+}

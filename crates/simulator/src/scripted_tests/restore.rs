@@ -1,0 +1,101 @@
+//! A backup of a loaded cluster is restored on another number of nodes, with crashes during both.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use kenvat_backup::{BackupStore, Progress, restore_backup};
+use kenvat_interface::{Audit, Decode, Handle, NoArguments};
+use kenvat_protocol::Timestamp;
+use rand::Rng;
+
+use super::run_script_with_seed;
+use crate::client::Object;
+use crate::configuration::ADMIN_TOKEN;
+use crate::faults::run_disturbed_backup;
+use crate::scenario::{form_cluster, run_phase, run_supervised, set_up_workloads};
+use crate::simulation::Simulation;
+use crate::violation::Result;
+use crate::{RunOptions, Simulator};
+
+/// Later than every deadline of the workload.
+const RESTORE_DELAY_US: i64 = 30 * 86_400_000_000;
+
+#[derive(Decode)]
+#[value(crate = kenvat_interface, extensible)]
+struct LedgerPage {
+    items: Vec<LedgerEntry>,
+}
+
+#[derive(Decode)]
+#[value(crate = kenvat_interface, extensible)]
+struct LedgerEntry {
+    audit: Handle,
+}
+
+fn create_backup_under_load(seed: u64) -> BackupStore {
+    let mut store = None;
+    run_script_with_seed(4, seed, async |simulation| {
+        let (workloads, open_offer_count) = (set_up_workloads(simulation).await?, Cell::new(0));
+        let create_backup = async {
+            simulation.wait_until(|_| open_offer_count.get() > 0).await;
+            run_disturbed_backup(simulation, seed as usize % 4, Duration::from_millis(700)).await
+        };
+        store = futures::try_join!(workloads[0].run_load(&open_offer_count), create_backup)?.1;
+        workloads[0].verify_final_state().await
+    });
+    store.expect("one short fault does not fail every attempt")
+}
+
+async fn wait_until_balanced_without_holds(simulation: &Simulation, auditor: Object<'_>) -> Result {
+    let mut audit: Audit = auditor.call_until_admitted("audit", &NoArguments).await?;
+    loop {
+        audit = match audit.report {
+            None => auditor.call_until_admitted("audit", &(audit.run,)).await?,
+            Some(report) => {
+                assert!(report.is_balanced, "{report:?}");
+                if report.hold_count == 0 {
+                    return Ok(());
+                }
+                simulation.sleep(Duration::from_millis(200)).await;
+                auditor.call_until_admitted("audit", &NoArguments).await?
+            }
+        };
+    }
+}
+
+async fn restore_and_audit(simulation: &Simulation, store: &BackupStore) -> Result {
+    form_cluster(simulation).await;
+    let crash_nodes = async {
+        for _ in 0..3 {
+            simulation.sleep_randomly(10_000..400_000).await;
+            let cluster = &mut *simulation.cluster.borrow_mut();
+            let node_index = cluster.random.random_range(0..cluster.nodes.len());
+            cluster.stop_node(node_index, true);
+        }
+    };
+    let progress = Progress::default();
+    futures::join!(restore_backup(simulation, store, &progress), crash_nodes).0.unwrap();
+    let administration = simulation.open_session(&ADMIN_TOKEN).await?;
+    let ledgers: LedgerPage = administration.call("list_ledgers", &(None::<u64>,)).await?;
+    assert_eq!(ledgers.items.len(), 3);
+    for ledger in ledgers.items {
+        wait_until_balanced_without_holds(simulation, administration.session.get_object(ledger.audit)).await?;
+    }
+    Ok(())
+}
+
+#[test]
+fn restored_cluster_balances_and_ends_every_offer() {
+    for seed in 0..8 {
+        let store = create_backup_under_load(seed);
+        let restore = Some(futures::executor::block_on(store.read_manifest()).unwrap().to_restore_settings());
+        let options = RunOptions { node_count: Some([3, 5][seed as usize % 2]), ..RunOptions::default() };
+        let simulation = Simulation::new_with_restore(seed, &options, Simulator::default().engine.clone(), restore);
+        simulation.cluster.borrow_mut().nodes.iter_mut().for_each(|node| node.clock_offset_us = RESTORE_DELAY_US);
+        simulation.load_end.set(Timestamp::ZERO);
+        let report = simulation.run_to_end(async |simulation| {
+            run_supervised(simulation, run_phase(simulation, "restore", restore_and_audit(simulation, &store))).await
+        });
+        assert_eq!(report.violation, None, "seed {seed}");
+    }
+}
