@@ -109,6 +109,11 @@ export class Mint<A extends Amount = bigint> extends SystemObject {
   redeem(source: Purse<A>, amount: A): Promise<null> {
     return this.call("redeem", source, amount);
   }
+
+  /** Fails unless the ledger has a policy whose vat is deleted. */
+  replacePolicy(policy: Reference | OwnObject): Promise<null> {
+    return this.call("replace_policy", policy);
+  }
 }
 
 /** The public facet of a ledger. */

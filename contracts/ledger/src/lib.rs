@@ -18,6 +18,7 @@ mod operations;
 mod partitions;
 mod payouts;
 mod policy;
+mod policy_replacement;
 mod protocol;
 mod purse;
 mod purse_table;

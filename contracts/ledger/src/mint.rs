@@ -6,7 +6,7 @@ use alloc::string::String;
 use kenvat::rights::limits::{MAX_METADATA_BYTES, METADATA_CAPACITY_BYTES};
 use kenvat::rights::{
     AccountUsage, Amount, Audit, Auditor, AuditorRef, HoldInfo, Ledger, LedgerInfo, LedgerOptions, LedgerRef, Mint,
-    OfferInfo, PurseId, PurseRef,
+    OfferInfo, PolicyRef, PurseId, PurseRef,
 };
 use kenvat::{IdMap, Page, Reference, Reply, Result, ensure};
 
@@ -112,6 +112,10 @@ impl Mint for LedgerState {
             Transfer { source: self.resolve_source(source_object)?, destination: TREASURY, amount, memo: None };
         self.submit_operation(Operation::Redeem(transfer, reply.take()));
         Ok(())
+    }
+
+    fn replace_policy(&mut self, policy: PolicyRef, reply: &mut Reply) -> Result {
+        self.request_replacement(policy, reply)
     }
 }
 

@@ -10,6 +10,7 @@ use crate::budget::{weigh_amount, weigh_bytes};
 use crate::facets::{Access, create_closed_error, create_full_facet};
 use crate::offers::OfferRequest;
 use crate::partitions::{DepositRequest, PartitionPeerRef, send_notice};
+use crate::policy_replacement::PolicyReplacement;
 
 #[derive(Encode, Decode)]
 #[value(positional)]
@@ -37,6 +38,8 @@ pub enum Operation {
     Deposit(DepositRequest, Reply),
     /// The transfer of a `Deposit`, with the vat that waits for its end.
     Pull(Transfer, u64, Reply),
+    /// Waits for the proof that the policy is deleted, not for its approval.
+    ReplacePolicy(PolicyReplacement, Reply),
 }
 
 impl Operation {
@@ -47,7 +50,8 @@ impl Operation {
             | Self::CreatePurse(_)
             | Self::CreateRemotePurse(..)
             | Self::Close(..)
-            | Self::Deposit(..) => None,
+            | Self::Deposit(..)
+            | Self::ReplacePolicy(..) => None,
             Self::Withdraw(source, amount, ..) => Some((*source, amount)),
             Self::Transfer(transfer, _) | Self::Redeem(transfer, _) | Self::Pull(transfer, ..) => {
                 Some((transfer.source, &transfer.amount))
@@ -93,7 +97,8 @@ impl Operation {
             Self::Transfer(_, mut reply)
             | Self::Redeem(_, mut reply)
             | Self::Close(_, mut reply)
-            | Self::Deposit(_, mut reply) => reply.send_error(error),
+            | Self::Deposit(_, mut reply)
+            | Self::ReplacePolicy(_, mut reply) => reply.send_error(error),
             Self::Offer(_, mut reply) => reply.send_error(error),
             Self::Pull(transfer, destination_vat, mut reply) => {
                 reply.send_error(error);
@@ -133,6 +138,7 @@ impl LedgerState {
                 let result = self.execute_deposit(&request, &mut reply);
                 reply.send_if_error(result);
             }
+            Operation::ReplacePolicy(replacement, mut reply) => self.execute_replacement(replacement, &mut reply),
             Operation::Pull(transfer, destination_vat, reply) => {
                 self.execute_transfer(&transfer, reply);
                 send_notice(PartitionPeerRef::from_vat(destination_vat).end_deposit(transfer.destination));

@@ -15,6 +15,7 @@ use crate::budget::Pool;
 use crate::facets::trim_restriction;
 use crate::offers::OfferEntry;
 use crate::operations::Operation;
+use crate::policy_replacement::check_deletion;
 
 /// The weight of the queued operations that one turn executes. A timer continues with the rest.
 const DRAIN_WEIGHT_PER_TURN: u32 = 32;
@@ -64,7 +65,7 @@ impl PendingOperations {
 }
 
 /// Sets a timer on which a pending operation depends. The kernel does not refuse a ledger's timer.
-fn set_required_timer(timer_id: u64, deadline_us: u64) {
+pub fn set_required_timer(timer_id: u64, deadline_us: u64) {
     assert!(kenvat::set_timer(timer_id, deadline_us).is_ok(), "a system timer was refused");
 }
 
@@ -75,7 +76,8 @@ fn create_policy_request(account: u64, operation: &Operation) -> Option<PolicyRe
         | Operation::Redeem(..)
         | Operation::Close(..)
         | Operation::Deposit(..)
-        | Operation::Pull(..) => return None,
+        | Operation::Pull(..)
+        | Operation::ReplacePolicy(..) => return None,
         Operation::CreatePurse(_) | Operation::CreateRemotePurse(..) => (rights::Operation::CreatePurse, None, None),
         Operation::Withdraw(..) => (rights::Operation::Withdraw, None, None),
         Operation::Transfer(transfer, _) => (rights::Operation::Transfer, None, Some(transfer.destination)),
@@ -208,7 +210,8 @@ impl LedgerState {
     /// A reply for an operation that was cancelled or timed out is ignored.
     pub fn handle_policy_reply(&mut self, operation_id: u64, verdict: Result) {
         let Some(pending) = self.pending.operations.get_mut(operation_id) else { return };
-        if let Err(error) = verdict {
+        let is_replacement = matches!(pending.operation, Operation::ReplacePolicy(..));
+        if let Err(error) = if is_replacement { check_deletion(verdict) } else { verdict } {
             let reason = error.message();
             let reason = &reason[..reason.floor_char_boundary(MAX_REASON_BYTES)];
             return self.fail_pending(operation_id, format_error!(Forbidden, "the issuer's policy refused: {reason}"));

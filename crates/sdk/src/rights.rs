@@ -104,6 +104,8 @@ pub trait Mint {
     fn issue(&mut self, destination: PurseRef, amount: Amount, metadata: Option<&str>) -> Result;
     /// Moves an amount back into the treasury.
     fn redeem(&mut self, source: PurseRef, amount: Amount, reply: &mut Reply) -> Result;
+    /// Gives the ledger a new policy. It fails unless the ledger has a policy whose vat is deleted.
+    fn replace_policy(&mut self, policy: PolicyRef, reply: &mut Reply) -> Result;
 }
 
 /// The read-only facet of a whole ledger.

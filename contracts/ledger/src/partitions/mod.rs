@@ -11,7 +11,7 @@ mod transfers;
 use alloc::string::String;
 use alloc::vec::Vec;
 
-use kenvat::rights::{AccountUsage, Amount, PurseId, PurseRef, Receipt, choose_partition};
+use kenvat::rights::{AccountUsage, Amount, PolicyRef, PurseId, PurseRef, Receipt, choose_partition};
 use kenvat::system::{PEER_OBJECT, create_direct_reference, get_ledger_vat_id};
 use kenvat::{Decode, Encode, IdMap, Page, Reply, Result, ensure, get_own_vat, get_sender_vat};
 
@@ -86,7 +86,7 @@ impl Partitions {
         self.vats.iter().position(|&candidate| candidate == vat).expect("the vat is a partition of this ledger") as u32
     }
 
-    fn get_next_peer(&self) -> Option<PartitionPeerRef> {
+    pub fn get_next_peer(&self) -> Option<PartitionPeerRef> {
         self.vats.get(self.own_index as usize + 1).map(|&vat| PartitionPeerRef::from_vat(vat))
     }
 }
@@ -143,6 +143,7 @@ pub trait PartitionPeer {
     fn recover_purses(&self, cursor: Option<u64>, reply: &mut Reply<Page<PurseRef>>);
     /// Adds the usage of this partition and all later ones to `usage`.
     fn sum_usage(&self, account: u64, usage: AccountUsage, reply: &mut Reply<AccountUsage>);
+    fn set_policy(&mut self, policy: PolicyRef, reply: &mut Reply);
     fn run_audit_step(&mut self, step: AuditStep);
     fn finish_audit_step(&mut self, result: StepResult);
     /// Is confirmed once all units that the sender sent before its cut have arrived.
@@ -232,6 +233,10 @@ impl PartitionPeer for LedgerState {
             }
             None => reply.send_value(usage),
         }
+    }
+
+    fn set_policy(&mut self, policy: PolicyRef, reply: &mut Reply) {
+        self.install_policy(policy, reply);
     }
 
     fn run_audit_step(&mut self, step: AuditStep) {

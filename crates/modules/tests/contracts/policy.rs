@@ -133,3 +133,37 @@ fn work_after_the_approval_is_charged_to_the_offering_account() -> Result {
     assert_eq!(turn_counts, [2, 2]);
     Ok(())
 }
+
+#[test]
+fn issuer_replaces_only_a_deleted_policy() -> Result {
+    let mut market = Market::default();
+    let [old_policy, new_policy, other_policy] =
+        [(); 3].map(|()| market.spawn_example(kenvat_modules::CURRENCY_ISSUER));
+    let (ledger, free_ledger) =
+        (market.open_ledger_with_policy(UNITS, Some(old_policy.root)), market.open_ledger(UNITS));
+    assert_error(
+        market.call::<()>(free_ledger.mint, "replace_policy", &(new_policy.root,)),
+        Status::Forbidden,
+        "no policy",
+    );
+    assert_error(
+        market.call::<()>(ledger.mint, "replace_policy", &(new_policy.root,)),
+        Status::Forbidden,
+        "still exists",
+    );
+
+    market.query::<()>(old_policy.control, "delete");
+    assert_error(market.call::<Handle>(ledger.treasury, "withdraw", &(1,)), Status::Forbidden, "is deleted");
+    let calls =
+        [new_policy, other_policy].map(|policy| market.start_call(ledger.mint, "replace_policy", &(policy.root,)));
+    market.wait_for_reply::<()>(calls[0])?;
+    assert_error(market.wait_for_reply::<()>(calls[1]), Status::Forbidden, "meanwhile");
+    let info: kenvat_interface::LedgerInfo = market.query(ledger.public_facet, "get_info");
+    assert_eq!(info.policy, Some(market.get_vat_id(new_policy.root).0));
+    market.open_purse(ledger, 1);
+
+    let account = market.get_vat_id(market.home).0;
+    market.call::<()>(new_policy.root, "set_blocked", &(account, true))?;
+    assert_error(market.call::<Handle>(ledger.treasury, "withdraw", &(1,)), Status::Forbidden, "policy refused");
+    Ok(())
+}

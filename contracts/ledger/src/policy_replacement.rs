@@ -1,0 +1,68 @@
+//! Lets the issuer replace a policy that has been deleted, which would otherwise refuse every operation for good.
+//!
+//! Holders may rely on a policy's attested code, so one that exists is never replaced. Only the kernel answers the call that
+//! checks this, so a contract cannot feign its deletion.
+
+use kenvat::rights::PolicyRef;
+use kenvat::system::get_sender_account;
+use kenvat::{Decode, Encode, Reply, Result, Status, ensure, format_error, get_time_us};
+
+use crate::LedgerState;
+use crate::budget::Pool;
+use crate::facets::trim_restriction;
+use crate::operations::Operation;
+use crate::policy::{PendingOperation, set_required_timer};
+use crate::protocol::send_required;
+
+#[derive(Encode, Decode)]
+#[value(positional)]
+pub struct PolicyReplacement {
+    /// The vat whose deletion is being checked.
+    old_policy_vat: u64,
+    new_policy: PolicyRef,
+}
+
+/// Converts the answer to the old policy's attestation into the verdict on its replacement.
+pub fn check_deletion(attestation: Result) -> Result {
+    let is_deleted = attestation.is_err_and(|error| error.status() == Status::VatDeleted);
+    ensure!(is_deleted, Forbidden, "it still exists, and only a deleted policy can be replaced");
+    Ok(())
+}
+
+impl LedgerState {
+    pub fn request_replacement(&mut self, mut new_policy: PolicyRef, reply: &mut Reply) -> Result {
+        let old_policy =
+            self.options.policy.as_ref().ok_or_else(|| format_error!(Forbidden, "the ledger has no policy"))?;
+        let (account, operation_id, old_policy_vat) =
+            (get_sender_account(), self.pending.last_id + 1, old_policy.get_vat());
+        self.budget.reserve_usage(account, Pool::PendingOperations, 1)?;
+        let result = old_policy.0.attest_code().send_with_id(operation_id);
+        result.inspect_err(|_| self.budget.release_usage(account, Pool::PendingOperations, 1))?;
+
+        trim_restriction(&mut new_policy.0, &["approve"]);
+        let deadline_us = get_time_us().saturating_add(self.get_policy_timeout_us());
+        set_required_timer(operation_id, deadline_us);
+        let operation = Operation::ReplacePolicy(PolicyReplacement { old_policy_vat, new_policy }, reply.take());
+        self.pending.last_id = operation_id;
+        self.pending
+            .insert_operation(operation_id, PendingOperation { account, operation, deadline_us: Some(deadline_us) });
+        Ok(())
+    }
+
+    pub fn execute_replacement(&mut self, replacement: PolicyReplacement, reply: &mut Reply) {
+        if self.get_policy_vat() == Some(replacement.old_policy_vat) {
+            self.install_policy(replacement.new_policy, reply);
+        } else {
+            reply.send_error(format_error!(Forbidden, "another call has replaced the policy meanwhile"));
+        }
+    }
+
+    /// Sets the policy of this partition and of all later ones. The last one answers.
+    pub fn install_policy(&mut self, policy: PolicyRef, reply: &mut Reply) {
+        match self.partitions.get_next_peer() {
+            Some(peer) => send_required(peer.set_policy(&policy), reply),
+            None => reply.send_value(()),
+        }
+        self.options.policy = Some(policy);
+    }
+}
