@@ -19,8 +19,28 @@ pub enum DecodeError {
     Malformed(#[from] postcard::Error),
 }
 
+/// The continuation bits of eight bytes of a varint.
+const CONTINUATION_BITS: u64 = 0x8080_8080_8080_8080;
+
+/// Most values are ids of five or six bytes, and a loop over those mispredicts its exit.
 #[inline]
-pub fn write_varint(output: &mut Vec<u8>, mut value: u64) {
+pub fn write_varint(output: &mut Vec<u8>, value: u64) {
+    if value < 0x80 {
+        return output.push(value as u8);
+    }
+    if value >> 56 != 0 {
+        return write_long_varint(output, value);
+    }
+    let word = value & 0x0fff_ffff | (value & 0x00ff_ffff_f000_0000) << 4;
+    let word = word & 0x0000_3fff_0000_3fff | (word & 0x0fff_c000_0fff_c000) << 2;
+    let word = word & 0x007f_007f_007f_007f | (word & 0x3f80_3f80_3f80_3f80) << 1;
+    let unused_byte_count = word.leading_zeros() as usize / 8;
+    output.extend_from_slice(&(word | CONTINUATION_BITS >> (8 * unused_byte_count + 8)).to_le_bytes());
+    output.truncate(output.len() - unused_byte_count);
+}
+
+#[inline(never)]
+fn write_long_varint(output: &mut Vec<u8>, mut value: u64) {
     while value >= 0x80 {
         output.push(value as u8 | 0x80);
         value >>= 7;
@@ -37,11 +57,38 @@ pub fn write_bytes(output: &mut Vec<u8>, bytes: &[u8]) {
 
 /// Appends the `postcard` encoding of `value`.
 pub fn write_value<T: Serialize + ?Sized>(output: &mut Vec<u8>, value: &T) {
-    postcard::to_io(value, output).expect("protocol types serialize into a Vec without errors");
+    postcard::serialize_with_flavor(value, Appender(output))
+        .expect("protocol types serialize into a Vec without errors");
+}
+
+/// Appends the many one-byte fields of a record without a call of `memcpy` for each.
+struct Appender<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Appender<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match bytes {
+            &[byte] => self.0.push(byte),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 pub fn encode_value<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    let mut output = Vec::new();
+    let mut output = Vec::with_capacity(64);
     write_value(&mut output, value);
     output
 }
@@ -79,6 +126,25 @@ impl<'a> Reader<'a> {
 
     #[inline]
     pub fn read_varint(&mut self) -> Result<u64, DecodeError> {
+        let Some(&bytes) = self.remaining.first_chunk() else { return self.read_varint_bytewise() };
+        let word = u64::from_le_bytes(bytes);
+        if word & 0x80 == 0 {
+            self.remaining = &self.remaining[1..];
+            return Ok(word & 0x7f);
+        }
+        let end_bits = !word & CONTINUATION_BITS;
+        if end_bits == 0 {
+            return self.read_varint_bytewise();
+        }
+        self.remaining = &self.remaining[end_bits.trailing_zeros() as usize / 8 + 1..];
+        let word = word & (end_bits ^ (end_bits - 1));
+        let word = word & 0x007f_007f_007f_007f | (word & 0x7f00_7f00_7f00_7f00) >> 1;
+        let word = word & 0x0000_3fff_0000_3fff | (word & 0x3fff_0000_3fff_0000) >> 2;
+        Ok(word & 0x0fff_ffff | (word & 0x0fff_ffff_0000_0000) >> 4)
+    }
+
+    #[inline(never)]
+    fn read_varint_bytewise(&mut self) -> Result<u64, DecodeError> {
         let mut value = 0;
         for byte_index in 0..10 {
             let byte = self.read_u8()?;
@@ -113,5 +179,26 @@ impl<'a> Reader<'a> {
         let (value, remaining) = postcard::take_from_bytes(self.remaining)?;
         self.remaining = remaining;
         Ok(value)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn varints_of_every_length_match_postcard_at_any_distance_from_the_end() {
+        let bit_patterns = (0..64).flat_map(|shift| [1 << shift, u64::MAX >> shift, 0x9e37_79b9_7f4a_7c15 >> shift]);
+        for value in bit_patterns.chain([0]) {
+            let mut encoded = Vec::new();
+            write_varint(&mut encoded, value);
+            assert_eq!(encoded, postcard::to_stdvec(&value).unwrap());
+            assert_eq!(Reader::new(&encoded[..encoded.len() - 1]).read_varint(), Err(DecodeError::Truncated));
+            for suffix in (0..9).flat_map(|length| [vec![0xff; length], vec![0x55; length]]) {
+                let input = [&encoded[..], &suffix].concat();
+                let mut reader = Reader::new(&input);
+                assert_eq!((reader.read_varint(), reader.remaining()), (Ok(value), &suffix[..]));
+            }
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! Each account's quotas and usage on one shard.
 
-use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use kenvat_protocol::codec::{decode_value, encode_value};
@@ -14,8 +14,10 @@ use crate::storage_allowance::{StorageAllowance, get_granted_bytes};
 
 /// Owns the escrows, and is charged for the memory of all system contracts. No real account has this id.
 pub const SYSTEM_ACCOUNT: AccountId = AccountId(0);
-/// The counters of turns are written at most this often, so a failover can lose their latest increments.
-const COUNTER_WRITE_INTERVAL: Duration = Duration::from_secs(1);
+/// A change of only the counters of turns is written this much later, so a failover can lose their latest increments.
+const COUNTER_WRITE_DELAY: Duration = Duration::from_secs(10);
+/// The most accounts that one batch writes for their counters.
+const MAX_COUNTER_WRITE_COUNT: usize = 1024;
 
 /// The limits of one account.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,12 +100,14 @@ pub struct Usage {
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Account {
     /// `None` follows the default quotas.
-    quotas: Option<Quotas>,
+    quotas: Option<Box<Quotas>>,
     usage: Usage,
     /// The result of [`get_granted_bytes`] when the account was last written.
     granted_bytes: u64,
     #[serde(skip)]
     is_dirty: bool,
+    #[serde(skip)]
+    has_unwritten_counters: bool,
 }
 
 /// A write-back cache that keeps every account it has read. Only the operator creates accounts, which bounds it.
@@ -111,8 +115,9 @@ pub struct Accounts {
     default_quotas: Quotas,
     accounts: HashMap<AccountId, Account>,
     dirty_accounts: Vec<AccountId>,
-    next_counter_write: Timestamp,
-    has_changes: bool,
+    /// The accounts whose counters have changed, each after the time of the last batch before that.
+    counted_accounts: VecDeque<(Timestamp, AccountId)>,
+    last_batch_time: Timestamp,
     /// The accounts whose `queued_message_count` is not zero.
     backlogged_count: u64,
     pub allowance: StorageAllowance,
@@ -131,8 +136,8 @@ impl Accounts {
             default_quotas,
             accounts,
             dirty_accounts,
-            next_counter_write: Timestamp::ZERO,
-            has_changes: false,
+            counted_accounts: VecDeque::new(),
+            last_batch_time: Timestamp::ZERO,
             backlogged_count: 0,
             allowance: StorageAllowance::default(),
             granted_bytes: 0,
@@ -175,14 +180,14 @@ impl Accounts {
     /// Returns the quotas that the operator has set. Only exceeding one of these is a contract's own fault.
     #[inline]
     pub fn get_configured_quotas(&self, account: AccountId) -> &Quotas {
-        self.accounts[&account].quotas.as_ref().unwrap_or(&self.default_quotas)
+        self.accounts[&account].quotas.as_deref().unwrap_or(&self.default_quotas)
     }
 
     /// Returns `None` if `account` is not loaded.
     #[inline]
     pub fn find_quotas(&self, account: AccountId) -> Option<Quotas> {
         let Account { quotas, usage, .. } = self.accounts.get(&account)?;
-        Some(self.allowance.lower_quotas(quotas.as_ref().unwrap_or(&self.default_quotas), usage))
+        Some(self.allowance.lower_quotas(quotas.as_deref().unwrap_or(&self.default_quotas), usage))
     }
 
     /// Returns the loaded accounts whose heaps, ledger growth or session events have reached the storage allowance.
@@ -203,21 +208,24 @@ impl Accounts {
     }
 
     pub fn set_quotas(&mut self, account: AccountId, quotas: Quotas) {
-        if self.accounts[&account].quotas.unwrap_or(self.default_quotas) != quotas {
-            self.has_changes = true;
-            self.modify_account(account).quotas = Some(quotas);
+        if *self.accounts[&account].quotas.as_deref().unwrap_or(&self.default_quotas) != quotas {
+            self.modify_account(account).quotas = Some(Box::new(quotas));
         }
     }
 
     /// Returns the usage for a change that goes into the next batch.
     pub fn modify_allocation(&mut self, account: AccountId) -> &mut Usage {
-        self.has_changes = true;
-        self.modify_counters(account)
+        &mut self.modify_account(account).usage
     }
 
     /// Returns the usage for a change that need not be written at once.
-    pub fn modify_counters(&mut self, account: AccountId) -> &mut Usage {
-        &mut self.modify_account(account).usage
+    #[inline]
+    pub fn modify_counters(&mut self, id: AccountId) -> &mut Usage {
+        let account = self.accounts.get_mut(&id).expect("the account is loaded");
+        if !std::mem::replace(&mut account.has_unwritten_counters, true) {
+            self.counted_accounts.push_back((self.last_batch_time, id));
+        }
+        &mut account.usage
     }
 
     /// Changes `queued_message_count`, which need not be written because opening the shard counts it again.
@@ -246,14 +254,18 @@ impl Accounts {
     }
 
     pub fn has_changes(&self) -> bool {
-        self.has_changes
+        !self.dirty_accounts.is_empty()
     }
 
     pub fn write_changes(&mut self, batch: &mut WriteBatch, now: Timestamp) {
-        if !std::mem::take(&mut self.has_changes) && now < self.next_counter_write {
-            return;
+        self.last_batch_time = now;
+        for _ in 0..MAX_COUNTER_WRITE_COUNT {
+            let Some((_, id)) = self.counted_accounts.pop_front_if(|(time, _)| *time + COUNTER_WRITE_DELAY <= now)
+            else {
+                break;
+            };
+            self.modify_account(id).has_unwritten_counters = false;
         }
-        self.next_counter_write = now + COUNTER_WRITE_INTERVAL;
         let previous_granted_bytes = self.granted_bytes;
         for id in self.dirty_accounts.drain(..) {
             let account = self.accounts.get_mut(&id).expect("a dirty account is loaded");

@@ -1,6 +1,5 @@
 //! The syscalls that send calls and replies.
 
-use bytes::Bytes;
 use kenvat_protocol::Status;
 use kenvat_protocol::abi::{
     Handle, MAX_MESSAGE_REFERENCES, MAX_METHOD_BYTES, MAX_PAYLOAD_BYTES, SEND_ADMIT_NOW, SEND_PRE_ADMITTED,
@@ -37,7 +36,7 @@ impl TurnHost<'_> {
         };
         let method = guest.read(method_pointer, method_length)?;
         check_condition(str::from_utf8(method).is_ok(), Status::InvalidArgument)?;
-        let kind = MessageKind::Call { target, method: Bytes::copy_from_slice(method), reply, is_pre_admitted };
+        let kind = MessageKind::Call { target, method: self.effects.arena.copy_bytes(method), reply, is_pre_admitted };
         let message = self.read_message(kind, body, guest)?;
         if flags != SEND_PRE_ADMITTED {
             self.sink.admit(self.vat, self.account, message.receiver(), guest.read(method_pointer, method_length)?)?;
@@ -105,7 +104,7 @@ impl TurnHost<'_> {
             references.push(reference);
         }
         check_condition(sent_bytes <= MAX_TURN_SENT_BYTES || self.input.is_guaranteed, Status::LimitExceeded)?;
-        let payload = Bytes::copy_from_slice(guest.read(payload_pointer, payload_length)?);
+        let payload = self.effects.arena.copy_bytes(guest.read(payload_pointer, payload_length)?);
         self.effects.content_bytes = sent_bytes;
         Ok(Message { sender: self.vat, account: self.account, kind, references, payload })
     }

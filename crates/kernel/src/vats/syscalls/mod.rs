@@ -1,5 +1,6 @@
 //! The kernel's side of the contract ABI. A syscall changes only the c-list, under an undo log, and [`TurnEffects`].
 
+mod arena;
 mod handles;
 mod messages;
 
@@ -13,6 +14,7 @@ use kenvat_sandbox::{Guest, Host, TurnFailure};
 use rand::RngCore;
 use rand_chacha::ChaCha12Rng;
 
+use self::arena::MessageArena;
 use super::MessageSink;
 use super::accounts::Accounts;
 use super::clist::{BYTES_PER_WEIGHT, CList, UndoLog, get_weight};
@@ -57,6 +59,7 @@ pub struct TurnEffects {
     pub undo_log: UndoLog,
     /// The input's right to reply, followed by its references.
     input_handles: Vec<Handle>,
+    arena: MessageArena,
 }
 
 impl TurnEffects {
