@@ -534,6 +534,7 @@ impl Shard {
             ("batches_total", self.services.gate.open_batch().0 - 1),
             ("batch_bytes_total", self.written_bytes),
             ("largest_batch_bytes", self.largest_batch_bytes as u64),
+            ("built_in_work_ns_total", self.services.work_budget.total_cost.as_nanos() as u64),
             ("uncommitted_bytes", self.uncommitted_bytes as u64),
             ("runnable_messages", self.services.vats.get_backlog() + self.undelivered.len() as u64),
             ("resident_sessions", self.sessions.resident_count() as u64),

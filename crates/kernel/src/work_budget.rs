@@ -25,6 +25,7 @@ pub const WRITTEN_BYTE_COST: Duration = Duration::from_nanos(5);
 pub struct WorkBudget {
     /// When each account's share will have covered its past work.
     repaid_at: HashMap<AccountId, Timestamp>,
+    pub total_cost: Duration,
 }
 
 impl WorkBudget {
@@ -39,6 +40,7 @@ impl WorkBudget {
     }
 
     pub fn charge_work(&mut self, account: AccountId, cost: Duration, now: Timestamp) {
+        self.total_cost += cost;
         let repaid_at = self.repaid_at.entry(account).or_default();
         *repaid_at = now.max(*repaid_at) + cost * TIME_SHARE_DIVISOR;
     }

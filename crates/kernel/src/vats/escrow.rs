@@ -34,18 +34,20 @@ pub struct EscrowRunner {
     /// What messages may still use before the next slice.
     remaining_fuel: u64,
     message_count: u64,
+    fuel_used: u64,
 }
 
 impl EscrowRunner {
     pub fn open(shard: ShardId, context: &mut VatContext) -> Result<Self, StateError> {
         let escrow = Escrow::open(shard, context.runtime.options.max_resident_offer_count, context.state)?;
         let is_converting = context.state.read_value(get_vat_key(TABLE_RECORD, escrow.id()))?.is_some();
-        Ok(Self { escrow, is_converting, has_backlog: false, remaining_fuel: 1, message_count: 0 })
+        Ok(Self { escrow, is_converting, has_backlog: false, remaining_fuel: 1, message_count: 0, fuel_used: 0 })
     }
 
     pub fn collect_status(&self, status: &mut ShardStatus) {
         add_metric(&mut status.metrics, "open_offers", self.escrow.open_offer_count());
         add_metric(&mut status.metrics, "escrow_messages_total", self.message_count);
+        add_metric(&mut status.metrics, "escrow_fuel_total", self.fuel_used);
     }
 }
 
@@ -158,6 +160,7 @@ impl Shared {
         }
         let fuel = self.call_escrow(context, sink, |escrow, host| escrow.handle_message(message, host))?;
         self.escrow.remaining_fuel = self.escrow.remaining_fuel.saturating_sub(fuel);
+        self.escrow.fuel_used += fuel;
         // A small proposal can name large offers. What a contract pays for sending it covers a short turn.
         if fuel > SHORT_TURN_FUEL && sender.role() == Some(Role::Contract) {
             self.accounts.load_account(account, context.state)?;

@@ -2,6 +2,7 @@
 
 mod batch_sizes;
 mod c_counter;
+mod costs;
 mod drain;
 mod full_disk;
 mod harness;

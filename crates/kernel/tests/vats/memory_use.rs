@@ -1,8 +1,4 @@
 //! The memory that a vat costs its leader. Add `--nocapture` for the figures.
-#![allow(unsafe_code)]
-
-use std::alloc::{GlobalAlloc, Layout, System};
-use std::cell::Cell;
 
 use kenvat_kernel::vats::VatOptions;
 use kenvat_protocol::abi::InputKind;
@@ -15,27 +11,8 @@ use crate::program::*;
 
 const VAT_COUNT: usize = 2_000;
 
-thread_local! {
-    static FREED_BYTES: Cell<usize> = const { Cell::new(0) };
-}
-
-struct CountingAllocator;
-
-#[global_allocator]
-static ALLOCATOR: CountingAllocator = CountingAllocator;
-
-// SAFETY: every request is passed on unchanged, and the counter needs no allocation.
-unsafe impl GlobalAlloc for CountingAllocator {
-    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        // SAFETY: the caller has the same obligations.
-        unsafe { System.alloc(layout) }
-    }
-
-    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
-        FREED_BYTES.set(FREED_BYTES.get() + layout.size());
-        // SAFETY: the caller has the same obligations.
-        unsafe { System.dealloc(pointer, layout) }
-    }
+fn measure_freed_bytes(operation: impl FnOnce()) -> usize {
+    allocation_counter::measure(operation).bytes_current.unsigned_abs() as usize
 }
 
 /// Returns a shard whose vats have each written `heap_bytes`, and hold a reference and a timer.
@@ -61,9 +38,7 @@ fn evicted_vat_costs_at_most_1_kib_and_resident_vat_64_kib_beyond_its_heap() {
     {
         let harness = create_shard(budget_bytes, HEAP_BYTES);
         assert_eq!(harness.get_metric("resident_vats"), resident_count as u64);
-        let initial_bytes = FREED_BYTES.get();
-        drop(harness.vats);
-        let vat_bytes = (FREED_BYTES.get() - initial_bytes) / VAT_COUNT;
+        let vat_bytes = measure_freed_bytes(|| drop(harness.vats)) / VAT_COUNT;
         println!("{resident_count} resident vats: {vat_bytes} bytes per vat with a heap of {HEAP_BYTES}");
         assert!(vat_bytes <= limit_bytes, "{vat_bytes} bytes per vat exceed {limit_bytes}");
     }
@@ -80,10 +55,10 @@ fn measure_mapped_vat() {
         lines.map(|line| line.split_whitespace().nth(1).unwrap().parse::<usize>().unwrap() << 10).sum::<usize>()
     };
     let harness = create_shard(1 << 30, HEAP_BYTES);
-    let (process_bytes, freed_bytes) = (read_process_bytes(), FREED_BYTES.get());
-    drop(harness.vats);
+    let process_bytes = read_process_bytes();
+    let freed_bytes = measure_freed_bytes(|| drop(harness.vats));
     let [mapped_bytes, allocated_bytes] =
-        [process_bytes - read_process_bytes(), FREED_BYTES.get() - freed_bytes].map(|bytes| bytes / VAT_COUNT);
+        [process_bytes - read_process_bytes(), freed_bytes].map(|bytes| bytes / VAT_COUNT);
     println!("a vat with two 64 KiB heap pages has {mapped_bytes} mapped and {allocated_bytes} allocated bytes");
 }
 

@@ -1,4 +1,4 @@
-//! Each node has a small file system of its own. Mounting one needs root, so these tests run only on request.
+//! Each node has a small file system of its own. Mounting one needs root, or a user namespace.
 
 use std::fs::{self, File};
 use std::path::PathBuf;
@@ -10,8 +10,8 @@ use kenvat_client::Operator;
 use kenvat_local_cluster::LocalClusterOptions;
 use tempfile::TempDir;
 
-use super::attacks::{ALL_ATTACKS, Attack, Attacker};
-use super::{NODE_COUNT, assert_bounded_during, create_cluster_options};
+use super::attacks::{Attack, Attacker};
+use super::{NODE_COUNT, assert_bounded_during, create_cluster_options, list_attack_groups};
 use crate::fixture::{Fixture, RunCommand, wait_until};
 use crate::swaps::Market;
 
@@ -89,9 +89,9 @@ async fn assert_no_space_is_leaked(disks: &SmallDisks, fixture: &Fixture) -> Res
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "needs root, 10 minutes and 10 GiB of memory"]
+#[ignore = "run by scripts/test-exhaustion"]
 async fn no_attack_fills_a_small_disk() -> Result<()> {
-    for attacks in ALL_ATTACKS.chunks(1).chain([&ALL_ATTACKS[..]]) {
+    for attacks in list_attack_groups() {
         print!("{attacks:?}: ");
         assert_disks_keep_space(attacks, Duration::from_secs(30)).await?;
     }
@@ -99,7 +99,7 @@ async fn no_attack_fills_a_small_disk() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "needs root"]
+#[ignore = "run by scripts/test-exhaustion"]
 async fn nodes_lose_nothing_on_full_disks_and_continue_once_space_is_freed() -> Result<()> {
     for full_disk_count in [1, NODE_COUNT] {
         let disks = SmallDisks::mount(DISK_BYTES)?;

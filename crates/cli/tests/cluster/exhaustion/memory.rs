@@ -5,8 +5,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use kenvat_local_cluster::LocalClusterOptions;
 
-use super::attacks::{ALL_ATTACKS, Attack, Attacker};
-use super::{assert_bounded_during, create_cluster_options};
+use super::attacks::{Attack, Attacker};
+use super::{assert_bounded_during, create_cluster_options, list_attack_groups};
 use crate::fixture::Fixture;
 
 const VAT_MEMORY_MIB: u64 = 256;
@@ -29,9 +29,9 @@ async fn assert_bounded_memory(attacks: &[Attack], duration: Duration) -> Result
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "takes 7 minutes and up to 9 GiB of memory"]
+#[ignore = "run by scripts/test-exhaustion"]
 async fn no_attack_exceeds_the_memory_bound() -> Result<()> {
-    for attacks in ALL_ATTACKS.chunks(1).chain([&ALL_ATTACKS[..]]) {
+    for attacks in list_attack_groups() {
         print!("{attacks:?}: ");
         assert_bounded_memory(attacks, Duration::from_secs(20)).await?;
     }

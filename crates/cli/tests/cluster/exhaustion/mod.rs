@@ -1,4 +1,6 @@
 //! One account with default quotas tries to exhaust the nodes, while another account's swaps continue.
+//!
+//! `scripts/test-exhaustion` runs these tests. A plain `cargo test` skips them, because each needs about 10 GiB of memory.
 
 mod attacks;
 mod compiler_process;
@@ -10,6 +12,7 @@ use std::time::Duration;
 use anyhow::Result;
 use kenvat_local_cluster::LocalClusterOptions;
 
+use self::attacks::{ALL_ATTACKS, Attack};
 use crate::fixture::{BINARY, Fixture, TEST_TIMEOUT};
 use crate::swaps::Market;
 
@@ -19,6 +22,12 @@ fn create_cluster_options() -> LocalClusterOptions {
     let (workers_per_node, shards_per_worker) = (Some(1), Some(2));
     let defaults = LocalClusterOptions::new(BINARY, NODE_COUNT);
     LocalClusterOptions { workers_per_node, shards_per_worker, timeout: TEST_TIMEOUT, ..defaults }
+}
+
+/// Returns groups of four attacks, or of `KENVAT_ATTACKS_PER_RUN`, and then all together.
+fn list_attack_groups() -> impl Iterator<Item = &'static [Attack]> {
+    let group_size = std::env::var("KENVAT_ATTACKS_PER_RUN").map_or(4, |text| text.parse().expect("it is a count"));
+    ALL_ATTACKS.chunks(group_size).chain([&ALL_ATTACKS[..]])
 }
 
 /// Runs `attack` beside swaps that must all be paid. Fails as soon as `measure_node` exceeds `limit_bytes` for a node.
