@@ -95,6 +95,9 @@ pub fn run(arguments: Arguments, output: Output) -> Result<()> {
 /// `faults` is set for a supervised node.
 fn run_node(config: &NodeConfig, join_token: &JoinToken, faults: Option<Arc<Faults>>) -> Result<()> {
     let is_supervised = faults.is_some();
+    if let Err(error) = kenvat_server::start_memory_holder() {
+        tracing::warn!(%error, "cannot start the memory holder, so peers need a timeout to notice a crash of this node");
+    }
     let node = Node::start(config.clone(), join_token, faults)?;
     let _gateway = Gateway::start(&config.http, node.handle().clone())?;
     let mut signals = Signals::new([SIGTERM, SIGINT])?;

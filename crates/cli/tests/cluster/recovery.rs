@@ -83,3 +83,25 @@ async fn founder_rejoins_without_its_identity_while_all_nodes_restart() -> Resul
     }
     Ok(())
 }
+
+/// Returns the directories in `/proc` of the memory holders that share the address space of a process with `command_line`.
+fn list_memory_holders(command_line: &[u8]) -> Result<Vec<std::path::PathBuf>> {
+    let is_holder = |path: &std::path::PathBuf| {
+        std::fs::read(path.join("comm")).is_ok_and(|name| name == b"memory-holder\n")
+            && std::fs::read(path.join("cmdline")).is_ok_and(|text| text == command_line)
+    };
+    Ok(std::fs::read_dir("/proc")?.flatten().map(|entry| entry.path()).filter(is_holder).collect())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn memory_holder_keeps_no_file_of_its_node_and_ends_with_it() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let process_id = fixture.cluster.get_process_id(0).expect("the node is running");
+    let command_line = std::fs::read(format!("/proc/{process_id}/cmdline"))?;
+    let holders = list_memory_holders(&command_line)?;
+    assert_eq!(holders.len(), 1);
+    assert_eq!(std::fs::read_dir(holders[0].join("fd"))?.count(), 1, "only the pipe is open");
+
+    fixture.cluster.kill_node(0)?;
+    crate::fixture::wait_until(async || Ok(list_memory_holders(&command_line)?.is_empty())).await
+}

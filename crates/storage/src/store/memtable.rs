@@ -20,6 +20,7 @@ use crate::StorageError;
 const BATCH_OVERHEAD_BYTES: usize = 96;
 /// A scan may stop early, so it decodes about this much at a time.
 const FILL_BYTES: usize = 4096;
+const SORT_CHUNK_COUNT: usize = 64;
 const NO_NODE: u32 = u32::MAX;
 
 #[derive(Default)]
@@ -135,9 +136,16 @@ impl Index {
 
     fn sort_prefix(&mut self, batches: &[Bytes], newest_node: u32) {
         let node_indexes: Vec<_> = iter_list(&self.nodes, newest_node).collect();
-        for &node_index in node_indexes.iter().rev() {
-            let node = &mut self.nodes[node_index as usize];
-            node.previous = self.sorted_keys.insert(node.read_operation(batches).0, node_index).unwrap_or(NO_NODE);
+        for chunk in node_indexes.rchunks(SORT_CHUNK_COUNT) {
+            // The operations are scattered over the batches. These loads are independent, so their cache misses overlap.
+            let nodes = chunk.iter().map(|&node_index| self.nodes[node_index as usize]);
+            std::hint::black_box(
+                nodes.fold(0, |sum, node| sum ^ batches[node.batch_index as usize][node.offset as usize]),
+            );
+            for &node_index in chunk.iter().rev() {
+                let node = &mut self.nodes[node_index as usize];
+                node.previous = self.sorted_keys.insert(node.read_operation(batches).0, node_index).unwrap_or(NO_NODE);
+            }
         }
     }
 }
