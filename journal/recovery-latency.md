@@ -168,3 +168,27 @@ Catching up the busiest shard first is untried.
 That hand-back itself raised the p99 to 877 ms in one run. The successor's input waited up to 270 ms, for the 1.5 s in which a new leader takes only
 96 messages per slice. A successor is now exempt from that limit. In a third run, on a quieter host, its input did not wait, and that second's
 p99 was 225 ms. That run rejected nothing, and its p99 was back at 45 ms 9 s after the kill, apart from one later second at 103 ms.
+
+## A killed node's sockets stay open
+
+The stall after a kill was 151 ms at scale 0.1 and 1,113 ms at scale 1, and I expected cold caches to explain it. The logs of a kill
+showed something else first: the elections began 485 ms after it, by timeout, and the links closed only after that. Linux frees a
+process's memory before it closes its files. A C program with 3 GiB and eight threads, on a loaded host:
+
+| | From SIGKILL to the peer's end of file, ms |
+|---|---|
+| Alone | 848, 891, 873 |
+| With a second process that shares its address space | 0.6, 0.5, 0.6 |
+
+| Option | Result |
+|---|---|
+| A shorter election timeout | Not tried. It would also fire on every stall of a loaded host. |
+| Huge pages | Not tried. Heaps are separate small mappings, and memory use would grow. |
+| A thread with its own file table that holds an extra connection to each peer | Not built. It doubles the links, and that thread may be the one that frees the memory. |
+| A process that shares the address space | Kept. It is orphaned, so that no supervisor must reap it or counts its memory twice. |
+
+The out-of-memory killer ends every process that shares the memory, so that case still needs the timeout.
+
+A profile of the 220 ms after the election then showed half of the workers' time in sorting the memtable's prefixes, one cache miss
+after another. Touching 64 operations before decoding them took 400,000 operations from 214, 221 and 230 ms of CPU time to 96, 105
+and 105. In the following second, loading the cold modules took a third of the nodes' CPU time, on the job threads.
