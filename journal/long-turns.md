@@ -38,9 +38,24 @@ A built-in method cannot wait without reordering its caller's calls. Code is the
 fails when its load does, and an upload's answer waits for a durable validation request. A module above 64 KiB is translated
 whole by its load, since lazy translation costs no fuel.
 
+## Turns that ordinary code needs
+
+A `HashMap` stopped at 14,336 entries, because one rehash exceeded 10,000,000 fuel. That is about 700 per entry, and eight times
+as much in a large heap, so the last rehash within 256 MiB needs about 10,000,000,000 and writes 100 MB.
+
+| Part | Design | Rejected |
+|---|---|---|
+| Fuel | In proportion to the heap, up to a default of 64,000,000,000 | The same limit for all: an author's endless loop would take a minute to fail. |
+| Neighbors | A third attempt in a lane of its own | One lane: a turn of seconds would delay module loads and every turn above 500,000 fuel. Suspension: as in the table above. |
+| Effects | Syscalls keep their 10,000,000 | One budget: it would permit 6 million log entries in a turn, and fuel is the only bound on some effects. |
+| Checkpoint | The whole heap goes to a new section in steps, and one batch switches the record, as in an upgrade | A journal of patches that is applied afterwards writes less if few pages changed, but loads, standbys and reclamation would all have to know of it. |
+
+Accounts store all quotas once the operator changes one. The former default is recognized when a job starts, by its absence
+among the operator's overrides, so no record is migrated.
+
 ## Still on the worker
 
-- Encoding and replicating a large checkpoint, as in the last row. Its penalty then pauses the account for 0.6 s or more.
+- Encoding and replicating a checkpoint of up to 8 MiB, as in the last row. Its penalty then pauses the account for 0.6 s or more.
 - Long turns of system contracts. On a low-priority thread they would delay all users of a hot mint or an escrow for longer.
 - Hashing and copying an uploaded module.
 

@@ -9,6 +9,8 @@
 pub const IMPORT_MODULE: &str = "kenvat_v1";
 pub const SYSCALL_IMPORT: &str = "syscall";
 pub const TURN_EXPORT: &str = "kenvat_turn";
+/// A module with this custom section says that it cannot export its state, so no upgradable vat can start with it.
+pub const NO_UPGRADE_SECTION: &str = "kenvat.no_upgrade";
 pub const MEMORY_EXPORT: &str = "memory";
 
 /// Memory below this address holds the stack. It is not checkpointed, and is unspecified when a turn starts.

@@ -107,6 +107,10 @@ impl Guest<'_> {
         if remaining_fuel < 0 { Err(TurnFailure::OutOfFuel { limit: self.limits.max_fuel }) } else { Ok(()) }
     }
 
+    pub fn get_remaining_fuel(&mut self) -> u64 {
+        self.memory.get_register(FUEL_REGISTER).max(0).cast_unsigned() << self.fuel_shift
+    }
+
     #[inline]
     fn check_bounds(&self, address: u64, length: u64) -> Result<Range<usize>, Trap> {
         let end =

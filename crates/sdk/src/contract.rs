@@ -78,7 +78,15 @@ macro_rules! export_contract {
         $crate::export_contract!($type $(: $option)?);
     };
     ($type:ty: Upgrade) => { $crate::export_contract!(@entry $type, run_upgrade_turn); };
-    ($type:ty) => { $crate::export_contract!(@entry $type, refuse_upgrade); };
+    ($type:ty) => {
+        $crate::export_contract!(@entry $type, refuse_upgrade);
+        #[cfg(target_arch = "wasm32")]
+        #[allow(unsafe_code, dead_code)]
+        const _: () = {
+            #[unsafe(link_section = "kenvat.no_upgrade")]
+            static MARKER: [u8; 1] = [1];
+        };
+    };
 }
 
 /// Serves a call with one interface that `Self` implements, inside [`Contract::dispatch_facet`].

@@ -113,16 +113,16 @@ pub(crate) fn spawn_job_threads(
     mailboxes: &Arc<[Mailbox]>,
     worker_index: u8,
 ) -> Result<()> {
-    [(JobLane::Short, "short-jobs"), (JobLane::Long, "long-jobs")].into_iter().try_for_each(|(lane, name)| {
+    JobLane::ALL.into_iter().zip(["short-jobs", "long-jobs", "extended"]).try_for_each(|(lane, name)| {
         let (queues, mailboxes, mut executor) = (queues.clone(), mailboxes.clone(), Executor::new(engine.clone()));
-        let spare_core = (lane == JobLane::Long).then(|| spare_core.clone());
+        let spare_core = (lane != JobLane::Short).then(|| spare_core.clone());
         supervisor.spawn_thread(&format!("{name}-{worker_index}"), move || {
-            if lane == JobLane::Long {
+            if lane != JobLane::Short {
                 lower_thread_priority();
             }
             loop {
                 let job = queues.wait_for_job(lane);
-                let _guard = spare_core.as_ref().and_then(SpareCore::acquire_core);
+                let _guard = spare_core.as_ref().and_then(|spare_core| spare_core.acquire_core(lane));
                 job(&mut executor);
                 mailboxes[usize::from(worker_index)].send(Input::JobCompletion);
             }

@@ -178,7 +178,8 @@ impl Context {
         {
             tokio::time::sleep(RETRY_DELAY).await;
         }
-        let arguments = json!([{"code": convert_bytes(module), "shard": shard, "upgradable": true}]);
+        let is_upgradable = module == kenvat_modules::HEAP_CHECKER;
+        let arguments = json!([{"code": convert_bytes(module), "shard": shard, "upgradable": is_upgradable}]);
         Ok(self.call_method(home, "spawn", arguments).await?.decode()?)
     }
 

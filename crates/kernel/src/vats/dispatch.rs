@@ -146,6 +146,9 @@ impl Dispatcher<'_, '_> {
         if self.vat.id.role() == Some(Role::Escrow) {
             return self.run_conversion_step();
         }
+        if self.vat.has_finished_turn() {
+            return self.continue_finished_turn().map(|()| true);
+        }
         if self.vat.long_turn.is_some() {
             if !self.is_stopped() {
                 return self.start_long_turn().map(|()| false);

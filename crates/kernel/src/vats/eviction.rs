@@ -210,6 +210,7 @@ impl Dispatcher<'_, '_> {
     pub fn yield_memory(&mut self) -> bool {
         if !self.shared.resident_set.is_exhausted_by(self.vat.get_memory_owner())
             || self.vat.wait.is_some()
+            || self.vat.has_finished_turn()
             || self.vat.record.state == VatState::Deleted
         {
             return false;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kenvat_protocol::state::{StateError, StateReader};
 use kenvat_protocol::{AccountId, VatId};
-use kenvat_sandbox::{Executor, TurnFailure, TurnLimits, TurnOutcome};
+use kenvat_sandbox::{Executor, Host, TurnFailure, TurnLimits, TurnOutcome};
 use rand_chacha::ChaCha12Rng;
 
 use super::MessageSink;
@@ -13,6 +13,7 @@ use super::input::Input;
 use super::instance::Instance;
 use super::syscalls::{MESSAGE_FUEL, TurnEffects, TurnHost, create_disk_failure};
 use super::turn::TURN_OVERHEAD_FUEL;
+use super::turn_budget::SyscallMeter;
 
 /// A timed turn counts at least this much fuel per nanosecond.
 const FUEL_PER_CPU_NS: u64 = 3;
@@ -27,6 +28,7 @@ pub struct GuestCall {
     pub time_us: u64,
     pub pending_call_count: u64,
     pub limits: TurnLimits,
+    pub max_syscall_fuel: Option<u64>,
     pub read_cpu_time: Option<fn() -> Duration>,
 }
 
@@ -90,7 +92,12 @@ impl GuestCall {
         let get_cpu_time_ns = || self.read_cpu_time.map_or(0, |read_cpu_time| read_cpu_time().as_nanos() as u64);
         let start_ns = get_cpu_time_ns();
         host.import_references();
-        let mut turn = executor.run_turn(heap, input.get_encoded_length() as u32, self.limits, &mut host);
+        let mut run_turn =
+            |host: &mut dyn Host| executor.run_turn(heap, input.get_encoded_length() as u32, self.limits, host);
+        let mut turn = match self.max_syscall_fuel {
+            Some(max_fuel) => run_turn(&mut SyscallMeter { host: &mut host, max_fuel, fuel_used: 0 }),
+            None => run_turn(&mut host),
+        };
         // A turn that ran out of the worker's fuel runs again as a job, which decides about it.
         if let (Err(failure), Some(quota)) = (&mut turn.result, host.lowered_quota)
             && !matches!(failure, TurnFailure::OutOfFuel { .. })

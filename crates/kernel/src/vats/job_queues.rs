@@ -13,6 +13,12 @@ pub enum JobLane {
     Short,
     /// Jobs whose length a third party chooses. They belong on a thread of low priority.
     Long,
+    /// The turns that have proved too long even for that. They can take seconds.
+    Extended,
+}
+
+impl JobLane {
+    pub const ALL: [Self; 3] = [Self::Short, Self::Long, Self::Extended];
 }
 
 /// Takes any executor of the worker's engine.
@@ -26,7 +32,7 @@ struct JobQueue {
 
 /// One worker's jobs. Clones share them. After a job has run, the worker's next deadline may have passed.
 #[derive(Clone, Default)]
-pub struct JobQueues(Arc<[JobQueue; 2]>);
+pub struct JobQueues(Arc<[JobQueue; JobLane::ALL.len()]>);
 
 impl JobQueues {
     /// Queues `job` within the share of `account`. The caller bounds the number of its jobs.
@@ -42,7 +48,7 @@ impl JobQueues {
     }
 
     pub fn has_jobs(&self) -> bool {
-        [JobLane::Short, JobLane::Long].into_iter().any(|lane| !self.lock_jobs(lane).is_empty())
+        JobLane::ALL.into_iter().any(|lane| !self.lock_jobs(lane).is_empty())
     }
 
     pub(super) fn poll_job(&self, lane: JobLane) -> Option<Job> {

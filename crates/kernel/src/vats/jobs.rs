@@ -25,7 +25,7 @@ const MIN_HELD_BYTES: usize = 256 << 10;
 pub enum JobOutcome {
     Module(CodeHash, Result<Module, ModuleError>),
     MappedHeap(VatId, Heap),
-    Turn(VatId, Box<FinishedTurn>),
+    Turn(VatId, FinishedTurn),
 }
 
 /// What waits for a job, or for the capacity to start one.
@@ -136,7 +136,7 @@ impl Vats {
                 }
                 JobOutcome::Turn(id, finished_turn) => {
                     let mut dispatcher = self.resume_vat(id, context, sink);
-                    dispatcher.finish_long_turn(*finished_turn)?;
+                    dispatcher.finish_long_turn(finished_turn)?;
                     fuel_used += dispatcher.fuel_used;
                 }
             }

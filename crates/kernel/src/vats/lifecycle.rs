@@ -1,7 +1,7 @@
 //! Creates, describes, suspends and deletes vats.
 
 use bytes::Bytes;
-use kenvat_protocol::abi::ROOT_OBJECT;
+use kenvat_protocol::abi::{NO_UPGRADE_SECTION, ROOT_OBJECT};
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference, ReplyTarget};
 use kenvat_protocol::state::{StateError, StateKey};
 use kenvat_protocol::{AccountId, CodeHash, Role, Status, VatId};
@@ -314,6 +314,15 @@ impl Dispatcher<'_, '_> {
             return Ok(false);
         }
         let (message, source) = self.read_start_message()?;
+        if self.vat.record.is_upgradable
+            && self.vat.get_instance().heap.module().find_custom_section(NO_UPGRADE_SECTION).is_some()
+        {
+            let reason = "the vat cannot be upgradable, because its module does not export its state; \
+                          implement `Upgrade`, and use `export_contract!(Type: Upgrade)`";
+            return self
+                .finish_start(message, source, Err(Refusal::new(Status::InvalidArgument, reason)))
+                .map(|()| true);
+        }
         self.run_turn(&Turn::new(Trigger::Start(message, source))).map(|()| true)
     }
 

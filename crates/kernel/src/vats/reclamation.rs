@@ -37,6 +37,10 @@ pub struct Reclamation {
     paused_until: Timestamp,
 }
 
+fn get_job_key(table: u8, vat: VatId, section: u64) -> StateKey {
+    StateKey::new(TABLE_RECLAMATION, [table.into(), encode_vat(vat), section])
+}
+
 impl Reclamation {
     pub fn open(state: &mut dyn StateReader) -> Result<Self, StateError> {
         let mut reclamation = Self::default();
@@ -58,9 +62,18 @@ impl Reclamation {
 
     /// Schedules the deletion of the keys of `vat` in `table` and `section`. No later batch may write to them.
     pub fn add_range(&mut self, table: u8, vat: VatId, section: u64, epochs: &Epochs, overlay: &mut StateOverlay) {
-        let key = StateKey::new(TABLE_RECLAMATION, [table.into(), encode_vat(vat), section]);
+        let key = get_job_key(table, vat, section);
         overlay.put_record(key, &());
         self.push_job(key, epochs.get_current());
+    }
+
+    /// Makes the next leader delete a heap section that this one is still writing.
+    pub fn mark_range(&self, vat: VatId, section: u64, overlay: &mut StateOverlay) {
+        overlay.put_record(get_job_key(TABLE_DATA, vat, section), &());
+    }
+
+    pub fn unmark_range(&self, vat: VatId, section: u64, overlay: &mut StateOverlay) {
+        overlay.delete(get_job_key(TABLE_DATA, vat, section));
     }
 
     pub fn get_job_count(&self) -> usize {

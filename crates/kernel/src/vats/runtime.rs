@@ -117,7 +117,7 @@ impl VatRuntime {
 
     /// Runs one job on the calling thread, for a driver without other threads. Returns false if there is none.
     pub fn run_next_job(&mut self) -> bool {
-        let job = [JobLane::Short, JobLane::Long].into_iter().find_map(|lane| self.job_queues.poll_job(lane));
+        let job = JobLane::ALL.into_iter().find_map(|lane| self.job_queues.poll_job(lane));
         job.map(|job| job(&mut self.executor)).is_some()
     }
 }

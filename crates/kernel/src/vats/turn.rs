@@ -10,6 +10,7 @@ use super::accounts::SYSTEM_ACCOUNT;
 use super::dispatch::Dispatcher;
 use super::guest_call::{GuestCall, GuestEnvironment, TimedOutcome};
 use super::input::Input;
+use super::long_turn::MAX_LONG_LANE_FUEL;
 use super::pacer::{FAILURE_PENALTY_FUEL, SHORT_TURN_FUEL, TurnCost, get_effect_penalty, get_long_turn_penalty};
 use super::runtime::VatRuntime;
 use super::syscalls::create_disk_failure;
@@ -86,7 +87,7 @@ impl Dispatcher<'_, '_> {
             return Ok(None);
         }
         let is_timed = instance.charged_bytes > MIN_TIMED_RESIDENT_BYTES;
-        let max_fuel = limits.max_fuel.min(self.context.runtime.options.max_inline_fuel);
+        let max_fuel = limits.max_fuel.min(self.context.runtime.options.max_inline_fuel).min(MAX_LONG_LANE_FUEL);
         let outcome = self.call_guest(input, account, TurnLimits { max_fuel, ..limits }, is_timed)?;
         let fuel = outcome.scheduling_fuel;
         if matches!(outcome.turn.result, Err(TurnFailure::OutOfFuel { .. })) && max_fuel < limits.max_fuel {
@@ -103,13 +104,13 @@ impl Dispatcher<'_, '_> {
         let quotas = accounts.get_quotas(record.account);
         let unused_bytes = quotas.max_shard_heap_bytes.saturating_sub(accounts.get_usage(record.account).heap_bytes);
         TurnLimits {
-            max_fuel: quotas.max_turn_fuel.min(GUARANTEED_LIMITS.max_fuel),
+            max_fuel: quotas.max_turn_fuel,
             is_fuel_scaled: true,
             // A heap that a lowered quota no longer covers keeps running, but cannot grow.
             max_heap_bytes: quotas
                 .max_heap_bytes
                 .clamp(record.heap_bytes, record.heap_bytes.saturating_add(unused_bytes)),
-            max_written_bytes: quotas.max_turn_written_bytes.min(MAX_TURN_WRITTEN_BYTES),
+            max_written_bytes: quotas.max_turn_written_bytes,
         }
     }
 
@@ -123,7 +124,15 @@ impl Dispatcher<'_, '_> {
         let VatRuntime { executor, effects, rng, options, .. } = &mut *self.context.runtime;
         let (time_us, read_cpu_time) = (self.shared.clock.time_us(), options.read_cpu_time.filter(|_| is_timed));
         let pending_call_count = self.vat.get_pending_call_count();
-        let call = GuestCall { vat: self.vat.id, account, time_us, pending_call_count, limits, read_cpu_time };
+        let call = GuestCall {
+            vat: self.vat.id,
+            account,
+            time_us,
+            pending_call_count,
+            limits,
+            max_syscall_fuel: None,
+            read_cpu_time,
+        };
         let (accounts, state, sink) = (&mut self.shared.accounts, &mut *self.context.state, &mut *self.sink);
         let environment = GuestEnvironment { executor, effects, accounts, state, rng, sink };
         let outcome = call.run(self.vat.get_instance(), input, environment)?;
@@ -199,7 +208,7 @@ impl Dispatcher<'_, '_> {
         if requested_bytes <= max_bytes { create_disk_failure(quota) } else { failure }
     }
 
-    fn undo_effects(&mut self) {
+    pub fn undo_effects(&mut self) {
         let effects = &mut self.context.runtime.effects;
         self.vat.get_instance().clist.undo_changes(&mut effects.undo_log, 0);
         effects.discard_requests();

@@ -1,7 +1,7 @@
 //! Long turns, module loads and heap loads leave the worker free, and change no result.
 
 use bytes::Bytes;
-use kenvat_kernel::vats::{Validation, VatOptions};
+use kenvat_kernel::vats::{Quotas, Validation, VatOptions};
 use kenvat_protocol::abi::InputKind;
 use kenvat_protocol::message::Message;
 use kenvat_protocol::{Status, VatId};
@@ -80,6 +80,7 @@ fn results_do_not_depend_on_the_engine_or_on_where_a_turn_runs() {
     let run_programs = |mode, max_inline_fuel| {
         let engine = Engine::new(EngineOptions { mode, ..EngineOptions::default() });
         let mut harness = Harness::with_engine(engine, VatOptions { max_inline_fuel, ..VatOptions::default() }, &[]);
+        harness.set_quotas(ALICE, Quotas { max_turn_fuel: 20_000_000, ..Quotas::default() });
         let vat = harness.spawn_contract(&[
             (InputKind::Timer, append_count_report(Program::new()).spin_loop(u32::MAX)),
             (InputKind::Cleanup, append_count_report(create_long_program())),

@@ -67,6 +67,8 @@ fn timers_and_messages_do_not_starve_each_other() {
 
 /// A model of one worker, in which time passes with the fuel that turns use.
 const FUEL_PER_US: u64 = 5000;
+/// A slice and a job of the long lane. More comes only from an extended turn, which has a thread of its own.
+const MAX_ITERATION_FUEL: u64 = 25_000_000;
 const ITERATION_US: u64 = 100;
 /// The commit and the network between two turns of one request.
 const HOP_US: u64 = 1000;
@@ -96,7 +98,7 @@ pub fn simulate_p99_us(mut harness: Harness, program: Option<Program>, duration_
             |harness: &Harness| harness.get_metric("fuel_total") + 10_000 * harness.get_metric("turns_total");
         let initial_fuel = get_fuel(&harness);
         harness.run_iteration();
-        harness.advance_time(ITERATION_US + (get_fuel(&harness) - initial_fuel) / FUEL_PER_US);
+        harness.advance_time(ITERATION_US + (get_fuel(&harness) - initial_fuel).min(MAX_ITERATION_FUEL) / FUEL_PER_US);
         let next_hop_us = harness.clock.now.0 + HOP_US;
         for request in get_reports(&std::mem::take(&mut harness.output)) {
             if request & 0xff == HOP_COUNT {

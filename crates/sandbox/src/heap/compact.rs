@@ -1,7 +1,7 @@
 //! A small heap, stored as the blocks that have differed from the module's image. They are copied into a workspace for
 //! each turn: one sequential read, instead of a cache miss and a TLB miss for each pointer that the guest follows.
 
-use crate::cpu::prefetch_value;
+use crate::cpu::{compare_words, prefetch_value};
 use crate::instrument::Image;
 use crate::layout::Block;
 use crate::undo_log::iterate_bits;
@@ -70,6 +70,13 @@ impl CompactHeap {
             }
             Err(_) => self.insert_block(self.blocks.len(), StoredBlock { index, changed_words, content: *content }),
         }
+    }
+
+    pub fn mark_all_changed(&mut self, image: &Image) {
+        for block in &mut self.blocks {
+            block.changed_words = compare_words(&block.content, image.get_block(block.index as usize));
+        }
+        self.changed_positions = u64::MAX;
     }
 
     /// Restores the order after the changes of a turn.

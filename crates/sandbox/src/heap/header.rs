@@ -42,6 +42,10 @@ impl HeapHeader {
         }
     }
 
+    pub fn mark_changed(&mut self) {
+        self.is_changed = true;
+    }
+
     /// If the header changed since the last call, appends its encoding to `output` and returns `true`.
     #[inline]
     pub fn take_change(&mut self, output: &mut Vec<u8>) -> bool {

@@ -3,8 +3,9 @@
 use kenvat_protocol::patch::{BLOCK_BYTES, PAGE_BYTES};
 
 use super::compact::CompactHeap;
+use crate::cpu::compare_words;
 use crate::instrument::Image;
-use crate::layout::Block;
+use crate::layout::{Block, SCRATCH_BLOCK_COUNT};
 use crate::memory::GuestMemory;
 use crate::native::Instance;
 use crate::undo_log::WriteHistory;
@@ -49,6 +50,12 @@ impl MappedHeap {
 
     pub fn resident_bytes(&self, module: &Module) -> usize {
         self.memory.page_count() as usize * PAGE_BYTES + OVERHEAD_BYTES + module.get_instance_bytes()
+    }
+
+    pub fn mark_all_changed(&mut self, image: &Image) {
+        let blocks = self.memory.bytes().as_chunks().0.iter().enumerate().skip(SCRATCH_BLOCK_COUNT);
+        let changes = blocks.map(|(index, block)| (index as u32, compare_words(block, image.get_block(index))));
+        self.changes.0 = changes.filter(|&(_, word_mask)| word_mask != 0).collect();
     }
 
     /// Calls `visit` with the index, the changed words and the content of each changed block, in index order.

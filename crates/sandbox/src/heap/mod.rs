@@ -145,6 +145,15 @@ impl Heap {
         Ok(outcome)
     }
 
+    /// Makes the next changes that are drained describe the whole heap, relative to [`Heap::new`].
+    pub fn mark_all_changed(&mut self) {
+        self.header.mark_changed();
+        match &mut self.storage {
+            Storage::Compact(heap) => heap.mark_all_changed(self.module.image()),
+            Storage::Mapped(heap) => heap.mark_all_changed(self.module.image()),
+        }
+    }
+
     /// Reports and forgets the changes since the last call. `buffer` is working space.
     #[inline]
     pub(crate) fn drain_changes(&mut self, buffer: &mut Vec<u8>, mut visit: impl FnMut(HeapChange<'_>)) {

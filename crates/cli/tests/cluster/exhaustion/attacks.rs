@@ -164,7 +164,8 @@ impl<'a> Attacker<'a> {
 
     async fn spawn_vat(&self, code: Code<'_>, index: usize) -> Result<SpawnedVat> {
         let shard = Some((index % SHARD_COUNT) as u32 + 1);
-        Ok(self.home.spawn(SpawnOptions { shard, upgradable: true, ..SpawnOptions::new(code) }).await?)
+        let upgradable = !matches!(code, Code::Inline(module) if module == HOSTILE);
+        Ok(self.home.spawn(SpawnOptions { shard, upgradable, ..SpawnOptions::new(code) }).await?)
     }
 
     async fn spawn_busy_vats(&self, count: usize, instructions: &str, data: &str) -> Result<()> {
