@@ -11,6 +11,7 @@ current figures.
 |---|---|
 | [write-barrier](write-barrier.md) | How a turn's writes are found, and how fuel is counted |
 | [engine-tiers](engine-tiers.md) | When a module is interpreted, and when it is compiled |
+| [path-code](path-code.md) | How rarely used modules run as machine code, and what bounds a cold turn |
 | [heap-storage](heap-storage.md) | Why a vat is bytes and not an engine instance |
 | [guest-code-cost](guest-code-cost.md) | The size and cache misses of the SDK and the system contracts |
 | [rights-protocol](rights-protocol.md) | The messages and data structures of the ledger and the escrow |

@@ -64,3 +64,40 @@ Modules above 2 s go to the second thread, and accounts share each queue by that
 memory would also stop shapes that the estimate misses. It was not built.
 
 The ledger has 5.4 million pairs. System contracts are trusted, and always optimized.
+
+## Limits instead of estimates
+
+Both estimates were beaten by valid modules. A function of 21,000 empty blocks with 16 parameters (63 KB) has no edge that the
+estimate counted, and took Cranelift over 12 GiB. A branch to a loop with 64 parameters takes 4 bytes and made `wasmi` emit 64
+copies, so a module of 1 MB took 260 MB and counted as 8. A better estimate would only wait for the next shape.
+
+**Cranelift** now runs in a child process, under `RLIMIT_DATA` and `RLIMIT_CPU`. The estimate and the unoptimized mode are
+deleted. The lane follows from what happened: a module that exceeds 2 s is queued again for the idle cores. A module with a trivial
+function takes 12 to 17 ms this way, on a host with a load of 90, and the agent 110 ms.
+
+| Alternative | Objection |
+|---|---|
+| `fork` without `exec` | Unsafe with threads, and it copies the page tables of gigabytes. |
+| One long-lived child | Limits on CPU time are per process, and one module's fragmentation would fail the next. |
+| A hook in the global allocator | It cannot unwind, so it can count but not stop. |
+
+**`wasmi`** neither reports its memory nor stops at a limit, and a refusal must be the same on every node, which rules out
+measuring a trial load in a child. It is replaced by an interpreter of about 1,000 lines without `unsafe`. Its numeric functions
+still come from `wasmi_core`, and `wasmi` remains the reference in the tests. A branch moves any number of values with one
+instruction, so the code is linear in the module by construction. It also needs no instance, which removed three workarounds: the
+zeroing of a heap at instantiation, the memory that stayed readable after an undone growth, and a register for `memory.size`.
+
+`module_cost`, on that host:
+
+| Module | Bytes | Kept bytes | Load, ns per byte | Cranelift |
+|---|---|---|---|---|
+| Agent | 32,793 | 92,585 | 117 | 110 ms |
+| Ledger | 231,129 | 586,489 | 93 | 629 ms |
+| 17,000 branches to a loop with 64 values | 69,128 | 479,584 | 218 | 220 ms |
+| A branch table with 17,000 such targets | 18,134 | 292,590 | 1,141 | 45 ms |
+| 17,000 blocks with 16 values | 51,385 | 52,041 | 94 | Stopped by the memory limit after 291 ms |
+| 17,000 calls with 16 values, a shape that nobody had tried | 34,385 | 443,041 | 179 | The same after 1.9 s |
+
+The kept bytes do not include the room for [path code](path-code.md), which came later. The new interpreter was expected to be
+slower than `wasmi`, since it has one `match` and bounds checks. A swap's turns took 110 µs against 123: both are bound by
+mispredicted dispatches.

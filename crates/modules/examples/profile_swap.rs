@@ -252,14 +252,18 @@ fn profile_swaps(mode: ExecutionMode) -> Vec<Sample> {
 
 fn main() {
     let print_row =
-        |name: &str, cells: [String; 5]| println!("{name:<26}{}", cells.map(|cell| format!("{cell:>16}")).concat());
-    print_row("turn", ["compiled ns", "interpreted ns", "fuel", "patch bytes", "sent bytes"].map(String::from));
-    let [compiled, interpreted] = [ExecutionMode::Compiled, ExecutionMode::Interpreted].map(profile_swaps);
-    let mut totals = [0; 5];
-    for ((name, [compiled_ns, fuel, patch_bytes, sent_bytes]), (_, [interpreted_ns, ..])) in
-        compiled.into_iter().zip(interpreted)
+        |name: &str, cells: [String; 6]| println!("{name:<26}{}", cells.map(|cell| format!("{cell:>16}")).concat());
+    print_row(
+        "turn",
+        ["compiled ns", "path code ns", "interpreted ns", "fuel", "patch bytes", "sent bytes"].map(String::from),
+    );
+    let [compiled, paths, interpreted] =
+        [ExecutionMode::Compiled, ExecutionMode::EagerPaths, ExecutionMode::Interpreted].map(profile_swaps);
+    let mut totals = [0; 6];
+    for (((name, [compiled_ns, fuel, patch_bytes, sent_bytes]), (_, [path_ns, ..])), (_, [interpreted_ns, ..])) in
+        compiled.into_iter().zip(paths).zip(interpreted)
     {
-        let figures = [compiled_ns, interpreted_ns, fuel, patch_bytes, sent_bytes];
+        let figures = [compiled_ns, path_ns, interpreted_ns, fuel, patch_bytes, sent_bytes];
         print_row(&name, figures.map(|figure| figure.to_string()));
         totals = std::array::from_fn(|index| totals[index] + figures[index]);
     }

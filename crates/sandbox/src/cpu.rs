@@ -26,6 +26,16 @@ pub fn prefetch_value<T: ?Sized>(value: &T) {
     }
 }
 
+/// Starts to load machine code into the second-level cache, which holds instructions too.
+#[cfg(all(target_arch = "x86_64", target_os = "linux"))]
+#[inline(always)]
+pub fn prefetch_instructions(start: *const u8, size_bytes: usize) {
+    for offset in (0..size_bytes.min(24 << 10)).step_by(64) {
+        // SAFETY: as in `prefetch_line`.
+        unsafe { _mm_prefetch::<_MM_HINT_T1>(start.wrapping_add(offset).cast()) };
+    }
+}
+
 /// Returns a mask of the 4-byte words that differ.
 #[cfg(target_arch = "x86_64")]
 #[inline(always)]

@@ -15,11 +15,13 @@ use crate::{Module, ModuleError};
 /// Which engines run turns. The outcome of a turn does not depend on it. journal/engine-tiers.md compares the modes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum ExecutionMode {
-    /// Modules start on the interpreter, and busy ones are compiled by a [`CompileJob`].
+    /// Modules start on the interpreter, soon get path code, and busy ones are compiled by a [`CompileJob`].
     #[default]
     Tiered,
     /// Generates no native code, but busy modules run several times slower. For tests and measurements.
     Interpreted,
+    /// Generates path code after every interpreted turn, and compiles nothing. For tests and measurements.
+    EagerPaths,
     /// Every turn runs as native code, but loading a module takes 100 times as long, and has no limits. For tests
     /// and measurements.
     Compiled,
@@ -73,7 +75,7 @@ impl Engine {
         if let Some(module) = self.find_module(hash) {
             return Ok(module);
         }
-        let module = Module::new(hash, code)?;
+        let module = Module::new(hash, code, self.options.mode)?;
         if self.options.mode == ExecutionMode::Compiled {
             let result = compile_artifact(code).and_then(|artifact| self.install_artifact(&module, &artifact));
             result.map_err(|error| ModuleError::Invalid(error.to_string()))?;

@@ -1,7 +1,8 @@
 //! The virtual memory in which turns run.
 //!
-//! One mapping holds 4 GiB of guest address space, then a guard region, then the control memory. Only the control
-//! memory and the guest's current pages are accessible, so native code needs no bounds checks.
+//! A mapping reserves 4 GiB of address space and a guard region. Only a guest's current pages are accessible, so compiled
+//! code needs no bounds checks. The control memory holds nothing between turns, so all turns of an executor share one,
+//! which then stays in the processor's caches.
 #![allow(unsafe_code)]
 
 use std::ops::Range;
@@ -9,7 +10,7 @@ use std::ptr::{self, NonNull};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use kenvat_protocol::patch::PAGE_BYTES;
+use kenvat_protocol::patch::{BLOCKS_PER_PAGE, PAGE_BYTES};
 use rustix::mm::{self, MapFlags, MprotectFlags, ProtFlags};
 
 use crate::TurnFailure;
@@ -19,9 +20,8 @@ use crate::limits::MAX_PAGE_COUNT;
 
 pub const ADDRESS_SPACE_BYTES: usize = 1 << 32;
 pub const GUARD_BYTES: usize = 32 << 20;
-/// Wasmtime assumes that the control memory has a 4 GiB reservation too, and panics if that overlaps the guest's.
-const CONTROL_OFFSET: usize = ADDRESS_SPACE_BYTES + GUARD_BYTES;
-const MAPPING_BYTES: usize = CONTROL_OFFSET + CONTROL_BYTES;
+/// Wasmtime assumes that every memory has such a reservation, and panics if two of them overlap.
+const MAPPING_BYTES: usize = ADDRESS_SPACE_BYTES + GUARD_BYTES;
 const MAPPING_FLAGS: MapFlags = MapFlags::PRIVATE.union(MapFlags::NORESERVE);
 /// From this size on, guest memory asks for huge pages.
 const MIN_HUGE_PAGE_COUNT: u32 = 64;
@@ -31,7 +31,7 @@ const FREE_ADVICE: mm::Advice = mm::Advice::LinuxDontNeed;
 #[cfg(not(target_os = "linux"))]
 const FREE_ADVICE: mm::Advice = mm::Advice::DontNeed;
 
-/// Each mapping takes 3 of the 65,530 memory areas that Linux allows a process by default. Native code and the
+/// Each mapping takes 2 of the 65,530 memory areas that Linux allows a process by default. Native code and the
 /// allocator need the rest.
 pub const MAX_MAPPING_COUNT: usize = 16_000;
 
@@ -45,20 +45,10 @@ pub fn get_mapping_count() -> usize {
 /// Owns the address range. Instances hold it so that their pointers never dangle.
 pub struct Mapping(NonNull<u8>);
 
-// SAFETY: a `Mapping` gives out only raw pointers, and `munmap` may be called from any thread.
+// SAFETY: a `Mapping` gives no access to its memory, and `munmap` may be called from any thread.
 unsafe impl Send for Mapping {}
 // SAFETY: as above.
 unsafe impl Sync for Mapping {}
-
-impl Mapping {
-    pub fn control_pointer(&self) -> *mut u8 {
-        self.guest_pointer().wrapping_add(CONTROL_OFFSET)
-    }
-
-    pub fn guest_pointer(&self) -> *mut u8 {
-        self.0.as_ptr()
-    }
-}
 
 impl Drop for Mapping {
     fn drop(&mut self) {
@@ -68,12 +58,21 @@ impl Drop for Mapping {
     }
 }
 
-/// The exclusive right to access a mapping. Wasm code runs only while its `GuestMemory` is mutably borrowed.
+/// The exclusive right to access a mapping. Wasm code runs only while it is borrowed by a [`TurnMemory`].
 pub struct GuestMemory {
     mapping: Arc<Mapping>,
     /// The exposed address of `mapping`. The copy saves a cache miss per turn.
     address: usize,
     page_count: u32,
+}
+
+/// The registers and the block map that [`crate::layout`] describes.
+pub struct ControlMemory(GuestMemory);
+
+/// The two memories of the running turn.
+pub struct TurnMemory<'a> {
+    pub guest: &'a mut GuestMemory,
+    control: &'a mut ControlMemory,
 }
 
 pub struct MemoryView<'a> {
@@ -97,13 +96,17 @@ impl GuestMemory {
         let mapping = Arc::new(Mapping(NonNull::new(pointer).expect("mmap does not choose address 0")));
         let mut memory = Self { mapping, address: pointer.expose_provenance(), page_count: 0 };
         memory.advise_page_size(0..MAPPING_BYTES, false);
-        memory.allow_access(CONTROL_OFFSET..MAPPING_BYTES)?;
         memory.resize(page_count)?;
         Ok(memory)
     }
 
     pub fn mapping(&self) -> &Arc<Mapping> {
         &self.mapping
+    }
+
+    #[inline]
+    pub fn as_ptr(&self) -> *mut u8 {
+        self.get_pointer(0)
     }
 
     /// The number of accessible guest pages.
@@ -127,7 +130,7 @@ impl GuestMemory {
         }
         self.page_count = page_count;
         if page_count >= MIN_HUGE_PAGE_COUNT {
-            self.advise_page_size(0..CONTROL_OFFSET, true);
+            self.advise_page_size(0..MAPPING_BYTES, true);
         }
         Ok(())
     }
@@ -139,39 +142,14 @@ impl GuestMemory {
     }
 
     #[inline]
-    pub fn view(&mut self) -> MemoryView<'_> {
-        let ranges = [(0, self.page_count as usize * PAGE_BYTES), (CONTROL_OFFSET, CONTROL_BYTES)];
-        let [guest, control] = ranges.map(|(offset, length)| {
-            // SAFETY: the ranges are accessible and disjoint. Nothing else uses them while `self` is mutably borrowed.
-            unsafe { std::slice::from_raw_parts_mut(self.get_pointer::<u8>(offset), length) }
-        });
-        let (registers, block_states) = control.split_at_mut(BLOCK_MAP_OFFSET);
-        MemoryView { registers: registers.as_chunks_mut().0, block_states, blocks: guest.as_chunks_mut().0 }
-    }
-
-    #[inline]
-    pub fn prefetch_registers(&self) {
-        prefetch_line(self.get_pointer::<u8>(CONTROL_OFFSET));
+    pub fn blocks_mut(&mut self) -> &mut [Block] {
+        // SAFETY: the pages are accessible, and nothing else uses them while `self` is mutably borrowed.
+        unsafe { std::slice::from_raw_parts_mut(self.get_pointer(0), self.page_count as usize * BLOCKS_PER_PAGE) }
     }
 
     #[inline]
     pub fn prefetch_block(&self, block_index: usize) {
         prefetch_line(self.get_pointer::<u8>(block_index * size_of::<Block>()));
-    }
-
-    #[inline]
-    pub fn prefetch_block_state(&self, block_index: usize) {
-        prefetch_line(self.get_pointer::<u8>(CONTROL_OFFSET + BLOCK_MAP_OFFSET + block_index));
-    }
-
-    #[inline]
-    pub fn get_register(&mut self, register: usize) -> i64 {
-        i64::from_le_bytes(self.view().registers[register])
-    }
-
-    #[inline]
-    pub fn set_register(&mut self, register: usize, value: i64) {
-        self.view().registers[register] = value.to_le_bytes();
     }
 
     #[inline]
@@ -211,7 +189,7 @@ impl GuestMemory {
         Ok(())
     }
 
-    /// Huge pages save TLB misses in a large heap, but would waste 2 MiB on the sparse control memory.
+    /// Huge pages save TLB misses in a large heap, but would waste memory in a small one.
     #[cfg(target_os = "linux")]
     fn advise_page_size(&mut self, range: Range<usize>, is_huge: bool) {
         let advice = if is_huge { mm::Advice::LinuxHugepage } else { mm::Advice::LinuxNoHugepage };
@@ -221,6 +199,53 @@ impl GuestMemory {
 
     #[cfg(not(target_os = "linux"))]
     fn advise_page_size(&mut self, _range: Range<usize>, _is_huge: bool) {}
+}
+
+impl ControlMemory {
+    pub fn new() -> Result<Self, TurnFailure> {
+        let mut memory = GuestMemory::new(0)?;
+        memory.allow_access(0..CONTROL_BYTES)?;
+        Ok(Self(memory))
+    }
+}
+
+impl<'a> TurnMemory<'a> {
+    #[inline]
+    pub fn new(guest: &'a mut GuestMemory, control: &'a mut ControlMemory) -> Self {
+        Self { guest, control }
+    }
+
+    #[inline]
+    pub fn reborrow(&mut self) -> TurnMemory<'_> {
+        TurnMemory { guest: self.guest, control: self.control }
+    }
+
+    pub fn control_mapping(&self) -> &Arc<Mapping> {
+        self.control.0.mapping()
+    }
+
+    #[inline]
+    pub fn control_pointer(&self) -> *mut u8 {
+        self.control.0.as_ptr()
+    }
+
+    #[inline]
+    pub fn view(&mut self) -> MemoryView<'_> {
+        // SAFETY: the range is accessible, and nothing else uses it while `self` is mutably borrowed.
+        let control = unsafe { std::slice::from_raw_parts_mut(self.control_pointer(), CONTROL_BYTES) };
+        let (registers, block_states) = control.split_at_mut(BLOCK_MAP_OFFSET);
+        MemoryView { registers: registers.as_chunks_mut().0, block_states, blocks: self.guest.blocks_mut() }
+    }
+
+    #[inline]
+    pub fn get_register(&mut self, register: usize) -> i64 {
+        i64::from_le_bytes(self.view().registers[register])
+    }
+
+    #[inline]
+    pub fn set_register(&mut self, register: usize, value: i64) {
+        self.view().registers[register] = value.to_le_bytes();
+    }
 }
 
 fn describe_error(system_call: &str, error: rustix::io::Errno) -> TurnFailure {

@@ -6,11 +6,11 @@ use std::sync::{Arc, OnceLock};
 
 use kenvat_protocol::CodeHash;
 
-use crate::ModuleError;
 use crate::heap::HeapHeader;
 use crate::instrument::{Image, ParsedModule, find_custom_section};
 use crate::interpreter::Program;
 use crate::native::CompiledCode;
+use crate::{ExecutionMode, ModuleError};
 
 /// The fuel with which the interpreter has lost as much time as compiling one byte of ordinary code takes
 /// (journal/engine-tiers.md).
@@ -47,7 +47,7 @@ struct ModuleData {
 }
 
 impl Module {
-    pub(crate) fn new(hash: CodeHash, code: &[u8]) -> Result<Self, ModuleError> {
+    pub(crate) fn new(hash: CodeHash, code: &[u8], mode: ExecutionMode) -> Result<Self, ModuleError> {
         let parsed = ParsedModule::parse(code)?;
         let code_bytes: usize = parsed.functions.iter().map(|function| function.get_body_range().len()).sum();
         let promotion_fuel = MIN_PROMOTION_FUEL + code_bytes as u64 * PROMOTION_FUEL_PER_CODE_BYTE;
@@ -59,7 +59,7 @@ impl Module {
             initial_header: HeapHeader::new(parsed.initial_page_count, parsed.get_initial_globals().collect()),
             max_page_count: parsed.max_page_count,
             has_stack_pointer: parsed.has_stack_pointer(),
-            program: Program::new(&parsed)?,
+            program: Program::new(&parsed, mode)?,
             compiled_code: OnceLock::new(),
             fuel_until_promotion: AtomicU64::new(promotion_fuel),
             promotion_fuel,
@@ -86,7 +86,7 @@ impl Module {
         self.compiled_code().is_some()
     }
 
-    /// The memory that loading the module has allocated. Native code has its own budget.
+    /// The memory that loading the module has allocated or reserved. Cranelift's code has its own budget.
     pub fn resident_bytes(&self) -> usize {
         let ModuleData { code, image, program, initial_header, .. } = &*self.0;
         size_of::<ModuleData>()

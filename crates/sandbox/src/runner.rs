@@ -1,7 +1,7 @@
-//! Chooses the engine of a turn. Neither engine holds a vat's state, which is all in its [`GuestMemory`].
+//! Chooses the engine of a turn. Neither engine holds a vat's state, which is all in its [`TurnMemory`].
 
 use crate::interpreter::CallStack;
-use crate::memory::GuestMemory;
+use crate::memory::TurnMemory;
 use crate::native::Instance;
 use crate::turn::Turn;
 use crate::{Module, TurnFailure};
@@ -16,14 +16,13 @@ impl<'a> Runner<'a> {
     #[inline]
     pub fn new(
         module: &Module,
-        memory: &GuestMemory,
+        memory: &TurnMemory<'_>,
         call_stack: &'a mut CallStack,
         get_instance: impl FnOnce() -> &'a mut Option<Instance>,
     ) -> Result<Self, TurnFailure> {
         let Some(code) = module.compiled_code() else { return Ok(Self::Interpreter(call_stack)) };
         let instance = get_instance();
-        // The size of an instance's memory changes only by the guest's own growth.
-        if instance.as_ref().is_none_or(|instance| instance.page_count() != memory.page_count()) {
+        if instance.as_ref().is_none_or(|instance| !instance.is_bound_to(memory)) {
             *instance = Some(code.instantiate(memory).map_err(TurnFailure::from_internal_error)?);
         }
         Ok(Self::Native(instance.as_mut().expect("the instance was just created")))

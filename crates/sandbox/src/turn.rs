@@ -8,7 +8,7 @@ use kenvat_protocol::patch::{BLOCK_BYTES, PAGE_BYTES, WORD_BYTES};
 use crate::heap::HeapHeader;
 use crate::layout::{Block, FIRST_GLOBAL_REGISTER, FUEL_REGISTER, HostFunction, STACK_REGISTER};
 use crate::limits::{MAX_CALL_STACK_BYTES, MAX_HEAP_BYTES};
-use crate::memory::{GuestMemory, MemoryView};
+use crate::memory::{MemoryView, TurnMemory};
 use crate::runner::Runner;
 use crate::undo_log::UndoLog;
 use crate::{Module, Trap, TurnFailure, fuel};
@@ -58,7 +58,7 @@ pub trait Host {
 
 /// The memory and the fuel of the running turn. The host must fail the turn with any error that a method returns.
 pub struct Guest<'a> {
-    memory: &'a mut GuestMemory,
+    memory: TurnMemory<'a>,
     undo_log: &'a mut UndoLog,
     limits: TurnLimits,
     /// The fuel register counts in units of `1 << fuel_shift`, so the host's charges are not scaled.
@@ -71,7 +71,7 @@ impl Guest<'_> {
     /// Returns guest memory. It charges no fuel.
     #[inline]
     pub fn read(&self, address: u64, length: u64) -> Result<&[u8], TurnFailure> {
-        Ok(&self.memory.bytes()[self.check_bounds(address, length)?])
+        Ok(&self.memory.guest.bytes()[self.check_bounds(address, length)?])
     }
 
     /// Reads little-endian 64-bit words.
@@ -97,7 +97,7 @@ impl Guest<'_> {
                 self.prepare_blocks(first_block..end_block.min(first_block + SAVE_STEP_BLOCKS))?;
             }
         }
-        Ok(&mut self.memory.view().blocks.as_flattened_mut()[range])
+        Ok(&mut self.memory.guest.blocks_mut().as_flattened_mut()[range])
     }
 
     #[inline]
@@ -113,8 +113,9 @@ impl Guest<'_> {
 
     #[inline]
     fn check_bounds(&self, address: u64, length: u64) -> Result<Range<usize>, Trap> {
-        let end =
-            address.checked_add(length).filter(|&end| end <= u64::from(self.memory.page_count()) * PAGE_BYTES as u64);
+        let end = address
+            .checked_add(length)
+            .filter(|&end| end <= u64::from(self.memory.guest.page_count()) * PAGE_BYTES as u64);
         Ok(address as usize..end.ok_or(Trap::MemoryOutOfBounds)? as usize)
     }
 
@@ -129,7 +130,7 @@ impl Guest<'_> {
     }
 
     fn grow_memory(&mut self, added_page_count: u32) -> Result<i64, TurnFailure> {
-        let previous_page_count = self.memory.page_count();
+        let previous_page_count = self.memory.guest.page_count();
         let page_count = previous_page_count.saturating_add(added_page_count);
         if page_count > self.max_page_count {
             return Ok(u32::MAX.into());
@@ -141,7 +142,7 @@ impl Guest<'_> {
                 return Err(TurnFailure::HeapLimitExceeded { requested_bytes, limit_bytes });
             }
             self.charge_fuel(fuel::GROWTH + u64::from(added_page_count) * fuel::GROWN_PAGE)?;
-            self.memory.resize(page_count)?;
+            self.memory.guest.resize(page_count)?;
         }
         Ok(previous_page_count.into())
     }
@@ -171,13 +172,14 @@ impl Turn<'_> {
         module: &Module,
         header: &mut HeapHeader,
         runner: Runner<'_>,
-        memory: &mut GuestMemory,
+        mut memory: TurnMemory<'_>,
         undo_log: &mut UndoLog,
         mut record_change: impl FnMut(u32, u16, &Block),
     ) -> TurnOutcome {
         let TurnRequest { input_length, limits, host } = request;
         let fuel_shift = if limits.is_fuel_scaled { fuel::get_cache_miss_shift(header.page_count) } else { 0 };
         let initial_fuel = i64::try_from(limits.max_fuel >> fuel_shift).unwrap_or(i64::MAX);
+        undo_log.begin_turn(memory.view());
         memory.set_register(FUEL_REGISTER, initial_fuel);
         memory.set_register(STACK_REGISTER, MAX_CALL_STACK_BYTES.into());
         for (register, bits) in (FIRST_GLOBAL_REGISTER..).zip(&header.globals) {
@@ -190,11 +192,11 @@ impl Turn<'_> {
         let result = turn.resolve_result(result).map_err(|failure| turn.detect_stack_overflow(module, failure));
         let result = result.and_then(|()| turn.host.check_completion());
 
-        let Guest { memory, undo_log, .. } = turn.guest;
+        let Guest { mut memory, undo_log, .. } = turn.guest;
         let mut fuel_used = (initial_fuel - memory.get_register(FUEL_REGISTER).max(0)).cast_unsigned() << fuel_shift;
         let mut written_bytes = 0;
         if result.is_ok() {
-            header.update(memory.page_count(), |index| {
+            header.update(memory.guest.page_count(), |index| {
                 memory.get_register(FIRST_GLOBAL_REGISTER + index).cast_unsigned()
             });
             undo_log.commit_turn(memory.view(), |index, word_mask, block| {
@@ -208,8 +210,8 @@ impl Turn<'_> {
         TurnOutcome { fuel_used, written_bytes, result }
     }
 
-    pub fn memory(&self) -> &GuestMemory {
-        self.guest.memory
+    pub fn memory(&self) -> &TurnMemory<'_> {
+        &self.guest.memory
     }
 
     #[inline]

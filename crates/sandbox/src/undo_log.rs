@@ -10,6 +10,8 @@ use crate::memory::{GuestMemory, MemoryView};
 
 /// Scratch memory becomes writable in chunks of this many blocks.
 pub const SCRATCH_CHUNK_BLOCKS: usize = SCRATCH_BLOCK_COUNT / u64::BITS as usize;
+/// Nearly every turn uses this many chunks at the top of the stack, so they are opened without a call of the host.
+const OPEN_CHUNK_COUNT: usize = 2;
 /// The capacity that is kept after a large turn.
 const RETAINED_BLOCK_COUNT: usize = 16_384;
 
@@ -25,11 +27,9 @@ impl WriteHistory {
     #[inline]
     pub fn prefetch_blocks(&self, memory: &GuestMemory) {
         for first_block in iterate_bits(self.scratch_chunks).map(|chunk_index| chunk_index * SCRATCH_CHUNK_BLOCKS) {
-            memory.prefetch_block_state(first_block);
             (0..SCRATCH_CHUNK_BLOCKS).for_each(|offset| memory.prefetch_block(first_block + offset));
         }
         for &index in self.block_indexes.iter().take_while(|&&index| index != 0) {
-            memory.prefetch_block_state(index as usize);
             memory.prefetch_block(index as usize);
         }
     }
@@ -60,6 +60,15 @@ impl UndoLog {
 
     pub fn saved_block_count(&self) -> usize {
         self.saved_blocks.len()
+    }
+
+    #[inline]
+    pub fn begin_turn(&mut self, memory: MemoryView<'_>) {
+        let chunk_count = SCRATCH_BLOCK_COUNT / SCRATCH_CHUNK_BLOCKS;
+        (chunk_count - OPEN_CHUNK_COUNT..chunk_count)
+            .for_each(|index| self.open_scratch_chunk(memory.block_states, index));
+        memory.block_states[SCRATCH_BLOCK_COUNT - OPEN_CHUNK_COUNT * SCRATCH_CHUNK_BLOCKS..SCRATCH_BLOCK_COUNT - 1]
+            .fill(BLOCK_WRITABLE);
     }
 
     /// Permits writes to the non-empty range `blocks`.

@@ -1,7 +1,7 @@
 //! The memories and instances in which an executor runs compact heaps.
 //!
 //! Between turns a workspace holds one module's initial image and zeros, and nothing of any vat. Many modules share a
-//! workspace, so its stack, block map and page table entries stay in the processor's caches even if the vat is cold.
+//! workspace, so its stack and its page table entries stay in the processor's caches even if the vat is cold.
 
 use std::collections::hash_map::Entry;
 use std::ops::Range;
@@ -10,12 +10,13 @@ use kenvat_protocol::HashMap;
 use kenvat_protocol::patch::PAGE_BYTES;
 
 use crate::interpreter::CallStack;
-use crate::memory::GuestMemory;
+use crate::memory::{ControlMemory, GuestMemory, TurnMemory};
 use crate::native::Instance;
 use crate::runner::Runner;
 use crate::{Module, TurnFailure};
 
-/// Workspaces per memory size. With several, a busy module usually finds its image in place.
+/// Workspaces for compiled modules, per memory size. With several, a busy module usually finds its image in place. The
+/// other modules rarely would, so they share one more, which stays warm.
 const SHARED_WORKSPACE_COUNT: u64 = 8;
 /// A module with a larger image has its own workspace, because copying the image would dominate a turn.
 const MAX_SHARED_IMAGE_BYTES: usize = 64 << 10;
@@ -58,13 +59,17 @@ impl WorkspaceCache {
         &'a mut self,
         module: &Module,
         page_count: u32,
+        control: &'a mut ControlMemory,
         call_stack: &'a mut CallStack,
-    ) -> Result<(Runner<'a>, &'a mut GuestMemory), TurnFailure> {
+    ) -> Result<(Runner<'a>, TurnMemory<'a>), TurnFailure> {
         if self.size_bytes > self.limit_bytes {
             self.evict_workspaces();
         }
-        let is_shared = module.image().size_bytes() <= MAX_SHARED_IMAGE_BYTES;
-        let id = if is_shared { module.id() % SHARED_WORKSPACE_COUNT } else { module.id() + SHARED_WORKSPACE_COUNT };
+        let id = match (module.image().size_bytes() <= MAX_SHARED_IMAGE_BYTES, module.is_compiled()) {
+            (true, false) => 0,
+            (true, true) => 1 + module.id() % SHARED_WORKSPACE_COUNT,
+            (false, _) => 1 + SHARED_WORKSPACE_COUNT + module.id(),
+        };
         let workspace = match self.workspaces.entry(WorkspaceKey { id, page_count }) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
@@ -78,7 +83,8 @@ impl WorkspaceCache {
         workspace.memory.resize(page_count)?;
         workspace.load_image(module);
         let Workspace { memory, instances, size_bytes, .. } = workspace;
-        let runner = Runner::new(module, memory, call_stack, || {
+        let memory = TurnMemory::new(memory, control);
+        let runner = Runner::new(module, &memory, call_stack, || {
             instances.entry(module.id()).or_insert_with(|| {
                 let added_bytes =
                     module.get_instance_bytes() + module.compiled_code().map_or(0, |code| code.size_bytes());
@@ -116,7 +122,7 @@ impl Workspace {
     fn load_image(&mut self, module: &Module) {
         if self.image.as_ref().is_none_or(|(id, _)| *id != module.id()) {
             self.clear_image(module.image().block_range());
-            module.image().copy_to(self.memory.view().blocks);
+            module.image().copy_to(self.memory.blocks_mut());
             self.image = Some((module.id(), module.image().block_range()));
         }
     }
@@ -125,7 +131,7 @@ impl Workspace {
     fn clear_image(&mut self, overwritten: Range<usize>) {
         let Some((_, Range { start, end })) = self.image.take() else { return };
         for range in [start..overwritten.start.clamp(start, end), overwritten.end.clamp(start, end)..end] {
-            self.memory.view().blocks[range].as_flattened_mut().fill(0);
+            self.memory.blocks_mut()[range].as_flattened_mut().fill(0);
         }
     }
 }

@@ -107,7 +107,7 @@ impl GuestCall {
         let cpu_fuel = get_cpu_time_ns().saturating_sub(start_ns) * FUEL_PER_CPU_NS;
         let scheduling_fuel = (turn.fuel_used + TURN_OVERHEAD_FUEL).max(cpu_fuel);
         let instruction_fuel = turn.fuel_used.saturating_sub(host.effects.messages.len() as u64 * MESSAGE_FUEL);
-        let is_counted = self.read_cpu_time.is_some() || heap.module().is_compiled();
+        let is_counted = self.read_cpu_time.is_some() || !executor.was_last_turn_interpreted();
         let interpreter_fuel = if is_counted { 0 } else { (INTERPRETER_FACTOR - 1) * instruction_fuel };
         host.state_error.map_or(Ok(TimedOutcome { turn, scheduling_fuel, interpreter_fuel }), Err)
     }

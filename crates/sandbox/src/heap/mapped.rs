@@ -11,10 +11,11 @@ use crate::native::Instance;
 use crate::undo_log::WriteHistory;
 use crate::{Module, TurnFailure};
 
-/// The page tables and the used part of the control memory.
-const OVERHEAD_BYTES: usize = 20 << 10;
+/// The page tables.
+const OVERHEAD_BYTES: usize = 12 << 10;
 /// The capacity of a change list that is kept after a large batch.
 const RETAINED_CHANGE_COUNT: usize = 4_096;
+const MAX_PREFETCHED_COUNT: usize = 64;
 
 pub struct MappedHeap {
     /// Present once a turn has run as native code.
@@ -33,8 +34,8 @@ impl MappedHeap {
     #[cold]
     pub fn new(module: &Module, page_count: u32, compact_heap: &mut CompactHeap) -> Result<Box<Self>, TurnFailure> {
         let mut memory = GuestMemory::new(page_count)?;
-        module.image().copy_to(memory.view().blocks);
-        compact_heap.copy_to(memory.view().blocks);
+        module.image().copy_to(memory.blocks_mut());
+        compact_heap.copy_to(memory.blocks_mut());
         let mut changes = ChangeList::default();
         compact_heap.drain_changes(|index, word_mask, _| changes.record_change(index, word_mask));
         Ok(Box::new(Self { instance: None, memory, changes, history: WriteHistory::default() }))
@@ -42,7 +43,6 @@ impl MappedHeap {
 
     #[inline]
     pub fn prefetch_memory(&self, image: &Image) {
-        self.memory.prefetch_registers();
         // One line in each 4 KiB page of the constants loads its TLB entry.
         image.block_range().step_by(4_096 / BLOCK_BYTES).take(8).for_each(|index| self.memory.prefetch_block(index));
         self.history.prefetch_blocks(&self.memory);
@@ -61,6 +61,12 @@ impl MappedHeap {
     /// Calls `visit` with the index, the changed words and the content of each changed block, in index order.
     #[inline]
     pub fn drain_changes(&mut self, mut visit: impl FnMut(u32, u16, &Block)) {
+        // The turns may be a whole slice old.
+        self.changes
+            .0
+            .iter()
+            .take(MAX_PREFETCHED_COUNT)
+            .for_each(|&(index, _)| self.memory.prefetch_block(index as usize));
         self.changes.merge_duplicates();
         let blocks = self.memory.bytes().as_chunks().0;
         self.changes.0.drain(..).for_each(|(index, word_mask)| visit(index, word_mask, &blocks[index as usize]));

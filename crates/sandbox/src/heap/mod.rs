@@ -10,9 +10,10 @@ use kenvat_protocol::patch::{BLOCKS_PER_PAGE, PAGE_BYTES, read_record, write_rec
 use self::compact::CompactHeap;
 pub(crate) use self::header::HeapHeader;
 use self::mapped::MappedHeap;
+use crate::cpu::prefetch_value;
 use crate::interpreter::CallStack;
 use crate::layout::Block;
-use crate::memory::{MAX_MAPPING_COUNT, get_mapping_count};
+use crate::memory::{ControlMemory, MAX_MAPPING_COUNT, TurnMemory, get_mapping_count};
 use crate::runner::Runner;
 use crate::turn::{Turn, TurnRequest};
 use crate::undo_log::UndoLog;
@@ -79,7 +80,7 @@ impl Heap {
             let block_index = page_index as usize * BLOCKS_PER_PAGE + record.block_index;
             record.apply(match &mut self.storage {
                 Storage::Compact(heap) => heap.get_block_mut(block_index, self.module.image()),
-                Storage::Mapped(heap) => &mut heap.memory.view().blocks[block_index],
+                Storage::Mapped(heap) => &mut heap.memory.blocks_mut()[block_index],
             });
         }
         self.map_if_large();
@@ -103,38 +104,52 @@ impl Heap {
         }
     }
 
+    /// Starts to load what the next turn needs into the processor's caches. It helps most if other work follows first.
+    #[inline]
+    pub fn prefetch_memory(&self) {
+        match &self.storage {
+            Storage::Compact(heap) => heap.prefetch_memory(),
+            Storage::Mapped(heap) => heap.prefetch_memory(self.module.image()),
+        }
+        if !self.module.is_compiled() {
+            prefetch_value(self.module.image().blocks());
+            self.module.program().prefetch_code();
+        }
+    }
+
     /// Returns an error if the turn could not start.
     #[inline]
     pub(crate) fn run_turn(
         &mut self,
         request: TurnRequest<'_>,
         workspaces: &mut WorkspaceCache,
+        control: &mut ControlMemory,
         undo_log: &mut UndoLog,
         call_stack: &mut CallStack,
     ) -> Result<TurnOutcome, TurnFailure> {
+        self.prefetch_memory();
         let (module, page_count) = (&self.module, self.header.page_count);
         let outcome = match &mut self.storage {
             Storage::Compact(heap) => {
-                heap.prefetch_memory();
-                let (runner, memory) = workspaces.acquire_workspace(module, page_count, call_stack)?;
-                heap.copy_to(memory.view().blocks);
+                let (runner, mut memory) = workspaces.acquire_workspace(module, page_count, control, call_stack)?;
+                heap.copy_to(memory.guest.blocks_mut());
                 let sorted_count = heap.block_count();
                 let record =
                     |index, word_mask, block: &Block| heap.record_change(sorted_count, index, word_mask, block);
-                let outcome = Turn::run(request, module, &mut self.header, runner, memory, undo_log, record);
+                let outcome = Turn::run(request, module, &mut self.header, runner, memory.reborrow(), undo_log, record);
                 heap.sort_blocks(sorted_count);
-                heap.erase_from(memory.view().blocks, module.image());
+                heap.erase_from(memory.guest.blocks_mut(), module.image());
                 // Releases grown pages early. If that fails, the next use of the workspace retries and reports it.
-                _ = memory.resize(page_count);
+                _ = memory.guest.resize(page_count);
                 outcome
             }
             Storage::Mapped(heap) => {
-                heap.prefetch_memory(module.image());
                 let MappedHeap { instance, memory, changes, history } = &mut **heap;
                 memory.resize(page_count)?;
-                let runner = Runner::new(module, memory, call_stack, || instance)?;
+                let turn_memory = TurnMemory::new(memory, control);
+                let runner = Runner::new(module, &turn_memory, call_stack, || instance)?;
                 let record = |index, word_mask, _: &Block| changes.record_change(index, word_mask);
-                let outcome = Turn::run(request, module, &mut self.header, runner, memory, undo_log, record);
+                let outcome = Turn::run(request, module, &mut self.header, runner, turn_memory, undo_log, record);
                 *history = undo_log.last_turn();
                 // Undoes the growth of a failed turn. If that fails, the next turn retries and reports it.
                 _ = memory.resize(self.header.page_count);

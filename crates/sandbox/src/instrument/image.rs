@@ -45,6 +45,10 @@ impl Image {
         self.first_block..self.first_block + self.blocks.len()
     }
 
+    pub fn blocks(&self) -> &[Block] {
+        &self.blocks
+    }
+
     pub fn size_bytes(&self) -> usize {
         self.blocks.len() * BLOCK_BYTES
     }

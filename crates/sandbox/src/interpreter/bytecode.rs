@@ -188,6 +188,11 @@ macro_rules! define_opcodes {
                 }
             }
 
+            /// Returns whether control may continue at `I`, in the same function.
+            pub fn is_branch(self) -> bool {
+                matches!(self, Self::Jump $(| Self::$branch | Self::$branch_constant)*)
+            }
+
             /// For a comparison, returns its branches and whether its right operand is a constant.
             pub fn get_branch_forms(self) -> Option<(BranchForms, bool)> {
                 match self {

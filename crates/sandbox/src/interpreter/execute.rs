@@ -1,9 +1,11 @@
 //! The interpreter's loop.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use kenvat_protocol::patch::{BLOCK_BYTES, PAGE_BYTES};
 use wasmi_core::wasm;
 
-use super::bytecode::{FRAME_SLOT_COUNT, Opcode, list_numeric_instructions};
+use super::bytecode::{FRAME_SLOT_COUNT, Instruction, Opcode, list_numeric_instructions};
 use super::numeric::{SlotValue, apply_binary, compute_infrequent_result};
 use super::program::Program;
 use crate::Trap;
@@ -18,23 +20,25 @@ const SLOT_COUNT: usize = (MAX_CALL_STACK_BYTES + MAX_BASE_DEPTH_BYTES) as usize
 /// A call zeroes the locals in steps of this many slots. What follows them holds no value yet.
 const ZEROING_STEP: usize = 8;
 
-type Frame = [u64; FRAME_SLOT_COUNT];
+pub type Frame = [u64; FRAME_SLOT_COUNT];
 
 #[derive(Clone, Copy)]
-struct Position {
-    address: u32,
-    first_slot: u32,
+pub struct Position {
+    pub address: u32,
+    pub first_slot: u32,
 }
 
 /// The frames of the running turn. Between turns, their content has no meaning.
 pub struct CallStack {
-    slots: Box<[u64]>,
-    return_positions: Vec<Position>,
+    pub(super) slots: Box<[u64]>,
+    pub(super) return_positions: Vec<Position>,
+    /// Set by each turn that needs the interpreter itself.
+    pub has_interpreted: bool,
 }
 
 impl Default for CallStack {
     fn default() -> Self {
-        Self { slots: vec![0; SLOT_COUNT].into(), return_positions: Vec::new() }
+        Self { slots: vec![0; SLOT_COUNT].into(), return_positions: Vec::new(), has_interpreted: false }
     }
 }
 
@@ -42,13 +46,8 @@ impl Default for CallStack {
 enum Exit {
     Return,
     Trap(Trap),
-    /// The result goes to `result_slot`, which counts from the start of the stack.
-    HostCall {
-        function: HostFunction,
-        first: u32,
-        second: u32,
-        result_slot: Option<usize>,
-    },
+    /// The instruction needs the host.
+    SlowInstruction(Instruction),
 }
 
 impl Program {
@@ -56,16 +55,27 @@ impl Program {
     pub fn call_entry(&self, stack: &mut CallStack, turn: &mut Turn<'_>, input_length: u32) -> Result<(), Trap> {
         stack.return_positions.clear();
         stack.slots[0] = input_length.into();
-        let mut position = Position { address: self.entry_address, first_slot: 0 };
+        let position = match self.path_cache.lock_code().as_deref() {
+            Some(Some(code)) => code.call_entry(self, stack, turn)?,
+            _ => Some(Position { address: self.entry_address, first_slot: 0 }),
+        };
+        position.map_or(Ok(()), |position| {
+            let result = self.interpret_from(position, stack, turn);
+            stack.has_interpreted = true;
+            self.path_cache.record_interpreted_turn(self);
+            result
+        })
+    }
+
+    #[inline(never)]
+    fn interpret_from(&self, mut position: Position, stack: &mut CallStack, turn: &mut Turn<'_>) -> Result<(), Trap> {
         loop {
             match self.run_instructions(stack, &mut position, turn.view_memory()) {
                 Exit::Return => return Ok(()),
                 Exit::Trap(trap) => return Err(trap),
-                Exit::HostCall { function, first, second, result_slot } => {
-                    let result = turn.call_host(function, first, second).ok_or(Trap::Unreachable)?;
-                    if let Some(slot) = result_slot {
-                        stack.slots[slot] = result.cast_unsigned();
-                    }
+                Exit::SlowInstruction(instruction) => {
+                    let frame = get_frame(&mut stack.slots, position.first_slot as usize).ok_or(Trap::StackOverflow)?;
+                    execute_slow_instruction(instruction, frame, turn)?;
                 }
             }
         }
@@ -74,9 +84,9 @@ impl Program {
     /// Runs from `position`, and updates it if the host must be called.
     #[inline(always)]
     fn run_instructions(&self, stack: &mut CallStack, position: &mut Position, view: MemoryView<'_>) -> Exit {
-        let (code, CallStack { slots, return_positions }) = (&*self.code, stack);
+        let (code, CallStack { slots, return_positions, .. }) = (&*self.code, stack);
         let MemoryView { registers, block_states, blocks } = view;
-        let memory = blocks.as_flattened_mut();
+        let (memory, is_executed) = (blocks.as_flattened_mut(), &self.is_executed[..code.len()]);
         let (mut address, mut first_slot) = (position.address as usize, position.first_slot as usize);
 
         macro_rules! unwrap_or_trap {
@@ -112,20 +122,21 @@ impl Program {
 
         loop {
             let instruction = &code[address];
+            is_executed[address].store(true, Relaxed);
             address += 1;
             macro_rules! call {
                 ($target:expr) => {{
                     return_positions.push(Position { address: address as u32, first_slot: first_slot as u32 });
                     (address, first_slot) = ($target as usize + 1, first_slot + instruction.a());
                     frame = unwrap_or_trap!(get_frame(slots, first_slot), StackOverflow);
+                    is_executed[address - 1].store(true, Relaxed);
                     enter!(code[address - 1]);
                 }};
             }
             macro_rules! call_host {
-                ($function:ident, $first:expr, $second:expr, $result_slot:expr) => {{
+                () => {{
                     *position = Position { address: address as u32, first_slot: first_slot as u32 };
-                    let (first, second, result_slot) = ($first as u32, $second as u32, $result_slot);
-                    return Exit::HostCall { function: HostFunction::$function, first, second, result_slot };
+                    return Exit::SlowInstruction(*instruction);
                 }};
             }
             macro_rules! access_memory {
@@ -184,22 +195,19 @@ impl Program {
                             (address, first_slot) = (caller.address as usize, caller.first_slot as usize);
                             frame = unwrap_or_trap!(get_frame(slots, first_slot), StackOverflow);
                         }
-                        Opcode::Syscall => call_host!(
-                            Syscall,
-                            frame[instruction.b()],
-                            frame[instruction.get_immediate_slot()],
-                            Some(first_slot + instruction.a())
-                        ),
+                        Opcode::Syscall
+                        | Opcode::CopyRange
+                        | Opcode::CheckRange
+                        | Opcode::MemoryCopy
+                        | Opcode::MemoryFill
+                        | Opcode::MemoryGrow
+                        | Opcode::MemorySize => call_host!(),
                         Opcode::Jump => address = instruction.immediate as usize,
                         Opcode::JumpTable => {
                             address += frame[instruction.a()].min(instruction.immediate.into()) as usize * instruction.b();
                         }
                         Opcode::Unreachable => return Exit::Trap(Trap::Unreachable),
                         Opcode::Copy => frame[instruction.a()] = frame[instruction.b()],
-                        Opcode::CopyRange => {
-                            let source = instruction.b()..instruction.b() + instruction.immediate as usize;
-                            frame.copy_within(source, instruction.a());
-                        }
                         Opcode::Constant => frame[instruction.a()] = instruction.immediate.into(),
                         Opcode::ConstantHigh => frame[instruction.a()] |= u64::from(instruction.immediate) << 32,
                         Opcode::Select => {
@@ -217,24 +225,9 @@ impl Program {
                         Opcode::CheckStore => {
                             let start = (frame[instruction.a()] as u32).wrapping_add(instruction.immediate);
                             if block_states[start as usize / BLOCK_BYTES] != BLOCK_WRITABLE {
-                                call_host!(PrepareStore, start, 0, None);
+                                call_host!();
                             }
                         }
-                        Opcode::CheckRange => {
-                            let (start, length) = (frame[instruction.a()] as u32, frame[instruction.b()] as u32);
-                            if !is_range_writable(block_states, start, length) {
-                                call_host!(PrepareRange, start, length, None);
-                            }
-                        }
-                        Opcode::MemoryCopy | Opcode::MemoryFill => {
-                            let operands = [instruction.a(), instruction.b(), instruction.get_immediate_slot()];
-                            let operands = operands.map(|slot| frame[slot] as u32 as usize);
-                            unwrap_or_trap!(write_range(instruction.opcode, memory, operands), MemoryOutOfBounds);
-                        }
-                        Opcode::MemoryGrow => {
-                            call_host!(GrowMemory, frame[instruction.b()], 0, Some(first_slot + instruction.a()))
-                        }
-                        Opcode::MemorySize => frame[instruction.a()] = (memory.len() / PAGE_BYTES) as u64,
                         Opcode::Load8 => load!(u8 => u64),
                         Opcode::Load16 => load!(u16 => u64),
                         Opcode::Load32 => load!(u32 => u64),
@@ -276,12 +269,40 @@ fn get_frame(slots: &mut [u64], first_slot: usize) -> Option<&mut Frame> {
     slots.get_mut(first_slot..first_slot + FRAME_SLOT_COUNT)?.as_mut_array()
 }
 
-/// Executes `memory.copy` or `memory.fill`. Returns `None` if a range is out of bounds.
-#[inline(never)]
-fn write_range(opcode: Opcode, memory: &mut [u8], [destination, source, length]: [usize; 3]) -> Option<()> {
-    if opcode == Opcode::MemoryFill {
-        memory.get_mut(destination..destination + length)?.fill(source as u8);
-        return Some(());
+/// Executes an instruction that has no template in path code, or a barrier check that has failed.
+#[inline]
+pub fn execute_slow_instruction(instruction: Instruction, frame: &mut Frame, turn: &mut Turn<'_>) -> Result<(), Trap> {
+    let (a, b, immediate_slot) = (instruction.a(), instruction.b(), instruction.get_immediate_slot());
+    let [first, second, third] = [a, b, immediate_slot].map(|slot| frame[slot] as u32);
+    let (function, arguments) = match instruction.opcode {
+        Opcode::CheckStore => (HostFunction::PrepareStore, (first, instruction.immediate)),
+        Opcode::CheckRange if is_range_writable(turn.view_memory().block_states, first, second) => return Ok(()),
+        Opcode::CheckRange => (HostFunction::PrepareRange, (first, second)),
+        Opcode::Syscall => (HostFunction::Syscall, (second, third)),
+        Opcode::MemoryGrow => (HostFunction::GrowMemory, (second, 0)),
+        opcode => {
+            let memory = turn.view_memory().blocks.as_flattened_mut();
+            let [destination, source, length] = [first, second, third].map(|operand| operand as usize);
+            match opcode {
+                Opcode::MemoryCopy | Opcode::MemoryFill if destination + length > memory.len() => {
+                    return Err(Trap::MemoryOutOfBounds);
+                }
+                Opcode::MemoryCopy if source + length > memory.len() => return Err(Trap::MemoryOutOfBounds),
+                Opcode::MemoryCopy => memory.copy_within(source..source + length, destination),
+                Opcode::MemoryFill => memory[destination..destination + length].fill(source as u8),
+                Opcode::MemorySize => frame[a] = (memory.len() / PAGE_BYTES) as u64,
+                Opcode::CopyRange => frame.copy_within(b..b + instruction.immediate as usize, a),
+                _ => {
+                    frame[a] =
+                        compute_infrequent_result(opcode, frame[b], frame[immediate_slot]).ok_or(Trap::Arithmetic)?
+                }
+            }
+            return Ok(());
+        }
+    };
+    let result = turn.call_host(function, arguments.0, arguments.1).ok_or(Trap::Unreachable)?;
+    if matches!(function, HostFunction::Syscall | HostFunction::GrowMemory) {
+        frame[a] = result.cast_unsigned();
     }
-    (destination.max(source) + length <= memory.len()).then(|| memory.copy_within(source..source + length, destination))
+    Ok(())
 }

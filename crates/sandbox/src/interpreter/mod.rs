@@ -1,15 +1,18 @@
 //! The interpreter, on which every module starts (journal/engine-tiers.md).
 //!
 //! A module is translated once, in linear time, into one array of register instructions with the barrier checks and the
-//! charges among them. That array and the function table are all that the interpreter keeps of a module, so its memory
-//! is known exactly, and a turn needs no instance. The code has no `unsafe`: a faulty translation cannot leave the
-//! sandbox.
+//! charges among them. The interpreter keeps little else of a module, so its memory
+//! is known exactly, and a turn needs no instance. The interpreter has no `unsafe` code, so a faulty translation
+//! cannot leave the sandbox. The instructions that it has run are then copied into machine code, by `paths`.
 
 mod bytecode;
 mod execute;
 mod function_translator;
 mod numeric;
 mod operand_stack;
+mod path_cache;
+#[cfg_attr(not(all(target_arch = "x86_64", target_os = "linux")), path = "no_paths.rs")]
+mod paths;
 mod program;
 
 pub use execute::CallStack;

@@ -1,9 +1,16 @@
 //! A module's code for the interpreter.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
 use super::bytecode::{Instruction, Opcode};
 use super::function_translator::FunctionTranslator;
-use crate::ModuleError;
+use super::path_cache::PathCache;
 use crate::instrument::{ParsedModule, analyze_calls, plan_insertions};
+use crate::{ExecutionMode, ModuleError};
+
+/// Every program has an `Unreachable` instruction here.
+pub const UNREACHABLE_ADDRESS: usize = 3;
 
 #[derive(Clone, Copy)]
 pub(super) struct TableEntry {
@@ -17,15 +24,19 @@ pub struct Program {
     pub(super) table: Box<[TableEntry]>,
     /// The function `(input_length)` with which a turn starts.
     pub(super) entry_address: u32,
+    /// Whether the interpreter has reached each instruction.
+    pub(super) is_executed: Box<[AtomicBool]>,
+    pub(super) path_cache: PathCache,
 }
 
 impl Program {
-    pub fn new(module: &ParsedModule<'_>) -> Result<Self, ModuleError> {
+    pub fn new(module: &ParsedModule<'_>, mode: ExecutionMode) -> Result<Self, ModuleError> {
         // Address 0 is the function that the table holds in place of an import.
         let mut code = Vec::from([
             Instruction::new(Opcode::Enter, 0, 0, 0),
             Instruction::new(Opcode::Syscall, 0, 0, 1),
             Instruction::new(Opcode::Return, 0, 0, 0),
+            Instruction::new(Opcode::Unreachable, 0, 0, 0),
         ]);
         let (costs, mut addresses) = (analyze_calls(module), Vec::with_capacity(module.functions.len()));
         for (index, function_costs) in costs.iter().enumerate() {
@@ -56,11 +67,27 @@ impl Program {
             address: entry.map_or(0, get_address),
             signature: entry.map_or(u32::MAX, |function_index| module.get_signature(function_index)),
         });
-        Ok(Self { code: code.into(), table: table.collect(), entry_address })
+        let is_executed = code.iter().map(|_| AtomicBool::new(false)).collect();
+        let path_cache = PathCache::new(size_of_val(&*code), mode);
+        Ok(Self { code: code.into(), table: table.collect(), entry_address, is_executed, path_cache })
     }
 
-    /// The memory that the program has allocated.
+    /// The memory that the program has allocated, and that which is reserved for its path code.
     pub fn size_bytes(&self) -> usize {
-        size_of_val(&*self.code) + size_of_val(&*self.table)
+        size_of_val(&*self.code) + size_of_val(&*self.table) + self.is_executed.len() + self.path_cache.limit_bytes
+    }
+
+    /// Starts to load the path code into the processor's cache.
+    #[inline]
+    pub fn prefetch_code(&self) {
+        self.path_cache.lock_code().iter().flat_map(|code| code.as_ref()).for_each(|code| code.prefetch_code());
+    }
+
+    pub(super) fn list_executed_addresses(&self) -> impl Iterator<Item = usize> {
+        (0..self.code.len()).filter(|&address| self.is_executed[address].load(Relaxed))
+    }
+
+    pub(super) fn forget_executed_addresses(&self) {
+        self.is_executed.iter().for_each(|is_executed| is_executed.store(false, Relaxed));
     }
 }

@@ -11,7 +11,7 @@ use super::CompileError;
 use crate::instrument::{ParsedModule, instrument_module};
 use crate::layout::{CONTROL_BYTES, ENTRY_EXPORT, FIRST_GLOBAL_REGISTER, HostFunction, STACK_POINTER_EXPORT};
 use crate::limits::MAX_CALL_STACK_BYTES;
-use crate::memory::{ADDRESS_SPACE_BYTES, GUARD_BYTES, GuestMemory, Mapping};
+use crate::memory::{ADDRESS_SPACE_BYTES, GUARD_BYTES, Mapping, TurnMemory};
 use crate::turn::Turn;
 use crate::{Trap, TurnFailure};
 
@@ -28,15 +28,15 @@ pub struct CompiledCode {
     size_bytes: usize,
 }
 
-/// Holds no vat state: its memories belong to a [`GuestMemory`], and the entry function loads the globals from there.
+/// Holds no vat state: its memories belong to a [`TurnMemory`], and the entry function loads the globals from there.
 pub struct Instance {
     store: Store<TurnAddress>,
     entry: TypedFunc<u32, ()>,
     stack_pointer: Option<wasmtime::Global>,
     /// The size of the guest memory according to Wasmtime.
     page_count: u32,
-    /// Declared last, so that it outlives Wasmtime's pointers into it.
-    mapping: Arc<Mapping>,
+    /// The guest memory and the control memory. Declared last, so that they outlive Wasmtime's pointers into them.
+    mappings: [Arc<Mapping>; 2],
 }
 
 impl From<wasmtime::Error> for CompileError {
@@ -95,32 +95,38 @@ impl CompiledCode {
 
     /// Leaves the content of `memory` unchanged.
     #[cold]
-    pub fn instantiate(&self, memory: &GuestMemory) -> wasmtime::Result<Instance> {
-        let (mapping, page_count) = (memory.mapping().clone(), memory.page_count());
+    pub fn instantiate(&self, memory: &TurnMemory<'_>) -> wasmtime::Result<Instance> {
+        let (mappings, page_count) = (list_mappings(memory).map(Arc::clone), memory.guest.page_count());
         PENDING_MEMORIES.set(vec![
-            BorrowedMemory::new(mapping.control_pointer(), CONTROL_BYTES, CONTROL_BYTES),
-            BorrowedMemory::new(mapping.guest_pointer(), page_count as usize * PAGE_BYTES, ADDRESS_SPACE_BYTES),
+            BorrowedMemory::new(memory.control_pointer(), CONTROL_BYTES, CONTROL_BYTES),
+            BorrowedMemory::new(memory.guest.as_ptr(), page_count as usize * PAGE_BYTES, ADDRESS_SPACE_BYTES),
         ]);
         let mut store = Store::new(self.instance_template.module().engine(), TurnAddress::default());
         let instance = self.instance_template.instantiate(&mut store)?;
         let entry = instance.get_typed_func(&mut store, ENTRY_EXPORT)?;
         let stack_pointer = instance.get_global(&mut store, STACK_POINTER_EXPORT);
-        Ok(Instance { store, entry, stack_pointer, page_count, mapping })
+        Ok(Instance { store, entry, stack_pointer, page_count, mappings })
     }
 }
 
+fn list_mappings<'a>(memory: &'a TurnMemory<'_>) -> [&'a Arc<Mapping>; 2] {
+    [memory.guest.mapping(), memory.control_mapping()]
+}
+
 impl Instance {
-    pub fn page_count(&self) -> u32 {
-        self.page_count
+    /// Returns whether this instance has the addresses and the bounds of `memory`. Only the guest's own growth changes them.
+    #[inline]
+    pub fn is_bound_to(&self, memory: &TurnMemory<'_>) -> bool {
+        let mut mapping_pairs = self.mappings.iter().zip(list_mappings(memory));
+        self.page_count == memory.guest.page_count() && mapping_pairs.all(|(own, other)| Arc::ptr_eq(own, other))
     }
 
     #[inline]
     pub fn call_entry(&mut self, turn: &mut Turn<'_>, input_length: u32) -> Result<(), TurnFailure> {
-        assert!(Arc::ptr_eq(&self.mapping, turn.memory().mapping()), "the turn borrows another instance's memory");
-        assert_eq!(self.page_count, turn.memory().page_count(), "the engine's bounds differ from the accessible pages");
+        assert!(self.is_bound_to(turn.memory()), "the turn borrows another instance's memory");
         *self.store.data_mut() = TurnAddress(std::ptr::from_mut(turn).expose_provenance());
         let result = self.entry.call(&mut self.store, input_length);
-        self.page_count = turn.memory().page_count();
+        self.page_count = turn.memory().guest.page_count();
         result.map_err(|error| self.handle_trap(error, turn))
     }
 
@@ -149,9 +155,8 @@ thread_local! {
 
 struct PendingMemories;
 
-// SAFETY: the guest memory has the configured reservation and guard region. The control memory has neither, but only
-// inserted code accesses it, at offsets below `CONTROL_BYTES`, all of which are accessible. Wasmtime relies on new
-// memory being zero only to initialize data segments, which an instrumented module does not have.
+// SAFETY: both memories have the configured reservation and guard region. Wasmtime relies on new memory being zero
+// only to initialize data segments, which an instrumented module does not have.
 unsafe impl MemoryCreator for PendingMemories {
     fn new_memory(
         &self,

@@ -1,4 +1,4 @@
-//! Modules from `wasm-smith`, and the check that both engines agree on them.
+//! Modules from `wasm-smith`, and the check that all engines agree on them.
 
 use arbitrary::Unstructured;
 use kenvat_sandbox::{Executor, TurnFailure};
@@ -49,13 +49,13 @@ pub fn generate_arbitrary_contract(entropy: &[u8]) -> Option<Vec<u8>> {
     Some(build_contract(&fields.join("\n"), &format!("(call {entry_index} (local.get $input))")))
 }
 
-/// Checks that the valid `code` gives the same outcomes and heaps on both engines, and that checkpoints equal heaps.
+/// Checks that the valid `code` gives the same outcomes and heaps on all engines, and that checkpoints equal heaps.
 pub fn assert_engines_agree(code: &[u8]) {
-    let [interpreted, compiled] = MODES.map(|mode| {
+    let [interpreted, other_engines @ ..] = MODES.map(|mode| {
         let mut executor = create_executor(mode);
         let mut vat = TestVat::new(&executor, code);
         vat.limits.max_fuel = 1_000_000;
-        [70_000, 0, 131_070].map(|input| {
+        [70_000, 70_000, 0, 131_070, 0].map(|input| {
             let (outcome, messages) = vat.run_turn(&mut executor, input);
             assert!(!matches!(outcome.result, Err(TurnFailure::Internal(_))), "{outcome:?}");
             assert!(vat.save_checkpoint(&mut executor) == 0 || outcome.result.is_ok(), "a failed turn left changes");
@@ -67,8 +67,10 @@ pub fn assert_engines_agree(code: &[u8]) {
             (outcome, (messages, memory, vat.header.clone()))
         })
     });
-    for ((outcome, output), (compiled_outcome, compiled_output)) in interpreted.into_iter().zip(compiled) {
-        assert_eq!(outcome, compiled_outcome);
-        assert!(output == compiled_output, "the engines differ in messages, memory or globals");
+    for ((outcome, output), (other_outcome, other_output)) in
+        other_engines.iter().flat_map(|turns| interpreted.iter().zip(turns))
+    {
+        assert_eq!(outcome, other_outcome);
+        assert!(output == other_output, "the engines differ in messages, memory or globals");
     }
 }

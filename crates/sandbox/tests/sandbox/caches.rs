@@ -57,6 +57,19 @@ fn busy_module_is_compiled_once_and_its_vat_continues() {
     assert_eq!(messages, [1_000_011u32.to_le_bytes()]);
 }
 
+#[cfg(all(target_arch = "x86_64", target_os = "linux"))]
+#[test]
+fn module_gets_path_code_after_a_few_turns_and_leaves_it_for_new_paths() {
+    let mut executor = create_executor(ExecutionMode::Tiered);
+    let mut vat = TestVat::new(&executor, &build_counter(1));
+    for turn_count in 1..=20u32 {
+        assert_eq!(vat.run_turn(&mut executor, 1).1, [turn_count.to_le_bytes()]);
+        assert_eq!(executor.was_last_turn_interpreted(), turn_count <= 8);
+    }
+    assert_eq!(vat.dump_memory(&mut executor)[70_000], 20);
+    assert!(executor.was_last_turn_interpreted());
+}
+
 #[test]
 fn system_module_is_compiled_before_busy_modules() {
     let mut executor = create_executor(ExecutionMode::Tiered);
@@ -79,12 +92,12 @@ fn account_with_many_busy_modules_neither_fills_nor_blocks_the_compile_queue() {
 
 #[test]
 fn module_cache_evicts_only_unused_modules() {
-    let engine = Engine::new(EngineOptions { module_cache_bytes: 10_000, ..EngineOptions::default() });
+    let engine = Engine::new(EngineOptions { module_cache_bytes: 100_000, ..EngineOptions::default() });
     let used_module = engine.load_module(&build_counter(0)).unwrap();
     (1..=100).for_each(|step| _ = engine.load_module(&build_counter(step)).unwrap());
     let is_cached = |step: &u32| engine.find_module(CodeHash::from_code(&build_counter(*step))).is_some();
     assert!(is_cached(&0) && is_cached(&100));
-    assert!((1..=100).filter(is_cached).count() * used_module.resident_bytes() <= 11_250);
+    assert!((1..=100).filter(is_cached).count() * used_module.resident_bytes() <= 112_500);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use kenvat_sandbox::{
     Engine, EngineOptions, ExecutionMode, Executor, Guest, Heap, HeapChange, Host, TurnFailure, TurnLimits, TurnOutcome,
 };
 
-pub const MODES: [ExecutionMode; 2] = [ExecutionMode::Interpreted, ExecutionMode::Compiled];
+pub const MODES: [ExecutionMode; 3] = [ExecutionMode::Interpreted, ExecutionMode::EagerPaths, ExecutionMode::Compiled];
 pub const LIMITS: TurnLimits =
     TurnLimits { max_fuel: 50_000_000, is_fuel_scaled: true, max_heap_bytes: 64 << 20, max_written_bytes: 16 << 20 };
 /// The turn with this input length runs no test code, and sends the whole memory to the host.

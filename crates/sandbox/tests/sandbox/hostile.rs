@@ -6,16 +6,18 @@ use crate::fixture::{LIMITS, MODES, TestVat, WRITE_FLAG, assert_memory_eq, build
 
 const OUT_OF_FUEL: TurnFailure = TurnFailure::OutOfFuel { limit: LIMITS.max_fuel };
 
-/// Runs `body` after a write, on both engines. They must agree, and a failure must leave no change.
+/// Runs `body` after a write, on all engines. They must agree, and a failure must leave no change.
 #[track_caller]
-fn run_on_both_engines(definitions: &str, body: &str) -> TurnOutcome {
+fn run_on_all_engines(definitions: &str, body: &str) -> TurnOutcome {
     let definitions = format!("(memory 2) (global $count (mut i32) (i32.const 0)) (func $body {body}) {definitions}");
     let code = build_contract(
         &definitions,
         "(global.set $count (i32.const 1)) (i32.store (i32.const 70000) (i32.const 1)) (call $body)",
     );
-    let [interpreted, compiled] = MODES.map(|mode| {
+    let [interpreted, paths, compiled] = MODES.map(|mode| {
         let mut executor = create_executor(mode);
+        // Path code exists only for what has run before.
+        TestVat::new(&executor, &code).run_turn(&mut executor, 0);
         let mut vat = TestVat::new(&executor, &code);
         let initial_memory = vat.dump_memory(&mut executor);
         let (outcome, _) = vat.run_turn(&mut executor, 0);
@@ -25,13 +27,13 @@ fn run_on_both_engines(definitions: &str, body: &str) -> TurnOutcome {
         }
         outcome
     });
-    assert_eq!(interpreted, compiled, "{body:.200}");
+    assert_eq!([&interpreted, &paths], [&compiled; 2], "{body:.200}");
     compiled
 }
 
 #[track_caller]
 fn assert_fails(definitions: &str, body: &str, expected_failure: impl Into<TurnFailure>) {
-    assert_eq!(run_on_both_engines(definitions, body).result, Err(expected_failure.into()), "{body:.200}");
+    assert_eq!(run_on_all_engines(definitions, body).result, Err(expected_failure.into()), "{body:.200}");
 }
 
 #[test]
@@ -70,7 +72,7 @@ fn fuel_covers_the_executed_path_whichever_branch_takes_it() {
         format!("(loop {work} (loop {work}))"),
         "(call $small)".repeat(100),
     ] {
-        let outcome = run_on_both_engines(&format!("(func $small {})", "nop ".repeat(100)), &body);
+        let outcome = run_on_all_engines(&format!("(func $small {})", "nop ".repeat(100)), &body);
         assert_eq!(outcome.result, Ok(()));
         assert!((10_000..12_000).contains(&outcome.fuel_used), "{} for {body:.60}", outcome.fuel_used);
     }
@@ -137,7 +139,7 @@ fn long_call_chain_without_recursion_overflows() {
 #[test]
 fn repeated_recursion_within_the_stack_limit_succeeds() {
     let function = "(func $f (param i32) (if (local.get 0) (then (call $f (i32.sub (local.get 0) (i32.const 1))))))";
-    assert_eq!(run_on_both_engines(function, &"(call $f (i32.const 2500))".repeat(3)).result, Ok(()));
+    assert_eq!(run_on_all_engines(function, &"(call $f (i32.const 2500))".repeat(3)).result, Ok(()));
 }
 
 #[test]
@@ -235,6 +237,6 @@ fn address_may_be_computed_before_the_growth_that_makes_it_valid() {
     let (function, address) = ("(func $grow (result i32) (memory.grow (i32.const 1)))", "(i32.const 140000)");
     for value in ["(memory.grow (i32.const 1))", "(call $grow)", "(local.set $pointer (i32.const 0)) (call $grow)"] {
         let body = format!("(local $pointer i32) (i32.store (local.tee $pointer {address}) {value})");
-        assert_eq!(run_on_both_engines(function, &body).result, Ok(()));
+        assert_eq!(run_on_all_engines(function, &body).result, Ok(()));
     }
 }

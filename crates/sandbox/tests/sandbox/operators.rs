@@ -1,4 +1,4 @@
-//! Every numeric operator and every way to pass values gives the same bits on the interpreter as in native code.
+//! Every numeric operator and every way to pass values gives the same bits on all engines.
 
 use crate::fixture::{MODES, TestVat, build_contract, create_executor};
 
@@ -17,6 +17,10 @@ fn list_operands(value_type: &str) -> Vec<&'static str> {
 
 /// Runs each expression of `result_type` in a turn of its own, so that one trap hides no other result.
 fn assert_same_results(definitions: &str, result_type: &str, expressions: &[String]) {
+    // Path code finds only 16 targets of one indirect call.
+    if expressions.len() > 16 {
+        return expressions.chunks(16).for_each(|chunk| assert_same_results(definitions, result_type, chunk));
+    }
     let functions = expressions.iter().map(|expression| {
         format!("(func (type $case) (local $a i32) (local $b i32) ({result_type}.store (i32.const 0) {expression}))")
     });
@@ -30,13 +34,17 @@ fn assert_same_results(definitions: &str, result_type: &str, expressions: &[Stri
     );
     let body = "(call_indirect (type $case) (local.get $input)) (drop (call $syscall (i32.const 8) (i32.const 0)))";
     let code = build_contract(&definitions, body);
-    let [mut interpreted, mut compiled] = MODES.map(|mode| {
+    let [mut interpreted, mut paths, mut compiled] = MODES.map(|mode| {
         let mut executor = create_executor(mode);
         let mut vat = TestVat::new(&executor, &code);
-        move |index| vat.run_turn(&mut executor, index)
+        move |index| (vat.run_turn(&mut executor, index), executor.was_last_turn_interpreted())
     });
     for (index, expression) in (0..).zip(expressions) {
-        assert_eq!(interpreted(index), compiled(index), "{expression}");
+        let (expected, results) = (compiled(index).0, [interpreted(index), paths(index), paths(index)]);
+        assert_eq!(results.each_ref().map(|result| &result.0), [&expected; 3], "{expression}");
+        // The second turn has path code, which it leaves only for a trap or near the end of the memory.
+        let is_supported = cfg!(all(target_arch = "x86_64", target_os = "linux")) && !expression.contains("load");
+        assert!(!(is_supported && expected.0.result.is_ok() && results[2].1), "{expression}");
     }
 }
 
@@ -136,6 +144,23 @@ fn engines_agree_on_loads() {
         }
     }
     assert_same_results("", "i64", &expressions);
+}
+
+#[test]
+fn bounds_check_of_a_local_covers_no_other_value() {
+    let (load, move_out) =
+        ("(i32.load offset=8 (local.get $a))", "(local.set $a (i32.add (local.get $a) (i32.const 65000)))");
+    let bodies = [
+        move_out.to_owned(),
+        "(local.set $a (call $i32 (i32.const 70000)))".into(),
+        "(local.set $a (i32.div_u (i32.const 70000) (i32.const 1)))".into(),
+        format!("(loop (drop {load}) {move_out} (br_if 0 (local.tee $b (i32.eqz (local.get $b)))))"),
+        "(drop (i32.load offset=65000 (local.get $a)))".into(),
+        "(drop (i32.load (i32.const 8))) (drop (i32.load (call $i32 (i32.const 8)))) (drop (i32.load (call $i32 (i32.const -8))))".into(),
+    ];
+    let expressions =
+        bodies.map(|body| format!("(block (result i32) (local.set $a (i32.const 1000)) (drop {load}) {body} {load})"));
+    assert_same_results("", "i32", &expressions);
 }
 
 #[test]

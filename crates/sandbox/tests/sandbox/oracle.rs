@@ -6,7 +6,7 @@ use kenvat_protocol::patch::PAGE_BYTES;
 use kenvat_sandbox::{CompileLane, ExecutionMode};
 use wasmi::{Caller, Linker, Store, TrapCode, Val};
 
-use crate::fixture::{TestVat, WRITE_FLAG, WRITTEN_BYTE, assert_memory_eq, create_executor};
+use crate::fixture::{MODES, TestVat, WRITE_FLAG, WRITTEN_BYTE, assert_memory_eq, create_executor};
 use crate::generator::{GLOBAL_TYPES, generate_contract};
 
 const VAT_COUNT: usize = 2;
@@ -66,7 +66,7 @@ fn handle_reference_syscall(
     Ok(0)
 }
 
-/// Runs interleaved turns of two vats on the interpreter, in native code, and with a promotion halfway. After each
+/// Runs interleaved turns of two vats on each engine, and with a promotion halfway. After each
 /// turn, all must agree on the outcome and the checkpoint, and with the reference on the messages and the memory.
 pub fn check_generated_contract(entropy: &[u8]) -> arbitrary::Result<()> {
     let mut entropy = Unstructured::new(entropy);
@@ -74,7 +74,7 @@ pub fn check_generated_contract(entropy: &[u8]) -> arbitrary::Result<()> {
     let code = generate_contract(&mut entropy)?;
     let reference_module = wasmi::Module::new(&wasmi::Engine::default(), &code).unwrap();
     let mut reference_vats: [ReferenceVat; VAT_COUNT] = Default::default();
-    let mut workers = [ExecutionMode::Tiered, ExecutionMode::Interpreted, ExecutionMode::Compiled].map(|mode| {
+    let mut workers = [ExecutionMode::Tiered, MODES[0], MODES[1], MODES[2]].map(|mode| {
         let executor = create_executor(mode);
         let vats = [(); VAT_COUNT].map(|()| TestVat::new(&executor, &code));
         (executor, vats)

@@ -48,10 +48,12 @@ fn engines_agree_on_the_bits_of_float_results() {
             )
         };
         let code = build_contract(&definitions, &expressions.iter().map(send_result).collect::<String>());
-        let [interpreted, compiled] = MODES.map(|mode| {
+        let [interpreted, paths, compiled] = MODES.map(|mode| {
             let mut executor = create_executor(mode);
+            TestVat::new(&executor, &code).run_turn(&mut executor, 0);
             TestVat::new(&executor, &code).run_turn(&mut executor, 0).1
         });
+        assert_eq!(interpreted, paths);
         for (index, expression) in expressions.iter().enumerate() {
             assert_eq!(interpreted[index], compiled[index], "{expression} with the global {operand}");
         }
