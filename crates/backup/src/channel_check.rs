@@ -5,7 +5,7 @@ use kenvat_kernel::restore::{is_channel_key, read_channel_positions};
 use kenvat_protocol::ShardId;
 use kenvat_protocol::codec::Reader;
 use kenvat_protocol::operator::ChannelPosition;
-use kenvat_protocol::state::{MemoryState, StateKey, WriteBatch, read_operation};
+use kenvat_protocol::state::{MemoryState, WriteBatch, read_operation};
 
 /// Collects the channel tables of one shard from its chunks.
 #[derive(Default)]
@@ -14,7 +14,7 @@ pub(crate) struct ChannelTables(MemoryState);
 impl ChannelTables {
     /// Fails if any operation of `chunk` is malformed.
     pub fn apply_chunk(&mut self, chunk: &[u8]) -> Result<()> {
-        Ok(self.0.apply_batch(&filter_operations(chunk, is_channel_key)?.into_bytes())?)
+        Ok(self.0.apply_batch(&filter_channel_operations(chunk)?.into_bytes())?)
     }
 
     pub fn into_positions(mut self, shard: ShardId, shard_count: u32) -> Result<Vec<ChannelPosition>> {
@@ -22,11 +22,11 @@ impl ChannelTables {
     }
 }
 
-pub(crate) fn filter_operations(chunk: &[u8], is_included: fn(StateKey) -> bool) -> Result<WriteBatch> {
+fn filter_channel_operations(chunk: &[u8]) -> Result<WriteBatch> {
     let (mut reader, mut batch) = (Reader::new(chunk), WriteBatch::default());
     while !reader.is_empty() {
         let (key, operation) = read_operation(&mut reader)?;
-        if is_included(key) {
+        if is_channel_key(key) {
             batch.push(key, operation);
         }
     }

@@ -5,16 +5,17 @@ use std::num::NonZeroU32;
 use std::pin::pin;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Error, Result};
+use anyhow::{Error, Result, anyhow};
 use futures_util::future::{Either, join, select};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kenvat_protocol::backup::is_portable_key;
 use kenvat_protocol::cluster::ClusterMap;
-use kenvat_protocol::codec::write_bytes;
+use kenvat_protocol::codec::{DecodeError, Reader, write_bytes};
 use kenvat_protocol::operator::ChannelPosition;
+use kenvat_protocol::state::{WriteBatch, read_operation};
 use kenvat_protocol::{ShardId, WorkerId};
 
-use crate::channel_check::{ChannelTables, check_channels, filter_operations};
+use crate::channel_check::{ChannelTables, check_channels};
 use crate::manifest::{Manifest, ShardManifest};
 use crate::snapshots::{Snapshot, close_snapshots, find_leaders, renew_snapshots, take_snapshots};
 use crate::transport::{RETRY_DELAY, get_cluster_map};
@@ -134,27 +135,76 @@ impl<T: Transport> Attempt<'_, T> {
     ) -> Result<(ShardId, (ShardManifest, Vec<ChannelPosition>)), Failure> {
         let (shard, bytes_per_s) = (snapshot.leader.shard, u64::from(self.options.max_worker_mib_per_s.get()) << 20);
         let (mut parts, mut contents, mut channels) = (Vec::new(), Vec::new(), ChannelTables::default());
-        let mut delay = Duration::ZERO;
-        for chunk_index in 0.. {
-            let (chunk, ()) = join(snapshot.read_chunk(self.transport, chunk_index), self.transport.sleep(delay)).await;
-            let chunk = chunk.map_err(Failure::Cluster)?;
-            if let Some(chunk) = &chunk {
-                let operations = filter_operations(chunk, is_portable_key).map_err(Failure::Permanent)?.into_bytes();
+        let (mut unparsed, mut delay) = (Vec::new(), Duration::ZERO);
+        for fragment_index in 0.. {
+            let (fragment, ()) =
+                join(snapshot.read_fragment(self.transport, fragment_index), self.transport.sleep(delay)).await;
+            let fragment = fragment.map_err(Failure::Cluster)?;
+            if let Some(fragment) = &fragment {
+                unparsed.extend_from_slice(fragment);
+                let operations = take_operations(&mut unparsed).map_err(Failure::Permanent)?.into_bytes();
                 channels.apply_chunk(&operations).map_err(Failure::Permanent)?;
-                write_bytes(&mut contents, &operations);
-                self.progress.add_bytes(chunk.len());
-                delay = Duration::from_secs_f64(chunk.len() as f64 / bytes_per_s as f64);
+                if !operations.is_empty() {
+                    write_bytes(&mut contents, &operations);
+                }
+                self.progress.add_bytes(fragment.len());
+                delay = Duration::from_secs_f64(fragment.len() as f64 / bytes_per_s as f64);
             }
-            if contents.len() >= PART_BYTES || chunk.is_none() && !contents.is_empty() {
+            if contents.len() >= PART_BYTES || fragment.is_none() && !contents.is_empty() {
                 let write =
                     self.store.write_part(self.id.to_be_bytes(), shard, parts.len(), std::mem::take(&mut contents));
                 parts.push(write.await.map_err(Failure::Permanent)?);
             }
-            if chunk.is_none() {
+            if fragment.is_none() {
                 break;
             }
         }
+        if !unparsed.is_empty() {
+            return Err(Failure::Permanent(anyhow!("the snapshot of shard {shard} ends inside an operation")));
+        }
         let positions = channels.into_positions(shard, self.map.shard_count()).map_err(Failure::Permanent)?;
         Ok((shard, (ShardManifest { position: snapshot.position, parts }, positions)))
+    }
+}
+
+/// Removes the complete operations from the start of `unparsed`, and returns those that belong in a backup.
+fn take_operations(unparsed: &mut Vec<u8>) -> Result<WriteBatch> {
+    let (mut reader, mut batch) = (Reader::new(unparsed), WriteBatch::default());
+    let incomplete_bytes = loop {
+        let remaining_bytes = reader.remaining().len();
+        match read_operation(&mut reader) {
+            Ok((key, operation)) if is_portable_key(key) => batch.push(key, operation),
+            Ok(_) => {}
+            Err(DecodeError::Truncated) => break remaining_bytes,
+            Err(error) => return Err(error.into()),
+        }
+    };
+    unparsed.drain(..unparsed.len() - incomplete_bytes);
+    Ok(batch)
+}
+
+#[cfg(test)]
+mod tests {
+    use kenvat_protocol::state::StateKey;
+
+    use super::*;
+
+    #[test]
+    fn joins_fragments_that_end_anywhere() {
+        let (mut snapshot, mut expected_batch) = (WriteBatch::default(), WriteBatch::default());
+        snapshot.put(StateKey::new(0, [0; 3]), b"membership");
+        for batch in [&mut snapshot, &mut expected_batch] {
+            batch.put(StateKey::new(7, [u64::MAX; 3]), &[1; 300]);
+            batch.delete(StateKey::new(8, [1000, 0, 0]));
+        }
+        let (snapshot, expected_bytes) = (snapshot.into_bytes(), expected_batch.into_bytes());
+        for fragment_bytes in 1..=snapshot.len() {
+            let (mut unparsed, mut batch) = (Vec::new(), WriteBatch::default());
+            for fragment in snapshot.chunks(fragment_bytes) {
+                unparsed.extend_from_slice(fragment);
+                batch.append(take_operations(&mut unparsed).unwrap());
+            }
+            assert_eq!((batch.into_bytes(), unparsed.len()), (expected_bytes.clone(), 0));
+        }
     }
 }

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kenvat_protocol::ShardId;
-use kenvat_protocol::backup::{BackupRequest, BackupResponse, RestoreProgress, RestoreStep};
+use kenvat_protocol::backup::{BackupRequest, BackupResponse, MAX_FRAGMENT_BYTES, RestoreProgress, RestoreStep};
 use kenvat_protocol::codec::Reader;
 use kenvat_protocol::operator::ChannelPosition;
 
@@ -43,22 +43,33 @@ pub async fn restore_backup(transport: &impl Transport, store: &BackupStore, pro
     check_restore_target(transport, manifest).await?;
     progress.start_copy(manifest.to_summary().size_bytes);
     let backup_id = manifest.to_restore_settings().backup_id;
-    let create_writer = |shard| ShardWriter { transport, backup_id, shard, leader: None, progress: Default::default() };
+    let create_writer = |shard| ShardWriter {
+        transport,
+        backup_id,
+        shard,
+        leader: None,
+        progress: Default::default(),
+        received_bytes: 0,
+    };
     let write_shard = async |shard| {
         let (mut writer, mut chunk_count) = (create_writer(shard), 0);
         let write_chunk = async |operations: Bytes| {
             let chunk_index = chunk_count;
             chunk_count += 1;
-            let step = RestoreStep::WriteChunk { chunk_index, operations };
-            writer.commit_step(step, |progress| progress.chunk_count > chunk_index).await
+            let create_step = |offset: u64| {
+                let (size_bytes, start) = (operations.len(), operations.len().min(offset as usize));
+                let fragment = operations.slice(start..size_bytes.min(start + MAX_FRAGMENT_BYTES));
+                RestoreStep::WriteChunk { chunk_index, size_bytes: size_bytes as u64, offset, fragment }
+            };
+            writer.commit_step(create_step, |progress| progress.chunk_count > chunk_index).await
         };
         Ok((read_shard(store, manifest, shard, progress, write_chunk).await?, chunk_count))
     };
     let (positions, chunk_counts): (Vec<_>, Vec<_>) = map_shards(manifest, &write_shard).await?.into_iter().unzip();
     check_channels(&positions)?;
     let finish_shard = async |shard: ShardId| {
-        let step = RestoreStep::Finish { chunk_count: chunk_counts[shard.0 as usize - 1] };
-        create_writer(shard).commit_step(step, |progress| progress.is_finished).await
+        let create_step = |_| RestoreStep::Finish { chunk_count: chunk_counts[shard.0 as usize - 1] };
+        create_writer(shard).commit_step(create_step, |progress| progress.is_finished).await
     };
     map_shards(manifest, &finish_shard).await.map(|_| manifest.clone())
 }
@@ -105,13 +116,20 @@ struct ShardWriter<'a, T> {
     shard: ShardId,
     leader: Option<Replica>,
     progress: RestoreProgress,
+    /// What the leader has of the next chunk.
+    received_bytes: u64,
 }
 
 impl<T: Transport> ShardWriter<'_, T> {
-    async fn commit_step(&mut self, step: RestoreStep, is_committed: impl Fn(RestoreProgress) -> bool) -> Result<()> {
+    /// `create_step` takes the offset of the next fragment.
+    async fn commit_step(
+        &mut self,
+        create_step: impl Fn(u64) -> RestoreStep,
+        is_committed: impl Fn(RestoreProgress) -> bool,
+    ) -> Result<()> {
         let mut failure_count = 0;
         while !is_committed(self.progress) {
-            if let Err(error) = self.send_step(step.clone()).await {
+            if let Err(error) = self.send_step(create_step(self.received_bytes)).await {
                 failure_count += 1;
                 if failure_count == MAX_FAILURE_COUNT {
                     return Err(error.context("the restore is incomplete; repeat the command to continue it"));
@@ -136,9 +154,15 @@ impl<T: Transport> ShardWriter<'_, T> {
                 Replica::find_leader(transport, &get_cluster_map(transport).await?.1, shard, request).await?
             }
         };
-        let BackupResponse::Progress(progress) = response else { bail!("the response is not a restore's progress") };
-        ensure!(!is_leader_known || progress != self.progress, "worker {} is not at the expected chunk", leader.worker);
-        (self.leader, self.progress) = (Some(leader), progress);
+        let BackupResponse::Progress(progress, received_bytes) = response else {
+            bail!("the response is not a restore's progress")
+        };
+        ensure!(
+            !is_leader_known || (progress, received_bytes) != (self.progress, self.received_bytes),
+            "worker {} is not at the expected chunk",
+            leader.worker
+        );
+        (self.leader, self.progress, self.received_bytes) = (Some(leader), progress, received_bytes);
         Ok(())
     }
 }

@@ -33,11 +33,11 @@ pub(crate) struct Snapshot {
 }
 
 impl Snapshot {
-    pub async fn read_chunk(&self, transport: &impl Transport, chunk_index: u64) -> Result<Option<Bytes>> {
-        let request = BackupRequest::ReadChunk { attempt: self.attempt, snapshot: self.id, chunk_index };
+    pub async fn read_fragment(&self, transport: &impl Transport, fragment_index: u64) -> Result<Option<Bytes>> {
+        let request = BackupRequest::ReadFragment { attempt: self.attempt, snapshot: self.id, fragment_index };
         match self.leader.send_request(transport, request, READ_TIMEOUT).await? {
-            BackupResponse::Chunk(chunk) => Ok(chunk),
-            _ => bail!("the response is not a chunk"),
+            BackupResponse::Fragment(fragment) => Ok(fragment),
+            _ => bail!("the response is not a fragment"),
         }
     }
 

@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 use crate::replica_storage::LogPosition;
 use crate::state::StateKey;
 
+/// The most data in one request or response. One batch, and even one value, can be larger than a client's frame.
+pub const MAX_FRAGMENT_BYTES: usize = 512 << 10;
+
 /// On a restored shard, `[]`: its [`RestoreProgress`].
 pub const RESTORE_PROGRESS_KEY: StateKey = StateKey::new(u8::MAX, [0; 3]);
 
@@ -31,8 +34,8 @@ pub enum BackupRequest {
     /// Ends the hold. Succeeds if the hold was still in force, once a commit has proved that the leader was too.
     /// A repetition keeps the snapshot from expiring.
     Release { attempt: u64, snapshot: u64 },
-    /// Reads the next chunk, or the last one again.
-    ReadChunk { attempt: u64, snapshot: u64, chunk_index: u64 },
+    /// Reads the next fragment, or the last one again.
+    ReadFragment { attempt: u64, snapshot: u64, fragment_index: u64 },
     /// Ends the hold, and discards the snapshot.
     Close { attempt: u64 },
     /// Is answered with the committed progress of the shard's leader.
@@ -43,10 +46,12 @@ pub enum BackupRequest {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RestoreStep {
     GetProgress,
-    /// `operations` is an encoded write batch.
+    /// A chunk is an encoded write batch of `size_bytes`. It is committed once all its fragments have arrived.
     WriteChunk {
         chunk_index: u64,
-        operations: Bytes,
+        size_bytes: u64,
+        offset: u64,
+        fragment: Bytes,
     },
     /// Starts the shard.
     Finish {
@@ -69,7 +74,8 @@ pub enum BackupResponse {
         position: LogPosition,
         size_bytes: u64,
     },
-    /// An encoded write batch, or `None` after the last. Applied in order, the chunks give the shard's state.
-    Chunk(Option<Bytes>),
-    Progress(RestoreProgress),
+    /// `None` after the last. Joined, the fragments are an encoded write batch that gives the shard's state.
+    Fragment(Option<Bytes>),
+    /// What is committed, and how many bytes of the next chunk this leader has.
+    Progress(RestoreProgress, u64),
 }

@@ -97,7 +97,9 @@ async fn backup_under_load_is_restored_on_more_nodes() -> Result<()> {
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn restore_stops_at_a_damaged_part_and_continues_after_its_repair() -> Result<()> {
     let fixture = Fixture::start(3).await?;
-    let counter = fixture.spawn_vat(COUNTER, None).await?;
+    // A custom section of 2 MiB makes the module a value of several fragments.
+    let module = [COUNTER, &[0, 0x80, 0x80, 0x80, 1, 0], &vec![7; (2 << 20) - 1]].concat();
+    let counter = fixture.spawn_vat(&module, None).await?;
     fixture.home.set_reference("counter", &counter).await?;
     call_method(&counter, "add", json!([5])).await?;
     // One node may be down.

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kenvat_protocol::backup::{BackupRequest, BackupResponse};
+use kenvat_protocol::backup::{BackupRequest, BackupResponse, MAX_FRAGMENT_BYTES};
 use kenvat_protocol::client::ClientAddress;
 use kenvat_protocol::operator::{OperatorError, OperatorResponse};
 use kenvat_protocol::replica_storage::{LogPosition, ReplicaStorage, SnapshotId};
@@ -20,8 +20,6 @@ const MAX_HOLD_TIMEOUT: Duration = Duration::from_secs(1);
 const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(60);
 /// Per shard. The second lets a new backup start before the snapshot of a killed one has expired.
 const MAX_SNAPSHOT_COUNT: usize = 2;
-/// Bounds the time for which one read blocks the worker.
-const CHUNK_BYTES: usize = 256 << 10;
 
 /// A request that is answered after a commit.
 #[derive(Clone, Copy)]
@@ -57,8 +55,10 @@ struct Snapshot {
     position: LogPosition,
     size_bytes: u64,
     phase: Phase,
-    chunk_count: u64,
-    last_chunk: Option<Bytes>,
+    fragment_count: u64,
+    last_fragment: Option<Bytes>,
+    /// The rest of the last chunk from storage, none of which is empty.
+    unsent: Bytes,
 }
 
 #[derive(Clone, Copy)]
@@ -93,8 +93,8 @@ impl Worker {
                 self.hold_output(shard, attempt, Duration::from_millis(timeout_ms.into()))
             }
             BackupRequest::Release { attempt, snapshot } => self.release_output(requester, shard, attempt, snapshot),
-            BackupRequest::ReadChunk { attempt, snapshot, chunk_index } => {
-                self.read_chunk(shard, attempt, snapshot, chunk_index)
+            BackupRequest::ReadFragment { attempt, snapshot, fragment_index } => {
+                self.read_fragment(shard, attempt, snapshot, fragment_index)
             }
             BackupRequest::Close { attempt } => {
                 self.close_attempt(shard, attempt);
@@ -162,7 +162,15 @@ impl Worker {
             }
             let (id, position) = self.storage.open_snapshot(shard).map_err(|error| error.to_string())?;
             let (size_bytes, phase) = (self.storage.get_state_bytes(shard), Phase::Holding);
-            let snapshot = Some(Snapshot { id, position, size_bytes, phase, chunk_count: 0, last_chunk: None });
+            let snapshot = Some(Snapshot {
+                id,
+                position,
+                size_bytes,
+                phase,
+                fragment_count: 0,
+                last_fragment: None,
+                unsent: Bytes::new(),
+            });
             self.backups.attempts.insert((shard, attempt), Attempt { expiry: Timestamp::MAX, snapshot });
             let deadline = self.clock.now + timeout.min(MAX_HOLD_TIMEOUT);
             self.backups.holds.insert(shard, Hold { attempt, deadline, withheld_commit: None });
@@ -182,19 +190,24 @@ impl Worker {
         Ok(None)
     }
 
-    fn read_chunk(&mut self, shard: ShardId, attempt: u64, snapshot: u64, chunk_index: u64) -> BackupResult {
-        let &mut Snapshot { id, chunk_count, .. } = self.renew_snapshot(shard, attempt, Some(snapshot))?;
-        if chunk_index == chunk_count {
-            let chunk = self.storage.read_snapshot_operations(id, CHUNK_BYTES).map_err(|error| {
-                self.close_attempt(shard, attempt);
-                error.to_string()
-            })?;
+    fn read_fragment(&mut self, shard: ShardId, attempt: u64, snapshot: u64, fragment_index: u64) -> BackupResult {
+        let snapshot = self.renew_snapshot(shard, attempt, Some(snapshot))?;
+        let (id, fragment_count, mut unsent) = (snapshot.id, snapshot.fragment_count, snapshot.unsent.clone());
+        if fragment_index == fragment_count {
+            if unsent.is_empty() {
+                let chunk = self.storage.read_snapshot_operations(id, MAX_FRAGMENT_BYTES / 2).map_err(|error| {
+                    self.close_attempt(shard, attempt);
+                    error.to_string()
+                });
+                unsent = chunk?.unwrap_or_default();
+            }
+            let fragment = (!unsent.is_empty()).then(|| unsent.split_to(unsent.len().min(MAX_FRAGMENT_BYTES)));
             let snapshot = self.renew_snapshot(shard, attempt, None)?;
-            (snapshot.chunk_count, snapshot.last_chunk) = (chunk_count + 1, chunk);
-        } else if Some(chunk_index) != chunk_count.checked_sub(1) {
-            return Err(format!("chunk_index {chunk_index} is not the next one, {chunk_count}"));
+            (snapshot.fragment_count, snapshot.last_fragment, snapshot.unsent) = (fragment_count + 1, fragment, unsent);
+        } else if Some(fragment_index) != fragment_count.checked_sub(1) {
+            return Err(format!("fragment_index {fragment_index} is not the next one, {fragment_count}"));
         }
-        Ok(Some(BackupResponse::Chunk(self.renew_snapshot(shard, attempt, None)?.last_chunk.clone())))
+        Ok(Some(BackupResponse::Fragment(self.renew_snapshot(shard, attempt, None)?.last_fragment.clone())))
     }
 
     /// Returns the open snapshot of `attempt`, and postpones its expiry. `expected_snapshot` is from its `Held` response.

@@ -3,15 +3,20 @@
 use kenvat_protocol::backup::{BackupResponse, RESTORE_PROGRESS_KEY, RestoreProgress, RestoreStep, is_portable_key};
 use kenvat_protocol::codec::{Reader, decode_value, encode_value};
 use kenvat_protocol::replica_storage::ReplicaStorage;
-use kenvat_protocol::state::{StateError, WriteBatch, read_operation};
+use kenvat_protocol::state::{MAX_BATCH_BYTES, StateError, WriteBatch, read_operation};
 use kenvat_protocol::{BatchId, ShardId};
 
 use super::Worker;
 use super::backup::{BackupResult, Requester};
 
+/// Leaves room in a batch for the progress.
+const MAX_CHUNK_BYTES: u64 = MAX_BATCH_BYTES as u64 - 64;
+
 /// A shard that this worker leads, and that has no kernel until its restore is finished.
 pub(super) struct RestoringShard {
     term: u64,
+    /// The fragments of the next chunk.
+    received: Vec<u8>,
     last_batch: BatchId,
     /// Waits for the commit of `last_batch`.
     requester: Option<Requester>,
@@ -23,7 +28,8 @@ impl Worker {
         let is_restored = self.settings.restore.is_some_and(|restore| shard.0 <= restore.shard_count);
         let is_unfinished = is_restored && !self.read_restore_progress(shard)?.is_finished;
         if is_unfinished {
-            self.restoring_shards.insert(shard, RestoringShard { term, last_batch: BatchId(0), requester: None });
+            self.restoring_shards
+                .insert(shard, RestoringShard { term, received: Vec::new(), last_batch: BatchId(0), requester: None });
         }
         Ok(is_unfinished)
     }
@@ -41,21 +47,31 @@ impl Worker {
         let progress = self.read_restore_progress(shard).map_err(|error| error.to_string())?;
         let Some(restoring_shard) = self.restoring_shards.get_mut(&shard) else {
             let refuse = || format!("worker {} does not lead shard {shard}", self.id);
-            return progress.is_finished.then_some(Some(BackupResponse::Progress(progress))).ok_or_else(refuse);
+            return progress.is_finished.then_some(Some(BackupResponse::Progress(progress, 0))).ok_or_else(refuse);
         };
         if restoring_shard.requester.is_some() {
             restoring_shard.requester = Some(requester);
             return Ok(None);
         }
+        let received = &mut restoring_shard.received;
         let (batch, next_progress) = match step {
-            RestoreStep::WriteChunk { chunk_index, operations } if chunk_index == progress.chunk_count => {
-                (decode_chunk(&operations), RestoreProgress { chunk_count: chunk_index + 1, ..progress })
+            RestoreStep::WriteChunk { size_bytes, .. } if size_bytes > MAX_CHUNK_BYTES => {
+                return Err(format!("chunk size {size_bytes} exceeds the limit of {MAX_CHUNK_BYTES} bytes"));
+            }
+            RestoreStep::WriteChunk { chunk_index, size_bytes, offset, fragment }
+                if (chunk_index, offset) == (progress.chunk_count, received.len() as u64) =>
+            {
+                received.extend_from_slice(&fragment[..fragment.len().min(size_bytes.saturating_sub(offset) as usize)]);
+                if (received.len() as u64) < size_bytes {
+                    return Ok(Some(BackupResponse::Progress(progress, received.len() as u64)));
+                }
+                (decode_chunk(&std::mem::take(received)), RestoreProgress { chunk_count: chunk_index + 1, ..progress })
             }
             RestoreStep::Finish { chunk_count } if chunk_count == progress.chunk_count => {
                 let batch = kenvat_kernel::restore::build_final_batch(&mut self.storage.state_reader(shard));
                 (batch, RestoreProgress { is_finished: true, ..progress })
             }
-            _ => return Ok(Some(BackupResponse::Progress(progress))),
+            _ => return Ok(Some(BackupResponse::Progress(progress, received.len() as u64))),
         };
         let mut batch = batch.map_err(|error| error.to_string())?;
         batch.put(RESTORE_PROGRESS_KEY, &encode_value(&next_progress));
@@ -76,7 +92,7 @@ impl Worker {
             self.start_leading(shard, term);
         }
         if let Some(requester) = requester {
-            self.send_backup_result(requester, Ok(Some(BackupResponse::Progress(progress))));
+            self.send_backup_result(requester, Ok(Some(BackupResponse::Progress(progress, 0))));
         }
     }
 

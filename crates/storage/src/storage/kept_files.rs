@@ -133,6 +133,8 @@ fn restore_state(
     state: &mut RecoveredState,
 ) -> Result<bool, StorageError> {
     let mut is_resolved = true;
+    // A worker that has copied nothing from its peers may not have learned their map either.
+    let mut is_record_needed = state.replicas.values().all(|replica| replica.get_last_position().index == 0);
     for (shard, kept_replica) in std::mem::take(&mut kept_state.replicas) {
         let current_last = state.replicas.get(&shard).map(Replica::get_last_position).unwrap_or_default();
         if kept_replica.get_replayed_position() <= current_last {
@@ -142,13 +144,14 @@ fn restore_state(
             Ok(replica) => {
                 tracing::warn!(%shard, last = ?replica.get_last_position(), "restored a replica that is readable again");
                 state.replicas.insert(shard, replica);
-                if let Some(saved) = kept_state.worker_record.take() {
-                    state.worker_record = Some(SavedRecord::append(log, saved.record, saved.data));
-                }
+                is_record_needed = true;
             }
             Err(StorageError::Damaged { .. }) => is_resolved = false,
             Err(error) => return Err(error),
         }
+    }
+    if let Some(saved) = kept_state.worker_record.take().filter(|_| is_record_needed) {
+        state.worker_record = Some(SavedRecord::append(log, saved.record, saved.data));
     }
     Ok(is_resolved)
 }

@@ -58,6 +58,18 @@ fn restores_a_log_that_was_unreadable_at_several_starts() {
 }
 
 #[test]
+fn restores_the_worker_record_of_a_log_without_replicas() {
+    let mut harness = Harness::new(0);
+    harness.storage.save_worker_record("map".into());
+    harness.run_jobs();
+    restart_with_failing_reads(&mut harness, u64::MAX);
+    harness.storage.save_worker_record("older map".into());
+    harness.run_jobs();
+    harness.restart_after_power_loss();
+    assert_eq!(harness.storage.worker_record().unwrap(), "map");
+}
+
+#[test]
 fn restores_a_replica_that_was_discarded_after_failed_reads() {
     for seed in 0..20 {
         let mut harness = create_harness(seed);
