@@ -1,3 +1,4 @@
+import { KenvatError } from "./errors.js";
 import { type NodeOptions, NodePool } from "./nodes.js";
 import { Session, type SessionOptions } from "./session.js";
 import { refuseArgument } from "./values.js";
@@ -12,6 +13,19 @@ export interface ResumeOptions extends SessionOptions {
   sequences?: readonly number[];
 }
 
+export interface BackupSummary {
+  id: string;
+  unix_time_s: number;
+  shard_count: number;
+  size_bytes: number;
+}
+
+type BackupState =
+  | { state: "running"; copied_bytes: number; total_bytes: number }
+  | { state: "complete"; backup: BackupSummary }
+  | { state: "failed"; message: string };
+
+const BACKUP_POLL_INTERVAL_MS = 200;
 const TOKEN_PATTERN = /^kv1_\d+_[0-9a-f]{64}$/i;
 
 /** The nodes of one cluster. It connects only when a session has something to send or to wait for. */
@@ -38,5 +52,27 @@ export class Client {
     const session = new Session(secret.trim(), this.#nodes, { ...options, timeoutMs: this.#timeoutMs });
     await session.takeOver(options.sequences ?? []);
     return session;
+  }
+
+  /** Makes a node write the backup `name` under its `http.backup_location`, unless it is there, and waits for it. */
+  async createBackup(
+    adminToken: string,
+    name: string,
+    onProgress?: (copiedBytes: number, totalBytes: number) => void,
+  ): Promise<BackupSummary> {
+    const request = { path: `/v1/backups/${encodeURIComponent(name)}`, secret: adminToken.trim() };
+    const sendRequest = (method: string) =>
+      this.#nodes.sendWithRetries<BackupState>({ ...request, method }, this.#timeoutMs);
+    let state = await sendRequest("PUT");
+    while (state.state === "running") {
+      onProgress?.(state.copied_bytes, state.total_bytes);
+      await new Promise((resolve) => setTimeout(resolve, BACKUP_POLL_INTERVAL_MS));
+      // A node that has restarted, or that replaces a failed one, does not know the backup.
+      state = await sendRequest("GET").catch((error: KenvatError) =>
+        error.code === "NotFound" ? sendRequest("PUT") : Promise.reject(error),
+      );
+    }
+    if (state.state === "complete") return state.backup;
+    throw new KenvatError({ outcome: "failed", code: "BackupFailed", message: state.message });
   }
 }

@@ -1,4 +1,4 @@
-export { Client, type ClientOptions, type ResumeOptions } from "./client.js";
+export { type BackupSummary, Client, type ClientOptions, type ResumeOptions } from "./client.js";
 export { KenvatError, type Outcome, withTimeout } from "./errors.js";
 export * from "./escrow.js";
 export * from "./home.js";

@@ -28,7 +28,7 @@ const SHARD_METRIC_NAMES: [&str; 6] =
     ["turns_total", "failed_turns_total", "overloaded_calls_total", "vats", "inbox_messages", "outbox_messages"];
 
 /// A token that the cluster has just accepted as the administrator's.
-pub struct Administrator(Operator);
+pub struct Administrator(pub Operator);
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]

@@ -26,6 +26,7 @@ use tokio::runtime::{Builder, Runtime};
 use tower_service::Service;
 
 use crate::GatewayState;
+use crate::backups::Backups;
 use crate::conversion::ConversionQueue;
 use crate::requester::Connection;
 use crate::routes::{build_router, list_api_routes};
@@ -99,7 +100,8 @@ impl TestGateway {
             Ok((token, Home(operator.client.open_session(&token).await?.root())))
         })?;
         let nodes = starts.into_iter().map(|start| start.join().unwrap()).collect::<Result<Vec<_>>>()?;
-        let state = GatewayState::new(nodes[0].handle().clone(), 64, ConversionQueue::new(1, usize::MAX));
+        let state =
+            GatewayState::new(nodes[0].handle().clone(), 64, ConversionQueue::new(1, usize::MAX), Backups::new(None));
         Ok(Self {
             runtime: Builder::new_current_thread().enable_all().build()?,
             client_runtime,
@@ -269,6 +271,7 @@ impl TestGateway {
             ("GET /v1/shards/1/offers", &admin_token, 200),
             (&format!("GET /v1/ledgers/{ledger}/purses/0/offers/1"), &admin_token, 404),
             ("DELETE /v1/shards/1/offers/1", &admin_token, 404),
+            ("GET /v1/backups/daily", &admin_token, 404),
             ("GET /v1/openapi.json", &token, 200),
             ("GET /metrics", &token, 200),
             ("GET /healthz", &token, 200),

@@ -5,6 +5,7 @@
 
 mod administration;
 mod assets;
+mod backups;
 mod body;
 mod cluster;
 mod conversion;
@@ -26,6 +27,7 @@ use kenvat_server::{HttpConfig, NodeHandle};
 use rustix::process::{Resource, getrlimit};
 use tokio::runtime::{Builder, Runtime};
 
+use crate::backups::Backups;
 use crate::body::MAX_TOTAL_BODY_BYTES;
 use crate::cluster::ClusterAccess;
 use crate::conversion::{ConversionQueue, MAX_INLINE_BYTES};
@@ -47,12 +49,13 @@ struct GatewayState {
     requests: Arc<Pool>,
     body_bytes: Arc<Pool>,
     conversions: ConversionQueue,
+    backups: Backups,
 }
 
 type SharedState = Arc<GatewayState>;
 
 impl GatewayState {
-    fn new(node: NodeHandle, max_connections: usize, conversions: ConversionQueue) -> SharedState {
+    fn new(node: NodeHandle, max_connections: usize, conversions: ConversionQueue, backups: Backups) -> SharedState {
         Arc::new(Self {
             cluster: Arc::new(ClusterAccess::new(&node)),
             node,
@@ -61,6 +64,7 @@ impl GatewayState {
             requests: Pool::new(max_connections),
             body_bytes: Pool::new(MAX_TOTAL_BODY_BYTES),
             conversions,
+            backups,
         })
     }
 }
@@ -76,7 +80,8 @@ impl Gateway {
         let descriptor_share = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).div_ceil(8);
         let max_connections = descriptor_share.min(config.max_connections.get().into()) as usize;
         let conversions = ConversionQueue::new(thread_count, MAX_INLINE_BYTES);
-        runtime.spawn(listener.accept_connections(GatewayState::new(node, max_connections, conversions)));
+        let backups = Backups::new(config.backup_location.clone());
+        runtime.spawn(listener.accept_connections(GatewayState::new(node, max_connections, conversions, backups)));
         Ok(Self { _runtime: runtime })
     }
 }

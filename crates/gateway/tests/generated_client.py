@@ -99,6 +99,8 @@ class GeneratedClientTest(unittest.TestCase):
         send_in_session("close_session", expected_status=204)
         self.assertEqual(send_in_session("get_position", expected_status=410).error.code, "SessionEnded")
 
+        for operation in ("start_backup", "get_backup"):
+            self.send_request(operation, admin_token, "daily", expected_status=404)
         self.assertIn("kenvat_ready", self.send_request("get_metrics", "unused"))
         self.assertEqual(self.send_request("check_liveness", "unused"), "alive\n")
         self.assertEqual(self.send_request("check_readiness", "unused"), "ready\n")

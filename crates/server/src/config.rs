@@ -87,12 +87,14 @@ pub struct HttpConfig {
     pub threads: Option<NonZeroU8>,
     /// Limits connections and, separately, requests in progress.
     pub max_connections: NonZeroU32,
+    /// The directory or `s3://BUCKET/PREFIX` under which `PUT /v1/backups/{name}` writes.
+    pub backup_location: Option<String>,
 }
 
 impl Default for HttpConfig {
     fn default() -> Self {
         let max_connections = const { NonZeroU32::new(8192).unwrap() };
-        Self { listen_address: None, certificate_file: None, threads: None, max_connections }
+        Self { listen_address: None, certificate_file: None, threads: None, max_connections, backup_location: None }
     }
 }
 
@@ -129,6 +131,9 @@ impl NodeConfig {
         let paths = [&mut config.data_directory, &mut config.join_token_file, &mut config.http.certificate_file];
         for configured_path in paths.into_iter().flatten() {
             *configured_path = path.with_file_name(&configured_path);
+        }
+        if let Some(location) = config.http.backup_location.as_mut().filter(|location| !location.contains("://")) {
+            *location = path.with_file_name(&location).display().to_string();
         }
         Ok(config)
     }

@@ -8,9 +8,10 @@ use std::process::Command;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use kenvat_client::Token;
+use kenvat_local_cluster::LocalClusterOptions;
 use serde_json::{Value, json};
 
-use crate::fixture::{Fixture, RunCommand, TEST_TIMEOUT};
+use crate::fixture::{BINARY, Fixture, RunCommand, TEST_TIMEOUT};
 
 pub struct Api {
     pub fixture: Fixture,
@@ -30,8 +31,14 @@ pub struct Caller<'a> {
 
 impl Api {
     pub async fn start() -> Result<Self> {
-        let mut api =
-            Self { fixture: Fixture::start(3).await?, description: Value::Null, used_operations: RefCell::default() };
+        let fixture = Fixture::start_with_options(LocalClusterOptions {
+            workers_per_node: Some(1),
+            shards_per_worker: Some(2),
+            node_configuration: "http.backup_location = 'backups'".to_owned(),
+            timeout: TEST_TIMEOUT,
+            ..LocalClusterOptions::new(BINARY, 3)
+        });
+        let mut api = Self { fixture: fixture.await?, description: Value::Null, used_operations: RefCell::default() };
         api.description = serde_json::from_str(&api.build_curl(0, "/v1/openapi.json").capture_output(true)?)?;
         Ok(api)
     }

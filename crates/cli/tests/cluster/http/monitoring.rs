@@ -7,7 +7,7 @@ use kenvat_client::json::convert_bytes;
 use serde_json::json;
 
 use super::api::Api;
-use crate::fixture::{RunCommand, wait_until};
+use crate::fixture::{RunCommand, build_command, wait_until};
 
 /// Sums the samples of `name`, which must exist.
 fn sum_metric(api: &Api, node_index: usize, name: &str) -> Result<f64> {
@@ -60,7 +60,8 @@ fn use_every_operation(api: &Api) -> Result<()> {
         administrator.send_request(2, &format!("DELETE /v1/shards/2/offers/{offer_id}"), "", expected_status)?;
     }
     assert_eq!(report["purse_total"]["$int"], (u64::MAX - 5).to_string());
-    ["/v1/cluster", "/v1/openapi.json", "/metrics", "/healthz", "/readyz"]
+    administrator.send_request(2, "PUT /v1/backups/daily", "", 200)?;
+    ["/v1/backups/daily", "/v1/cluster", "/v1/openapi.json", "/metrics", "/healthz", "/readyz"]
         .into_iter()
         .try_for_each(|path| get_path(path).map(drop))
 }
@@ -104,5 +105,24 @@ async fn metrics_and_readiness_follow_the_node_and_an_idle_gateway_disconnects()
     let caller = api.create_caller(String::new());
     caller.send_request(0, "GET /readyz", "", 503)?;
     caller.send_request(0, "GET /healthz", "", 200)?;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn administrator_makes_a_backup_under_the_configured_location() -> Result<()> {
+    let api = Api::start().await?;
+    let administrator =
+        api.create_caller(api.fixture.cluster.admin_profile().token.context("no token")?.expose_secret());
+    api.create_caller(api.fixture.token.expose_secret()).send_request(0, "PUT /v1/backups/daily", "", 401)?;
+    administrator.send_request(0, "PUT /v1/backups/..%2Fdaily", "", 400)?;
+    administrator.send_request(0, "GET /v1/backups/daily", "", 404)?;
+    assert_eq!(administrator.send_request(0, "PUT /v1/backups/daily", "", 200)?["state"], "running");
+    wait_until(async || Ok(administrator.send_request(0, "GET /v1/backups/daily", "", 200)?["state"] != "running"))
+        .await?;
+    let expected_summary = build_command(api.fixture.cluster.directory(), "backup verify backups/daily").get_json()?;
+    for (node_index, method) in [(0, "GET"), (1, "GET"), (1, "PUT")] {
+        let state = administrator.send_request(node_index, &format!("{method} /v1/backups/daily"), "", 200)?;
+        assert_eq!(state, json!({ "state": "complete", "backup": expected_summary }));
+    }
     Ok(())
 }
