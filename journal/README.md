@@ -47,6 +47,8 @@ current figures.
 | Entry | Subject |
 |---|---|
 | [write-ahead-log](write-ahead-log.md) | The layout of recycled segments |
+| [damaged-files](damaged-files.md) | Why the files of a damaged replica are kept |
+| [online-backup](online-backup.md) | How a backup gets one point in time, and how it is restored |
 | [page-store](page-store.md) | Why state is in a log-structured store |
 | [background-disk-writes](background-disk-writes.md) | How flushes avoid delaying the log |
 | [data-directory-fixture](data-directory-fixture.md) | How later versions are tested against saved data |
@@ -63,6 +65,7 @@ current figures.
 | [status-problems](status-problems.md) | How the status detects crash loops and repeated elections |
 | [cluster-formation](cluster-formation.md) | How the first nodes and new shards start |
 | [balancing](balancing.md) | When leaders and replicas move |
+| [changed-addresses](changed-addresses.md) | How intact disks start at new addresses |
 | [token-rotation](token-rotation.md) | How the administrator and join tokens are replaced |
 
 ## Network and clients
