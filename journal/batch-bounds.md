@@ -31,5 +31,5 @@ A turn cannot be resumed, so it has a limit instead, which one check after every
 the limits, and the build fails if the sum exceeds what a link carries. The worker also refuses to propose a larger batch, and
 stops the shard with an error, should a later change miss a writer.
 
-The limit of 224 MiB is far above any batch that default quotas permit, because the sum assumes the largest turn, the largest
+The limit of 240 MiB is far above any batch that default quotas permit, because the sum assumes the largest turn, the largest
 delivery and the largest spill of the channels' journal in one batch.

@@ -53,6 +53,9 @@ macro_rules! define_codes {
     };
 }
 
+mod overload;
+pub use overload::OverloadCause;
+
 define_codes! {
     /// What a vat is. The kernel stores it in the low four bits of the vat's id, so attestation needs no message.
     Role {
@@ -213,6 +216,9 @@ pub const SEND_PRE_ADMITTED: u64 = 1;
 /// A flag of [`Syscall::Send`] for system contracts: the syscall can be refused like an ordinary one, but a message
 /// that it accepts counts as pre-admitted.
 pub const SEND_ADMIT_NOW: u64 = 2;
+/// A flag of [`Syscall::Send`] for a call that frees resources, such as a cancel. It has twice the limits of an ordinary
+/// call on its own account's queues. The calls of a turn inherit it from the turn's input.
+pub const SEND_URGENT: u64 = 4;
 
 define_codes! {
     /// Operations, with their argument words. A handle takes two words, and so does a slice (pointer, element count).
@@ -258,6 +264,8 @@ define_codes! {
         ReportTasks = 16,
         /// `[status, text slice]`: undoes a contract's `Call` turn, and answers the call with that error.
         Reject = 17,
+        /// `[]`: returns the [`OverloadCause`] of the turn's last `Send` that returned [`Status::Overloaded`], or 0.
+        GetOverloadCause = 20,
     }
 }
 

@@ -175,7 +175,7 @@ pub struct Calls<T>(FuturesUnordered<TaggedCall<T>>);
 
 impl<T> Calls<T> {
     pub fn submit_call(&mut self, tag: T, target: &Reference, method: &str, arguments: &impl Encode) -> Result<()> {
-        self.submit_call_through(None, tag, target, method, arguments)
+        self.submit_call_through(None, tag, target, method, arguments, false)
     }
 
     /// As [`Self::submit_call`], through the HTTP API if there is a `transport`.
@@ -186,9 +186,11 @@ impl<T> Calls<T> {
         target: &Reference,
         method: &str,
         arguments: &impl Encode,
+        is_urgent: bool,
     ) -> Result<()> {
         let arguments = target.session().encode_arguments(arguments)?;
         let reply = match transport {
+            None if is_urgent => Either::Left(target.call_urgent(method, arguments)),
             None => Either::Left(target.call(method, arguments)),
             Some(transport) => Either::Right(transport.submit_call(target, method, &arguments)?),
         };

@@ -1,7 +1,7 @@
 //! Why a request failed, and what that says about its effects.
 
-use kenvat_protocol::Status;
 use kenvat_protocol::operator::OperatorError;
+use kenvat_protocol::{OverloadCause, Status};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ClientError {
@@ -46,6 +46,12 @@ impl ClientError {
 
     pub(crate) fn from_unexpected_reply(reason: impl ToString) -> Self {
         Self::UnexpectedReply { reason: reason.to_string() }
+    }
+
+    /// Returns the limit that has refused the call, if it was rejected with [`Status::Overloaded`].
+    pub fn overload_cause(&self) -> Option<OverloadCause> {
+        let Self::Rejected { status: Status::Overloaded, message } = self else { return None };
+        OverloadCause::from_message(message)
     }
 
     /// Returns the status of an error reply.

@@ -17,7 +17,7 @@ mod typed;
 pub use driver::{Arguments, Client, ClientOptions, PendingReply, Reference, Reply, SavedSession, Session};
 pub use error::ClientError;
 pub use kenvat_interface as interface;
-pub use kenvat_protocol::{self as protocol, Status, Token};
+pub use kenvat_protocol::{self as protocol, OverloadCause, Status, Token};
 pub use operator::Operator;
 pub use private_file::write_private_file;
 pub use profile::{Profile, ProfileError};

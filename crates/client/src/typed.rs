@@ -75,8 +75,26 @@ impl Reference {
         method: &str,
         arguments: &dyn Encode,
     ) -> impl Future<Output = Result<T, ClientError>> + Send + use<T> {
+        self.submit_typed_call(method, arguments, false)
+    }
+
+    /// As [`Self::call_urgent`], with a tuple of arguments and a decoded result.
+    pub fn call_typed_urgent<T: for<'a> Decode<'a>>(
+        &self,
+        method: &str,
+        arguments: &dyn Encode,
+    ) -> impl Future<Output = Result<T, ClientError>> + Send + use<T> {
+        self.submit_typed_call(method, arguments, true)
+    }
+
+    fn submit_typed_call<T: for<'a> Decode<'a>>(
+        &self,
+        method: &str,
+        arguments: &dyn Encode,
+        is_urgent: bool,
+    ) -> impl Future<Output = Result<T, ClientError>> + Send + use<T> {
         let pending_reply = match self.session().encode_arguments(arguments) {
-            Ok(arguments) => self.call(method, arguments),
+            Ok(arguments) => self.submit_call(method, arguments, is_urgent),
             Err(error) => PendingReply::new(self.session().clone(), Err(error)),
         };
         async move { pending_reply.await?.decode() }

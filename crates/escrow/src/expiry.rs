@@ -12,7 +12,7 @@ use kenvat_protocol::{AccountId, HashMap};
 use crate::operation::Operation;
 
 /// The offers of one account that are refunded before the next account's, from each tier of the store.
-const QUANTUM_OFFER_COUNT: usize = 32;
+const QUANTUM_OFFER_COUNT: usize = 8;
 /// How often the host is asked again about a postponed account.
 const RECHECK_INTERVAL_US: u64 = 1_000;
 

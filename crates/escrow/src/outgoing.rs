@@ -57,7 +57,13 @@ impl Call {
     #[inline]
     pub fn into_message(self, sender: VatId, account: AccountId) -> Message {
         let Self { target, method, payload, references, reply, is_pre_admitted } = self;
-        let kind = MessageKind::Call { target, method: Bytes::from_static(method.as_bytes()), reply, is_pre_admitted };
+        let kind = MessageKind::Call {
+            target,
+            method: Bytes::from_static(method.as_bytes()),
+            reply,
+            is_pre_admitted,
+            is_urgent: false,
+        };
         Message { sender, account, kind, references, payload }
     }
 }

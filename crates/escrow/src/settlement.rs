@@ -264,7 +264,7 @@ impl Operation<'_> {
         let Some(stored) = first_offer else { return Ok(()) };
         // Otherwise an agent could fill its own inbox without bound, by repeating a bad proposal.
         let is_pre_admitted = !stored.offer.is_refusal_sent;
-        if is_pre_admitted || self.host.admit_call(message.account, message.sender, REFUSAL_METHOD.as_bytes()) {
+        if is_pre_admitted || self.host.admit_call(message.account, message.sender) {
             let call = Call::new(stored.offer.agent.clone(), REFUSAL_METHOD, &(open_offer_ids, error.message()));
             self.send_call(message.account, Call { is_pre_admitted, ..call });
         }

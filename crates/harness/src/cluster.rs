@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::sync::LazyLock;
-use std::time::Duration;
 
 use kenvat_kernel::{Runtime, Shard, StorageAllowance};
 use kenvat_protocol::client::ClientAddress;
@@ -11,21 +10,21 @@ use kenvat_protocol::session::{SessionRequest, SessionResponse};
 use kenvat_protocol::state::MemoryState;
 use kenvat_protocol::status::ShardStatus;
 use kenvat_protocol::{Clock, ShardId, Timestamp, Token};
-use kenvat_sandbox::{Engine, EngineOptions};
+use kenvat_sandbox::{Engine, EngineOptions, ExecutionMode};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::network::{Delivery, Network};
 use crate::shard_host::ShardHost;
-use crate::{Faults, HarnessOptions};
+use crate::{Faults, HarnessOptions, Timing};
 
 /// 2030-01-01 at midnight UTC.
 const START_UNIX_TIME_US: u64 = 1_893_456_000_000_000;
-/// The virtual time that one iteration of the shards takes.
-const ITERATION_TIME: Duration = Duration::from_micros(500);
 
 /// Shared by all tests of a process, so that each module is translated once. Outcomes do not depend on its cache.
 static ENGINE: LazyLock<Engine> = LazyLock::new(|| Engine::new(EngineOptions::default()));
+static COMPILING_ENGINE: LazyLock<Engine> =
+    LazyLock::new(|| Engine::new(EngineOptions { mode: ExecutionMode::Compiled, ..EngineOptions::default() }));
 
 /// The shards behind a [`crate::Harness`]. Each has its own runtime, as if it were on its own node.
 pub struct Cluster {
@@ -39,14 +38,14 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn new(options: HarnessOptions) -> Self {
-        let HarnessOptions { shard_count, seed, faults, mut kernel, system_modules } = options;
+        let HarnessOptions { shard_count, seed, faults, is_compiled, mut kernel, system_modules } = options;
         // A job would make the timing depend on what other tests have left in the engine's cache.
         kernel.vats.max_inline_module_bytes = usize::MAX;
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let admin_token = Token { shard: ShardId::ROOT, secret: rng.random() };
         let create_host = |id| {
             let runtime = Runtime::new(
-                ENGINE.clone(),
+                if is_compiled { COMPILING_ENGINE.clone() } else { ENGINE.clone() },
                 kernel.clone(),
                 system_modules.clone(),
                 admin_token.to_hash(),
@@ -88,6 +87,10 @@ impl Cluster {
 
     pub fn set_faults(&mut self, faults: Faults) {
         self.network.faults = faults;
+    }
+
+    pub fn set_timing(&mut self, timing: Timing) {
+        self.network.timing = timing;
     }
 
     /// While paused, `shard` runs on but commits nothing, like a leader without a quorum.
@@ -169,12 +172,23 @@ impl Cluster {
     /// Advances the clock to the next event, but not beyond `time_limit`, and runs every shard once.
     pub fn run_step(&mut self, time_limit: Timestamp) {
         let deadline = self.hosts.iter().map(ShardHost::next_deadline).fold(self.network.next_deadline(), Ord::min);
-        self.now = deadline.max(self.now + ITERATION_TIME).min(time_limit).max(self.now);
+        self.now = deadline.max(self.now + self.network.timing.iteration_time).min(time_limit).max(self.now);
         while let Some(delivery) = self.network.poll_delivery(self.now) {
-            self.handle_delivery(delivery);
+            match delivery {
+                Delivery::Packet { to, .. } | Delivery::Request { to, .. } => {
+                    self.get_host(to).pending_deliveries.push(delivery)
+                }
+                _ => self.handle_delivery(delivery),
+            }
         }
         let clock = self.clock();
         for (index, shard) in self.shard_ids().enumerate() {
+            if self.hosts[index].busy_until > self.now {
+                continue;
+            }
+            for delivery in std::mem::take(&mut self.hosts[index].pending_deliveries) {
+                self.handle_delivery(delivery);
+            }
             let Network { rng, faults, .. } = &mut self.network;
             if self.hosts[index].next_commit_time() <= self.now && rng.random_bool(faults.crash_probability) {
                 self.crash_shard(shard);

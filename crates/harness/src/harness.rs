@@ -7,6 +7,7 @@ use kenvat_interface::{ByteString, Decode, Encode, Error, Handle, NoArguments, R
 use kenvat_protocol::session::{
     ClientHandle, Command, ROOT_SLOT, SessionCredential, SessionKey, SessionRequest, SessionResponse,
 };
+use kenvat_protocol::throttle::Throttle;
 use kenvat_protocol::{HashMap, ShardId, Timestamp, Token, TokenHash, VatId};
 use rand::Rng;
 
@@ -100,6 +101,7 @@ pub struct Harness {
     open_results: HashMap<u64, Result<(VatId, VatId)>>,
     last_resume: Timestamp,
     resumed_restart_count: u64,
+    throttle: Throttle,
 }
 
 impl Default for Harness {
@@ -117,6 +119,7 @@ impl Harness {
             open_results: HashMap::default(),
             last_resume: Timestamp::ZERO,
             resumed_restart_count: 0,
+            throttle: Throttle::default(),
         };
         harness.administration = harness.open_session(harness.cluster.admin_token()).expect("the token is valid");
         harness
@@ -248,6 +251,20 @@ impl Harness {
 
     /// Sends a call without waiting. The calls of one session to one vat arrive in order.
     pub fn start_call(&mut self, target: Handle, method: &str, arguments: &dyn Encode) -> PendingCall {
+        self.submit_call(target, method, arguments, false)
+    }
+
+    /// As [`Self::start_call`], for a call such as a cancel, which is never shed and has twice the limits.
+    pub fn start_urgent_call(&mut self, target: Handle, method: &str, arguments: &dyn Encode) -> PendingCall {
+        self.submit_call(target, method, arguments, true)
+    }
+
+    /// Returns whether a client that follows the cluster's advice would now refuse a call through `reference`.
+    pub fn is_throttled(&self, reference: Handle) -> bool {
+        !self.throttle.is_open(&self.get_session(reference).advice, self.cluster.clock().now)
+    }
+
+    fn submit_call(&mut self, target: Handle, method: &str, arguments: &dyn Encode, is_urgent: bool) -> PendingCall {
         let (payload, handles) = encode_payload(arguments);
         let convert_handle = |handle: Handle| match handle.kind {
             Handle::OWN => ClientHandle::Own(handle.value),
@@ -256,7 +273,7 @@ impl Harness {
         };
         let (method, payload, handles) =
             (method.into(), payload.into(), handles.into_iter().map(convert_handle).collect());
-        self.submit_command(target, Command::Call { target_slot: target.value, method, payload, handles })
+        self.submit_command(target, Command::Call { target_slot: target.value, method, payload, handles, is_urgent })
     }
 
     /// Submits any command to the session that holds `reference`.
@@ -361,7 +378,11 @@ impl Harness {
                     .entry(session)
                     .and_modify(|session| session.resend_commands(admitted_sequence, &mut self.cluster));
             }
-            SessionResponse::Throttled { .. } => {}
+            SessionResponse::Throttled { session, account, window } => {
+                if let Some(session) = self.sessions.get_mut(&session) {
+                    self.throttle.record_advice(&mut session.advice, account, window, self.cluster.clock().now);
+                }
+            }
             SessionResponse::Ended { session, reason, .. } => {
                 self.sessions.entry(session).and_modify(|session| _ = session.end_reason.get_or_insert(reason));
             }

@@ -14,7 +14,7 @@ pub use harness::{DrainOptions, Harness, PendingCall, SpawnOptions, SpawnedVat, 
 pub use kenvat_interface::{self as interface, Error, Handle, NoArguments, Result, Status};
 pub use kenvat_kernel::StorageAllowance;
 pub use kenvat_protocol::{ShardId, VatId};
-pub use options::{Faults, HarnessOptions};
+pub use options::{Faults, HarnessOptions, Timing};
 pub use session::{Payload, ReceivedMessage};
 
 #[cfg(doctest)]

@@ -9,9 +9,7 @@ use kenvat_protocol::{ShardId, Timestamp};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
-use crate::Faults;
-
-const LATENCY: Duration = Duration::from_micros(200);
+use crate::{Faults, Timing};
 
 #[derive(Clone)]
 pub enum Delivery {
@@ -23,6 +21,7 @@ pub enum Delivery {
 
 pub struct Network {
     pub faults: Faults,
+    pub timing: Timing,
     pub rng: ChaCha8Rng,
     /// By arrival time, then by the order of sending.
     in_flight: BTreeMap<(Timestamp, u64), Delivery>,
@@ -31,14 +30,16 @@ pub struct Network {
 
 impl Network {
     pub fn new(faults: Faults, rng: ChaCha8Rng) -> Self {
-        Self { faults, rng, in_flight: BTreeMap::new(), sent_count: 0 }
+        Self { faults, timing: Timing::LOCAL, rng, in_flight: BTreeMap::new(), sent_count: 0 }
     }
 
     pub fn send_delivery(&mut self, delivery: Delivery, now: Timestamp) {
         let copy_count = usize::from(!self.rng.random_bool(self.faults.loss_probability))
             + usize::from(self.rng.random_bool(self.faults.duplication_probability));
+        let is_between_shards = matches!(delivery, Delivery::Packet { .. } | Delivery::LeaderChange { .. });
+        let latency = if is_between_shards { self.timing.hop_latency } else { self.timing.client_latency };
         for copy in std::iter::repeat_n(delivery, copy_count) {
-            let delay = LATENCY + self.rng.random_range(Duration::ZERO..=self.faults.max_extra_delay);
+            let delay = latency + self.rng.random_range(Duration::ZERO..=self.faults.max_extra_delay);
             self.sent_count += 1;
             self.in_flight.insert((now + delay, self.sent_count), copy);
         }

@@ -27,12 +27,51 @@ impl Faults {
     };
 }
 
+/// What the network, the disks and the shards' work take of virtual time.
+#[derive(Clone, Copy, Debug)]
+pub struct Timing {
+    /// From one shard to another.
+    pub hop_latency: Duration,
+    /// Between a client and a shard.
+    pub client_latency: Duration,
+    pub commit_latency: Duration,
+    /// The least time between two iterations of a shard.
+    pub iteration_time: Duration,
+    /// A shard takes no input while it works.
+    pub message_time: Duration,
+    pub time_per_million_fuel: Duration,
+}
+
+impl Timing {
+    /// The default, in which work takes no time.
+    pub const LOCAL: Self = Self {
+        hop_latency: Duration::from_micros(200),
+        client_latency: Duration::from_micros(200),
+        commit_latency: Duration::from_millis(1),
+        iteration_time: Duration::from_micros(500),
+        message_time: Duration::ZERO,
+        time_per_million_fuel: Duration::ZERO,
+    };
+    /// Hundreds of small machines, on which one ledger runs about 115,000 transfers per second.
+    pub const FLEET: Self = Self {
+        hop_latency: Duration::from_millis(7),
+        client_latency: Duration::from_millis(3),
+        commit_latency: Duration::from_millis(10),
+        iteration_time: Duration::from_millis(1),
+        message_time: Duration::from_micros(6),
+        time_per_million_fuel: Duration::from_micros(200),
+    };
+}
+
 #[derive(Clone, Debug)]
 pub struct HarnessOptions {
     pub shard_count: u32,
     /// The same seed and the same calls give the same run.
     pub seed: u64,
     pub faults: Faults,
+    /// Compiles each module instead of interpreting it, which pays off in runs of millions of turns. It is off because it
+    /// adds about a second per module. See `journal/engine-tiers.md`.
+    pub is_compiled: bool,
     pub kernel: KernelOptions,
     pub system_modules: SystemModules,
 }
@@ -43,6 +82,7 @@ impl Default for HarnessOptions {
             shard_count: 3,
             seed: 0,
             faults: Faults::default(),
+            is_compiled: false,
             kernel: KernelOptions::default(),
             system_modules: SystemModules { ledger: Bytes::from_static(kenvat_modules::LEDGER) },
         }

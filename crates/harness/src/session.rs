@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use kenvat_interface::{Decode, Error, Handle, Result, Status, decode_payload};
 use kenvat_protocol::session::{Command, Event, EventKind, ROOT_SLOT, SessionCredential, SessionRequest};
+use kenvat_protocol::throttle::SessionAdvice;
 use kenvat_protocol::{HashMap, VatId};
 
 use crate::Cluster;
@@ -36,6 +37,7 @@ pub struct Session {
     pub replies: HashMap<u64, Result<Payload>>,
     pub messages: VecDeque<ReceivedMessage>,
     pub end_reason: Option<String>,
+    pub advice: SessionAdvice,
     /// The commands through `last_sequence` that the shard is not known to have admitted.
     unadmitted_commands: VecDeque<Command>,
     last_sequence: u64,
@@ -52,6 +54,7 @@ impl Session {
             replies: HashMap::default(),
             messages: VecDeque::new(),
             end_reason: None,
+            advice: SessionAdvice::default(),
             unadmitted_commands: VecDeque::new(),
             last_sequence: 0,
             received_event: 0,

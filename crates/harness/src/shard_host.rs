@@ -1,7 +1,6 @@
 //! Stands in for one shard's leader and its replicas.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use bytes::Bytes;
 use kenvat_kernel::{Context, Output, Runtime, Shard};
@@ -12,8 +11,6 @@ use kenvat_protocol::{BatchId, Clock, ShardId, Timestamp};
 use rand::Rng;
 
 use crate::network::{Delivery, Network};
-
-const COMMIT_LATENCY: Duration = Duration::from_millis(1);
 
 struct UncommittedBatch {
     id: BatchId,
@@ -29,6 +26,12 @@ pub struct ShardHost {
     /// `None` while the shard is stopped.
     pub shard: Option<Shard>,
     pub are_commits_paused: bool,
+    /// The end of the last iteration's work.
+    pub busy_until: Timestamp,
+    /// What has arrived since that iteration.
+    pub pending_deliveries: Vec<Delivery>,
+    /// The result of [`Shard::measure_work`] after it.
+    charged_work: (u64, u64),
     uncommitted_batches: VecDeque<UncommittedBatch>,
 }
 
@@ -51,8 +54,19 @@ impl Output for NetworkOutput<'_> {
 
 impl ShardHost {
     pub fn new(id: ShardId, shard_count: u32, runtime: Runtime) -> Self {
-        let (state, uncommitted_batches) = Default::default();
-        Self { id, shard_count, runtime, state, shard: None, are_commits_paused: false, uncommitted_batches }
+        let (state, uncommitted_batches, busy_until, pending_deliveries, charged_work) = Default::default();
+        Self {
+            id,
+            shard_count,
+            runtime,
+            state,
+            shard: None,
+            are_commits_paused: false,
+            busy_until,
+            pending_deliveries,
+            charged_work,
+            uncommitted_batches,
+        }
     }
 
     pub fn open_shard(&mut self, clock: Clock) {
@@ -80,7 +94,7 @@ impl ShardHost {
         for batch in self.uncommitted_batches.drain(..).take(rng.random_range(0..=max_count)) {
             apply_batch(&mut self.state, &batch);
         }
-        self.shard = None;
+        (self.shard, self.charged_work) = (None, (0, 0));
     }
 
     pub fn next_commit_time(&self) -> Timestamp {
@@ -89,7 +103,8 @@ impl ShardHost {
     }
 
     pub fn next_deadline(&self) -> Timestamp {
-        self.shard.as_ref().map_or(Timestamp::MAX, Shard::next_deadline).min(self.next_commit_time())
+        let deadline = self.shard.as_ref().map_or(Timestamp::MAX, Shard::next_deadline).min(self.next_commit_time());
+        if self.pending_deliveries.is_empty() { deadline.max(self.busy_until) } else { self.busy_until }
     }
 
     /// Does what a worker does in one iteration of its loop.
@@ -110,11 +125,16 @@ impl ShardHost {
             Ok(shard.take_batch(context))
         });
         while self.runtime.run_next_job() {}
+        let (work, timing) = (self.shard.as_ref().map_or((0, 0), Shard::measure_work), network.timing);
+        let (message_count, fuel) = std::mem::replace(&mut self.charged_work, work);
+        self.busy_until = clock.now
+            + timing.message_time * (work.0 - message_count) as u32
+            + timing.time_per_million_fuel.mul_f64((work.1 - fuel) as f64 / 1e6);
         if let Some((id, encoded)) = batch.flatten() {
             self.uncommitted_batches.push_back(UncommittedBatch {
                 id,
                 encoded,
-                commit_time: clock.now + COMMIT_LATENCY,
+                commit_time: self.busy_until + timing.commit_latency,
             });
         }
     }

@@ -4,7 +4,7 @@ use alloc::boxed::Box;
 use alloc::string::String;
 use core::fmt;
 
-use kenvat_abi::Status;
+use kenvat_abi::{OverloadCause, Status};
 
 pub type Result<T = (), E = Error> = core::result::Result<T, E>;
 
@@ -64,6 +64,11 @@ impl Error {
 
     pub fn status(&self) -> Status {
         self.0.0
+    }
+
+    /// Returns the limit that has refused the call, if the status is [`Status::Overloaded`].
+    pub fn overload_cause(&self) -> Option<OverloadCause> {
+        OverloadCause::from_message(self.message()).filter(|_| self.status() == Status::Overloaded)
     }
 
     pub fn message(&self) -> &str {

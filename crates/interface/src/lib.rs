@@ -34,7 +34,7 @@ pub use encoded::{Data, Encoded, List};
 pub use encoder::{Encode, EncodeAs, Encoder, encode_payload};
 pub use error::{Error, Result};
 pub use fields::Schema;
-pub use kenvat_abi::{Handle, Role, Status};
+pub use kenvat_abi::{Handle, OverloadCause, Role, Status};
 pub use kenvat_sdk_macros::{Decode, Encode};
 pub use ledger::{
     AccountUsage, Audit, AuditReport, Deposit, ItemRange, LedgerInfo, LedgerOptions, Operation, Page, PolicyRequest,

@@ -29,8 +29,8 @@ pub const MESSAGE_OVERHEAD_BYTES: u64 = 192;
 
 /// A packet or a request that is saved undelivered, and what one delivery makes of it.
 const MAX_DELIVERY_BYTES: usize = 3 * MAX_BUILT_IN_PAYLOAD_BYTES;
-/// The bounded steps that follow the turns of a slice, together.
-const MAX_MAINTENANCE_BYTES: usize = 8 << 20;
+/// The bounded steps that follow the turns of a slice, together. One of them can release a waiting upload.
+const MAX_MAINTENANCE_BYTES: usize = (8 << 20) + MAX_BUILT_IN_PAYLOAD_BYTES;
 /// The escrow adds at most a byte per unit of fuel in its slice.
 const MAX_ESCROW_SLICE_BYTES: usize = 20 << 20;
 /// A patch has at most one header of 4 bytes per block of 64, and a key per page.

@@ -1,9 +1,9 @@
 //! The error type of operations that clients and contracts request.
 
-use kenvat_protocol::Status;
 use kenvat_protocol::state::StateError;
+use kenvat_protocol::{OverloadCause, Status};
 
-use crate::router::Overloaded;
+use crate::flow_control::create_overload_refusal;
 use crate::vats::Refusal;
 
 pub enum Failure {
@@ -36,9 +36,9 @@ impl From<Refusal> for Failure {
     }
 }
 
-impl From<Overloaded> for Failure {
-    fn from(Overloaded: Overloaded) -> Self {
-        Self::new_refusal(Status::Overloaded, "too many calls are queued; retry later")
+impl From<OverloadCause> for Failure {
+    fn from(cause: OverloadCause) -> Self {
+        Self::Refused(create_overload_refusal(cause))
     }
 }
 

@@ -7,8 +7,6 @@ use kenvat_protocol::client::ClientAddress;
 use kenvat_protocol::session::SessionResponse;
 use kenvat_protocol::{BatchId, ShardId, VatId};
 
-use crate::admission::Notice;
-
 pub enum GatedOutput {
     Response(ClientAddress, SessionResponse),
     /// Saved events, which are read from the committed state when they are sent.
@@ -17,7 +15,8 @@ pub enum GatedOutput {
         session: VatId,
         indexes: RangeInclusive<u64>,
     },
-    Notice(ShardId, Notice),
+    /// A packet of flow control.
+    Feedback(ShardId, Vec<u8>),
 }
 
 /// Holds output until the batch that was open when it was produced has committed. Output without a write still needs

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use kenvat_protocol::Timestamp;
 
-use crate::load_shedding::{Pressure, compute_pressure};
+use crate::flow_control::{Pressure, compute_pressure};
 
 pub struct InputQueue<T> {
     /// Each input, after its arrival time and its size.

@@ -3,20 +3,18 @@
 //! A [`Shard`] exists on the leader only. It runs ahead of the disk, hands its changes out as write batches, and holds
 //! back all output until the batch that the output reveals has committed.
 
-mod admission;
 mod batch_limits;
 mod built_in;
 mod channels;
 mod delivery_queue;
 mod failure;
+mod flow_control;
 mod gate;
 mod input_queue;
-mod load_shedding;
 mod metered_state;
 mod object_ids;
 mod overlay;
 mod quotas;
-mod reply_windows;
 pub mod restore;
 mod router;
 mod runtime;
@@ -27,9 +25,9 @@ mod storage_allowance;
 mod tables;
 mod value;
 pub mod vats;
-mod window_controller;
 mod work_budget;
 
+pub use flow_control::Flow;
 pub use runtime::{Context, KernelOptions, Runtime};
 pub use shard::{Output, Shard};
 pub use storage_allowance::{MIN_SHARD_RESERVE_BYTES, StorageAllowance};

@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 
 use crate::channels::CreditBudget;
-use crate::load_shedding::LoadShedder;
+use crate::flow_control::{GrantBudget, LoadShedder};
 use crate::vats::{JobQueues, SystemModules, VatContext, VatOptions, VatRuntime};
 
 /// The kernel's limits and budgets.
@@ -22,12 +22,10 @@ pub struct KernelOptions {
     pub max_queued_input_bytes: usize,
     /// The bytes in flight that one worker grants to all busy channels into its shards.
     pub receive_credit_bytes: u32,
-    /// The disk space of one channel's backlog. A single account's new calls are refused at half of it.
-    pub max_outbox_bytes: u64,
-    /// The large replies of one flow that a shard sends ahead of their releases. A small disk lowers it.
-    pub max_reply_window_bytes: u64,
-    /// Client calls are refused while more messages than this wait for their account's vats on the session's shard.
-    pub max_client_backlog: u64,
+    /// What a flow may have in flight without a grant, however many shards the cluster has.
+    pub min_window_bytes: u32,
+    /// The disk space for one account's messages that wait for one shard. Its new calls are refused at half of it.
+    pub max_waiting_bytes: u64,
     /// Above this count, a shard evicts the sessions that were least recently used.
     pub max_resident_sessions: usize,
     pub vats: VatOptions,
@@ -40,9 +38,8 @@ impl Default for KernelOptions {
             max_uncommitted_bytes: 16 << 20,
             max_queued_input_bytes: 32 << 20,
             receive_credit_bytes: 2 << 20,
-            max_outbox_bytes: 1 << 30,
-            max_reply_window_bytes: 16 << 20,
-            max_client_backlog: 8192,
+            min_window_bytes: 3 << 10,
+            max_waiting_bytes: 1 << 30,
             max_resident_sessions: 100_000,
             vats: VatOptions::default(),
         }
@@ -54,6 +51,7 @@ pub struct Runtime {
     pub(crate) options: KernelOptions,
     pub(crate) admin_token: AdminToken,
     pub(crate) credit: CreditBudget,
+    pub(crate) grants: GrantBudget,
     pub(crate) load_shedder: LoadShedder,
     pub(crate) rng: ChaCha12Rng,
     vats: VatRuntime,
@@ -72,7 +70,15 @@ impl Runtime {
         let vats = VatRuntime::new(engine, options.vats.clone(), system_modules, rng.random());
         let (credit, load_shedder) = (CreditBudget::new(options.receive_credit_bytes), LoadShedder::default());
         let admin_token = AdminToken { generation: 0, hash: admin_token_hash };
-        Self { credit, load_shedder, options, admin_token, rng, vats }
+        Self {
+            credit,
+            grants: GrantBudget::new(options.receive_credit_bytes.into()),
+            load_shedder,
+            options,
+            admin_token,
+            rng,
+            vats,
+        }
     }
 
     /// The root shard adopts `token` before its next session request, unless it has adopted a later generation.

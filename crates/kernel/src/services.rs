@@ -2,16 +2,14 @@
 
 use kenvat_protocol::message::ObjectReference;
 use kenvat_protocol::state::{StateError, WriteBatch};
-use kenvat_protocol::{Clock, Role, ShardId, Status, Timestamp};
+use kenvat_protocol::{Clock, ShardId, Status};
 use rand::Rng;
 
 use crate::Context;
-use crate::admission::{Congestion, Flow, MAX_INBOX_LENGTH_FOR_CANCELS};
-use crate::built_in::WithheldReleases;
 use crate::channels::Channels;
+use crate::flow_control::{FlowControl, Transport};
 use crate::gate::OutputGate;
 use crate::overlay::StateOverlay;
-use crate::reply_windows::ReplyWindows;
 use crate::router::Router;
 use crate::sessions::TokenUsages;
 use crate::tables::{LAST_SERIAL, create_key};
@@ -23,7 +21,6 @@ pub struct Services {
     pub vats: Vats,
     pub router: Router,
     pub gate: OutputGate,
-    pub withheld_releases: WithheldReleases,
     /// For writes that may be read again before they commit.
     pub overlay: StateOverlay,
     /// The open batch, for all other writes.
@@ -42,13 +39,13 @@ impl Services {
     pub fn open(shard: ShardId, standby: Option<Standby>, context: &mut Context<'_>) -> Result<Self, StateError> {
         let overlay = StateOverlay::default();
         let channels = Channels::open(shard, context.state, context.clock.now)?;
-        let reply_windows = ReplyWindows::open(context.state)?;
+        let mut flow_control = FlowControl::open(context.state, &context.runtime.options, context.clock.now)?;
+        flow_control.set_shard_count(context.shard_count, &context.runtime.options);
         Ok(Self {
             shard,
             vats: Vats::open(shard, standby, &mut context.as_vat_context())?,
-            router: Router::new(shard, channels, reply_windows, &context.runtime.options, context.clock.now),
+            router: Router { flow_control, transport: Transport::new(shard, channels) },
             gate: OutputGate::default(),
-            withheld_releases: WithheldReleases::open(context.state)?,
             batch: WriteBatch::default(),
             retained_bytes: 0,
             work_budget: WorkBudget::default(),
@@ -75,22 +72,6 @@ impl Services {
         Err(Refusal::new(Status::Forbidden, format!("the reference has expired or does not permit method {method:?}")))
     }
 
-    /// Returns which new calls of `flow`, whose target is on this shard, should be refused.
-    pub fn get_congestion(&self, Flow { target, account }: Flow, now: Timestamp) -> Congestion {
-        match target.role() {
-            Some(Role::Kernel | Role::Account) if !self.work_budget.has_budget(account, now) => Congestion::All,
-            _ if !self.vats.is_congested(target, account) => {
-                if self.vats.exceeds_share(target, account) {
-                    Congestion::OverShare
-                } else {
-                    Congestion::None
-                }
-            }
-            _ if self.vats.get_inbox_length(target) < MAX_INBOX_LENGTH_FOR_CANCELS => Congestion::AllButCancels,
-            _ => Congestion::All,
-        }
-    }
-
     /// Estimates all writes of the open batch.
     pub fn estimate_batch_bytes(&self) -> usize {
         self.get_written_bytes() + self.vats.estimate_unwritten_bytes()
@@ -104,7 +85,7 @@ impl Services {
     /// The same without the memory that the batch only retains.
     #[inline]
     pub fn get_written_bytes(&self) -> usize {
-        let router_bytes = self.router.channels.open_bytes() + self.router.reply_windows.overlay.dirty_bytes();
+        let router_bytes = self.router.transport.channels.open_bytes() + self.router.flow_control.open_bytes();
         self.batch.len() + self.overlay.dirty_bytes() + router_bytes
     }
 }

@@ -5,23 +5,22 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kenvat_protocol::client::ClientAddress;
-use kenvat_protocol::codec::DecodeError;
 use kenvat_protocol::defect::{Defect, is_injected};
-use kenvat_protocol::message::{Message, MessageKind};
+use kenvat_protocol::message::Message;
 use kenvat_protocol::operator::{ChannelPosition, ChannelRequest, PayoutReport, PayoutRequest};
 use kenvat_protocol::session::{SessionRequest, SessionResponse};
 use kenvat_protocol::state::{StateError, WriteBatch};
 use kenvat_protocol::status::{ShardStatus, add_metric};
 use kenvat_protocol::{BatchId, Role, ShardId, Timestamp};
 
-use crate::admission::{Congestion, CongestionReporter, Flow, Notice};
 use crate::batch_limits::{DELIVERY_LIMIT_FACTOR, MAX_INPUT_BYTES, MAX_UNCOMMITTED_BYTES, TURN_LIMIT_FACTOR};
 use crate::built_in::BuiltInObjects;
 use crate::channels::RECOVERY_PERIOD;
 use crate::delivery_queue::DeliveryQueue;
+use crate::flow_control::{Charge, Class, FlowReceiver, RequestQueue, RequestWait, decode_feedback, is_feedback};
 use crate::gate::GatedOutput;
 use crate::input_queue::InputQueue;
-use crate::reply_windows::{ReplyCharge, Stage};
+use crate::router::Router;
 use crate::services::Services;
 use crate::sessions::{Sessions, get_request_bytes, send_saved_events};
 use crate::storage_allowance::StorageAllowance;
@@ -35,7 +34,9 @@ const BATCH_OVERHEAD_BYTES: usize = 1 << 10;
 /// The messages after which input waits for the next slice. That slice could not run more, and the rest would cost a write
 /// to an inbox and a read. Input that waits is not acknowledged, which slows its senders.
 const MAX_SLICE_INPUT_COUNT: i64 = 2048;
-/// Replaces that limit during [`RECOVERY_PERIOD`]. The backlog that awaits a new leader then gets the time that the worker's
+/// A slice of more messages takes milliseconds, by which it delays every account. The accounts' windows then stop growing.
+const LONG_SLICE_INPUT_COUNT: i64 = 256;
+/// Replaces [`MAX_SLICE_INPUT_COUNT`] during [`RECOVERY_PERIOD`]. The backlog that awaits a new leader then gets the time that the worker's
 /// other shards leave, without lengthening their iterations. See `journal/recovery-latency.md`.
 const RECOVERY_SLICE_INPUT_COUNT: i64 = 96;
 /// A shard that is behind takes one message for this much fuel of a slice. That is a fraction of what the slice runs, so its
@@ -57,10 +58,9 @@ pub struct Shard {
     services: Services,
     sessions: Sessions,
     undelivered: DeliveryQueue,
-    congestion: CongestionReporter,
     /// Input that arrived while the shard was saturated, and the shard's packets to itself.
     queued_packets: InputQueue<(ShardId, Bytes)>,
-    queued_requests: InputQueue<(ClientAddress, SessionRequest)>,
+    queued_requests: RequestQueue<(ClientAddress, SessionRequest)>,
     /// The size of the queued requests that are due before the next queued packet.
     packet_lead_bytes: usize,
     /// The messages that may still be delivered before the next slice. The rest of a packet makes it negative.
@@ -76,6 +76,7 @@ pub struct Shard {
     /// The generation of the worker's administrator token that was last compared with the saved one.
     checked_token_generation: Option<u64>,
     malformed_packet_count: u64,
+    delivered_count: u64,
     written_bytes: u64,
     largest_batch_bytes: usize,
     /// That of the worker, for the status.
@@ -89,8 +90,11 @@ impl Shard {
         // A hand-over leaves no backlog, and short slices would give a busy shard one.
         let is_hand_over = standby.as_ref().is_some_and(|standby| standby.role == StandbyRole::Successor);
         let mut services = Services::open(id, standby, context)?;
-        let position =
-            services.router.channels.handle_operator_request(id, ChannelRequest::GetPosition, context.state)?;
+        let position = services.router.transport.channels.handle_operator_request(
+            id,
+            ChannelRequest::GetPosition,
+            context.state,
+        )?;
         let conversion_sequence = services.vats.is_converting_escrow().then_some(position.last_sequence);
         let sessions = Sessions::open(&services, context)?;
         let recovery_end = if is_hand_over || services.vats.is_empty() {
@@ -103,9 +107,8 @@ impl Shard {
             services,
             sessions,
             undelivered: DeliveryQueue::open(context.state)?,
-            congestion: CongestionReporter::default(),
             queued_packets: InputQueue::new(options.max_queued_input_bytes),
-            queued_requests: InputQueue::new(options.max_queued_input_bytes),
+            queued_requests: RequestQueue::new(options.max_queued_input_bytes),
             packet_lead_bytes: 0,
             remaining_input_count: RECOVERY_SLICE_INPUT_COUNT,
             recovery_end,
@@ -117,6 +120,7 @@ impl Shard {
             max_uncommitted_bytes: options.max_uncommitted_bytes.min(MAX_UNCOMMITTED_BYTES),
             checked_token_generation: None,
             malformed_packet_count: 0,
+            delivered_count: 0,
             written_bytes: 0,
             largest_batch_bytes: 0,
             mean_pressure: 0,
@@ -134,7 +138,8 @@ impl Shard {
 
     /// Handles a packet that shard `from` passed to [`Output::send_packet`].
     pub fn handle_packet(&mut self, from: ShardId, packet: Bytes, context: &mut Context<'_>) -> Result<(), StateError> {
-        if !self.has_queued_input() && self.can_take_input() {
+        // Feedback does not wait, because it is what shortens the queue.
+        if is_feedback(&packet) || (!self.has_queued_input() && self.can_take_input()) {
             return self.process_packet(from, &packet, context);
         }
         self.queued_packets.push_input(packet.len(), (from, packet), context.clock.now);
@@ -148,9 +153,10 @@ impl Shard {
         context: &mut Context<'_>,
     ) -> Result<(), StateError> {
         if !self.has_queued_input() && self.can_take_input() {
-            return self.process_request(from, request, context);
+            return self.process_request(from, request, RequestWait::default(), context);
         }
-        self.queued_requests.push_input(get_request_bytes(&request), (from, request), context.clock.now);
+        let account = self.sessions.find_account(&request, &mut self.services, context)?;
+        self.queued_requests.push_request(account, get_request_bytes(&request), (from, request), context.clock.now);
         Ok(())
     }
 
@@ -161,7 +167,7 @@ impl Shard {
         request: ChannelRequest,
         context: &mut Context<'_>,
     ) -> Result<ChannelPosition, StateError> {
-        self.services.router.channels.handle_operator_request(peer, request, context.state)
+        self.services.router.transport.channels.handle_operator_request(peer, request, context.state)
     }
 
     /// Carries out an operator's request, and reports the payouts that this shard's ledgers could not apply.
@@ -178,11 +184,10 @@ impl Shard {
         self.services.vats.reset_time(max_lead, &mut context.as_vat_context())
     }
 
-    /// Adapts the quotas and the reply windows to the disks of the shard's replicas.
+    /// Adapts the quotas to the disks of the shard's replicas.
     pub fn set_storage_allowance(&mut self, allowance: StorageAllowance) {
-        if std::mem::replace(&mut self.services.router.storage_allowance, allowance) != allowance {
+        if std::mem::replace(&mut self.services.router.flow_control.storage_allowance, allowance) != allowance {
             self.services.vats.set_storage_allowance(allowance);
-            self.services.withheld_releases.handle_allowance_change();
         }
     }
 
@@ -193,44 +198,51 @@ impl Shard {
 
     /// Probes `peer` at once, because it has a new leader or route.
     pub fn handle_leader_change(&mut self, peer: ShardId, now: Timestamp) {
-        self.services.router.channels.handle_leader_change(peer, now);
+        self.services.router.transport.channels.handle_leader_change(peer, now);
     }
 
     /// Handles queued input, then runs due timers and turns for one fuel slice.
     pub fn run(&mut self, context: &mut Context<'_>) -> Result<(), StateError> {
         let now = context.clock.now;
         let Services { shard, router, .. } = &mut self.services;
-        router.now = now;
-        router.channels.drain_packet(*shard, context.state, &context.runtime.credit, now, |to, _, packet| {
-            self.queued_packets.push_input(packet.len(), (to, Bytes::copy_from_slice(packet)), now);
-        })?;
+        router.flow_control.now = now;
+        router.flow_control.set_shard_count(context.shard_count, &context.runtime.options);
+        router.transport.channels.drain_packet(
+            *shard,
+            context.state,
+            &context.runtime.credit,
+            now,
+            |to, _, packet| {
+                self.queued_packets.push_input(packet.len(), (to, Bytes::copy_from_slice(packet)), now);
+            },
+        )?;
         self.resume_deliveries(context)?;
         self.process_queued_input(context)?;
         let is_recovering = now < self.recovery_end;
         if !is_recovering {
-            let router = &mut self.services.router;
-            router.pressure_samples.request_pressure = self.queued_requests.get_pressure(now);
-            router.channels.input_pressure = self.queued_packets.get_pressure(now);
+            self.services.router.transport.channels.input_pressure = self.queued_packets.get_pressure(now);
         }
         if self.can_run_turns() {
             let remaining_input_count = self.remaining_input_count;
             self.run_turns(context)?;
-            BuiltInObjects { services: &mut self.services, sessions: &mut self.sessions, context }
-                .send_withheld_releases()?;
-            self.services.router.send_held_messages(context.state)?;
+            let Router { flow_control, transport } = &mut self.services.router;
+            flow_control.release_messages(transport, context.state)?;
             self.deliver_immediate_messages(context)?;
             // What turns send to sessions is no input, or timers could keep the count negative.
             self.remaining_input_count = remaining_input_count;
             self.renew_input_count(is_recovering, context.runtime);
             self.sessions.run_maintenance(&mut self.services, context)?;
-            for (peer, notice) in self.congestion.recheck_flows(now, |flow| self.services.get_congestion(flow, now)) {
-                self.services.gate.push_output(GatedOutput::Notice(peer, notice));
+            let is_congested = !self.queued_packets.is_empty()
+                || MAX_SLICE_INPUT_COUNT - remaining_input_count > LONG_SLICE_INPUT_COUNT;
+            FlowReceiver { services: &mut self.services, sessions: &mut self.sessions, context }
+                .answer_requests(is_congested);
+            for (peer, packet) in self.services.router.flow_control.take_feedback() {
+                self.services.gate.push_output(GatedOutput::Feedback(peer, packet));
             }
         }
-        let router = &mut self.services.router;
-        router.pressure_samples.max_channel_pressure = router.channels.max_pressure();
-        context.runtime.load_shedder.handle_samples(&mut router.pressure_samples, now);
-        self.mean_pressure = context.runtime.load_shedder.mean_pressure();
+        let Router { flow_control, transport } = &mut self.services.router;
+        flow_control.report_pressures(&mut context.runtime.load_shedder, &transport.channels);
+        self.mean_pressure = context.runtime.load_shedder.get_mean_pressure();
         Ok(())
     }
 
@@ -276,14 +288,16 @@ impl Shard {
 
     /// Each packet is followed by requests of at least its size, so that neither queue starves.
     fn process_queued_input(&mut self, context: &mut Context<'_>) -> Result<(), StateError> {
+        let now = context.clock.now;
         while self.has_queued_input() && self.can_take_input() {
             let is_packet_next = self.packet_lead_bytes == 0 || self.queued_requests.is_empty();
             if is_packet_next && let Some((size_bytes, (from, packet))) = self.queued_packets.poll_input() {
                 self.packet_lead_bytes = size_bytes;
                 self.process_packet(from, &packet, context)?;
-            } else if let Some((size_bytes, (from, request))) = self.queued_requests.poll_input() {
+            } else if let Some((size_bytes, wait, (from, request))) = self.queued_requests.poll_request(now) {
                 self.packet_lead_bytes = self.packet_lead_bytes.saturating_sub(size_bytes);
-                self.process_request(from, request, context)?;
+                let wait = if now < self.recovery_end { RequestWait::default() } else { wait };
+                self.process_request(from, request, wait, context)?;
             }
         }
         Ok(())
@@ -293,9 +307,11 @@ impl Shard {
         &mut self,
         from: ClientAddress,
         request: SessionRequest,
+        wait: RequestWait,
         context: &mut Context<'_>,
     ) -> Result<(), StateError> {
-        self.services.router.now = context.clock.now;
+        self.services.router.flow_control.now = context.clock.now;
+        self.services.router.flow_control.request_wait = wait;
         let generation = context.runtime.admin_token.generation;
         if self.services.shard == ShardId::ROOT && self.checked_token_generation.replace(generation) != Some(generation)
         {
@@ -307,61 +323,32 @@ impl Shard {
     }
 
     fn process_packet(&mut self, from: ShardId, packet: &Bytes, context: &mut Context<'_>) -> Result<(), StateError> {
-        if self.decode_packet(from, packet, context).is_err() {
-            self.received_messages.clear();
-            self.malformed_packet_count += 1;
+        let (Router { flow_control, transport }, now) = (&mut self.services.router, context.clock.now);
+        flow_control.now = now;
+        if is_feedback(packet) {
+            let items = decode_feedback(packet).inspect_err(|_| self.malformed_packet_count += 1).unwrap_or_default();
+            self.services.retained_bytes += packet.len();
+            return FlowReceiver { services: &mut self.services, sessions: &mut self.sessions, context }
+                .handle_feedback(from, items);
         }
         let mut messages = std::mem::take(&mut self.received_messages);
+        if transport.channels.handle_packet(from, packet, &mut context.runtime.credit, now, &mut messages).is_err() {
+            messages.clear();
+            self.malformed_packet_count += 1;
+        }
+        flow_control.handle_acknowledgment(from, &transport.channels);
         for message in messages.drain(..) {
-            let flow = Flow { target: message.receiver(), account: message.account };
-            let is_call = matches!(message.kind, MessageKind::Call { .. });
             self.services.retained_bytes += size_of::<Message>() + get_content_bytes(&message) as usize;
             self.deliver_message(from, message, context)?;
             self.deliver_immediate_messages(context)?;
-            if is_call {
-                self.report_call(flow, from, context)?;
-            }
         }
         self.received_messages = messages;
         Ok(())
     }
 
-    fn report_call(&mut self, flow: Flow, from: ShardId, context: &mut Context<'_>) -> Result<(), StateError> {
-        self.report_congestion(flow, from, context.clock.now);
-        if self.services.vats.is_queue_quota_exceeded(flow, context.state)? {
-            self.report_congestion(flow.widen_to_shard(), from, context.clock.now);
-        }
-        Ok(())
-    }
-
-    /// Tells `peer`, which has sent a call of `flow`, if it should refuse further ones.
-    fn report_congestion(&mut self, flow: Flow, peer: ShardId, now: Timestamp) {
-        let congestion = self.services.get_congestion(flow, now);
-        let flow = if congestion == Congestion::OverShare { flow.widen_to_shard() } else { flow };
-        if congestion != Congestion::None && self.congestion.record_call(flow, peer, now) {
-            self.services.gate.push_output(GatedOutput::Notice(peer, Notice { flow, congestion }));
-        }
-    }
-
-    fn decode_packet(&mut self, from: ShardId, packet: &Bytes, context: &mut Context<'_>) -> Result<(), DecodeError> {
-        let (router, now) = (&mut self.services.router, context.clock.now);
-        if let Some(notice) = Notice::decode(packet)? {
-            router.admission.handle_notice(notice, now);
-            return Ok(());
-        }
-        router.channels.handle_packet(from, packet, &mut context.runtime.credit, now, &mut self.received_messages)
-    }
-
     fn deliver_immediate_messages(&mut self, context: &mut Context<'_>) -> Result<(), StateError> {
-        while let Some(message) = self.services.router.immediate_messages.pop_front() {
-            let flow = Flow { target: message.receiver(), account: message.account };
-            let is_between_vats = matches!(message.sender.role(), Some(Role::Contract | Role::Escrow))
-                && flow.target.role() != Some(Role::Session);
-            let is_call = matches!(message.kind, MessageKind::Call { .. });
+        while let Some(message) = self.services.router.transport.immediate_messages.pop_front() {
             self.deliver_message(self.services.shard, message, context)?;
-            if is_between_vats && is_call {
-                self.report_call(flow, self.services.shard, context)?;
-            }
         }
         Ok(())
     }
@@ -406,8 +393,9 @@ impl Shard {
         context: &mut Context<'_>,
     ) -> Result<(), StateError> {
         self.remaining_input_count -= 1;
+        self.delivered_count += 1;
         let Self { services, sessions, .. } = self;
-        let charge = ReplyCharge::from_message(&message);
+        let Charge { flow, class, .. } = Charge::from_message(&message);
         match message.receiver().role() {
             Some(Role::Session) => sessions.deliver_message(message, services, context),
             Some(Role::Kernel | Role::Account) => {
@@ -418,7 +406,10 @@ impl Shard {
             }
             _ => services.vats.deliver(message, &mut context.as_vat_context()),
         }?;
-        charge.map_or(Ok(()), |charge| BuiltInObjects { services, sessions, context }.release_reply(from, charge))
+        if matches!(class, Class::Overdraft | Class::Stoppable) {
+            FlowReceiver { services, sessions, context }.check_delivered_flow(from, flow)?;
+        }
+        Ok(())
     }
 
     /// Returns the changes since the last batch. An empty batch fences reads and refusals, and must commit too.
@@ -429,15 +420,18 @@ impl Shard {
             || gate.needs_batch()
             || self.sessions.has_changes()
             || vats.has_changes()
-            || router.channels.has_changes(context.clock.now);
+            || router.transport.channels.has_changes(context.clock.now);
         if !has_changes {
             return None;
         }
-        assert!(router.immediate_messages.is_empty(), "immediate messages are delivered in the batch that sent them");
+        assert!(
+            router.transport.immediate_messages.is_empty(),
+            "immediate messages are delivered in the batch that sent them"
+        );
         let batch_id = gate.seal_batch();
         vats.write_changes(batch, batch_id, &mut context.as_vat_context());
-        router.channels.write_changes(batch, batch_id, context.clock.now);
-        router.reply_windows.overlay.write_changes(batch, batch_id);
+        router.transport.channels.write_changes(batch, batch_id, context.clock.now);
+        router.flow_control.write_changes(batch, batch_id);
         self.sessions.write_changes(batch);
         overlay.write_changes(batch, batch_id);
 
@@ -448,7 +442,7 @@ impl Shard {
         self.largest_batch_bytes = self.largest_batch_bytes.max(batch.len());
         if is_injected(Defect::OutputBeforeCommit) {
             gate.release_output(batch_id);
-            router.channels.release_output(batch_id);
+            router.transport.channels.release_output(batch_id);
         }
         let next_batch = WriteBatch::with_capacity(MAX_RESERVED_BATCH_BYTES.min(batch.len()));
         Some((batch_id, std::mem::replace(batch, next_batch).into_bytes()))
@@ -465,8 +459,8 @@ impl Shard {
             self.uncommitted_bytes -= size_bytes;
         }
         self.services.vats.handle_commit(batch);
-        self.services.router.channels.handle_commit(batch);
-        self.services.router.reply_windows.overlay.handle_commit(batch);
+        self.services.router.transport.channels.handle_commit(batch);
+        self.services.router.flow_control.handle_commit(batch);
         self.services.overlay.handle_commit(batch);
         self.services.gate.release_output(batch);
         self.sessions.handle_commit(batch);
@@ -483,18 +477,20 @@ impl Shard {
                 output.send_packet(to, is_retry, packet);
             }
         };
-        router.channels.drain_packets(context.state, credit, now, send_packet)?;
+        router.transport.channels.drain_packets(context.state, credit, now, send_packet)?;
+        let mut local_feedback = Vec::new();
         while let Some(gated_output) = gate.poll_output() {
             match gated_output {
                 GatedOutput::Response(to, response) => output.send_response(to, response),
-                GatedOutput::Notice(to, notice) if to == *shard => router.admission.handle_notice(notice, now),
-                GatedOutput::Notice(to, notice) => output.send_packet(to, false, &notice.encode()),
+                GatedOutput::Feedback(to, packet) if to == *shard => local_feedback.push(packet),
+                GatedOutput::Feedback(to, packet) => output.send_packet(to, false, &packet),
                 GatedOutput::SavedEvents { to, session, indexes } => {
                     send_saved_events(session, indexes, context.state, |response| output.send_response(to, response))?;
                 }
             }
         }
-        Ok(())
+        let shard = *shard;
+        local_feedback.into_iter().try_for_each(|packet| self.process_packet(shard, &packet.into(), context))
     }
 
     /// Returns when [`Self::run`] or [`Self::drain_output`] next has work, or [`Timestamp::ZERO`] if one has now. A batch
@@ -506,20 +502,23 @@ impl Shard {
         {
             return Timestamp::ZERO;
         }
-        let output_deadline = router.channels.next_output_deadline();
+        let output_deadline = router.transport.channels.next_output_deadline();
         if !self.can_run_turns() {
             return output_deadline;
         }
-        if !self.undelivered.is_empty()
-            || self.services.withheld_releases.is_due()
-            || router.reply_windows.has_due_flows()
-        {
+        if !self.undelivered.is_empty() {
             return Timestamp::ZERO;
         }
-        let write_deadline = Some(router.channels.next_write_deadline()).filter(|_| self.uncommitted_sizes.is_empty());
+        let write_deadline =
+            Some(router.transport.channels.next_write_deadline()).filter(|_| self.uncommitted_sizes.is_empty());
         let work_deadline =
-            vats.next_deadline().min(self.sessions.next_deadline()).min(self.congestion.next_deadline());
+            vats.next_deadline().min(self.sessions.next_deadline()).min(router.flow_control.next_deadline());
         output_deadline.min(work_deadline).min(write_deadline.unwrap_or(Timestamp::MAX))
+    }
+
+    /// Returns the number of messages that the shard has delivered, and the fuel that its turns have used.
+    pub fn measure_work(&self) -> (u64, u64) {
+        (self.delivered_count, self.services.vats.get_used_fuel())
     }
 
     pub fn describe_working_set(&self, role: StandbyRole, runtime: &Runtime) -> WorkingSet {
@@ -529,7 +528,8 @@ impl Shard {
     pub fn get_status(&self) -> ShardStatus {
         let mut status = ShardStatus { shard: self.services.shard, ..ShardStatus::default() };
         self.services.vats.collect_status(&mut status);
-        self.services.router.channels.collect_status(&mut status);
+        self.services.router.flow_control.collect_status(&mut status);
+        self.services.router.transport.channels.collect_status(&mut status);
         for (name, value) in [
             ("batches_total", self.services.gate.open_batch().0 - 1),
             ("batch_bytes_total", self.written_bytes),
@@ -538,10 +538,6 @@ impl Shard {
             ("uncommitted_bytes", self.uncommitted_bytes as u64),
             ("runnable_messages", self.services.vats.get_backlog() + self.undelivered.len() as u64),
             ("resident_sessions", self.sessions.resident_count() as u64),
-            ("overloaded_calls_total", self.services.router.refused_call_count),
-            ("held_reply_bytes", self.services.router.reply_windows.sum_bytes(Stage::Held)),
-            ("unreleased_reply_bytes", self.services.router.reply_windows.sum_bytes(Stage::Sent)),
-            ("discarded_replies_total", self.services.router.discarded_reply_count),
             ("dropped_packets_total", self.queued_packets.dropped_count()),
             ("pressure_percent", self.mean_pressure),
             ("dropped_requests_total", self.queued_requests.dropped_count()),

@@ -6,14 +6,13 @@
 
 use std::ops::RangeInclusive;
 
-use crate::reply_windows::MAX_SMALL_REPLY_BYTES;
+use crate::flow_control::MAX_SMALL_REPLY_BYTES;
 use crate::vats::{Quotas, Usage};
 
 /// The part of a disk's reserve that each shard of the cluster should have, for the smallest windows and allowances.
 pub const MIN_SHARD_RESERVE_BYTES: u64 = 32 << 20;
 /// What each quota permits however full the disk is, so that small accounts continue.
 const MIN_ALLOWANCE_BYTES: RangeInclusive<u64> = 1 << 20..=8 << 20;
-const MIN_REPLY_WINDOW_BYTES: u64 = 512 << 10;
 
 /// The estimated size of a reference or a timer.
 const ENTRY_BYTES: u64 = 64;
@@ -30,8 +29,8 @@ const SAVED_REPLY_BYTES: u64 = MAX_SMALL_REPLY_BYTES + 64;
 pub struct StorageAllowance {
     /// The space left on the fullest disk, or `None` unless one is nearly full.
     pub spare_bytes: Option<u64>,
-    /// A disk's reserve divided by the cluster's shard count. An account's reply windows take half of it, and the
-    /// minimums of its quotas the other half.
+    /// A disk's reserve divided by the cluster's shard count. It holds an account's messages in flight, and the minimums
+    /// of its quotas.
     pub shard_reserve_bytes: u64,
 }
 
@@ -47,11 +46,6 @@ impl StorageAllowance {
     pub(crate) fn get_bytes(self) -> Option<u64> {
         let min_bytes = (self.shard_reserve_bytes / 32).clamp(*MIN_ALLOWANCE_BYTES.start(), *MIN_ALLOWANCE_BYTES.end());
         self.spare_bytes.map(|bytes| bytes.max(min_bytes))
-    }
-
-    #[inline]
-    pub(crate) fn lower_reply_window(self, max_bytes: u64) -> u64 {
-        self.lower_limit(max_bytes, 1).min(MIN_REPLY_WINDOW_BYTES.max(self.shard_reserve_bytes / 8))
     }
 
     /// Lowers `limit`, which counts items of `item_bytes` each.

@@ -9,17 +9,18 @@ pub const CHANNEL_JOURNAL: u8 = 32;
 pub const CHANNEL_COUNTERS: u8 = 33;
 /// `[peer shard, chunk index]`: consecutive unacknowledged messages.
 pub const OUTBOX_CHUNKS: u8 = 34;
-/// `[]`: the last serial number given to a session, token, pending call or withheld release. `[1]`: the last one before a
-/// restore.
+/// `[]`: the last serial number given to a session, token or pending call. `[1]`: the last one before a restore.
 pub const LAST_SERIAL: u8 = 35;
-/// `[caller's account, callee's account, receivers]`: the sizes of a flow's unreleased and held replies.
-pub const REPLY_WINDOWS: u8 = 36;
-/// `[receiver's account, 1 for a session, serial]`: the sender's shard and the charge of a large reply.
-pub const WITHHELD_RELEASES: u8 = 37;
-/// `[queue id, index]`: a message that waits for a reply window.
-pub const HELD_MESSAGES: u8 = 38;
-/// `[sender, receiver]`: the position of their last message in [`HELD_MESSAGES`].
-pub const HELD_PAIRS: u8 = 48;
+/// `[queue id, index]`: a message that format version 1 has held for a reply window.
+pub const VERSION_1_HELD_MESSAGES: u8 = 38;
+/// All tables of those windows, in ascending order.
+pub const VERSION_1_REPLY_WINDOW_TABLES: [u8; 4] = [36, 37, VERSION_1_HELD_MESSAGES, 48];
+/// `[sender, receiver, chunk index]`: consecutive messages that wait for flow control.
+pub const WAITING_CHUNKS: u8 = 112;
+/// `[sender, receiver]`: the position and the length of their queue in [`WAITING_CHUNKS`].
+pub const WAITING_PAIRS: u8 = 113;
+/// `[caller's account, receivers, callee's account]`: the size of the waiting messages that count for that caller.
+pub const WAITING_BYTES: u8 = 114;
 /// On the root shard, `[]`: the administrator token that it has adopted.
 pub const ADMIN_TOKEN: u8 = 39;
 

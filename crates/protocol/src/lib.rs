@@ -15,11 +15,12 @@ pub mod replica_storage;
 pub mod session;
 pub mod state;
 pub mod status;
+pub mod throttle;
 pub mod time;
 pub mod token;
 
 pub use ids::{AccountId, BatchId, CodeHash, ConnectionId, NodeId, ShardId, VatId, WorkerId};
-pub use kenvat_abi::{self as abi, Role, Status};
+pub use kenvat_abi::{self as abi, OverloadCause, Role, Status};
 /// Hash tables with a fixed seed, so that a simulation is reproducible. Use a `BTreeMap` for untrusted keys.
 pub use rustc_hash::{FxHashMap as HashMap, FxHashSet as HashSet};
 pub use time::{Clock, Timestamp};

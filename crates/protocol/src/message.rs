@@ -25,6 +25,7 @@ const FLAG_HAS_REPLY_VAT: u8 = 1 << 3;
 const FLAG_HAS_REFERENCES: u8 = 1 << 4;
 /// The account of the reply target is not that of the message.
 const FLAG_HAS_REPLY_ACCOUNT: u8 = 1 << 5;
+const FLAG_IS_URGENT: u8 = 1 << 6;
 
 /// A limit on the use of a reference. It only ever narrows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,7 +59,7 @@ pub enum Reference {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum MessageKind {
-    Call { target: ObjectReference, method: Bytes, reply: Option<ReplyTarget>, is_pre_admitted: bool },
+    Call { target: ObjectReference, method: Bytes, reply: Option<ReplyTarget>, is_pre_admitted: bool, is_urgent: bool },
     Reply { target: ReplyTarget, status: Status },
 }
 
@@ -190,6 +191,12 @@ impl Message {
         }
     }
 
+    /// Returns whether the message is a call with [`kenvat_abi::SEND_URGENT`].
+    #[inline]
+    pub fn is_urgent(&self) -> bool {
+        matches!(self.kind, MessageKind::Call { is_urgent: true, .. })
+    }
+
     /// Appends the encoding. It ends with the payload, so the container must record its length.
     pub fn encode(&self, output: &mut Vec<u8>) {
         let flags_offset = output.len();
@@ -204,11 +211,14 @@ impl Message {
             write_varint(output, target.account.0);
         }
         match &self.kind {
-            MessageKind::Call { target, method, reply, is_pre_admitted } => {
+            MessageKind::Call { target, method, reply, is_pre_admitted, is_urgent } => {
                 target.encode(output);
                 write_bytes(output, method);
                 if *is_pre_admitted {
                     flags |= FLAG_IS_PRE_ADMITTED;
+                }
+                if *is_urgent {
+                    flags |= FLAG_IS_URGENT;
                 }
                 if let Some(reply) = reply {
                     flags |= FLAG_HAS_REPLY_TARGET;
@@ -261,7 +271,8 @@ impl Message {
                 let vat = if flags & FLAG_HAS_REPLY_VAT == 0 { sender } else { VatId(reader.read_varint()?) };
                 reply = Some(ReplyTarget { vat, call_id, account: reply_account });
             }
-            MessageKind::Call { target, method, reply, is_pre_admitted: flags & FLAG_IS_PRE_ADMITTED != 0 }
+            let (is_pre_admitted, is_urgent) = (flags & FLAG_IS_PRE_ADMITTED != 0, flags & FLAG_IS_URGENT != 0);
+            MessageKind::Call { target, method, reply, is_pre_admitted, is_urgent }
         } else {
             let (vat, call_id) = (VatId(reader.read_varint()?), reader.read_varint()?);
             let target = ReplyTarget { vat, call_id, account: reply_account };

@@ -10,10 +10,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::VatId;
 use crate::client::Party;
 use crate::message::Reference;
 use crate::state::StateKey;
+use crate::{AccountId, VatId};
 
 /// The largest payload of a call to a built-in object, which may carry a module. The limits in [`crate::message`]
 /// apply to everything else.
@@ -30,9 +30,6 @@ pub const MAX_FENCED_SEQUENCE_COUNT: u64 = 1 << 22;
 pub const MAX_RESUME_BYTES: usize = 1 << 20;
 /// A session expires after this time without a request.
 pub const SESSION_IDLE_TIMEOUT: Duration = Duration::from_secs(100 * 24 * 3600);
-
-/// The method that overload must not block.
-pub const CANCEL_METHOD: &[u8] = b"cancel_offer";
 
 /// The first part of every period of the wall clock. Under overload, only the calls made within it are admitted, so that
 /// simultaneous calls get the same answer wherever they are made.
@@ -53,11 +50,6 @@ impl AdmissionWindow {
 
     pub fn contains(self, time_us: u64) -> bool {
         time_us % Self::PERIOD_US < self.open_us.into()
-    }
-
-    /// Returns the load of which this window admits `admitted_load`.
-    pub fn extrapolate_load(self, admitted_load: u64) -> u64 {
-        admitted_load * Self::PERIOD_US / u64::from(self.open_us).clamp(1, Self::PERIOD_US)
     }
 }
 
@@ -99,8 +91,9 @@ pub struct ReceivedReference {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
-    /// Is answered by exactly one [`EventKind::Reply`], also when it is refused.
-    Call { target_slot: u64, method: String, payload: Bytes, handles: SmallVec<[ClientHandle; 2]> },
+    /// Is answered by exactly one [`EventKind::Reply`], also when it is refused. An urgent call, such as a cancel, is
+    /// never shed, and has twice the limits of its account's queues.
+    Call { target_slot: u64, method: String, payload: Bytes, handles: SmallVec<[ClientHandle; 2]>, is_urgent: bool },
     /// Is answered with the narrowed reference.
     Attenuate { slot: u64, methods: Option<Vec<String>>, expiry_us: Option<u64> },
     /// Frees slots. It has no reply, unless it is refused for its length.
@@ -220,6 +213,8 @@ pub enum SessionResponse {
     /// The cluster is busy. The client should refuse this session's calls outside `window` without sending them.
     Throttled {
         session: VatId,
+        /// The account whose own queues are long, or `None` if the window applies to all accounts.
+        account: Option<AccountId>,
         window: AdmissionWindow,
     },
 }

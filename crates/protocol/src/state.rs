@@ -59,7 +59,7 @@ impl<'a> Operation<'a> {
 }
 
 /// No kernel builds a larger batch, and every link between workers carries one of this size.
-pub const MAX_BATCH_BYTES: usize = 224 << 20;
+pub const MAX_BATCH_BYTES: usize = 240 << 20;
 
 /// Operations that commit atomically and apply in order. The encoding is the content of a log entry.
 #[derive(Clone, Debug, Default)]

@@ -4,13 +4,14 @@ use proc_macro2::TokenStream;
 use quote::{format_ident, quote};
 use syn::{ItemTrait, TraitItem, parse_quote};
 
-use crate::method::{Method, MethodTable};
+use crate::method::{Method, MethodTable, is_urgent_attribute};
 
 pub fn expand_interface(mut item: ItemTrait) -> syn::Result<TokenStream> {
     let mut methods = Vec::new();
-    for trait_item in &item.items {
+    for trait_item in &mut item.items {
         if let TraitItem::Fn(function) = trait_item {
             methods.extend(Method::parse(&function.sig, &function.attrs)?);
+            function.attrs.retain(|attribute| !is_urgent_attribute(attribute));
         }
     }
     let trait_name = item.ident.clone();

@@ -13,6 +13,7 @@ pub struct Method {
     identifier: Ident,
     summary: String,
     is_async: bool,
+    is_urgent: bool,
     /// The expressions that are passed to the Rust function, including the receiver and the right to reply.
     call_arguments: Vec<TokenStream>,
     /// The parameters that are decoded from the payload.
@@ -36,6 +37,11 @@ fn create_receiver(signature: &Signature) -> syn::Result<Option<TokenStream>> {
         }
         _ => Ok(None),
     }
+}
+
+/// `#[urgent]` on a method of an interface makes its stub call `Request::mark_urgent`.
+pub fn is_urgent_attribute(attribute: &Attribute) -> bool {
+    attribute.path().is_ident("urgent")
 }
 
 fn format_name(identifier: &Ident) -> String {
@@ -67,6 +73,7 @@ impl Method {
             identifier: signature.ident.clone(),
             summary: extract_summary(attributes),
             is_async: signature.asyncness.is_some(),
+            is_urgent: attributes.iter().any(is_urgent_attribute),
             call_arguments: vec![receiver],
             parameters: Vec::new(),
             has_reply_parameter: false,
@@ -177,11 +184,12 @@ impl Method {
         });
         let names = self.parameters.iter().map(|(name, _)| name);
         let arguments = if self.parameters.is_empty() { quote!(::kenvat::NoArguments) } else { quote!((#(#names,)*)) };
+        let urgency = self.is_urgent.then(|| quote!(.mark_urgent()));
         quote! {
             #[doc = #summary]
             #[inline]
             pub fn #identifier(&self, #(#parameters),*) -> ::kenvat::Request<'_, impl ::kenvat::Encode, #reply_type> {
-                self.0.create_request(#name, #arguments)
+                self.0.create_request(#name, #arguments) #urgency
             }
         }
     }

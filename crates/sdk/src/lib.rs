@@ -58,8 +58,8 @@ pub use contract::Contract;
 pub use forwarder::Forwarder;
 pub use id_map::IdMap;
 pub use kenvat_interface::{
-    ByteString, Data, Decode, DecodeOwned, Decoder, Encode, EncodeAs, Encoded, Encoder, Error, List, NoArguments, Page,
-    Result, Role, Schema, Status, ensure, format_error,
+    ByteString, Data, Decode, DecodeOwned, Decoder, Encode, EncodeAs, Encoded, Encoder, Error, List, NoArguments,
+    OverloadCause, Page, Result, Role, Schema, Status, ensure, format_error,
 };
 pub use kenvat_sdk_macros::{facet, interface, object};
 pub use log::{LogLevel, write_log};

@@ -3,7 +3,7 @@
 use core::future::IntoFuture;
 use core::marker::PhantomData;
 
-use kenvat_abi::{Handle, Syscall};
+use kenvat_abi::{Handle, SEND_URGENT, Syscall};
 
 use crate::call_id::{encode_explicit_id, encode_relay_id};
 use crate::syscall::{check_result, get_address, invoke_syscall};
@@ -64,6 +64,13 @@ impl<'a, A: Encode, T> Request<'a, A, T> {
             let envelope = Envelope { target: self.target, method: self.method, call_id, reply, flags: self.flags };
             envelope.send_payload(encoder.bytes(), encoder.handles())
         })
+    }
+
+    /// Gives a call that frees resources, such as a cancel, twice the limits of its account's queues. It keeps its order.
+    #[inline(always)]
+    pub fn mark_urgent(mut self) -> Self {
+        self.flags |= SEND_URGENT;
+        self
     }
 
     /// Sends the call and requests no reply.

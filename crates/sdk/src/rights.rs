@@ -48,6 +48,7 @@ pub trait Purse {
         reply: &mut Reply<Receipt>,
     ) -> Result;
     /// Requests the refund of an offer. Its receipt tells whether the cancel came in time.
+    #[urgent]
     fn cancel_offer(&mut self, offer_key: u64) -> Result;
     /// Returns a facet that can only receive.
     fn get_deposit_facet(&self) -> Result<PurseRef>;

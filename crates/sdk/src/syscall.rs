@@ -1,7 +1,7 @@
 //! The one import of a contract.
 #![allow(unsafe_code)]
 
-use kenvat_abi::{Handle, Status, Syscall};
+use kenvat_abi::{Handle, OverloadCause, Status, Syscall};
 
 use crate::{Error, Result};
 
@@ -65,8 +65,12 @@ pub fn check_result(result: i64, action: &str) -> Result<u64> {
 #[inline(never)]
 fn create_refusal(result: i64, action: &str) -> Error {
     let status = Status::from_code(result.unsigned_abs() as u32).unwrap_or(Status::Application);
+    if status == Status::Overloaded
+        && let Some(cause) = OverloadCause::from_code(invoke_syscall(Syscall::GetOverloadCause, &[]) as u32)
+    {
+        return Error::from_format(status, format_args!("`{action}` was refused: {cause}; retry later"));
+    }
     let cause = match status {
-        Status::Overloaded => "the receiver is overloaded; retry later",
         Status::QuotaExceeded => "the account has reached a quota",
         Status::InvalidReference => "a reference is not valid for it",
         Status::Forbidden => "the reference or the turn does not permit it",

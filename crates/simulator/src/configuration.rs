@@ -106,7 +106,7 @@ fn reduce_limits(options: &mut WorkerOptions, random: &mut ChaCha8Rng) {
         kernel.max_uncommitted_bytes => 8 << 10,
         kernel.max_queued_input_bytes => 16 << 10,
         kernel.receive_credit_bytes => 8 << 10,
-        kernel.max_reply_window_bytes => 1 << 10,
+        kernel.min_window_bytes => 1,
         kernel.max_resident_sessions => 1,
         kernel.vats.memory_budget_bytes => random.choose_value(&[1, 256 << 10]),
         kernel.vats.min_standby_vat_bytes => 0,

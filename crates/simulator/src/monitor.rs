@@ -50,8 +50,7 @@ pub async fn monitor_workers(simulation: &Simulation, first_alarm: &OnceCell<Vio
 
 /// Returns once no shard holds a reply or waits for the release of one.
 pub async fn wait_for_empty_reply_windows(simulation: &Simulation) {
-    let is_empty =
-        |shard: &ShardStatus| shard.metrics["held_reply_bytes"] + shard.metrics["unreleased_reply_bytes"] == 0;
+    let is_empty = |shard: &ShardStatus| shard.metrics["waiting_bytes"] == 0;
     while !simulation.cluster.borrow().iter_workers().all(|(_, worker)| worker.get_status().shards.iter().all(is_empty))
     {
         simulation.sleep(simulation.configuration.monitor_interval).await;
@@ -74,7 +73,7 @@ pub fn log_statuses(cluster: &Cluster) {
 
 /// Spilling and holding have only gauges, whose increases count.
 fn is_coverage_metric(name: &str) -> bool {
-    name.ends_with("_total") || ["outbox_spilled_bytes", "held_reply_bytes"].contains(&name)
+    name.ends_with("_total") || ["outbox_spilled_bytes", "waiting_bytes"].contains(&name)
 }
 
 fn check_shard_times(status: &WorkerStatus, cluster: &Cluster) -> Result {

@@ -22,7 +22,7 @@ fn keeps_the_promises_and_reaches_the_recovery_paths() {
         "refused calls",
         "channel_timeouts_total",
         "outbox_spilled_bytes",
-        "held_reply_bytes",
+        "waiting_bytes",
         "ledger upgrades",
         "availability checks",
         "superseded processes",

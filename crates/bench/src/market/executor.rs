@@ -198,7 +198,8 @@ impl<'a, S: OperationSource> Executor<'a, S> {
         method: &str,
         arguments: &impl Encode,
     ) -> Result<()> {
-        calls.submit_call_through(self.share.http_transport.as_ref(), tag, trader, method, arguments)
+        let is_urgent = matches!(tag, CallTag::Cancel);
+        calls.submit_call_through(self.share.http_transport.as_ref(), tag, trader, method, arguments, is_urgent)
     }
 
     /// An agent remembers cancelled ids for a while, so successive runs on one deployment use different ranges.

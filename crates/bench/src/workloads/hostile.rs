@@ -149,7 +149,13 @@ async fn flood_cancels(purse: Reference, clock: RunClock, end_us: u64) -> Result
         for _ in 0..CLIENT_CANCELS_PER_MILLISECOND.min(MAX_UNANSWERED_CANCEL_COUNT + answered_count - sent_count) {
             sent_count += 1;
             let Arguments { payload, handles } = session.encode_arguments(&(sent_count,))?;
-            let command = Command::Call { target_slot: purse.slot(), method: "cancel_offer".into(), payload, handles };
+            let command = Command::Call {
+                target_slot: purse.slot(),
+                method: "cancel_offer".into(),
+                payload,
+                handles,
+                is_urgent: true,
+            };
             session.submit_numbered_command(sent_count, command)?;
         }
         tokio::task::yield_now().await;

@@ -13,7 +13,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const METRIC_NAMES: [&str; 10] = [
     "adopted_vat_bytes_total",
     "adopted_vats_total",
-    "held_reply_bytes",
+    "waiting_bytes",
     "long_turns_total",
     "replication_membership_changes_total",
     "replication_repairs_total",

@@ -115,7 +115,8 @@ impl Incarnation {
 
     async fn submit_numbered_commands(&mut self, session: Session) -> Result<()> {
         let Arguments { payload, handles } = encode_json(&json!([1]))?;
-        let command = Command::Call { target_slot: ROOT_SLOT, method: "add".to_owned(), payload, handles };
+        let command =
+            Command::Call { target_slot: ROOT_SLOT, method: "add".to_owned(), payload, handles, is_urgent: false };
         let (counter, progress) = (self.saved_session.root_vat.0, &mut self.progress);
         if progress.answered_sequence > 0 {
             // A repeat of any earlier command must have no effect either.

@@ -83,8 +83,13 @@ impl LargeReplies {
             for _ in 0..2 * LARGE_REPLY_COUNT {
                 sequence += 1;
                 let Arguments { payload, handles } = encode_json(&json!([sequence % 2 * LARGE_REPLY_BYTES]))?;
-                let command =
-                    Command::Call { target_slot: ROOT_SLOT, method: "take_number".to_owned(), payload, handles };
+                let command = Command::Call {
+                    target_slot: ROOT_SLOT,
+                    method: "take_number".to_owned(),
+                    payload,
+                    handles,
+                    is_urgent: false,
+                };
                 call_ids.push(context.recorder.write_request(operation.clone(), Some(self.counter.vat())));
                 self.session.submit_numbered_command(sequence, command)?;
             }

@@ -55,13 +55,18 @@ impl Reference {
 
     /// Sends the call at once, behind the session's earlier calls and without waiting for their replies.
     pub fn call(&self, method: &str, arguments: Arguments) -> PendingReply {
-        let Arguments { payload, handles } = arguments;
-        self.session.submit_command(Command::Call {
-            target_slot: self.slot(),
-            method: method.to_owned(),
-            payload,
-            handles,
-        })
+        self.submit_call(method, arguments, false)
+    }
+
+    /// As [`Self::call`], for a call that frees resources, such as a cancel. It is never shed, and has twice the limits of
+    /// its account's queues. So do the calls that a contract makes in the turn that handles it.
+    pub fn call_urgent(&self, method: &str, arguments: Arguments) -> PendingReply {
+        self.submit_call(method, arguments, true)
+    }
+
+    pub(crate) fn submit_call(&self, method: &str, arguments: Arguments, is_urgent: bool) -> PendingReply {
+        let (target_slot, method, Arguments { payload, handles }) = (self.slot(), method.to_owned(), arguments);
+        self.session.submit_command(Command::Call { target_slot, method, payload, handles, is_urgent })
     }
 
     /// As [`Self::call`], with a JSON array of arguments in the mapping of [`crate::json`].

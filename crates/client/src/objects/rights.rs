@@ -50,7 +50,6 @@ define_object! {
         fn withdraw(amount: &Amount) -> Purse;
         /// Resolves when the offer ends. [`Self::cancel_offer`] works as soon as this function has returned.
         fn make_offer(offer_key: u64, agent: &Reference, destination: &Purse, terms: &Terms) -> Receipt<Purse>;
-        fn cancel_offer(offer_key: u64) -> ();
         fn get_deposit_facet() -> Purse;
         fn get_read_only_facet() -> Purse;
         fn create_spending_facet(limit: u64) -> Purse;
@@ -93,4 +92,12 @@ impl Purse {
 /// `ledger` is the reference of a [`Ledger`] or an [`Auditor`].
 pub async fn audit_ledger(ledger: &Reference) -> Result<AuditReport, ClientError> {
     audit_ledger_with_timeout(ledger, Duration::MAX).await
+}
+
+impl Purse {
+    /// Requests the refund of an offer, with an [urgent](Reference::call_urgent) call. The offer's receipt tells whether
+    /// it came in time.
+    pub fn cancel_offer(&self, offer_key: u64) -> impl Future<Output = Result<(), crate::ClientError>> + Send + use<> {
+        self.0.call_typed_urgent("cancel_offer", &(offer_key,))
+    }
 }

@@ -9,7 +9,6 @@ mod round_trip;
 mod router;
 mod session;
 mod table;
-mod throttle;
 mod timers;
 
 pub use endpoint::{Endpoint, EndpointEvent};

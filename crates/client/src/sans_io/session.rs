@@ -8,6 +8,7 @@ use kenvat_protocol::session::{
     ClientHandle, Command, Event, EventKind, MAX_FENCED_SEQUENCE_COUNT, ReplylessSequences, SESSION_IDLE_TIMEOUT,
     SessionCredential, SessionRequest,
 };
+use kenvat_protocol::throttle::SessionAdvice;
 use kenvat_protocol::{ShardId, Timestamp};
 
 use super::SessionEvent;
@@ -131,7 +132,7 @@ pub struct SessionState<T> {
     /// When the last resend has had its [`RESEND_TIME_PER_BYTE`]. A recovery does not reset it.
     resend_end_time: Timestamp,
     /// Until this time, calls outside the admission window are refused.
-    pub(super) throttle_expiry: Timestamp,
+    pub(super) advice: SessionAdvice,
     pub(super) timer: Timer,
 }
 
@@ -168,7 +169,7 @@ impl<T> SessionState<T> {
             resend_delay: context.options.retry_interval,
             next_resend_time: Timestamp::ZERO,
             resend_end_time: Timestamp::ZERO,
-            throttle_expiry: Timestamp::ZERO,
+            advice: SessionAdvice::default(),
             timer: Timer::default(),
         }
     }

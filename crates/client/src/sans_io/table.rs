@@ -7,16 +7,17 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kenvat_protocol::session::{
-    CANCEL_METHOD, Command, Event, MAX_BUILT_IN_PAYLOAD_BYTES, MAX_FENCED_SEQUENCE_COUNT, SessionCredential,
-    SessionKey, SessionRequest, SessionResponse,
+    Command, Event, MAX_BUILT_IN_PAYLOAD_BYTES, MAX_FENCED_SEQUENCE_COUNT, SessionCredential, SessionKey,
+    SessionRequest, SessionResponse,
 };
 use kenvat_protocol::{HashMap, ShardId, Status, Timestamp, Token, VatId};
 
 use super::round_trip::RoundTripEstimator;
 use super::session::{SessionContext, SessionOptions, SessionPosition, SessionState};
-use super::throttle::{ADVICE_LIFETIME, Throttle};
 use super::timers::{Timer, TimerQueue};
 use crate::ClientError;
+use kenvat_protocol::OverloadCause;
+use kenvat_protocol::throttle::Throttle;
 
 /// The most unanswered commands of one session.
 /// A fence must be able to skip all of them.
@@ -165,11 +166,9 @@ impl<T> SessionTable<T> {
     ) -> Result<u64, ClientError> {
         let mut sequence = self.check_submission(session, &command)?;
         let state = &self.sessions[&session];
-        if now < state.throttle_expiry
-            && !self.throttle.is_open(now)
-            && matches!(&command, Command::Call { method, .. } if method.as_bytes() != CANCEL_METHOD)
-        {
-            let message = "the cluster is overloaded; retry later".to_owned();
+        if matches!(command, Command::Call { is_urgent: false, .. }) && !self.throttle.is_open(&state.advice, now) {
+            let message =
+                format!("{}: the client follows the cluster's advice; retry later", OverloadCause::LoadShedding);
             return Err(ClientError::Rejected { status: Status::Overloaded, message });
         }
         if state.is_fence_blocked() {
@@ -261,9 +260,10 @@ impl<T> SessionTable<T> {
                     self.context.events.push_back(SessionEvent::OpenRefused { request_id, error });
                 }
             }
-            SessionResponse::Throttled { session, window } => {
-                self.throttle.record_advice(window, now);
-                self.update_session(session, now, |state, _| state.throttle_expiry = now + ADVICE_LIFETIME);
+            SessionResponse::Throttled { session, account, window } => {
+                if let Some(state) = self.sessions.get_mut(&session) {
+                    self.throttle.record_advice(&mut state.advice, account, window, now);
+                }
             }
             SessionResponse::Ended { session, key, reason } => {
                 if self.get_session(session).is_some_and(|state| state.credential().key == key) {
@@ -329,7 +329,10 @@ impl<T> SessionTable<T> {
             return reject(Status::InvalidArgument, format!("session {session} is not open in this client"));
         };
         if state.pending_command_count() >= MAX_PENDING_COMMAND_COUNT {
-            return reject(Status::Overloaded, format!("the session has {MAX_PENDING_COMMAND_COUNT} unanswered calls"));
+            return reject(
+                Status::Overloaded,
+                format!("{}: the session has {MAX_PENDING_COMMAND_COUNT} unanswered calls", OverloadCause::QueueSize),
+            );
         }
         if let Command::Call { payload, .. } = command
             && payload.len() > MAX_BUILT_IN_PAYLOAD_BYTES

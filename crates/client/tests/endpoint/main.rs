@@ -324,13 +324,19 @@ fn throttled_sessions_share_one_window_that_spares_cancels_and_expires() {
     }
     for (session, open_us) in [(sessions[0], 10_000), (sessions[1], 50_000)].repeat(100) {
         table.handle_response(
-            SessionResponse::Throttled { session, window: AdmissionWindow { open_us } },
+            SessionResponse::Throttled { session, account: None, window: AdmissionWindow { open_us } },
             Timestamp::ZERO,
         );
     }
     let mut submit_calls = |method: &str, time_ms: u64| {
         let (payload, handles) = Default::default();
-        let command = Command::Call { target_slot: 0, method: method.to_owned(), payload, handles };
+        let command = Command::Call {
+            target_slot: 0,
+            method: method.to_owned(),
+            payload,
+            handles,
+            is_urgent: method == "cancel_offer",
+        };
         sessions.map(|session| table.submit_command(session, command.clone(), None, Timestamp(time_ms * 1000)).is_ok())
     };
     assert_eq!(submit_calls("trade", 20), [true; 3]);

@@ -23,7 +23,7 @@ const SHARD: ShardId = ShardId(1);
 
 pub fn create_call(number: u64) -> Command {
     let payload = Bytes::copy_from_slice(&number.to_le_bytes());
-    Command::Call { target_slot: 0, method: "echo".into(), payload, handles: Default::default() }
+    Command::Call { target_slot: 0, method: "echo".into(), payload, handles: Default::default(), is_urgent: false }
 }
 
 pub struct ShardSession {

@@ -99,7 +99,7 @@ fn contract_of_the_same_shard_gets_at_once_only_the_answers_to_its_decisions() {
     let mut count_commits = |sender, object_id, method: &'static str, arguments: &dyn Encode| {
         let (target, reply) =
             (ObjectReference::new(escrow, object_id), Some(ReplyTarget { vat: agent, call_id: 1, account }));
-        let kind = MessageKind::Call { target, method: method.into(), reply, is_pre_admitted: false };
+        let kind = MessageKind::Call { target, method: method.into(), reply, is_pre_admitted: false, is_urgent: false };
         let mut message = Message {
             sender,
             account,

@@ -109,7 +109,7 @@ pub fn parse_command(body: &[u8]) -> ApiResult<Command> {
             let Arguments { payload, handles } = arguments.map_err(ApiError::new_invalid_request)?;
             check_limit("method name length", method.len(), MAX_METHOD_BYTES)?;
             check_limit("payload size", payload.len(), MAX_BUILT_IN_PAYLOAD_BYTES)?;
-            Ok(Command::Call { target_slot: slot, method, payload, handles })
+            Ok(Command::Call { target_slot: slot, method, payload, handles, is_urgent: false })
         }
         (None, None, Some(Restriction { methods, expiry_us }), None, false) => {
             check_limit("method count", methods.as_ref().map_or(0, Vec::len), MAX_RESTRICTION_METHOD_COUNT)?;

@@ -14,7 +14,6 @@ mod exported_tokens;
 mod home;
 mod paging;
 mod peer;
-mod reply_releases;
 mod spawn;
 mod system_contracts;
 mod usage;
@@ -26,12 +25,11 @@ use bytes::Bytes;
 use kenvat_protocol::abi::ROOT_OBJECT;
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference};
 use kenvat_protocol::state::{StateError, StateKey};
-use kenvat_protocol::{AccountId, Role, Status};
+use kenvat_protocol::{AccountId, OverloadCause, Role, Status};
 use serde::de::DeserializeOwned;
 
 use self::arguments::{Argument, ArgumentReader};
 use self::peer::{Caller, PeerRequest};
-pub use self::reply_releases::WithheldReleases;
 use crate::Context;
 use crate::failure::Failure;
 use crate::metered_state::MeteredState;
@@ -160,15 +158,15 @@ impl BuiltInObjects<'_, '_> {
             return Err(Failure::new_invalid_argument(format!("{name} takes no right to reply as an argument")));
         }
         self.check_budget(&call)?;
+        self.check_reply_space(&call)?;
         handler(self, &Call { signature: (name, parameters), ..call })
     }
 
-    fn check_budget(&self, call: &Call<'_>) -> Result<(), Failure> {
+    fn check_budget(&mut self, call: &Call<'_>) -> Result<(), Failure> {
         if self.services.work_budget.has_budget(call.caller.account, self.context.clock.now) {
             return Ok(());
         }
-        let reason = format!("account {} calls built-in objects too often; retry later", call.caller.account);
-        Err(Failure::new_refusal(Status::Overloaded, reason))
+        Err(self.services.router.flow_control.count_refusal(OverloadCause::WorkRate).into())
     }
 
     /// Charges for work that the reads and writes of `call` do not show.

@@ -14,17 +14,17 @@ use super::paging::Cursor;
 use super::spawn::VatParameters;
 use super::usage::Survey;
 use super::{BuiltInObjects, Call, MethodResult, Outcome, REPLY_NULL};
-use crate::admission::{Congestion, Flow};
 use crate::failure::Failure;
+use crate::flow_control::Flow;
 use crate::object_ids::{KERNEL_PEER_OBJECT, get_kernel_vat};
 use crate::quotas::{NamedValues, QuotaOverrides};
-use crate::reply_windows::ReplyCharge;
 use crate::tables::{PENDING_CALLS, create_key};
 use crate::value::{References, Value};
 use crate::vats::{DrainPolicy, MessageSink, SYSTEM_ACCOUNT, VatCode, get_content_bytes};
 use crate::work_budget::WRITTEN_BYTE_COST;
 
-/// Outboxes store the encoding, so new variants go at the end.
+/// Outboxes store the encoding, so new variants go at the end. `ReleaseReply` has no effect, and only an outbox of
+/// format version 1 holds it.
 #[derive(Serialize, Deserialize)]
 pub enum PeerRequest {
     CreateHome { account: AccountId, name: String, token_hash: TokenHash },
@@ -49,7 +49,7 @@ pub enum PeerRequest {
     CancelAccount { name: String, token_hash: TokenHash },
     ListVats { account: AccountId, start: VatId },
     GrantControl { account: AccountId, vat: VatId },
-    ReleaseReply(ReplyCharge),
+    ReleaseReply([u64; 4]),
     UnlistRefusedUpload { account: AccountId, hash: CodeHash, shard: ShardId },
     SendUpgradeWithPolicy { account: AccountId, hash: CodeHash, vat: VatId, policy: DrainPolicy },
 }
@@ -107,7 +107,13 @@ impl BuiltInObjects<'_, '_> {
         Message {
             sender: get_kernel_vat(self.services.shard),
             account: caller.account,
-            kind: MessageKind::Call { target, method: Bytes::new(), reply: caller.reply, is_pre_admitted: true },
+            kind: MessageKind::Call {
+                target,
+                method: Bytes::new(),
+                reply: caller.reply,
+                is_pre_admitted: true,
+                is_urgent: false,
+            },
             references: References::new(),
             payload: encode_value(request).into(),
         }
@@ -157,7 +163,13 @@ impl BuiltInObjects<'_, '_> {
     /// Guards the requests that are large or cost `shard` much work.
     pub(super) fn admit_request(&mut self, call: &Call<'_>, shard: ShardId) -> Result<(), Failure> {
         let flow = Flow { target: get_kernel_vat(shard), account: call.caller.account };
-        Ok(self.services.router.admit_call(flow, &[], Congestion::None)?)
+        Ok(self.services.router.admit_call(get_kernel_vat(self.services.shard), flow, false)?)
+    }
+
+    /// Guards the methods whose results can be large.
+    pub(super) fn check_reply_space(&mut self, call: &Call<'_>) -> Result<(), Failure> {
+        let Caller { account, reply: Some(target) } = call.caller else { return Ok(()) };
+        Ok(self.services.router.flow_control.admit_turn(call.target.vat, account, target, false)?)
     }
 
     pub(super) fn handle_peer_request(&mut self, call: &Call<'_>) -> MethodResult {
@@ -169,6 +181,7 @@ impl BuiltInObjects<'_, '_> {
         })?;
         if is_refusable(&request) {
             self.check_budget(call)?;
+            self.check_reply_space(call)?;
         }
         match request {
             PeerRequest::CreateHome { account, name, token_hash } => self.create_home(call, account, name, token_hash),
@@ -212,10 +225,7 @@ impl BuiltInObjects<'_, '_> {
             PeerRequest::ReleaseVat(account) => self.release_vat(account),
             PeerRequest::OperateOnVat(vat, operation) => self.run_operation(vat, operation),
             PeerRequest::CancelAccount { name, token_hash } => self.cancel_account(&name, token_hash),
-            PeerRequest::ReleaseReply(charge) => {
-                self.services.router.reply_windows.release_charge(charge);
-                REPLY_NULL
-            }
+            PeerRequest::ReleaseReply(_) => REPLY_NULL,
         }
     }
 

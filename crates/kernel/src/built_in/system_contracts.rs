@@ -9,8 +9,8 @@ use kenvat_protocol::{AccountId, Role, VatId};
 use super::arguments::EncodedItem;
 use super::code::{CodeUse, UpgradeOptions};
 use super::{BuiltInObjects, Call, MethodResult, Outcome, data_map};
-use crate::admission::{Congestion, Flow};
 use crate::failure::{Failure, check_size};
+use crate::flow_control::Flow;
 use crate::object_ids::{ESCROW_INSPECTION_OBJECT, LEDGER_AUDIT_OBJECT, LEDGER_RECOVERY_OBJECT};
 use crate::tables::LEDGERS;
 use crate::value::Value;
@@ -58,10 +58,10 @@ pub fn recover_purses(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> 
     }
     check_size("payload size", call.payload.len(), MAX_PAYLOAD_BYTES)?;
     let (router, account) = (&mut objects.services.router, call.owner_account());
-    router.admit_call(Flow { target: vat, account }, RECOVERY_METHOD, Congestion::None)?;
+    router.admit_call(account.home_vat(), Flow { target: vat, account }, false)?;
     let (payload, _) = Value::Array(vec![options.map_or(Value::Null, |item| Value::Data(item.0.into()))]).encode();
     let (target, method) = (ObjectReference::new(vat, LEDGER_RECOVERY_OBJECT), Bytes::from_static(RECOVERY_METHOD));
-    let kind = MessageKind::Call { target, method, reply: call.caller.reply, is_pre_admitted: false };
+    let kind = MessageKind::Call { target, method, reply: call.caller.reply, is_pre_admitted: false, is_urgent: false };
     router.send(Message { sender: account.home_vat(), account, kind, references: call.references.clone(), payload });
     Ok(Outcome::Deferred)
 }

@@ -20,17 +20,17 @@ use kenvat_protocol::codec::{DecodeError, Reader, write_value};
 use kenvat_protocol::message::Message;
 use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
 use kenvat_protocol::status::{ShardStatus, add_metric};
-use kenvat_protocol::{AccountId, BatchId, ShardId, Timestamp};
+use kenvat_protocol::{BatchId, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-pub use self::credit::CreditBudget;
+pub use self::credit::{CreditBudget, IMPLICIT_CREDIT_BYTES};
 use self::journal::{Entry, Journal};
 use self::outbox::{Outbox, SavedOutbox};
 use self::packet::PacketHeader;
 use self::receiver::{Feedback, Receiver};
 pub use self::sender::RECOVERY_PERIOD;
 use self::sender::{ProbeCause, Sender};
-use crate::load_shedding::Pressure;
+use crate::flow_control::Pressure;
 use crate::overlay::StateOverlay;
 use crate::tables::{CHANNEL_COUNTERS, create_key};
 
@@ -114,7 +114,6 @@ pub struct Channels {
     gated_updates: VecDeque<GatedUpdate>,
     committed_batch: BatchId,
     next_tick: Timestamp,
-    max_pressure: Pressure,
     buffer: Vec<u8>,
     counters: Counters,
 }
@@ -167,38 +166,58 @@ impl Channels {
         Ok(this)
     }
 
-    /// An account may hold as much of a backlog as is still free, so the heaviest senders are refused first.
-    pub fn has_capacity(&self, peer: ShardId, account: AccountId, max_backlog_bytes: u64) -> bool {
-        let channel = self.channels.get(peer.0 as usize);
-        channel.is_none_or(|channel| {
-            let outbox = &channel.sender.outbox;
-            outbox.get_account_bytes(account).min(outbox.spilled_bytes()) + outbox.spilled_bytes() < max_backlog_bytes
-        })
+    #[inline]
+    fn find_sender(&self, peer: ShardId) -> Option<&Sender> {
+        self.channels.get(peer.0 as usize).map(|channel| &channel.sender)
     }
 
-    /// Returns the highest pressure of a channel at the last tick.
-    pub fn max_pressure(&self) -> Pressure {
-        self.max_pressure
+    /// Returns the size of the backlog for `peer` that is too old for the journal.
+    #[inline]
+    pub fn get_spilled_bytes(&self, peer: ShardId) -> u64 {
+        self.find_sender(peer).map_or(0, |sender| sender.outbox.spilled_bytes())
     }
 
-    /// Returns what a new message to `peer` meets.
-    pub fn get_pressure(&self, peer: ShardId, now: Timestamp) -> Pressure {
-        self.channels.get(peer.0 as usize).map_or(0, |channel| channel.sender.get_pressure(now))
+    #[inline]
+    pub fn get_acknowledged_sequence(&self, peer: ShardId) -> u64 {
+        self.find_sender(peer).map_or(0, |sender| sender.outbox.acknowledged_sequence())
     }
 
-    pub fn is_outpacing_receiver(&self, peer: ShardId, account: AccountId, now: Timestamp) -> bool {
-        self.channels.get(peer.0 as usize).is_some_and(|channel| channel.sender.is_outpacing_receiver(account, now))
+    /// Returns whether `peer` or this shard has just had an outage, whose backlog is no sign of overload.
+    pub fn is_recovering(&self, peer: ShardId, now: Timestamp) -> bool {
+        self.find_sender(peer).is_some_and(|sender| sender.is_recovering(now))
     }
 
-    /// Saves `message` with the open batch, and transmits it once that has committed.
-    pub fn send_message(&mut self, message: &Message) {
+    pub fn is_live(&self, peer: ShardId, now: Timestamp) -> bool {
+        self.find_sender(peer).is_some_and(|sender| sender.is_live(now))
+    }
+
+    /// Returns whether a new message would wait for credit more than `factor` times as long as it may.
+    #[inline]
+    pub fn is_backlog_too_long(&self, peer: ShardId, factor: u64) -> bool {
+        self.find_sender(peer).is_some_and(|sender| sender.is_backlog_too_long(factor))
+    }
+
+    /// Has `peer` acknowledge the messages so far right after its commit.
+    pub fn request_acknowledgment(&mut self, peer: ShardId) {
+        let sender = &mut get_channel(&mut self.channels, peer).sender;
+        sender.awaited_sequence = sender.outbox.last_sequence();
+    }
+
+    /// Returns the pressure of each channel that has been used since the last tick.
+    pub fn list_pressures(&self, now: Timestamp) -> impl Iterator<Item = Pressure> {
+        self.ticking_peers.iter().map(move |peer| self.channels[peer.0 as usize].sender.get_pressure(now))
+    }
+
+    /// Saves `message` with the open batch, and transmits it once that has committed. Returns its sequence number.
+    pub fn send_message(&mut self, message: &Message) -> u64 {
         let peer = message.receiver().shard();
         let channel = get_channel(&mut self.channels, peer);
         let outbox = &mut channel.sender.outbox;
         let location = self.journal.append_message(peer, outbox.last_sequence() + 1, message);
-        outbox.push_message(location, message.account);
+        outbox.push_message(location);
         insert_peer(&mut self.dirty_peers, &mut channel.is_dirty, peer);
         self.counters.sent_messages += 1;
+        outbox.last_sequence()
     }
 
     /// Appends the packet's new messages to `messages`. The open batch acknowledges them, so the caller must consume or
@@ -338,7 +357,6 @@ impl Channels {
 
     fn handle_tick(&mut self, now: Timestamp) {
         self.next_tick = Timestamp((now.0 / TICK_US + 1) * TICK_US);
-        self.max_pressure = 0;
         self.ticking_peers.retain(|&peer| {
             let channel = &mut self.channels[peer.0 as usize];
             channel.sender.handle_tick(now);
@@ -346,9 +364,6 @@ impl Channels {
                 insert_peer(&mut self.ready_peers, &mut channel.is_ready, peer);
             }
             channel.is_ticking = channel.sender.has_messages_in_flight() && !channel.is_stopped;
-            if channel.is_ticking {
-                self.max_pressure = self.max_pressure.max(channel.sender.get_pressure(now));
-            }
             channel.is_ticking
         });
     }

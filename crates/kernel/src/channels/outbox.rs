@@ -3,19 +3,16 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use kenvat_protocol::ShardId;
 use kenvat_protocol::codec::{Reader, write_bytes, write_varint};
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
-use kenvat_protocol::{AccountId, HashMap, ShardId};
 use serde::{Deserialize, Serialize};
 
-use super::credit::MESSAGE_OVERHEAD_BYTES;
 use super::journal::{Journal, MessageLocation, discard_front};
 use crate::overlay::StateOverlay;
 use crate::tables::OUTBOX_CHUNKS;
 
 const CHUNK_BYTES: usize = 16 << 10;
-/// Shorter outboxes are not broken down by account, which keeps that work off the normal path.
-const MIN_ACCOUNTED_MESSAGE_COUNT: u64 = 256;
 
 /// The chunks of a channel. Each holds the sequence number of its first message, then messages after their lengths.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -56,10 +53,6 @@ pub struct Outbox {
     recent_messages: VecDeque<MessageLocation>,
     /// The unacknowledged messages before `recent_messages`, if there are any.
     backlog: Option<Box<Backlog>>,
-    /// An estimate of each account's part of a long outbox, in units of credit. A new leader starts from zero.
-    bytes_by_account: HashMap<AccountId, u64>,
-    /// The sum of `bytes_by_account`.
-    accounted_bytes: u64,
 }
 
 fn create_chunk_key(peer: ShardId, chunk_index: u64) -> StateKey {
@@ -129,25 +122,9 @@ impl Outbox {
         sequence > self.get_last_older_sequence()
     }
 
-    pub fn push_message(&mut self, message: MessageLocation, account: AccountId) {
+    pub fn push_message(&mut self, message: MessageLocation) {
         self.recent_messages.push_back(message);
         self.last_sequence += 1;
-        if self.backlog.is_some() || self.message_count() >= MIN_ACCOUNTED_MESSAGE_COUNT {
-            let size_bytes = u64::from(message.size_bytes + MESSAGE_OVERHEAD_BYTES);
-            *self.bytes_by_account.entry(account).or_default() += size_bytes;
-            self.accounted_bytes += size_bytes;
-        }
-    }
-
-    /// Returns whether the accounts together hold more than `max_bytes`, and `account` at least half the mean share. With
-    /// a threshold of the whole mean, the accounts below it would keep raising it.
-    pub fn is_congested_by(&self, account: AccountId, max_bytes: u64) -> bool {
-        self.accounted_bytes > max_bytes
-            && 2 * self.get_account_bytes(account) * self.bytes_by_account.len() as u64 >= self.accounted_bytes
-    }
-
-    pub fn get_account_bytes(&self, account: AccountId) -> u64 {
-        self.bytes_by_account.get(&account).copied().unwrap_or(0)
     }
 
     fn get_recent_message(&self, sequence: u64) -> Option<MessageLocation> {
@@ -237,13 +214,6 @@ impl Outbox {
         let recent_count = sequence.saturating_sub(self.get_last_older_sequence());
         discard_front(&mut self.recent_messages, recent_count as usize);
         let discarded_count = sequence - std::mem::replace(&mut self.acknowledged_sequence, sequence);
-        let remaining_count = self.message_count();
-        self.accounted_bytes = 0;
-        self.bytes_by_account.retain(|_, bytes| {
-            *bytes = bytes.saturating_mul(remaining_count) / (remaining_count + discarded_count);
-            self.accounted_bytes += *bytes;
-            *bytes > 0
-        });
         let Some(backlog) = &mut self.backlog else { return false };
         backlog.loaded_messages.drain(..backlog.loaded_messages.len().min(discarded_count as usize));
         let mut deleted_indexes = backlog.chunks.start_index..backlog.chunks.end_index;

@@ -2,7 +2,7 @@
 
 use kenvat_protocol::codec::{DecodeError, Reader, write_varint};
 
-use crate::load_shedding::Pressure;
+use crate::flow_control::Pressure;
 
 const FLAG_HAS_CREDIT: u8 = 1;
 const FLAG_HAS_GAP: u8 = 1 << 1;

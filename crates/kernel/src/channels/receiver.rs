@@ -7,7 +7,7 @@ use kenvat_protocol::message::Message;
 
 use super::credit::Demand;
 use super::packet::{PacketHeader, Segment};
-use crate::load_shedding::Pressure;
+use crate::flow_control::Pressure;
 
 /// What a receiver tells the sender. It is collected in the open batch and sent after that batch has committed.
 #[derive(Clone, Copy, Debug, Default)]

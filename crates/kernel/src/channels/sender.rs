@@ -3,22 +3,19 @@
 use std::time::Duration;
 
 use kenvat_protocol::state::{StateError, StateReader};
-use kenvat_protocol::{AccountId, ShardId, Timestamp};
+use kenvat_protocol::{ShardId, Timestamp};
 
 use super::credit::{IMPLICIT_CREDIT_BYTES, MESSAGE_OVERHEAD_BYTES};
 use super::journal::Journal;
 use super::outbox::Outbox;
 use super::packet::{PacketHeader, Segment};
-use crate::load_shedding::{Pressure, compute_pressure};
+use crate::flow_control::{Backlog, Pressure, compute_pressure};
 use crate::overlay::StateOverlay;
 
 /// The time without an answer before the first probe.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(200);
 /// The time between further probes. It stays short, because each hop of a swap can wait this long after an outage.
 const PROBE_INTERVAL: Duration = Duration::from_millis(400);
-/// An account is refused once it has queued this many times the channel's credit. At twice that in total, so are the other
-/// heavy senders. Load shedding normally acts earlier, and wastes no admitted work.
-const MAX_QUEUED_ROUND_TRIPS: u64 = 16;
 /// A receiver delivers a packet whole, so a larger one would overflow its slice into the inboxes.
 const MAX_SEGMENT_MESSAGE_COUNT: u64 = 512;
 /// Replaces that limit while the receiver recovers, because its slices are then short.
@@ -46,6 +43,12 @@ pub struct Sender {
     /// The output gate: later messages are not sent.
     pub committed_sequence: u64,
     pub due_probe: Option<ProbeCause>,
+    /// The messages through this number ask for a prompt acknowledgment.
+    pub awaited_sequence: u64,
+    /// Exists while messages wait for credit.
+    backlog: Option<Backlog>,
+    /// When the receiver last acknowledged a message, or had none to acknowledge.
+    last_progress: Timestamp,
     sent_sequence: u64,
     /// The credit taken by the unacknowledged messages through `sent_sequence`.
     in_flight_bytes: u32,
@@ -96,14 +99,22 @@ impl Sender {
         self.outbox.acknowledged_sequence() < self.sent_sequence
     }
 
-    /// Returns whether `account` sends faster than the receiver takes. The backlog of a receiver that grants no credit,
-    /// because it is unavailable, or that is recovering, is limited by its size instead.
-    pub fn is_outpacing_receiver(&self, account: AccountId, now: Timestamp) -> bool {
-        let max_bytes = MAX_QUEUED_ROUND_TRIPS * u64::from(self.granted_bytes.max(IMPLICIT_CREDIT_BYTES));
-        self.has_grant(now)
-            && now >= self.recovery_end
-            && (self.outbox.get_account_bytes(account) > max_bytes
-                || self.outbox.is_congested_by(account, 2 * max_bytes))
+    pub fn is_recovering(&self, now: Timestamp) -> bool {
+        now < self.recovery_end
+    }
+
+    /// Returns whether the receiver has answered recently. An overloaded one can be silent for longer than a probe's timeout.
+    pub fn is_live(&self, now: Timestamp) -> bool {
+        now < self.last_progress + GRANT_LIFETIME || self.sent_sequence == self.outbox.acknowledged_sequence()
+    }
+
+    #[inline]
+    pub fn is_backlog_too_long(&self, factor: u64) -> bool {
+        self.backlog.as_ref().is_some_and(|backlog| backlog.is_too_long(self.count_unsent_messages(), factor))
+    }
+
+    fn count_unsent_messages(&self) -> u64 {
+        self.outbox.last_sequence() - self.sent_sequence
     }
 
     fn has_grant(&self, now: Timestamp) -> bool {
@@ -146,6 +157,8 @@ impl Sender {
     }
 
     pub fn handle_tick(&mut self, now: Timestamp) {
+        let (length, is_recovering) = (self.count_unsent_messages(), self.is_recovering(now));
+        self.backlog.iter_mut().for_each(|backlog| backlog.update_length(length, is_recovering, now));
         if self.has_messages_in_flight() && self.probe_deadline <= now {
             self.due_probe = Some(ProbeCause::Timeout);
             self.has_timed_out = true;
@@ -166,7 +179,8 @@ impl Sender {
         let (previous_sequence, sequence) = (self.outbox.acknowledged_sequence(), header.acknowledged_sequence);
         let mut needs_save = false;
         if sequence > previous_sequence {
-            self.has_timed_out = false;
+            (self.has_timed_out, self.last_progress) = (false, now);
+            self.backlog.iter_mut().for_each(|backlog| backlog.record_drained(sequence - previous_sequence));
             if sequence >= self.sent_sequence {
                 (self.sent_sequence, self.in_flight_bytes) = (sequence, 0);
             } else {
@@ -204,6 +218,7 @@ impl Sender {
         let previous_sequence = self.sent_sequence;
         if !self.has_messages_in_flight() {
             self.restart_probe_timer(now);
+            self.last_progress = now;
         }
         let max_count =
             if now < self.recovery_end { RECOVERY_SEGMENT_MESSAGE_COUNT } else { MAX_SEGMENT_MESSAGE_COUNT };
@@ -216,11 +231,14 @@ impl Sender {
             self.sent_sequence += 1;
             self.in_flight_bytes += size_bytes;
         }
+        self.backlog = self.has_unsent_messages().then(|| self.backlog.take().unwrap_or_else(|| Backlog::new(now)));
         let is_probe = self.due_probe.take().is_some() || (self.has_unsent_messages() && !self.is_credit_requested);
         if self.sent_sequence == previous_sequence && !is_probe {
             return Ok(None);
         }
-        let requests_credit = is_probe || self.in_flight_bytes > credit_bytes.min(IMPLICIT_CREDIT_BYTES) / 2;
+        let requests_credit = is_probe
+            || previous_sequence < self.awaited_sequence
+            || self.in_flight_bytes > credit_bytes.min(IMPLICIT_CREDIT_BYTES) / 2;
         self.is_credit_requested |= requests_credit;
         let discarded_sequence = self.outbox.acknowledged_sequence();
         if self.has_messages_in_flight() {

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use kenvat_protocol::message::{MessageKind, ReplyTarget};
 use kenvat_protocol::operator::ChannelRequest;
 use kenvat_protocol::state::MemoryState;
-use kenvat_protocol::{HashMap, Role, Status, VatId};
+use kenvat_protocol::{AccountId, HashMap, Role, Status, VatId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -275,23 +275,6 @@ fn backlog_waits_on_disk_and_drains_within_the_credit_budget() {
     run_retransmission_storm(200_000);
 }
 
-#[test]
-fn full_outbox_refuses_the_heaviest_account_first() {
-    let mut mesh = Mesh::new(2);
-    mesh.unreachable_index = Some(1);
-    let has_capacity =
-        |mesh: &Mesh, account| mesh.endpoints[0].channels.has_capacity(ShardId(1), AccountId(account), 1 << 20);
-    while has_capacity(&mesh, 2) {
-        mesh.send_messages(0, 1, 1);
-        mesh.run_step();
-        assert!(mesh.sum_metric("outbox_spilled_bytes") < 1 << 20);
-    }
-    assert!(has_capacity(&mesh, 18));
-    mesh.unreachable_index = None;
-    mesh.run_steps(2000);
-    assert!(has_capacity(&mesh, 2));
-}
-
 /// A shard's channel to itself carries a third of a swap's messages. With an equal share it completed almost no swaps.
 #[test]
 fn saturated_receiver_serves_a_busy_channel_like_the_others() {
@@ -313,7 +296,7 @@ fn busy_channel_with_a_long_round_trip_is_not_refused_below_the_budget() {
         (1..=200).for_each(|from| mesh.send_messages(from, 0, if from == 1 { 600 } else { 10 }));
         mesh.now = mesh.now + Duration::from_millis(450);
         mesh.run_step();
-        assert!(!mesh.endpoints[1].channels.is_outpacing_receiver(ShardId(0), AccountId(2), mesh.now));
+        assert!(!mesh.endpoints[1].channels.is_backlog_too_long(ShardId(0), 1));
     }
     assert!(mesh.endpoints[0].counts.received[&1] >= 38 * 600);
 }
@@ -321,7 +304,7 @@ fn busy_channel_with_a_long_round_trip_is_not_refused_below_the_budget() {
 #[test]
 fn pressure_includes_the_receivers_queued_input_and_ends_when_that_is_unavailable() {
     let mut mesh = Mesh::new(2);
-    let get_pressure = |mesh: &Mesh| mesh.endpoints[0].channels.get_pressure(ShardId(1), mesh.now);
+    let get_pressure = |mesh: &Mesh| mesh.endpoints[0].channels.channels[1].sender.get_pressure(mesh.now);
     mesh.endpoints[1].channels.input_pressure = 70;
     mesh.send_messages(0, 1, 1);
     mesh.run_steps(60);
@@ -343,22 +326,26 @@ fn pressure_includes_the_receivers_queued_input_and_ends_when_that_is_unavailabl
 }
 
 #[test]
-fn account_that_outpaces_a_live_receiver_is_refused_without_starving_it() {
+fn sender_that_outpaces_a_live_receiver_is_refused_without_starving_it() {
     let mut mesh = Mesh::new(2);
-    let is_refused = |mesh: &Mesh, account| {
-        mesh.endpoints[0].channels.is_outpacing_receiver(ShardId(1), AccountId(account), mesh.now)
-    };
-    for step in 0..500 {
-        if !is_refused(&mesh, 2) {
-            mesh.send_messages(0, 1, 2000);
+    let is_refused = |mesh: &Mesh| mesh.endpoints[0].channels.is_backlog_too_long(ShardId(1), 1);
+    let mut received_counts = Vec::new();
+    for _ in 0..6 {
+        for _ in 0..500 {
+            if !is_refused(&mesh) {
+                mesh.send_messages(0, 1, 600);
+            }
+            mesh.run_step();
         }
-        mesh.run_step();
-        let message_count = mesh.sum_metric("outbox_messages");
-        assert!(message_count < 20_000 && (step < 10 || message_count > 2000), "{message_count} at step {step}");
-        assert!(!is_refused(&mesh, 18));
+        received_counts.push(mesh.endpoints[1].counts.received[&0]);
     }
-    mesh.run_steps(100);
-    assert!(!is_refused(&mesh, 2));
+    let (message_count, drained_count) = (mesh.sum_metric("outbox_messages"), received_counts[5] - received_counts[4]);
+    assert!(
+        message_count.abs_diff(drained_count) < drained_count / 10,
+        "{message_count} wait, {drained_count} drained"
+    );
+    mesh.run_steps(600);
+    assert!(!is_refused(&mesh));
 }
 
 /// Returns a mesh in which endpoint 0 has sent 5 messages, then `reset_index` has lost its state, and then endpoint 0
@@ -503,8 +490,8 @@ fn backlog_of_a_failover_is_no_overload_until_the_recovery_period_ends() {
         mesh.now = mesh.now + Duration::from_millis(50);
         mesh.run_step();
         let (channels, is_overload) = (&mesh.endpoints[0].channels, mesh.now >= recovery_end);
-        assert_eq!(channels.get_pressure(peer, mesh.now) > 0, is_overload);
-        assert_eq!(channels.is_outpacing_receiver(peer, AccountId(2), mesh.now), is_overload);
+        assert_eq!(channels.list_pressures(mesh.now).any(|pressure| pressure > 0), is_overload);
+        assert!(!channels.is_backlog_too_long(peer, 1), "the backlog of an outage refuses no call");
     }
 }
 

@@ -9,19 +9,18 @@ use kenvat_protocol::message::{
     ObjectReference, Reference, ReplyTarget,
 };
 use kenvat_protocol::session::{
-    CANCEL_METHOD, ClientHandle, Command, Event, EventKind, MAX_BUILT_IN_PAYLOAD_BYTES, MAX_DROPPED_SLOT_COUNT,
-    ReceivedReference, SessionResponse,
+    ClientHandle, Command, Event, EventKind, MAX_BUILT_IN_PAYLOAD_BYTES, MAX_DROPPED_SLOT_COUNT, ReceivedReference,
+    SessionResponse,
 };
 use kenvat_protocol::state::StateError;
-use kenvat_protocol::{AccountId, Role, Status, VatId};
+use kenvat_protocol::{AccountId, OverloadCause, Role, Status, VatId};
 use smallvec::SmallVec;
 
 use super::session::Session;
 use super::slots::{Slots, insert_reference};
 use crate::Context;
-use crate::admission::{Congestion, Flow, is_genuine_cancel};
 use crate::failure::{Failure, check_size};
-use crate::load_shedding::{UNKNOWN_ACCOUNT, UPDATE_INTERVAL};
+use crate::flow_control::{Flow, UPDATE_INTERVAL};
 use crate::services::Services;
 use crate::value::Value;
 use crate::vats::{MessageSink, Refusal, get_content_bytes};
@@ -76,8 +75,8 @@ impl ActiveSession<'_, '_> {
         let first_sequence = std::mem::replace(&mut self.session.progress.admitted_sequence, sequence) + 1;
         let is_replyless = matches!(command, Command::Drop { .. } | Command::Fence);
         let result = match command {
-            Command::Call { target_slot, method, payload, handles } => {
-                self.send_call(sequence, target_slot, method, payload, &handles)
+            Command::Call { target_slot, method, payload, handles, is_urgent } => {
+                self.send_call(sequence, target_slot, method, payload, &handles, is_urgent)
             }
             Command::Attenuate { slot, methods, expiry_us } => self.attenuate_slot(sequence, slot, methods, expiry_us),
             Command::Drop { slots } => self.drop_slots(&slots),
@@ -107,6 +106,7 @@ impl ActiveSession<'_, '_> {
         method: String,
         payload: Bytes,
         handles: &[ClientHandle],
+        is_urgent: bool,
     ) -> Result<(), Failure> {
         let target = self.get_reference(target_slot)?;
         let is_built_in = matches!(target.vat.role(), Some(Role::Kernel | Role::Account));
@@ -120,20 +120,14 @@ impl ActiveSession<'_, '_> {
             && token.is_delegated()
             && !self.services.work_budget.has_budget_for_token(token.account, true, self.context.clock.now)
         {
-            return Err(Failure::new_refusal(
-                Status::Overloaded,
-                "the account's tokens call built-in objects too often; retry later",
-            ));
+            return Err(self.services.router.flow_control.count_refusal(OverloadCause::WorkRate).into());
         }
         check_size("method name length", method.len(), MAX_METHOD_BYTES)?;
         check_size("reference count", handles.len(), MAX_REFERENCE_COUNT)?;
         let (sender, account) = (self.session.id, self.session.record.token.account);
         let flow = Flow { target: target.vat, account };
-        // The reply to a ledger's cancel has no reference.
-        if !flow.is_ledger_cancel(method.as_bytes()) {
-            self.check_slot_count()?;
-        }
-        self.check_pending_call_quota(flow, method.as_bytes())?;
+        self.check_slot_count(is_urgent)?;
+        self.check_pending_call_quota(target.vat, is_urgent)?;
         if handles.len() > FREE_LOOKUP_COUNT {
             self.charge_work(LOOKUP_COST * handles.len() as u32);
         }
@@ -146,18 +140,11 @@ impl ActiveSession<'_, '_> {
         }
         self.session.shedding_account = (!is_built_in).then(|| self.get_shedding_account(target.vat));
         self.send_advice(AdviceCause::Call);
-        let method = Bytes::from(method);
-        let congestion = if is_built_in { Congestion::None } else { self.get_local_congestion(flow, &method)? };
-        // A trader's congestion must not block the cancel that it forwards. The caller's quota bounds these calls.
-        let is_exempt = is_genuine_cancel(&method, &payload, &references)
-            && self.is_local_contract(flow.target)
-            && !self.services.vats.is_queue_quota_exceeded(flow, self.context.state)?;
-        if !is_exempt {
-            self.services.router.admit_call(flow, &method, congestion)?;
-        }
-        self.services.router.pressure_samples.record_client_call(account);
+        let (shedding_account, shedder) = (self.session.shedding_account, &self.context.runtime.load_shedder);
+        self.services.router.flow_control.admit_request(shedding_account, is_urgent, shedder, self.context.clock)?;
+        self.services.router.admit_call(sender, flow, is_urgent)?;
         let reply = Some(ReplyTarget { vat: sender, call_id: sequence, account });
-        let kind = MessageKind::Call { target, method, reply, is_pre_admitted: false };
+        let kind = MessageKind::Call { target, method: method.into(), reply, is_pre_admitted: false, is_urgent };
         let message = Message { sender, account, kind, references, payload };
         // A slot can stand for a reference that is a thousand times larger.
         self.services.retained_bytes += get_content_bytes(&message) as usize - message.payload.len();
@@ -168,34 +155,10 @@ impl ActiveSession<'_, '_> {
 
     /// Returns the account whose messages leave this shard because of a call to `target`. A contract sends as its owner.
     fn get_shedding_account(&self, target: VatId) -> AccountId {
-        if self.is_local_contract(target) {
-            return self.services.vats.find_loaded_owner(target).unwrap_or(UNKNOWN_ACCOUNT);
+        if target.shard() == self.services.shard && target.role() == Some(Role::Contract) {
+            return self.services.vats.find_loaded_owner(target).unwrap_or(self.session.record.token.account);
         }
         self.session.record.token.account
-    }
-
-    fn is_local_contract(&self, vat: VatId) -> bool {
-        vat.shard() == self.services.shard && vat.role() == Some(Role::Contract)
-    }
-
-    /// Clients are where work enters, so their calls are also refused when their account has filled the shard's inboxes
-    /// without congesting any single vat, or the worker is overloaded. A cancel is exempt, also on its way to a contract.
-    fn get_local_congestion(&mut self, flow: Flow, method: &[u8]) -> Result<Congestion, StateError> {
-        if method != CANCEL_METHOD
-            && let Some(account) = self.session.shedding_account
-            && !self.context.runtime.load_shedder.admit_call(account, self.context.clock)
-        {
-            return Ok(Congestion::All);
-        }
-        let (vats, limit) = (&mut self.services.vats, self.context.runtime.options.max_client_backlog);
-        if method != CANCEL_METHOD
-            && vats.get_backlog() > limit
-            && vats.get_usage(flow.account, &mut self.context.as_vat_context())?.queued_message_count > limit
-        {
-            return Ok(Congestion::All);
-        }
-        let is_local = flow.target.shard() == self.services.shard;
-        Ok(if is_local { self.services.get_congestion(flow, self.context.clock.now) } else { Congestion::None })
     }
 
     fn attenuate_slot(
@@ -205,7 +168,7 @@ impl ActiveSession<'_, '_> {
         methods: Option<Vec<String>>,
         expiry_us: Option<u64>,
     ) -> Result<(), Failure> {
-        self.check_slot_count()?;
+        self.check_slot_count(false)?;
         let narrowed = self.get_reference(slot)?.attenuate(methods, expiry_us).map_err(|status| {
             let limits = format!("{MAX_RESTRICTION_METHOD_COUNT} methods of at most {MAX_METHOD_BYTES} bytes");
             Failure::new_refusal(status, format!("a restriction lists at most {limits}"))
@@ -231,12 +194,14 @@ impl ActiveSession<'_, '_> {
                 let kind = EventKind::Reply { sequence: target.call_id, status: *status as u32 };
                 self.emit_expected_event(kind, message.payload, &message.references);
             }
-            MessageKind::Call { target, method, reply, is_pre_admitted } => {
+            MessageKind::Call { target, method, reply, is_pre_admitted, .. } => {
                 let mut result =
                     self.services.check_restriction(target, method, self.context.clock).map_err(Failure::from);
-                // Only a caller that hears of the refusal can repeat its message. The others are stopped at their shards.
-                if result.is_ok() && reply.is_some() && !is_pre_admitted {
-                    result = self.check_capacity(get_content_bytes(&message));
+                if result.is_ok()
+                    && !is_pre_admitted
+                    && !self.has_space(get_content_bytes(&message), reply.is_some())?
+                {
+                    result = Err(self.services.router.flow_control.count_refusal(OverloadCause::SessionFull).into());
                 }
                 if let Err(failure) = result {
                     self.services.router.refuse_message(message, &failure.into_refusal()?);
@@ -252,12 +217,10 @@ impl ActiveSession<'_, '_> {
         self.charge_usage()
     }
 
-    /// Fails unless the session can take a call of `size_bytes` to the client's objects.
-    pub fn check_capacity(&mut self, size_bytes: u64) -> Result<(), Failure> {
-        if self.is_full(size_bytes)? {
-            return Err(Failure::new_refusal(Status::Overloaded, "the client has too many unconfirmed events"));
-        }
-        self.check_slot_count()
+    /// Returns whether a call of `size_bytes` to the client's objects is saved. A caller that awaits a reply can repeat its
+    /// call. The senders of one-way calls are stopped instead, so only a flood over many sessions meets the second limit.
+    fn has_space(&mut self, size_bytes: u64, has_reply: bool) -> Result<bool, StateError> {
+        Ok(if has_reply { self.can_receive(size_bytes)? } else { !self.exceeds_hard_limit()? })
     }
 
     /// Emits an event that ends no pending call.
@@ -285,13 +248,14 @@ impl ActiveSession<'_, '_> {
         if let Some(account) = session.shedding_account
             && session.next_advice[cause as usize] <= now
             && let Some(address) = session.address
-            && let Some(window) = self.context.runtime.load_shedder.get_advice(account, now)
         {
-            session.next_advice[cause as usize] = now + UPDATE_INTERVAL;
-            let response = SessionResponse::Throttled { session: session.id, window };
-            match cause {
-                AdviceCause::Call => self.services.gate.push_hint(address, response),
-                AdviceCause::Event => self.services.gate.push_response(address, response),
+            for (account, window) in self.context.runtime.load_shedder.list_advice(account, now) {
+                session.next_advice[cause as usize] = now + UPDATE_INTERVAL;
+                let response = SessionResponse::Throttled { session: session.id, account, window };
+                match cause {
+                    AdviceCause::Call => self.services.gate.push_hint(address, response),
+                    AdviceCause::Event => self.services.gate.push_response(address, response),
+                }
             }
         }
     }

@@ -20,7 +20,7 @@ use kenvat_protocol::session::{
     SessionResponse,
 };
 use kenvat_protocol::state::{StateError, StateKey, WriteBatch};
-use kenvat_protocol::{BatchId, HashMap, Role, Status, Timestamp, TokenHash, VatId};
+use kenvat_protocol::{AccountId, BatchId, HashMap, OverloadCause, Role, Status, Timestamp, TokenHash, VatId};
 
 use self::commands::ActiveSession;
 use self::maintenance::{Maintenance, get_current_day};
@@ -31,14 +31,17 @@ pub use self::token_usage::TokenUsages;
 pub use self::tokens::{find_token, insert_token};
 use crate::Context;
 use crate::failure::Failure;
+use crate::flow_control::Flow;
 use crate::gate::GatedOutput;
 use crate::quotas::{MAX_SESSIONS, QuotaOverrides};
 use crate::services::Services;
 use crate::tables::{REVOKED_TOKENS, SESSION_PROGRESS, SESSION_REPLYLESS, SESSIONS, create_key};
-use crate::vats::Refusal;
+use crate::vats::{Refusal, SYSTEM_ACCOUNT};
 use crate::work_budget::{PAYLOAD_BYTE_COST, WorkBudget};
 
 const GAP_REPORT_INTERVAL: Duration = Duration::from_millis(100);
+/// With a smaller quota, the first replies to one abandoned session would stop those to all others.
+const MIN_STOP_BYTES: u64 = 4 << 20;
 const UNKNOWN_SESSION_REASON: &str = "the session is closed, expired, revoked or unknown";
 
 pub struct Sessions {
@@ -237,6 +240,44 @@ impl Sessions {
             None => services.router.refuse_message(message, &Refusal::new(Status::VatDeleted, UNKNOWN_SESSION_REASON)),
         }
         Ok(())
+    }
+
+    /// Returns the account in whose share `request` waits. A request that proves no session counts for no account.
+    pub fn find_account(
+        &mut self,
+        request: &SessionRequest,
+        services: &mut Services,
+        context: &mut Context<'_>,
+    ) -> Result<AccountId, StateError> {
+        let (SessionRequest::Submit { credential, .. }
+        | SessionRequest::Resume { credential, .. }
+        | SessionRequest::Close { credential }) = request
+        else {
+            return Ok(SYSTEM_ACCOUNT);
+        };
+        let session = self.find_session(credential.session, services, context)?.map(|active| active.session);
+        let account =
+            session.and_then(|session| session.verify_key(credential.key).then_some(session.record.token.account));
+        Ok(account.unwrap_or(SYSTEM_ACCOUNT))
+    }
+
+    /// Returns `flow`, or the flow to all of the shard's sessions, if that must stop.
+    pub fn find_stop(
+        &mut self,
+        flow: Flow,
+        services: &mut Services,
+        context: &mut Context<'_>,
+    ) -> Result<Option<(Flow, OverloadCause)>, StateError> {
+        // Each of many sessions would otherwise take one large reply beyond the quota.
+        let usage = services.vats.get_usage(flow.account, &mut context.as_vat_context())?;
+        let quotas = services.vats.get_quotas(flow.account, &mut context.as_vat_context())?;
+        if usage.session_event_bytes.max(usage.session_slot_bytes) / 2
+            > quotas.max_session_event_bytes.max(MIN_STOP_BYTES)
+        {
+            return Ok(Some((flow.widen_to_shard(), OverloadCause::UnconsumedReplies)));
+        }
+        let Some(mut active) = self.find_session(flow.target, services, context)? else { return Ok(None) };
+        Ok((!active.can_receive(0)?).then_some((flow, OverloadCause::SessionFull)))
     }
 
     pub fn has_changes(&self) -> bool {

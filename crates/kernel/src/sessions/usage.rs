@@ -1,18 +1,17 @@
 //! Bounds what an account's sessions on one shard make it save.
 //!
 //! A reply that arrives is always saved. The quotas therefore stop commands: one limits the events and references that are
-//! saved, and the other the number of replies that can still arrive. [`crate::reply_windows`] bounds their size.
+//! saved, and the other the number of replies that can still arrive. [`crate::flow_control`] bounds their size.
 
-use kenvat_protocol::Status;
-use kenvat_protocol::session::{CANCEL_METHOD, MAX_SAVED_EVENT_BYTES, MAX_SLOT_COUNT};
+use kenvat_protocol::session::{MAX_SAVED_EVENT_BYTES, MAX_SLOT_COUNT};
 use kenvat_protocol::state::StateError;
+use kenvat_protocol::{Role, Status, VatId};
 use serde::{Deserialize, Serialize};
 
 use super::commands::ActiveSession;
 use super::token_usage::TokenUsage;
 use super::tokens::TokenRecord;
 use crate::Context;
-use crate::admission::Flow;
 use crate::failure::Failure;
 use crate::quotas::check_limit;
 use crate::services::Services;
@@ -106,15 +105,29 @@ impl ActiveSession<'_, '_> {
         Ok(event_bytes >= MAX_SAVED_EVENT_BYTES || usage.session_event_bytes >= quotas.max_session_event_bytes)
     }
 
-    /// Fails unless the session can hold one more reference.
-    pub fn check_slot_count(&mut self) -> Result<(), Failure> {
+    /// Returns whether the session is within its quotas with another event of `size_bytes`.
+    pub fn can_receive(&mut self, size_bytes: u64) -> Result<bool, StateError> {
+        let has_slot =
+            self.check_slot_count(false).map_or_else(|failure| failure.into_refusal().map(|_| false), |()| Ok(true))?;
+        Ok(has_slot && !self.is_full(size_bytes)?)
+    }
+
+    /// Returns whether the account's sessions hold far more than the stops of their senders should have let arrive.
+    pub fn exceeds_hard_limit(&mut self) -> Result<bool, StateError> {
+        let (usage, quotas) = self.read_account()?;
+        let limit_bytes = quotas.max_session_event_bytes.saturating_mul(2).saturating_add(MAX_SAVED_EVENT_BYTES);
+        Ok(usage.session_event_bytes.max(usage.session_slot_bytes) > limit_bytes)
+    }
+
+    /// Fails unless the session can hold one more reference. An urgent call has twice the limits.
+    pub fn check_slot_count(&mut self, is_urgent: bool) -> Result<(), Failure> {
         if self.session.get_usage().slot_bytes < self.get_guaranteed_usage()?.slot_bytes {
             return Ok(());
         }
         let (usage, Quotas { max_session_event_bytes: limit, .. }) = self.read_account()?;
-        let reason = if self.session.progress.slot_count >= MAX_SLOT_COUNT {
+        let reason = if self.session.progress.slot_count >> u32::from(is_urgent) >= MAX_SLOT_COUNT {
             format!("the session holds its limit of {MAX_SLOT_COUNT} references")
-        } else if usage.session_slot_bytes > limit {
+        } else if usage.session_slot_bytes >> u32::from(is_urgent) > limit {
             format!("the references of the account's sessions exceed max_session_event_bytes of {limit}; drop some")
         } else {
             return Ok(());
@@ -122,15 +135,16 @@ impl ActiveSession<'_, '_> {
         Err(Failure::new_refusal(Status::QuotaExceeded, reason))
     }
 
-    /// Fails unless the account can wait for one more reply. Cancels have twice the quota, since open offers can fill it.
-    pub fn check_pending_call_quota(&mut self, flow: Flow, method: &[u8]) -> Result<(), Failure> {
+    /// Fails unless the account can wait for one more reply. Urgent calls have twice the quota, since open offers can fill it.
+    pub fn check_pending_call_quota(&mut self, target: VatId, is_urgent: bool) -> Result<(), Failure> {
         let call_count = self.session.get_usage().pending_call_count + 1;
-        let factor = if method == CANCEL_METHOD { 2 } else { 1 };
+        let factor = if is_urgent { 2 } else { 1 };
         if call_count <= factor * self.get_guaranteed_usage()?.pending_call_count {
             return Ok(());
         }
         let (usage, Quotas { max_pending_calls: mut limit, .. }) = self.read_account()?;
-        if !flow.is_ledger_cancel(method) {
+        // A ledger answers a cancel at once, and refuses a new offer by its own lowered quota.
+        if !is_urgent || target.role() != Some(Role::Ledger) {
             limit = self.services.vats.storage_allowance().lower_limit(limit, QUEUED_MESSAGE_BYTES);
         }
         let other_call_count = usage.pending_call_count - self.session.progress.charged_usage.pending_call_count;

@@ -118,8 +118,6 @@ pub struct Accounts {
     /// The accounts whose counters have changed, each after the time of the last batch before that.
     counted_accounts: VecDeque<(Timestamp, AccountId)>,
     last_batch_time: Timestamp,
-    /// The accounts whose `queued_message_count` is not zero.
-    backlogged_count: u64,
     pub allowance: StorageAllowance,
     /// The sum of [`Account::granted_bytes`] over all accounts, loaded or not.
     granted_bytes: u64,
@@ -138,7 +136,6 @@ impl Accounts {
             dirty_accounts,
             counted_accounts: VecDeque::new(),
             last_batch_time: Timestamp::ZERO,
-            backlogged_count: 0,
             allowance: StorageAllowance::default(),
             granted_bytes: 0,
         }
@@ -174,20 +171,14 @@ impl Accounts {
     /// Returns the quotas as lowered by the storage allowance.
     #[inline]
     pub fn get_quotas(&self, account: AccountId) -> Quotas {
-        self.find_quotas(account).expect("the account is loaded")
+        let Account { quotas, usage, .. } = &self.accounts[&account];
+        self.allowance.lower_quotas(quotas.as_deref().unwrap_or(&self.default_quotas), usage)
     }
 
     /// Returns the quotas that the operator has set. Only exceeding one of these is a contract's own fault.
     #[inline]
     pub fn get_configured_quotas(&self, account: AccountId) -> &Quotas {
         self.accounts[&account].quotas.as_deref().unwrap_or(&self.default_quotas)
-    }
-
-    /// Returns `None` if `account` is not loaded.
-    #[inline]
-    pub fn find_quotas(&self, account: AccountId) -> Option<Quotas> {
-        let Account { quotas, usage, .. } = self.accounts.get(&account)?;
-        Some(self.allowance.lower_quotas(quotas.as_deref().unwrap_or(&self.default_quotas), usage))
     }
 
     /// Returns the loaded accounts whose heaps, ledger growth or session events have reached the storage allowance.
@@ -231,18 +222,12 @@ impl Accounts {
     /// Changes `queued_message_count`, which need not be written because opening the shard counts it again.
     pub fn update_queued_count(&mut self, account: AccountId, difference: i64) {
         let count = &mut self.accounts.get_mut(&account).expect("the account is loaded").usage.queued_message_count;
-        self.backlogged_count -= u64::from(*count > 0);
         *count = count.strict_add_signed(difference);
-        self.backlogged_count += u64::from(*count > 0);
     }
 
     pub fn update_queued_reply_bytes(&mut self, account: AccountId, difference: i64) {
         let bytes = &mut self.accounts.get_mut(&account).expect("the account is loaded").usage.queued_reply_bytes;
         *bytes = bytes.strict_add_signed(difference);
-    }
-
-    pub fn backlogged_count(&self) -> u64 {
-        self.backlogged_count
     }
 
     fn modify_account(&mut self, id: AccountId) -> &mut Account {

@@ -17,8 +17,8 @@ use super::trigger::{Trigger, Turn};
 use super::turn::TURN_OVERHEAD_FUEL;
 use super::vat::{InboxKind, Vat, VatState, Wait, is_system_contract};
 use super::{MessageSink, Refusal, Shared, VatContext, Vats};
-use crate::admission::is_genuine_cancel;
 use crate::batch_limits::{INPUT_OVERHEAD_BYTES, MESSAGE_OVERHEAD_BYTES, SLICE_OUTPUT_BYTES};
+use crate::flow_control::{Flow, create_overload_refusal};
 
 /// A vat keeps running until it has used this much fuel, while its memory is in the cache.
 const QUANTUM_FUEL: u64 = 250_000;
@@ -44,6 +44,7 @@ impl Vats {
         if now >= self.shared.next_retry {
             self.retry_blocked_inputs(context)?;
         }
+        self.resume_postponed_calls(sink);
         let max_unwritten_bytes = self.estimate_unwritten_bytes() + SLICE_OUTPUT_BYTES;
         self.apply_job_outcomes(context, sink)?;
         self.run_validations(context, sink)?;
@@ -83,6 +84,19 @@ impl Vats {
             shared.schedule_vat(vat);
         }
         Ok(())
+    }
+
+    /// A flow recovers by an acknowledgment or by the silence of its receiver, and a slice follows both.
+    fn resume_postponed_calls(&mut self, sink: &dyn MessageSink) {
+        let postponed_calls = &mut self.shared.postponed_calls;
+        for flow in
+            Vec::from_iter(postponed_calls.extract_if(.., |flow| !sink.is_overdrawn(flow.account, Role::Escrow)))
+        {
+            if let Some(vat) = self.table.get_mut(&flow.target) {
+                vat.inboxes.iter_mut().flatten().for_each(|inbox| inbox.unblock_senders());
+                self.shared.schedule_vat(vat);
+            }
+        }
     }
 
     fn retry_blocked_inputs(&mut self, context: &mut VatContext) -> Result<(), StateError> {
@@ -192,6 +206,11 @@ impl Dispatcher<'_, '_> {
             return Ok(false);
         };
         let account = message.account;
+        if self.is_postponed(&message) {
+            self.shared.block_message(self.vat, source, &message);
+            self.shared.postponed_calls.insert(Flow { target: self.vat.id, account });
+            return Ok(true);
+        }
         // The message can be written again, to the c-list or to another inbox.
         let content_bytes = get_content_bytes(&message);
         self.shared.unwritten_bytes += content_bytes;
@@ -214,11 +233,19 @@ impl Dispatcher<'_, '_> {
         Ok(true)
     }
 
+    /// A ledger's offers never wait on their way to an escrow, so the calls that make them do.
+    #[inline]
+    fn is_postponed(&self, message: &Message) -> bool {
+        self.vat.id.role() == Some(Role::Ledger)
+            && matches!(message.kind, MessageKind::Call { is_pre_admitted: false, .. })
+            && self.sink.is_overdrawn(message.account, Role::Escrow)
+    }
+
     fn find_refusal(&mut self, message: &Message) -> Option<Refusal> {
         if self.vat.record.state == VatState::Deleted {
             return Some(create_deleted_refusal(self.vat.id));
         }
-        let MessageKind::Call { target, method, reply, is_pre_admitted } = &message.kind else { return None };
+        let MessageKind::Call { target, method, reply, is_pre_admitted, .. } = &message.kind else { return None };
         if let Err(refusal) = check_restriction(target, method, self.shared.clock.time_us()) {
             return Some(refusal);
         }
@@ -227,11 +254,8 @@ impl Dispatcher<'_, '_> {
         if self.vat.record.is_suspended {
             return Some(create_suspended_refusal(self.vat.id));
         }
-        if is_genuine_cancel(method, &message.payload, &message.references) {
-            return None;
-        }
         let account = if is_system_contract(self.vat.id) { message.account } else { self.vat.record.account };
-        self.sink.check_reply_space(self.vat.id, account, reply).err()
+        self.sink.admit_turn(message, account, reply).err().map(create_overload_refusal)
     }
 
     pub fn refuse_message(&mut self, message: Message, refusal: &Refusal) {

@@ -19,6 +19,7 @@ use super::keys::{TABLE_RECORD, get_vat_key};
 use super::pacer::{SHORT_TURN_FUEL, TurnCost};
 use super::vat::VatRecord;
 use super::{MessageSink, Refusal, Shared, VatContext, Vats, refuse_message};
+use crate::flow_control::{Flow, create_overload_refusal};
 use crate::overlay::StateOverlay;
 
 /// What each right to reply in a message takes from the slice. It exceeds the size of the longest refusal.
@@ -101,8 +102,8 @@ impl Host for EscrowHost<'_> {
         })
     }
 
-    fn admit_call(&mut self, account: AccountId, agent: VatId, method: &[u8]) -> bool {
-        self.sink.admit(self.id, account, agent, method).is_ok()
+    fn admit_call(&mut self, account: AccountId, agent: VatId) -> bool {
+        self.sink.admit_call(self.id, Flow { target: agent, account }, false).is_ok()
     }
 
     fn send_message(&mut self, message: Message) {
@@ -116,7 +117,7 @@ impl Host for EscrowHost<'_> {
     }
 
     fn should_postpone_expiries(&mut self, account: AccountId) -> bool {
-        self.sink.should_postpone_expiries(account)
+        self.sink.is_overdrawn(account, Role::Ledger)
     }
 }
 
@@ -145,14 +146,15 @@ impl Shared {
         let reply_count =
             message.references.iter().filter(|reference| matches!(reference, Reference::Reply(_))).count();
         self.escrow.remaining_fuel = self.escrow.remaining_fuel.saturating_sub(REFUSAL_FUEL * (1 + reply_count as u64));
-        if let MessageKind::Call { target, method, reply, is_pre_admitted } = &message.kind {
+        if let MessageKind::Call { target, method, reply, is_pre_admitted, .. } = &message.kind {
             if method == ATTEST_METHOD {
                 send_attestation(message, CodeHash::default(), false, sink);
                 return Ok(());
             }
             let reply = reply.filter(|_| !is_pre_admitted);
-            let result = check_restriction(target, method, self.clock.update_time(context.clock))
-                .and_then(|()| reply.map_or(Ok(()), |reply| sink.check_reply_space(target.vat, account, reply)));
+            let result = check_restriction(target, method, self.clock.update_time(context.clock)).and_then(|()| {
+                reply.map_or(Ok(()), |reply| sink.admit_turn(&message, account, reply).map_err(create_overload_refusal))
+            });
             if let Err(refusal) = result {
                 refuse_message(message, &refusal, |reply| sink.send(reply));
                 return Ok(());

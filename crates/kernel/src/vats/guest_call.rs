@@ -82,6 +82,7 @@ impl GuestCall {
             pending_call_count: self.pending_call_count,
 
             lowered_quota: None,
+            overload_cause: None,
             effects,
             accounts,
             state,

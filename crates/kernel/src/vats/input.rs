@@ -20,19 +20,33 @@ pub struct Input<'a> {
     pub payload: &'a [u8],
     /// The input continues work that a system contract has accepted, so a failed turn must not consume it.
     pub is_guaranteed: bool,
+    /// The turn's calls are urgent.
+    pub is_urgent: bool,
 }
 
 impl<'a> Input<'a> {
     /// Returns an input that comes from the kernel and has no content.
     pub fn new(kind: InputKind, id: u64, account: AccountId) -> Self {
         let (sender, references, method, payload) = Default::default();
-        Self { kind, status: 0, id, reply: None, sender, account, references, method, payload, is_guaranteed: false }
+        Self {
+            kind,
+            status: 0,
+            id,
+            reply: None,
+            sender,
+            account,
+            references,
+            method,
+            payload,
+            is_guaranteed: false,
+            is_urgent: false,
+        }
     }
 
     pub fn from_message(message: &'a Message) -> Self {
         let Message { sender, account, references, payload, .. } = message;
         let input = match &message.kind {
-            MessageKind::Call { target, method, reply, is_pre_admitted } => {
+            MessageKind::Call { target, method, reply, is_pre_admitted, .. } => {
                 let is_between_peers =
                     target.object_id == PEER_OBJECT && is_system_contract(target.vat) && is_system_contract(*sender);
                 let is_guaranteed = *is_pre_admitted && is_between_peers;
@@ -42,7 +56,7 @@ impl<'a> Input<'a> {
                 Self { status: *status as u32, ..Self::new(InputKind::Reply, target.call_id, *account) }
             }
         };
-        Self { sender: *sender, references, payload, ..input }
+        Self { sender: *sender, references, payload, is_urgent: message.is_urgent(), ..input }
     }
 
     /// Returns whether the turn only shows if tasks are in progress.

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use kenvat_protocol::abi::{NO_UPGRADE_SECTION, ROOT_OBJECT};
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference, ReplyTarget};
 use kenvat_protocol::state::{StateError, StateKey};
-use kenvat_protocol::{AccountId, CodeHash, Role, Status, VatId};
+use kenvat_protocol::{AccountId, CodeHash, OverloadCause, Role, Status, VatId};
 use serde::Serialize;
 use smallvec::SmallVec;
 
@@ -18,7 +18,7 @@ use super::reclamation::ALL_SECTIONS;
 use super::trigger::{Trigger, Turn};
 use super::vat::{InboxKind, Vat, VatRecord, VatState, is_system_contract};
 use super::{Refusal, Shared, VatContext, Vats};
-use crate::admission::Flow;
+use crate::flow_control::{Flow, create_overload_refusal};
 
 /// A failover can lower a vat's count of unanswered calls by less than this. It never raises it, because no reply would
 /// release the excess.
@@ -93,8 +93,7 @@ impl Vats {
         if self
             .is_queue_quota_exceeded(Flow { target: VatId::new(self.shared.shard, role, 0), account }, context.state)?
         {
-            let reason = "the account's waiting calls and spawns exceed max_queued_messages; retry later";
-            return Ok(Err(Refusal::new(Status::Overloaded, reason)));
+            return Ok(Err(create_overload_refusal(OverloadCause::QueueQuota)));
         }
         let shared = &mut self.shared;
         let code_hash = match code {
@@ -110,7 +109,7 @@ impl Vats {
         shared.create_record(id, account, code_hash, is_upgradable && role == Role::Contract, context)?;
 
         let target = ObjectReference::new(id, ROOT_OBJECT);
-        let kind = MessageKind::Call { target, method: Bytes::new(), reply, is_pre_admitted: false };
+        let kind = MessageKind::Call { target, method: Bytes::new(), reply, is_pre_admitted: false, is_urgent: false };
         let sender = VatId::new(shared.shard, Role::Kernel, 0);
         self.deliver(Message { sender, account, kind, references, payload }, context)?;
         Ok(Ok(id))
@@ -194,10 +193,7 @@ fn check_is_contract(vat: VatId) -> Result<(), Refusal> {
 
 pub fn check_is_started(vat: &Vat) -> Result<(), Refusal> {
     if vat.record.state == VatState::Starting {
-        return Err(Refusal::new(
-            Status::Overloaded,
-            format!("vat {} has not run its Start turn; retry later", vat.id),
-        ));
+        return Err(create_overload_refusal(OverloadCause::VatBusy));
     }
     Ok(())
 }

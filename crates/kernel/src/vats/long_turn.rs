@@ -10,11 +10,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
 use kenvat_protocol::abi::InputKind;
-use kenvat_protocol::message::{Message, MessageKind};
+use kenvat_protocol::message::{Message, MessageKind, ReplyTarget};
 use kenvat_protocol::state::{MemoryState, StateError};
-use kenvat_protocol::{AccountId, Status, VatId};
+use kenvat_protocol::{AccountId, OverloadCause, VatId};
 use kenvat_sandbox::{TurnFailure, TurnLimits};
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
@@ -30,6 +29,7 @@ use super::syscalls::TurnEffects;
 use super::trigger::{Trigger, Turn};
 use super::turn_budget::TurnBudget;
 use super::vat::{Vat, VatState, Wait};
+use crate::flow_control::{Charge, Class, Flow};
 
 /// Takes some tens of milliseconds.
 pub const MAX_LONG_LANE_FUEL: u64 = 10_000_000;
@@ -70,15 +70,22 @@ impl Vat {
 
 #[derive(Default)]
 struct PresumedAdmission {
-    refused_methods: BTreeMap<VatId, BTreeSet<Bytes>>,
+    /// By the target and the urgency.
+    refused_calls: BTreeMap<(VatId, bool), OverloadCause>,
+    /// The accounts that have no space for another large reply.
+    full_accounts: BTreeSet<AccountId>,
     discarded_run_count: u32,
 }
 
 impl MessageSink for PresumedAdmission {
-    fn admit(&mut self, _sender: VatId, _account: AccountId, target: VatId, method: &[u8]) -> Result<(), Status> {
-        let is_refused = self.discarded_run_count >= MAX_DISCARDED_RUN_COUNT
-            || self.refused_methods.get(&target).is_some_and(|methods| methods.contains(method));
-        if is_refused { Err(Status::Overloaded) } else { Ok(()) }
+    fn admit_call(&mut self, _sender: VatId, flow: Flow, is_urgent: bool) -> Result<(), OverloadCause> {
+        let any_cause =
+            self.refused_calls.values().next().filter(|_| self.discarded_run_count >= MAX_DISCARDED_RUN_COUNT);
+        self.refused_calls.get(&(flow.target, is_urgent)).or(any_cause).map_or(Ok(()), |&cause| Err(cause))
+    }
+
+    fn has_reply_space(&self, _vat: VatId, _account: AccountId, target: ReplyTarget) -> bool {
+        !self.full_accounts.contains(&target.account)
     }
 
     fn send(&mut self, _message: Message) {
@@ -87,14 +94,18 @@ impl MessageSink for PresumedAdmission {
 }
 
 impl PresumedAdmission {
-    /// Returns whether `sink` admits all calls among `messages`, and records those that it refuses.
-    fn verify_calls(&mut self, messages: &[Message], sink: &mut dyn MessageSink) -> bool {
+    /// Returns whether `sink` admits all of `messages`, and records those that it does not.
+    fn verify_messages(&mut self, messages: &[Message], sink: &mut dyn MessageSink) -> bool {
         let mut is_admitted = true;
         for message in messages {
-            if let MessageKind::Call { target, method, .. } = &message.kind
-                && sink.admit(message.sender, message.account, target.vat, method).is_err()
-            {
-                self.refused_methods.entry(target.vat).or_default().insert(method.clone());
+            let Charge { flow, class, .. } = Charge::from_message(message);
+            if let MessageKind::Reply { target, .. } = message.kind {
+                if class == Class::Stoppable && !sink.has_reply_space(message.sender, message.account, target) {
+                    self.full_accounts.insert(target.account);
+                    is_admitted = false;
+                }
+            } else if let Err(cause) = sink.admit_call(message.sender, flow, message.is_urgent()) {
+                self.refused_calls.insert((flow.target, message.is_urgent()), cause);
                 is_admitted = false;
             }
         }
@@ -217,7 +228,7 @@ impl Dispatcher<'_, '_> {
         self.fuel_used += effects.get_count() * EFFECT_FUEL
             + (effects.get_output_bytes() + outcome.turn.written_bytes) * OUTPUT_BYTE_FUEL;
         let is_admitted =
-            outcome.turn.result.is_err() || long_turn.admission.verify_calls(&effects.messages, self.sink);
+            outcome.turn.result.is_err() || long_turn.admission.verify_messages(&effects.messages, self.sink);
         self.context.runtime.effects = effects;
         self.charge_contract_turn(&outcome, outcome.scheduling_fuel);
         if is_limited_by_lane && matches!(outcome.turn.result, Err(TurnFailure::OutOfFuel { .. })) {

@@ -58,7 +58,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use kenvat_protocol::message::{Message, MessageKind, ReplyTarget};
 use kenvat_protocol::state::{StateError, StateKey, WriteBatch};
-use kenvat_protocol::{AccountId, BatchId, Clock, HashMap, Role, ShardId, Status, Timestamp, VatId};
+use kenvat_protocol::{AccountId, BatchId, Clock, HashMap, OverloadCause, Role, ShardId, Timestamp, VatId};
 
 use self::accounts::Accounts;
 pub(crate) use self::accounts::SYSTEM_ACCOUNT;
@@ -91,23 +91,32 @@ use self::vat::{InboxKind, Vat, VatState, Wait};
 use self::waiting_calls::WaitingCalls;
 use self::wakeups::Wakeups;
 pub use self::working_set::{StandbyRole, WorkingSet};
+use crate::flow_control::Flow;
 use crate::overlay::StateOverlay;
 use crate::storage_allowance::StorageAllowance;
 
 /// Takes the output of turns, including messages to vats of the same shard.
 pub trait MessageSink {
     /// Decides whether a new call may be sent. The turn that asks can still fail, and then sends nothing.
-    fn admit(&mut self, sender: VatId, account: AccountId, target: VatId, method: &[u8]) -> Result<(), Status>;
+    fn admit_call(&mut self, sender: VatId, flow: Flow, is_urgent: bool) -> Result<(), OverloadCause>;
 
-    /// Decides whether a delivered call, whose reply would go to `target`, may run in `vat` at the expense of `account`.
-    fn check_reply_space(&mut self, _vat: VatId, _account: AccountId, _target: ReplyTarget) -> Result<(), Refusal> {
+    /// Decides whether a delivered `call`, whose reply would go to `target`, may run at the expense of `account`.
+    fn admit_turn(&mut self, _call: &Message, _account: AccountId, _target: ReplyTarget) -> Result<(), OverloadCause> {
         Ok(())
     }
 
-    /// Returns whether the escrow must not refund the expired offers of `account` now. It asks again within a millisecond.
-    fn should_postpone_expiries(&mut self, _account: AccountId) -> bool {
+    /// Returns whether a large reply of the contract `vat`, which `account` owns, can be saved.
+    fn has_reply_space(&self, _vat: VatId, _account: AccountId, _target: ReplyTarget) -> bool {
+        true
+    }
+
+    /// Returns whether the inputs that make system contracts send to vats with `role` for `account` should wait.
+    fn is_overdrawn(&self, _account: AccountId, _role: Role) -> bool {
         false
     }
+
+    /// Counts a refusal that the vats have decided by a quota.
+    fn count_refusal(&mut self, _cause: OverloadCause) {}
 
     fn send(&mut self, message: Message);
 }
@@ -160,6 +169,8 @@ struct Shared {
     /// The vats with blocked inputs, and the latest failure of each.
     retry_causes: BTreeMap<VatId, String>,
     next_retry: Timestamp,
+    /// The ledgers at which calls wait because their account has overdrawn a flow to an escrow.
+    postponed_calls: BTreeSet<Flow>,
     orphaned_payouts: OrphanedPayouts,
     /// Empty between uses, and kept for its capacity.
     buffer: Vec<u8>,
@@ -227,6 +238,7 @@ impl Vats {
             commit_waiters: VecDeque::new(),
             retry_causes: BTreeMap::new(),
             next_retry: Timestamp::MAX,
+            postponed_calls: BTreeSet::new(),
             orphaned_payouts: OrphanedPayouts::open(state)?,
             buffer: Vec::new(),
         };

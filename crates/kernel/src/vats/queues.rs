@@ -9,7 +9,7 @@ use super::inbox::{Inbox, InboxCounters};
 use super::keys::{TABLE_INBOX_COUNTERS, decode_vat, encode_vat};
 use super::vat::{InboxKind, Vat};
 use super::{Shared, VatContext, Vats};
-use crate::admission::Flow;
+use crate::flow_control::Flow;
 
 /// How much of an inbox one read brings into memory.
 const READ_BYTES: u64 = 128 << 10;

@@ -3,7 +3,7 @@
 use kenvat_protocol::message::{Message, MessageKind, Reference, ReplyTarget};
 use kenvat_protocol::{Role, Status};
 
-use crate::reply_windows::MAX_SMALL_REPLY_BYTES;
+use crate::flow_control::MAX_SMALL_REPLY_BYTES;
 
 /// Why a request had no effect.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -56,6 +56,10 @@ fn sort_by_activity(vats: &mut [VatActivity]) {
 }
 
 impl Vats {
+    pub fn get_used_fuel(&self) -> u64 {
+        self.shared.counters.fuel_used
+    }
+
     /// Adds the vats' metrics, alarms and hottest vats to `status`.
     pub fn collect_status(&self, status: &mut ShardStatus) {
         let (shared, counters) = (&self.shared, &self.shared.counters);

@@ -1,7 +1,7 @@
-//! Finds the accounts that take more than their share of a shard's system contracts.
+//! Finds the accounts that use more than their `fuel_per_second` in a shard's system contracts, beside other accounts.
 //!
-//! Pacing limits an account on each worker, but its contracts on all workers can call one ledger. The ledger's inbox does
-//! not protect the others, because their payouts queue behind that account's refunds. See `journal/hostile-neighbors.md`.
+//! Pacing limits an account on each worker, but its contracts on all workers can call one ledger. Its windows bound the
+//! queue there, and shrinking them keeps it from lengthening every iteration of that worker.
 
 use std::time::Duration;
 
@@ -16,9 +16,6 @@ const RATE_FACTOR: u64 = 1000 / (UPDATE_INTERVAL.as_millis() as u64 * DECAY_DIVI
 const MIN_RECENT_FUEL: u64 = 2_000;
 /// No account is limited unless those within their quotas use this much fuel per second, which is a few hundred turns.
 const MIN_NEIGHBOR_RATE: u64 = 10_000_000;
-/// An account is refused until its rate has fallen to its quota divided by this, which makes up for the calls that it sent
-/// before the refusal reached their shards.
-const RECOVERY_DIVISOR: u64 = 4;
 
 #[derive(Default)]
 pub struct SystemLoad {
@@ -34,7 +31,7 @@ impl SystemLoad {
         *self.recent_fuel.entry(account).or_default() += fuel;
     }
 
-    /// Returns whether `account` is over its share, so that its new calls should be refused.
+    /// Returns whether `account` is over its share, so that its windows should shrink.
     pub fn is_excessive(&self, account: AccountId) -> bool {
         self.excessive_accounts.contains(&account)
     }
@@ -54,18 +51,14 @@ impl SystemLoad {
                     return false;
                 }
             }
-            let (rate, quota) = (*fuel * RATE_FACTOR, get_fuel_per_second(account));
-            if rate > if self.excessive_accounts.contains(&account) { quota / RECOVERY_DIVISOR } else { quota } {
-                heavy_accounts.push((account, rate));
+            let rate = *fuel * RATE_FACTOR;
+            if rate > get_fuel_per_second(account) {
+                heavy_accounts.push(account);
             } else {
                 neighbor_rate += rate;
             }
             true
         });
-        // The largest user of a popular ledger is not limited while the others outweigh it.
-        heavy_accounts.retain(|&(account, rate)| {
-            neighbor_rate >= MIN_NEIGHBOR_RATE && (rate > neighbor_rate || self.is_excessive(account))
-        });
-        self.excessive_accounts = heavy_accounts.into_iter().map(|(account, _)| account).collect();
+        self.excessive_accounts = if neighbor_rate >= MIN_NEIGHBOR_RATE { heavy_accounts } else { Vec::new() };
     }
 }

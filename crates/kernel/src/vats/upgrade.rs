@@ -4,7 +4,9 @@
 //! that those turns do to the old heap, the c-list or the timers is written until the last chunk is imported. One
 //! batch then switches the record. A failure just unloads the vat, and a new leader starts again from chunk 0.
 
+use crate::flow_control::create_overload_refusal;
 use bytes::Bytes;
+use kenvat_protocol::OverloadCause;
 use kenvat_protocol::message::{Message, ReplyTarget};
 use kenvat_protocol::state::{StateError, StateKey};
 use kenvat_protocol::{CodeHash, Status, VatId};
@@ -86,7 +88,12 @@ fn check_is_upgradable(vat: &Vat) -> Result<(), Refusal> {
         return Err(Refusal::new(Status::Forbidden, format!("vat {} was not created as upgradable", vat.id)));
     }
     if let Some(upgrade) = &vat.upgrade {
-        let reason = format!("vat {} is already being upgraded to module {}", vat.id, upgrade.code_hash);
+        let reason = format!(
+            "{}: vat {} is already being upgraded to module {}",
+            OverloadCause::VatBusy,
+            vat.id,
+            upgrade.code_hash
+        );
         return Err(Refusal::new(Status::Overloaded, reason));
     }
     check_is_started(vat)
@@ -103,7 +110,7 @@ impl Dispatcher<'_, '_> {
             && !is_system_contract(self.vat.id)
         {
             // A vat cannot be evicted during its upgrade, so many at once could exhaust the node.
-            Err(Refusal::new(Status::Overloaded, "concurrent upgrades exceed the worker's memory budget; retry later"))
+            Err(create_overload_refusal(OverloadCause::MemoryBudget))
         } else if !self.ensure_resident()? {
             return Ok(false);
         } else if self.vat.drain.is_some() {

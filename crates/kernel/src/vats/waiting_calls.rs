@@ -10,7 +10,7 @@ use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
 use kenvat_protocol::{AccountId, HashMap, VatId};
 
 use super::keys::{TABLE_WAITING_CALLS, scan_keys};
-use crate::admission::Flow;
+use crate::flow_control::Flow;
 
 /// A call counts once more for each multiple of this size.
 const BYTES_PER_COUNT: u64 = 4096;

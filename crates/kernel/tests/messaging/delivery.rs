@@ -90,7 +90,7 @@ fn backlog_for_a_stopped_shard_blocks_no_other_and_leaves_no_state() {
     harness.cluster().start_shard(ShardId(3));
     for shard in [3, 1, 3] {
         harness.advance_time(Duration::from_millis(6));
-        assert!(harness.cluster().sum_metric("outbox_spilled_bytes") > 0);
+        assert!(harness.cluster().sum_metric("waiting_bytes") > 0);
         harness.cluster().crash_shard(ShardId(shard));
     }
     harness.run_until_idle();

@@ -2,15 +2,15 @@
 
 use std::time::Duration;
 
-use kenvat_harness::interface::{Amount, ByteString, LedgerOptions, Supply};
+use kenvat_harness::interface::{Amount, ByteString, LedgerOptions, OverloadCause, Supply};
 use kenvat_harness::{Handle, Harness, HarnessOptions, NoArguments, ShardId, Status, create_own_handle};
+use kenvat_protocol::session::SessionResponse;
 
-use crate::support::{Counts, assert_error, create_map, get_counts, spawn_checker};
+use crate::support::{Counts, assert_error, create_map, get_counts, set_quota, spawn_checker};
 
-fn create_slow_harness(slice_fuel: u64, max_client_backlog: u64) -> Harness {
+fn create_slow_harness(slice_fuel: u64) -> Harness {
     let mut options = HarnessOptions { shard_count: 10, ..HarnessOptions::default() };
     options.kernel.vats.slice_fuel = slice_fuel;
-    options.kernel.max_client_backlog = max_client_backlog;
     Harness::new(options)
 }
 
@@ -20,7 +20,7 @@ fn get_metric(harness: &mut Harness, shard: u32, name: &str) -> u64 {
 
 #[test]
 fn overloaded_vat_keeps_its_throughput_and_serves_light_accounts() {
-    let mut harness = create_slow_harness(100_000, u64::MAX);
+    let mut harness = create_slow_harness(100_000);
     let (home, light_home) = (harness.create_account("heavy"), harness.create_account("light"));
     let receiver = spawn_checker(&mut harness, home, 1).root;
     let light_receiver = harness.share_reference(receiver, light_home).unwrap();
@@ -56,9 +56,10 @@ fn overloaded_vat_keeps_its_throughput_and_serves_light_accounts() {
 
 #[test]
 fn client_calls_are_refused_for_the_account_that_fills_a_shard() {
-    let mut harness = create_slow_harness(100_000, 500);
-    let (home, light_home) = (harness.create_account("heavy"), harness.create_account("light"));
+    let mut harness = create_slow_harness(100_000);
+    let (home, light_home) = (harness.create_account("alice"), harness.create_account("light"));
     let shard = harness.get_vat_id(home).shard().0;
+    set_quota(&mut harness, "max_queued_messages", 500);
     let checkers: Vec<Handle> = (0..50).map(|_| spawn_checker(&mut harness, home, shard).root).collect();
     let light_checker = spawn_checker(&mut harness, light_home, shard).root;
     let light_token = harness.export_token(light_home, light_checker).unwrap();
@@ -82,34 +83,37 @@ fn client_calls_are_refused_for_the_account_that_fills_a_shard() {
 }
 
 #[test]
-fn congested_ledger_still_takes_genuine_cancels() {
-    let mut harness = create_slow_harness(1, u64::MAX);
+fn congested_ledger_still_takes_urgent_calls() {
+    let mut harness = create_slow_harness(1);
     let home = harness.create_account("alice");
     let mint = harness.create_ledger(home, &LedgerOptions::<Handle>::new("coin", Supply::Units(1))).unwrap();
     let purse: Handle = harness.call(mint, "get_treasury", &NoArguments).unwrap();
-    harness.wait_until("the ledger is congested", |harness| {
-        (0..500).for_each(|_| _ = harness.start_call(purse, "get_balance", &NoArguments));
-        (harness.cluster().sum_metric("overloaded_calls_total") > 0).then_some(())
-    });
-    (0..500).for_each(|_| _ = harness.start_call(purse, "get_balance", &NoArguments));
-    let cancel_call = harness.start_call(purse, "cancel_offer", &(1,));
-    assert_error(harness.call::<Amount>(purse, "get_balance", &NoArguments), Status::Overloaded, "retry");
-    harness.start_call(purse, "cancel_offer", &("x".repeat(1000),));
-    assert_error(harness.call::<()>(purse, "cancel_offer", &("x".repeat(1000),)), Status::Overloaded, "retry");
-    let result = harness.wait_for_reply::<()>(cancel_call);
-    assert!(!result.is_err_and(|error| error.status() == Status::Overloaded));
+    for _ in 0..1_000 {
+        if harness.cluster().sum_metric("overloaded_calls_total") == 0 {
+            (0..500).for_each(|_| _ = harness.start_call(purse, "get_balance", &NoArguments));
+            harness.advance_time(Duration::from_millis(1));
+        }
+    }
+    let cancel_call = harness.start_urgent_call(purse, "cancel_offer", &(1,));
+    let error = harness.call::<Amount>(purse, "get_balance", &NoArguments).unwrap_err();
+    assert_eq!(error.overload_cause(), Some(OverloadCause::InboxShare));
+    assert_error(harness.call::<()>(purse, "cancel_offer", &(1,)), Status::Overloaded, "retry");
+    assert_eq!(harness.wait_for_reply::<()>(cancel_call), Ok(()));
 }
 
 #[test]
-fn congested_contract_still_takes_its_clients_cancels() {
-    let mut harness = create_slow_harness(1, u64::MAX);
+fn congested_contract_still_takes_its_clients_urgent_calls() {
+    let mut harness = create_slow_harness(1);
     let home = harness.create_account("alice");
     let shard = harness.get_vat_id(home).shard().0;
     let checker = spawn_checker(&mut harness, home, shard).root;
     (0..30_000).for_each(|_| _ = harness.start_call(checker, "get_counts", &NoArguments));
-    let calls = ["get_counts", "cancel_offer"].map(|method| harness.start_call(checker, method, &NoArguments));
+    let calls = [
+        harness.start_call(checker, "cancel", &NoArguments),
+        harness.start_urgent_call(checker, "cancel", &NoArguments),
+    ];
     let statuses = calls.map(|call| harness.wait_for_reply::<()>(call).unwrap_err().status());
-    assert_eq!(statuses, [Status::Overloaded, Status::UnknownMethod], "only the cancel reaches the contract");
+    assert_eq!(statuses, [Status::Overloaded, Status::UnknownMethod], "only the urgent call reaches the contract");
 }
 
 #[test]
@@ -124,14 +128,18 @@ fn flood_of_modules_to_one_shard_is_refused_at_the_home() {
     assert_ne!(spawn_on_shard(1), Status::Overloaded);
 }
 
-/// No notice stops a load that is spread over many vats and accounts, so it would all be written to inboxes.
+/// No stop covers a load that is spread over many vats and accounts, so it would all be written to inboxes.
 #[test]
 fn spread_overload_waits_outside_the_inboxes_and_is_refused_at_the_entry() {
-    let mut harness = create_slow_harness(100_000, u64::MAX);
+    let mut harness = create_slow_harness(100_000);
     let mut pairs = Vec::new();
-    for index in 0..64 {
+    for index in 0..3 * 92 {
         let home = harness.create_account(&format!("account-{index}"));
-        pairs.push([2 + index % 9, 1].map(|shard| spawn_checker(&mut harness, home, shard).root));
+        // A worker sheds calls only if most of its receivers are overloaded.
+        let shard = harness.get_vat_id(home).shard().0;
+        if shard > 3 {
+            pairs.push([shard, 1 + index % 3].map(|shard| spawn_checker(&mut harness, home, shard).root));
+        }
     }
     let mut calls = Vec::new();
     for _ in 0..100 {
@@ -154,7 +162,7 @@ fn spread_overload_waits_outside_the_inboxes_and_is_refused_at_the_entry() {
 
 #[test]
 fn spread_overload_of_calls_that_send_nothing_is_refused_before_requests_are_dropped() {
-    let mut harness = create_slow_harness(1, u64::MAX);
+    let mut harness = create_slow_harness(1);
     let mut checkers = Vec::new();
     for index in 0..64 {
         let home = harness.create_account(&format!("account-{index}"));
@@ -162,37 +170,49 @@ fn spread_overload_of_calls_that_send_nothing_is_refused_before_requests_are_dro
         let token = harness.export_token(home, checker).unwrap();
         checkers.push(harness.open_session(token).unwrap());
     }
-    for _ in 0..200 {
+    for _ in 0..300 {
         checkers.repeat(3).into_iter().for_each(|checker| _ = harness.start_call(checker, "get_counts", &NoArguments));
         harness.advance_time(Duration::from_millis(5));
     }
-    assert!(get_metric(&mut harness, 1, "overloaded_calls_total") > 10_000);
+    let refused_count = get_metric(&mut harness, 1, "overloaded_calls_total");
+    assert!(refused_count > 10_000, "{refused_count} calls were refused");
     assert_eq!(get_metric(&mut harness, 1, "dropped_requests_total"), 0);
 }
 
 #[test]
 fn advice_reveals_no_uncommitted_reply() {
-    let mut harness = create_slow_harness(100_000, u64::MAX);
+    let mut options = HarnessOptions { shard_count: 10, ..HarnessOptions::default() };
+    // The account's messages then wait for their windows.
+    (options.kernel.vats.slice_fuel, options.kernel.receive_credit_bytes) = (100_000, 8 << 10);
+    let mut harness = Harness::new(options);
     let home = harness.create_account("alice");
     let shard = harness.get_vat_id(home).shard();
-    let receiver_shard = ShardId(shard.0 % 10 + 1);
-    let [sender, receiver] = [shard.0, receiver_shard.0].map(|id| spawn_checker(&mut harness, home, id).root);
-    (0..1_000).for_each(|_| _ = harness.start_call(sender, "send_messages", &(receiver, 0, 100)));
+    let sender = spawn_checker(&mut harness, home, shard.0).root;
+    let receiver_shards = [0, 1, 2].map(|offset| ShardId((shard.0 + offset) % 10 + 1));
+    let receivers = receiver_shards.map(|shard| spawn_checker(&mut harness, home, shard.0).root);
+    for (stream, receiver) in (0..3).zip(receivers).cycle().take(1_000) {
+        harness.start_call(sender, "send_messages", &(receiver, stream, 100));
+    }
     harness.advance_time(Duration::from_millis(30));
-    for paused_shard in [receiver_shard, shard] {
-        harness.cluster().set_commits_paused(paused_shard, true);
+    for paused_shards in [&receiver_shards[..], &[shard]] {
+        paused_shards.iter().for_each(|&shard| harness.cluster().set_commits_paused(shard, true));
         harness.advance_time(Duration::from_millis(20));
     }
 
-    let (mut busy_turn_counts, deadline) = (Vec::new(), harness.cluster().clock().now + Duration::from_millis(300));
-    while harness.cluster().clock().now < deadline {
-        harness.cluster().run_step(deadline);
-        assert_eq!(harness.cluster().poll_response(), None);
-        if get_metric(&mut harness, shard.0, "pressure_percent") > 50 {
-            busy_turn_counts.push(get_metric(&mut harness, shard.0, "turns_total"));
+    let turn_count = get_metric(&mut harness, shard.0, "turns_total");
+    let run_cluster = |harness: &mut Harness, duration_ms| {
+        let deadline = harness.cluster().clock().now + Duration::from_millis(duration_ms);
+        while harness.cluster().clock().now < deadline {
+            harness.cluster().run_step(deadline);
         }
-    }
-    assert!(busy_turn_counts.first() < busy_turn_counts.last(), "no turn has replied under pressure");
+        Vec::from_iter(std::iter::from_fn(|| harness.cluster().poll_response()))
+    };
+    assert_eq!(run_cluster(&mut harness, 300), []);
+    assert!(get_metric(&mut harness, shard.0, "turns_total") > turn_count, "no turn has replied");
+    harness.cluster().set_commits_paused(shard, false);
+    let has_advice =
+        run_cluster(&mut harness, 10).iter().any(|response| matches!(response, SessionResponse::Throttled { .. }));
+    assert!(has_advice, "no reply has caused advice");
 }
 
 /// Such turns keep a shard behind without any input, and each sends a message that the same slice delivers.

@@ -85,7 +85,13 @@ impl Client {
 
 fn create_call(method: &str, arguments: &dyn Encode) -> Command {
     let payload = encode_payload(arguments).0.into();
-    Command::Call { target_slot: ROOT_SLOT, method: method.into(), payload, handles: Default::default() }
+    Command::Call {
+        target_slot: ROOT_SLOT,
+        method: method.into(),
+        payload,
+        handles: Default::default(),
+        is_urgent: false,
+    }
 }
 
 fn create_account_command() -> Command {
@@ -195,7 +201,7 @@ fn leader_without_a_quorum_holds_bounded_input() {
     (1..=100).for_each(|sequence| _ = client.submit_command(sequence, command.clone()));
     assert!(client.cluster.sum_metric("uncommitted_bytes") < 20 << 20);
     let dropped_count = client.cluster.sum_metric("dropped_requests_total");
-    assert!((45..60).contains(&dropped_count), "{dropped_count}");
+    assert!((60..75).contains(&dropped_count), "{dropped_count}");
     client.cluster.set_commits_paused(ShardId::ROOT, false);
     assert_eq!(client.collect_responses(Duration::from_secs(1)).len() as u64, 100 - dropped_count);
 }
@@ -205,6 +211,7 @@ fn invalid_commands_get_error_replies() {
     let mut client = Client::new();
     let create_raw_call = |target_slot, method_length, payload_bytes, handles: Vec<ClientHandle>| Command::Call {
         target_slot,
+        is_urgent: false,
         method: "m".repeat(method_length),
         payload: vec![0; payload_bytes].into(),
         handles: handles.into(),
@@ -309,7 +316,10 @@ fn session_with_too_many_unconfirmed_events_waits_for_a_confirmation() {
     let (own_object, secret) = (create_own_handle(1), [3; 32]);
     let payload = encode_payload(&(own_object, ByteString(TokenHash::from_secret(&secret).0.into()))).0.into();
     let handles = vec![ClientHandle::Own(1)].into();
-    client.submit_command(1, Command::Call { target_slot: ROOT_SLOT, method: "export_token".into(), payload, handles });
+    client.submit_command(
+        1,
+        Command::Call { target_slot: ROOT_SLOT, method: "export_token".into(), payload, handles, is_urgent: false },
+    );
     let receiver = (client.credential, client.party);
     client.credential.session = client.open_session_with_secret(secret);
 

@@ -61,7 +61,7 @@ fn token_holder_cannot_keep_the_owner_from_built_in_calls() {
     let holder = harness.open_session(token).unwrap();
     let calls = Vec::from_iter((0..10_000).map(|_| harness.start_call(holder, "list_references", &NoArguments)));
     let owner_call = harness.start_call(home, "revoke_token", &(ByteString(token.to_hash().0.into()),));
-    assert_error(harness.wait_for_reply::<()>(calls[9_000]), Status::Overloaded, "too often");
+    assert_error(harness.wait_for_reply::<()>(calls[9_000]), Status::Overloaded, "work_rate");
     assert_eq!(harness.wait_for_reply(owner_call), Ok(()));
 }
 

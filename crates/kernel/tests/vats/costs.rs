@@ -66,6 +66,7 @@ fn create_programs(syscall: Syscall) -> Vec<Program> {
         Syscall::ReportTasks => vec![call(&[&[Literal(1)]])],
         Syscall::GetQuota => vec![call(&[&[Literal(ALICE.0), Literal(1)]]).repeat(10_000)],
         Syscall::SetAccount => vec![call(&[&[Literal(ALICE.0)]]).repeat(10_000)],
+        Syscall::GetOverloadCause => vec![call(&[]).repeat(10_000)],
     }
 }
 

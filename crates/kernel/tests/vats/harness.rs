@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
+use kenvat_kernel::Flow;
 use kenvat_kernel::vats::{
     MessageSink, Quotas, SpawnRequest, Standby, StandbyRole, SystemModules, VatCode, VatContext, VatOptions,
     VatRuntime, Vats,
@@ -12,7 +13,7 @@ use kenvat_protocol::abi::InputKind;
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference, ReplyTarget};
 use kenvat_protocol::state::{MemoryState, ScanVisitor, StateError, StateKey, StateReader, WriteBatch};
 use kenvat_protocol::status::ShardStatus;
-use kenvat_protocol::{AccountId, BatchId, Clock, CodeHash, Role, ShardId, Status, Timestamp, VatId};
+use kenvat_protocol::{AccountId, BatchId, Clock, CodeHash, OverloadCause, Role, ShardId, Status, Timestamp, VatId};
 use kenvat_sandbox::{Engine, EngineOptions};
 
 use crate::program::{Literal, Program, build_module};
@@ -34,8 +35,8 @@ pub struct Sink {
 }
 
 impl MessageSink for Sink {
-    fn admit(&mut self, _: VatId, _: AccountId, _: VatId, _: &[u8]) -> Result<(), Status> {
-        if self.is_overloaded { Err(Status::Overloaded) } else { Ok(()) }
+    fn admit_call(&mut self, _: VatId, _: Flow, _: bool) -> Result<(), OverloadCause> {
+        if self.is_overloaded { Err(OverloadCause::FlowQueue) } else { Ok(()) }
     }
 
     fn send(&mut self, message: Message) {
@@ -268,6 +269,10 @@ impl Harness {
         self.apply(|vats, context| vats.set_quotas(account, quotas, context));
     }
 
+    pub fn find_stop(&mut self, target: VatId, account: AccountId) -> Option<OverloadCause> {
+        self.apply(|vats, context| vats.find_stop(Flow { target, account }, context.state)).map(|(_, cause)| cause)
+    }
+
     pub fn get_status(&self) -> ShardStatus {
         let mut status = ShardStatus::default();
         self.vats.collect_status(&mut status);
@@ -295,7 +300,7 @@ pub fn create_remote_object(object_id: u64) -> Reference {
 /// Returns a call of method `run` from [`CALLER`], with call id 1.
 pub fn create_object_call(target: ObjectReference, program: &Program) -> Message {
     let reply = Some(create_reply_target(1));
-    let kind = MessageKind::Call { target, method: "run".into(), reply, is_pre_admitted: false };
+    let kind = MessageKind::Call { target, method: "run".into(), reply, is_pre_admitted: false, is_urgent: false };
     Message { sender: CALLER, account: ALICE, kind, references: Default::default(), payload: program.encode() }
 }
 

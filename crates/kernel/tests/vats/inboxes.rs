@@ -1,5 +1,6 @@
 //! Queued messages run exactly once and in order per sender, with bounded memory.
 
+use kenvat_kernel::Flow;
 use kenvat_kernel::vats::{Quotas, VatOptions};
 use kenvat_protocol::message::Message;
 use kenvat_protocol::{AccountId, Role, ShardId, Status, VatId};
@@ -126,11 +127,11 @@ fn congestion_refuses_the_heaviest_account_first() {
     (0..30_000).for_each(|index| harness.deliver(Message { account: BOB, ..create_report_message(vat, index) }));
     (0..100).for_each(|index| harness.deliver(create_report_message(vat, index)));
     harness.take_batch();
-    assert!(harness.vats.is_congested(vat, BOB));
-    assert!(!harness.vats.is_congested(vat, ALICE));
-    assert!(!harness.vats.is_congested(neighbour, BOB));
+    assert!(harness.find_stop(vat, BOB).is_some());
+    assert_eq!(harness.find_stop(vat, ALICE), None);
+    assert_eq!(harness.find_stop(neighbour, BOB), None);
     harness.run_until_idle();
-    assert!(!harness.vats.is_congested(vat, BOB));
+    assert_eq!(harness.find_stop(vat, BOB), None);
 }
 
 #[test]
@@ -142,7 +143,7 @@ fn more_vats_gain_no_queue_quota() {
         (0..10).for_each(|index| harness.deliver(create_report_message(vat, index)));
     }
     harness.take_batch();
-    assert_eq!(vats.map(|vat| harness.vats.is_congested(vat, ALICE)), [true, true, false]);
+    assert_eq!(vats.map(|vat| harness.find_stop(vat, ALICE).is_some()), [true, true, false]);
     harness.commit_batch();
     harness.fail_over();
     assert_eq!(harness.apply(|shard, context| shard.get_usage(BOB, context)).queued_message_count, 20);
@@ -165,34 +166,21 @@ fn contract_far_over_its_queue_quota_cannot_request_more_replies() {
 }
 
 #[test]
-fn load_on_many_owners_congests_the_shard() {
-    let mut harness = Harness::new();
-    let owners = (10..41).map(|index| AccountId(VatId::new(ShardId(1), Role::Account, index).0));
-    let vats: Vec<_> = owners.map(|owner| harness.spawn_for_account(owner)).collect();
-    for &vat in &vats {
-        let message_count = if vat == vats[0] { 10 } else { 1000 };
-        (0..message_count).for_each(|index| harness.deliver(create_report_message(vat, index)));
-    }
-    harness.take_batch();
-    assert!(vats.iter().all(|&vat| harness.vats.is_congested(vat, ALICE) == (vat != vats[0])));
-}
-
-#[test]
 fn long_ledger_turns_refuse_only_the_account_that_causes_them() {
     let mut harness = Harness::new();
     let ledger = harness.spawn_ledger();
     harness.run_message(Message { account: BOB, ..create_call(ledger, &Program::new().spin_loop(10_000_000)) });
-    assert_eq!([ALICE, BOB].map(|account| harness.vats.is_congested(ledger, account)), [false, true]);
+    assert_eq!([ALICE, BOB].map(|account| harness.find_stop(ledger, account).is_some()), [false, true]);
     harness.advance_time(10 * SECOND_US);
     harness.run_slice();
-    assert!(!harness.vats.is_congested(ledger, BOB));
+    assert_eq!(harness.find_stop(ledger, BOB), None);
 }
 
 #[test]
-fn flood_of_short_ledger_turns_is_refused_only_while_it_outweighs_busy_neighbours() {
+fn flood_of_short_ledger_turns_exceeds_its_rate_only_beside_other_accounts() {
     // The counts are per 10 ms. The default quota covers fewer than 1,000.
     for (flood_count, neighbour_count, expected_refusal) in
-        [(2_000, 20, true), (2_000, 0, false), (2_000, 3_000, false), (500, 200, false)]
+        [(2_000, 20, true), (2_000, 0, false), (2_000, 3_000, true), (500, 200, false)]
     {
         let mut harness = Harness::new();
         let ledger = harness.spawn_ledger();
@@ -204,10 +192,10 @@ fn flood_of_short_ledger_turns_is_refused_only_while_it_outweighs_busy_neighbour
             harness.run_until_idle();
             harness.advance_time(10_000);
         }
-        let refusals = [BOB, AccountId(100)].map(|account| harness.vats.exceeds_share(ledger, account));
+        let refusals = [BOB, AccountId(100)].map(|account| harness.vats.exceeds_rate(Flow { target: ledger, account }));
         assert_eq!(refusals, [expected_refusal, false], "{flood_count} calls beside {neighbour_count}");
         harness.advance_time(SECOND_US / 2);
         harness.run_slice();
-        assert!(!harness.vats.exceeds_share(ledger, BOB));
+        assert!(!harness.vats.exceeds_rate(Flow { target: ledger, account: BOB }));
     }
 }

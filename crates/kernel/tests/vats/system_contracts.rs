@@ -2,6 +2,7 @@
 
 use std::mem::offset_of;
 
+use kenvat_kernel::Flow;
 use kenvat_kernel::vats::{Quotas, VatOptions};
 use kenvat_protocol::abi::{InputHeader, InputKind, PEER_OBJECT, Quota, SEND_ADMIT_NOW, SEND_PRE_ADMITTED, Syscall};
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, ReplyTarget};
@@ -183,5 +184,5 @@ fn popular_agent_is_not_refused_for_deciding_the_offers_of_others() {
         harness.advance_time(10_000);
     }
     let flows = [(ledger, agent), (ledger, flooder)];
-    assert_eq!(flows.map(|(vat, account)| harness.vats.exceeds_share(vat, account)), [false, true]);
+    assert_eq!(flows.map(|(vat, account)| harness.vats.exceeds_rate(Flow { target: vat, account })), [false, true]);
 }

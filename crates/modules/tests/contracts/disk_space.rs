@@ -127,7 +127,7 @@ fn burst_of_large_receipts_reaches_a_client_whose_shard_was_down() -> Result {
     market.cluster().set_storage_allowance(StorageAllowance { spare_bytes: None, shard_reserve_bytes: 0 });
     market.cluster().stop_shard(client_shard);
     market.advance_time(2 * OFFER_TIMEOUT);
-    assert!(market.cluster().sum_metric("held_reply_bytes") > 4 << 20);
+    assert!(market.cluster().sum_metric("waiting_bytes") > 4 << 20);
     market.cluster().start_shard(client_shard);
     for (key, call) in (0..).zip(calls) {
         assert_eq!(market.wait_for_reply(call), Ok(create_refund_receipt(list_items(key), "expired")));
@@ -148,7 +148,8 @@ fn every_deposit_reaches_a_listener_whose_session_is_full() -> Result {
     let calls = [(); 2_000].map(|()| market.start_call(source, "transfer", &(destination, 1, "m".repeat(256))));
     let deposit_count = calls.into_iter().filter(|&call| market.wait_for_reply::<()>(call).is_ok()).count();
     market.run_until_idle();
-    assert!(deposit_count > 1_000, "only {deposit_count} deposits have succeeded");
+    // The quota covers about 250 notifications. Those on their way exceed it, and then the ledger refuses deposits.
+    assert!((400..1_000).contains(&deposit_count), "{deposit_count} deposits have succeeded");
     assert_eq!(std::iter::from_fn(|| market.poll_message(purse)).count(), deposit_count);
     Ok(())
 }

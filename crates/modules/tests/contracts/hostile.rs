@@ -253,8 +253,8 @@ fn order_book_loses_no_order_when_cancels_race_its_settlements() -> Result {
 #[test]
 fn agent_retries_the_decisions_that_a_congested_escrow_refuses() -> Result {
     let mut options = HarnessOptions { shard_count: 1, ..HarnessOptions::default() };
-    // With little credit, the agent's proposals outpace the shard's channel to itself. The budget grows to 32 KiB.
-    options.kernel.receive_credit_bytes = 4 << 10;
+    // With short slices, the agent's proposals outpace the escrow.
+    options.kernel.vats.slice_fuel = 1;
     let mut market = Market::new(options);
     let (purse, agent) = (market.open_ledger(Supply::Units(10_000)).treasury, market.spawn_example(SWAP_AGENT).root);
     let (administration, agent_vat) = (market.administration(), market.get_vat_id(agent).0);
@@ -267,6 +267,7 @@ fn agent_retries_the_decisions_that_a_congested_escrow_refuses() -> Result {
         }
     }
     assert_eq!(market.cluster().sum_metric("overloaded_calls_total"), 0);
+    market.set_quota("alice", "max_queued_messages", 100);
     market.call::<()>(administration, "resume_vat", &(agent_vat,))?;
     offers.into_iter().for_each(|offer| assert_eq!(market.wait_for_receipt(offer), Ok(create_payout_receipt(1))));
     assert!(market.cluster().sum_metric("overloaded_calls_total") > 0, "no proposal was refused");

@@ -177,7 +177,8 @@ impl Market {
     }
 
     pub fn cancel_offer(&mut self, offer: MadeOffer) -> Result {
-        self.call(offer.purse, "cancel_offer", &(offer.key,))
+        let call = self.start_urgent_call(offer.purse, "cancel_offer", &(offer.key,));
+        self.wait_for_reply(call)
     }
 
     pub fn wait_for_receipt(&mut self, offer: MadeOffer) -> Result<Receipt> {

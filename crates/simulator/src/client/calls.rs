@@ -123,7 +123,13 @@ impl Object<'_> {
     ) -> impl Future<Output = Result<T, CallError>> + use<T> {
         let (payload, handles) = encode_payload(arguments);
         let handles = handles.iter().map(|handle| ClientHandle::Slot(handle.value)).collect();
-        let command = Command::Call { target_slot: self.slot, method: method.into(), payload: payload.into(), handles };
+        let command = Command::Call {
+            target_slot: self.slot,
+            method: method.into(),
+            payload: payload.into(),
+            handles,
+            is_urgent: false,
+        };
         self.session.submit_command(method, command)
     }
 

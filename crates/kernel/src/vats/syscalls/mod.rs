@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use kenvat_protocol::abi::{Handle, InputKind, MAX_LOG_BYTES, MAX_PAYLOAD_BYTES, Quota, Syscall};
 use kenvat_protocol::message::{Message, ObjectReference};
 use kenvat_protocol::state::{StateError, StateReader};
-use kenvat_protocol::{AccountId, Status, VatId};
+use kenvat_protocol::{AccountId, OverloadCause, Status, VatId};
 use kenvat_sandbox::{Guest, Host, TurnFailure};
 use rand::RngCore;
 use rand_chacha::ChaCha12Rng;
@@ -143,6 +143,8 @@ pub struct TurnHost<'a> {
 
     /// The quota that has refused a syscall only because the storage allowance lowers it.
     pub lowered_quota: Option<&'static str>,
+    /// Why the turn's last call was refused with [`Status::Overloaded`].
+    pub overload_cause: Option<OverloadCause>,
     pub effects: &'a mut TurnEffects,
     pub accounts: &'a mut Accounts,
     pub state: &'a mut dyn StateReader,
@@ -215,6 +217,7 @@ impl TurnHost<'_> {
             Syscall::GetRandom => self.write_random_bytes(guest.read_words(arguments)?, guest),
             Syscall::WriteState => self.write_state(guest.read_words(arguments)?, guest),
             Syscall::GetQuota => self.get_quota(guest.read_words(arguments)?),
+            Syscall::GetOverloadCause => Ok(self.overload_cause.map_or(0, |cause| cause as u64)),
             Syscall::SetAccount => self.set_account(guest.read_words(arguments)?),
             Syscall::ReportTasks => self.report_tasks(guest.read_words(arguments)?),
             Syscall::Reject => self.reject_call(guest.read_words(arguments)?, guest),

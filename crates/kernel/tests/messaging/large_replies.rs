@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use kenvat_harness::interface::ByteString;
-use kenvat_harness::{Handle, Harness, HarnessOptions, NoArguments, Result, ShardId, SpawnOptions, SpawnedVat, Status};
-use kenvat_kernel::StorageAllowance;
+use kenvat_harness::{
+    Handle, Harness, HarnessOptions, NoArguments, PendingCall, Result, ShardId, SpawnOptions, SpawnedVat, Status,
+};
 use kenvat_modules::HOSTILE;
 use kenvat_protocol::session::SessionKey;
 
@@ -12,19 +13,15 @@ use crate::queue_quotas::call_without_confirming;
 use crate::support::{assert_error, get_usage, measure_settled_state, set_quota};
 
 const REPLY_BYTES: usize = 200_000;
-const WINDOW_BYTES: usize = 512 << 10;
+/// What is in flight when a stop arrives: a window of 512 KiB, which one reply can overdraw, and another in the session's quota.
+const WINDOW_BYTES: usize = (768 << 10) + 2 * REPLY_BYTES;
 const HELD_BYTES: usize = 3 << 20;
 const QUOTA_BYTES: usize = 4 << 20;
 
 fn create_harness() -> Harness {
     let mut options = HarnessOptions::default();
-    options.kernel.max_outbox_bytes = HELD_BYTES as u64;
+    options.kernel.max_waiting_bytes = HELD_BYTES as u64;
     Harness::new(options)
-}
-
-fn use_small_windows(harness: &mut Harness) {
-    let allowance = StorageAllowance { spare_bytes: None, shard_reserve_bytes: 8 * WINDOW_BYTES as u64 };
-    harness.cluster().set_storage_allowance(allowance);
 }
 
 fn spawn_hostile(harness: &mut Harness, home: Handle, shard: u32) -> SpawnedVat {
@@ -32,17 +29,25 @@ fn spawn_hostile(harness: &mut Harness, home: Handle, shard: u32) -> SpawnedVat 
     harness.spawn_with_options(home, HOSTILE, &NoArguments, options).unwrap()
 }
 
-fn answer_all_calls(harness: &mut Harness, callee: Handle) {
-    while harness.call::<usize>(callee, "answer_calls", &(5, REPLY_BYTES)).unwrap() > 0 {
-        harness.run_until_idle();
+/// Returns the call of `answer_calls` that waits because the results before it are not consumed.
+fn answer_all_calls(harness: &mut Harness, callee: Handle) -> Option<PendingCall> {
+    loop {
+        let call = harness.start_call(callee, "answer_calls", &(5, REPLY_BYTES));
+        harness.advance_time(Duration::from_secs(2));
+        match harness.poll_reply::<usize>(call).map(Result::unwrap) {
+            None => return Some(call),
+            Some(0) => return None,
+            Some(_) => {}
+        }
     }
 }
 
 /// Calls `target`, and has it answered through `callee`, which is another reference to it. Returns the result's size.
 fn request_large_reply(harness: &mut Harness, target: Handle, callee: Handle) -> Result<usize> {
     let call = harness.start_call(target, "withhold_reply", &NoArguments);
-    harness.run_until_idle();
-    answer_all_calls(harness, callee);
+    harness.advance_time(Duration::from_millis(100));
+    // The callee answers the newest call first.
+    harness.call::<usize>(callee, "answer_calls", &(1, REPLY_BYTES))?;
     harness.wait_for_reply::<ByteString>(call).map(|value| value.0.len())
 }
 
@@ -50,7 +55,11 @@ fn request_large_reply(harness: &mut Harness, target: Handle, callee: Handle) ->
 fn assert_bounded_growth(harness: &mut Harness, initial_bytes: usize) {
     let added_bytes = measure_settled_state(harness).1 - initial_bytes;
     let expected_bytes = QUOTA_BYTES + WINDOW_BYTES + HELD_BYTES;
-    assert!(added_bytes.abs_diff(expected_bytes) < 3 * REPLY_BYTES, "the state grew by {added_bytes} bytes");
+    // The last turn that runs adds five replies.
+    assert!(
+        (QUOTA_BYTES + HELD_BYTES..expected_bytes + 5 * REPLY_BYTES).contains(&added_bytes),
+        "the state grew by {added_bytes} bytes"
+    );
 }
 
 #[test]
@@ -61,14 +70,14 @@ fn colluding_callee_cannot_fill_an_unconfirmed_session() {
     let callee = spawn_hostile(&mut harness, bob, 1).root;
     let target = harness.share_reference(callee, alice).unwrap();
     let token = harness.export_token(alice, target).unwrap();
-    use_small_windows(&mut harness);
     call_without_confirming(&mut harness, token, SessionKey([0; 16]), ("withhold_reply", &NoArguments), 300, 299);
+    let other_root = harness.export_token(bob, callee).and_then(|token| harness.open_session(token)).unwrap();
     let initial_bytes = measure_settled_state(&mut harness).1;
-    answer_all_calls(&mut harness, callee);
+    let kept_call = answer_all_calls(&mut harness, other_root).expect("the callee cannot save all results");
     assert_bounded_growth(&mut harness, initial_bytes);
 
     let root = harness.open_session(token).unwrap();
-    assert_error(request_large_reply(&mut harness, root, callee), Status::Overloaded, "unconsumed replies");
+    assert_error(harness.call::<()>(root, "withhold_reply", &NoArguments), Status::Overloaded, "unconsumed replies");
     assert_eq!(request_large_reply(&mut harness, callee, callee), Ok(REPLY_BYTES));
     // The same sessions still get the large replies of another owner's contracts.
     let carol = harness.create_account("carol");
@@ -79,7 +88,7 @@ fn colluding_callee_cannot_fill_an_unconfirmed_session() {
 
     let token_hash = ByteString(kenvat_protocol::TokenHash::from_secret(&token.secret).0.into());
     harness.call::<()>(alice, "revoke_token", &(token_hash,)).unwrap();
-    harness.advance_time(Duration::from_secs(1));
+    harness.wait_for_reply::<usize>(kept_call).unwrap();
     assert_eq!(request_large_reply(&mut harness, target, callee), Ok(REPLY_BYTES));
 }
 
@@ -93,23 +102,26 @@ fn replies_to_a_suspended_contract_are_bounded_across_failovers() {
     assert_eq!(harness.call(caller, "send_calls", &(target, 300)), Ok(300));
     let (administration, vat) = (harness.administration(), harness.get_vat_id(caller).0);
     harness.call::<()>(administration, "suspend_vat", &(vat,)).unwrap();
+    let other_root = harness.export_token(bob, callee).and_then(|token| harness.open_session(token)).unwrap();
     harness.call::<usize>(callee, "answer_calls", &(1, REPLY_BYTES)).unwrap();
     let initial_bytes = measure_settled_state(&mut harness).1 - REPLY_BYTES;
     for _ in 0..60 {
+        harness.start_call(other_root, "answer_calls", &(5, REPLY_BYTES));
+        harness.advance_time(Duration::from_millis(100));
+        // The last stop is then known only to the queue that waits for it.
         harness.crash_all_shards();
-        use_small_windows(&mut harness);
-        harness.call::<usize>(callee, "answer_calls", &(5, REPLY_BYTES)).unwrap();
     }
     assert_bounded_growth(&mut harness, initial_bytes);
     for _ in 0..20 {
         assert_eq!(request_large_reply(&mut harness, target, callee), Ok(REPLY_BYTES), "sessions have their own flow");
     }
 
-    let turn_count = harness.cluster().sum_metric("turns_total");
+    let count_turns = |harness: &mut Harness| harness.cluster().get_statuses().next().unwrap().metrics["turns_total"];
+    let turn_count = count_turns(&mut harness);
     harness.call::<()>(administration, "resume_vat", &(vat,)).unwrap();
-    harness.advance_time(Duration::from_secs(5));
+    harness.advance_time(Duration::from_secs(30));
     assert_eq!(get_usage(&mut harness, alice)["queued_reply_bytes"], 0);
-    assert_eq!(harness.cluster().sum_metric("turns_total") - turn_count, 300, "every call has its one reply");
+    assert_eq!(count_turns(&mut harness) - turn_count, 300, "every call has its one reply");
     assert_eq!(request_large_reply(&mut harness, target, callee), Ok(REPLY_BYTES));
 }
 
@@ -120,22 +132,21 @@ fn answer_during_outage(mut harness: Harness) -> Vec<Result<ByteString>> {
     assert_ne!(alice_shard, bob_shard);
     let callee = spawn_hostile(&mut harness, bob, bob_shard.0).root;
     let target = harness.share_reference(callee, alice).unwrap();
-    use_small_windows(&mut harness);
     // The callee answers the newest call first.
     let [last_answered_call, calls @ ..] =
         [(); 101].map(|()| harness.start_call(target, "withhold_reply", &NoArguments));
     harness.run_until_idle();
     harness.cluster().stop_shard(alice_shard);
-    while harness.call::<usize>(callee, "answer_calls", &(10, REPLY_BYTES)).unwrap() > 1 {}
+    (0..10).for_each(|_| _ = harness.start_call(callee, "answer_calls", &(10, REPLY_BYTES)));
+    harness.advance_time(Duration::from_secs(1));
     harness.cluster().crash_shard(bob_shard);
-    use_small_windows(&mut harness);
-    harness.call::<usize>(callee, "answer_calls", &(1, 1)).unwrap();
+    harness.start_call(callee, "answer_calls", &(1, 1));
     harness.advance_time(Duration::from_secs(10));
-    assert!(harness.cluster().sum_metric("held_reply_bytes") >= HELD_BYTES as u64);
+    assert!(harness.cluster().sum_metric("waiting_bytes") >= HELD_BYTES as u64);
 
     harness.cluster().start_shard(alice_shard);
     harness.wait_for_reply::<ByteString>(last_answered_call).unwrap();
-    assert_eq!(harness.cluster().sum_metric("held_reply_bytes"), 0);
+    assert_eq!(harness.cluster().sum_metric("waiting_bytes"), 0);
     calls.map(|call| harness.poll_reply(call).expect("the small reply has overtaken no large one")).into()
 }
 
@@ -147,11 +158,10 @@ fn burst_of_large_replies_for_an_unavailable_shard_arrives_whole_and_in_order() 
 }
 
 #[test]
-fn results_beyond_the_space_for_held_replies_become_errors() {
-    let (delivered, discarded): (Vec<_>, Vec<_>) =
-        answer_during_outage(create_harness()).into_iter().partition(Result::is_ok);
-    assert_eq!(delivered.len(), WINDOW_BYTES.div_ceil(REPLY_BYTES) + HELD_BYTES.div_ceil(REPLY_BYTES));
-    discarded.into_iter().for_each(|result| assert_error(result, Status::Abandoned, "the call has run"));
+fn callee_waits_while_its_results_have_no_space_and_loses_none() {
+    for result in answer_during_outage(create_harness()) {
+        assert_eq!(result.unwrap().0.len(), REPLY_BYTES);
+    }
 }
 
 #[test]

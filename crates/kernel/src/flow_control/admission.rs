@@ -1,0 +1,150 @@
+//! Refuses a new call before it is saved, and postpones the work that would add to a full queue.
+
+use kenvat_protocol::message::ReplyTarget;
+use kenvat_protocol::{AccountId, Clock, OverloadCause, Role, Status, VatId};
+
+use super::backlog::MAX_WAIT;
+use super::flow::is_trusted;
+use super::queues::SpaceOwner;
+use super::{Flow, FlowControl, LoadShedder};
+use crate::channels::Channels;
+use crate::vats::Refusal;
+
+/// An account's own queue delays no other account, so it may hold this multiple of [`MAX_WAIT`].
+const OWN_WAIT_FACTOR: u32 = 2;
+
+/// Returns the error of a call that `cause` has refused.
+#[cold]
+pub fn create_overload_refusal(cause: OverloadCause) -> Refusal {
+    let explanation = match cause {
+        OverloadCause::FlowQueue => "the account sends to the target's shard faster than its share permits",
+        OverloadCause::QueueSize => "too many of the account's messages wait for the target's shard",
+        OverloadCause::ShardBacklog => "the target's shard gets more calls than it can run",
+        OverloadCause::InboxShare => "too many of the account's calls wait for the target",
+        OverloadCause::QueueQuota => {
+            "the waiting calls of the account or of the target's owner exceed max_queued_messages"
+        }
+        OverloadCause::SessionFull => "the client has too many unconfirmed events or references",
+        OverloadCause::UnconsumedReplies => {
+            "the account has too many unconsumed replies; confirm its sessions' events, or resume its contracts"
+        }
+        OverloadCause::WorkRate => "the account has caused too much work in built-in objects or ledgers",
+        OverloadCause::LoadShedding => "the cluster admits only a part of the calls",
+        OverloadCause::MemoryBudget => "the worker's memory budget is exceeded",
+        OverloadCause::VatBusy => "the vat has not run its Start turn",
+    };
+    Refusal::new(Status::Overloaded, format!("{cause}: {explanation}; retry later"))
+}
+
+impl FlowControl {
+    /// Counts a refusal for the metrics, and returns its cause.
+    #[cold]
+    pub fn count_refusal(&mut self, cause: OverloadCause) -> OverloadCause {
+        *self.refusal_counts.entry(cause).or_default() += 1;
+        cause
+    }
+
+    /// Decides on a new call of `sender` in `flow`. An urgent one has twice each limit.
+    #[inline]
+    pub fn admit_call(
+        &mut self,
+        sender: VatId,
+        flow: Flow,
+        is_urgent: bool,
+        channels: &Channels,
+    ) -> Result<(), OverloadCause> {
+        match self.find_overload(sender, flow, 1 + u32::from(is_urgent), channels) {
+            None => Ok(()),
+            Some(cause) => Err(self.count_refusal(cause)),
+        }
+    }
+
+    /// Decides on a client's call before [`Self::admit_call`]. `account` sends the messages that it causes. A call to a
+    /// built-in object has none, so that an operator can act during an overload.
+    #[inline]
+    pub fn admit_request(
+        &mut self,
+        account: Option<AccountId>,
+        is_urgent: bool,
+        shedder: &LoadShedder,
+        clock: Clock,
+    ) -> Result<(), OverloadCause> {
+        let (Some(account), max_wait) = (account, MAX_WAIT * (1 + u32::from(is_urgent))) else { return Ok(()) };
+        let cause = if self.request_wait.for_other_accounts > max_wait {
+            OverloadCause::ShardBacklog
+        } else if self.request_wait.total > max_wait {
+            OverloadCause::FlowQueue
+        } else if !is_urgent && !shedder.admit_call(account, clock) {
+            OverloadCause::LoadShedding
+        } else {
+            return Ok(());
+        };
+        Err(self.count_refusal(cause))
+    }
+
+    #[inline]
+    fn find_overload(&mut self, sender: VatId, flow: Flow, factor: u32, channels: &Channels) -> Option<OverloadCause> {
+        let (can_wait, peer, now) = (!is_trusted(sender), flow.target.shard(), self.now);
+        for (_, stop) in self.stops.find_stops(flow) {
+            // A vat that is only slow lifts its stop soon, so an urgent call waits for that.
+            if stop.cause.is_some() && (!can_wait || factor == 1 || stop.start + MAX_WAIT * factor <= now) {
+                return stop.cause;
+            }
+        }
+        let limit_bytes = self.get_waiting_limit();
+        let has_space = self.queues.has_space(SpaceOwner::from_call(flow), limit_bytes, (2 / factor).into())
+            && (can_wait || channels.get_spilled_bytes(peer) < limit_bytes);
+        if !has_space {
+            return Some(OverloadCause::QueueSize);
+        }
+        let is_behind = self.queues.get_length((sender, flow.target)) > 0;
+        if is_behind && !can_wait && !self.scheduled_pairs.contains_key(&(sender, flow.target)) {
+            // It would take the caller's space behind replies that the receiver does not consume.
+            return Some(OverloadCause::UnconsumedReplies);
+        }
+        if can_wait
+            && let Some(waiting) = self.windows.find_waiting(flow.widen_to_shard())
+            && let length = waiting.length
+            && waiting.update_backlog(flow, channels, now).is_too_long(length, (OWN_WAIT_FACTOR * factor).into())
+        {
+            return Some(OverloadCause::FlowQueue);
+        }
+        // A call of a system contract continues work that has been admitted.
+        (can_wait && channels.is_backlog_too_long(peer, factor.into())).then_some(OverloadCause::ShardBacklog)
+    }
+
+    #[inline]
+    fn get_waiting_limit(&self) -> u64 {
+        self.storage_allowance.lower_limit(self.max_waiting_bytes, 1)
+    }
+
+    /// Decides whether a call may run whose reply would go from `vat` to `target`, in a turn that is charged to `account`.
+    /// New calls can fill half of the caller's space. The rest is for the results of calls that have run.
+    #[inline]
+    pub fn admit_turn(
+        &mut self,
+        vat: VatId,
+        account: AccountId,
+        target: ReplyTarget,
+        is_urgent: bool,
+    ) -> Result<(), OverloadCause> {
+        let (owner, divisor) = (SpaceOwner::from_reply(vat, account, target), if is_urgent { 1 } else { 2 });
+        if self.queues.has_space(owner, self.get_waiting_limit(), divisor) {
+            return Ok(());
+        }
+        Err(self.count_refusal(OverloadCause::UnconsumedReplies))
+    }
+
+    /// Returns whether a contract's large reply can be saved. If not, its turn is undone and runs later.
+    pub fn has_reply_space(&self, vat: VatId, account: AccountId, target: ReplyTarget) -> bool {
+        self.queues.has_space(SpaceOwner::from_reply(vat, account, target), self.get_waiting_limit(), 1)
+    }
+
+    /// Returns whether system contracts have overdrawn a flow of `account` to vats with `role`, on a shard that answers.
+    /// The inputs that would add to it are then postponed.
+    #[inline]
+    pub fn is_overdrawn(&self, account: AccountId, role: Role, channels: &Channels) -> bool {
+        let is_live = |flow: &Flow| flow.target.role() == Some(role) && channels.is_live(flow.target.shard(), self.now);
+        self.windows.list_overdrawn_flows(account).iter().any(is_live)
+    }
+}

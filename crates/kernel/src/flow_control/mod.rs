@@ -1,0 +1,333 @@
+//! Every decision that a message waits or that a call is refused. `docs/flow-control.md` describes the rules.
+//!
+//! A channel is one FIFO for all accounts, so a backlog that has entered it is ahead of everyone. Each account's
+//! [flow](Flow) therefore has a window of unacknowledged messages, and the excess waits durably at the sender before it
+//! gets a sequence number. Receivers size the windows, and stop the flows whose messages they cannot consume.
+
+mod admission;
+mod backlog;
+mod feedback;
+mod flow;
+mod grants;
+mod load_shedding;
+mod migration;
+mod queues;
+mod receiver;
+mod request_queue;
+mod stops;
+mod window_controller;
+mod windows;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use kenvat_protocol::defect::{Defect, is_injected};
+use kenvat_protocol::message::Message;
+use kenvat_protocol::state::{StateError, StateReader, WriteBatch};
+use kenvat_protocol::status::{ShardStatus, add_metric};
+use kenvat_protocol::{BatchId, HashMap, OverloadCause, Role, ShardId, Timestamp};
+
+pub use self::admission::create_overload_refusal;
+pub use self::backlog::Backlog;
+use self::feedback::{Feedback, GrantRequest};
+pub use self::feedback::{decode_feedback, is_feedback};
+pub use self::flow::{Charge, Class, Flow, MAX_SMALL_REPLY_BYTES};
+pub use self::grants::GrantBudget;
+pub use self::load_shedding::{LoadShedder, Pressure, UPDATE_INTERVAL, compute_pressure};
+use self::migration::Migration;
+use self::queues::{Pair, WaitingQueues};
+pub use self::receiver::FlowReceiver;
+pub use self::request_queue::{RequestQueue, RequestWait};
+use self::stops::Stops;
+use self::windows::Windows;
+use crate::KernelOptions;
+use crate::channels::{Channels, IMPLICIT_CREDIT_BYTES};
+use crate::storage_allowance::StorageAllowance;
+
+/// One step sends about this much of the waiting messages, as windows count it.
+const RELEASE_STEP_BYTES: u64 = 1 << 20;
+
+/// Where the messages go that flow control lets pass.
+pub struct Transport {
+    shard: ShardId,
+    pub channels: Channels,
+    /// Messages for this shard that must be delivered within the open batch.
+    pub immediate_messages: VecDeque<Message>,
+}
+
+impl Transport {
+    pub fn new(shard: ShardId, channels: Channels) -> Self {
+        Self { shard, channels, immediate_messages: VecDeque::new() }
+    }
+}
+
+/// The sending side of one shard.
+pub struct FlowControl {
+    /// The time of the current operation.
+    pub now: Timestamp,
+    pub storage_allowance: StorageAllowance,
+    /// How long the client request that the shard is handling has waited for it.
+    pub request_wait: RequestWait,
+    max_waiting_bytes: u64,
+    windows: Windows,
+    queues: WaitingQueues,
+    stops: Stops,
+    /// For each queue that is not parked at a stop, the flow for whose window it waits.
+    scheduled_pairs: HashMap<Pair, Flow>,
+    migration: Option<Migration>,
+    /// What the open batch tells each shard.
+    feedback: BTreeMap<ShardId, Vec<Feedback>>,
+    /// The requests for grants that have arrived since the last slice, each after its sender.
+    received_requests: Vec<(ShardId, GrantRequest)>,
+    next_pressure_report: Timestamp,
+    refusal_counts: BTreeMap<OverloadCause, u64>,
+    waited_message_count: u64,
+}
+
+impl FlowControl {
+    pub fn open(state: &mut dyn StateReader, options: &KernelOptions, now: Timestamp) -> Result<Self, StateError> {
+        let (queues, mut stops) = (WaitingQueues::open(state)?, Stops::default());
+        // Stops are not saved, so each failover would otherwise add a window to a full receiver.
+        for (pair, account) in queues.list_queues() {
+            stops.park_pair(Flow { target: pair.1, account }, pair, now);
+        }
+        Ok(Self {
+            now,
+            storage_allowance: StorageAllowance::default(),
+            request_wait: RequestWait::default(),
+            max_waiting_bytes: options.max_waiting_bytes,
+            windows: Windows::default(),
+            queues,
+            stops,
+            scheduled_pairs: HashMap::default(),
+            migration: Migration::open(state)?,
+            feedback: BTreeMap::new(),
+            received_requests: Vec::new(),
+            next_pressure_report: now,
+            refusal_counts: BTreeMap::new(),
+            waited_message_count: 0,
+        })
+    }
+
+    /// Without grants, one account's flows from all shards together fill its largest share of a receiver's budget.
+    pub fn set_shard_count(&mut self, shard_count: u32, options: &KernelOptions) {
+        let window_bytes = (options.receive_credit_bytes / *grants::SHARE_COUNTS.start() as u32 / shard_count.max(1))
+            .min(IMPLICIT_CREDIT_BYTES);
+        self.windows.implicit_bytes = window_bytes.max(options.min_window_bytes).max(1).into();
+    }
+
+    /// Passes `message` to `transport`, or saves it with the open batch until it may follow.
+    #[inline]
+    pub fn send_message(&mut self, message: Message, transport: &mut Transport) {
+        let (charge, pair) = (Charge::from_message(&message), (message.sender, message.receiver()));
+        let is_immediate = crate::router::is_immediate(&message, transport.shard);
+        let is_behind = self.queues.get_length(pair) > 0 || (self.migration.is_some() && !flow::is_trusted(pair.1));
+        let must_wait = is_behind
+            || self.find_stopped_flow(charge).is_some()
+            || (needs_window(charge, is_immediate) && !self.windows.is_open(charge.flow.widen_to_shard(), self.now));
+        if must_wait {
+            self.enqueue_message(&message, charge);
+        } else {
+            transmit_message(message, charge, is_immediate, &mut self.windows, transport, self.now);
+        }
+    }
+
+    #[inline]
+    fn find_stopped_flow(&self, charge: Charge) -> Option<Flow> {
+        find_stopped_flow(&self.stops, charge)
+    }
+
+    #[cold]
+    fn enqueue_message(&mut self, message: &Message, charge: Charge) {
+        let pair = (message.sender, message.receiver());
+        self.queues.push_message(message);
+        self.waited_message_count += 1;
+        if self.queues.get_length(pair) == 1 {
+            self.schedule_pair(pair, charge);
+        } else if let Some(waiting) = self.scheduled_pairs.get(&pair).and_then(|&flow| self.windows.find_waiting(flow))
+        {
+            waiting.length += 1;
+        }
+    }
+
+    /// Tells `shedder` how long the shard's queues are. Call it in every iteration.
+    pub fn report_pressures(&mut self, shedder: &mut LoadShedder, channels: &Channels) {
+        let now = self.now;
+        if self.next_pressure_report <= now {
+            self.next_pressure_report = now + UPDATE_INTERVAL / 2;
+            shedder.record_pressures(None, &mut Vec::from_iter(channels.list_pressures(now)));
+            if !self.scheduled_pairs.is_empty() {
+                for (account, mut pressures) in self.windows.measure_pressures(channels, now) {
+                    shedder.record_pressures(Some(account), &mut pressures);
+                }
+            }
+        }
+        shedder.update_windows(now);
+    }
+
+    /// Makes the queue of `pair` wait for what its first message, which has `charge`, needs.
+    fn schedule_pair(&mut self, pair: Pair, charge: Charge) {
+        if let Some(flow) = self.find_stopped_flow(charge) {
+            return self.stops.park_pair(flow, pair, self.now);
+        }
+        let flow = charge.flow.widen_to_shard();
+        self.scheduled_pairs.insert(pair, flow);
+        self.windows.schedule_pair(flow, pair, self.queues.get_length(pair), charge.size_bytes, self.now);
+    }
+
+    /// Sends a bounded part of the waiting messages that may now follow, round-robin over flows and their queues.
+    pub fn release_messages(
+        &mut self,
+        transport: &mut Transport,
+        state: &mut dyn StateReader,
+    ) -> Result<(), StateError> {
+        let now = self.now;
+        if let Some(migration) = &mut self.migration {
+            let send_message = |message: Message| {
+                let charge = Charge { class: Class::Uncharged, ..Charge::from_message(&message) };
+                let is_immediate = crate::router::is_immediate(&message, transport.shard);
+                transmit_message(message, charge, is_immediate, &mut self.windows, transport, now);
+            };
+            if migration.run_step(&mut self.queues.overlay, state, send_message)? {
+                return Ok(());
+            }
+            self.migration = None;
+        }
+        let mut step_bytes = 0;
+        while step_bytes < RELEASE_STEP_BYTES
+            && let Some((flow, pair)) = self.windows.poll_pair(now)
+        {
+            let (length, mut next_charge, mut last_charge) = (self.queues.get_length(pair), None, None);
+            let Self { windows, stops, queues, .. } = self;
+            queues.pop_messages(pair, state, |message| {
+                let charge = Charge::from_message(&message);
+                let is_immediate = crate::router::is_immediate(&message, transport.shard);
+                let lacks_room =
+                    needs_window(charge, is_immediate) && !windows.has_room(charge.flow.widen_to_shard(), now);
+                step_bytes += charge.size_bytes;
+                if lacks_room || find_stopped_flow(stops, charge).is_some() {
+                    next_charge = Some(charge);
+                    return false;
+                }
+                last_charge = Some(Charge { class: Class::Windowed, ..charge });
+                transmit_message(message, charge, is_immediate, windows, transport, now);
+                true
+            })?;
+            self.scheduled_pairs.remove(&pair);
+            let remaining_length = self.queues.get_length(pair);
+            if let Some(charge) = next_charge.or(last_charge).filter(|_| remaining_length > 0) {
+                self.schedule_pair(pair, charge);
+            }
+            self.windows.finish_visit(flow, length, length - remaining_length);
+        }
+        Ok(())
+    }
+
+    /// Must follow each packet of the channel from `peer`.
+    #[inline]
+    pub fn handle_acknowledgment(&mut self, peer: ShardId, channels: &Channels) {
+        self.windows.handle_acknowledgment(peer, channels.get_acknowledged_sequence(peer), self.now);
+    }
+
+    fn handle_stop(&mut self, flow: Flow, cause: Option<OverloadCause>) {
+        match cause {
+            Some(cause) => self.stops.record_stop(flow, cause, self.now),
+            None => {
+                // The visit of each queue finds what its first message really needs.
+                for pair in self.stops.lift_stop(flow) {
+                    let flow = Flow { target: pair.1, ..flow };
+                    self.schedule_pair(pair, Charge { flow, class: Class::Windowed, size_bytes: 1 });
+                }
+            }
+        }
+    }
+
+    /// Returns the packets that may be sent once the open batch has committed, each after its destination.
+    pub fn take_feedback(&mut self) -> impl Iterator<Item = (ShardId, Vec<u8>)> + use<> {
+        let queries =
+            std::iter::from_fn(|| self.stops.poll_query(self.now)).map(|flow| (flow, Feedback::QueryStop(flow)));
+        let requests =
+            self.windows.take_requests(self.now).map(|request| (request.flow, Feedback::RequestGrant(request)));
+        for (flow, item) in queries.chain(requests) {
+            self.feedback.entry(flow.target.shard()).or_default().push(item);
+        }
+        std::mem::take(&mut self.feedback).into_iter().map(|(peer, items)| (peer, feedback::encode_feedback(&items)))
+    }
+
+    /// Returns when [`Self::release_messages`] or [`Self::take_feedback`] next has work.
+    pub fn next_deadline(&self) -> Timestamp {
+        let has_work = self.windows.has_due_flows()
+            || self.migration.is_some()
+            || !self.feedback.is_empty()
+            || !self.received_requests.is_empty();
+        if has_work { Timestamp::ZERO } else { self.stops.next_deadline() }
+    }
+
+    /// Returns the size of what the open batch has added to the queues.
+    #[inline]
+    pub fn open_bytes(&self) -> usize {
+        self.queues.dirty_bytes()
+    }
+
+    pub fn write_changes(&mut self, batch: &mut WriteBatch, batch_id: BatchId) {
+        self.queues.write_changes(batch, batch_id);
+    }
+
+    pub fn handle_commit(&mut self, batch: BatchId) {
+        self.queues.overlay.handle_commit(batch);
+    }
+
+    pub fn collect_status(&self, status: &mut ShardStatus) {
+        for (name, value) in [
+            ("waiting_messages", self.queues.count_messages()),
+            ("waiting_bytes", self.queues.sum_bytes()),
+            ("waited_messages_total", self.waited_message_count),
+            ("stopped_flows", self.stops.len() as u64),
+            ("overloaded_calls_total", self.refusal_counts.values().sum()),
+        ] {
+            add_metric(&mut status.metrics, name, value);
+        }
+        for cause in OverloadCause::list_causes() {
+            let count = self.refusal_counts.get(&cause).copied().unwrap_or(0);
+            add_metric(&mut status.metrics, &format!("overloaded_{}_total", cause.name()), count);
+        }
+    }
+}
+
+#[inline]
+fn needs_window(charge: Charge, is_immediate: bool) -> bool {
+    !is_immediate && matches!(charge.class, Class::Windowed | Class::Stoppable)
+}
+
+#[inline]
+fn find_stopped_flow(stops: &Stops, charge: Charge) -> Option<Flow> {
+    stops.find_stops(charge.flow).next().filter(|_| charge.class == Class::Stoppable).map(|(flow, _)| flow)
+}
+
+#[inline]
+fn transmit_message(
+    message: Message,
+    charge: Charge,
+    is_immediate: bool,
+    windows: &mut Windows,
+    transport: &mut Transport,
+    now: Timestamp,
+) {
+    if is_immediate {
+        return transport.immediate_messages.push_back(message);
+    }
+    if is_injected(Defect::DroppedPayout) && is_sampled_payout(&message) {
+        return;
+    }
+    let (sequence, can_wait) = (transport.channels.send_message(&message), charge.class != Class::Overdraft);
+    if charge.class != Class::Uncharged
+        && windows.charge_message(charge.flow.widen_to_shard(), sequence, charge.size_bytes, can_wait, now)
+    {
+        transport.channels.request_acknowledgment(charge.flow.target.shard());
+    }
+}
+
+/// Selects about a quarter of the messages from escrows to ledgers.
+fn is_sampled_payout(message: &Message) -> bool {
+    (message.sender.role(), message.receiver().role()) == (Some(Role::Escrow), Some(Role::Ledger))
+        && message.payload.iter().fold(0u8, |sum, &byte| sum.wrapping_add(byte)).is_multiple_of(4)
+}

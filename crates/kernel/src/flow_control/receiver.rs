@@ -1,0 +1,87 @@
+//! The receiving side of flow control: answers requests for grants, and stops the flows that it cannot consume.
+
+use kenvat_protocol::state::StateError;
+use kenvat_protocol::{OverloadCause, Role, ShardId};
+
+use super::Flow;
+use super::feedback::Feedback;
+use crate::Context;
+use crate::services::Services;
+use crate::sessions::Sessions;
+
+pub struct FlowReceiver<'a, 'context> {
+    pub services: &'a mut Services,
+    pub sessions: &'a mut Sessions,
+    pub context: &'a mut Context<'context>,
+}
+
+impl FlowReceiver<'_, '_> {
+    pub fn handle_feedback(&mut self, peer: ShardId, items: Vec<Feedback>) -> Result<(), StateError> {
+        for item in items {
+            let (shard, flow_control) = (self.services.shard, &mut self.services.router.flow_control);
+            match item {
+                Feedback::Grant { flow, window_bytes } => {
+                    flow_control.windows.handle_grant(flow, window_bytes, flow_control.now);
+                }
+                Feedback::Stop { flow, cause_code } => {
+                    flow_control.handle_stop(flow, OverloadCause::from_code(cause_code))
+                }
+                Feedback::RequestGrant(request) => flow_control.received_requests.push((peer, request)),
+                Feedback::QueryStop(flow) if flow.target.shard() == shard => {
+                    let cause = self.find_stop(flow)?.map(|(_, cause)| cause);
+                    self.send_stop(peer, flow, cause);
+                }
+                Feedback::QueryStop(_) => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Answers the requests since the last call together, so that the first do not get the shares of the others.
+    /// `is_congested` means that the shard has no time to spare.
+    pub fn answer_requests(&mut self, is_congested: bool) {
+        let (grants, flow_control) = (&mut self.context.runtime.grants, &mut self.services.router.flow_control);
+        if flow_control.received_requests.is_empty() {
+            return;
+        }
+        grants.record_requests(&flow_control.received_requests, is_congested, flow_control.now);
+        for (peer, request) in flow_control.received_requests.drain(..) {
+            let window_bytes = grants.compute_grant(request, self.services.vats.exceeds_rate(request.flow));
+            flow_control.feedback.entry(peer).or_default().push(Feedback::Grant { flow: request.flow, window_bytes });
+        }
+    }
+
+    /// Must follow the delivery of each call or large reply of `flow` from `peer`.
+    #[inline]
+    pub fn check_delivered_flow(&mut self, peer: ShardId, flow: Flow) -> Result<(), StateError> {
+        if let Some((flow, cause)) = self.find_stop(flow)? {
+            self.send_stop(peer, flow, Some(cause));
+        }
+        Ok(())
+    }
+
+    fn send_stop(&mut self, peer: ShardId, flow: Flow, cause: Option<OverloadCause>) {
+        let flow_control = &mut self.services.router.flow_control;
+        if peer == self.services.shard {
+            return flow_control.handle_stop(flow, cause);
+        }
+        let (items, item) = (flow_control.feedback.entry(peer).or_default(), Feedback::new_stop(flow, cause));
+        if items.last() != Some(&item) {
+            items.push(item);
+        }
+    }
+
+    /// Returns the widest flow that covers `flow` and must stop.
+    #[inline]
+    fn find_stop(&mut self, flow: Flow) -> Result<Option<(Flow, OverloadCause)>, StateError> {
+        let (services, context) = (&mut *self.services, &mut *self.context);
+        match flow.target.role() {
+            Some(Role::Session) => self.sessions.find_stop(flow, services, context),
+            Some(Role::Kernel | Role::Account) => {
+                let has_budget = services.work_budget.has_budget(flow.account, context.clock.now);
+                Ok((!has_budget).then_some((flow.widen_to_shard(), OverloadCause::WorkRate)))
+            }
+            _ => services.vats.find_stop(flow, context.state),
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! The flows that their receivers have stopped, as the sender knows them.
+//!
+//! A stop does not expire, because each expiry would admit another window to a vat that consumes nothing. The sender asks
+//! until the receiver lifts it, so the receiver keeps no state.
+
+use std::collections::BTreeSet;
+use std::collections::hash_map::Entry;
+use std::time::Duration;
+
+use kenvat_protocol::{AccountId, HashMap, OverloadCause, Timestamp};
+
+use super::Flow;
+use super::queues::Pair;
+
+/// The time between two queries is a quarter of the stop's age, within these.
+const MIN_QUERY_INTERVAL: Duration = Duration::from_millis(2);
+const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(1);
+/// Bounds the memory and the queries that one account causes. The stops for whole shards still bound its messages.
+const MAX_VAT_STOPS_PER_ACCOUNT: usize = 4096;
+
+pub struct Stop {
+    /// `None` until the receiver has answered a new leader.
+    pub cause: Option<OverloadCause>,
+    pub start: Timestamp,
+    next_query: Timestamp,
+    /// The queues whose first message waits for this stop.
+    pairs: Vec<Pair>,
+}
+
+#[derive(Default)]
+pub struct Stops {
+    stops: HashMap<Flow, Stop>,
+    counts: HashMap<AccountId, usize>,
+    queries: BTreeSet<(Timestamp, Flow)>,
+}
+
+impl Stops {
+    pub fn len(&self) -> usize {
+        self.stops.len()
+    }
+
+    /// Returns the stops that apply to the messages of `flow` to one vat, each after its own flow.
+    #[inline]
+    pub fn find_stops(&self, flow: Flow) -> impl Iterator<Item = (Flow, &Stop)> {
+        [flow, flow.widen_to_shard()].into_iter().filter_map(|flow| Some((flow, self.stops.get(&flow)?)))
+    }
+
+    /// Records a stop that the receiver has reported or confirmed.
+    pub fn record_stop(&mut self, flow: Flow, cause: OverloadCause, now: Timestamp) {
+        let is_full = self.counts.get(&flow.account).is_some_and(|&count| count >= MAX_VAT_STOPS_PER_ACCOUNT);
+        if !is_full || flow == flow.widen_to_shard() || self.stops.contains_key(&flow) {
+            self.get_or_insert_stop(flow, now).cause = Some(cause);
+        }
+    }
+
+    /// Keeps `pair` until the stop of `flow` is lifted. If there is none, it waits for the receiver's answer.
+    pub fn park_pair(&mut self, flow: Flow, pair: Pair, now: Timestamp) {
+        self.get_or_insert_stop(flow, now).pairs.push(pair);
+    }
+
+    fn get_or_insert_stop(&mut self, flow: Flow, now: Timestamp) -> &mut Stop {
+        self.stops.entry(flow).or_insert_with(|| {
+            *self.counts.entry(flow.account).or_default() += 1;
+            let next_query = now + MIN_QUERY_INTERVAL;
+            self.queries.insert((next_query, flow));
+            Stop { cause: None, start: now, next_query, pairs: Vec::new() }
+        })
+    }
+
+    /// Returns the pairs that have waited for the stop.
+    pub fn lift_stop(&mut self, flow: Flow) -> Vec<Pair> {
+        let Some(stop) = self.stops.remove(&flow) else { return Vec::new() };
+        self.queries.remove(&(stop.next_query, flow));
+        if let Entry::Occupied(mut entry) = self.counts.entry(flow.account) {
+            *entry.get_mut() -= 1;
+            if *entry.get() == 0 {
+                entry.remove();
+            }
+        }
+        stop.pairs
+    }
+
+    /// Returns a flow whose receiver should be asked now.
+    pub fn poll_query(&mut self, now: Timestamp) -> Option<Flow> {
+        let (_, flow) = (self.next_deadline() <= now).then(|| self.queries.pop_first())??;
+        let stop = self.stops.get_mut(&flow).expect("a query has a stop");
+        stop.next_query = now + ((now - stop.start) / 4).clamp(MIN_QUERY_INTERVAL, MAX_QUERY_INTERVAL);
+        self.queries.insert((stop.next_query, flow));
+        Some(flow)
+    }
+
+    pub fn next_deadline(&self) -> Timestamp {
+        self.queries.first().map_or(Timestamp::MAX, |&(time, _)| time)
+    }
+}
