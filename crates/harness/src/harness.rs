@@ -21,8 +21,9 @@ const RESUME_INTERVAL: Duration = Duration::from_millis(200);
 /// A call whose reply has not been taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PendingCall {
-    session: VatId,
-    sequence: u64,
+    pub session: VatId,
+    /// The number of the call in that session.
+    pub sequence: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

@@ -2,12 +2,15 @@
 
 use std::time::Duration;
 
-use kenvat_harness::interface::ByteString;
+use kenvat_harness::interface::{ByteString, encode_payload};
 use kenvat_harness::{
     Handle, Harness, HarnessOptions, NoArguments, PendingCall, Result, ShardId, SpawnOptions, SpawnedVat, Status,
 };
 use kenvat_modules::HOSTILE;
+use kenvat_protocol::AccountId;
+use kenvat_protocol::message::{Message, ReplyTarget};
 use kenvat_protocol::session::SessionKey;
+use kenvat_protocol::state::StateKey;
 
 use crate::queue_quotas::call_without_confirming;
 use crate::support::{assert_error, get_usage, measure_settled_state, set_quota};
@@ -187,4 +190,32 @@ fn unanswered_calls_of_contracts_are_bounded_and_reserve_disk_space() {
     harness.advance_time(Duration::from_secs(10));
     assert!(get_usage(&mut harness, home)["contract_call_count"] < 64, "a smaller change is not saved");
     assert_eq!(harness.cluster().sum_metric("granted_disk_bytes"), 0);
+}
+
+#[test]
+fn replies_that_version_1_has_held_arrive_before_later_messages() {
+    let mut harness = Harness::default();
+    let home = harness.create_account("alice");
+    let callee = spawn_hostile(&mut harness, home, 1).root;
+    // The callee answers the newest call first.
+    let calls = [(); 21].map(|()| harness.start_call(callee, "withhold_reply", &NoArguments));
+    let expected_record_count = measure_settled_state(&mut harness).0;
+    let (sender, account) = (harness.get_vat_id(callee), AccountId(harness.get_vat_id(home).0));
+    harness.cluster().stop_shard(ShardId(1));
+    let state = &mut harness.cluster().get_state(ShardId(1)).values;
+    for (index, call) in (0..).zip(&calls[..20]) {
+        let (mut encoded, target) = (Vec::new(), ReplyTarget { vat: call.session, call_id: call.sequence, account });
+        let payload = encode_payload(&ByteString(vec![index as u8; REPLY_BYTES])).0;
+        Message::new_reply(sender, account, target, Status::Ok, payload.into()).encode(&mut encoded);
+        state.insert(StateKey::new(38, [1, index, 0]), encoded);
+    }
+    state.extend([36, 37, 48].map(|table| (StateKey::new(table, [1, 2, 3]), vec![0; 5])));
+    harness.cluster().start_shard(ShardId(1));
+
+    harness.start_call(callee, "answer_calls", &(1, 1));
+    harness.wait_for_reply::<ByteString>(calls[20]).unwrap();
+    for (index, &call) in (0..).zip(&calls[..20]) {
+        assert_eq!(harness.poll_reply(call), Some(Ok(ByteString(vec![index; REPLY_BYTES]))));
+    }
+    assert_eq!(measure_settled_state(&mut harness).0, expected_record_count);
 }
