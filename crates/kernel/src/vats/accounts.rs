@@ -55,9 +55,9 @@ pub struct Quotas {
 impl Default for Quotas {
     fn default() -> Self {
         Self {
-            max_turn_fuel: 10_000_000,
+            max_turn_fuel: super::turn_budget::DEFAULT_TURN_FUEL,
             fuel_per_second: 1_000_000_000,
-            max_turn_written_bytes: 8 << 20,
+            max_turn_written_bytes: 4 << 30,
             max_heap_bytes: 256 << 20,
             max_shard_heap_bytes: 32 << 30,
             max_shard_ledger_bytes: 8 << 30,

@@ -10,7 +10,7 @@ use kenvat_protocol::{Role, Token, VatId};
 use crate::support::{assert_error, create_map, get_usage, set_quota};
 
 fn spawn_counter_at_home(harness: &mut Harness, home: Handle) -> SpawnedVat {
-    let options = SpawnOptions { shard: Some(harness.get_vat_id(home).shard()), is_upgradable: true };
+    let options = SpawnOptions { shard: Some(harness.get_vat_id(home).shard()), is_upgradable: false };
     harness.spawn_with_options(home, COUNTER, &NoArguments, options).unwrap()
 }
 

@@ -93,7 +93,12 @@ fn measure_program(syscall: Syscall, program: &Program) -> Cost {
     }
     let (initial_fuel, start, mut written_bytes) = (harness.get_metric("fuel_total"), Instant::now(), 0);
     let allocations = allocation_counter::measure(|| {
-        harness.run_slice();
+        // A long turn takes several slices.
+        for _ in 0..10 {
+            if harness.get_metric("fuel_total") == initial_fuel {
+                harness.run_slice();
+            }
+        }
         written_bytes = harness.take_batch();
     });
     let duration = start.elapsed();

@@ -115,7 +115,7 @@ fn stored_default_of_the_first_release_is_raised_unless_the_operator_chose_it() 
         let mut harness = Harness::new();
         harness.set_quotas(ALICE, Quotas { max_turn_fuel: 10_000_000, ..Quotas::default() });
         let overrides = encode_value(&std::collections::BTreeMap::from([(changed_quota, 10_000_000_u64)]));
-        harness.state.stored.values.insert(StateKey::new(51, [ALICE.0, 0, 0]), overrides.into());
+        harness.state.stored.values.insert(StateKey::new(51, [ALICE.0, 0, 0]), overrides);
         let vat = harness.spawn_contract(&[]);
         let output = harness.run_message(create_call(vat, &Program::new().spin_loop(3_000_000)));
         assert_eq!(get_replies(&output), [(1, expected_status)]);

@@ -9,6 +9,7 @@ mod harness;
 mod hostile;
 mod inboxes;
 mod jobs;
+mod large_turns;
 mod lifecycle;
 mod measurements;
 mod memory_use;

@@ -228,9 +228,7 @@ fn apply_data(vat: &mut Vat, key: StateKey, value: &[u8]) -> Option<()> {
     if [SECTION_CLIST, SECTION_RESTRICTION, vat.record.heap_section].contains(&key.parts[1]) {
         vat.get_instance().apply_entry(key, value).ok()?;
     }
-    // Mapping a large heap for the interpreter would block the worker.
-    let heap = &vat.get_instance().heap;
-    (!heap.is_large() || heap.module().is_compiled()).then_some(())
+    Some(())
 }
 
 impl Vats {
