@@ -107,6 +107,21 @@ export class Home extends SystemObject {
     for await (const reference of this.listPages<Reference>("recover_purses", ledger)) yield new Purse(reference);
   }
 
+  /** Returns the mint of a ledger that this account created. `ledger` is its vat id, or any reference into it. */
+  async recoverMint<A extends Amount = bigint>(ledger: Target | bigint): Promise<Mint<A>> {
+    return new Mint(await this.call("recover_mint", ledger));
+  }
+
+  /** Invalidates every reference to that mint and to its treasury, and returns a new mint. */
+  async revokeMint<A extends Amount = bigint>(ledger: Target | bigint): Promise<Mint<A>> {
+    return new Mint(await this.call("revoke_mint", ledger));
+  }
+
+  /** Invalidates every reference to a purse that this account created, and returns a new one. */
+  async revokePurse<A extends Amount>(purse: Purse<A>): Promise<Purse<A>> {
+    return new Purse(await this.call("revoke_purse", purse));
+  }
+
   describe(target: Target): Promise<VatDescription> {
     return this.call("describe", target);
   }

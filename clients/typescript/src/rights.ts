@@ -106,6 +106,11 @@ export class Mint<A extends Amount = bigint> extends SystemObject {
     return this.call("issue", destination, amount, metadata);
   }
 
+  /** Stops or resumes all new debits. Open offers still end as usual. */
+  setFrozen(isFrozen: boolean): Promise<null> {
+    return this.call("set_frozen", isFrozen);
+  }
+
   redeem(source: Purse<A>, amount: A): Promise<null> {
     return this.call("redeem", source, amount);
   }

@@ -48,6 +48,9 @@ impl LedgerState {
     /// Succeeds if [`Self::apply_debit`] can take `amount` from `source`.
     #[inline]
     pub fn check_debit(&self, source: Access, amount: &Amount) -> Result {
+        if self.revocations.freeze_bits != 0 {
+            return Err(self.revocations.create_freeze_error());
+        }
         if let Some(facet) = source.spending_facet {
             let limit = self.spending_limits.get(facet).ok_or_else(create_closed_error)?.remaining_count;
             if amount.count() > limit {

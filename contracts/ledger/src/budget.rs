@@ -2,10 +2,26 @@
 
 use kenvat::rights::Amount;
 use kenvat::rights::limits::{OFFER_CAPACITY, PURSE_CAPACITY};
-use kenvat::system::{Quota, get_quota};
-use kenvat::{Error, Result, format_error};
+use kenvat::system::{Quota, get_quota, get_sender_account, is_delegated_session_id};
+use kenvat::{Error, Result, format_error, get_sender_vat};
 
 use crate::id_table::IdTable;
+
+/// The account on whose behalf an operation runs.
+#[derive(Clone, Copy)]
+pub struct Caller {
+    pub account: u64,
+    /// Whether the call came from a token that gives less than the whole account. Such calls get only the first half of
+    /// the account's limits, so the holder of one purse's token cannot lock its owner out.
+    pub is_delegated: bool,
+}
+
+impl Caller {
+    #[inline(always)]
+    pub fn from_sender() -> Self {
+        Self { account: get_sender_account(), is_delegated: is_delegated_session_id(get_sender_vat()) }
+    }
+}
 
 /// What competes for one capacity. An account without funds can use no [`Pool::FundedHolds`], so it cannot limit them.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -97,14 +113,15 @@ impl Budget {
 
     /// Adds to an account's usage, unless that would exceed its quota or [`get_allowance`].
     #[inline]
-    pub fn reserve_usage(&mut self, account: u64, pool: Pool, weight: u32) -> Result {
+    pub fn reserve_usage(&mut self, Caller { account, is_delegated }: Caller, pool: Pool, weight: u32) -> Result {
         let usage = self.usage_by_account.get_or_insert_with(account, Usage::default);
         let (quota, quota_usage) = match pool {
             Pool::Purses => (get_quota(account, Quota::Purses), usage.get_purse_count()),
             _ => (get_quota(account, Quota::OpenOffers), usage.get_offer_weight()),
         };
         let (pool_usage, total_usage) = (usage.0[pool as usize] + weight, self.total_usage.0[pool as usize] + weight);
-        let allowance = get_allowance(pool.get_capacity(), total_usage);
+        let shift = u32::from(is_delegated);
+        let (quota, allowance) = (quota >> shift, get_allowance(pool.get_capacity(), total_usage) >> shift);
         if u64::from(quota_usage + weight) > quota {
             return Err(create_quota_error(pool, account, quota));
         } else if pool_usage > allowance {

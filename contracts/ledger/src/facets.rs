@@ -2,14 +2,26 @@
 
 use kenvat::rights::{LedgerRef, PurseId, PurseRef};
 use kenvat::system::{create_direct_reference, get_direct_target, get_ledger_vat_id, is_restricted};
-use kenvat::{Decode, Encode, Error, Page, Reference, Reply, Result, format_error, get_own_vat, get_target_object};
+use kenvat::{Decode, Encode, Error, Page, Reference, Result, format_error, get_own_vat, get_target_object};
 
 use crate::LedgerState;
 
 /// The object through which an account's home recovers that account's purses. Only the kernel can name it.
 pub const RECOVERY_OBJECT: u64 = 2;
 pub const PUBLIC_OBJECT: u64 = 3;
+/// The object through which the operator resets a partitioned ledger. Only the kernel can name it.
+pub const REPAIR_OBJECT: u64 = 5;
 pub const FIRST_PURSE_OBJECT: u64 = 8;
+/// Marks the object id of a mint that replaces a revoked one. It is above the id of every purse's facet.
+pub const MINT_FLAG: u64 = 1 << 62;
+/// Marks the object id of a purse's facet that has an [`Epoch`] from [`EPOCH_SHIFT`] up.
+const EPOCH_FLAG: u64 = 1 << 63;
+const EPOCH_SHIFT: u32 = 48;
+pub const MAX_EPOCH: Epoch = (1 << 14) - 1;
+pub const MAX_REVOCABLE_PURSE: PurseId = ((1 << EPOCH_SHIFT) - FIRST_PURSE_OBJECT) / FACETS.len() as u64 - 1;
+
+/// How often the references to a purse had been revoked when one was made.
+pub type Epoch = u16;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Facet {
@@ -23,8 +35,11 @@ pub enum Facet {
 const FACETS: [Facet; 4] = [Facet::Full, Facet::Deposit, Facet::ReadOnly, Facet::Spending];
 
 impl Facet {
-    pub fn create_reference(self, purse: PurseId) -> PurseRef {
-        PurseRef(Reference::from_own_object(FIRST_PURSE_OBJECT + purse * FACETS.len() as u64 + self as u64))
+    pub fn create_reference(self, purse: PurseId, epoch: Epoch) -> PurseRef {
+        let epoch_bits = if epoch == 0 { 0 } else { EPOCH_FLAG | u64::from(epoch) << EPOCH_SHIFT };
+        PurseRef(Reference::from_own_object(
+            epoch_bits | (FIRST_PURSE_OBJECT + purse * FACETS.len() as u64 + self as u64),
+        ))
     }
 
     #[inline(always)]
@@ -36,11 +51,23 @@ impl Facet {
 /// Returns the id of the record in the purse table that a purse object names.
 #[inline(always)]
 fn get_record_id(object_id: u64) -> PurseId {
-    (object_id - FIRST_PURSE_OBJECT) / FACETS.len() as u64
+    let base_id = if object_id & EPOCH_FLAG == 0 { object_id } else { object_id % (1 << EPOCH_SHIFT) };
+    (base_id - FIRST_PURSE_OBJECT) / FACETS.len() as u64
 }
 
+#[inline(always)]
+pub fn get_epoch(object_id: u64) -> Epoch {
+    if object_id & EPOCH_FLAG == 0 { 0 } else { (object_id >> EPOCH_SHIFT) as Epoch & MAX_EPOCH }
+}
+
+#[inline(always)]
+pub fn is_purse_object(object_id: u64) -> bool {
+    object_id >= FIRST_PURSE_OBJECT && object_id & MINT_FLAG == 0
+}
+
+/// Returns the first reference to a new purse.
 pub fn create_full_facet(purse: PurseId) -> PurseRef {
-    Facet::Full.create_reference(purse)
+    Facet::Full.create_reference(purse, 0)
 }
 
 /// Returns the public facet, which is in the first partition.
@@ -53,6 +80,8 @@ pub fn create_public_reference() -> LedgerRef {
 pub struct SpendingLimit {
     pub purse: PurseId,
     pub remaining_count: u64,
+    /// That of `purse` when the facet was created. Absent stands for 0.
+    pub epoch: Option<Epoch>,
 }
 
 /// A purse, and the spending facet through which it was reached.
@@ -80,7 +109,7 @@ fn create_facet_error(facet: Facet) -> Error {
 #[inline(always)]
 fn check_facet(object_id: u64, facet: Facet) -> Result {
     let actual_facet = Facet::from_object(object_id);
-    let is_permitted = object_id >= FIRST_PURSE_OBJECT && (actual_facet == Facet::Full || actual_facet == facet);
+    let is_permitted = is_purse_object(object_id) && (actual_facet == Facet::Full || actual_facet == facet);
     if is_permitted { Ok(()) } else { Err(create_facet_error(facet)) }
 }
 
@@ -97,6 +126,7 @@ fn resolve_argument(purse: &PurseRef, facet: Facet, method: &str) -> Result<u64>
 }
 
 /// Returns the purse that the destination of an offer names, unless the reference cannot receive. It may be closed.
+/// A revoked reference still receives the payout, so that revocation leaves the owner's open offers intact.
 #[inline]
 pub fn get_payee(destination: &PurseRef) -> Option<PurseId> {
     resolve_argument(destination, Facet::Deposit, "deposit").ok().map(get_record_id)
@@ -112,6 +142,10 @@ pub fn trim_restriction(reference: &mut Reference, methods: &[&str]) {
     }
 }
 
+pub fn get_full_object(purse: &PurseRef) -> Result<u64> {
+    resolve_argument(purse, Facet::Full, "close").map_err(|error| error.add_context("`purse`"))
+}
+
 pub fn get_source_object(source: &PurseRef) -> Result<u64> {
     resolve_argument(source, Facet::Spending, "transfer").map_err(|error| error.add_context("`source`"))
 }
@@ -119,14 +153,19 @@ pub fn get_source_object(source: &PurseRef) -> Result<u64> {
 impl LedgerState {
     /// Returns the purse behind an object that is either the full purse or its facet `facet`.
     #[inline]
-    fn resolve_object(&self, object_id: u64, facet: Facet) -> Result<Access> {
+    pub fn resolve_object(&self, object_id: u64, facet: Facet) -> Result<Access> {
         check_facet(object_id, facet)?;
         let mut access = Access { purse: get_record_id(object_id), spending_facet: None };
+        let mut epoch = get_epoch(object_id);
         if Facet::from_object(object_id) == Facet::Spending {
             let limit = self.spending_limits.get(access.purse).ok_or_else(create_closed_error)?;
             access = Access { purse: limit.purse, spending_facet: Some(access.purse) };
+            epoch = limit.epoch.unwrap_or(0);
         }
-        if self.purses.contains_purse(access.purse) { Ok(access) } else { Err(create_closed_error()) }
+        if !self.purses.contains_purse(access.purse) {
+            return Err(create_closed_error());
+        }
+        self.revocations.check_epoch(access.purse, epoch).map(|()| access)
     }
 
     /// Returns the purse that was called, if the call came through the full purse or `facet`.
@@ -135,13 +174,20 @@ impl LedgerState {
         self.resolve_object(get_target_object(), facet)
     }
 
-    /// Returns an open purse of this partition, or any purse of another.
+    pub fn create_facet(&self, facet: Facet, purse: PurseId) -> PurseRef {
+        facet.create_reference(purse, self.revocations.get_epoch(purse))
+    }
+
+    /// Returns an open purse of this partition, or any purse of another, with the epoch of the reference.
     #[inline]
-    pub fn resolve_destination(&self, destination: &PurseRef) -> Result<PurseId> {
-        let purse = resolve_argument(destination, Facet::Deposit, "deposit").map(get_record_id).and_then(|purse| {
-            let is_usable = self.partitions.find_remote_partition(purse).is_some() || self.purses.contains_purse(purse);
-            if is_usable { Ok(purse) } else { Err(create_closed_error()) }
-        });
+    pub fn resolve_destination(&self, destination: &PurseRef) -> Result<(PurseId, Epoch)> {
+        let resolve_purse = |object_id| {
+            if self.partitions.find_remote_partition(get_record_id(object_id)).is_none() {
+                self.resolve_object(object_id, Facet::Deposit)?;
+            }
+            Ok((get_record_id(object_id), get_epoch(object_id)))
+        };
+        let purse = resolve_argument(destination, Facet::Deposit, "deposit").and_then(resolve_purse);
         purse.map_err(|error| error.add_context("`destination`"))
     }
 
@@ -166,18 +212,7 @@ impl LedgerState {
         let purses = self.purses.iterate_account(account, cursor).ok_or_else(create_error)?;
         Ok(Page::from_entries(purses.map(|purse| {
             let facet = if self.spending_limits.contains_key(purse) { Facet::Spending } else { Facet::Full };
-            (purse, facet.create_reference(purse), 1)
+            (purse, self.create_facet(facet, purse), 1)
         })))
-    }
-}
-
-#[kenvat::interface]
-pub trait Recovery {
-    fn recover_purses(&self, cursor: Option<u64>, reply: &mut Reply<Page<PurseRef>>) -> Result;
-}
-
-impl Recovery for LedgerState {
-    fn recover_purses(&self, cursor: Option<u64>, reply: &mut Reply<Page<PurseRef>>) -> Result {
-        self.send_purse_page(cursor, reply)
     }
 }

@@ -22,6 +22,7 @@ mod policy_replacement;
 mod protocol;
 mod purse;
 mod purse_table;
+mod revocation;
 mod upgrade;
 
 use alloc::vec::Vec;
@@ -35,17 +36,18 @@ use kenvat::{
 };
 
 use crate::audit::AuditState;
-use crate::budget::{Budget, Pool};
-use crate::facets::{FIRST_PURSE_OBJECT, PUBLIC_OBJECT, RECOVERY_OBJECT, Recovery, SpendingLimit};
+use crate::budget::{Budget, Caller, Pool};
+use crate::facets::{MINT_FLAG, PUBLIC_OBJECT, RECOVERY_OBJECT, REPAIR_OBJECT, SpendingLimit, is_purse_object};
 use crate::items::ItemTable;
 use crate::mint::MetadataTable;
 use crate::partitions::{
     PartitionChoice, PartitionPeer, PartitionState, PartitionedAuditor, PartitionedLedger, PartitionedMint,
-    PartitionedPurse, Partitions,
+    PartitionedPurse, Partitions, Repair,
 };
 use crate::policy::PendingOperations;
 use crate::protocol::{LedgerPeer, OPERATOR_OBJECT};
 use crate::purse_table::PurseTable;
+use crate::revocation::{Recovery, Revocations, create_revoked_error};
 
 /// The first purse of every ledger, in its first partition.
 const TREASURY: PurseId = 0;
@@ -65,6 +67,7 @@ struct LedgerState {
     audit: AuditState,
     partitions: Partitions,
     partition: PartitionState,
+    revocations: Revocations,
 }
 
 impl LedgerState {
@@ -83,12 +86,13 @@ impl LedgerState {
             audit: AuditState::default(),
             partitions,
             partition: PartitionState::default(),
+            revocations: Revocations::default(),
         }
     }
 
-    fn insert_purse(&mut self, account: u64) -> Result<PurseId> {
-        self.budget.reserve_usage(account, Pool::Purses, 1)?;
-        Ok(self.purses.insert_record(account))
+    fn insert_purse(&mut self, caller: Caller) -> Result<PurseId> {
+        self.budget.reserve_usage(caller, Pool::Purses, 1)?;
+        Ok(self.purses.insert_record(caller.account))
     }
 
     fn insert_purse_over_quota(&mut self, account: u64) -> PurseId {
@@ -128,6 +132,9 @@ impl Object for LedgerState {
     const METHOD_LISTS: &'static [&'static str] = &[<Self as Mint>::METHOD_NAMES];
 
     fn dispatch_call(this: &Shared<Self>, call: &mut Call<'_>) -> Result<bool> {
+        if kenvat::get_target_object() != this.borrow().revocations.get_mint_object() {
+            return Err(create_revoked_error());
+        }
         dispatch_partitioned!(PartitionedMint; Mint, this, call).map(|()| true)
     }
 }
@@ -168,8 +175,10 @@ impl Contract for LedgerState {
     #[inline]
     fn dispatch_facet(this: &Shared<Self>, object_id: u64, call: &mut Call<'_>) -> Result {
         match object_id {
-            FIRST_PURSE_OBJECT.. if call.has_method("withdraw") => dispatch_interface!(PartitionChoice, this, call),
-            FIRST_PURSE_OBJECT.. => dispatch_partitioned!(PartitionedPurse; Purse, this, call),
+            _ if is_purse_object(object_id) && call.has_method("withdraw") => {
+                dispatch_interface!(PartitionChoice, this, call)
+            }
+            _ if is_purse_object(object_id) => dispatch_partitioned!(PartitionedPurse; Purse, this, call),
             PEER_OBJECT if kenvat::is_sent_by(Role::Escrow) => dispatch_interface!(LedgerPeer, this, call),
             PEER_OBJECT if get_ledger_vat_id(get_sender_vat()) == get_ledger_vat_id(get_own_vat()) => {
                 dispatch_interface!(PartitionPeer, this, call)
@@ -177,6 +186,8 @@ impl Contract for LedgerState {
             PUBLIC_OBJECT if call.has_method("create_purse") => dispatch_interface!(PartitionChoice, this, call),
             PUBLIC_OBJECT => dispatch_partitioned!(PartitionedLedger; Ledger, this, call),
             OPERATOR_OBJECT => dispatch_partitioned!(PartitionedLedger, PartitionedAuditor; Auditor, this, call),
+            MINT_FLAG.. => Self::dispatch_call(this, call).map(drop),
+            REPAIR_OBJECT => dispatch_interface!(Repair, this, call),
             RECOVERY_OBJECT => dispatch_interface!(Recovery, this, call),
             _ => Err(format_error!(Forbidden, "the caller cannot use this object of the ledger")),
         }

@@ -14,6 +14,7 @@ use crate::facets::{Access, Facet, create_public_reference, get_source_object};
 use crate::operations::{Operation, Transfer};
 use crate::partitions::{DepositRequest, PartitionChoice};
 use crate::protocol::OPERATOR_OBJECT;
+use crate::revocation::Authority;
 use crate::{LedgerState, TREASURY, check_text_size};
 
 /// The memory of an entry besides its text.
@@ -82,7 +83,7 @@ impl Mint for LedgerState {
     }
 
     fn get_treasury(&self) -> PurseRef {
-        Facet::Full.create_reference(TREASURY)
+        self.create_facet(Facet::Full, TREASURY)
     }
 
     fn get_auditor(&self) -> AuditorRef {
@@ -91,7 +92,7 @@ impl Mint for LedgerState {
 
     fn issue(&mut self, destination: PurseRef, amount: Amount, metadata: Option<&str>) -> Result {
         let source = Access { purse: TREASURY, spending_facet: None };
-        let transfer = Transfer { source, destination: self.resolve_destination(&destination)?, amount, memo: None };
+        let transfer = Transfer::new(source, self.resolve_destination(&destination)?, amount, None);
         let items = transfer.amount.items();
         metadata.map(|text| self.metadata.check_insertion(items, text)).transpose()?;
         self.execute_local_transfer(&transfer)?;
@@ -102,16 +103,27 @@ impl Mint for LedgerState {
     }
 
     fn redeem(&mut self, source: PurseRef, amount: Amount, reply: &mut Reply) -> Result {
-        let source_object = get_source_object(&source)?;
+        let (source_object, destination) =
+            (get_source_object(&source)?, (TREASURY, self.revocations.get_epoch(TREASURY)));
         if self.find_remote_source(source_object).is_some() {
-            let request =
-                DepositRequest { source_object, destination: TREASURY, amount, needs_approval: false, memo: None };
+            let (destination, destination_epoch) = destination;
+            let request = DepositRequest {
+                source_object,
+                destination,
+                destination_epoch,
+                amount,
+                needs_approval: false,
+                memo: None,
+            };
             return self.submit_deposit(request, reply);
         }
-        let transfer =
-            Transfer { source: self.resolve_source(source_object)?, destination: TREASURY, amount, memo: None };
+        let transfer = Transfer::new(self.resolve_source(source_object)?, destination, amount, None);
         self.submit_operation(Operation::Redeem(transfer, reply.take()));
         Ok(())
+    }
+
+    fn set_frozen(&mut self, is_frozen: bool, reply: &mut Reply) {
+        self.change_freeze(Authority::Issuer, is_frozen, reply);
     }
 
     fn replace_policy(&mut self, policy: PolicyRef, reply: &mut Reply) -> Result {

@@ -6,7 +6,7 @@ use kenvat::system::{get_escrow_vat_id, get_ledger_vat_id};
 use kenvat::{Decode, Encode, Page, Reference, Reply, Result, Role, ensure, get_own_vat, get_time_us};
 
 use crate::LedgerState;
-use crate::budget::{Pool, weigh_amount};
+use crate::budget::{Caller, Pool, weigh_amount};
 use crate::facets::Access;
 use crate::operations::Operation;
 use crate::payouts::create_refund_receipt;
@@ -64,12 +64,12 @@ impl OfferRequest {
 
 impl LedgerState {
     /// Funds an offer, and passes it to the escrow with the right to send its receipt.
-    pub fn create_hold(&mut self, account: u64, request: OfferRequest, reply: &mut Reply<Receipt>) -> Result {
+    pub fn create_hold(&mut self, caller: Caller, request: OfferRequest, reply: &mut Reply<Receipt>) -> Result {
         let OfferRequest { source, offer_key, agent, destination, terms } = request;
-        let (escrow, offer_id) = (get_escrow_vat_id(agent.get_vat()), self.last_offer_id + 1);
+        let (account, escrow, offer_id) = (caller.account, get_escrow_vat_id(agent.get_vat()), self.last_offer_id + 1);
         let (pool, weight) = Pool::weigh_hold(&terms.give);
         self.check_debit(source, &terms.give)?;
-        self.budget.reserve_usage(account, pool, weight)?;
+        self.budget.reserve_usage(caller, pool, weight)?;
         EscrowPeerRef::from_vat(escrow)
             .add(offer_id, HoldKey(source.purse, offer_key), account, &agent, &destination, &terms)
             .admit_once()

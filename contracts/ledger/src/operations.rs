@@ -6,10 +6,10 @@ use kenvat::rights::{Amount, Deposit, PurseId, PurseRef, Receipt};
 use kenvat::{Decode, Encode, Error, Reply, Result, Status};
 
 use crate::LedgerState;
-use crate::budget::{weigh_amount, weigh_bytes};
-use crate::facets::{Access, create_closed_error, create_full_facet};
+use crate::budget::{Caller, weigh_amount, weigh_bytes};
+use crate::facets::{Access, Epoch, create_closed_error, create_full_facet};
 use crate::offers::OfferRequest;
-use crate::partitions::{DepositRequest, PartitionPeerRef, send_notice};
+use crate::partitions::{DepositRequest, Destination, PartitionPeerRef, send_notice};
 use crate::policy_replacement::PolicyReplacement;
 
 #[derive(Encode, Decode)]
@@ -19,6 +19,14 @@ pub struct Transfer {
     pub destination: PurseId,
     pub amount: Amount,
     pub memo: Option<String>,
+    /// That of the reference to `destination`. Absent stands for 0.
+    pub destination_epoch: Option<Epoch>,
+}
+
+impl Transfer {
+    pub fn new(source: Access, (destination, epoch): (PurseId, Epoch), amount: Amount, memo: Option<String>) -> Self {
+        Self { source, destination, amount, memo, destination_epoch: Some(epoch) }
+    }
 }
 
 /// A request whose arguments were checked, with the right to answer it.
@@ -109,28 +117,37 @@ impl Operation {
 }
 
 impl LedgerState {
-    /// Performs an operation of `account`, and answers it or passes its right to reply on.
+    /// Performs an operation of `caller`, and answers it or passes its right to reply on.
     #[inline(always)]
-    pub fn execute_operation(&mut self, account: u64, operation: Operation) {
+    pub fn execute_operation(&mut self, caller: Caller, operation: Operation) {
         match operation {
             Operation::ReadBalance(purse, mut reply) => reply.send_result(self.read_balance(purse)),
-            Operation::CreatePurse(mut reply) => reply.send_result(self.insert_purse(account).map(create_full_facet)),
+            Operation::CreatePurse(mut reply) => reply.send_result(self.insert_purse(caller).map(create_full_facet)),
             Operation::CreateRemotePurse(partition, mut reply) => {
-                let result = self.partitions.get_peer(partition).create_purse().admit_once().forward(&mut reply);
+                let result = self
+                    .partitions
+                    .get_peer(partition)
+                    .create_purse(caller.is_delegated)
+                    .admit_once()
+                    .forward(&mut reply);
                 reply.send_if_error(result);
             }
             Operation::Withdraw(source, amount, mut reply, None) => {
-                reply.send_result(self.execute_withdrawal(account, source, &amount));
+                reply.send_result(self.execute_withdrawal(caller, source, &amount));
             }
             Operation::Withdraw(source, amount, mut reply, Some(partition)) => {
-                let result = self.send_transfer((source, &amount, None), (partition, None), &mut reply);
+                let result = self.send_transfer(
+                    (source, &amount, None),
+                    (partition, Destination::NewPurse(caller.is_delegated)),
+                    &mut reply,
+                );
                 reply.send_if_error(result);
             }
             Operation::Transfer(transfer, reply) | Operation::Redeem(transfer, reply) => {
                 self.execute_transfer(&transfer, reply);
             }
             Operation::Offer(request, mut reply) => {
-                let result = self.create_hold(account, request, &mut reply);
+                let result = self.create_hold(caller, request, &mut reply);
                 reply.send_if_error(result);
             }
             Operation::Close(purse, mut reply) => reply.send_result(self.close_purse(purse)),
@@ -146,21 +163,24 @@ impl LedgerState {
         }
     }
 
-    fn execute_withdrawal(&mut self, account: u64, source: Access, amount: &Amount) -> Result<PurseRef> {
+    fn execute_withdrawal(&mut self, caller: Caller, source: Access, amount: &Amount) -> Result<PurseRef> {
         self.check_debit(source, amount)?;
-        let purse = self.insert_purse(account)?;
+        let purse = self.insert_purse(caller)?;
         self.apply_debit(source, amount);
         self.apply_credit(purse, amount);
         Ok(create_full_facet(purse))
     }
 
     fn execute_transfer(&mut self, transfer: &Transfer, mut reply: Reply) {
-        let Transfer { source, destination, ref amount, ref memo } = *transfer;
+        let Transfer { source, destination, ref amount, ref memo, destination_epoch } = *transfer;
         match self.partitions.find_remote_partition(destination) {
             None => reply.send_result(self.execute_local_transfer(transfer)),
             Some(partition) => {
-                let result =
-                    self.send_transfer((source, amount, memo.as_deref()), (partition, Some(destination)), &mut reply);
+                let result = self.send_transfer(
+                    (source, amount, memo.as_deref()),
+                    (partition, Destination::Purse(destination, destination_epoch.unwrap_or(0))),
+                    &mut reply,
+                );
                 reply.send_if_error(result);
             }
         }
@@ -176,11 +196,14 @@ impl LedgerState {
 
     /// Tells the listener of the destination. If this succeeds, the caller must credit the transfer in this turn.
     pub fn announce_deposit(&self, transfer: &Transfer) -> Result {
-        let Transfer { source, destination, ref amount, ref memo } = *transfer;
+        let Transfer { source, destination, ref amount, ref memo, destination_epoch } = *transfer;
         // The destination may have been closed while the transfer waited.
         if !self.purses.contains_purse(destination) {
             return Err(create_closed_error().add_context("`destination`"));
         }
+        self.revocations
+            .check_epoch(destination, destination_epoch.unwrap_or(0))
+            .map_err(|error| error.add_context("`destination`"))?;
         let Some(listener) = self.listeners.get(destination) else { return Ok(()) };
         let deposit = Deposit { source: source.purse, destination, amount: amount.clone(), memo: memo.clone() };
         // The payee relies on hearing of every transfer, unless it restricted the listener itself.

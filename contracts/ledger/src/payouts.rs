@@ -10,7 +10,7 @@ use kenvat::system::run_as_account;
 use kenvat::{Reply, get_own_vat, get_sender_vat};
 
 use crate::LedgerState;
-use crate::budget::Pool;
+use crate::budget::{Caller, Pool};
 use crate::facets::{Access, create_full_facet, get_payee};
 use crate::offers::OfferEntry;
 use crate::partitions::ChangeRoute;
@@ -63,7 +63,7 @@ impl LedgerState {
     #[cold]
     #[inline(never)]
     fn create_fallback_purse(&mut self, account: u64, receipt: &mut Receipt) -> PurseId {
-        if let Ok(purse) = self.insert_purse(account) {
+        if let Ok(purse) = self.insert_purse(Caller { account, is_delegated: false }) {
             receipt.purse = Some(create_full_facet(purse));
             return purse;
         }

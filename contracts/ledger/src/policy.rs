@@ -7,11 +7,11 @@ use alloc::collections::BTreeSet;
 
 use kenvat::rights::limits::MAX_REASON_BYTES;
 use kenvat::rights::{self, PolicyRequest, PurseId};
-use kenvat::system::{get_sender_account, run_as_account};
+use kenvat::system::run_as_account;
 use kenvat::{Decode, Encode, Error, IdMap, Result, format_error, get_time_us};
 
 use crate::LedgerState;
-use crate::budget::Pool;
+use crate::budget::{Caller, Pool};
 use crate::facets::trim_restriction;
 use crate::offers::OfferEntry;
 use crate::operations::Operation;
@@ -27,6 +27,8 @@ pub struct PendingOperation {
     pub operation: Operation,
     /// When the wait for the policy ends, or `None` if the operation only waits for earlier ones.
     pub deadline_us: Option<u64>,
+    /// Absent in version 1 of the state.
+    pub is_delegated: Option<bool>,
 }
 
 /// An operation's id is also the id of its call to the policy and of its timer. Ids ascend and are never reused.
@@ -92,29 +94,30 @@ impl LedgerState {
     #[inline(always)]
     pub fn submit_operation(&mut self, operation: Operation) {
         if self.options.policy.is_none() && self.partition.in_flight.is_empty() && self.pending.operations.is_empty() {
-            self.execute_operation(get_sender_account(), operation);
+            self.execute_operation(Caller::from_sender(), operation);
         } else {
-            self.enqueue_operation(get_sender_account(), operation);
+            self.enqueue_operation(Caller::from_sender(), operation);
         }
     }
 
     #[inline(never)]
-    fn execute_approved(&mut self, account: u64, operation: Operation) {
-        self.execute_operation(account, operation);
+    fn execute_approved(&mut self, caller: Caller, operation: Operation) {
+        self.execute_operation(caller, operation);
     }
 
     #[inline(never)]
-    fn enqueue_operation(&mut self, account: u64, mut operation: Operation) {
+    fn enqueue_operation(&mut self, caller: Caller, mut operation: Operation) {
+        let (account, is_delegated) = (caller.account, caller.is_delegated.then_some(true));
         let request = self.options.policy.as_ref().and_then(|_| create_policy_request(account, &operation));
         let purse = operation.get_purse();
         if request.is_none()
             && purse.and_then(|purse| self.pending.find_oldest(purse)).is_none()
             && !self.must_wait(&operation)
         {
-            return self.execute_approved(account, operation);
+            return self.execute_approved(caller, operation);
         }
         let (operation_id, weight) = (self.pending.last_id + 1, operation.get_weight());
-        if let Err(error) = self.budget.reserve_usage(account, Pool::PendingOperations, weight) {
+        if let Err(error) = self.budget.reserve_usage(caller, Pool::PendingOperations, weight) {
             return operation.send_error(error);
         }
         let deadline_us = match request.map(|request| self.call_policy(operation_id, &request)).transpose() {
@@ -131,7 +134,7 @@ impl LedgerState {
         }
         self.pending.last_id = operation_id;
         let is_pull = matches!(operation, Operation::Pull(..));
-        self.pending.insert_operation(operation_id, PendingOperation { account, operation, deadline_us });
+        self.pending.insert_operation(operation_id, PendingOperation { account, operation, deadline_us, is_delegated });
         if let Some(purse) = purse.filter(|_| is_pull) {
             self.drain_queue(purse);
         }
@@ -163,10 +166,19 @@ impl LedgerState {
     }
 
     fn execute_pending(&mut self, operation_id: u64) -> u32 {
-        let Some(PendingOperation { account, operation, .. }) = self.remove_pending(operation_id) else { return 0 };
+        let Some(PendingOperation { account, operation, is_delegated, .. }) = self.remove_pending(operation_id) else {
+            return 0;
+        };
+        let caller = Caller { account, is_delegated: is_delegated == Some(true) };
         let weight = operation.get_weight();
+        if let Some(Err(error)) =
+            operation.get_purse().map(|purse| self.revocations.check_operation(purse, operation_id))
+        {
+            operation.send_error(error);
+            return weight;
+        }
         // This turn is usually the issuer's, and one account's flood must not congest the offers of all others.
-        run_as_account(account, || self.execute_approved(account, operation));
+        run_as_account(account, || self.execute_approved(caller, operation));
         weight
     }
 
@@ -194,6 +206,13 @@ impl LedgerState {
         // The deposit for which the oldest operation waits may itself wait for a pull, which must therefore overtake it.
         let waits_for_deposits = self.partition.in_flight.get(purse)?.outgoing_count == 0;
         find_first_id(&self.pending.pulls, purse).filter(|_| waits_for_deposits)
+    }
+
+    /// Calls [`Self::drain_queue`] in a later turn.
+    pub fn schedule_drain(&self, purse: PurseId) {
+        if let Some(operation_id) = self.find_ready_operation(purse) {
+            set_required_timer(operation_id, get_time_us());
+        }
     }
 
     /// Executes the operations of `purse` that wait for nothing any more.

@@ -8,7 +8,7 @@ use kenvat::system::get_sender_account;
 use kenvat::{Decode, Encode, Reply, Result, Status, ensure, format_error, get_time_us};
 
 use crate::LedgerState;
-use crate::budget::Pool;
+use crate::budget::{Caller, Pool};
 use crate::facets::trim_restriction;
 use crate::operations::Operation;
 use crate::policy::{PendingOperation, set_required_timer};
@@ -35,7 +35,7 @@ impl LedgerState {
             self.options.policy.as_ref().ok_or_else(|| format_error!(Forbidden, "the ledger has no policy"))?;
         let (account, operation_id, old_policy_vat) =
             (get_sender_account(), self.pending.last_id + 1, old_policy.get_vat());
-        self.budget.reserve_usage(account, Pool::PendingOperations, 1)?;
+        self.budget.reserve_usage(Caller::from_sender(), Pool::PendingOperations, 1)?;
         let result = old_policy.0.attest_code().send_with_id(operation_id);
         result.inspect_err(|_| self.budget.release_usage(account, Pool::PendingOperations, 1))?;
 
@@ -44,8 +44,10 @@ impl LedgerState {
         set_required_timer(operation_id, deadline_us);
         let operation = Operation::ReplacePolicy(PolicyReplacement { old_policy_vat, new_policy }, reply.take());
         self.pending.last_id = operation_id;
-        self.pending
-            .insert_operation(operation_id, PendingOperation { account, operation, deadline_us: Some(deadline_us) });
+        self.pending.insert_operation(
+            operation_id,
+            PendingOperation { account, operation, deadline_us: Some(deadline_us), is_delegated: None },
+        );
         Ok(())
     }
 

@@ -4,10 +4,12 @@ use kenvat::rights::limits::MAX_MEMO_BYTES;
 use kenvat::rights::{
     Amount, DepositListenerRef, HoldInfo, ItemRange, LedgerRef, OfferInfo, Purse, PurseId, PurseRef, Receipt, Terms,
 };
-use kenvat::system::get_sender_account;
 use kenvat::{Page, Reference, Reply, Result, ensure, get_target_object};
 
-use crate::facets::{Access, Facet, SpendingLimit, create_public_reference, get_source_object, trim_restriction};
+use crate::budget::Caller;
+use crate::facets::{
+    Access, Epoch, Facet, SpendingLimit, create_public_reference, get_epoch, get_source_object, trim_restriction,
+};
 use crate::offers::OfferRequest;
 use crate::operations::{Operation, Transfer};
 use crate::partitions::{DepositRequest, PartitionChoice};
@@ -16,13 +18,13 @@ use crate::{LedgerState, TREASURY, check_text_size};
 impl LedgerState {
     fn submit_transfer(
         &mut self,
-        (source, destination): (Access, PurseId),
+        (source, destination): (Access, (PurseId, Epoch)),
         amount: Amount,
         memo: Option<&str>,
         reply: &mut Reply,
     ) -> Result {
         check_text_size("memo", memo, MAX_MEMO_BYTES)?;
-        let transfer = Transfer { source, destination, amount, memo: memo.map(Into::into) };
+        let transfer = Transfer::new(source, destination, amount, memo.map(Into::into));
         self.submit_operation(Operation::Transfer(transfer, reply.take()));
         Ok(())
     }
@@ -34,6 +36,7 @@ impl LedgerState {
         let is_idle = self.purses[purse].offers.is_empty() && self.pending.find_oldest(purse).is_none();
         ensure!(is_idle, Forbidden, "the purse has open offers or pending operations");
         self.listeners.remove(purse);
+        self.revocations.by_purse.remove(purse);
         self.remove_purse(purse);
         Ok(())
     }
@@ -75,12 +78,21 @@ impl Purse for LedgerState {
 
     fn deposit(&mut self, source: PurseRef, amount: Amount, memo: Option<&str>, reply: &mut Reply) -> Result {
         let (source_object, destination) = (get_source_object(&source)?, self.resolve_target(Facet::Deposit)?.purse);
+        let destination_epoch = get_epoch(get_target_object());
         if self.find_remote_source(source_object).is_none() {
-            return self.submit_transfer((self.resolve_source(source_object)?, destination), amount, memo, reply);
+            return self.submit_transfer(
+                (self.resolve_source(source_object)?, (destination, destination_epoch)),
+                amount,
+                memo,
+                reply,
+            );
         }
         check_text_size("memo", memo, MAX_MEMO_BYTES)?;
         let memo = memo.map(Into::into);
-        self.submit_deposit(DepositRequest { source_object, destination, amount, needs_approval: true, memo }, reply)
+        self.submit_deposit(
+            DepositRequest { source_object, destination, destination_epoch, amount, needs_approval: true, memo },
+            reply,
+        )
     }
 
     fn withdraw(&mut self, amount: Amount, reply: &mut Reply<PurseRef>) -> Result {
@@ -110,18 +122,21 @@ impl Purse for LedgerState {
     }
 
     fn get_deposit_facet(&self) -> Result<PurseRef> {
-        Ok(Facet::Deposit.create_reference(self.resolve_target(Facet::Deposit)?.purse))
+        Ok(self.create_facet(Facet::Deposit, self.resolve_target(Facet::Deposit)?.purse))
     }
 
     fn get_read_only_facet(&self) -> Result<PurseRef> {
-        Ok(Facet::ReadOnly.create_reference(self.resolve_target(Facet::ReadOnly)?.purse))
+        Ok(self.create_facet(Facet::ReadOnly, self.resolve_target(Facet::ReadOnly)?.purse))
     }
 
     fn create_spending_facet(&mut self, limit: u64) -> Result<PurseRef> {
         let purse = self.resolve_target(Facet::Full)?.purse;
-        let facet = self.insert_purse(get_sender_account())?;
-        self.spending_limits.insert(facet, SpendingLimit { purse, remaining_count: limit });
-        Ok(Facet::Spending.create_reference(facet))
+        let facet = self.insert_purse(Caller::from_sender())?;
+        self.spending_limits.insert(
+            facet,
+            SpendingLimit { purse, remaining_count: limit, epoch: Some(self.revocations.get_epoch(purse)) },
+        );
+        Ok(Facet::Spending.create_reference(facet, 0))
     }
 
     fn get_spending_limit(&self) -> Result<u64> {

@@ -7,6 +7,7 @@ use kenvat::rights::PurseId;
 use kenvat::{Decode, Encode, IdMap, Result, StateReader, StateWriter};
 
 use crate::budget::{Budget, Pool};
+use crate::facets::MAX_REVOCABLE_PURSE;
 use crate::offers::OfferEntry;
 
 /// The low bits of a purse id are its record's index, and the rest is its generation. That starts at the partition's
@@ -105,6 +106,10 @@ impl PurseTable {
         record.is_some_and(|record| u64::from(record.generation) == purse >> INDEX_BITS && record.account != NO_ACCOUNT)
     }
 
+    pub fn is_owned_by(&self, purse: PurseId, account: u64) -> bool {
+        self.contains_purse(purse) && self[purse].account == account
+    }
+
     /// Returns the record at `index`, which may be free.
     #[inline]
     pub fn get_record(&self, index: u32) -> Option<&PurseRecord> {
@@ -166,8 +171,11 @@ impl PurseTable {
             self[next_index.into()].previous_index = previous_index;
         }
         self[purse].account = NO_ACCOUNT;
-        // A record that has used its last generation stays unused, so that no purse id repeats.
-        if let Some(generation) = generation.checked_add(self.generation_step) {
+        // A record that has used its last generation stays unused, so that no purse id repeats and each can be revoked.
+        if let Some(generation) = generation
+            .checked_add(self.generation_step)
+            .filter(|&generation| generation < get_generation(MAX_REVOCABLE_PURSE))
+        {
             (self[purse].generation, self[purse].next_index) = (generation, self.first_free_index);
             self.first_free_index = get_index(purse);
         }
@@ -176,7 +184,7 @@ impl PurseTable {
 
     /// Iterates over an account's purses from `start`, newest first. Returns `None` if `start` is not one of them.
     pub fn iterate_account(&self, account: u64, start: Option<PurseId>) -> Option<impl Iterator<Item = PurseId>> {
-        let is_valid_start = start.is_none_or(|purse| self.contains_purse(purse) && self[purse].account == account);
+        let is_valid_start = start.is_none_or(|purse| self.is_owned_by(purse, account));
         let first_purse = start.or_else(|| self.get_id(self.accounts.get(account)?.first_index));
         is_valid_start.then(|| core::iter::successors(first_purse, |&purse| self.get_id(self[purse].next_index)))
     }

@@ -31,6 +31,8 @@ impl Upgrade for LedgerState {
         writer.write_record(&(&self.audit, &self.partition.cut, &self.partition.audit_run)).await;
         writer.write_sequence(self.partition.in_flight.iter()).await;
         writer.write_sequence(self.partition.settlements.iter()).await;
+        writer.write_record(&(self.revocations.mint_epoch, self.revocations.freeze_bits)).await;
+        writer.write_sequence(self.revocations.by_purse.iter()).await;
     }
 
     async fn import_state(reader: &mut StateReader) -> Result<Self> {
@@ -65,6 +67,8 @@ impl Upgrade for LedgerState {
             (ledger.audit, ledger.partition.cut, ledger.partition.audit_run) = reader.read_record().await?;
             ledger.partition.in_flight = reader.read_id_map().await?;
             ledger.partition.settlements = reader.read_id_map().await?;
+            (ledger.revocations.mint_epoch, ledger.revocations.freeze_bits) = reader.read_record().await?;
+            ledger.revocations.by_purse = reader.read_id_map().await?;
         }
         Ok(ledger)
     }

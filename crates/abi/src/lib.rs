@@ -111,6 +111,14 @@ pub const fn get_ledger_vat_id(vat_id: u64) -> u64 {
     if is_partition_vat_id(vat_id) { vat_id & !0xfff_fff0 | ((vat_id >> 48 & 0x3fff) + 1) << 4 } else { vat_id }
 }
 
+/// Marks the index of a session whose token gives less than its whole account.
+pub const DELEGATED_SESSION_FLAG: u64 = 1 << 38;
+
+#[inline(always)]
+pub const fn is_delegated_session_id(vat_id: u64) -> bool {
+    vat_id & (DELEGATED_SESSION_FLAG << 24 | 0xf) == DELEGATED_SESSION_FLAG << 24 | Role::Session as u64
+}
+
 define_codes! {
     /// The outcome of a call or syscall. The payload of an error reply is a UTF-8 message.
     Status {

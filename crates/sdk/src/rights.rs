@@ -107,6 +107,8 @@ pub trait Mint {
     fn redeem(&mut self, source: PurseRef, amount: Amount, reply: &mut Reply) -> Result;
     /// Gives the ledger a new policy. It fails unless the ledger has a policy whose vat is deleted.
     fn replace_policy(&mut self, policy: PolicyRef, reply: &mut Reply) -> Result;
+    /// Stops or resumes all new debits. Open offers still end as usual.
+    fn set_frozen(&mut self, is_frozen: bool, reply: &mut Reply);
 }
 
 /// The read-only facet of a whole ledger.

@@ -1,7 +1,7 @@
 //! Operations that the kernel permits only to ledgers and escrows.
 
 use kenvat_abi::{Handle, SEND_ADMIT_NOW, SEND_PRE_ADMITTED, Syscall};
-pub use kenvat_abi::{PEER_OBJECT, Quota, get_escrow_vat_id, get_ledger_vat_id};
+pub use kenvat_abi::{PEER_OBJECT, Quota, get_escrow_vat_id, get_ledger_vat_id, is_delegated_session_id};
 
 use crate::input::get_header;
 use crate::syscall::invoke_syscall;

@@ -44,7 +44,7 @@ pub enum StepResult {
 #[value(positional)]
 pub struct CutState {
     /// The number of the last cut that this partition has taken.
-    number: u64,
+    pub number: u64,
     /// By partition: whether units were sent to it since that cut. It grows on demand.
     has_sent_units: Vec<bool>,
     /// The same for the time before that cut, until the flushes are sent.
@@ -120,9 +120,19 @@ impl LedgerState {
     }
 
     pub(super) fn count_flush_confirmation(&mut self) {
-        self.partition.cut.awaited_flush_count -= 1;
-        if self.partition.cut.awaited_flush_count == 0 {
+        let Some(awaited_count) = self.partition.cut.awaited_flush_count.checked_sub(1) else { return };
+        self.partition.cut.awaited_flush_count = awaited_count;
+        if awaited_count == 0 {
             send_notice(self.partitions.get_peer(0).finish_audit_step(StepResult::Flushed));
+        }
+    }
+
+    pub(super) fn abandon_audit(&mut self, cut_number: u64) {
+        self.take_scan_totals();
+        let has_sent_units = alloc::vec![true; self.partitions.count() as usize];
+        self.partition.cut = CutState { number: cut_number, has_sent_units, ..CutState::default() };
+        for (run, mut reply) in mem::take(&mut self.partition.audit_run).waiting_calls {
+            reply.send_value(self.audit.get_progress(run));
         }
     }
 
@@ -150,6 +160,9 @@ impl LedgerState {
 
     pub(super) fn collect_step_result(&mut self, result: StepResult) {
         let state = &mut self.partition.audit_run;
+        if state.awaited_count == 0 {
+            return;
+        }
         match &result {
             StepResult::Scanned(is_complete) => state.has_incomplete_scan |= !is_complete,
             StepResult::Flushed => {}

@@ -73,7 +73,7 @@ impl PartitionedMint for LedgerState {
     fn issue(&mut self, destination: PurseRef, amount: Amount, metadata: Option<&str>, reply: &mut Reply) -> Result {
         kenvat::ensure!(metadata.is_none(), InvalidArgument, "`metadata` needs an amount with at least one item");
         let source = Access { purse: TREASURY, spending_facet: None };
-        let transfer = Transfer { source, destination: self.resolve_destination(&destination)?, amount, memo: None };
+        let transfer = Transfer::new(source, self.resolve_destination(&destination)?, amount, None);
         self.submit_operation(Operation::Redeem(transfer, reply.take()));
         Ok(())
     }

@@ -19,10 +19,12 @@ use self::audit::{AuditRun, AuditStep, CutState, StepResult};
 pub use self::facets::{PartitionChoice, PartitionedAuditor, PartitionedLedger, PartitionedMint, PartitionedPurse};
 pub use self::payouts::ChangeRoute;
 use self::payouts::PooledSettlement;
-pub use self::transfers::{DepositRequest, InFlightCounts};
+pub use self::transfers::{DepositRequest, Destination, InFlightCounts};
 use crate::LedgerState;
-use crate::facets::Access;
+use crate::budget::Caller;
+use crate::facets::{Access, create_full_facet};
 use crate::purse_table::get_generation;
+use crate::revocation::Authority;
 
 /// The vats of a ledger. An ordinary ledger is its own only partition.
 #[derive(Encode, Decode)]
@@ -120,13 +122,13 @@ pub trait PartitionPeer {
     );
     /// Adds what the sender's holds contribute to a settlement that this partition pays out.
     fn contribute(&mut self, cut_number: u64, settlement_key: u64, unit_count: u64);
-    /// Credits a transfer and answers it, or returns it. Without a `destination`, it goes into a new purse.
+    /// Credits a transfer and answers it, or returns it.
     #[allow(clippy::too_many_arguments, reason = "a flat argument list is the cheapest to decode")]
     fn receive(
         &mut self,
         cut_number: u64,
         source: Access,
-        destination: Option<PurseId>,
+        destination: Destination,
         amount: Amount,
         memo: Option<String>,
         reply: &mut Reply<Option<PurseRef>>,
@@ -139,16 +141,19 @@ pub trait PartitionPeer {
     fn pull(&mut self, request: DepositRequest, reply: &mut Reply);
     /// Follows the `receive` or the failure of a `pull`.
     fn end_deposit(&mut self, destination: PurseId);
-    fn create_purse(&mut self, reply: &mut Reply<PurseRef>);
+    fn create_purse(&mut self, is_delegated: bool, reply: &mut Reply<PurseRef>);
     fn recover_purses(&self, cursor: Option<u64>, reply: &mut Reply<Page<PurseRef>>);
     /// Adds the usage of this partition and all later ones to `usage`.
     fn sum_usage(&self, account: u64, usage: AccountUsage, reply: &mut Reply<AccountUsage>);
     fn set_policy(&mut self, policy: PolicyRef, reply: &mut Reply);
+    fn set_frozen(&mut self, authority: Authority, is_frozen: bool, reply: &mut Reply);
     fn run_audit_step(&mut self, step: AuditStep);
     fn finish_audit_step(&mut self, result: StepResult);
     /// Is confirmed once all units that the sender sent before its cut have arrived.
     fn flush(&self);
     fn confirm_flush(&mut self);
+    /// Forgets the answers that this partition awaits, and passes the call on to the next.
+    fn reset(&mut self, cut_number: u64, reply: &mut Reply);
 }
 
 impl PartitionPeerRef {
@@ -182,7 +187,7 @@ impl PartitionPeer for LedgerState {
         &mut self,
         cut_number: u64,
         source: Access,
-        destination: Option<PurseId>,
+        destination: Destination,
         amount: Amount,
         memo: Option<String>,
         reply: &mut Reply<Option<PurseRef>>,
@@ -197,7 +202,12 @@ impl PartitionPeer for LedgerState {
 
     fn reverse(&mut self, cut_number: u64, source: Access, amount: Amount, error: (u32, String), reply: &mut Reply) {
         self.record_arrival(cut_number, amount.count());
-        self.reverse_debit(source, &amount);
+        if self.purses.contains_purse(source.purse) {
+            self.reverse_debit(source, &amount);
+        } else {
+            // Only a reset lets a purse close while its transfer is in flight.
+            self.credit_payout(None, Caller::from_sender().account, amount);
+        }
         reply.send_error(transfers::decode_error(error));
         self.confirm(source.purse);
     }
@@ -210,9 +220,8 @@ impl PartitionPeer for LedgerState {
         self.end_in_flight(destination, |counts| &mut counts.deposit_count);
     }
 
-    fn create_purse(&mut self, reply: &mut Reply<PurseRef>) {
-        reply
-            .send_result(self.insert_purse(kenvat::system::get_sender_account()).map(crate::facets::create_full_facet));
+    fn create_purse(&mut self, is_delegated: bool, reply: &mut Reply<PurseRef>) {
+        reply.send_result(self.insert_purse(Caller { is_delegated, ..Caller::from_sender() }).map(create_full_facet));
     }
 
     fn recover_purses(&self, cursor: Option<u64>, reply: &mut Reply<Page<PurseRef>>) {
@@ -239,6 +248,10 @@ impl PartitionPeer for LedgerState {
         self.install_policy(policy, reply);
     }
 
+    fn set_frozen(&mut self, authority: Authority, is_frozen: bool, reply: &mut Reply) {
+        self.change_freeze(authority, is_frozen, reply);
+    }
+
     fn run_audit_step(&mut self, step: AuditStep) {
         self.execute_audit_step(step);
     }
@@ -253,6 +266,37 @@ impl PartitionPeer for LedgerState {
 
     fn confirm_flush(&mut self) {
         self.count_flush_confirmation();
+    }
+
+    fn reset(&mut self, cut_number: u64, reply: &mut Reply) {
+        self.abandon_audit(cut_number);
+        for (purse, _) in core::mem::take(&mut self.partition.in_flight).iter() {
+            self.schedule_drain(purse);
+        }
+        match self.partitions.get_next_peer() {
+            Some(peer) => crate::protocol::send_required(peer.reset(cut_number), reply),
+            None => reply.send_value(()),
+        }
+    }
+}
+
+/// What only the operator asks of a ledger.
+#[kenvat::interface]
+pub trait Repair {
+    fn set_ledger_frozen(&mut self, is_frozen: bool, reply: &mut Reply);
+    /// Follows a shard's loss of committed state, and with it of messages for which partitions would wait for ever.
+    fn reset_partitions(&mut self, reply: &mut Reply);
+}
+
+impl Repair for LedgerState {
+    fn set_ledger_frozen(&mut self, is_frozen: bool, reply: &mut Reply) {
+        self.change_freeze(Authority::Operator, is_frozen, reply);
+    }
+
+    fn reset_partitions(&mut self, reply: &mut Reply) {
+        // This partition may have lost the latest cuts, but they were far fewer than the seconds since 1970.
+        let cut_number = self.partition.cut.number.max(kenvat::get_time_us() / 1_000_000) + 1;
+        self.reset(cut_number, reply);
     }
 }
 

@@ -6,12 +6,12 @@
 use alloc::string::String;
 
 use kenvat::rights::{Amount, PurseId, PurseRef};
-use kenvat::system::get_sender_account;
 use kenvat::{Decode, Encode, Error, Reply, Result, Status, get_sender_vat};
 
 use super::{PartitionPeerRef, send_notice};
 use crate::LedgerState;
-use crate::facets::{Access, create_full_facet};
+use crate::budget::Caller;
+use crate::facets::{Access, Epoch, create_full_facet};
 use crate::operations::{Operation, Transfer};
 use crate::protocol::send_required;
 
@@ -31,9 +31,18 @@ pub struct DepositRequest {
     /// The object id of the source's facet, which only its own partition can resolve.
     pub source_object: u64,
     pub destination: PurseId,
+    pub destination_epoch: Epoch,
     pub amount: Amount,
     pub needs_approval: bool,
     pub memo: Option<String>,
+}
+
+/// Where a transfer goes in the receiving partition.
+#[derive(Clone, Copy, Encode, Decode)]
+pub enum Destination {
+    Purse(PurseId, Epoch),
+    /// A new purse of the caller, with [`Caller::is_delegated`].
+    NewPurse(bool),
 }
 
 pub fn decode_error((code, message): (u32, String)) -> Error {
@@ -55,11 +64,11 @@ impl LedgerState {
         }
     }
 
-    /// Debits `source` and sends the units to `partition`, for `destination` or else for a new purse.
+    /// Debits `source` and sends the units to `partition`.
     pub fn send_transfer<T>(
         &mut self,
         (source, amount, memo): (Access, &Amount, Option<&str>),
-        (partition, destination): (u32, Option<PurseId>),
+        (partition, destination): (u32, Destination),
         reply: &mut Reply<T>,
     ) -> Result {
         self.check_debit(source, amount)?;
@@ -74,27 +83,28 @@ impl LedgerState {
     pub(super) fn receive_transfer(
         &mut self,
         source: Access,
-        destination: Option<PurseId>,
+        destination: Destination,
         amount: Amount,
         memo: Option<String>,
         reply: &mut Reply<Option<PurseRef>>,
     ) {
-        let transfer = Transfer { source, destination: destination.unwrap_or_default(), amount, memo };
         let result = match destination {
-            Some(purse) => self.announce_deposit(&transfer).map(|()| purse),
-            None => self.insert_purse(get_sender_account()),
+            Destination::Purse(purse, epoch) => {
+                self.announce_deposit(&Transfer::new(source, (purse, epoch), amount.clone(), memo)).map(|()| purse)
+            }
+            Destination::NewPurse(is_delegated) => self.insert_purse(Caller { is_delegated, ..Caller::from_sender() }),
         };
         let peer = PartitionPeerRef::from_vat(get_sender_vat());
         match result {
             Ok(purse) => {
-                self.apply_credit(purse, &transfer.amount);
-                reply.send_value(destination.is_none().then(|| create_full_facet(purse)));
+                self.apply_credit(purse, &amount);
+                reply.send_value(matches!(destination, Destination::NewPurse(_)).then(|| create_full_facet(purse)));
                 send_notice(peer.confirm(source.purse));
             }
             Err(error) => {
                 let cut_number = self.record_departure(self.partitions.find_index(get_sender_vat()));
                 let error = (error.status() as u32, String::from(error.message()));
-                send_required(peer.reverse(cut_number, source, transfer.amount, error), &mut reply.take().cast());
+                send_required(peer.reverse(cut_number, source, amount, error), &mut reply.take().cast());
             }
         }
     }
@@ -133,10 +143,10 @@ impl LedgerState {
     }
 
     pub(super) fn start_pull(&mut self, request: DepositRequest, reply: &mut Reply) {
-        let DepositRequest { source_object, destination, amount, needs_approval, memo } = request;
+        let DepositRequest { source_object, destination, destination_epoch, amount, needs_approval, memo } = request;
         let (destination_vat, is_awaited) = (get_sender_vat(), self.options.policy.is_none());
         let transfer = match self.resolve_source(source_object) {
-            Ok(source) => Transfer { source, destination, amount, memo },
+            Ok(source) => Transfer::new(source, (destination, destination_epoch), amount, memo),
             Err(error) => {
                 if is_awaited {
                     send_notice(PartitionPeerRef::from_vat(destination_vat).end_deposit(destination));

@@ -18,6 +18,7 @@ use crate::history::{Amount, Operation, PurseName};
 
 /// Every combination of fungible or not, and with or without a policy.
 pub const LEDGER_COUNT: usize = 4;
+const PARTITION_COUNT: u32 = 3;
 const UNITS_PER_TRADER: u64 = 1_000_000;
 const ITEMS_PER_TRADER: u64 = 4;
 const MAX_EMPTY_PURSE_COUNT: u64 = 120_000;
@@ -50,6 +51,11 @@ pub struct Trader {
 
 pub fn has_policy(ledger_index: usize) -> bool {
     ledger_index >= LEDGER_COUNT / 2
+}
+
+/// Each fungible ledger is partitioned.
+fn get_partition_count(ledger_index: usize) -> u32 {
+    if ledger_index.is_multiple_of(2) { PARTITION_COUNT } else { 1 }
 }
 
 /// Returns what the traders with these indexes start with.
@@ -152,6 +158,7 @@ impl Ledger {
                 Amount::Units(unit_count) => json!({"units": unit_count}),
                 Amount::Items(items) => json!({"items": {"first": items.first(), "last": items.last()}}),
             },
+            "partition_count": get_partition_count(index),
             "policy": policy.as_ref().map(encode_reference),
             // Longer than any outage, so that every `Forbidden` is a veto.
             "policy_timeout_us": 3_600_000_000_u64,
@@ -166,7 +173,7 @@ impl Ledger {
     async fn withdraw_purse(&self, context: &Context, home: &Reference, owner: VatId, amount: Amount) -> Result<Purse> {
         let name = PurseName { ledger: self.index, owner: owner.0 };
         let treasury = context.share_reference(&self.treasury.reference, home).await?;
-        let arguments = json!([amount]);
+        let arguments = json!([amount, rand::random_range(0..get_partition_count(self.index))]);
         let operation = Operation::Transfer { source: self.treasury.name, destination: name, amount };
         let reference = context.require_call(operation, &treasury, "withdraw", arguments).await?.get_reference(0)?;
         Ok(Purse { name, reference })

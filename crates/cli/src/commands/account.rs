@@ -25,7 +25,13 @@ enum Command {
     /// Create an account and its token
     Create(TokenArguments),
     /// Replace an account's tokens, which ends their sessions
-    Rotate(TokenArguments),
+    Rotate {
+        #[command(flatten)]
+        arguments: TokenArguments,
+        /// For a routine rotation: let the old token's sessions continue, so that they get their receipts
+        #[arg(long)]
+        keep_sessions: bool,
+    },
     /// List all accounts
     List,
     /// Show what an account uses, and its quotas
@@ -54,11 +60,12 @@ struct TokenArguments {
 
 pub async fn run(Arguments { command, connection }: Arguments, output: Output) -> Result<()> {
     let is_new = matches!(command, Command::Create(_));
+    let keeps_sessions = matches!(command, Command::Rotate { keep_sessions: true, .. });
     let is_own_usage = matches!(command, Command::Usage { name: None });
     let authority = if is_own_usage { Authority::Account } else { Authority::Administrator };
     let run_command = async |root: &Reference| match command {
-        Command::Create(arguments) | Command::Rotate(arguments) => {
-            deliver_token(&Administration(root.clone()), is_new, arguments, &connection, output).await
+        Command::Create(arguments) | Command::Rotate { arguments, .. } => {
+            deliver_token(&Administration(root.clone()), (is_new, keeps_sessions), arguments, &connection, output).await
         }
         Command::List => {
             let accounts = list_items(root, "list_accounts", None).await?;
@@ -81,14 +88,18 @@ pub async fn issue_token(administration: &Administration, name: &str, is_new: bo
     if is_new {
         return Ok(administration.create_account_with_token(name).await?);
     }
-    let account = administration.find_account(name).await?.with_context(|| format!("no account is named {name:?}"))?;
+    let account = find_account(administration, name).await?;
     let token = administration.replace_token(account.account).await?;
     Ok((account, token))
 }
 
+async fn find_account(administration: &Administration, name: &str) -> Result<AccountInfo> {
+    administration.find_account(name).await?.with_context(|| format!("no account is named {name:?}"))
+}
+
 async fn deliver_token(
     administration: &Administration,
-    is_new: bool,
+    (is_new, keeps_sessions): (bool, bool),
     TokenArguments { name, output_profile }: TokenArguments,
     connection: &ConnectionArguments,
     output: Output,
@@ -101,7 +112,13 @@ async fn deliver_token(
         );
     }
     let (profile, _) = connection.load_profile(Authority::Administrator)?;
-    let (info, token) = issue_token(administration, &name, is_new).await?;
+    let (info, token) = if keeps_sessions {
+        let info = find_account(administration, &name).await?;
+        let token = administration.renew_token(info.account).await?;
+        (info, token)
+    } else {
+        issue_token(administration, &name, is_new).await?
+    };
     let mut account = json!({ "account": convert_integer(info.account), "name": name });
     let save_result = output_profile.map(|path| profile.with_token(token).save(&path).map(|()| path)).transpose();
     if let Ok(Some(path)) = &save_result {

@@ -11,6 +11,7 @@ mod demo;
 mod deploy;
 mod describe;
 mod dev;
+mod ledger;
 mod logs;
 mod new;
 mod node;
@@ -51,6 +52,8 @@ pub enum Command {
     Status(status::Arguments),
     /// Check each issuer's total against its purses and holds
     Audit(audit::Arguments),
+    /// Freeze a ledger, or revoke or recover a mint or a purse
+    Ledger(ledger::Arguments),
     /// List the open offers, or refund one
     Offer(offer::Arguments),
     /// Manage accounts, their tokens and their quotas
@@ -86,6 +89,7 @@ impl Command {
             Self::Vat(arguments) => block_on(vat::run(arguments, output)),
             Self::Status(arguments) => block_on(status::run(arguments, output)),
             Self::Audit(arguments) => block_on(audit::run(arguments, output)),
+            Self::Ledger(arguments) => block_on(ledger::run(arguments, output)),
             Self::Offer(arguments) => block_on(offer::run(arguments, output)),
             Self::Account(arguments) => block_on(account::run(arguments, output)),
             Self::Cluster(command) => block_on(cluster::run(command, output)),

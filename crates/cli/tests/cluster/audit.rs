@@ -85,3 +85,28 @@ async fn audit_reports_the_available_shards_and_names_the_others() -> Result<()>
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn commands_freeze_revoke_and_audit_a_partitioned_ledger() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let options = LedgerOptions::new("coin", Supply::Units(100)).with_partition_count(4);
+    let leaked_mint = fixture.home.create_ledger(&options).await?.root;
+    let vat = leaked_mint.0.vat();
+    fixture.build_account_command(&format!("ledger recover-mint {vat} --save coin")).assert_prints("Saved");
+    fixture.build_admin_command(&format!("ledger freeze {vat}")).assert_prints("is frozen");
+    fixture.build_account_command("ledger revoke-mint coin").assert_prints("Saved");
+    assert_eq!(leaked_mint.get_treasury().await.unwrap_err().status(), Some(kenvat_client::Status::Retired));
+    fixture.build_account_command("call coin get_treasury --save treasury").capture_output(true)?;
+    fixture.build_account_command("call treasury withdraw 5 3").assert_fails_with("the operator has frozen");
+    fixture.build_admin_command(&format!("ledger unfreeze {vat}")).assert_prints("Lifted");
+    fixture.build_account_command("call treasury withdraw 5 3 --save till").capture_output(true)?;
+    fixture.build_account_command("ledger revoke-purse till").assert_prints("Saved");
+    fixture.build_account_command("call till get_balance").assert_prints("5");
+
+    fixture.build_admin_command("account rotate tester --keep-sessions").capture_output(true)?;
+    fixture.build_account_command("call till get_balance").assert_fails_with("revoked");
+    assert_eq!(fixture.home.recover_mint(vat.0).await?.0.vat(), vat);
+    let audit = fixture.build_admin_command(&format!("audit {vat}")).get_json()?;
+    assert_eq!((&audit["result"], &audit["ledgers"][0]["purse_count"]), (&json!("balanced"), &json!(2)));
+    Ok(())
+}

@@ -61,6 +61,10 @@ define_object! {
         fn resume_vat(vat: u64) -> ();
         fn delete_vat(vat: u64) -> ();
         fn list_ledgers(cursor: Option<Cursor>) -> ListPage<LedgerEntry>;
+        /// Makes the partitions of `ledger` stop waiting for messages that a shard has lost.
+        fn reset_partitions(ledger: u64) -> ();
+        /// Stops or resumes all new debits of a ledger, whatever its issuer does.
+        fn set_ledger_frozen(ledger: u64, is_frozen: bool) -> ();
         fn get_escrow(shard: u32) -> EscrowEntry;
         /// Returns the module's hash.
         fn upload(module: &ByteString) -> String;
@@ -75,6 +79,13 @@ impl Administration {
         let account = self.create_account(name, &token_hash).await?;
         let token = Token { shard: ShardId(account.shard), secret };
         Ok((account, token))
+    }
+
+    /// Returns a new random token in place of the account's own, whose sessions continue.
+    pub async fn renew_token(&self, account: u64) -> Result<Token, ClientError> {
+        let (secret, token_hash) = draw_secret();
+        let info: AccountInfo = self.0.call_typed("rotate_token", &(account, token_hash, true)).await?;
+        Ok(Token { shard: ShardId(info.shard), secret })
     }
 
     /// Revokes the tokens of the account's home, and returns a new random one.

@@ -178,6 +178,12 @@ define_object! {
         fn create_ledger(options: &LedgerOptions<Reference>) -> CreatedLedger;
         /// Lists the account's purses in the ledger that `ledger` points into.
         fn recover_purses(ledger: &Reference, cursor: Option<u64>) -> Page<Purse>;
+        /// Returns the mint of the ledger with this vat id, which the account must have created.
+        fn recover_mint(ledger: u64) -> Mint;
+        /// Invalidates every reference to that mint and to its treasury, and returns a new mint.
+        fn revoke_mint(ledger: u64) -> Mint;
+        /// Invalidates every reference to a purse that the account created, and returns a new one.
+        fn revoke_purse(purse: &Purse) -> Purse;
         fn describe(reference: &Reference) -> VatDescription;
         /// See also [`Self::create_token`].
         fn export_token(reference: &Reference, token_hash: &str, label: Option<&str>) -> ExportedToken;

@@ -18,6 +18,8 @@ define_object! {
         fn get_auditor() -> Auditor;
         fn issue(destination: &Purse, amount: &Amount, metadata: Option<&str>) -> ();
         fn redeem(source: &Purse, amount: &Amount) -> ();
+        /// Stops or resumes all new debits. Open offers still end as usual.
+        fn set_frozen(is_frozen: bool) -> ();
         /// Fails unless the ledger has a policy whose vat is deleted.
         fn replace_policy(policy: &Reference) -> ();
     }

@@ -113,6 +113,14 @@ impl BuiltInObjects<'_, '_> {
         Err(create_duplicate_error(hash))
     }
 
+    /// Gives the account's own token a new secret, and keeps its sessions.
+    pub(super) fn renew_account_token(&mut self, account: AccountId, hash: TokenHash) -> MethodResult {
+        let name = self.read_account(account)?.name;
+        self.check_token_hash_unused(account, hash)?;
+        self.replace_token_hash(account, hash)?;
+        Ok(Outcome::Reply(NamedAccount { account, name }.into_value()))
+    }
+
     pub(super) fn replace_home_tokens(&mut self, call: &Call<'_>, account: AccountId, hash: TokenHash) -> MethodResult {
         let mut record = self.read_account(account)?;
         self.check_token_hash_unused(account, hash)?;
@@ -150,8 +158,11 @@ pub fn list_accounts(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> M
 }
 
 pub fn rotate_token(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
-    let (selector, token_hash) = call.decode_arguments()?;
-    objects.forward_to_home(call, selector, |account| PeerRequest::RotateToken { account, token_hash })
+    let (selector, token_hash, keeps_sessions) = call.decode_arguments()?;
+    objects.forward_to_home(call, selector, |account| match keeps_sessions {
+        Some(true) => PeerRequest::RenewToken { account, token_hash },
+        _ => PeerRequest::RotateToken { account, token_hash },
+    })
 }
 
 pub fn get_account(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {

@@ -1,12 +1,12 @@
 //! The methods of the administration object. It is also the home of the operator's uploads and tokens.
 
-use super::{Method, accounts, code, control, exported_tokens, system_contracts, usage, vat_listing};
+use super::{Method, accounts, code, control, exported_tokens, ledger_recovery, system_contracts, usage, vat_listing};
 
 pub const METHODS: &[Method] = &[
     ("create_account", "name, token_hash", accounts::create_account),
     ("find_account", "name", accounts::find_account),
     ("list_accounts", "cursor?", accounts::list_accounts),
-    ("rotate_token", "account, token_hash", accounts::rotate_token),
+    ("rotate_token", "account, token_hash, keep_sessions?", accounts::rotate_token),
     ("get_usage", "account", usage::get_account_usage),
     ("set_quotas", "account, quotas", usage::set_quotas),
     ("list_vats", "account, cursor?", vat_listing::list_account_vats),
@@ -16,6 +16,8 @@ pub const METHODS: &[Method] = &[
     ("resume_vat", "vat", |objects, call| control::set_vat_suspended(objects, call, false)),
     ("delete_vat", "vat", control::delete_vat),
     ("list_ledgers", "cursor?", system_contracts::list_ledgers),
+    ("reset_partitions", "ledger", ledger_recovery::reset_partitions),
+    ("set_ledger_frozen", "ledger, is_frozen", ledger_recovery::set_ledger_frozen),
     ("get_escrow", "shard", system_contracts::get_escrow),
     ("upgrade_system_contract", "vat, {code}", system_contracts::upgrade_system_contract),
     ("upload", "module", code::upload_module),

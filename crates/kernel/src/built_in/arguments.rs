@@ -18,7 +18,7 @@ pub struct ArgumentReader<'a> {
     pub decoder: Decoder<'a>,
     payload: &'a Bytes,
     references: &'a [Reference],
-    shard_count: u32,
+    pub shard_count: u32,
 }
 
 impl<'a> ArgumentReader<'a> {

@@ -37,7 +37,7 @@ pub struct PendingUpload {
 }
 
 /// How a caller names a module.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub enum CodeSource {
     Uploaded(CodeHash),
     Inline(Bytes),

@@ -107,7 +107,8 @@ impl BuiltInObjects<'_, '_> {
     fn create_description(&mut self, vat: VatId, restriction: Restriction, has_details: bool) -> MethodResult {
         let Restriction { methods, expiry_us } = restriction;
         let role = vat.role().map(|role| format!("{role:?}").to_lowercase()).unwrap_or_default();
-        let mut description = Description { vat: vat.0, role, methods, expiry_us, ..Description::default() };
+        let attested_vat = if has_details { vat } else { vat.get_ledger_vat() };
+        let mut description = Description { vat: attested_vat.0, role, methods, expiry_us, ..Description::default() };
         if !matches!(vat.role(), Some(Role::Kernel | Role::Account | Role::Session | Role::Escrow)) {
             let VatDescription { account, code_hash, is_upgradable, state, heap_bytes, inbox_message_count, .. } =
                 self.get_vat_description(vat)?;

@@ -91,7 +91,7 @@ impl BuiltInObjects<'_, '_> {
             DIRECTORY,
             0,
             cursor,
-            |entry: NamedReference| data_map!(path: entry.name, vat: entry.reference.vat.0),
+            |entry: NamedReference| data_map!(path: entry.name, vat: entry.reference.vat.get_ledger_vat().0),
         )
     }
 }
@@ -118,7 +118,7 @@ pub fn list_references(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) ->
         NAMED_REFERENCES,
         call.owner_account().0,
         cursor,
-        |entry: NamedReference| data_map!(name: entry.name, vat: entry.reference.vat.0),
+        |entry: NamedReference| data_map!(name: entry.name, vat: entry.reference.vat.get_ledger_vat().0),
     )
 }
 

@@ -100,6 +100,30 @@ impl BuiltInObjects<'_, '_> {
         self.save_account(account, record);
     }
 
+    /// Moves the token that the operator issued to `new_hash`. It keeps the serial number, to which its sessions belong.
+    pub(super) fn replace_token_hash(&mut self, account: AccountId, new_hash: TokenHash) -> Result<(), Failure> {
+        let mut tokens = Vec::new();
+        for (_, hash) in self.list_home_tokens(account)? {
+            tokens.extend(self.read_record::<ExportedToken>(create_hash_key(EXPORTED_TOKENS, account.0, &hash.0))?);
+        }
+        // Every token of the home is revoked when the operator issues one, so that one is the oldest.
+        let token = tokens.into_iter().min_by_key(|token| token.serial).filter(|token| token.label == "account");
+        let create_error =
+            || Failure::new_invalid_argument("the account's token is revoked; rotate without keep_sessions");
+        let token = token.ok_or_else(create_error)?;
+        self.sessions.move_token(token.hash, new_hash, self.services, self.context)?.ok_or_else(create_error)?;
+        let overlay = &mut self.services.overlay;
+        for table in [EXPORTED_TOKENS, HOME_TOKENS] {
+            overlay.delete(create_hash_key(table, account.0, &token.hash.0));
+        }
+        overlay.put_record(create_hash_key(HOME_TOKENS, account.0, &new_hash.0), &new_hash);
+        overlay.put_record(
+            create_hash_key(EXPORTED_TOKENS, account.0, &new_hash.0),
+            &ExportedToken { hash: new_hash, ..token },
+        );
+        Ok(())
+    }
+
     pub(super) fn revoke_home_tokens(
         &mut self,
         account: AccountId,
@@ -152,6 +176,6 @@ pub fn list_tokens(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> Met
         EXPORTED_TOKENS,
         call.owner_account().0,
         cursor,
-        |token: ExportedToken| data_map!(token_hash: hex::encode(token.hash.0), label: token.label, vat: token.vat.0),
+        |token: ExportedToken| data_map!(token_hash: hex::encode(token.hash.0), label: token.label, vat: token.vat.get_ledger_vat().0),
     )
 }

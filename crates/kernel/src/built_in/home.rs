@@ -1,6 +1,6 @@
 //! The methods of an account's home.
 
-use super::{Method, accounts, code, control, directory, exported_tokens, spawn, system_contracts, usage, vat_listing};
+use super::{Method, accounts, code, control, directory, exported_tokens, ledger_recovery, spawn, usage, vat_listing};
 
 pub const METHODS: &[Method] = &[
     ("get_account", "", accounts::get_account),
@@ -16,7 +16,10 @@ pub const METHODS: &[Method] = &[
     ("create_ledger", "options", spawn::create_ledger),
     ("list_vats", "cursor?", vat_listing::list_own_vats),
     ("recover_control", "vat", vat_listing::recover_control),
-    ("recover_purses", "ledger, options?", system_contracts::recover_purses),
+    ("recover_purses", "ledger, options?", ledger_recovery::recover_purses),
+    ("recover_mint", "ledger", ledger_recovery::request_mint),
+    ("revoke_mint", "ledger", ledger_recovery::request_mint),
+    ("revoke_purse", "purse", ledger_recovery::revoke_purse),
     ("describe", "reference", control::describe_reference),
     ("export_token", "reference, token_hash, label?", exported_tokens::export_token),
     ("revoke_token", "token_hash", exported_tokens::revoke_token),

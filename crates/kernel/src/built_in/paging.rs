@@ -38,15 +38,29 @@ impl BuiltInObjects<'_, '_> {
         &mut self,
         table: u8,
         scope: u64,
-        Cursor(position): Cursor,
+        cursor: Cursor,
         create_item: impl Fn(T) -> Value,
     ) -> MethodResult {
+        let (records, next) = self.read_page(table, scope, cursor)?;
+        Ok(create_page_reply(records.into_iter().map(create_item).collect(), next))
+    }
+
+    /// Returns the records of one page, and the cursor of the next.
+    pub(super) fn read_page<T: DeserializeOwned>(
+        &mut self,
+        table: u8,
+        scope: u64,
+        Cursor(position): Cursor,
+    ) -> Result<(Vec<T>, Option<String>), Failure> {
         let start = StateKey::new(table, [scope, (position >> 64) as u64, position as u64]);
         let range = start..=StateKey::new(table, [scope, u64::MAX, u64::MAX]);
         let mut entries =
             self.services.overlay.scan_records(self.context.state, range, PAGE_ITEM_COUNT + 1)?.into_iter();
-        let items = entries.by_ref().take(PAGE_ITEM_COUNT).map(|(_, record)| create_item(record)).collect();
-        let next = entries.next().map(|(key, _)| format!("{:016x}{:016x}", key.parts[1], key.parts[2]));
-        Ok(Outcome::Reply(Value::Map(vec![("items", Value::Array(items)), ("next", Value::from_data(next))])))
+        let records = entries.by_ref().take(PAGE_ITEM_COUNT).map(|(_, record)| record).collect();
+        Ok((records, entries.next().map(|(key, _)| format!("{:016x}{:016x}", key.parts[1], key.parts[2]))))
     }
+}
+
+pub(super) fn create_page_reply(items: Vec<Value>, next: Option<String>) -> Outcome {
+    Outcome::Reply(Value::Map(vec![("items", Value::Array(items)), ("next", Value::from_data(next))]))
 }

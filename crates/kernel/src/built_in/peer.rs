@@ -11,6 +11,7 @@ use super::code::{CodeSource, CodeTransfer, CodeUse, PendingUpload};
 use super::control::VatOperation;
 use super::directory::NamedReference;
 use super::paging::Cursor;
+use super::partitions::{PartitionRequest, PartitionTask};
 use super::spawn::VatParameters;
 use super::usage::Survey;
 use super::{BuiltInObjects, Call, MethodResult, Outcome, REPLY_NULL};
@@ -52,6 +53,8 @@ pub enum PeerRequest {
     ReleaseReply([u64; 4]),
     UnlistRefusedUpload { account: AccountId, hash: CodeHash, shard: ShardId },
     SendUpgradeWithPolicy { account: AccountId, hash: CodeHash, vat: VatId, policy: DrainPolicy },
+    Partition(PartitionRequest),
+    RenewToken { account: AccountId, token_hash: TokenHash },
 }
 
 /// Returns whether no shard has changed anything for `request` yet. The homes of all shards can send an account's requests
@@ -86,6 +89,7 @@ pub enum Continuation {
     Spawn(AccountId),
     Survey(Survey),
     Upload(PendingUpload),
+    Partitions(PartitionTask),
 }
 
 /// A built-in method that waits for replies.
@@ -219,6 +223,8 @@ impl BuiltInObjects<'_, '_> {
                 self.start_vat(call, Ok(VatCode::Ledger), parameters)??;
                 Ok(Outcome::Deferred)
             }
+            PeerRequest::RenewToken { account, token_hash } => self.renew_account_token(account, token_hash),
+            PeerRequest::Partition(request) => self.handle_partition_request(call, request),
             PeerRequest::RegisterLedger { vat, account } => self.register_ledger(vat, account),
             PeerRequest::ListVats { account, start } => self.list_vat_page(call, account, start),
             PeerRequest::GrantControl { account, vat } => self.grant_control(account, vat),
@@ -253,6 +259,11 @@ impl BuiltInObjects<'_, '_> {
             Continuation::Upload(upload) => self
                 .finish_upload(*upload, pending_call.caller, status, reply)
                 .or_else(|failure| failure.into_refusal().map(drop))?,
+            Continuation::Partitions(task) => {
+                if self.continue_partition_task(task, pending_call.caller, (status, reply))? {
+                    self.save_pending_call(call_id, &pending_call);
+                }
+            }
             Continuation::Survey(survey) => {
                 if !self.continue_survey(survey, pending_call.caller, &reply.payload) {
                     self.save_pending_call(call_id, &pending_call);

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::accounts::AccountRecord;
 use super::arguments::{Argument, ArgumentReader, EncodedItem};
 use super::code::{CodeSource, CodeUse};
+use super::partitions::decode_partitioned_options;
 use super::peer::{Caller, Continuation, PendingCall};
 use super::{BuiltInObjects, Call, MethodResult, PeerRequest, REPLY_NULL, data_map};
 use crate::failure::{Failure, check_size};
@@ -59,11 +60,15 @@ impl BuiltInObjects<'_, '_> {
     /// Returns the account's record with one more vat, which the caller saves once nothing can fail.
     fn reserve_vat(&mut self, parameters: &VatParameters) -> Result<AccountRecord, Failure> {
         check_size("size of the start arguments", parameters.arguments.len(), MAX_PAYLOAD_BYTES)?;
-        let mut record = self.read_account(parameters.account)?;
-        record.vat_count += 1;
+        self.reserve_vats(parameters.account, 1)
+    }
+
+    pub(super) fn reserve_vats(&mut self, account: AccountId, vat_count: u64) -> Result<AccountRecord, Failure> {
+        let mut record = self.read_account(account)?;
+        record.vat_count += vat_count;
         check_limit(
             "max_vats",
-            self.read_quotas(parameters.account)?.to_vat_quotas(&self.context.runtime.options).max_vats,
+            self.read_quotas(account)?.to_vat_quotas(&self.context.runtime.options).max_vats,
             record.vat_count,
         )?;
         Ok(record)
@@ -81,7 +86,7 @@ impl BuiltInObjects<'_, '_> {
         REPLY_NULL
     }
 
-    fn choose_shard(&mut self) -> ShardId {
+    pub(super) fn choose_shard(&mut self) -> ShardId {
         self.services.placement_cursor = self.services.placement_cursor % self.context.shard_count + 1;
         ShardId(self.services.placement_cursor)
     }
@@ -144,6 +149,9 @@ pub fn spawn_contract(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> 
 }
 
 pub fn create_ledger(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
+    if let Some(options) = decode_partitioned_options(call) {
+        return objects.create_partitioned_ledger(call, &options);
+    }
     let account = call.owner_account();
     let parameters = VatParameters { account, is_upgradable: false, arguments: call.payload.clone() };
     let record = objects.reserve_vat(&parameters)?;

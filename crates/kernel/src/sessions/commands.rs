@@ -273,6 +273,6 @@ impl ActiveSession<'_, '_> {
                 EMPTY_SLOT
             }
         };
-        ReceivedReference { slot, vat: reference.vat() }
+        ReceivedReference { slot, vat: reference.vat().get_ledger_vat() }
     }
 }

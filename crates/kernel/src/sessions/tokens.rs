@@ -46,6 +46,20 @@ pub fn insert_token(hash: TokenHash, account: AccountId, target: ObjectReference
 }
 
 impl Sessions {
+    /// Stores a token under another hash. Returns `None`, with nothing changed, if it does not exist.
+    pub fn move_token(
+        &self,
+        old_hash: TokenHash,
+        new_hash: TokenHash,
+        services: &mut Services,
+        context: &mut Context<'_>,
+    ) -> Result<Option<()>, StateError> {
+        Ok(find_token(old_hash, services, context)?.map(|token| {
+            services.overlay.delete(create_token_key(old_hash));
+            services.overlay.put_record(create_token_key(new_hash), &token);
+        }))
+    }
+
     /// Deletes the token if `account` exported it. Its sessions are unusable at once, and are deleted in bounded steps.
     pub fn revoke_token(
         &mut self,

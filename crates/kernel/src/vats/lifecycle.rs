@@ -32,6 +32,8 @@ pub enum VatCode {
     /// A module that is stored on the shard.
     Contract(CodeHash),
     Ledger,
+    /// The partition of a ledger with this id. It cannot be refused, so [`Vats::check_ledger_quotas`] must precede it.
+    Partition(VatId),
 }
 
 #[derive(Clone, Debug)]
@@ -89,23 +91,29 @@ impl Vats {
         context: &mut VatContext,
     ) -> Result<Result<VatId, Refusal>, StateError> {
         let SpawnRequest { code, account, is_upgradable, payload, references, reply } = request;
-        let role = if code == VatCode::Ledger { Role::Ledger } else { Role::Contract };
-        if self
-            .is_queue_quota_exceeded(Flow { target: VatId::new(self.shared.shard, role, 0), account }, context.state)?
+        let role = if matches!(code, VatCode::Contract(_)) { Role::Contract } else { Role::Ledger };
+        if !matches!(code, VatCode::Partition(_))
+            && let Err(refusal) = self.check_spawn_queue(account, role, context)?
         {
-            return Ok(Err(create_overload_refusal(OverloadCause::QueueQuota)));
+            return Ok(Err(refusal));
         }
         let shared = &mut self.shared;
         let code_hash = match code {
-            VatCode::Ledger => shared.insert_module(context.runtime.ledger_code.clone(), context)?,
+            VatCode::Ledger | VatCode::Partition(_) => {
+                shared.insert_module(context.runtime.ledger_code.clone(), context)?
+            }
             VatCode::Contract(hash) => match shared.retain_module(hash, context)? {
                 Ok(()) => hash,
                 Err(refusal) => return Ok(Err(refusal)),
             },
         };
-        shared.last_vat_index += 1;
-        shared.overlay.put_record(LAST_VAT_INDEX_KEY, &shared.last_vat_index);
-        let id = VatId::new(shared.shard, role, shared.last_vat_index);
+        let id = if let VatCode::Partition(id) = code {
+            id
+        } else {
+            shared.last_vat_index += 1;
+            shared.overlay.put_record(LAST_VAT_INDEX_KEY, &shared.last_vat_index);
+            VatId::new(shared.shard, role, shared.last_vat_index)
+        };
         shared.create_record(id, account, code_hash, is_upgradable && role == Role::Contract, context)?;
 
         let target = ObjectReference::new(id, ROOT_OBJECT);
@@ -113,6 +121,31 @@ impl Vats {
         let sender = VatId::new(shared.shard, Role::Kernel, 0);
         self.deliver(Message { sender, account, kind, references, payload }, context)?;
         Ok(Ok(id))
+    }
+
+    fn check_spawn_queue(
+        &mut self,
+        account: AccountId,
+        role: Role,
+        context: &mut VatContext,
+    ) -> Result<Result<(), Refusal>, StateError> {
+        let flow = Flow { target: VatId::new(self.shared.shard, role, 0), account };
+        let is_exceeded = self.is_queue_quota_exceeded(flow, context.state)?;
+        Ok(if is_exceeded { Err(create_overload_refusal(OverloadCause::QueueQuota)) } else { Ok(()) })
+    }
+
+    /// Refuses a partitioned ledger of `account` if an ordinary one could not start on this shard.
+    pub fn check_ledger_quotas(
+        &mut self,
+        account: AccountId,
+        context: &mut VatContext,
+    ) -> Result<Result<(), Refusal>, StateError> {
+        self.shared.accounts.load_account(account, context.state)?;
+        if self.shared.accounts.get_unused_ledger_bytes(account) == 0 {
+            let reason = format!("account {account} has used up max_shard_ledger_bytes on shard {}", self.shared.shard);
+            return Ok(Err(Refusal::new(Status::QuotaExceeded, reason)));
+        }
+        self.check_spawn_queue(account, Role::Ledger, context)
     }
 
     /// Returns `None` unless `id` is an existing vat of this shard.

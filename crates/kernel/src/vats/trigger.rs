@@ -54,7 +54,13 @@ impl Turn {
             |kind, id, account| Input { is_guaranteed: is_system_contract(vat), ..Input::new(kind, id, account) };
         let input = match &self.trigger {
             Trigger::Message(message, _) => Input::from_message(message),
-            Trigger::Start(message, _) => Input { kind: InputKind::Start, reply: None, ..Input::from_message(message) },
+            // The partitions of a ledger were admitted together.
+            Trigger::Start(message, _) => Input {
+                kind: InputKind::Start,
+                reply: None,
+                is_guaranteed: vat.is_partition(),
+                ..Input::from_message(message)
+            },
             Trigger::Timer(timer, account) => create_input(InputKind::Timer, timer.id, *account),
             Trigger::TrialExport => {
                 Input { status: EXPORT_TRIAL, ..create_input(InputKind::Export, 0, charged_account) }

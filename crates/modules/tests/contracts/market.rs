@@ -131,8 +131,16 @@ impl Market {
     }
 
     pub fn open_ledger_with_policy(&mut self, supply: Supply, policy: Option<Handle>) -> Ledger {
-        let options = LedgerOptions { policy, ..LedgerOptions::new("test", supply) };
-        let mint = self.harness.create_ledger(self.home, &options).unwrap();
+        self.open_ledger_with_options(&LedgerOptions { policy, ..LedgerOptions::new("test", supply) })
+    }
+
+    pub fn open_partitioned_ledger(&mut self, partition_count: u32, policy: Option<Handle>) -> Ledger {
+        let options = LedgerOptions::new("test", UNITS).with_partition_count(partition_count);
+        self.open_ledger_with_options(&LedgerOptions { policy, ..options })
+    }
+
+    fn open_ledger_with_options(&mut self, options: &LedgerOptions) -> Ledger {
+        let mint = self.harness.create_ledger(self.home, options).unwrap();
         Ledger { mint, treasury: self.query(mint, "get_treasury"), public_facet: self.query(mint, "get_ledger") }
     }
 

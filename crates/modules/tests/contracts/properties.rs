@@ -107,15 +107,19 @@ struct Scenario {
 }
 
 impl Scenario {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, partition_count: u32) -> Self {
         let mut market = Market::new(HarnessOptions { seed, ..HarnessOptions::default() });
         let policy = market.spawn_example(kenvat_modules::CURRENCY_ISSUER).root;
-        let ledgers = [(UNITS, None), (UNITS, Some(policy)), (Supply::Items(ItemRange { first: 0, last: 5 }), None)]
-            .map(|(supply, policy)| market.open_ledger_with_policy(supply, policy));
+        let [first, second] =
+            [None, Some(policy)].map(|policy| market.open_partitioned_ledger(partition_count, policy));
+        let ledgers = [first, second, market.open_ledger(Supply::Items(ItemRange { first: 0, last: 5 }))];
         let (mut purses, mut expected_balances) = (Vec::new(), vec![Tally::default(); PURSE_COUNT]);
         for (index, bits) in [200, 200, 0b11_1110, 100, 100, 0b1, 50, 50, 0].into_iter().enumerate() {
             expected_balances[index].add_amount(&create_amount(index, bits), 1);
-            purses.push(market.open_purse(ledgers[index % LEDGER_COUNT], create_amount(index, bits)));
+            let partition =
+                (index % LEDGER_COUNT != ITEM_LEDGER).then_some((index / LEDGER_COUNT) as u32 % partition_count);
+            let arguments = (create_amount(index, bits), partition);
+            purses.push(market.call(ledgers[index % LEDGER_COUNT].treasury, "withdraw", &arguments).unwrap());
         }
         let (offers, received_offers, proposals) = Default::default();
         Self { market, ledgers, purses, expected_balances, offers, received_offers, proposals }
@@ -204,6 +208,8 @@ impl Scenario {
                 Err(error) => assert!(!is_settled && error.message().contains("insufficient funds"), "{error}"),
             }
         }
+        // A fee has no receipt.
+        self.market.run_until_idle();
         for (purse, mut difference) in self.purses.into_iter().zip(self.expected_balances) {
             difference.add_amount(&self.market.query(purse, "get_balance"), -1);
             assert_eq!(difference, Tally::default());
@@ -257,7 +263,7 @@ fn generate_tuple(kinds: &str) -> BoxedStrategy<Value> {
 }
 
 fn generate_call() -> impl Strategy<Value = (&'static str, Value)> {
-    let signatures = "get_balance: list_items:n list_holds:n inspect_offer:n transfer:ras deposit:ras withdraw:a \
+    let signatures = "get_balance: list_items:n list_holds:n inspect_offer:n transfer:ras deposit:ras withdraw:a withdraw:an create_purse:n \
         make_offer:nrrt cancel_offer:n create_spending_facet:n get_spending_limit: set_listener:r close: audit:n \
         issue:ras issue:ra redeem:ra list_holds:nn inspect_offer:nn swap:nn settle:of reject:ns";
     let signatures = Vec::from_iter(signatures.split_whitespace().flat_map(|signature| signature.split_once(':')));
@@ -268,8 +274,12 @@ proptest! {
     #![proptest_config(ProptestConfig { max_shrink_iters: 200, ..ProptestConfig::with_cases(32) })]
 
     #[test]
-    fn units_are_conserved_and_offers_are_safe(seed: u64, steps in prop::collection::vec(generate_step(), 400)) {
-        let mut scenario = Scenario::new(seed);
+    fn units_are_conserved_and_offers_are_safe(
+        seed: u64,
+        partition_count in prop::sample::select(&[1, 3]),
+        steps in prop::collection::vec(generate_step(), 400),
+    ) {
+        let mut scenario = Scenario::new(seed, partition_count);
         let mut steps = steps.into_iter();
         steps.by_ref().take(200).for_each(|step| scenario.apply_step(step));
         scenario.market.cluster().set_faults(Faults::FREQUENT);
@@ -280,7 +290,7 @@ proptest! {
     #[test]
     fn no_payload_fails_a_system_turn(calls in prop::collection::vec(generate_call(), 150)) {
         let mut market = Market::default();
-        let ledgers = [UNITS, ITEMS].map(|supply| market.open_ledger(supply));
+        let ledgers = [market.open_ledger(UNITS), market.open_ledger(ITEMS), market.open_partitioned_ledger(2, None)];
         let offer = market.open_offer(ledgers[0].treasury, ledgers[1].treasury, create_terms(1, 0));
         let mut references = vec![TEST_AGENT, offer.escrow];
         for ledger in ledgers {
@@ -288,6 +298,7 @@ proptest! {
             let spending_facet = market.call(ledger.treasury, "create_spending_facet", &(20,))?;
             references.extend([ledger.mint, ledger.public_facet, ledger.treasury, purse, auditor, spending_facet]);
         }
+        references.push(market.call(ledgers[2].treasury, "withdraw", &(9, 1))?);
         for (method, arguments) in &calls {
             let start_call = |&target| market.start_call(target, method, &BoundValue(arguments, &references));
             for call in Vec::from_iter(references[1..].iter().map(start_call)) {
@@ -296,7 +307,7 @@ proptest! {
             }
         }
         market.wait_for_receipt(offer.made)?;
-        prop_assert_eq!(ledgers.map(|ledger| market.audit_ledger(ledger).hold_count), [0, 0]);
+        prop_assert_eq!(ledgers.map(|ledger| market.audit_ledger(ledger).hold_count), [0; 3]);
         market.assert_no_turn_failed();
     }
 }

@@ -2,13 +2,14 @@
 
 use std::cell::{Cell, RefCell};
 
-use futures::future::{try_join_all, try_join3};
+use futures::future::{try_join, try_join_all, try_join3};
 use kenvat_interface::{Amount, Audit, ItemRange, LedgerOptions, NoArguments, Supply};
 use kenvat_modules::{CURRENCY_ISSUER, SWAP_AGENT, TRADER};
 use rand::Rng;
 
 use super::account::Account;
 use crate::client::Object;
+use crate::configuration::RandomChoices;
 use crate::simulation::{Simulation, run_concurrently};
 use crate::violation::{Result, ensure};
 
@@ -19,6 +20,7 @@ const POLICY_LEDGER: usize = 1;
 const NON_FUNGIBLE_LEDGER: usize = 2;
 /// The units or items in each purse at the start, which is more than all swaps of a run can give.
 const INITIAL_COUNT: u64 = 250;
+const MAX_PARTITION_COUNT: u32 = 5;
 const SUPPLY_COUNT: u64 = 1000;
 
 /// An object as each of the two accounts refers to it.
@@ -43,12 +45,19 @@ fn get_initial_balance(trader_index: usize, ledger_index: usize) -> Amount {
 }
 
 /// Returns the ledger's treasury and auditor.
-async fn create_ledger<'a>(owner: &Account<'a>, index: usize) -> Result<(Object<'a>, Object<'a>)> {
+async fn create_ledger<'a>(
+    simulation: &Simulation,
+    owner: &Account<'a>,
+    index: usize,
+) -> Result<(Object<'a>, Object<'a>)> {
     let supply = match index {
         NON_FUNGIBLE_LEDGER => Supply::Items(ItemRange { first: 0, last: SUPPLY_COUNT - 1 }),
         _ => Supply::Units(SUPPLY_COUNT),
     };
     let mut options = LedgerOptions::new(format!("ledger-{index}"), supply);
+    if index != NON_FUNGIBLE_LEDGER {
+        options.partition_count = Some(simulation.random().choose_value(&[1, 1, 2, MAX_PARTITION_COUNT]));
+    }
     if index == POLICY_LEDGER {
         options.policy = Some(owner.spawn_vat(CURRENCY_ISSUER).await?);
         // Longer than any clock jump, so that the set-up cannot fail.
@@ -65,7 +74,7 @@ impl<'a> Market<'a> {
             Result::Ok([object, owner.share_object(object, partner).await?])
         };
         let (ledgers, traders, agents) = try_join3(
-            try_join_all((0..LEDGER_COUNT).map(|index| create_ledger(owner, index))),
+            try_join_all((0..LEDGER_COUNT).map(|index| create_ledger(simulation, owner, index))),
             try_join_all((0..TRADER_COUNT).map(|_| spawn_shared(TRADER))),
             try_join_all((0..AGENT_COUNT).map(|_| spawn_shared(SWAP_AGENT))),
         )
@@ -105,6 +114,30 @@ impl<'a> Market<'a> {
             Amount::Units(count) => Amount::Units(*count + amount.count()),
             Amount::Items(items) => Amount::from_items(items.iter().chain(amount.items()).copied()),
         };
+    }
+
+    /// Moves units to another trader's purse, which may be in another partition, by a `transfer` or a `deposit`.
+    pub async fn run_transfer(&self) -> Result {
+        let [payer, payee] = [(); 2].map(|()| self.simulation.random().random_range(0..TRADER_COUNT));
+        let ledger = self.simulation.random().random_range(0..NON_FUNGIBLE_LEDGER);
+        let fetch_purse = async |trader: usize| {
+            let trader = self.traders[trader][0];
+            trader.call("get_purse", &(ledger,)).await.map(|purse| trader.session.get_object(purse))
+        };
+        let (source, destination) = match try_join(fetch_purse(payer), fetch_purse(payee)).await {
+            Err(error) if error.is_temporary_refusal() => return Ok(()),
+            purses => purses?,
+        };
+        let amount = self.debit_random_amount(payer, ledger);
+        let is_deposit = self.simulation.random().random();
+        let (target, method, argument) =
+            if is_deposit { (destination, "deposit", source) } else { (source, "transfer", destination) };
+        match target.call::<()>(method, &(argument, &amount)).await {
+            Ok(()) => self.credit_amount(payee, ledger, &amount),
+            Err(error) if error.is_temporary_refusal() => self.credit_amount(payer, ledger, &amount),
+            Err(error) => return Err(error.into()),
+        }
+        Ok(())
     }
 
     /// Checks each ledger's total, and returns the number of holds.

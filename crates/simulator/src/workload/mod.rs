@@ -52,7 +52,10 @@ impl<'a> Workload<'a> {
             run_concurrently((0..swap_count).map(|_| swaps::run_swap(&self.market, open_offer_count))).await
         };
         try_join5(
-            self.repeat_at_random_times(24, swap_burst),
+            try_join(
+                self.repeat_at_random_times(24, swap_burst),
+                self.repeat_at_random_times(8, async || self.market.run_transfer().await),
+            ),
             self.repeat_at_random_times(30, async || self.streams.send_burst().await),
             self.repeat_at_random_times(2, async || self.intervene().await),
             self.repeat_at_random_times(3, async || self.market.audit_ledgers().await.map(drop)),

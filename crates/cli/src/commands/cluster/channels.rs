@@ -4,14 +4,16 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use kenvat_client::Operator;
+use kenvat_client::audit::list_ledgers;
+use kenvat_client::objects::Administration;
+use kenvat_client::{Operator, Reference};
 use kenvat_protocol::operator::{ChannelPosition, ChannelRequest, OperatorRequest, OperatorResponse};
 use kenvat_protocol::{ShardId, WorkerId};
 use kenvat_server::health::ClusterHealth;
 use serde::Serialize;
 
 use super::orphaned_payouts::PayoutList;
-use crate::connection::ConnectionArguments;
+use crate::connection::{Authority, ConnectionArguments};
 use crate::output::{Output, format_table};
 
 pub const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -146,6 +148,10 @@ pub async fn reopen_channels(arguments: &Arguments, output: Output) -> Result<()
             };
             tokio::time::timeout(BACKLOG_TIMEOUT, backlogs).await.unwrap_or(Ok(()))?;
         }
+        arguments
+            .connection
+            .run_in_session(Authority::Administrator, async |root| reset_partitions(root, shard).await)
+            .await?;
         leaders.list_payouts(&peers.iter().copied().chain([shard]).collect()).await
     };
     let result = if arguments.yes {
@@ -163,6 +169,17 @@ pub async fn reopen_channels(arguments: &Arguments, output: Output) -> Result<()
     output.print_result(&report, text.trim_start())?;
     result?;
     arguments.connection.limit_duration(leaders.acknowledge_payouts(&report.payouts), "the alarm may remain").await
+}
+
+/// Without this, the ledgers with a partition on `shard` would wait for ever for the answers that it has lost.
+async fn reset_partitions(root: &Reference, shard: ShardId) -> Result<()> {
+    let administration = Administration(root.clone());
+    for ledger in list_ledgers(&administration).await? {
+        if ledger.partitions.is_some() && ledger.list_vats().any(|vat| vat.shard() == shard) {
+            administration.reset_partitions(ledger.vat).await?;
+        }
+    }
+    Ok(())
 }
 
 fn format_losses(shard: ShardId, losses: &[ChannelLoss]) -> String {

@@ -108,7 +108,11 @@ impl TurnHost<'_> {
     pub(super) fn get_vat_id(&self, handle: [u64; 2]) -> SyscallResult {
         // A right to reply would identify the caller, which only system contracts may learn.
         let is_system = is_system_contract(self.vat);
-        Ok(if is_system { self.resolve_handle(handle)?.vat().0 } else { self.resolve_object(handle)?.vat.0 })
+        Ok(if is_system {
+            self.resolve_handle(handle)?.vat().0
+        } else {
+            self.resolve_object(handle)?.vat.get_ledger_vat().0
+        })
     }
 
     pub(super) fn attenuate_reference(&mut self, words: [u64; 5], guest: &mut Guest) -> SyscallResult {
@@ -129,7 +133,7 @@ impl TurnHost<'_> {
     pub(super) fn resolve_own_object(&self, words: [u64; 5], guest: &mut Guest) -> SyscallResult {
         let [kind, value, method_pointer, method_length, result_pointer] = words;
         let object = self.resolve_object([kind, value])?;
-        check_condition(object.vat == self.vat, Status::InvalidReference)?;
+        check_condition(object.vat.get_ledger_vat() == self.vat.get_ledger_vat(), Status::InvalidReference)?;
         check_condition(object.permits(guest.read(method_pointer, method_length)?, self.time_us), Status::Forbidden)?;
         guest.write(result_pointer, &object.object_id.to_le_bytes())?;
         Ok(0)

@@ -1,0 +1,95 @@
+//! `kenvat ledger`: recovers from a leaked or lost reference to a mint or a purse.
+
+use anyhow::{Context, Result, ensure};
+use kenvat_client::Reference;
+use kenvat_client::json::convert_integer;
+use kenvat_client::objects::Home;
+use serde_json::{Value, json};
+
+use crate::connection::{Authority, ConnectionArguments};
+use crate::objects::{VatSelector, call_method, check_name_is_free, resolve_name};
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Refuse all new debits of a ledger. Open offers still end as usual
+    Freeze(FreezeArguments),
+    /// Lift your own freeze
+    Unfreeze(FreezeArguments),
+    /// Invalidate every reference to the mint NAME and to its treasury, and save a new mint under that name
+    RevokeMint { name: String },
+    /// Invalidate every reference to the purse NAME, and save a new one under that name
+    RevokePurse { name: String },
+    /// Get the mint of a ledger that this account created
+    RecoverMint {
+        /// The ledger's vat id, or the name of any reference into it
+        ledger: VatSelector,
+        /// The name under which to save the mint
+        #[arg(long, value_name = "NAME")]
+        save: String,
+    },
+}
+
+#[derive(clap::Args)]
+struct FreezeArguments {
+    /// The name of the mint, or for administrators the ledger's vat id
+    ledger: VatSelector,
+}
+
+pub async fn run(Arguments { command, connection }: Arguments, output: Output) -> Result<()> {
+    let authority = match &command {
+        Command::Freeze(arguments) | Command::Unfreeze(arguments) => arguments.ledger.authority(),
+        _ => Authority::Account,
+    };
+    let run_command = async |root: &Reference| match &command {
+        Command::Freeze(arguments) => set_frozen(root, &arguments.ledger, true).await,
+        Command::Unfreeze(arguments) => set_frozen(root, &arguments.ledger, false).await,
+        Command::RevokeMint { name } => save_result(root, "revoke_mint", &VatSelector::Name(name.clone()), name).await,
+        Command::RevokePurse { name } => {
+            save_result(root, "revoke_purse", &VatSelector::Name(name.clone()), name).await
+        }
+        Command::RecoverMint { ledger, save } => {
+            check_name_is_free(&Home(root.clone()), save).await?;
+            save_result(root, "recover_mint", ledger, save).await
+        }
+    };
+    let (result, text) = connection.run_in_session(authority, run_command).await?;
+    output.print_result(&result, text)
+}
+
+async fn set_frozen(root: &Reference, ledger: &VatSelector, is_frozen: bool) -> Result<(Value, String)> {
+    match ledger {
+        VatSelector::Name(name) => {
+            call_method(&resolve_name(root, name).await?, "set_frozen", json!([is_frozen])).await?
+        }
+        VatSelector::Id(vat) => {
+            call_method(root, "set_ledger_frozen", json!([convert_integer(*vat), is_frozen])).await?
+        }
+    };
+    let text = if is_frozen {
+        format!("Ledger {ledger} is frozen.")
+    } else {
+        format!("Lifted your freeze of ledger {ledger}.")
+    };
+    Ok((json!({ "is_frozen": is_frozen }), text))
+}
+
+/// Calls `method` of the home with `subject`, and saves the reference that it returns as `name`.
+async fn save_result(home: &Reference, method: &str, subject: &VatSelector, name: &str) -> Result<(Value, String)> {
+    ensure!(!name.contains('/') && name != ".", "{name:?} is not a name in the account's home");
+    let reference: Reference = match subject {
+        VatSelector::Name(name) => home.call_typed(method, &(resolve_name(home, name).await?,)).await?,
+        VatSelector::Id(vat) => home.call_typed(method, &(vat,)).await?,
+    };
+    let result = home.call_typed::<()>("set_reference", &(name, &reference, true)).await;
+    result.context("the new reference was not saved; use `recover_mint` or `recover_purses`")?;
+    Ok((json!({ "name": name, "vat": convert_integer(reference.vat().0) }), format!("Saved the reference as {name}.")))
+}

@@ -1,0 +1,76 @@
+//! Calls the two facets of a ledger that only the kernel can name: one that trusts the calling account, and the operator's.
+
+use bytes::Bytes;
+use kenvat_protocol::message::{MAX_PAYLOAD_BYTES, Message, MessageKind, ObjectReference};
+use kenvat_protocol::{Role, VatId};
+use minicbor::data::Type;
+use minicbor::decode::Error;
+
+use super::arguments::{Argument, ArgumentReader, EncodedItem};
+use super::{BuiltInObjects, Call, MethodResult, Outcome};
+use crate::failure::{Failure, check_size};
+use crate::flow_control::Flow;
+use crate::object_ids::{LEDGER_RECOVERY_OBJECT, LEDGER_REPAIR_OBJECT};
+use crate::value::Value;
+use crate::vats::MessageSink;
+
+/// A ledger's vat id, or any reference into it.
+struct LedgerSelector(VatId);
+
+impl Argument for LedgerSelector {
+    fn decode(reader: &mut ArgumentReader<'_>) -> Result<Self, Error> {
+        let vat = match reader.decoder.datatype()? {
+            Type::Tag => reader.read_argument::<ObjectReference>()?.vat,
+            _ => reader.read_argument()?,
+        };
+        let ledger = vat.get_ledger_vat();
+        // The id of a partition contains a second shard.
+        let has_shard = ledger.shard().0 <= reader.shard_count;
+        if has_shard { Ok(Self(ledger)) } else { Err(Error::message(format!("vat {vat} does not exist"))) }
+    }
+}
+
+impl BuiltInObjects<'_, '_> {
+    /// Passes `call` on to the method of the same name of `target`, as a call of the account that the callee acts for.
+    fn call_ledger(&mut self, call: &Call<'_>, target: ObjectReference, arguments: Vec<Value>) -> MethodResult {
+        if target.vat.role() != Some(Role::Ledger) {
+            return Err(Failure::new_invalid_argument(format!("vat {} is not a ledger", target.vat)));
+        }
+        check_size("payload size", call.payload.len(), MAX_PAYLOAD_BYTES)?;
+        let (account, method) = (call.owner_account(), Bytes::from_static(call.signature.0.as_bytes()));
+        self.services.router.admit_call(account.home_vat(), Flow { target: target.vat, account }, false)?;
+        let (payload, references) = Value::Array(arguments).encode();
+        let kind =
+            MessageKind::Call { target, method, reply: call.caller.reply, is_pre_admitted: false, is_urgent: false };
+        self.services.router.send(Message { sender: account.home_vat(), account, kind, references, payload });
+        Ok(Outcome::Deferred)
+    }
+}
+
+pub fn recover_purses(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
+    let (LedgerSelector(vat), cursor): (_, Option<EncodedItem>) = call.decode_arguments()?;
+    let cursor = cursor.map_or(Value::Null, |item| Value::Data(item.0.into()));
+    objects.call_ledger(call, ObjectReference::new(vat, LEDGER_RECOVERY_OBJECT), vec![cursor])
+}
+
+/// Serves `recover_mint` and `revoke_mint`.
+pub fn request_mint(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
+    let (LedgerSelector(vat),) = call.decode_arguments()?;
+    objects.call_ledger(call, ObjectReference::new(vat, LEDGER_RECOVERY_OBJECT), Vec::new())
+}
+
+pub fn revoke_purse(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
+    let (purse,): (ObjectReference,) = call.decode_arguments()?;
+    objects.call_ledger(call, ObjectReference::new(purse.vat, LEDGER_RECOVERY_OBJECT), vec![Value::Reference(purse)])
+}
+
+pub fn set_ledger_frozen(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
+    let (LedgerSelector(vat), is_frozen): (_, bool) = call.decode_arguments()?;
+    objects.call_ledger(call, ObjectReference::new(vat, LEDGER_REPAIR_OBJECT), vec![Value::from_data(is_frozen)])
+}
+
+/// Makes a ledger's partitions stop waiting for messages that a shard has lost.
+pub fn reset_partitions(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
+    let (LedgerSelector(vat),) = call.decode_arguments()?;
+    objects.call_ledger(call, ObjectReference::new(vat, LEDGER_REPAIR_OBJECT), Vec::new())
+}

@@ -1,0 +1,241 @@
+//! Creates and upgrades the partitions of a ledger. Everything else between them is the ledger's own protocol.
+//!
+//! The home reserves the vats. The first partition's shard chooses their ids, and registers the ledger once all have
+//! started, so no message can reach a partition that does not exist yet.
+
+use bytes::Bytes;
+use kenvat_interface::{Handle, LedgerOptions, decode_payload, encode_payload};
+use kenvat_protocol::abi::{MAX_PARTITIONED_LEDGERS_PER_SHARD, MAX_PARTITIONS_PER_SHARD, create_partition_vat_id};
+use kenvat_protocol::message::Message;
+use kenvat_protocol::state::{StateError, StateKey};
+use kenvat_protocol::{AccountId, ShardId, Status, VatId};
+use serde::{Deserialize, Serialize};
+
+use super::code::{CodeSource, CodeUse};
+use super::peer::{Caller, Continuation, PendingCall};
+use super::{BuiltInObjects, Call, MethodResult, Outcome, PeerRequest};
+use crate::failure::Failure;
+use crate::object_ids::{ADMINISTRATION, OPERATOR_ACCOUNT};
+use crate::tables::{LEDGER_PARTITIONS, create_key};
+use crate::value::{References, Value};
+use crate::vats::{Refusal, SpawnRequest, VatCode};
+use crate::work_budget::CALL_COST;
+
+const LAST_SERIAL_KEY: StateKey = create_key(LEDGER_PARTITIONS, 0);
+
+/// Where a ledger's partitions are: on consecutive shards, which are led by different workers.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct PartitionLayout {
+    first_shard: ShardId,
+    serial: u32,
+    partition_count: u32,
+    /// The number of shards when the ledger was created.
+    shard_count: u32,
+}
+
+impl PartitionLayout {
+    fn get_vat(self, partition: u32) -> VatId {
+        let shard = (self.first_shard.0 - 1 + partition) % self.shard_count + 1;
+        VatId(create_partition_vat_id(self.first_shard.0, self.serial, shard, partition / self.shard_count))
+    }
+
+    pub fn list_vats(self) -> Vec<u64> {
+        (0..self.partition_count).map(|partition| self.get_vat(partition).0).collect()
+    }
+}
+
+/// A partitioned ledger that its home has reserved.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct PartitionParameters {
+    account: AccountId,
+    layout: PartitionLayout,
+    /// The encoded [`LedgerOptions`].
+    options: Bytes,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum PartitionRequest {
+    /// At the first shard, which chooses the serial number.
+    StartAll(PartitionParameters),
+    Start(PartitionParameters, u32),
+    Register(AccountId, PartitionLayout),
+}
+
+/// A built-in method that waits for partitions.
+#[derive(Serialize, Deserialize)]
+pub enum PartitionTask {
+    Start {
+        account: AccountId,
+        layout: PartitionLayout,
+        missing_reply_count: u32,
+    },
+    /// One partition is upgraded at a time, so the others keep serving, and no batch holds many copies of the module.
+    Upgrade {
+        layout: PartitionLayout,
+        partition: u32,
+        code: CodeSource,
+    },
+}
+
+/// Returns the options of a call of `create_ledger` that asks for partitions. An ordinary ledger checks its own.
+pub fn decode_partitioned_options(call: &Call<'_>) -> Option<LedgerOptions> {
+    let create_handle = |index| Handle { kind: Handle::SLOT, value: index as u64 };
+    let mut handles = Vec::from_iter((0..call.references.len()).map(create_handle));
+    let (options,): (LedgerOptions,) = decode_payload(call.payload, &mut handles).ok()?;
+    options.partition_count.is_some_and(|count| count != 1).then_some(options)
+}
+
+impl BuiltInObjects<'_, '_> {
+    pub(super) fn create_partitioned_ledger(&mut self, call: &Call<'_>, options: &LedgerOptions) -> MethodResult {
+        options.check_values().map_err(|error| Failure::new_refusal(error.status(), error.message()))?;
+        let (account, shard_count) = (call.owner_account(), call.shard_count);
+        let partition_count = options.partition_count.unwrap_or(1);
+        if partition_count > MAX_PARTITIONS_PER_SHARD * shard_count {
+            return Err(Failure::new_invalid_argument(format!(
+                "`partition_count` {partition_count} exceeds {MAX_PARTITIONS_PER_SHARD} for each of the {shard_count} shards"
+            )));
+        }
+        let record = self.reserve_vats(account, partition_count.into())?;
+        self.charge_work(call, CALL_COST * partition_count);
+        let layout = PartitionLayout { first_shard: self.choose_shard(), serial: 0, partition_count, shard_count };
+        self.admit_request(call, layout.first_shard)?;
+        self.services.placement_cursor = layout.get_vat(partition_count - 1).shard().0;
+        for partition in 0..partition_count.min(shard_count) {
+            self.share_quotas(account, layout.get_vat(partition).shard())?;
+        }
+        self.save_account(account, &record);
+        // Encoding the options again bounds what is copied for each partition.
+        let (options, handles) = encode_payload(options);
+        let references =
+            References::from_iter(handles.iter().map(|handle| call.references[handle.value as usize].clone()));
+        let request = PartitionRequest::StartAll(PartitionParameters { account, layout, options: options.into() });
+        self.forward_call(
+            &Call { references: &references, ..*call },
+            layout.first_shard,
+            &PeerRequest::Partition(request),
+        )
+    }
+
+    pub(super) fn handle_partition_request(&mut self, call: &Call<'_>, request: PartitionRequest) -> MethodResult {
+        match request {
+            PartitionRequest::StartAll(parameters) => self.start_partitions(call, parameters),
+            PartitionRequest::Start(PartitionParameters { account, layout, options }, partition) => {
+                let (payload, _) =
+                    Value::Array(vec![Value::Data(options.into()), Value::from_data(layout.list_vats())]).encode();
+                let (code, references) = (VatCode::Partition(layout.get_vat(partition)), call.references.clone());
+                let request =
+                    SpawnRequest { code, account, is_upgradable: false, payload, references, reply: call.caller.reply };
+                self.services.vats.spawn(request, &mut self.context.as_vat_context())??;
+                Ok(Outcome::Deferred)
+            }
+            PartitionRequest::Register(account, layout) => {
+                self.services.overlay.put_record(create_key(LEDGER_PARTITIONS, layout.get_vat(0).0), &layout);
+                self.register_ledger(layout.get_vat(0), account)
+            }
+        }
+    }
+
+    /// Makes the last check that can refuse the ledger, so that either all partitions start or none does.
+    fn allocate_ledger_serial(&mut self, account: AccountId) -> Result<u32, Failure> {
+        let (shard, serial) = (self.services.shard, self.read_record::<u32>(LAST_SERIAL_KEY)?.unwrap_or(0) + 1);
+        self.services.vats.check_ledger_quotas(account, &mut self.context.as_vat_context())??;
+        if serial >= MAX_PARTITIONED_LEDGERS_PER_SHARD {
+            let reason = format!("shard {shard} has created {MAX_PARTITIONED_LEDGERS_PER_SHARD} partitioned ledgers");
+            return Err(Failure::new_refusal(Status::LimitExceeded, reason));
+        }
+        self.services.overlay.put_record(LAST_SERIAL_KEY, &serial);
+        Ok(serial)
+    }
+
+    fn start_partitions(&mut self, call: &Call<'_>, mut parameters: PartitionParameters) -> MethodResult {
+        let (account, partition_count) = (parameters.account, parameters.layout.partition_count);
+        parameters.layout.serial = self
+            .allocate_ledger_serial(account)
+            .inspect_err(|_| (0..partition_count).for_each(|_| self.report_released_vat(account)))?;
+        let (layout, reply) = (parameters.layout, self.allocate_reply_target());
+        let start_call = Call { caller: Caller { reply: Some(reply), ..call.caller }, ..*call };
+        for partition in 0..partition_count {
+            let request = PeerRequest::Partition(PartitionRequest::Start(parameters.clone(), partition));
+            self.forward_call(&start_call, layout.get_vat(partition).shard(), &request)?;
+        }
+        let task = PartitionTask::Start { account, layout, missing_reply_count: partition_count };
+        self.save_pending_call(reply.call_id, &PendingCall::new(call, Continuation::Partitions(task)));
+        Ok(Outcome::Deferred)
+    }
+
+    /// Returns the layout of a partitioned ledger, on the root shard.
+    pub(super) fn read_layout(&mut self, ledger: VatId) -> Result<Option<PartitionLayout>, StateError> {
+        if ledger.is_partition() { self.read_record(create_key(LEDGER_PARTITIONS, ledger.0)) } else { Ok(None) }
+    }
+
+    /// Upgrades `partition`, and then the following ones.
+    pub(super) fn upgrade_partitions(
+        &mut self,
+        caller: Caller,
+        (layout, partition): (PartitionLayout, u32),
+        code: CodeSource,
+    ) -> MethodResult {
+        let (vat, reply) = (layout.get_vat(partition), self.allocate_reply_target());
+        let call = Call {
+            target: &ADMINISTRATION,
+            caller,
+            payload: &Bytes::new(),
+            references: &References::new(),
+            signature: ("", ""),
+            shard_count: self.context.shard_count,
+        };
+        let upgrade_call = Call { caller: Caller { reply: Some(reply), ..caller }, ..call };
+        self.send_code(&upgrade_call, OPERATOR_ACCOUNT, code.clone(), vat.shard(), CodeUse::Upgrade(vat))?;
+        let task = PartitionTask::Upgrade { layout, partition, code };
+        self.save_pending_call(reply.call_id, &PendingCall::new(&call, Continuation::Partitions(task)));
+        Ok(Outcome::Deferred)
+    }
+
+    /// Handles the `reply` of one partition, and returns whether `task` waits for more replies with the same call id.
+    pub(super) fn continue_partition_task(
+        &mut self,
+        task: &mut PartitionTask,
+        caller: Caller,
+        (status, reply): (Status, &Message),
+    ) -> Result<bool, StateError> {
+        let create_refusal = || Refusal::new(status, String::from_utf8_lossy(&reply.payload));
+        match *task {
+            PartitionTask::Start { .. } if status != Status::Ok => self.forward_error(caller, status, reply),
+            PartitionTask::Start { account, layout, ref mut missing_reply_count } => {
+                *missing_reply_count -= 1;
+                if *missing_reply_count > 0 {
+                    return Ok(true);
+                }
+                let request = PeerRequest::Partition(PartitionRequest::Register(account, layout));
+                self.send_request(caller.account, ShardId::ROOT, &request, caller.reply);
+            }
+            PartitionTask::Upgrade { layout, partition, .. } if status != Status::Ok => {
+                self.fail_upgrade(caller, partition, layout, create_refusal(), reply);
+            }
+            PartitionTask::Upgrade { layout, partition, .. } if partition + 1 == layout.partition_count => {
+                self.answer_caller(caller, &Value::Null);
+            }
+            PartitionTask::Upgrade { layout, partition, ref code } => {
+                if let Err(failure) = self.upgrade_partitions(caller, (layout, partition + 1), code.clone()) {
+                    self.fail_upgrade(caller, partition + 1, layout, failure.into_refusal()?, reply);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    fn fail_upgrade(
+        &mut self,
+        caller: Caller,
+        partition: u32,
+        layout: PartitionLayout,
+        cause: Refusal,
+        reply: &Message,
+    ) {
+        let (Refusal { status, reason }, count) = (cause, layout.partition_count);
+        let text = format!("{partition} of {count} partitions were upgraded, and the next was not: {reason}");
+        // The other statuses promise that the call had no effect.
+        let status = if partition > 0 { Status::Application } else { status };
+        self.forward_error(caller, status, &Message { payload: text.into(), ..reply.clone() });
+    }
+}

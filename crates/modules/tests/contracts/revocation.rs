@@ -1,0 +1,156 @@
+//! Recovery from leaked references to a mint or a purse.
+
+use kenvat_harness::create_own_handle;
+use kenvat_interface::{Handle, NoArguments, Page, Result, Status};
+use kenvat_modules::{LEDGER, SWAP_AGENT};
+
+use crate::market::{
+    Market, TEST_AGENT, UNITS, assert_error, create_payout_receipt, create_refund_receipt, create_terms,
+};
+use crate::policy::{answer_request, open_governed_ledger};
+use crate::upgrade::upgrade_system_contract;
+
+#[test]
+fn only_the_creator_recovers_and_revokes_a_mint() -> Result {
+    for partition_count in [1, 3] {
+        let mut market = Market::default();
+        let (ledger, home) = (market.open_partitioned_ledger(partition_count, None), market.home);
+        let (thief, vat) = (market.create_account("mallory"), market.get_vat_id(ledger.mint).0);
+        let (leaked_mint, purse) = (market.share_reference(ledger.mint, thief)?, market.open_purse(ledger, 0));
+        let leaked_treasury: Handle = market.query(leaked_mint, "get_treasury");
+        for method in ["recover_mint", "revoke_mint"] {
+            assert_error(market.call::<Handle>(thief, method, &(leaked_mint,)), Status::Forbidden, "did not create");
+        }
+        let mut old_mint: Handle = market.call(home, "recover_mint", &(vat,))?;
+        for _ in 0..2 {
+            market.call::<()>(old_mint, "issue", &(purse, 5))?;
+            let mint: Handle = market.call(home, "revoke_mint", &(purse,))?;
+            upgrade_system_contract(&mut market, mint, LEDGER)?;
+            for stale_mint in [old_mint, leaked_mint] {
+                assert_error(
+                    market.call::<Handle>(stale_mint, "get_treasury", &NoArguments),
+                    Status::Retired,
+                    "revoked",
+                );
+            }
+            assert_error(market.call::<Handle>(leaked_treasury, "withdraw", &(1,)), Status::Retired, "revoked");
+            old_mint = mint;
+        }
+        market.call::<()>(old_mint, "redeem", &(purse, 3))?;
+        let treasury = market.query(old_mint, "get_treasury");
+        assert_error(market.transfer(treasury, old_mint, 1), Status::Forbidden, "full purse");
+        market.assert_balance(treasury, 993);
+    }
+    Ok(())
+}
+
+#[test]
+fn revocation_ends_every_facet_of_a_purse_and_keeps_its_offers() -> Result {
+    for partition_count in [1, 3] {
+        let mut market = Market::default();
+        let (ledger, home) = (market.open_partitioned_ledger(partition_count, None), market.home);
+        let (treasury, agent) = (ledger.treasury, market.spawn_example(SWAP_AGENT).root);
+        let purse: Handle = market.call(treasury, "withdraw", &(100, partition_count - 1))?;
+        let [deposit_facet, read_only_facet] =
+            ["get_deposit_facet", "get_read_only_facet"].map(|method| market.query(purse, method));
+        let spending_facet: Handle = market.call(purse, "create_spending_facet", &(50,))?;
+        market.call::<()>(purse, "set_listener", &(create_own_handle(7),))?;
+        let [paid_offer, cancelled_offer] =
+            [1, 2].map(|swap_id| market.make_offer(purse, agent, purse, create_terms(10, 20).with_data(&swap_id)));
+        let thief = market.create_account("mallory");
+        let leaked_purse = market.share_reference(purse, thief)?;
+        assert_error(
+            market.call::<Handle>(thief, "revoke_purse", &(leaked_purse,)),
+            Status::Forbidden,
+            "did not create",
+        );
+        assert_error(market.call::<Handle>(home, "revoke_purse", &(deposit_facet,)), Status::Forbidden, "full purse");
+
+        let new_purse: Handle = market.call(home, "revoke_purse", &(purse,))?;
+        for facet in [purse, leaked_purse, deposit_facet, read_only_facet, spending_facet] {
+            assert_error(market.call::<u64>(facet, "get_id", &NoArguments), Status::Retired, "revoked");
+        }
+        for source in [purse, spending_facet] {
+            assert_error(market.call::<()>(treasury, "deposit", &(source, 1)), Status::Retired, "revoked");
+        }
+        assert_error(market.transfer(treasury, deposit_facet, 1), Status::Retired, "revoked");
+
+        market.make_offer(treasury, agent, treasury, create_terms(20, 10).with_data(&1));
+        assert_eq!(market.wait_for_receipt(paid_offer)?, create_payout_receipt(20));
+        market.call::<()>(new_purse, "cancel_offer", &(cancelled_offer.key,))?;
+        assert_eq!(market.wait_for_receipt(cancelled_offer)?, create_refund_receipt(10, "cancelled"));
+        let new_deposit_facet = market.query(new_purse, "get_deposit_facet");
+        market.transfer(treasury, new_deposit_facet, 1)?;
+        market.call::<()>(new_purse, "deposit", &(treasury, 1))?;
+        let new_spending_facet = market.call(new_purse, "create_spending_facet", &(2,))?;
+        market.transfer(new_spending_facet, treasury, 2)?;
+        market.assert_balance(new_purse, 110);
+        assert!(market.poll_message(purse).is_none(), "the old listener was told");
+    }
+    Ok(())
+}
+
+#[test]
+fn revocation_fails_the_operations_that_wait_for_the_policy() -> Result {
+    let mut market = Market::default();
+    let ((ledger, policy), home) = (open_governed_ledger(&mut market), market.home);
+    let withdrawal = market.start_call(ledger.treasury, "withdraw", &(1000,));
+    market.run_until_idle();
+    market.call::<Handle>(home, "revoke_purse", &(ledger.treasury,))?;
+    answer_request(&mut market, policy, 0, None);
+    assert_error(market.wait_for_reply::<Handle>(withdrawal), Status::Retired, "revoked");
+    let page: Page<Handle> = market.call(home, "recover_purses", &(ledger.mint,))?;
+    market.assert_balance(page.entries[0], 1000);
+    Ok(())
+}
+
+#[test]
+fn freeze_stops_new_debits_until_each_who_froze_has_lifted_it() -> Result {
+    let mut market = Market::default();
+    let (ledger, administration) = (market.open_partitioned_ledger(3, None), market.administration());
+    let (purse, vat): (Handle, _) =
+        (market.call(ledger.treasury, "withdraw", &(100, 2))?, market.get_vat_id(ledger.mint).0);
+    let offer = market.open_offer(purse, purse, create_terms(10, 1)).made;
+    market.call::<()>(ledger.mint, "set_frozen", &(true,))?;
+    assert_error(market.transfer(purse, ledger.treasury, 1), Status::Forbidden, "the issuer has frozen");
+    market.call::<()>(administration, "set_ledger_frozen", &(vat, true))?;
+    market.call::<()>(ledger.mint, "set_frozen", &(false,))?;
+    upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
+    let refused_offer = market.make_offer(purse, TEST_AGENT, purse, create_terms(1, 1));
+    for result in [
+        market.wait_for_receipt(refused_offer).map(drop),
+        market.call::<Handle>(purse, "withdraw", &(1,)).map(drop),
+        market.call(ledger.mint, "issue", &(purse, 1)),
+        market.call(ledger.mint, "redeem", &(purse, 1)),
+    ] {
+        assert_error(result, Status::Forbidden, "the operator has frozen");
+    }
+    market.cancel_offer(offer)?;
+    assert_eq!(market.wait_for_receipt(offer)?, create_refund_receipt(10, "cancelled"));
+    market.assert_balance(purse, 100);
+    market.call::<()>(administration, "set_ledger_frozen", &(vat, false))?;
+    market.transfer(purse, ledger.treasury, 1)
+}
+
+#[test]
+fn routine_rotation_keeps_sessions_until_an_ordinary_one() -> Result {
+    let mut market = Market::default();
+    let (ledger, administration) = (market.open_ledger(UNITS), market.administration());
+    let (old_token, account) = (market.request_token(administration, "create_account", &"bob")?, "bob");
+    let home = market.open_session(old_token)?;
+    let purse = market.share_reference(ledger.treasury, home)?;
+    let offer = market.open_offer(purse, purse, create_terms(10, 1)).made;
+
+    let token = kenvat_protocol::Token { secret: [7; 32], ..old_token };
+    let hash = kenvat_interface::ByteString(kenvat_protocol::TokenHash::from_secret(&token.secret).0.into());
+    market.call::<kenvat_interface::Data>(administration, "rotate_token", &(account, hash, true))?;
+    assert_error(market.open_session(old_token), Status::Forbidden, "revoked");
+    market.open_session(token)?;
+    market.call::<()>(ledger.treasury, "cancel_offer", &(offer.key,))?;
+    assert_eq!(market.wait_for_receipt(offer)?, create_refund_receipt(10, "cancelled"));
+
+    market.request_token(administration, "rotate_token", &account)?;
+    market.run_until_idle();
+    assert!(market.open_session(token).is_err() && market.call::<u64>(purse, "get_balance", &NoArguments).is_err());
+    Ok(())
+}

@@ -1,0 +1,68 @@
+# Partitioned ledgers
+
+## Problem
+
+A ledger is one vat, and so one thread. That capped 200 two-core machines near 240,000 swaps/s when one currency was in a
+fifth of the swaps, and far lower with one currency in all of them. [The manual](../docs/partitioned-ledgers.md) describes the
+result. This entry has the choices.
+
+## Ids
+
+Contracts compare `get_vat()` with a ledger that they trust, and old ledgers read a role from the low four bits of a raw id. So
+a partition's id must have the ledger's role, its own shard, and in the remaining 39 bits the ledger's id.
+
+| Option | Why not |
+|---|---|
+| A role of its own | A stored ledger would refuse a partition's purse as a destination. |
+| A table from partition to ledger | Every shard would need it before it can attest a reference. |
+| The ledger keeps an ordinary id | Its index comes from the counter of all vats, which does not fit beside a shard number. |
+| At most one partition per shard | It saves four bits, but a small development cluster could not run a production configuration. |
+
+Partitioned ledgers therefore have their own serial numbers. The price is an id above 2^53, which takes 9 bytes in a message.
+
+A purse id names its partition at no cost: a record's generation starts at the partition's index and grows by the partition
+count. Ordinary ledgers keep their ids.
+
+The `Start` turn of a partition cannot be refused. The first shard checks the quotas for all, so there is no half-created ledger
+to clean up, and failed creations cannot use up the serial numbers.
+
+## Settlements with holds in several partitions
+
+| Option | Result |
+|---|---|
+| The escrow splits each credit by source partition | A receipt must follow all its parts, which needs state at the payee. |
+| One message visits the partitions in turn and collects the units | No state, but up to 64 hops, and a receipt that follows its change through the escrow can overtake the chain. |
+| Each partition contributes to one collector | Chosen. Two hops. The collector pays when the units cover the credits, so it counts no messages. |
+
+A first version skipped the relay of a receipt when the payee's partition was also the one with the change, as an ordinary
+ledger does. That is wrong if the whole hold is change: the collector then does not wait for that partition.
+
+## Order
+
+A transfer that debits and may return differed from one ledger in 39% of random schedules of a prototype, so reads and
+uncovered debits wait. They use the queue that the policy already had.
+
+The prototype had no `deposit`, which is called at the destination. A pipelined `deposit` and `get_balance` must keep their
+order, so the destination waits too, and two purses that deposit from each other then deadlock. The request to the source
+therefore overtakes operations that wait only for a deposit. The model finds the deadlock without that rule in six steps.
+
+The design had the source answer every transfer. The destination now answers a successful one, which saves a hop, and the
+source stores only two counters for each purse.
+
+## Audit
+
+Markers between all pairs (Chandy-Lamport) cost 65,000 messages for 256 partitions, for one call that anyone can make. Counting
+messages instead cannot tell a lost credit from a slow one. So each message with units carries the sender's cut number, and a
+partition flushes only the channels that it has used since the last cut. An idle ledger's audit takes six messages for each
+partition. Callers drive the scan, as before, so no timer does unpaid work.
+
+## Balancing
+
+A shard reports the partitioned ledgers among its eight busiest vats. No move joins two partitions, unless the ledger has
+more of them than there are workers: with a partition on every shard, that rule would forbid every move.
+
+## Checks
+
+The models visit 1.9 million states for transfers and 61,000 for the audit. A test compares pipelined random calls with an
+ordinary ledger's answers. It first compared error statuses too, and failed where a transfer has two faults: an ordinary ledger
+reports the closed destination, and a partition the missing funds.
