@@ -28,8 +28,10 @@ recovery took two days. `kenvat status` showed nothing.
 - Machines vote, not nodes, since the nodes of one machine share a clock.
 - With an even number of clocks, as when one of three nodes is down, the last median breaks the tie. Keeping the dead node's
   last vote was the first idea. It fails when that node was the wrong one, and another clock goes wrong days later.
-- A starting worker has no last median, and takes its peer's. If neither has one and they disagree, it waits 2 s for a third
-  clock and then takes the earlier one.
+- A starting worker has no last median, and takes its peer's. If neither has one and they disagree, their shards wait for a third
+  clock, with an alarm. The first version took the earlier clock after 2 s, on the guess that a late time is always safe. Five of
+  8,000 seeds refuted that: when the third node arrived, the time jumped forward and shortened the running timeouts.
+- For the same reason a starting worker ignores slow answers for 2 s.
 - No kernel opens before a peer has answered. Running on the stored time instead would make a timeout that begins then expire
   early, by the length of the outage.
 
@@ -42,4 +44,4 @@ tell one that came from a timeout from an absolute one, and a late expiry is saf
 ## Checks
 
 In three quarters of the simulator's runs only one node's clock jumps. Those runs fail if a shard is more than 50 ms ahead, or
-an offer expires more than 50 ms early. The deliberate defect `UncheckedClock` restores the old behavior, and is caught.
+an offer expires more than 50 ms early, plus any jump back that was within the tolerance of 0.5 s. The deliberate defect `UncheckedClock` restores the old behavior, and is caught.
