@@ -15,6 +15,10 @@ current figures.
 | [heap-storage](heap-storage.md) | Why a vat is bytes and not an engine instance |
 | [guest-code-cost](guest-code-cost.md) | The size and cache misses of the SDK and the system contracts |
 | [rights-protocol](rights-protocol.md) | The messages and data structures of the ledger and the escrow |
+| [partitioned-ledgers](partitioned-ledgers.md) | How one currency runs on many threads: ids, payments, order and audits |
+| [ledger-pools](ledger-pools.md) | What accounts without funds can take from a ledger |
+| [audit-results](audit-results.md) | Exact totals, stable pages, and audits during an outage |
+| [leak-recovery](leak-recovery.md) | Who revokes a mint or a purse, and how |
 | [large-ledgers](large-ledgers.md) | Large bundles, audits and millions of open offers |
 
 ## Vats and accounts

@@ -28,3 +28,10 @@ accounts to exhaust, but lowers one account's limit from 2.1 to 1.6 million.
 
 `issue` stored and compared its metadata once for each item, which is 4 MB of work for a call of 40 KB. The items of a call
 now share one text.
+
+## Tokens
+
+The session of an exported token acts as the exporting account, so the holder of any facet could fill that account's purses
+through `get_ledger` and `create_purse`. Refusing empty withdrawals and offers from spending facets would not have closed that.
+A session whose token gives less than the whole account now has a bit in its id, and its calls stop at half of each limit. The
+ledger stores nothing for this. One token's holder can still use up what the other tokens have, but not the owner's half.

@@ -66,3 +66,8 @@ more of them than there are workers: with a partition on every shard, that rule 
 The models visit 1.9 million states for transfers and 61,000 for the audit. A test compares pipelined random calls with an
 ordinary ledger's answers. It first compared error statuses too, and failed where a transfer has two faults: an ordinary ledger
 reports the closed destination, and a partition the missing funds.
+
+## After a loss of committed state
+
+A lost confirmation would block a purse's reads, and a lost step the ledger's audits, for good. Timeouts cannot fix that, because a
+slow transfer may still return. `reopen-channels`, with which the operator accepts such a loss, therefore resets the partitions.
