@@ -10,13 +10,14 @@ use kenvat_protocol::{Clock, NodeId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 /// Clocks that differ by more than this disagree.
-pub(crate) const CLOCK_TOLERANCE: Duration = Duration::from_millis(500);
+pub const CLOCK_TOLERANCE: Duration = Duration::from_millis(500);
 const TOLERANCE_US: i64 = CLOCK_TOLERANCE.as_micros() as i64;
 const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 /// A silent machine loses its vote after this long, because its clock may have been corrected since.
 const READING_LIFETIME: Duration = Duration::from_secs(3);
-/// How long a starting worker that disagrees with its only peer waits for a third clock.
-const TIE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A starting worker ignores slower answers for [`SLOW_START_TIMEOUT`], because its time would lag by their delay.
+const PROMPT_ROUND_TRIP: Duration = Duration::from_millis(40);
+const SLOW_START_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Identifies a request. Only its sender interprets it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,11 +46,11 @@ pub(crate) struct ClusterClock {
     incarnation: u64,
     /// By machine, since the nodes of one machine share a clock.
     readings: BTreeMap<String, Reading>,
-    /// The two votes between which the median lies, whatever the own clock says. `None` until a peer has answered.
+    /// The two votes between which the median lies, whatever the own clock says. `None` until two clocks agree, or there are three.
     median_bounds_us: Option<(i64, i64)>,
     /// The last median, or before that a peer's. It breaks ties, and is all that an isolated worker has.
     last_offset_us: Option<i64>,
-    tie_deadline: Option<Timestamp>,
+    slow_start_deadline: Option<Timestamp>,
     next_request_at: Timestamp,
 }
 
@@ -59,8 +60,8 @@ fn get_offset_us(unix_time_us: u64, now: Timestamp) -> i64 {
 
 impl ClusterClock {
     pub fn new(incarnation: u64) -> Self {
-        let (readings, median_bounds_us, last_offset_us, tie_deadline, next_request_at) = Default::default();
-        Self { incarnation, readings, median_bounds_us, last_offset_us, tie_deadline, next_request_at }
+        let (readings, median_bounds_us, last_offset_us, slow_start_deadline, next_request_at) = Default::default();
+        Self { incarnation, readings, median_bounds_us, last_offset_us, slow_start_deadline, next_request_at }
     }
 
     pub fn is_known(&self) -> bool {
@@ -97,15 +98,20 @@ impl ClusterClock {
     /// Records the answer of `node`, whose `machine` is not this worker's.
     pub fn handle_response(&mut self, node: NodeId, machine: &str, response: ClockResponse, own_clock: Clock) {
         let (requested_at, received_at) = (Timestamp(response.request.sent_at_us), own_clock.now);
+        let is_ignored = !self.is_known()
+            && received_at - requested_at > PROMPT_ROUND_TRIP
+            && received_at < *self.slow_start_deadline.get_or_insert(received_at + SLOW_START_TIMEOUT);
         let previous = self.readings.get(machine);
-        if response.request.incarnation != self.incarnation
+        if is_ignored
+            || response.request.incarnation != self.incarnation
             || previous.is_some_and(|previous| previous.requested_at > requested_at)
         {
             return;
         }
         let max_offset_us = get_offset_us(response.wall_time_us, requested_at);
         // A slow answer does not lower the vote, unless it proves that the clock has moved back.
-        let confirmed_us = previous.map(|previous| previous.min_offset_us).filter(|&old_us| old_us <= max_offset_us);
+        let earlier_votes_us = [previous.map(|previous| previous.min_offset_us), self.last_offset_us];
+        let confirmed_us = earlier_votes_us.into_iter().flatten().filter(|&old_us| old_us <= max_offset_us).max();
         let min_offset_us = get_offset_us(response.wall_time_us, received_at).max(confirmed_us.unwrap_or(i64::MIN));
         self.readings.insert(machine.into(), Reading { node, min_offset_us, max_offset_us, requested_at, received_at });
         let peer_median_us = response.cluster_time_us.map(|time_us| get_offset_us(time_us, received_at));
@@ -123,14 +129,20 @@ impl ClusterClock {
         votes_us.sort_unstable();
         self.median_bounds_us = match votes_us[..] {
             [] => self.last_offset_us.map(|offset_us| (offset_us, offset_us)),
-            // Of two clocks the earlier one is safe: it can delay a deadline, but not bring it forward.
+            // Of two clocks that disagree, the later may pass a deadline, and the earlier would shorten the timeouts that
+            // are running when a third corrects it.
             [vote_us] => {
                 let agrees = (get_offset_us(own_clock.unix_time_us, now) - vote_us).abs() <= TOLERANCE_US;
-                (agrees || now >= *self.tie_deadline.get_or_insert(now + TIE_TIMEOUT)).then_some((i64::MIN, vote_us))
+                agrees.then_some((i64::MIN, vote_us))
             }
             _ => Some((votes_us[votes_us.len() / 2 - 1], votes_us[votes_us.len() / 2])),
         };
         self.last_offset_us = self.get_median_us(own_clock);
+    }
+
+    /// Returns the only peer, if its clock and the own one disagree and nothing breaks the tie.
+    pub fn find_tied_node(&self) -> Option<NodeId> {
+        self.readings.values().next().filter(|_| !self.is_known()).map(|reading| reading.node)
     }
 
     /// Returns how far the own clock is ahead of the cluster's time, or behind it if negative, and the nodes that prove
@@ -254,12 +266,26 @@ mod tests {
     }
 
     #[test]
-    fn two_starting_workers_that_disagree_wait_and_then_take_the_earlier_clock() {
+    fn two_starting_workers_that_disagree_wait_for_a_third_clock() {
         let mut fixture = Fixture::new(DAY_US);
         fixture.query_peer(1, 0, 0);
-        assert_eq!(fixture.get_error_us(), None);
-        fixture.advance_time(TIE_TIMEOUT.as_micros() as i64);
+        for _ in 0..10 {
+            fixture.advance_time(SECOND_US);
+            fixture.query_peer(1, 0, 0);
+            assert_eq!((fixture.get_error_us(), fixture.clock.find_tied_node()), (None, Some(NodeId(1))));
+        }
+        fixture.query_peer(2, 0, 0);
         assert_eq!(fixture.get_error_us(), Some(0));
+    }
+
+    #[test]
+    fn starting_worker_accepts_slow_answers_only_if_no_prompt_one_comes() {
+        let mut fixture = Fixture::new(0);
+        for is_known in [false, true] {
+            fixture.query_peer(1, 0, 100_000);
+            assert_eq!(fixture.clock.is_known(), is_known);
+            fixture.advance_time(2 * SECOND_US);
+        }
     }
 
     #[test]

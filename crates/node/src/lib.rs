@@ -14,6 +14,7 @@ mod recurrence;
 mod routing;
 mod worker;
 
+pub use cluster_clock::CLOCK_TOLERANCE;
 pub use kenvat_control::{ControlOptions, create_founding_map};
 pub use kenvat_kernel::{JobLane, JobQueues};
 pub use options::{RoutingOptions, WorkerOptions};

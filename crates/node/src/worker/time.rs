@@ -67,6 +67,14 @@ impl Worker {
     }
 
     pub(super) fn explain_wrong_clock(&self) -> Option<Alarm> {
+        if let Some(node) = self.cluster_clock.find_tied_node() {
+            return Some(Alarm::new(
+                ProblemKind::WrongClock,
+                format!("Node {} or node {node} has a wrong clock", self.id.node()),
+                "both have just started, their clocks disagree, and no third machine answers, so their shards wait",
+                "correct the clock, or start the other nodes",
+            ));
+        }
         let (error_us, nodes) = self.cluster_clock.find_own_error_us(self.own_clock)?;
         let error = format_duration(Duration::from_micros(error_us.unsigned_abs()));
         let direction = if error_us > 0 { "ahead of" } else { "behind" };

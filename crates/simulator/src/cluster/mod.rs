@@ -60,6 +60,8 @@ pub struct Cluster {
     pub coverage: Metrics,
     /// The only node whose clock may jump, or `None` if any may.
     pub wrong_clock_index: Option<usize>,
+    /// The largest jump back within the tolerance. Two nodes that start alone may take that clock for correct.
+    pub tolerated_clock_lag_us: u64,
     configuration: Rc<Configuration>,
     engine: Engine,
     events: crate::event_queue::EventQueue<Event>,
@@ -78,6 +80,7 @@ impl Cluster {
             client_inputs,
             coverage,
             wrong_clock_index,
+            tolerated_clock_lag_us: 0,
             configuration,
             engine,
             events,
@@ -243,17 +246,18 @@ impl Cluster {
         let (now, node_index) = (self.now, self.node_indexes[&id.node()]);
         let node = &self.nodes[node_index];
         let (clock, paused_until) = (node.read_clock(now), node.paused_until);
+        let runs_turns = self.random.random_ratio(7, 8);
         let Some(thread) = self.find_thread(id).filter(|thread| thread.next_run_time == now) else { return Ok(()) };
         thread.next_run_time = Timestamp::MAX;
         if now < paused_until {
             self.schedule_worker(id, paused_until);
             return Ok(());
         }
-        let (jobs, frames) = match thread.run_iteration(clock) {
+        let (jobs, frames) = match thread.run_iteration(clock, runs_turns) {
             Ok(output) => output,
             Err(error) => return self.handle_process_failure(node_index, &error),
         };
-        let deadline = now + (thread.worker.next_deadline() - clock.now);
+        let deadline = if runs_turns { now + (thread.worker.next_deadline() - clock.now) } else { now };
         if thread.worker.job_queues().has_jobs() && !std::mem::replace(&mut thread.has_job_event, true) {
             self.events.schedule_event(now + self.random.draw_duration(JOB_DELAY_US), Event::RunKernelJobs(id));
         }

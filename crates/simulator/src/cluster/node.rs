@@ -114,8 +114,12 @@ impl WorkerThread {
         }
     }
 
-    /// Makes the same calls as one iteration of the server's event loop.
-    pub fn run_iteration(&mut self, clock: Clock) -> Result<(Vec<DiskJob>, WorkerOutput), WorkerError> {
+    /// Makes the same calls as one iteration of the server's event loop. Within a round, that may postpone the turns.
+    pub fn run_iteration(
+        &mut self,
+        clock: Clock,
+        runs_turns: bool,
+    ) -> Result<(Vec<DiskJob>, WorkerOutput), WorkerError> {
         let worker = &mut self.worker;
         for input in self.inputs.drain(..) {
             match input {
@@ -133,7 +137,9 @@ impl WorkerThread {
         if worker.release_output_early(clock) {
             worker.drain_frames(&mut output);
         }
-        worker.advance(clock);
+        if runs_turns {
+            worker.advance(clock);
+        }
         jobs.extend(std::iter::from_fn(|| worker.poll_disk_job()));
         worker.drain_frames(&mut output);
         Ok((jobs, output))

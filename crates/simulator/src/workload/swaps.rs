@@ -81,7 +81,8 @@ impl Swap<'_> {
             result => result?,
         };
         let (elapsed, timeout) = (market.simulation.now() - start, self.timeout);
-        let is_early = receipt.reason.as_deref() == Some("expired") && elapsed + MAX_TIME_ERROR < timeout;
+        let lag = Duration::from_micros(market.simulation.cluster.borrow().tolerated_clock_lag_us);
+        let is_early = receipt.reason.as_deref() == Some("expired") && elapsed + MAX_TIME_ERROR + lag < timeout;
         let is_explained = !is_early || market.simulation.cluster.borrow().wrong_clock_index.is_none();
         ensure!(is_explained, Deadline, "swap {} expired after {elapsed:?} of {timeout:?}", self.id);
         let expected = &self.get_received_side(side_index, receipt.outcome).give;
