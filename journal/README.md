@@ -91,6 +91,7 @@ current figures.
 | [shared-nothing-workers](shared-nothing-workers.md) | Why each worker has its own log and sockets |
 | [loop-pacing](loop-pacing.md) | Why a worker limits its rate of iterations |
 | [commit-latency](commit-latency.md) | Where a commit waits |
+| [rounds](rounds.md) | Why loaded workers run their turns at the same instants |
 | [one-host-speed](one-host-speed.md) | The roofline and the profile of one host |
 | [allocator](allocator.md) | The allocator and huge pages |
 | [load-generator](load-generator.md) | How the benchmark creates load |

@@ -1,5 +1,7 @@
 //! The loop of one worker thread: wait, feed all inputs to the worker, advance it once, and send all its outputs.
 
+mod rounds;
+
 use std::sync::Arc;
 use std::time::Duration;
 use std::{iter, thread};
@@ -10,6 +12,7 @@ use kenvat_protocol::status::{Metrics, add_metric};
 use kenvat_protocol::{Clock, Timestamp};
 use kenvat_sandbox::Engine;
 
+use self::rounds::Rounds;
 use crate::Faults;
 use crate::mailbox::Input;
 use crate::network::{Network, NetworkEvent};
@@ -52,9 +55,18 @@ impl EventLoop {
         let mut next_report = Timestamp::ZERO;
         let mut reported_busy_time = Duration::ZERO;
         let mut has_stopped = false;
+        let mut rounds = Rounds::default();
         loop {
             let clock = read_clock(self.faults.as_deref());
-            self.run_iteration(&mut inputs, clock)?;
+            // A grid's commits and hops do not fit into a round.
+            let may_use_rounds = self.pacer.is_enabled() && !self.worker.uses_grid();
+            rounds.record_load(if may_use_rounds { self.worker.turns_per_s() } else { 0 });
+            self.read_inputs(&mut inputs, clock)?;
+            if rounds.is_active() {
+                self.run_round_step(&mut rounds, clock)?;
+            } else {
+                self.run_iteration(clock)?;
+            }
             if next_report <= clock.now {
                 next_report = clock.now + REPORT_INTERVAL;
                 self.publish_metrics(&statistics);
@@ -70,12 +82,16 @@ impl EventLoop {
             let now = read_monotonic_time();
             statistics.iteration_count += 1;
             statistics.busy_time += now - clock.now;
-            self.select_pacer().record_iteration(clock.now);
-            self.wait_for_work(now, self.worker.next_deadline().min(self.network.next_deadline()).min(next_report))?;
+            if rounds.is_active() {
+                self.wait_in_round(&rounds, estimate_unix_time_us(clock, now))?;
+            } else {
+                self.select_pacer().record_iteration(clock.now);
+                self.wait_for_work(now, self.get_next_deadline().min(next_report))?;
+            }
         }
     }
 
-    fn run_iteration(&mut self, inputs: &mut Vec<Input>, clock: Clock) -> Result<()> {
+    fn read_inputs(&mut self, inputs: &mut Vec<Input>, clock: Clock) -> Result<()> {
         self.network.mailbox().take_inputs(inputs);
         inputs.drain(..).try_for_each(|input| self.handle_input(input, clock))?;
         for event in self.network.read_sockets(clock.now) {
@@ -89,7 +105,10 @@ impl EventLoop {
                 NetworkEvent::ClientClosed(connection) => self.worker.handle_client_closed(connection),
             }
         }
-        self.worker.check_identity()?;
+        Ok(self.worker.check_identity()?)
+    }
+
+    fn run_iteration(&mut self, clock: Clock) -> Result<()> {
         // The sync of the received entries overlaps the turns, and is usually complete by the next iteration.
         self.submit_disk_jobs()?;
         if self.worker.release_output_early(clock) {
@@ -100,6 +119,36 @@ impl EventLoop {
         self.submit_disk_jobs()?;
         self.send_frames();
         Ok(())
+    }
+
+    fn run_round_step(&mut self, rounds: &mut Rounds, clock: Clock) -> Result<()> {
+        let is_turn_due = rounds.poll_turns(clock.unix_time_us);
+        if rounds.is_sync_due(clock.unix_time_us) {
+            self.submit_disk_jobs()?;
+        }
+        self.worker.release_output_early(clock);
+        self.send_frames();
+        if is_turn_due {
+            self.worker.advance(clock);
+            self.send_frames();
+            rounds.record_turns(self.get_next_deadline() == Timestamp::ZERO);
+        }
+        if rounds.is_sync_due(estimate_unix_time_us(clock, read_monotonic_time())) {
+            self.submit_disk_jobs()?;
+        }
+        Ok(())
+    }
+
+    fn wait_in_round(&mut self, rounds: &Rounds, unix_time_us: u64) -> Result<()> {
+        let sleep_duration = rounds.get_sleep_duration(unix_time_us);
+        thread::sleep(sleep_duration);
+        let may_wait = sleep_duration.is_zero() && self.network.next_deadline() != Timestamp::ZERO;
+        let timeout = if may_wait { rounds.get_time_until_turns(unix_time_us) } else { Duration::ZERO };
+        Ok(self.network.wait_for_events_precisely(timeout)?)
+    }
+
+    fn get_next_deadline(&self) -> Timestamp {
+        self.worker.next_deadline().min(self.network.next_deadline())
     }
 
     fn report_changed_map(&mut self) {
@@ -157,4 +206,8 @@ impl EventLoop {
         add_metric(&mut metrics, "loop_busy_microseconds_total", statistics.busy_time.as_micros() as u64);
         self.worker.set_process_metrics(metrics);
     }
+}
+
+fn estimate_unix_time_us(earlier_clock: Clock, now: Timestamp) -> u64 {
+    earlier_clock.unix_time_us + (now - earlier_clock.now).as_micros() as u64
 }

@@ -22,6 +22,10 @@ impl Pacer {
         Self { period, refill_time: Timestamp::ZERO }
     }
 
+    pub fn is_enabled(&self) -> bool {
+        !self.period.is_zero()
+    }
+
     pub fn record_iteration(&mut self, start: Timestamp) {
         // The upper bound forgives iterations that ran without credit because work was left over.
         let empty_bucket_refill_time = start + self.period * (BURST_ITERATION_COUNT + 1);

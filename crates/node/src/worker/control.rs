@@ -83,18 +83,18 @@ impl Worker {
     }
 
     pub(super) fn send_report(&mut self) {
-        let elapsed_s = (self.clock.now - self.last_report_at).as_secs_f64();
+        let elapsed = self.clock.now - self.last_report_at;
         self.last_report_at = self.clock.now;
-        let loads = self.led_shards.iter_mut().map(|(&shard, led_shard)| (shard, led_shard.sample_load()));
+        let loads = self.led_shards.iter_mut().map(|(&shard, led_shard)| (shard, led_shard.sample_load(elapsed)));
         // The founding worker runs a controller before the control group exists, and must not report it as formed.
         let leads_control_group = self.control_leader.is_some() && self.router.map().is_formed();
         let control_group = leads_control_group.then_some((ShardId::CONTROL, (0, 0)));
         let restoring_shards = self.restoring_shards.keys().map(|&shard| (shard, (0, 0)));
         let led_shards =
-            loads.chain(control_group).chain(restoring_shards).map(|(shard, (turn_count, backlog_count))| {
+            loads.chain(control_group).chain(restoring_shards).map(|(shard, (turns_per_s, backlog_count))| {
                 LeaderReport {
                     shard,
-                    turns_per_s: (turn_count as f64 / elapsed_s) as u64,
+                    turns_per_s,
                     backlog_count,
                     reached_version: self
                         .router

@@ -1,6 +1,7 @@
 //! Runs the kernels of the shards that this worker leads, and connects them to replication.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use kenvat_kernel::{Context, Output, Shard};
 use kenvat_protocol::client::{ClientAddress, ClientResponse};
@@ -18,6 +19,8 @@ use crate::routing::Router;
 pub(super) struct LedShard {
     pub kernel: Box<Shard>,
     reported_turn_count: u64,
+    /// The rate in the last report.
+    turns_per_s: u64,
     /// When the followers are next sent the working set. `None` while the shard is idle.
     pub working_set_deadline: Option<Timestamp>,
     /// When each uncommitted batch was proposed.
@@ -25,11 +28,13 @@ pub(super) struct LedShard {
 }
 
 impl LedShard {
-    /// Returns the number of turns since the last call, and the number of messages that wait for a turn.
-    pub fn sample_load(&mut self) -> (u64, u64) {
+    /// Returns the rate of turns in the `elapsed` time since the last call, and the number of messages that wait for a turn.
+    pub fn sample_load(&mut self, elapsed: Duration) -> (u64, u64) {
         let metrics = self.kernel.get_status().metrics;
-        let turn_count = metrics["turns_total"];
-        (turn_count - std::mem::replace(&mut self.reported_turn_count, turn_count), metrics["runnable_messages"])
+        let turn_count =
+            metrics["turns_total"] - std::mem::replace(&mut self.reported_turn_count, metrics["turns_total"]);
+        self.turns_per_s = (turn_count as f64 / elapsed.as_secs_f64()) as u64;
+        (self.turns_per_s, metrics["runnable_messages"])
     }
 }
 
@@ -62,6 +67,11 @@ impl Output for KernelOutput<'_> {
 }
 
 impl Worker {
+    /// Returns the rate of turns of the shards that this worker leads, as of its last report.
+    pub fn turns_per_s(&self) -> u64 {
+        self.led_shards.values().map(|shard| shard.turns_per_s).sum()
+    }
+
     pub(super) fn advance_replication(&mut self) {
         while let Some(shard) = self.storage.poll_damaged_replica() {
             self.stop_leading(shard);
@@ -225,6 +235,7 @@ impl Worker {
             LedShard {
                 kernel: Box::new(kernel),
                 reported_turn_count: 0,
+                turns_per_s: 0,
                 working_set_deadline: None,
                 proposal_times: VecDeque::new(),
             },

@@ -22,6 +22,8 @@ use kenvat_protocol::cluster::ClusterMap;
 use kenvat_protocol::status::{Metrics, add_metric};
 use kenvat_protocol::{ConnectionId, NodeId, Timestamp, WorkerId};
 use mio::{Events, Poll, Token};
+use rustix::event::{PollFd, PollFlags};
+use rustix::io::Errno;
 use rustls::ClientConfig;
 use tracing::warn;
 
@@ -147,6 +149,18 @@ impl Network {
             }
         }
         Ok(())
+    }
+
+    /// Like [`Self::wait_for_events`], whose `epoll_wait` rounds `timeout` up to milliseconds, for one more system call.
+    pub fn wait_for_events_precisely(&mut self, timeout: Duration) -> io::Result<()> {
+        if !timeout.is_zero() && self.mailbox().prepare_to_block() {
+            let (registry, timeout) = (self.poll.registry(), timeout.try_into().map_err(io::Error::other)?);
+            match rustix::event::poll(&mut [PollFd::new(registry, PollFlags::IN)], Some(&timeout)) {
+                Ok(_) | Err(Errno::INTR) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        self.wait_for_events(Duration::ZERO)
     }
 
     pub fn handle_input(&mut self, input: NetworkInput, now: Timestamp) {
