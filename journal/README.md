@@ -35,6 +35,7 @@ current figures.
 | [reply-windows](reply-windows.md) | Why replies cannot fill a disk |
 | [exhaustion-attacks](exhaustion-attacks.md) | What one account can do to a node's memory and disk |
 | [batch-bounds](batch-bounds.md) | Why every batch can be replicated |
+| [crash-defense](crash-defense.md) | How a contract that crashes its node is found |
 | [scans-over-deleted-keys](scans-over-deleted-keys.md) | Why a queue does not scan its deleted keys |
 
 ## Messages and overload

@@ -42,6 +42,7 @@ pub enum ProblemKind {
     AccountCannotGrow,
     BlockedLedger,
     BlockedVat,
+    CrashingVat,
     DiscardedPayouts,
 }
 

@@ -4,6 +4,7 @@
 
 mod address;
 mod config;
+mod crash_activity;
 mod credentials;
 mod data_directory;
 mod event_loop;

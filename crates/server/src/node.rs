@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use std::{io, iter};
 
 use anyhow::{Context, Result};
-use kenvat_node::{Worker, WorkerConfig};
+use kenvat_node::{CrashSuspects, Worker, WorkerConfig};
 use kenvat_protocol::cluster::ClusterMap;
 use kenvat_protocol::problem::Alarm;
 use kenvat_protocol::status::WorkerStatus;
@@ -20,6 +20,7 @@ use mio::Poll;
 use socket2::{Domain, Socket, Type};
 use tracing::{error_span, info, warn};
 
+use crate::crash_activity::{record_activity, start_recording};
 use crate::data_directory::{DataDirectory, Identity};
 use crate::event_loop::EventLoop;
 use crate::faults::SlowDisk;
@@ -51,6 +52,7 @@ pub struct Node {
     run_history: RunHistory,
     /// If this start continues a crash loop, its alarm and that alarm's duration.
     crash_loop: Option<(Alarm, Duration)>,
+    crash_suspects: CrashSuspects,
     faults: Option<Arc<Faults>>,
 }
 
@@ -103,6 +105,7 @@ impl Node {
         let (run_history, crash_loop) =
             RunHistory::record_start(config.get_data_directory()?, identity.node, start_time_us);
         run_history.record_panics();
+        let crash_suspects = start_recording(config.get_data_directory()?, start_time_us);
 
         let polls: Vec<Poll> = (0..identity.descriptor.worker_count).map(|_| Poll::new()).collect::<io::Result<_>>()?;
         let (supervisor, lifecycle_events) = Supervisor::new();
@@ -129,6 +132,7 @@ impl Node {
             engine,
             run_history,
             crash_loop,
+            crash_suspects,
             faults,
         };
         node.spawn_threads(socket.into(), polls)?;
@@ -215,13 +219,16 @@ impl Node {
             Some(faults) => Arc::new(SlowDisk { inner: directory, faults }),
             None => Arc::new(directory),
         };
+        let mut options = self.config.build_worker_options(self.identity.descriptor.worker_count)?;
+        options.kernel.vats.record_activity = Some(record_activity);
+        options.kernel.vats.crash_suspects = self.crash_suspects.clone();
         let worker_config = WorkerConfig {
             id,
             settings: self.identity.settings.clone(),
             join_token_hashes: self.join_token_hashes.clone(),
             initial_map: self.identity.initial_map.clone(),
             seed: rand::random(),
-            options: self.config.build_worker_options(self.identity.descriptor.worker_count)?,
+            options,
         };
         let disk_threads = DiskThreads::spawn(&supervisor, &mailboxes, id.index())?;
         let tls_config = tls_material.build_dialer_config()?;

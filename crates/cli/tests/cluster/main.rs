@@ -6,6 +6,7 @@ mod backup;
 mod bad_input;
 mod compatibility;
 mod contract_commands;
+mod crash_defense;
 mod examples;
 mod exhaustion;
 mod fencing;

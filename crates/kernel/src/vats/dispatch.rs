@@ -134,6 +134,9 @@ struct Attestation {
 
 impl Dispatcher<'_, '_> {
     fn run_quantum(&mut self) -> Result<(), StateError> {
+        if self.context.runtime.options.crash_suspects.contains_vat(self.vat.id, &self.vat.record, self.context.clock) {
+            self.stop_suspect()?;
+        }
         if self.yield_memory() {
             return Ok(());
         }

@@ -9,6 +9,7 @@ use rand_chacha::ChaCha12Rng;
 
 use super::MessageSink;
 use super::accounts::Accounts;
+use super::crash_defense::{Activity, ActivityRecorder};
 use super::input::Input;
 use super::instance::Instance;
 use super::syscalls::{MESSAGE_FUEL, TurnEffects, TurnHost, create_disk_failure};
@@ -30,6 +31,7 @@ pub struct GuestCall {
     pub limits: TurnLimits,
     pub max_syscall_fuel: Option<u64>,
     pub read_cpu_time: Option<fn() -> Duration>,
+    pub record_activity: Option<ActivityRecorder>,
 }
 
 /// What a turn can use outside its vat.

@@ -32,6 +32,8 @@ const TABLE_SHARD: u8 = 12;
 pub const TABLE_DRAIN_POLICY: u8 = 13;
 /// `[vat, heap section, call_id]`: a call that a task of an upgradable contract awaits.
 pub const TABLE_AWAITED_CALL: u8 = 14;
+/// `[vat]`: the account of a vat that was suspended because a node died in it.
+pub const TABLE_CRASH_SUSPENSION: u8 = 16;
 /// `[hash]`: a module's interface, once it has been asked for.
 pub const TABLE_MODULE_INTERFACE: u8 = 15;
 /// `[role's vat with index 0, account]`: the count of the account's calls in the inboxes of vats with that role.

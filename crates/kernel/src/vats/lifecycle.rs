@@ -181,6 +181,10 @@ impl Vats {
             check_is_contract(id)?;
             check_is_started(vat)?;
             vat.record.is_suspended = is_suspended;
+            if !is_suspended {
+                shared.remove_crash_suspension(id);
+                context.runtime.options.crash_suspects.remove_vat(id, &vat.record);
+            }
             shared.save_record(vat);
             Ok(())
         }))
@@ -279,6 +283,7 @@ impl Shared {
         self.save_pending_call_count(vat, 0);
         self.update_owed_reply_count(vat, 0);
         self.update_vat_count(vat.record.account, -1);
+        self.remove_crash_suspension(vat.id);
         self.overlay.delete(get_vat_key(TABLE_RECORD, vat.id));
         self.wakeups.remove_vat(vat.id, &mut self.overlay);
         vat.record.state = VatState::Deleted;

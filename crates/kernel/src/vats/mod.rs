@@ -10,6 +10,7 @@ mod awaited_calls;
 mod clist;
 mod clock;
 mod congestion;
+mod crash_defense;
 mod dispatch;
 mod drain;
 mod epochs;
@@ -66,6 +67,8 @@ pub use self::accounts::{Quotas, Usage};
 use self::arrivals::Arrivals;
 pub(crate) use self::clist::{BYTES_PER_WEIGHT, get_content_bytes, get_weight};
 use self::clock::ShardClock;
+use self::crash_defense::CrashSuspensions;
+pub use self::crash_defense::{Activity, ActivityRecorder, CrashSuspects};
 pub use self::drain::DrainPolicy;
 use self::epochs::{Epoch, Epochs};
 use self::escrow::EscrowRunner;
@@ -171,6 +174,7 @@ struct Shared {
     next_retry: Timestamp,
     /// The ledgers at which calls wait because their account has overdrawn a flow to an escrow.
     postponed_calls: BTreeSet<Flow>,
+    crash_suspensions: CrashSuspensions,
     orphaned_payouts: OrphanedPayouts,
     /// Empty between uses, and kept for its capacity.
     buffer: Vec<u8>,
@@ -239,6 +243,7 @@ impl Vats {
             retry_causes: BTreeMap::new(),
             next_retry: Timestamp::MAX,
             postponed_calls: BTreeSet::new(),
+            crash_suspensions: CrashSuspensions::open(shard, state)?,
             orphaned_payouts: OrphanedPayouts::open(state)?,
             buffer: Vec::new(),
         };

@@ -10,6 +10,7 @@ use kenvat_sandbox::{Engine, Module, ModuleError};
 use serde::{Deserialize, Serialize};
 
 use super::accounts::SYSTEM_ACCOUNT;
+use super::crash_defense::{Activity, CRASH_CAUSE};
 use super::dispatch::Dispatcher;
 use super::job_queues::JobLane;
 use super::jobs::{JobCost, JobOutcome, Waiter};
@@ -153,6 +154,9 @@ impl Shared {
         if let Some(module) = context.runtime.executor.engine().find_module(hash) {
             return Ok(Some(Ok(module)));
         }
+        if context.runtime.options.crash_suspects.contains_module(hash, context.clock) {
+            return Ok(Some(Err(ModuleError::Invalid(CRASH_CAUSE.into()))));
+        }
         if let Some(waiters) = self.module_loads.waiters.get_mut(&hash) {
             waiters.push(waiter);
             return Ok(None);
@@ -163,7 +167,10 @@ impl Shared {
         let code = self.read_module(hash, context)?.ok_or_else(|| StateError(format!("module {hash} is missing")))?;
         let (held_bytes, is_system) = (code.len(), account == SYSTEM_ACCOUNT);
         let estimated_fuel = held_bytes as u64 * LOADED_BYTE_FUEL;
-        let load_module = move |engine: &Engine| load_account_module(engine, account, &code);
+        let recorder = context.runtime.options.record_activity.filter(|_| !is_system);
+        let load_module = move |engine: &Engine| {
+            Activity::from_module(hash).run_recorded(recorder, || load_account_module(engine, account, &code))
+        };
         if held_bytes <= context.runtime.options.max_inline_module_bytes {
             *fuel_used += estimated_fuel;
             return Ok(Some(load_module(context.runtime.executor.engine())));

@@ -11,6 +11,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 
 use super::accounts::{Quotas, SYSTEM_ACCOUNT};
+use super::crash_defense::{ActivityRecorder, CrashSuspects};
 use super::eviction::MemoryBudget;
 use super::job_queues::{JobLane, JobQueues};
 use super::pacer::Pacer;
@@ -42,6 +43,9 @@ pub struct VatOptions {
     /// always misses the cache, is scheduled by the time that it takes. It never changes the result of a turn. It is
     /// unset by default to keep simulations reproducible, and a server sets it. See `journal/vat-scheduling.md`.
     pub read_cpu_time: Option<fn() -> Duration>,
+    /// Is told what each thread runs for a third party. A server sets it, to find `crash_suspects` for its next start.
+    pub record_activity: Option<ActivityRecorder>,
+    pub crash_suspects: CrashSuspects,
 }
 
 impl Default for VatOptions {
@@ -57,6 +61,8 @@ impl Default for VatOptions {
             max_resident_offer_count: kenvat_escrow::DEFAULT_RESIDENT_OFFER_COUNT,
             default_quotas: Quotas::default(),
             read_cpu_time: None,
+            record_activity: None,
+            crash_suspects: CrashSuspects::default(),
         }
     }
 }

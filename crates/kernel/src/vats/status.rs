@@ -106,6 +106,7 @@ impl Vats {
         }
         shared.orphaned_payouts.collect_status(status);
         shared.escrow.collect_status(status);
+        status.alarms.extend(shared.crash_suspensions.list_alarms().take(MAX_ALARM_COUNT));
         status.alarms.extend(shared.retry_causes.iter().take(MAX_ALARM_COUNT).map(|(vat, cause)| {
             let (kind, name) = match vat.role() {
                 Some(Role::Ledger) => (ProblemKind::BlockedLedger, "Ledger"),

@@ -12,7 +12,7 @@ use crate::vats::eviction::ResidentSet;
 use crate::vats::keys::{TABLE_MODULE_CODE, get_module_key};
 use crate::vats::module_loading::{LOADED_BYTE_FUEL, load_account_module};
 use crate::vats::working_set::ModuleUse;
-use crate::vats::{JobLane, VatContext};
+use crate::vats::{Activity, JobLane, SYSTEM_ACCOUNT, VatContext};
 
 /// No further job starts while the unfinished ones hold this much code.
 const MAX_LOADING_BYTES: usize = 512 << 10;
@@ -79,13 +79,18 @@ impl StandbyModules {
 
     /// Does nothing if this replica has not applied the module's upload yet, or has applied its deletion.
     fn start_job(&mut self, module_use: ModuleUse, context: &mut VatContext) -> Result<(), StateError> {
+        if context.runtime.options.crash_suspects.contains_module(module_use.hash, context.clock) {
+            return Ok(());
+        }
         let Some(code) = context.state.read_value(get_module_key(TABLE_MODULE_CODE, module_use.hash))? else {
             return Ok(());
         };
         let (result, fuel) = (Arc::new(OnceLock::new()), code.len() as u64 * LOADED_BYTE_FUEL);
         self.jobs.push_back(ModuleJob { module_use, code_bytes: code.len(), result: result.clone() });
+        let recorder = context.runtime.options.record_activity.filter(|_| module_use.account != SYSTEM_ACCOUNT);
         context.runtime.job_queues.push_job(JobLane::Long, module_use.account, fuel, move |executor| {
-            result.get_or_init(|| load_account_module(executor.engine(), module_use.account, &code).ok());
+            let load_module = || load_account_module(executor.engine(), module_use.account, &code).ok();
+            result.get_or_init(|| Activity::from_module(module_use.hash).run_recorded(recorder, load_module));
         });
         Ok(())
     }
