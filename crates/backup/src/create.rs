@@ -202,7 +202,7 @@ mod tests {
             let (mut unparsed, mut batch) = (Vec::new(), WriteBatch::default());
             for fragment in snapshot.chunks(fragment_bytes) {
                 unparsed.extend_from_slice(fragment);
-                batch.append(take_operations(&mut unparsed).unwrap());
+                batch.append(&mut take_operations(&mut unparsed).unwrap());
             }
             assert_eq!((batch.into_bytes(), unparsed.len()), (expected_bytes.clone(), 0));
         }

@@ -337,6 +337,7 @@ impl Shard {
             self.malformed_packet_count += 1;
         }
         flow_control.handle_acknowledgment(from, &transport.channels);
+        messages.iter().for_each(|message| self.services.vats.prefetch_entry(message.receiver()));
         for message in messages.drain(..) {
             self.services.retained_bytes += size_of::<Message>() + get_content_bytes(&message) as usize;
             self.deliver_message(from, message, context)?;

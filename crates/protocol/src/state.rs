@@ -92,9 +92,10 @@ impl WriteBatch {
         write_operation(&mut self.encoded, key, operation);
     }
 
-    /// Adds the operations of `other`.
-    pub fn append(&mut self, other: Self) {
-        self.encoded.extend_from_slice(&other.encoded);
+    /// Moves the operations of `other`, which keeps some of its capacity.
+    pub fn append(&mut self, other: &mut Self) {
+        self.encoded.append(&mut other.encoded);
+        other.encoded.shrink_to(64 << 10);
     }
 
     /// Returns the encoded size in bytes.

@@ -12,7 +12,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
-use kenvat_node::{Activity, CrashSuspects};
+use kenvat_kernel::vats::{Activity, CrashSuspects};
 use kenvat_protocol::VatId;
 use memmap2::MmapRaw;
 use tracing::warn;
@@ -31,7 +31,7 @@ type Slot = [AtomicU64; 8];
 
 static SLOTS: OnceLock<&[Slot; SLOT_COUNT]> = OnceLock::new();
 
-/// Is the [`kenvat_node::ActivityRecorder`] of a node.
+/// Is the [`kenvat_kernel::vats::ActivityRecorder`] of a node.
 pub(crate) fn record_activity(Activity { vat, fingerprint }: Activity) {
     static THREAD_COUNT: AtomicUsize = AtomicUsize::new(0);
     thread_local! {

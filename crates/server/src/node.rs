@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 use std::{io, iter};
 
 use anyhow::{Context, Result};
-use kenvat_node::{CrashSuspects, Worker, WorkerConfig};
+use kenvat_kernel::vats::CrashSuspects;
+use kenvat_node::{Worker, WorkerConfig};
 use kenvat_protocol::cluster::ClusterMap;
 use kenvat_protocol::problem::Alarm;
 use kenvat_protocol::status::WorkerStatus;

@@ -47,6 +47,11 @@ impl Arrivals {
         self.message_count += 1;
     }
 
+    #[inline]
+    pub fn prefetch_message(&self, list: &ArrivalList) {
+        self.entries.get(list.first_index as usize).inspect(|entry| kenvat_sandbox::prefetch_value(*entry));
+    }
+
     pub fn pop_message(&mut self, list: &mut ArrivalList) -> Option<Message> {
         list.message_count = list.message_count.checked_sub(1)?;
         self.message_count -= 1;

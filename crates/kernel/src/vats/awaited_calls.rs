@@ -17,9 +17,8 @@ pub struct AwaitedCall {
     pub method: Bytes,
 }
 
-/// The key includes the heap's section, because no task outlives its heap.
 fn create_key(vat: &Vat, call_id: u64) -> StateKey {
-    StateKey::new(TABLE_AWAITED_CALL, [encode_vat(vat.id), vat.record.heap_section, call_id])
+    StateKey::new(TABLE_AWAITED_CALL, [encode_vat(vat.id), call_id, 0])
 }
 
 impl Shared {
@@ -57,6 +56,6 @@ impl Shared {
     ) -> Result<Vec<(u64, AwaitedCall)>, StateError> {
         let calls =
             self.overlay.scan_records(state, create_key(vat, first_call_id)..=create_key(vat, u64::MAX), limit)?;
-        Ok(calls.into_iter().map(|(key, call)| (key.parts[2], call)).collect())
+        Ok(calls.into_iter().map(|(key, call)| (key.parts[1], call)).collect())
     }
 }

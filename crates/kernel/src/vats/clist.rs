@@ -199,6 +199,12 @@ impl CList {
         self.slots.capacity() * size_of::<Slot>() + restriction_weight * BYTES_PER_WEIGHT as usize
     }
 
+    /// Starts to load the slot that the next received reference takes.
+    #[inline]
+    pub fn prefetch_slots(&self) {
+        self.free_indexes.last().inspect(|&&index| kenvat_sandbox::prefetch_value(&self.slots[index as usize]));
+    }
+
     pub fn get_reference(&self, name: u64) -> Option<Reference> {
         let slot = self.slots.get(name as u32 as usize)?;
         (slot.generation != 0 && u64::from(slot.generation) == name >> 32).then(|| slot.to_reference())

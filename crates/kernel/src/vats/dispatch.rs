@@ -56,6 +56,7 @@ impl Vats {
             && self.estimate_unwritten_bytes() < max_unwritten_bytes
             && let Some((group, id)) = self.shared.scheduler.pop_vat(&context.runtime.pacer, now)
         {
+            self.shared.scheduler.predict_next_vat(group).inspect(|&next_id| self.prefetch_turn(next_id));
             let vat = self.table.get_mut(&id).expect("a scheduled vat is in the table");
             vat.is_scheduled = false;
             let mut dispatcher = Dispatcher { vat, shared: &mut self.shared, context, sink, fuel_used: 0 };
@@ -63,6 +64,7 @@ impl Vats {
             let fuel_used = dispatcher.fuel_used;
             remaining_fuel = remaining_fuel.saturating_sub(fuel_used);
             self.shared.scheduler.charge_group(group, fuel_used);
+            self.shared.write_idle_vat(vat, &mut context.runtime.executor);
             if vat.is_removable() {
                 self.table.remove(&id);
             }

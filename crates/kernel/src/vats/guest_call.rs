@@ -97,10 +97,11 @@ impl GuestCall {
         host.import_references();
         let mut run_turn =
             |host: &mut dyn Host| executor.run_turn(heap, input.get_encoded_length() as u32, self.limits, host);
-        let mut turn = match self.max_syscall_fuel {
-            Some(max_fuel) => run_turn(&mut SyscallMeter { host: &mut host, max_fuel, fuel_used: 0 }),
-            None => run_turn(&mut host),
-        };
+        let mut turn =
+            Activity::from_turn(self.vat, input).run_recorded(self.record_activity, || match self.max_syscall_fuel {
+                Some(max_fuel) => run_turn(&mut SyscallMeter { host: &mut host, max_fuel, fuel_used: 0 }),
+                None => run_turn(&mut host),
+            });
         // A turn that ran out of the worker's fuel runs again as a job, which decides about it.
         if let (Err(failure), Some(quota)) = (&mut turn.result, host.lowered_quota)
             && !matches!(failure, TurnFailure::OutOfFuel { .. })

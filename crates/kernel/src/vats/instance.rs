@@ -16,10 +16,12 @@ use super::loading::LoadCursor;
 use super::memory_holders::MemoryOwner;
 use super::timers::Timers;
 use super::upgrade::Transfer;
-use super::vat::{Vat, VatState};
+use super::vat::{Vat, VatState, is_system_contract};
 
 /// More memory than this is freed by a job.
 const MAX_INLINE_FREED_BYTES: usize = 2 << 20;
+/// A larger vat is written only with its batch.
+const MAX_EARLY_WRITE_BYTES: usize = 32 << 10;
 const TIMER_MEMORY_BYTES: usize = 48;
 
 pub struct Instance {
@@ -118,11 +120,36 @@ impl Shared {
     /// Takes the instance of `vat` for a job, and puts the changes of its earlier turns into the next batch. The vat
     /// stays in the resident set.
     pub fn detach_instance(&mut self, vat: &mut Vat, executor: &mut Executor) -> Instance {
+        self.write_instance_early(vat, executor);
+        self.mark_dirty(vat);
+        vat.instance.take().expect("the vat is resident")
+    }
+
+    /// Writes the changes of a small contract that has run all of its messages, while they are still in the cache. A system
+    /// contract is likely to run again in the same batch, and overwrite them.
+    #[inline]
+    pub fn write_idle_vat(&mut self, vat: &mut Vat, executor: &mut Executor) {
+        let is_small =
+            |instance: &Instance| instance.transfer.is_none() && instance.charged_bytes <= MAX_EARLY_WRITE_BYTES;
+        if vat.is_dirty
+            && vat.arrivals.message_count() == 0
+            && vat.inboxes.iter().all(Option::is_none)
+            && vat.wait.is_none()
+            && vat.record.state == VatState::Started
+            && !is_system_contract(vat.id)
+            && vat.instance.as_ref().is_some_and(is_small)
+        {
+            self.write_instance_early(vat, executor);
+            self.dirty_vats[vat.dirty_index as usize] = None;
+            vat.is_dirty = false;
+        }
+    }
+
+    #[inline]
+    fn write_instance_early(&mut self, vat: &mut Vat, executor: &mut Executor) {
         let mut batch = std::mem::take(&mut self.detached_changes);
         self.write_instance(vat, &mut batch, executor);
         self.detached_changes = batch;
-        self.mark_dirty(vat);
-        vat.instance.take().expect("the vat is resident")
     }
 
     /// Adds what the turns of `vat` changed since the last batch to `batch`.

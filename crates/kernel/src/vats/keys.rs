@@ -30,7 +30,7 @@ pub const TABLE_RECLAMATION: u8 = 11;
 const TABLE_SHARD: u8 = 12;
 /// `[vat]`: what an unfinished upgrade does about tasks.
 pub const TABLE_DRAIN_POLICY: u8 = 13;
-/// `[vat, heap section, call_id]`: a call that a task of an upgradable contract awaits.
+/// `[vat, call_id]`: a call that a task of an upgradable contract awaits.
 pub const TABLE_AWAITED_CALL: u8 = 14;
 /// `[vat]`: the account of a vat that was suspended because a node died in it.
 pub const TABLE_CRASH_SUSPENSION: u8 = 16;

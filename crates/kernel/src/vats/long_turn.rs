@@ -171,7 +171,16 @@ impl Dispatcher<'_, '_> {
             budget.limits
         };
         let max_syscall_fuel = Some(budget.max_syscall_fuel);
-        let call = GuestCall { vat, account, time_us, pending_call_count, limits, max_syscall_fuel, read_cpu_time };
+        let call = GuestCall {
+            vat,
+            account,
+            time_us,
+            pending_call_count,
+            limits,
+            max_syscall_fuel,
+            read_cpu_time,
+            record_activity: self.context.runtime.options.record_activity,
+        };
         let mut accounts = self.shared.accounts.copy_account(account);
         let mut rng = ChaCha12Rng::from_rng(&mut self.context.runtime.rng);
         let (estimated_fuel, held_bytes) = (call.limits.max_fuel, instance.charged_bytes);

@@ -35,6 +35,7 @@ mod module_loading;
 mod modules;
 mod orphaned_payouts;
 mod pacer;
+mod prefetch;
 mod queues;
 mod reclamation;
 mod refusal;
@@ -152,7 +153,7 @@ struct Shared {
     reclamation: Reclamation,
     jobs: Jobs,
     module_loads: ModuleLoads,
-    /// The start of the next batch: the changes of the instances that jobs have taken.
+    /// The start of the next batch: the changes of the instances that jobs have taken, and of those that were written early.
     detached_changes: WriteBatch,
     /// An estimate of what the turns since the last batch add to the next.
     unwritten_bytes: u64,
@@ -166,7 +167,8 @@ struct Shared {
     waiting_calls: WaitingCalls,
     inbox_memory_bytes: u64,
     inbox_budget_bytes: u64,
-    dirty_vats: Vec<VatId>,
+    /// `None` stands for a vat whose changes were written right after its turns.
+    dirty_vats: Vec<Option<VatId>>,
     /// Vats that can free memory or continue once an epoch commits, in the order of the epochs.
     commit_waiters: VecDeque<(Epoch, VatId)>,
     /// The vats with blocked inputs, and the latest failure of each.
@@ -193,7 +195,8 @@ impl Shared {
 
     fn mark_dirty(&mut self, vat: &mut Vat) {
         if !std::mem::replace(&mut vat.is_dirty, true) {
-            self.dirty_vats.push(vat.id);
+            vat.dirty_index = self.dirty_vats.len() as u32;
+            self.dirty_vats.push(Some(vat.id));
         }
     }
 
@@ -316,8 +319,9 @@ impl Vats {
     /// Adds everything that changed since the last call to `batch`.
     pub fn write_changes(&mut self, batch: &mut WriteBatch, batch_id: BatchId, context: &mut VatContext) {
         let shared = &mut self.shared;
-        batch.append(std::mem::take(&mut shared.detached_changes));
-        while let Some(id) = shared.dirty_vats.pop() {
+        batch.append(&mut shared.detached_changes);
+        while let Some(entry) = shared.dirty_vats.pop() {
+            let Some(id) = entry else { continue };
             let vat = self.table.get_mut(&id).expect("a dirty vat is in the table");
             shared.write_inboxes(vat, batch);
             shared.write_instance(vat, batch, &mut context.runtime.executor);

@@ -79,6 +79,13 @@ impl Scheduler {
         }
     }
 
+    /// Returns the vat that probably follows the one that is running for `running_group`.
+    #[inline]
+    pub fn predict_next_vat(&self, running_group: GroupId) -> Option<VatId> {
+        let id = self.runnable_groups.peek().map_or(running_group, |&Reverse((_, id))| id);
+        self.groups.get(&id)?.vats.front().copied()
+    }
+
     pub fn charge_group(&mut self, id: GroupId, fuel: u64) {
         let group = self.groups.get_mut(&id).expect("the group is running");
         group.virtual_fuel = self.virtual_fuel + fuel;

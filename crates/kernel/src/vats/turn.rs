@@ -125,6 +125,7 @@ impl Dispatcher<'_, '_> {
         let (time_us, read_cpu_time) = (self.shared.clock.time_us(), options.read_cpu_time.filter(|_| is_timed));
         let pending_call_count = self.vat.get_pending_call_count();
         let call = GuestCall {
+            record_activity: options.record_activity,
             vat: self.vat.id,
             account,
             time_us,

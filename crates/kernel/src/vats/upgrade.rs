@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::dispatch::Dispatcher;
 use super::drain::DrainPolicy;
-use super::keys::{TABLE_AWAITED_CALL, TABLE_DATA, TABLE_DRAIN_POLICY, TABLE_UPGRADE, decode_vat, get_vat_key};
+use super::keys::{TABLE_DATA, TABLE_DRAIN_POLICY, TABLE_UPGRADE, decode_vat, get_vat_key};
 use super::lifecycle::{check_is_started, create_deleted_refusal, create_suspended_refusal};
 use super::trigger::{Trigger, Turn};
 use super::vat::{Vat, VatState, is_system_contract};
@@ -214,16 +214,7 @@ impl Dispatcher<'_, '_> {
         let old_section = std::mem::replace(&mut record.heap_section, record.last_heap_section);
         self.shared.update_heap_size(self.vat, heap_bytes);
         self.reclaim_heap(Some(old_section));
-        if self.vat.record.is_upgradable {
-            let shared = &mut *self.shared;
-            shared.reclamation.add_range(
-                TABLE_AWAITED_CALL,
-                self.vat.id,
-                old_section,
-                &shared.epochs,
-                &mut shared.overlay,
-            );
-        }
+
         self.finish_upgrade(old_code_hash, Status::Ok, Bytes::from_static(CBOR_NULL))
     }
 

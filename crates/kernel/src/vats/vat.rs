@@ -86,6 +86,8 @@ pub struct Vat {
     pub is_scheduled: bool,
     /// The vat is in the list that the next batch visits.
     pub is_dirty: bool,
+    /// Its position in that list.
+    pub dirty_index: u32,
     /// The change of [`VatRecord::pending_call_count`] that has not been saved. An eviction saves it.
     pub unsaved_call_count: i16,
     pub turn_count: u64,
