@@ -36,6 +36,7 @@ current figures.
 | [exhaustion-attacks](exhaustion-attacks.md) | What one account can do to a node's memory and disk |
 | [batch-bounds](batch-bounds.md) | Why every batch can be replicated |
 | [crash-defense](crash-defense.md) | How a contract that crashes its node is found |
+| [work-and-pools](work-and-pools.md) | How kernel work is charged, and what a token shares with its account |
 | [scans-over-deleted-keys](scans-over-deleted-keys.md) | Why a queue does not scan its deleted keys |
 
 ## Messages and overload

@@ -14,6 +14,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use kenvat_kernel::vats::{Activity, CrashSuspects};
 use kenvat_protocol::VatId;
+use kenvat_protocol::codec::{decode_value, encode_value};
 use memmap2::MmapRaw;
 use tracing::warn;
 
@@ -73,11 +74,10 @@ fn collect_suspects(data_directory: &Path) -> io::Result<Vec<Activity>> {
     // Written zeros take their disk space now, so that a later store cannot fail for the lack of it.
     fs::write(&activity_path, vec![0; size_of::<[Slot; SLOT_COUNT]>()])?;
 
-    let text = fs::read_to_string(&history_path).unwrap_or_default();
-    let mut deaths: Vec<Vec<Activity>> = serde_json::from_str(&text).unwrap_or_default();
+    let mut deaths: Vec<Vec<Activity>> = decode_value(&fs::read(&history_path).unwrap_or_default()).unwrap_or_default();
     deaths.insert(0, activities.clone());
     deaths.truncate(KEPT_DEATH_COUNT);
-    fs::write(history_path, serde_json::to_vec(&deaths)?)?;
+    fs::write(history_path, encode_value(&deaths))?;
     activities.retain(|activity| deaths.iter().filter(|death| death.contains(activity)).count() >= SUSPECT_DEATH_COUNT);
     Ok(activities)
 }

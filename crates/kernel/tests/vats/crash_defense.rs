@@ -56,7 +56,10 @@ fn suspect_is_suspended_with_an_alarm_and_loses_no_message() {
         harness.fail_over();
         assert_error(&harness.run_message(create_call(vat, &Program::new())), Status::VatSuspended, "");
         let alarm = harness.get_status().alarms.pop().unwrap();
-        assert_eq!((alarm.kind, alarm.summary), (ProblemKind::CrashingVat, format!("Vat {vat} of account {ALICE} is suspended")));
+        assert_eq!(
+            (alarm.kind, alarm.summary),
+            (ProblemKind::CrashingVat, format!("Vat {vat} of account {ALICE} is suspended"))
+        );
 
         harness.apply(|vats, context| vats.set_suspended(vat, false, context)).unwrap();
         assert_eq!(get_reports(&harness.run_until_idle()), [5]);

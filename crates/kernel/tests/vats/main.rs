@@ -3,6 +3,7 @@
 mod batch_sizes;
 mod c_counter;
 mod costs;
+mod crash_defense;
 mod drain;
 mod full_disk;
 mod harness;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use kenvat_kernel::{Context, Output, Shard};
 use kenvat_protocol::client::{ClientAddress, ClientResponse};
 use kenvat_protocol::session::SessionResponse;
-use kenvat_protocol::state::StateError;
+use kenvat_protocol::state::{MAX_BATCH_BYTES, StateError};
 use kenvat_protocol::{BatchId, ShardId, Timestamp, WorkerId};
 use kenvat_replication::Event;
 
@@ -137,7 +137,14 @@ impl Worker {
                 if can_propose {
                     proposal = kernel.take_batch(context);
                 }
-                Ok(())
+                // Followers would drop their links, and every later leader would build the batch again.
+                match proposal.take_if(|(_, data)| data.len() > MAX_BATCH_BYTES) {
+                    Some((_, data)) => Err(StateError(format!(
+                        "a batch of {} bytes exceeds the limit of {MAX_BATCH_BYTES}",
+                        data.len()
+                    ))),
+                    None => Ok(()),
+                }
             });
             if let Some(((batch, data), led_shard)) = proposal.zip(self.led_shards.get_mut(&shard)) {
                 led_shard.proposal_times.push_back((batch, self.clock.now));
