@@ -42,7 +42,7 @@ impl OutputGate {
         self.push_output(GatedOutput::Response(to, response));
     }
 
-    /// Releases `response` at once. It must reveal no state of the shard.
+    /// Releases `response` at once. It must reveal no uncommitted state of the shard.
     pub fn push_hint(&mut self, to: ClientAddress, response: SessionResponse) {
         self.outputs.push_front((self.released_batch, GatedOutput::Response(to, response)));
     }
@@ -50,6 +50,10 @@ impl OutputGate {
     pub fn request_batch(&mut self) -> BatchId {
         self.requested_batch = self.open_batch();
         self.requested_batch
+    }
+
+    pub fn is_released(&self, batch: BatchId) -> bool {
+        batch <= self.released_batch
     }
 
     pub fn needs_batch(&self) -> bool {

@@ -217,6 +217,15 @@ pub enum SessionResponse {
         account: Option<AccountId>,
         window: AdmissionWindow,
     },
+    /// A reply that its sender's shard has committed, ahead of its `Event`. The client may use it if it has received all
+    /// events through `after_event`, which keeps each sender's order.
+    EarlyReply {
+        session: VatId,
+        sequence: u64,
+        status: u32,
+        payload: Bytes,
+        after_event: u64,
+    },
 }
 
 impl SessionResponse {

@@ -82,6 +82,8 @@ struct PendingCommand<T> {
     command: Command,
     /// `None` sends the reply to the inbox.
     tag: Option<T>,
+    /// Whether the tag has gone with an early reply. The command stays until the event of that reply arrives.
+    is_answered: bool,
 }
 
 /// A `Resume` that has not been answered.
@@ -295,7 +297,12 @@ impl<T> SessionState<T> {
         let is_due =
             sequence <= self.sent_sequence + 1 || self.pending_commands.is_empty() || command == Command::Fence;
         let pending_count = self.pending_commands.len();
-        let command = self.pending_commands.entry(sequence).or_insert(PendingCommand { command, tag }).command.clone();
+        let command = self
+            .pending_commands
+            .entry(sequence)
+            .or_insert(PendingCommand { command, tag, is_answered: false })
+            .command
+            .clone();
         if self.pending_commands.len() == pending_count {
             if command.get_heap_bytes() <= MAX_IMMEDIATE_RESEND_BYTES {
                 self.send_command(sequence, command, context);
@@ -413,6 +420,18 @@ impl<T> SessionState<T> {
         }
     }
 
+    /// Answers a tagged command with a reply that has no event yet. `reply` has index 0.
+    pub(super) fn handle_early_reply(&mut self, reply: Event, after_event: u64, context: &mut SessionContext<T>) {
+        if let EventKind::Reply { sequence, .. } = reply.kind
+            && after_event <= self.received_event
+            && let Some(pending) = self.pending_commands.get_mut(&sequence)
+            && let Some(tag) = pending.tag.take()
+        {
+            pending.is_answered = true;
+            context.events.push_back(SessionEvent::Reply { tag, event: reply });
+        }
+    }
+
     pub(super) fn handle_end(&mut self, reason: String, context: &mut SessionContext<T>) {
         let tags = std::mem::take(&mut self.pending_commands).into_values().filter_map(|pending| pending.tag);
         context.events.extend(tags.map(|tag| SessionEvent::Unanswered { tag, reason: reason.clone() }));
@@ -459,7 +478,9 @@ impl<T> SessionState<T> {
         position.admitted_sequence = sequence;
         self.last_sequence = self.last_sequence.max(sequence);
         self.resend_delay = context.options.retry_interval;
-        for (_, pending) in self.pending_commands.extract_if(admitted_range, |_, pending| pending.tag.is_none()) {
+        for (_, pending) in
+            self.pending_commands.extract_if(admitted_range, |_, pending| pending.tag.is_none() && !pending.is_answered)
+        {
             self.is_listening |= !matches!(pending.command, Command::Drop { .. } | Command::Fence);
         }
     }
@@ -523,11 +544,13 @@ impl<T> SessionState<T> {
             self.timer.deadline = Timestamp::MAX;
         }
         if let EventKind::Reply { sequence, .. } = event.kind {
-            let tag = self.pending_commands.remove(&sequence).and_then(|pending| pending.tag);
+            let pending = self.pending_commands.remove(&sequence);
             self.record_admission(sequence, context);
-            if let Some(tag) = tag {
+            if let Some(PendingCommand { tag, .. }) =
+                pending.filter(|pending| pending.tag.is_some() || pending.is_answered)
+            {
                 self.unconfirmed_bytes += EVENT_OVERHEAD_BYTES + event.payload.len();
-                context.events.push_back(SessionEvent::Reply { tag, event });
+                context.events.extend(tag.map(|tag| SessionEvent::Reply { tag, event }));
                 return;
             }
         }

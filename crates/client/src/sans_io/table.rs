@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kenvat_protocol::session::{
-    Command, Event, MAX_BUILT_IN_PAYLOAD_BYTES, MAX_FENCED_SEQUENCE_COUNT, SessionCredential, SessionKey,
+    Command, Event, EventKind, MAX_BUILT_IN_PAYLOAD_BYTES, MAX_FENCED_SEQUENCE_COUNT, SessionCredential, SessionKey,
     SessionRequest, SessionResponse,
 };
 use kenvat_protocol::{HashMap, ShardId, Status, Timestamp, Token, VatId};
@@ -35,7 +35,8 @@ pub enum SessionEvent<T> {
         request_id: u64,
         error: ClientError,
     },
-    /// The reply to a tagged command. It is confirmed to the shard with the session's next request.
+    /// The reply to a tagged command. Once its event has arrived, the session's next request confirms it. An early reply has
+    /// index 0.
     Reply {
         tag: T,
         event: Event,
@@ -235,6 +236,16 @@ impl<T> SessionTable<T> {
         match response {
             SessionResponse::Event { session, event } => {
                 self.update_session(session, now, |state, context| state.handle_event(event, context));
+            }
+            SessionResponse::EarlyReply { session, sequence, status, payload, after_event } => {
+                let (kind, references) = (EventKind::Reply { sequence, status }, Default::default());
+                if let Some(state) = self.sessions.get_mut(&session) {
+                    state.handle_early_reply(
+                        Event { index: 0, kind, payload, references },
+                        after_event,
+                        &mut self.context,
+                    );
+                }
             }
             SessionResponse::Resumed {
                 session,
@@ -438,7 +449,9 @@ pub(super) fn get_response_shard(response: &SessionResponse) -> Option<ShardId> 
         | SessionResponse::Event { session, .. }
         | SessionResponse::Resumed { session, .. }
         | SessionResponse::Ended { session, .. } => Some(session.shard()),
-        // Advice waits for no commit, so it does not prove that its sender leads the shard.
-        SessionResponse::OpenRefused { .. } | SessionResponse::Throttled { .. } => None,
+        // Advice and early replies wait for no commit, so they do not prove that their sender leads the shard.
+        SessionResponse::OpenRefused { .. }
+        | SessionResponse::Throttled { .. }
+        | SessionResponse::EarlyReply { .. } => None,
     }
 }

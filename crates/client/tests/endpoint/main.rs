@@ -345,3 +345,43 @@ fn throttled_sessions_share_one_window_that_spares_cancels_and_expires() {
     assert_eq!(submit_calls("trade", 120), [true; 3]);
     assert_eq!(submit_calls("trade", 535), [true; 3]);
 }
+
+#[test]
+fn early_reply_answers_once_and_only_behind_the_earlier_events() {
+    let (mut table, now, session) = (SessionTable::<u64>::new(SessionOptions::default()), Timestamp::ZERO, VatId(19));
+    let token = kenvat_protocol::Token { shard: session.shard(), secret: [0; 32] };
+    let (request_id, party) = (table.open_session(&token, SessionKey([0; 16]), now), Party::AUTHENTICATED);
+    table.handle_response(SessionResponse::Opened { request_id, session, root_vat: session, party }, now);
+    (1..=3).for_each(|tag| assert_eq!(table.submit_command(session, create_call(tag), Some(tag), now), Ok(tag)));
+    let create_early_reply = |sequence, after_event| SessionResponse::EarlyReply {
+        session,
+        sequence,
+        status: 0,
+        payload: Default::default(),
+        after_event,
+    };
+    let create_event = |index, sequence| {
+        let (kind, (payload, references)) =
+            (kenvat_protocol::session::EventKind::Reply { sequence, status: 0 }, Default::default());
+        SessionResponse::Event { session, event: kenvat_protocol::session::Event { index, kind, payload, references } }
+    };
+    for (response, expected_tag) in [
+        (create_early_reply(2, 1), None),
+        (create_early_reply(1, 0), Some(1)),
+        (create_early_reply(1, 0), None),
+        // A new leader has saved the replies in another order.
+        (create_event(1, 3), Some(3)),
+        (create_early_reply(2, 1), Some(2)),
+        (create_event(2, 1), None),
+        (create_event(3, 2), None),
+    ] {
+        table.handle_response(response, now);
+        let tags = std::iter::from_fn(|| table.poll_event()).filter_map(|event| match event {
+            SessionEvent::Reply { tag, .. } => Some(tag),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(tags), Vec::from_iter(expected_tag));
+    }
+    let state = table.get_session(session).unwrap();
+    assert!(state.inbox().is_empty() && state.pending_command_count() == 0);
+}

@@ -1,6 +1,7 @@
 //! Client sessions. A session executes each numbered command once, and saves each event until the client confirms it.
 
 mod commands;
+mod early_replies;
 mod maintenance;
 mod session;
 mod slots;
@@ -236,7 +237,10 @@ impl Sessions {
         context: &mut Context<'_>,
     ) -> Result<(), StateError> {
         match self.find_session(message.receiver(), services, context)? {
-            Some(mut active) => active.receive_message(message)?,
+            Some(mut active) => {
+                active.send_early_reply(&message);
+                active.receive_message(message)?;
+            }
             None => services.router.refuse_message(message, &Refusal::new(Status::VatDeleted, UNKNOWN_SESSION_REASON)),
         }
         Ok(())

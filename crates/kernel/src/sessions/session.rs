@@ -10,6 +10,7 @@ use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
 use kenvat_protocol::{AccountId, BatchId, Timestamp, VatId};
 use serde::{Deserialize, Serialize};
 
+use super::early_replies::UncommittedEvents;
 use super::tokens::TokenRecord;
 use super::usage::SessionUsage;
 use crate::overlay::StateOverlay;
@@ -89,6 +90,7 @@ pub struct Session {
     pub shedding_account: Option<AccountId>,
     /// When a call, and when an event, may next cause advice.
     pub next_advice: [Timestamp; 2],
+    pub uncommitted_events: UncommittedEvents,
     /// The sizes of the newest unconfirmed events.
     event_sizes: VecDeque<u32>,
 }
@@ -108,6 +110,7 @@ impl Session {
             next_gap_report: Timestamp::ZERO,
             shedding_account: None,
             next_advice: [Timestamp::ZERO; 2],
+            uncommitted_events: UncommittedEvents::default(),
             event_sizes: VecDeque::new(),
         }
     }

@@ -4,6 +4,7 @@ mod accounts;
 mod batch_sizes;
 mod built_in_objects;
 mod delivery;
+mod early_replies;
 mod large_replies;
 mod overload;
 mod queue_quotas;

@@ -11,7 +11,7 @@ use kenvat_client::sans_io::{Endpoint, EndpointEvent, LinkAction, LinkId, Sessio
 use kenvat_protocol::client::ClientResponse;
 use kenvat_protocol::codec::Reader;
 use kenvat_protocol::operator::OperatorResult;
-use kenvat_protocol::session::{Event, SessionResponse};
+use kenvat_protocol::session::{Event, EventKind, SessionResponse};
 use kenvat_protocol::{ConnectionId, HashMap, Timestamp, VatId};
 
 use crate::cluster::{ClientInput, Cluster};
@@ -30,13 +30,24 @@ pub struct Client {
     pending_operator_requests: HashMap<u64, oneshot::Sender<OperatorResult>>,
     /// Every event that any leader has sent, by session and index.
     received_events: HashMap<(VatId, u64), Event>,
+    /// The status and the payload, by session and sequence number.
+    received_replies: HashMap<(VatId, u64), (u32, bytes::Bytes)>,
 }
 
 impl Client {
     pub fn new(addresses: Vec<String>, seed: u64) -> Self {
         let endpoint = Endpoint::new(addresses, Default::default(), Default::default(), seed, Timestamp::ZERO);
-        let (links, connections, pending_opens, pending_operator_requests, received_events) = Default::default();
-        Self { endpoint, links, connections, pending_opens, pending_operator_requests, received_events }
+        let (links, connections, pending_opens, pending_operator_requests, received_events, received_replies) =
+            Default::default();
+        Self {
+            endpoint,
+            links,
+            connections,
+            pending_opens,
+            pending_operator_requests,
+            received_events,
+            received_replies,
+        }
     }
 
     pub fn next_deadline(&self) -> Timestamp {
@@ -75,15 +86,31 @@ impl Client {
         Ok(is_active)
     }
 
-    /// Two different events with one index mean that the client saw a turn that was then discarded.
+    /// Two different events with one index mean that the client saw a turn that was then discarded. So do two
+    /// different replies to one call, of which one may be early.
     fn check_frame(&mut self, frame: &[u8]) -> Result {
         let mut reader = Reader::new(frame);
         while !reader.is_empty() {
             let response = reader.read_value().map_err(Violation::from_unexpected)?;
-            if let ClientResponse::Session { response: SessionResponse::Event { session, event }, .. } = response {
-                let first = self.received_events.entry((session, event.index)).or_insert_with(|| event.clone());
-                ensure!(*first == event, Durability, "session {session} received {first:?} and then {event:?}");
-            }
+            let ClientResponse::Session { response, .. } = response else { continue };
+            let (session, sequence, reply) = match response {
+                SessionResponse::Event { session, event } => {
+                    let first = self.received_events.entry((session, event.index)).or_insert_with(|| event.clone());
+                    ensure!(*first == event, Durability, "session {session} received {first:?} and then {event:?}");
+                    let EventKind::Reply { sequence, status } = event.kind else { continue };
+                    (session, sequence, (status, event.payload))
+                }
+                SessionResponse::EarlyReply { session, sequence, status, payload, .. } => {
+                    (session, sequence, (status, payload))
+                }
+                _ => continue,
+            };
+            let first = self.received_replies.entry((session, sequence)).or_insert_with(|| reply.clone());
+            ensure!(
+                *first == reply,
+                Durability,
+                "call {sequence} of session {session} gave {first:?} and then {reply:?}"
+            );
         }
         Ok(())
     }
