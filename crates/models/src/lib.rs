@@ -1,5 +1,6 @@
 //! `stateright` models of kenvat's two most intricate protocols. `docs/models.md` lists what they cover and omit.
 
 pub mod escrow;
+pub mod escrow_batches;
 pub mod partitions;
 pub mod rejoin;

@@ -1,4 +1,5 @@
 use kenvat_models::escrow::{self, EscrowModel, Protocol};
+use kenvat_models::escrow_batches::{self, BatchRules};
 
 use crate::{assert_properties, assert_violation};
 
@@ -51,4 +52,17 @@ fn late_timer_admits_a_settlement_after_the_deadline() {
 #[test]
 fn separate_decisions_pay_one_side() {
     assert_violation(create_model(Protocol::SeparateDecisions), escrow::PAYS_BOTH_OR_NEITHER);
+}
+
+#[test]
+fn one_batch_for_escrow_and_agent_reveals_no_uncommitted_decision() {
+    assert_properties(BatchRules::Complete);
+}
+
+#[test]
+fn each_further_shortcut_within_a_batch_breaks_a_promise() {
+    assert_violation(BatchRules::UngatedPayout, escrow_batches::RELEASES_HOLD_ONCE);
+    assert_violation(BatchRules::EarlyQuotaRelease, escrow_batches::HIDES_UNCOMMITTED_DECISION);
+    assert_violation(BatchRules::ImmediateAnswer, escrow_batches::HIDES_UNCOMMITTED_DECISION);
+    assert_violation(BatchRules::ImmediacyByMessage, escrow_batches::KEEPS_PAIR_ORDER);
 }
