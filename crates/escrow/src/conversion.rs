@@ -48,7 +48,7 @@ impl Escrow {
         Operation::run(self, host, |operation| {
             for mut offer in offers {
                 if operation.host.get_agent_state(offer.agent.vat)? == AgentState::Deleted {
-                    offer.mark_agent_deleted();
+                    offer.mark_agent_deleted(operation.time_us);
                 }
                 operation.escrow.offers.prepare_record(&offer);
                 operation.insert_prepared(&offer)?;

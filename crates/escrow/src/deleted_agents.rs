@@ -1,6 +1,6 @@
 //! Ends the offers of deleted agents, binding ones too.
 //!
-//! A scan in bounded steps marks each such offer and sets its deadline to 0. Expiry then refunds it, in its account's turn.
+//! A scan in bounded steps marks each such offer and moves its deadline to the present. Expiry then refunds it, in its account's turn.
 
 use std::collections::VecDeque;
 
@@ -48,8 +48,8 @@ impl DeletedAgents {
 }
 
 impl Offer {
-    pub fn mark_agent_deleted(&mut self) {
-        (self.is_agent_deleted, self.deadline_us) = (true, 0);
+    pub fn mark_agent_deleted(&mut self, time_us: u64) {
+        (self.is_agent_deleted, self.deadline_us) = (true, self.deadline_us.min(time_us));
     }
 }
 
@@ -99,7 +99,7 @@ impl Operation<'_> {
         for id in ids {
             if let Some(stored) = self.find_offer(id)?.filter(|stored| !stored.offer.is_agent_deleted) {
                 self.charge_offer(&stored);
-                self.escrow.offers.modify_offer(stored, Offer::mark_agent_deleted, self.host);
+                self.escrow.offers.modify_offer(stored, |offer| offer.mark_agent_deleted(self.time_us), self.host);
             }
         }
         Ok(next_cursor)

@@ -34,7 +34,7 @@ pub struct Offer {
     pub deadline_us: u64,
     /// Whether the offer has used its one pre-admitted `handle_settlement_refused`.
     pub is_refusal_sent: bool,
-    /// Such an offer has deadline 0.
+    /// Such an offer is past its deadline, unless the operator has set the shard's time back.
     pub is_agent_deleted: bool,
 }
 

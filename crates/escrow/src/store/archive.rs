@@ -17,6 +17,9 @@ use crate::offer::{Offer, get_weight};
 /// Bounds the memory of `Archive::id_limits`.
 const MAX_ID_PREFIX_COUNT: usize = 1 << 16;
 
+/// A scan for expired offers looks at least this far into the future for the next deadline.
+const MIN_LOOKAHEAD_US: u64 = 1_000_000;
+
 /// A deadline and an offer id, by which an account's offers are ordered.
 type Position = (u64, OfferId);
 
@@ -26,6 +29,9 @@ struct AccountSummary {
     weight: u64,
     /// No offer is before it. A scan starts here, because it takes time for every deleted key that it passes.
     first_position: Position,
+    /// When a scan last found an offer that was due.
+    #[serde(skip)]
+    last_expiry_us: u64,
 }
 
 #[derive(Default)]
@@ -99,7 +105,8 @@ impl Archive {
 
     pub fn insert_offer(&mut self, offer: &Offer, record: Bytes, host: &mut dyn Host) {
         let (account, position) = (offer.account, (offer.deadline_us, offer.id));
-        let empty_summary = AccountSummary { offer_count: 0, weight: 0, first_position: (u64::MAX, OfferId::MAX) };
+        let empty_summary =
+            AccountSummary { offer_count: 0, weight: 0, first_position: (u64::MAX, OfferId::MAX), last_expiry_us: 0 };
         let summary = self.summaries.entry(account).or_insert(empty_summary);
         if position <= summary.first_position {
             self.wakeups.remove(&(summary.first_position.0, account));
@@ -157,20 +164,18 @@ impl Archive {
         let (time_us, mut offers) = (host.get_time_us(), Vec::new());
         let Some(summary) = self.summaries.get_mut(&account) else { return Ok(offers) };
         if summary.first_position.0 <= time_us {
+            // Offers that ended early leave deleted keys in the future, which each scan would pass again. So the lookahead
+            // doubles only while nothing expires.
+            let end_us = time_us.saturating_add(MIN_LOOKAHEAD_US.max(time_us.saturating_sub(summary.last_expiry_us)));
             let range =
-                get_deadline_key(account, summary.first_position)..=get_deadline_key(account, (u64::MAX, u64::MAX));
+                get_deadline_key(account, summary.first_position)..=get_deadline_key(account, (end_us, OfferId::MAX));
             offers = decode_entries(&host.scan_values(range, limit + 1)?)?;
             let due_count = offers.partition_point(|stored| stored.offer.deadline_us <= time_us).min(limit);
             self.wakeups.remove(&(summary.first_position.0, account));
-            // Without a later offer, the removals delete the summary.
-            if let Some(StoredOffer { offer, .. }) = offers.get(due_count) {
-                summary.first_position = (offer.deadline_us, offer.id);
-            }
-            if offers.is_empty() {
-                return Err(StateError(format!(
-                    "the escrow lacks {} offers of account {account}",
-                    summary.offer_count
-                )));
+            summary.first_position =
+                offers.get(due_count).map_or((end_us, 0), |next| (next.offer.deadline_us, next.offer.id));
+            if due_count > 0 {
+                summary.last_expiry_us = time_us;
             }
             offers.truncate(due_count);
         }

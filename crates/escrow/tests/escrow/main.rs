@@ -9,7 +9,7 @@ use kenvat_protocol::message::{Message, MessageKind, ObjectReference, ReplyTarge
 use proptest::collection::vec;
 use proptest::prelude::*;
 
-use crate::model::{ACTION_BYTES, Driver, OpenOffer, get_account, get_ledger};
+use crate::model::{ACTION_BYTES, DELETE_AGENT, Driver, OpenOffer, get_account, get_ledger};
 
 const DEADLINE_US: u64 = 2000;
 
@@ -118,4 +118,18 @@ fn contract_of_the_same_shard_gets_at_once_only_the_answers_to_its_decisions() {
     assert_eq!(count_commits(get_ledger(0), PEER_OBJECT, "cancel", &(1,)), 1);
     assert_eq!(count_commits(get_ledger(0), ROOT_OBJECT, "unknown", &(1,)), 1);
     assert_eq!(count_commits(agent, OPERATOR_OBJECT, "refund_offer", &(1,)), 2, "both the call and its answer wait");
+}
+
+#[test]
+fn refunds_for_a_deleted_agent_pass_each_deleted_key_a_bounded_number_of_times() {
+    const OFFER_COUNT: u64 = 10_000;
+    let mut driver = Driver::new(16);
+    let (account, agent, ledger) = (get_account(0), driver.get_agent(0), get_ledger(0));
+    let terms = Terms::new(1, 1).with_deadline_us(3_600_000_000);
+    let offer = OpenOffer { account, agent, give_ledger: ledger, want_ledger: ledger, terms };
+    (0..OFFER_COUNT).for_each(|id| assert!(driver.add_offer(id, offer.clone())));
+    driver.run_action([DELETE_AGENT, 0, 0, 0, 0], &[]);
+    driver.run_until_idle(2_000_000);
+    let passed_count = driver.current.host.passed_deletion_count;
+    assert!(driver.current.offers.is_empty() && passed_count < 2 * OFFER_COUNT as usize, "{passed_count} keys");
 }

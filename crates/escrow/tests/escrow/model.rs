@@ -20,6 +20,7 @@ const SESSION: VatId = VatId::new(ShardId(2), Role::Session, 1);
 const HANDLE: Handle = Handle { kind: Handle::SLOT, value: 0 };
 /// An action is a selector and its operands.
 pub const ACTION_BYTES: usize = 5;
+pub const DELETE_AGENT: u8 = 28;
 
 pub fn get_ledger(index: u8) -> VatId {
     VatId::new(ShardId(2), Role::Ledger, u64::from(index % 2) + 1)
@@ -37,6 +38,9 @@ pub struct TestHost {
     pub postponed_account: Option<AccountId>,
     pub quota: u64,
     pub read_count: u64,
+    /// A store keeps them until it compacts, and a scan takes time for each one that it passes.
+    deleted_keys: BTreeSet<StateKey>,
+    pub passed_deletion_count: usize,
 }
 
 impl Host for TestHost {
@@ -54,7 +58,11 @@ impl Host for TestHost {
         limit: usize,
     ) -> Result<Vec<(StateKey, Bytes)>, StateError> {
         self.read_count += 1;
-        Ok(self.state.values.range(range).take(limit).map(|(key, value)| (*key, value.clone().into())).collect())
+        let entries = self.state.values.range(range.clone()).take(limit);
+        let entries = Vec::from_iter(entries.map(|(key, value)| (*key, value.clone().into())));
+        let last_key = entries.get(limit - 1).map_or(*range.end(), |(key, _)| *key);
+        self.passed_deletion_count += self.deleted_keys.range(*range.start()..=last_key).count();
+        Ok(entries)
     }
 
     fn put_value(&mut self, key: StateKey, value: Bytes) {
@@ -63,6 +71,7 @@ impl Host for TestHost {
 
     fn delete_value(&mut self, key: StateKey) {
         assert!(self.state.values.remove(&key).is_some(), "{key:?} is not stored");
+        self.deleted_keys.insert(key);
     }
 
     fn get_offer_quota(&mut self, _account: AccountId) -> Result<u64, StateError> {
@@ -115,6 +124,7 @@ pub struct Driver {
     committed: Snapshot,
     max_resident_count: usize,
     last_batch: u64,
+    max_time_us: u64,
     /// The offers whose holds a `pay` or `distribute` has released.
     pub paid_count: usize,
 }
@@ -143,7 +153,15 @@ impl Driver {
             ..Snapshot::default()
         };
         let escrow = Escrow::open(SHARD, max_resident_count, &mut current.host.state).unwrap();
-        Self { escrow, committed: current.clone(), current, max_resident_count, last_batch: 0, paid_count: 0 }
+        Self {
+            escrow,
+            committed: current.clone(),
+            current,
+            max_resident_count,
+            last_batch: 0,
+            max_time_us: 0,
+            paid_count: 0,
+        }
     }
 
     /// Returns the size of what the escrow has added to the batch.
@@ -232,12 +250,17 @@ impl Driver {
         has_ended && current.host.postponed_account != Some(offer.account)
     }
 
-    fn run_until_idle(&mut self, max_fuel: u64) {
+    pub fn run_until_idle(&mut self, max_fuel: u64) {
         self.run_step(max_fuel);
         while self.escrow.next_deadline_us().is_some_and(|deadline_us| deadline_us <= self.current.host.time_us) {
             self.run_step(max_fuel);
         }
-        assert!(!self.current.offers.keys().any(|&id| self.is_due(id)), "an offer has outlived its deadline");
+        // The offers of a deleted agent may wait until a time that was set back has caught up.
+        let is_late = |(&id, offer): (&OfferId, &OpenOffer)| {
+            let time_us = self.current.host.time_us;
+            self.is_due(id) && (time_us >= self.max_time_us || offer.terms.deadline_us <= Some(time_us))
+        };
+        assert!(!self.current.offers.iter().any(is_late), "an offer has outlived its deadline");
     }
 
     fn select_id(&self, index: u8) -> OfferId {
@@ -336,7 +359,7 @@ impl Driver {
             24 => host.postponed_account = (first < 128).then(|| get_account(first)),
             25 | 26 => _ = self.commit_batch(),
             27 => self.restart_escrow(),
-            28 if first < 64 => {
+            DELETE_AGENT if first < 64 => {
                 let agent = self.get_agent(0);
                 self.escrow.handle_deleted_agent(agent, |key| self.current.host.put_value(key, Bytes::new()));
                 self.current.first_agent_index += 1;
@@ -355,6 +378,7 @@ impl Driver {
                 self.take_output();
             }
         }
+        self.max_time_us = self.max_time_us.max(self.current.host.time_us);
         assert_eq!(self.escrow.open_offer_count(), self.current.offers.len() as u64);
     }
 
