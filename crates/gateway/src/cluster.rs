@@ -21,6 +21,7 @@ use crate::error::{ApiError, ApiResult};
 /// How long a request waits for a shard or a worker that does not answer.
 pub const CLUSTER_TIMEOUT: Duration = Duration::from_secs(10);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+const PROBE_DELAY: Duration = Duration::from_millis(100);
 const SWEEP_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_CACHED_BYTES: usize = 256 << 20;
 const SESSION_OVERHEAD_BYTES: usize = 4 << 10;
@@ -48,6 +49,8 @@ struct Attachment {
     /// Requests try their keys one at a time, in order of arrival, so wrong keys cannot lock out the right one.
     session: OnceCell<Session>,
     batch_arrived: Notify,
+    /// When this node last answered a batch, with that batch's last sequence number and last event.
+    last_answer: Mutex<Option<(Instant, [u64; 2])>>,
     eviction: CancellationToken,
 }
 
@@ -60,6 +63,20 @@ pub struct SessionLease {
 }
 
 impl SessionLease {
+    /// Records that a batch through `last_sequence` is being answered with all events that have arrived.
+    pub fn record_answer(&self, last_sequence: u64) {
+        let position = [last_sequence, self.session.position().last_event];
+        *self.attachment.last_answer.lock() = Some((Instant::now(), position));
+    }
+
+    /// Returns whether a poll continues at once, exactly where this node's last answer ended. Then no other node has admitted a
+    /// command or delivered an event since, so the events very probably still come here. If not, a probe fetches them.
+    pub fn continues_answer(&self, last_sequence: u64, after_index: u64) -> bool {
+        let last_answer = self.attachment.last_answer.lock().take();
+        last_answer
+            .is_some_and(|(time, position)| position == [last_sequence, after_index] && time.elapsed() < PROBE_DELAY)
+    }
+
     /// Ends the waits of the session's earlier batches, and returns a future that the next batch completes.
     pub fn supersede_batches(&self) -> impl Future<Output = ()> {
         self.attachment.batch_arrived.notify_waiters();
@@ -193,7 +210,7 @@ impl Cache {
 /// client asks for missing ones sooner than one that has its sessions to itself.
 fn create_client_options() -> ClientOptions {
     let session = SessionOptions {
-        probe_delay: Duration::from_millis(100),
+        probe_delay: PROBE_DELAY,
         max_resume_delay: Duration::from_secs(5),
         reorder_delay: Duration::from_millis(1),
         ..SessionOptions::default()

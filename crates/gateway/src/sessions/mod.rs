@@ -258,8 +258,9 @@ pub async fn get_reply(
 
 /// Submits commands and polls for events in one round trip.
 pub async fn submit_batch(request: SessionRequest, Extension(body): Extension<RequestBody>) -> ApiResult<Response> {
-    let serve_request = async |lease: SessionLease| {
+    let serve_request = async |mut lease: SessionLease| {
         let (first_sequence, commands) = request.parse_body(body, parse_batch).await?;
+        lease.was_idle &= !(lease.continues_answer(first_sequence - 1, request.after_index) && commands.is_empty());
         let needs_admission = !request.is_pipelined && !commands.is_empty();
         let last_sequence = submit_commands(&lease, first_sequence, commands)?;
         let session = &lease.session;
@@ -290,6 +291,9 @@ pub async fn submit_batch(request: SessionRequest, Extension(body): Extension<Re
                 result = wait_for_admission(session, last_sequence) => result?,
                 () = wait_for_full_page => return request.build_event_page(StatusCode::ACCEPTED, session, after_index).await,
             }
+        }
+        if after_index != u64::MAX {
+            lease.record_answer(last_sequence);
         }
         request.build_event_page(StatusCode::OK, session, after_index).await
     };
