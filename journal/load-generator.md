@@ -51,6 +51,10 @@ alone knows which items are free.
 Processes meet through registry vats instead of sockets of their own. That reuses TLS and tokens, needs no listener, and
 is also where a set-up is kept for later runs.
 
+Every thread read all 400,000 references into a session of the main account. For 96 threads that is 38 million slots on one shard, and
+3.7 of the account's 4 GiB for references. The threads of a process now share that session. A single process keeps one per thread, since
+`operations` and `backlog` time calls through it.
+
 ## The generator's own cost
 
 `swap --local-nodes 3 --workers-per-node 2 --scale 0.02 --threads 1`, three alternating runs of 5 s each:

@@ -136,8 +136,11 @@ impl Deployment {
 
     /// Opens a session of the account that `token` belongs to.
     pub async fn open_store(&self, client: &Client, token: &Token) -> Result<Store> {
-        let home = Home(retry_overloaded(|| client.open_session(token)).await?.root());
-        Ok(Store { deployment: self.clone(), home, registries: RefCell::default() })
+        Ok(self.create_store(Home(retry_overloaded(|| client.open_session(token)).await?.root())))
+    }
+
+    pub fn create_store(&self, home: Home) -> Store {
+        Store { deployment: self.clone(), home, registries: RefCell::default() }
     }
 
     /// Opens a session that lives on `shard`, and whose root is the shard's registry.

@@ -105,11 +105,16 @@ pub struct Generator {
 impl Generator {
     pub async fn connect(run: Arc<Run>, thread_index: usize) -> Result<Self> {
         let client = crate::run::connect_client(&run.profile).await?;
-        let store = run.deployment.open_main_store(&client).await?;
+        let store = match &run.shared_home {
+            Some(home) => run.deployment.create_store(home.clone()),
+            None => run.deployment.open_main_store(&client).await?,
+        };
         Ok(Self {
             index: run.options.process_index * run.thread_count + thread_index,
             count: run.options.process_count * run.thread_count,
-            sessions: RefCell::new(vec![store.home.0.session().clone()]),
+            sessions: RefCell::new(
+                run.shared_home.is_none().then(|| store.home.0.session().clone()).into_iter().collect(),
+            ),
             run,
             client,
             store,
@@ -174,7 +179,14 @@ impl Generator {
             self.gather_values(group.name, ()).await?;
         }
         let read_account = async |(name, _): (String, _)| self.store.get_references(&name).await;
-        Ok(map_concurrently(group.list_accounts(), CONCURRENT_SESSION_COUNT, read_account).await?.concat())
+        let read_group = async || {
+            Ok(map_concurrently(group.list_accounts(), CONCURRENT_SESSION_COUNT, read_account).await?.concat())
+        };
+        if self.run.shared_home.is_none() {
+            return read_group().await;
+        }
+        let references = self.run.shared_groups.lock().entry(group.name).or_default().clone();
+        references.get_or_try_init(read_group).await.cloned()
     }
 
     /// Exempts the accounts that own the vats `vat_indexes` of `group` from pacing.

@@ -1,18 +1,20 @@
 //! One run of a workload: its cluster, and the state that its threads share.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
-use kenvat_client::{Client, ClientOptions, Profile, Token};
+use kenvat_client::objects::Home;
+use kenvat_client::{Client, ClientOptions, Profile, Reference, Token};
 use kenvat_local_cluster::{LocalCluster, LocalClusterOptions};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::{Barrier, SetOnce};
+use tokio::sync::{Barrier, OnceCell, SetOnce};
 
 use crate::deployment::{Deployment, Store, poll_until};
 use crate::faults::FaultPlan;
@@ -53,6 +55,11 @@ pub struct Run {
     pub shard_count: u32,
     pub thread_count: usize,
     pub deployment: Deployment,
+    /// With several processes, the one session through which this process's threads make the set-up. Every such session
+    /// holds a reference to every vat, all on one shard, which a session for each of a hundred threads would overload.
+    pub shared_home: Option<Home>,
+    /// By group name, the vats as `shared_home` holds them.
+    pub shared_groups: Mutex<BTreeMap<&'static str, Arc<OnceCell<Vec<Reference>>>>>,
     /// Whether an earlier run made the set-up.
     pub is_reused: bool,
     pub progress: Progress,

@@ -112,6 +112,8 @@ impl Supervisor {
             worker_count: observer.view().list_workers().len(),
             shard_count: observer.view().map.shard_count(),
             thread_count,
+            shared_home: (options.process_count > 1).then(|| store.home.clone()),
+            shared_groups: Mutex::default(),
             is_reused,
             progress: Progress::new(thread_count),
             history,
