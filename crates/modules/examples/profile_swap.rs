@@ -1,6 +1,9 @@
 //! Measures each turn of a swap in the sandbox alone, with a minimal stand-in for the kernel and the escrow.
 //!
-//! `cargo run --release -p kenvat-modules --example profile_swap [MODULE_DIRECTORY] [TRADER_METHOD]`
+//! `cargo run --release -p kenvat-modules --example profile_swap [MARKET_COUNT] [MODULE_DIRECTORY] [TRADER_METHOD]`
+//!
+//! The swaps rotate through independent markets, each with its own agent module. With a few hundred, every turn finds
+//! its vat outside the processor's caches, as on a node.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
@@ -11,9 +14,15 @@ use kenvat_interface::{
 use kenvat_protocol::abi::{Handle, InputKind, PEER_OBJECT, Role, Syscall};
 use kenvat_protocol::{ShardId, VatId};
 use kenvat_sandbox::{
-    Engine, EngineOptions, ExecutionMode, Executor, Guest, Heap, HeapChange, Host, TurnFailure, TurnLimits,
+    CompileLane, Engine, EngineOptions, ExecutionMode, Executor, Guest, Heap, HeapChange, Host, TurnFailure, TurnLimits,
 };
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// With these, a trader has the size that it has in `kenvat bench swap`, and a ledger has its own mapping.
+const TRADER_PURSE_COUNT: u64 = 54;
+const LEDGER_PURSE_COUNT: u64 = 2_000;
 const SWAP_COUNT: u64 = 20_000;
 const LIMITS: TurnLimits =
     TurnLimits { max_fuel: 10_000_000, is_fuel_scaled: false, max_heap_bytes: 1 << 30, max_written_bytes: 1 << 20 };
@@ -182,9 +191,18 @@ impl Profiler {
     }
 
     fn spawn_vat(&mut self, name: &'static str, role: Role, arguments: &dyn Encode) -> Handle {
-        let directory = std::env::args().nth(1).unwrap_or(concat!(env!("CARGO_MANIFEST_DIR"), "/wasm").into());
-        let code = std::fs::read(format!("{directory}/{name}.wasm")).expect("MODULE_DIRECTORY has the module");
-        let module = self.executor.engine().load_module(&code).expect("the module is valid");
+        let directory = std::env::args().nth(2).unwrap_or(concat!(env!("CARGO_MANIFEST_DIR"), "/wasm").into());
+        let mut code = std::fs::read(format!("{directory}/{name}.wasm")).expect("MODULE_DIRECTORY has the module");
+        if name == "swap-agent" {
+            // A custom section without a name makes the module distinct.
+            code.extend([0, 9, 0].into_iter().chain((self.vats.len() as u64).to_le_bytes()));
+        }
+        let engine = self.executor.engine();
+        let module = if name == "swap-agent" { engine.load_module(&code) } else { engine.load_system_module(&code) };
+        let module = module.expect("the module is valid");
+        if let Some(job) = engine.poll_compile_job(CompileLane::Simple) {
+            job.run_without_limits().expect("the module compiles");
+        }
         let root = Handle { kind: VatId::new(ShardId(1), role, self.vats.len() as u64).0, value: 0 };
         self.vats.insert(root.kind, (name, Heap::new(&module)));
         self.run_turn(
@@ -192,6 +210,23 @@ impl Profiler {
             &Message { target: root, payload: encode_payload(arguments).0, ..Message::default() },
         );
         root
+    }
+
+    /// Returns an agent, and two traders whose purses 0 and 1 are of the same two ledgers.
+    fn create_market(&mut self) -> (Handle, [Handle; 2]) {
+        let agent = self.spawn_vat("swap-agent", Role::Contract, &NoArguments);
+        let traders = [(); 2].map(|()| self.spawn_vat("trader", Role::Contract, &NoArguments));
+        for first_key in 0..2 {
+            let options = LedgerOptions::<Handle>::new("", Supply::Units(1 << 40));
+            let mint = self.spawn_vat("ledger", Role::Ledger, &(options,));
+            let treasury = self.run_calls(&[(mint, "get_treasury", &NoArguments)]).handles[0];
+            let arguments =
+                (Vec::from_iter((first_key..TRADER_PURSE_COUNT).step_by(2).map(|key| (key, treasury, 1 << 30))),);
+            self.run_calls(&traders.map(|trader| (trader, "open_purses", &arguments as &dyn Encode)));
+            (0..LEDGER_PURSE_COUNT).for_each(|_| _ = self.run_calls(&[(treasury, "withdraw", &(1,))]));
+        }
+        self.samples.clear();
+        (agent, traders)
     }
 
     /// Runs calls until nothing is left to deliver, and returns the last reply to the client.
@@ -220,18 +255,10 @@ fn profile_swaps(mode: ExecutionMode) -> Vec<Sample> {
     let kernel = Kernel { time_us: 1_800_000_000_000_000, ..Kernel::default() };
     let mut profiler =
         Profiler { offers: BTreeMap::new(), executor, kernel, vats: BTreeMap::new(), samples: Vec::new() };
-    let agent = profiler.spawn_vat("swap-agent", Role::Contract, &NoArguments);
-    let traders = [(); 2].map(|()| profiler.spawn_vat("trader", Role::Contract, &NoArguments));
-    for key in 0..2 {
-        let mint =
-            profiler.spawn_vat("ledger", Role::Ledger, &(LedgerOptions::<Handle>::new("", Supply::Units(1 << 40)),));
-        let treasury = profiler.run_calls(&[(mint, "get_treasury", &NoArguments)]).handles[0];
-        let arguments = ([(key, treasury, 1 << 30)],);
-        profiler.run_calls(&traders.map(|trader| (trader, "open_purses", &arguments as &dyn Encode)));
-    }
-    profiler.samples.clear();
-    let method = std::env::args().nth(2).unwrap_or("trade".into());
-    for swap_id in 100_000..100_000 + SWAP_COUNT {
+    let market_count = std::env::args().nth(1).map_or(1, |count| count.parse().expect("MARKET_COUNT is an integer"));
+    let markets = Vec::from_iter((0..market_count).map(|_| profiler.create_market()));
+    let method = std::env::args().nth(3).unwrap_or("trade".into());
+    for (swap_id, &(agent, traders)) in (100_000..100_000 + SWAP_COUNT).zip(markets.iter().cycle()) {
         let [left, right] = [(0, 1), (1, 0)].map(|(give_key, want_key)| {
             let terms = Terms::new(swap_id % 1000 + give_key, swap_id % 1000 + want_key).with_data(&swap_id);
             (2 * swap_id + give_key, agent, give_key, want_key, terms.with_timeout(Duration::from_secs(60)))
@@ -251,21 +278,19 @@ fn profile_swaps(mode: ExecutionMode) -> Vec<Sample> {
 }
 
 fn main() {
-    let print_row =
-        |name: &str, cells: [String; 6]| println!("{name:<26}{}", cells.map(|cell| format!("{cell:>16}")).concat());
-    print_row(
-        "turn",
-        ["compiled ns", "path code ns", "interpreted ns", "fuel", "patch bytes", "sent bytes"].map(String::from),
-    );
-    let [compiled, paths, interpreted] =
-        [ExecutionMode::Compiled, ExecutionMode::EagerPaths, ExecutionMode::Interpreted].map(profile_swaps);
-    let mut totals = [0; 6];
-    for (((name, [compiled_ns, fuel, patch_bytes, sent_bytes]), (_, [path_ns, ..])), (_, [interpreted_ns, ..])) in
-        compiled.into_iter().zip(paths).zip(interpreted)
-    {
-        let figures = [compiled_ns, path_ns, interpreted_ns, fuel, patch_bytes, sent_bytes];
-        print_row(&name, figures.map(|figure| figure.to_string()));
-        totals = std::array::from_fn(|index| totals[index] + figures[index]);
+    let print_row = |name: &str, cells: Vec<String>| {
+        println!("{name:<26}{}", String::from_iter(cells.iter().map(|cell| format!("{cell:>16}"))));
+    };
+    let titles =
+        ["as on a node ns", "compiled ns", "path code ns", "interpreted ns", "fuel", "patch bytes", "sent bytes"];
+    print_row("turn", titles.map(String::from).into());
+    let modes = [ExecutionMode::Tiered, ExecutionMode::Compiled, ExecutionMode::EagerPaths, ExecutionMode::Interpreted];
+    let (profiles, mut totals) = (modes.map(profile_swaps), vec![0; titles.len()]);
+    for (turn, (name, figures)) in profiles[0].iter().enumerate() {
+        let times_ns = profiles.iter().map(|profile| profile[turn].1[0]);
+        let figures = Vec::from_iter(times_ns.chain(figures[1..].iter().copied()));
+        totals.iter_mut().zip(&figures).for_each(|(total, figure)| *total += figure);
+        print_row(name, figures.iter().map(u64::to_string).collect());
     }
-    print_row("total", totals.map(|figure| figure.to_string()));
+    print_row("total", totals.iter().map(u64::to_string).collect());
 }
