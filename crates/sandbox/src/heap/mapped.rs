@@ -1,6 +1,6 @@
 //! A large heap, which has its own mapping and instance. It grows in place, and its turns copy only what they write.
 
-use kenvat_protocol::patch::{BLOCK_BYTES, PAGE_BYTES};
+use kenvat_protocol::patch::PAGE_BYTES;
 
 use super::compact::CompactHeap;
 use crate::cpu::compare_words;
@@ -42,9 +42,8 @@ impl MappedHeap {
     }
 
     #[inline]
-    pub fn prefetch_memory(&self, image: &Image) {
-        // One line in each 4 KiB page of the constants loads its TLB entry.
-        image.block_range().step_by(4_096 / BLOCK_BYTES).take(8).for_each(|index| self.memory.prefetch_block(index));
+    pub fn prefetch_memory(&self) {
+        self.instance.iter().for_each(Instance::prefetch_state);
         self.history.prefetch_blocks(&self.memory);
     }
 

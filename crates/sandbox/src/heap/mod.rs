@@ -109,7 +109,7 @@ impl Heap {
     pub fn prefetch_memory(&self) {
         match &self.storage {
             Storage::Compact(heap) => heap.prefetch_memory(),
-            Storage::Mapped(heap) => heap.prefetch_memory(self.module.image()),
+            Storage::Mapped(heap) => heap.prefetch_memory(),
         }
         if !self.module.is_compiled() {
             prefetch_value(self.module.image().blocks());

@@ -8,6 +8,7 @@ use kenvat_protocol::patch::PAGE_BYTES;
 use wasmtime::{Caller, Config, InstancePre, LinearMemory, Linker, MemoryCreator, MemoryType, Store, TypedFunc};
 
 use super::CompileError;
+use crate::cpu::prefetch_line;
 use crate::instrument::{ParsedModule, instrument_module};
 use crate::layout::{CONTROL_BYTES, ENTRY_EXPORT, FIRST_GLOBAL_REGISTER, HostFunction, STACK_POINTER_EXPORT};
 use crate::limits::MAX_CALL_STACK_BYTES;
@@ -32,6 +33,8 @@ pub struct CompiledCode {
 pub struct Instance {
     store: Store<TurnAddress>,
     entry: TypedFunc<u32, ()>,
+    /// An address in Wasmtime's store, and one in its instance. They are only prefetched.
+    state_addresses: [usize; 2],
     stack_pointer: Option<wasmtime::Global>,
     /// The size of the guest memory according to Wasmtime.
     page_count: u32,
@@ -105,7 +108,8 @@ impl CompiledCode {
         let instance = self.instance_template.instantiate(&mut store)?;
         let entry = instance.get_typed_func(&mut store, ENTRY_EXPORT)?;
         let stack_pointer = instance.get_global(&mut store, STACK_POINTER_EXPORT);
-        Ok(Instance { store, entry, stack_pointer, page_count, mappings })
+        let state_addresses = [std::ptr::from_ref(store.data()).addr(), entry.func().to_raw(&mut store).addr()];
+        Ok(Instance { store, entry, state_addresses, stack_pointer, page_count, mappings })
     }
 }
 
@@ -114,6 +118,14 @@ fn list_mappings<'a>(memory: &'a TurnMemory<'_>) -> [&'a Arc<Mapping>; 2] {
 }
 
 impl Instance {
+    /// Starts to load the state that a call reads, most of which precedes the two addresses that Wasmtime exposes.
+    #[inline]
+    pub fn prefetch_state(&self) {
+        for address in self.state_addresses {
+            (-12..4).for_each(|line| prefetch_line(address.wrapping_add_signed(64 * line) as *const u8));
+        }
+    }
+
     /// Returns whether this instance has the addresses and the bounds of `memory`. Only the guest's own growth changes them.
     #[inline]
     pub fn is_bound_to(&self, memory: &TurnMemory<'_>) -> bool {
