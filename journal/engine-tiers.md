@@ -82,7 +82,7 @@ function takes 12 to 17 ms this way, on a host with a load of 90, and the agent 
 | A hook in the global allocator | It cannot unwind, so it can count but not stop. |
 
 **`wasmi`** neither reports its memory nor stops at a limit, and a refusal must be the same on every node, which rules out
-measuring a trial load in a child. It is replaced by an interpreter of about 1,000 lines without `unsafe`. Its numeric functions
+measuring a trial load in a child. It is replaced by an interpreter of about 1,300 lines without `unsafe`. Its numeric functions
 still come from `wasmi_core`, and `wasmi` remains the reference in the tests. A branch moves any number of values with one
 instruction, so the code is linear in the module by construction. It also needs no instance, which removed three workarounds: the
 zeroing of a heap at instantiation, the memory that stayed readable after an undone growth, and a register for `memory.size`.

@@ -11,6 +11,7 @@ use crate::ExecutionMode;
 /// Generating path code takes about as long as the interpreter loses in this many turns.
 const MIN_INTERPRETED_TURN_COUNT: u32 = 8;
 const MIN_LIMIT_BYTES: usize = 4 << 10;
+const SMALL_LIMIT_BYTES: usize = 16 << 10;
 const MAX_LIMIT_BYTES: usize = 128 << 10;
 
 pub struct PathCache {
@@ -27,7 +28,11 @@ impl PathCache {
         let (code, interpreted_turn_count) = Default::default();
         let limit_bytes = match mode {
             ExecutionMode::EagerPaths => 8 * bytecode_bytes + MIN_LIMIT_BYTES,
-            _ => bytecode_bytes.next_multiple_of(MIN_LIMIT_BYTES).min(MAX_LIMIT_BYTES),
+            // An instruction's code is about twice its size. A small module may run all of them, and a large one rarely does.
+            _ => (3 * bytecode_bytes)
+                .min(SMALL_LIMIT_BYTES + bytecode_bytes / 2)
+                .next_multiple_of(MIN_LIMIT_BYTES)
+                .min(MAX_LIMIT_BYTES),
         };
         Self { code, interpreted_turn_count, mode, limit_bytes }
     }
