@@ -29,7 +29,7 @@ use crate::mailbox::{Input, Mailbox};
 use crate::membership::{describe_node, join_cluster, update_descriptor};
 use crate::network::{Acceptor, Network};
 use crate::pacer::Pacer;
-use crate::process::{get_file_limit, read_clock};
+use crate::process::{get_file_limit, read_clock, read_memory_limit};
 use crate::readiness::Readiness;
 use crate::relocation::Relocation;
 use crate::run_history::RunHistory;
@@ -200,7 +200,8 @@ impl Node {
 
     fn spawn_threads(&self, listener: TcpListener, polls: Vec<Poll>) -> Result<()> {
         let NodeHandle { id, address, listen_address, tls_material, mailboxes, supervisor, .. } = &self.handle;
-        info!(node = %id, cluster = %self.identity.cluster_id, %address, %listen_address, worker_count = polls.len(), "starting");
+        let memory_limit_mib = read_memory_limit().unwrap_or(0) >> 20;
+        info!(node = %id, cluster = %self.identity.cluster_id, %address, %listen_address, worker_count = polls.len(), memory_limit_mib, "starting");
         let spare_cores = SpareCore::assign_cores(self.config.get_core_count(), polls.len());
         for ((poll, spare_core), worker_index) in polls.into_iter().zip(spare_cores).zip(0..=u8::MAX) {
             self.spawn_worker(WorkerId::new(*id, worker_index), poll, spare_core)?;
