@@ -4,6 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use kenvat_backup::{BackupOptions, BackupStore, Progress, Transport, create_backup, verify_backup};
 use kenvat_client::ClientError;
+use kenvat_protocol::backup::BackupRequest;
 use kenvat_protocol::operator::{OperatorRequest, OperatorResponse};
 use rand::Rng;
 
@@ -15,6 +16,10 @@ use crate::violation::{Check, Result, Violation};
 
 impl Transport for Simulation {
     async fn send_request(&self, request: OperatorRequest) -> std::result::Result<OperatorResponse, ClientError> {
+        // Holds that arrive within one commit latency would give one point in time even if they withheld nothing.
+        if let OperatorRequest::Backup { request: BackupRequest::Hold { .. }, .. } = request {
+            self.sleep_randomly(100..200_000).await;
+        }
         Ok(*self.send_operator_request(ADMIN_TOKEN.secret, request).await?)
     }
 
