@@ -24,7 +24,9 @@ are those of replication: the tables and the memtable as they are. A backup know
 channel counters for its check, the id counters, and how to end sessions.
 
 The simulator makes backups while it crashes, pauses or isolates a node within 200 ms of their start, beside its other faults.
-In 500 seeds, 271 backups completed after 348 failed attempts, and the shards of each agreed on every channel.
+Every completed backup must agree on all channels. At first that check could not fail: with the withholding disabled, no seed
+failed it, because all holds arrived within one commit latency. With the holds spread over 200 ms, the same defect fails 29 of
+200 seeds.
 
 ## Who copies
 
