@@ -7,6 +7,7 @@ use kenvat_protocol::cluster::ClusterMap;
 use kenvat_protocol::{NodeId, ShardId, WorkerId};
 
 use crate::occupancy::Occupancy;
+use crate::partition_spread::PartitionSpread;
 
 /// The most replica moves in which one worker takes part at a time. This is the rate limit of repairs.
 const MAX_REPAIRS_PER_WORKER: usize = 3;
@@ -43,16 +44,22 @@ pub(crate) struct Balancer<'a> {
     /// The weight of the shards whose preferred leader is each worker of `occupancy`.
     loads: BTreeMap<WorkerId, f64>,
     mean_load: f64,
+    spread: PartitionSpread,
 }
 
 impl<'a> Balancer<'a> {
-    pub fn new(map: &'a mut ClusterMap, occupancy: Occupancy, conditions: Vec<ShardCondition>) -> Self {
+    pub fn new(
+        map: &'a mut ClusterMap,
+        occupancy: Occupancy,
+        conditions: Vec<ShardCondition>,
+        spread: PartitionSpread,
+    ) -> Self {
         let mut loads: BTreeMap<_, _> = occupancy.workers.keys().map(|&worker| (worker, 0.0)).collect();
         for (placement, condition) in map.placements.iter().zip(&conditions).skip(1) {
             loads.entry(placement.replicas[0]).and_modify(|load| *load += condition.weight);
         }
         let mean_load = loads.values().sum::<f64>() / loads.len().max(1) as f64;
-        Self { map, occupancy, conditions, loads, mean_load }
+        Self { map, occupancy, conditions, loads, mean_load, spread }
     }
 
     /// Starts to replace the replicas on `nodes`, as far as the rate limit permits.
@@ -124,7 +131,8 @@ impl<'a> Balancer<'a> {
     }
 
     /// Hands leaderships to less loaded followers. A move never makes its target busier than its source, so
-    /// balancing converges, and a hot shard stays where it is while the other shards of its worker leave.
+    /// balancing converges, and a hot shard stays where it is while the other shards of its worker leave. No move
+    /// brings partitions of a ledger together, and those that share a worker are separated if a follower has room.
     ///
     /// `imbalance_round_counts` carries each worker's run of imbalanced rounds from one call to the next.
     pub fn balance_leaders(&mut self, imbalance_round_counts: &mut BTreeMap<WorkerId, u32>) {
@@ -159,7 +167,13 @@ impl<'a> Balancer<'a> {
                 let is_imbalanced =
                     source_load > HIGH_LOAD_RATIO * self.mean_load || load < LOW_LOAD_RATIO * self.mean_load;
                 let target_load = load + condition.weight;
-                if is_imbalanced && target_load <= MAX_TARGET_LOAD_RATIO * source_load {
+                let [source_peer_count, target_peer_count] =
+                    [source, *follower].map(|worker| self.spread.count_peers(self.map, shard, worker));
+                let evens_load = is_imbalanced && target_load <= MAX_TARGET_LOAD_RATIO * source_load;
+                let has_room = target_load <= source_load.max(HIGH_LOAD_RATIO * self.mean_load);
+                if (evens_load && target_peer_count <= source_peer_count)
+                    || (has_room && target_peer_count < source_peer_count)
+                {
                     candidates.push((target_load as u64, shard, replica_index, follower));
                 }
             }

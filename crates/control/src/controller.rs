@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use kenvat_protocol::cluster::{ClusterMap, ClusterSettings, NodeRecord, NodeState};
 use kenvat_protocol::operator::ControlRequest;
-use kenvat_protocol::{NodeId, ShardId, Timestamp, WorkerId};
+use kenvat_protocol::{NodeId, ShardId, Timestamp, VatId, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use crate::balancing::{Balancer, ShardCondition};
 use crate::occupancy::Occupancy;
+use crate::partition_spread::PartitionSpread;
 use crate::{REPLICA_COUNT, membership, placement};
 
 /// The weight of an idle shard, in turns per second, so that leader counts are even when there is no load.
@@ -62,6 +63,8 @@ pub struct LeaderReport {
     pub turns_per_s: u64,
     /// The messages that wait for a turn.
     pub backlog_count: u64,
+    /// The ledgers that have a partition among the shard's busiest vats.
+    pub partitioned_ledgers: Vec<VatId>,
     /// The version of the reporter's placement, if the Raft group's members match it.
     pub reached_version: Option<u64>,
 }
@@ -75,6 +78,7 @@ struct ShardObservation {
     /// few turns, and must not look underloaded.
     demand_per_s: u64,
     average_demand_per_s: f64,
+    partitioned_ledgers: Vec<VatId>,
 }
 
 /// Edits the cluster map. The caller commits each map from [`Controller::take_changed_map`] before it reveals that
@@ -181,6 +185,7 @@ impl Controller {
             if shard.last_report.replace((worker, now)).is_some_and(|(previous_leader, _)| previous_leader != worker) {
                 shard.cold_until = now + self.options.report_interval * WARM_UP_INTERVAL_COUNT;
             }
+            shard.partitioned_ledgers.clone_from(&led_shard.partitioned_ledgers);
             shard.demand_per_s = led_shard.turns_per_s.saturating_add(led_shard.backlog_count);
             let placement = &mut self.map.placements[led_shard.shard.0 as usize];
             shard.is_placement_reached = led_shard.reached_version == Some(placement.version);
@@ -208,7 +213,11 @@ impl Controller {
         let evacuated_nodes = self.list_evacuated_nodes(now);
         let occupancy = self.build_occupancy(now);
         let conditions = self.list_shard_conditions(now);
-        let mut balancer = Balancer::new(&mut self.map, occupancy, conditions);
+        let spread = PartitionSpread::new(
+            self.shards.iter().map(|shard| &shard.partitioned_ledgers[..]),
+            occupancy.workers.len(),
+        );
+        let mut balancer = Balancer::new(&mut self.map, occupancy, conditions, spread);
         balancer.evacuate_nodes(&evacuated_nodes);
         balancer.balance_leaders(&mut self.imbalance_round_counts);
         balancer.balance_replicas();

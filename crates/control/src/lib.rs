@@ -7,6 +7,7 @@ mod balancing;
 mod controller;
 mod membership;
 mod occupancy;
+mod partition_spread;
 mod placement;
 
 pub use controller::{ControlOptions, Controller, LeaderReport, WorkerReport};

@@ -4,7 +4,7 @@ use std::time::Duration;
 use kenvat_control::{ControlOptions, Controller, LeaderReport, WorkerReport, create_founding_map};
 use kenvat_protocol::cluster::{AdminToken, ClusterMap, ClusterSettings, NodeDescriptor, NodeState};
 use kenvat_protocol::operator::ControlRequest;
-use kenvat_protocol::{NodeId, ShardId, Timestamp, TokenHash, WorkerId};
+use kenvat_protocol::{NodeId, ShardId, Timestamp, TokenHash, VatId, WorkerId};
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -17,6 +17,8 @@ struct TestCluster {
     silent_nodes: BTreeSet<NodeId>,
     loads: BTreeMap<ShardId, u64>,
     backlog_counts: BTreeMap<ShardId, u64>,
+    /// The shards of one partitioned ledger.
+    partition_shards: BTreeSet<ShardId>,
 }
 
 fn describe_node(node_index: u32, machine_index: u32, worker_count: u8) -> NodeDescriptor {
@@ -35,8 +37,8 @@ impl TestCluster {
         let map = create_founding_map(describe_node(0, 0, worker_count), TokenHash::default());
         let now = Timestamp::ZERO;
         let controller = Controller::new(map.clone(), settings, ControlOptions::default(), now);
-        let (silent_nodes, loads, backlog_counts) = Default::default();
-        let mut cluster = Self { controller, map, now, silent_nodes, loads, backlog_counts };
+        let (silent_nodes, loads, backlog_counts, partition_shards) = Default::default();
+        let mut cluster = Self { controller, map, now, silent_nodes, loads, backlog_counts, partition_shards };
         for index in 1..node_count {
             let descriptor = describe_node(index, index / nodes_per_machine, worker_count);
             cluster.send_request(ControlRequest::Join(descriptor)).unwrap();
@@ -79,6 +81,7 @@ impl TestCluster {
                         shard,
                         turns_per_s,
                         backlog_count: self.backlog_counts.get(&shard).copied().unwrap_or(0),
+                        partitioned_ledgers: Vec::from_iter(self.partition_shards.contains(&shard).then_some(VatId(5))),
                         reached_version: (running.len() == 3).then_some(placement.version),
                     };
                     reports.get_mut(running[0]).unwrap().push(report);
@@ -326,6 +329,27 @@ fn create_busy_cluster() -> TestCluster {
     cluster.loads = (1..=40).map(|shard| (ShardId(shard), 5_000)).collect();
     cluster.run_seconds(30);
     cluster
+}
+
+#[test]
+fn keeps_the_partitions_of_a_ledger_on_different_workers() {
+    let count_leaders = |cluster: &TestCluster| {
+        let get_leader = |shard: &ShardId| cluster.map.placements[shard.0 as usize].replicas[0];
+        BTreeSet::from_iter(cluster.partition_shards.iter().map(get_leader)).len()
+    };
+    let mut cluster = create_busy_cluster();
+    cluster.partition_shards = [1, 11, 5].map(ShardId).into();
+    cluster.run_seconds(30);
+    assert_eq!(count_leaders(&cluster), 3);
+    cluster.assert_stable();
+
+    // Every worker has a partition, and the lightest shard of the overloaded worker is its partition's.
+    let mut cluster = create_busy_cluster();
+    cluster.partition_shards = (1..=10).map(ShardId).collect();
+    cluster.loads.extend([(ShardId(4), 3_000), (ShardId(14), 40_000)]);
+    cluster.run_seconds(90);
+    assert_eq!((count_leaders(&cluster), cluster.count_led_shards(NodeId(4))), (10, 2));
+    cluster.assert_stable();
 }
 
 #[test]

@@ -53,6 +53,13 @@ fn demo_accounts_for_every_unit_through_a_kill() {
 }
 
 #[test]
+fn partitioned_currency_is_on_one_side_of_every_swap() {
+    let report =
+        run_benchmark("swap --local-nodes 3 --scale 0.001 --rate 200 --duration-s 2 --hot-share 1 --partitions 4");
+    assert!(report["settled_count"].as_u64() > Some(0) && report["audited_ledger_count"] == 10, "{report}");
+}
+
+#[test]
 fn swaps_survive_every_action_and_target() {
     let directory = tempfile::tempdir().unwrap();
     // Only node 3 loses data, so the promises hold however slowly it recovers.

@@ -13,6 +13,7 @@ use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
 use std::time::Duration;
 
+use kenvat_protocol::abi::DELEGATED_SESSION_FLAG;
 use kenvat_protocol::client::{ClientAddress, Party};
 use kenvat_protocol::codec::{encode_value, write_value};
 use kenvat_protocol::message::Message;
@@ -199,7 +200,7 @@ impl Sessions {
     ) -> Result<(VatId, VatId, Party), Failure> {
         let token = find_token(TokenHash::from_secret(token_secret), services, context)?
             .ok_or_else(|| Failure::new_refusal(Status::Forbidden, "the token is unknown or revoked"))?;
-        let (root_vat, party, index_key) = (token.target.vat, token.get_party(), create_index_key(token.serial, key));
+        let (root_vat, party, index_key) = (token.target.vat.get_ledger_vat(), token.get_party(), create_index_key(token.serial, key));
         match services.overlay.read_record(context.state, index_key)? {
             Some(index) if index <= self.last_ended_index => {
                 self.end_session(index, UNKNOWN_SESSION_REASON, services, context)?;
@@ -215,7 +216,8 @@ impl Sessions {
         )?;
         token.update_usage(services, context, |usage| usage.session_count += 1)?;
 
-        let id = VatId::new(services.shard, Role::Session, services.allocate_serial());
+        let flag = if token.is_delegated() { DELEGATED_SESSION_FLAG } else { 0 };
+        let id = VatId::new(services.shard, Role::Session, flag | services.allocate_serial());
         let record = SessionRecord::new(token, key);
         services.vats.modify_usage(record.token.account, &mut context.as_vat_context())?.session_count = session_count;
         services.overlay.put_record(index_key, &id.index());

@@ -88,22 +88,22 @@ impl Worker {
         let loads = self.led_shards.iter_mut().map(|(&shard, led_shard)| (shard, led_shard.sample_load(elapsed)));
         // The founding worker runs a controller before the control group exists, and must not report it as formed.
         let leads_control_group = self.control_leader.is_some() && self.router.map().is_formed();
-        let control_group = leads_control_group.then_some((ShardId::CONTROL, (0, 0)));
-        let restoring_shards = self.restoring_shards.keys().map(|&shard| (shard, (0, 0)));
-        let led_shards =
-            loads.chain(control_group).chain(restoring_shards).map(|(shard, (turns_per_s, backlog_count))| {
-                LeaderReport {
-                    shard,
-                    turns_per_s,
-                    backlog_count,
-                    reached_version: self
-                        .router
-                        .map()
-                        .get_placement(shard)
-                        .filter(|_| self.replicator.is_placement_reached(shard))
-                        .map(|placement| placement.version),
-                }
-            });
+        let control_group = leads_control_group.then_some((ShardId::CONTROL, Default::default()));
+        let restoring_shards = self.restoring_shards.keys().map(|&shard| (shard, Default::default()));
+        let led_shards = loads.chain(control_group).chain(restoring_shards).map(
+            |(shard, (turns_per_s, backlog_count, partitioned_ledgers))| LeaderReport {
+                shard,
+                turns_per_s,
+                backlog_count,
+                partitioned_ledgers,
+                reached_version: self
+                    .router
+                    .map()
+                    .get_placement(shard)
+                    .filter(|_| self.replicator.is_placement_reached(shard))
+                    .map(|placement| placement.version),
+            },
+        );
         let report = WorkerReport {
             incarnation: self.replicator.epoch().0,
             led_shards: led_shards.collect(),

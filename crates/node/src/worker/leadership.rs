@@ -7,7 +7,8 @@ use kenvat_kernel::{Context, Output, Shard};
 use kenvat_protocol::client::{ClientAddress, ClientResponse};
 use kenvat_protocol::session::SessionResponse;
 use kenvat_protocol::state::{MAX_BATCH_BYTES, StateError};
-use kenvat_protocol::{BatchId, ShardId, Timestamp, WorkerId};
+use kenvat_protocol::status::ShardStatus;
+use kenvat_protocol::{BatchId, ShardId, Timestamp, VatId, WorkerId};
 use kenvat_replication::Event;
 
 use super::Worker;
@@ -28,13 +29,15 @@ pub(super) struct LedShard {
 }
 
 impl LedShard {
-    /// Returns the rate of turns in the `elapsed` time since the last call, and the number of messages that wait for a turn.
-    pub fn sample_load(&mut self, elapsed: Duration) -> (u64, u64) {
-        let metrics = self.kernel.get_status().metrics;
+    /// Returns the rate of turns in the `elapsed` time since the last call, the number of messages that wait for a turn,
+    /// and the ledgers that have a partition among the busiest vats.
+    pub fn sample_load(&mut self, elapsed: Duration) -> (u64, u64, Vec<VatId>) {
+        let ShardStatus { metrics, hottest_vats, .. } = self.kernel.get_status();
         let turn_count =
             metrics["turns_total"] - std::mem::replace(&mut self.reported_turn_count, metrics["turns_total"]);
         self.turns_per_s = (turn_count as f64 / elapsed.as_secs_f64()) as u64;
-        (self.turns_per_s, metrics["runnable_messages"])
+        let partitions = hottest_vats.iter().map(|activity| activity.vat).filter(|vat| vat.is_partition());
+        (self.turns_per_s, metrics["runnable_messages"], partitions.map(VatId::get_ledger_vat).collect())
     }
 }
 
