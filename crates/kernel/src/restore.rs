@@ -6,7 +6,7 @@ use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
 use kenvat_protocol::{ShardId, Timestamp};
 
 use crate::channels::Channels;
-use crate::tables::{ACCOUNT_COUNT, CHANNEL_COUNTERS, CHANNEL_JOURNAL, LAST_SERIAL, create_key};
+use crate::tables::{ACCOUNT_COUNT, CHANNEL_COUNTERS, CHANNEL_JOURNAL, LAST_SERIAL, LEDGER_PARTITIONS, create_key};
 use crate::vats::LAST_VAT_INDEX_KEY;
 
 /// The last serial of the sessions that a restore has ended.
@@ -14,6 +14,8 @@ const LAST_ENDED_SESSION_KEY: StateKey = create_key(LAST_SERIAL, 1);
 /// Clients and logs may name vats and accounts that were created after the backup. Skipping this many ids keeps those
 /// names from meaning new ones.
 const SKIPPED_ID_COUNT: u64 = 1 << 20;
+/// A shard has only a million serial numbers for partitioned ledgers.
+const SKIPPED_LEDGER_COUNT: u64 = 1 << 12;
 
 /// Returns the writes that make a restored state ready to serve.
 ///
@@ -21,8 +23,9 @@ const SKIPPED_ID_COUNT: u64 = 1 << 20;
 pub fn build_final_batch(state: &mut dyn StateReader) -> Result<WriteBatch, StateError> {
     let (mut batch, serial_key) = (WriteBatch::default(), create_key(LAST_SERIAL, 0));
     batch.put(LAST_ENDED_SESSION_KEY, &encode_value(&read_counter(state, serial_key)?));
-    for key in [serial_key, LAST_VAT_INDEX_KEY, create_key(ACCOUNT_COUNT, 0)] {
-        batch.put(key, &encode_value(&(read_counter(state, key)? + SKIPPED_ID_COUNT)));
+    let counters = [serial_key, LAST_VAT_INDEX_KEY, create_key(ACCOUNT_COUNT, 0)].map(|key| (key, SKIPPED_ID_COUNT));
+    for (key, skipped_count) in counters.into_iter().chain([(create_key(LEDGER_PARTITIONS, 0), SKIPPED_LEDGER_COUNT)]) {
+        batch.put(key, &encode_value(&(read_counter(state, key)? + skipped_count)));
     }
     Ok(batch)
 }

@@ -153,7 +153,7 @@ impl Sessions {
         let entries = services.overlay.scan_records::<Progress>(context.state, range, STEP_KEY_COUNT)?;
         for (key, saved_progress) in &entries {
             let progress = self.resident.get(&key.parts[0]).map_or(saved_progress, |session| &session.progress);
-            if progress.last_request_day < first_valid_day || key.parts[0] <= self.last_ended_index {
+            if progress.last_request_day < first_valid_day || self.is_ended_by_restore(key.parts[0]) {
                 self.end_session(key.parts[0], "the session expired", services, context)?;
             }
         }

@@ -55,7 +55,7 @@ pub struct Sessions {
     dirty_indexes: Vec<u64>,
     /// The serials in [`REVOKED_TOKENS`].
     revoked_tokens: BTreeSet<u64>,
-    /// A restore has ended the sessions through this index. The expiry sweep deletes them.
+    /// A restore has ended the sessions through this serial number. The expiry sweep deletes them.
     last_ended_index: u64,
     committed_batch: BatchId,
     maintenance: Maintenance,
@@ -71,13 +71,21 @@ pub fn get_request_bytes(request: &SessionRequest) -> usize {
 }
 
 impl Sessions {
+    #[inline]
+    fn is_ended_by_restore(&self, index: u64) -> bool {
+        index & !DELEGATED_SESSION_FLAG <= self.last_ended_index
+    }
+
     pub fn open(services: &Services, context: &mut Context<'_>) -> Result<Self, StateError> {
         let range = StateKey::get_prefix_range(REVOKED_TOKENS, &[]);
         let revoked_tokens = services.overlay.scan_bytes(context.state, range, usize::MAX)?;
         let last_ended_index = crate::restore::read_last_ended_session(context.state)?;
-        let ended_range = create_key(SESSION_PROGRESS, 0)..=create_key(SESSION_PROGRESS, last_ended_index);
-        let is_sweep_due =
-            last_ended_index > 0 && !services.overlay.scan_bytes(context.state, ended_range, 1)?.is_empty();
+        let mut is_sweep_due = false;
+        for flag in [0, DELEGATED_SESSION_FLAG].into_iter().filter(|_| last_ended_index > 0) {
+            let ended_range =
+                create_key(SESSION_PROGRESS, flag)..=create_key(SESSION_PROGRESS, flag | last_ended_index);
+            is_sweep_due |= !services.overlay.scan_bytes(context.state, ended_range, 1)?.is_empty();
+        }
         Ok(Self {
             last_ended_index,
             resident: HashMap::default(),
@@ -103,7 +111,7 @@ impl Sessions {
         services: &'a mut Services,
         context: &'a mut Context<'context>,
     ) -> Result<Option<ActiveSession<'a, 'context>>, StateError> {
-        if id != VatId::new(services.shard, Role::Session, id.index()) || id.index() <= self.last_ended_index {
+        if id != VatId::new(services.shard, Role::Session, id.index()) || self.is_ended_by_restore(id.index()) {
             return Ok(None);
         }
         let Self { resident, resident_weight, slots, dirty_indexes, work_budget, buffer, revoked_tokens, .. } = self;
@@ -200,9 +208,10 @@ impl Sessions {
     ) -> Result<(VatId, VatId, Party), Failure> {
         let token = find_token(TokenHash::from_secret(token_secret), services, context)?
             .ok_or_else(|| Failure::new_refusal(Status::Forbidden, "the token is unknown or revoked"))?;
-        let (root_vat, party, index_key) = (token.target.vat.get_ledger_vat(), token.get_party(), create_index_key(token.serial, key));
+        let (root_vat, party, index_key) =
+            (token.target.vat.get_ledger_vat(), token.get_party(), create_index_key(token.serial, key));
         match services.overlay.read_record(context.state, index_key)? {
-            Some(index) if index <= self.last_ended_index => {
+            Some(index) if self.is_ended_by_restore(index) => {
                 self.end_session(index, UNKNOWN_SESSION_REASON, services, context)?;
             }
             Some(index) => return Ok((VatId::new(services.shard, Role::Session, index), root_vat, party)),

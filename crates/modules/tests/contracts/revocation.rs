@@ -154,3 +154,32 @@ fn routine_rotation_keeps_sessions_until_an_ordinary_one() -> Result {
     assert!(market.open_session(token).is_err() && market.call::<u64>(purse, "get_balance", &NoArguments).is_err());
     Ok(())
 }
+
+#[test]
+fn token_of_one_purse_leaves_its_owner_half_of_each_quota() -> Result {
+    for (partition_count, has_policy) in [(1, false), (1, true), (2, false), (2, true)] {
+        let mut market = Market::default();
+        let policy = has_policy.then(|| market.spawn_example(kenvat_modules::CURRENCY_ISSUER).root);
+        let (ledger, home) = (market.open_partitioned_ledger(partition_count, policy), market.home);
+        let agent = market.spawn_fixture().root;
+        let token = market.export_token(home, ledger.treasury)?;
+        let shared_purse = market.open_session(token)?;
+        assert_eq!(market.get_vat_id(shared_purse), market.get_vat_id(ledger.mint));
+        market.set_quota("alice", "max_purses", 10);
+        let partition = partition_count - 1;
+        let mut fill_purses =
+            |purse| (0..20).take_while(|_| market.call::<Handle>(purse, "withdraw", &(0, partition)).is_ok()).count();
+        let treasury_count = usize::from(partition == 0);
+        assert_eq!([fill_purses(shared_purse) + treasury_count, fill_purses(ledger.treasury)], [5, 5]);
+
+        market.set_quota("alice", "max_open_offers", 10);
+        for (purse, agent) in [(shared_purse, TEST_AGENT), (ledger.treasury, agent)] {
+            (0..5).for_each(|_| _ = market.make_offer(purse, agent, purse, create_terms(0, 1)));
+            market.run_until_idle();
+            let offer = market.make_offer(purse, agent, purse, create_terms(0, 1));
+            assert_error(market.wait_for_receipt(offer), Status::QuotaExceeded, "open offers");
+        }
+        assert_eq!(market.audit_ledger(ledger).hold_count, 10);
+    }
+    Ok(())
+}
