@@ -10,6 +10,7 @@ export interface ErrorBody {
   outcome: Outcome;
   code: string;
   message: string;
+  cause?: string;
   sequence?: number;
 }
 
@@ -18,6 +19,8 @@ export class KenvatError extends Error {
   readonly outcome: Outcome;
   /** The status of the reply, such as `Overloaded`, or a code of the HTTP API, such as `SessionEnded`. */
   readonly code: string;
+  /** With the code `Overloaded`, the limit that refused the call, such as `flow_queue` or `load_shedding`. */
+  override readonly cause?: string;
   /** The command that made a batch invalid. */
   readonly sequence?: number;
 
@@ -25,6 +28,7 @@ export class KenvatError extends Error {
     super(body.message);
     this.outcome = body.outcome;
     this.code = body.code;
+    this.cause = body.cause;
     this.sequence = body.sequence;
   }
 }

@@ -75,6 +75,7 @@ export class Pipeline {
   #batchLength = MAX_BATCH_LENGTH;
   /** The fence that follows `#commands`, until it is admitted. */
   #fence?: { sequence: number; handleAdmission(): void };
+  #advice?: { window: AdmissionWindow; expiryMs: number };
   #receivedIndex = 0;
   #isScheduled = false;
   #isStopped = false;
@@ -91,6 +92,12 @@ export class Pipeline {
 
   get confirmableIndex(): number {
     return Math.min(this.#receivedIndex, this.#owner.getFirstRetainedIndex() - 1);
+  }
+
+  /** Whether the cluster's advice lets an ordinary call pass. All clients shed at the same moments of the wall clock. */
+  get isAdmissionOpen(): boolean {
+    if (!this.#advice || performance.now() >= this.#advice.expiryMs) return true;
+    return (Date.now() * 1000) % this.#advice.window.period_us < this.#advice.window.open_us;
   }
 
   enqueueCommand(json: string): void {
@@ -188,7 +195,8 @@ export class Pipeline {
     this.scheduleRequests();
   }
 
-  #handlePage({ events, admitted_sequence: admittedSequence }: EventPage): void {
+  #handlePage({ events, admitted_sequence: admittedSequence, admission_window: window }: EventPage): void {
+    this.#advice = window && { window, expiryMs: performance.now() + window.lifetime_ms };
     if (admittedSequence > this.#highestSentSequence) {
       const message = `another client has submitted command ${admittedSequence} in this session`;
       return this.#owner.handleEnd(new KenvatError({ outcome: "unknown", code: "SessionTakenOver", message }));
@@ -247,6 +255,13 @@ export class Pipeline {
 interface EventPage {
   events: EventBody[];
   admitted_sequence: number;
+  admission_window?: AdmissionWindow;
+}
+
+interface AdmissionWindow {
+  open_us: number;
+  period_us: number;
+  lifetime_ms: number;
 }
 
 /** Browsers have no `setImmediate`, and they delay timers by up to a second in a background tab. */

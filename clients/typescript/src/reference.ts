@@ -21,6 +21,12 @@ export class Reference {
     return this.session.submitCommand({ target: this.slot, method, arguments: callArguments }) as Promise<Result>;
   }
 
+  /** As `call`, for a call that frees resources, such as a cancel. It is never shed, and has twice its account's limits. */
+  callUrgent<Result = Value>(method: string, ...callArguments: Value[]): Promise<Result> {
+    const command = { target: this.slot, method, arguments: callArguments, urgent: true };
+    return this.session.submitCommand(command) as Promise<Result>;
+  }
+
   /** Returns a reference that permits only `methods`, until `expiryUs` (Unix time). */
   attenuate({ methods, expiryUs }: { methods?: string[]; expiryUs?: number }): Promise<Reference> {
     return this.session.submitCommand({

@@ -209,7 +209,7 @@ export class Purse<A extends Amount = bigint> extends SystemObject {
 
   /** Succeeds also if the offer has ended. The receipt tells the outcome. */
   cancelOffer(key: bigint): Promise<null> {
-    return this.call("cancel_offer", key);
+    return this.reference.callUrgent("cancel_offer", key);
   }
 
   /** Returns null if the offer has ended. */

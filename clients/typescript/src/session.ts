@@ -116,6 +116,11 @@ export class Session {
   submitCommand(command: Record<string, Value>): Promise<Value> {
     return new Promise((resolve, reject) => {
       if (this.#endError) throw changeOutcome(this.#endError, "not_submitted");
+      // With `retainsReplies`, the caller has recorded the call's number and needs a reply under it.
+      if ("method" in command && !command.urgent && !this.#options.retainsReplies && !this.#pipeline.isAdmissionOpen) {
+        const message = "overloaded (load_shedding): the client follows the cluster's advice; retry later";
+        throw new KenvatError({ outcome: "rejected", code: "Overloaded", cause: "load_shedding", message });
+      }
       const json = encodeValue(command, this, -1);
       const sizeBytes = json.length > 4 * MAX_BATCH_LENGTH ? new TextEncoder().encode(json).length : 0;
       if (sizeBytes > MAX_COMMAND_BYTES) refuseArgument(`command size ${sizeBytes} exceeds ${MAX_COMMAND_BYTES}`);

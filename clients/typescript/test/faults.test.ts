@@ -210,3 +210,28 @@ test("a resume fences numbers far beyond those that it names", TEST_OPTIONS, asy
   assert.equal(status, 200);
   assert.equal(await session.restoreReference(counter.toJSON()).call("add", 5), 5);
 });
+
+test("calls outside the advised window are refused at once, unless they are urgent", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context);
+  const send = createNodeTransport(cluster.options.caCertificate);
+  let advice: object | undefined;
+  const home = await cluster.openHome({
+    transport: async (url, request) => {
+      const { status, text } = await send(url, request);
+      return { status, text: text && JSON.stringify({ ...JSON.parse(text), admission_window: advice }) };
+    },
+  });
+  const { agent, alice } = await createMarket(home);
+  const offer = alice.gold.makeOffer(agent, alice.tickets, { give: 1n, want: [3n], data: 7, timeout_us: 600e6 });
+  advice = { open_us: 0, period_us: 50_000, lifetime_ms: 600_000 };
+  await offer.inspect();
+
+  const expectedSequence = home.reference.session.nextSequence;
+  await assert.rejects(offer.inspect(), { outcome: "rejected", code: "Overloaded", cause: "load_shedding" });
+  assert.equal(home.reference.session.nextSequence, expectedSequence);
+  await offer.cancel();
+  assert.equal((await offer.receipt).outcome, "refunded");
+  advice = { open_us: 0, period_us: 50_000, lifetime_ms: 0 };
+  await alice.gold.reference.callUrgent("get_id");
+  assert.equal(await offer.inspect(), null, "the advice has expired");
+});

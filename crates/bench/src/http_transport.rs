@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, bail, ensure};
 use bytes::Bytes;
@@ -19,9 +19,10 @@ use hyper_util::client::legacy::Client as HttpClient;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
 use kenvat_client::json::{decode_json_text, encode_json};
-use kenvat_client::{Arguments, ClientError, Reference, Reply, Session, Status};
+use kenvat_client::{Arguments, ClientError, OverloadCause, Reference, Reply, Session, Status};
 use kenvat_protocol::client::HTTP_PORT_OFFSET;
-use kenvat_protocol::session::{ClientHandle, ReceivedReference};
+use kenvat_protocol::session::{AdmissionWindow, ClientHandle, ReceivedReference};
+use kenvat_protocol::throttle::ADVICE_LIFETIME;
 use kenvat_protocol::{HashMap, VatId};
 use kenvat_server::{Address, build_tls_provider};
 use rustls::pki_types::CertificateDer;
@@ -32,6 +33,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
 use crate::generator::{Generator, map_concurrently};
+use crate::load::get_unix_time_us;
 use crate::side_client::BackgroundRuntime;
 
 const MAX_BATCH_COMMAND_COUNT: usize = 1024;
@@ -45,6 +47,13 @@ const RETRY_DELAY: Duration = Duration::from_millis(20);
 const CONCURRENT_SESSION_COUNT: usize = 256;
 
 type ReplySender = oneshot::Sender<Result<Reply, ClientError>>;
+
+struct QueuedCall {
+    /// The command as JSON.
+    command: String,
+    is_urgent: bool,
+    sender: ReplySender,
+}
 
 pub struct HttpReply(oneshot::Receiver<Result<Reply, ClientError>>);
 
@@ -63,7 +72,7 @@ struct Nodes {
 }
 
 pub struct HttpTransport {
-    sessions: HashMap<VatId, (Session, mpsc::UnboundedSender<(String, ReplySender)>)>,
+    sessions: HashMap<VatId, (Session, mpsc::UnboundedSender<QueuedCall>)>,
     _runtime: BackgroundRuntime,
 }
 
@@ -89,16 +98,24 @@ impl HttpTransport {
         Ok(Self { sessions: sessions.into_iter().collect(), _runtime: runtime })
     }
 
-    pub fn submit_call(&self, target: &Reference, method: &str, arguments: &Arguments) -> Result<HttpReply> {
+    pub fn submit_call(
+        &self,
+        target: &Reference,
+        method: &str,
+        arguments: &Arguments,
+        is_urgent: bool,
+    ) -> Result<HttpReply> {
         let convert_handle = |handle: &ClientHandle| match *handle {
             ClientHandle::Slot(slot) => Ok(ReceivedReference { slot, vat: VatId(0) }),
             ClientHandle::Own(_) => bail!("the HTTP transport passes no objects of the client"),
         };
         let references = arguments.handles.iter().map(convert_handle).collect::<Result<Vec<_>>>()?;
         let arguments = decode_json_text(&arguments.payload, &references)?;
-        let command = format!(r#"{{"target":{},"method":{method:?},"arguments":{arguments}}}"#, target.slot());
+        let urgent_field = if is_urgent { r#","urgent":true"# } else { "" };
+        let command =
+            format!(r#"{{"target":{},"method":{method:?},"arguments":{arguments}{urgent_field}}}"#, target.slot());
         let (sender, receiver) = oneshot::channel();
-        _ = self.sessions[&target.session().id()].1.send((command, sender));
+        _ = self.sessions[&target.session().id()].1.send(QueuedCall { command, is_urgent, sender });
         Ok(HttpReply(receiver))
     }
 
@@ -176,6 +193,7 @@ impl Nodes {
 struct EventPage {
     events: Vec<EventBody>,
     admitted_sequence: u64,
+    admission_window: Option<AdmissionWindow>,
 }
 
 #[derive(Deserialize)]
@@ -225,6 +243,8 @@ struct Pipeline {
     commands: VecDeque<String>,
     sent_count: usize,
     received_event: u64,
+    /// The cluster's advice on load shedding, and when it came.
+    advice: Option<(AdmissionWindow, Instant)>,
     reply_senders: HashMap<u64, ReplySender>,
 }
 
@@ -236,6 +256,7 @@ impl Pipeline {
             received_event: session.position().last_event,
             commands: VecDeque::new(),
             sent_count: 0,
+            advice: None,
             reply_senders: HashMap::default(),
             session,
             nodes,
@@ -243,7 +264,7 @@ impl Pipeline {
         }
     }
 
-    async fn run(mut self, mut receiver: mpsc::UnboundedReceiver<(String, ReplySender)>) -> Result<()> {
+    async fn run(mut self, mut receiver: mpsc::UnboundedReceiver<QueuedCall>) -> Result<()> {
         let (mut requests, mut calls) = (FuturesUnordered::new(), Vec::new());
         loop {
             tokio::select! {
@@ -259,7 +280,15 @@ impl Pipeline {
                     }
                 },
             }
-            for (command, sender) in calls.drain(..) {
+            let is_open = |(window, time): (AdmissionWindow, Instant)| {
+                time.elapsed() >= ADVICE_LIFETIME || window.contains(get_unix_time_us())
+            };
+            for QueuedCall { command, is_urgent, sender } in calls.drain(..) {
+                if !is_urgent && !self.advice.is_none_or(is_open) {
+                    let message = OverloadCause::LoadShedding.to_string();
+                    _ = sender.send(Err(ClientError::Rejected { status: Status::Overloaded, message }));
+                    continue;
+                }
                 self.commands.push_back(command);
                 self.reply_senders.insert(self.admitted_sequence + self.commands.len() as u64, sender);
             }
@@ -285,7 +314,8 @@ impl Pipeline {
         Ok(Request::post(url).header("authorization", &self.authorization).body(Full::from(body + "]}"))?)
     }
 
-    fn handle_page(&mut self, EventPage { events, admitted_sequence }: EventPage) -> Result<()> {
+    fn handle_page(&mut self, EventPage { events, admitted_sequence, admission_window }: EventPage) -> Result<()> {
+        self.advice = admission_window.map(|window| (window, Instant::now()));
         let admitted_count = admitted_sequence.saturating_sub(self.admitted_sequence) as usize;
         ensure!(admitted_count <= self.commands.len(), "another client uses session {}", self.session.id());
         self.commands.drain(..admitted_count);

@@ -192,7 +192,7 @@ impl<T> Calls<T> {
         let reply = match transport {
             None if is_urgent => Either::Left(target.call_urgent(method, arguments)),
             None => Either::Left(target.call(method, arguments)),
-            Some(transport) => Either::Right(transport.submit_call(target, method, &arguments)?),
+            Some(transport) => Either::Right(transport.submit_call(target, method, &arguments, is_urgent)?),
         };
         self.0.push(TaggedCall { tag, reply });
         Ok(())

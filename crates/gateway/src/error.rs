@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use kenvat_client::ClientError;
+use kenvat_client::{ClientError, OverloadCause};
 use kenvat_protocol::Status;
 use kenvat_protocol::operator::OperatorError;
 use serde::Serialize;
@@ -31,6 +31,9 @@ pub struct ApiError {
     outcome: Outcome,
     code: String,
     message: String,
+    /// The limit that refused a call with `Overloaded`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    cause: Option<&'static str>,
     /// The command that made a batch invalid.
     #[serde(skip_serializing_if = "Option::is_none")]
     sequence: Option<u64>,
@@ -40,7 +43,14 @@ pub type ApiResult<T> = Result<T, ApiError>;
 
 impl ApiError {
     pub fn new_refusal(status: StatusCode, code: impl Into<String>, message: impl ToString) -> Self {
-        Self { status, outcome: Outcome::NotSubmitted, code: code.into(), message: message.to_string(), sequence: None }
+        Self {
+            status,
+            outcome: Outcome::NotSubmitted,
+            code: code.into(),
+            message: message.to_string(),
+            cause: None,
+            sequence: None,
+        }
     }
 
     pub fn new_invalid_request(message: impl ToString) -> Self {
@@ -91,8 +101,11 @@ impl ApiError {
 
 impl From<ClientError> for ApiError {
     fn from(error: ClientError) -> Self {
-        let convert_reply = |status: Status, message, outcome| {
-            Self::new_refusal(StatusCode::UNPROCESSABLE_ENTITY, format!("{status:?}"), message).with_outcome(outcome)
+        let cause = error.overload_cause().map(OverloadCause::name);
+        let convert_reply = |status: Status, message, outcome| Self {
+            cause,
+            outcome,
+            ..Self::new_refusal(StatusCode::UNPROCESSABLE_ENTITY, format!("{status:?}"), message)
         };
         match error {
             ClientError::Rejected { status, message } => convert_reply(status, message, Outcome::Rejected),
@@ -116,5 +129,20 @@ impl IntoResponse for ApiError {
             response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
         }
         response
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refusal_names_its_cause_as_the_description_lists_it() {
+        let convert_error = |status, message: String| json!(ApiError::from(ClientError::Rejected { status, message }));
+        let causes = OverloadCause::list_causes()
+            .map(|cause| convert_error(Status::Overloaded, format!("{cause}: text"))["cause"].take());
+        let description: serde_json::Value = serde_json::from_str(include_str!("../openapi.json")).unwrap();
+        assert_eq!(json!(Vec::from_iter(causes)), description["components"]["schemas"]["OverloadCause"]["enum"]);
+        assert!(convert_error(Status::Forbidden, OverloadCause::FlowQueue.to_string()).get("cause").is_none());
     }
 }

@@ -51,11 +51,17 @@ impl Throttle {
         mean.log_open_us += weight * (log_open_us - mean.log_open_us);
     }
 
+    /// Returns the window of the session that has received `advice`, or `None` if it may call at any time.
+    #[inline]
+    pub fn get_window(&self, advice: &SessionAdvice, now: Timestamp) -> Option<AdmissionWindow> {
+        let scopes = advice.scopes.iter().filter(|(_, expiry)| now < *expiry);
+        let open_us = scopes.map(|(account, _)| self.windows[account].log_open_us.exp().ceil() as u32).min()?;
+        (u64::from(open_us) < AdmissionWindow::PERIOD_US).then_some(AdmissionWindow { open_us })
+    }
+
     /// Returns whether the session that has received `advice` may send an ordinary call.
     #[inline]
     pub fn is_open(&self, advice: &SessionAdvice, now: Timestamp) -> bool {
-        advice.scopes.iter().filter(|(_, expiry)| now < *expiry).all(|(account, _)| {
-            AdmissionWindow { open_us: self.windows[account].log_open_us.exp().ceil() as u32 }.contains(now.0)
-        })
+        self.get_window(advice, now).is_none_or(|window| window.contains(now.0))
     }
 }

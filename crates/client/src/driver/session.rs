@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use kenvat_protocol::client::Party;
 use kenvat_protocol::session::{
-    Command, Event, EventKind, ROOT_SLOT, ReceivedReference, SessionCredential, SessionKey,
+    AdmissionWindow, Command, Event, EventKind, ROOT_SLOT, ReceivedReference, SessionCredential, SessionKey,
 };
 use kenvat_protocol::{Timestamp, TokenHash, VatId};
 use serde::{Deserialize, Serialize};
@@ -200,6 +200,12 @@ impl Session {
     /// See [`SessionState::measure_buffered_bytes`].
     pub fn measure_buffered_bytes(&self) -> usize {
         self.read_state(SessionState::measure_buffered_bytes)
+    }
+
+    /// Returns the window outside which ordinary calls are refused, while the cluster advises one. It does not apply to
+    /// numbered commands, so their caller should apply it before it numbers a call.
+    pub fn get_admission_window(&self) -> Option<AdmissionWindow> {
+        self.update_table(|table, now| table.get_admission_window(self.id(), now))
     }
 
     /// Returns the account and the token of a session that has been resumed or synchronized.

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kenvat_protocol::session::{
-    Command, Event, EventKind, MAX_BUILT_IN_PAYLOAD_BYTES, MAX_FENCED_SEQUENCE_COUNT, SessionCredential, SessionKey,
-    SessionRequest, SessionResponse,
+    AdmissionWindow, Command, Event, EventKind, MAX_BUILT_IN_PAYLOAD_BYTES, MAX_FENCED_SEQUENCE_COUNT,
+    SessionCredential, SessionKey, SessionRequest, SessionResponse,
 };
 use kenvat_protocol::{HashMap, ShardId, Status, Timestamp, Token, VatId};
 
@@ -120,6 +120,11 @@ impl<T> SessionTable<T> {
 
     pub fn get_session(&self, session: VatId) -> Option<&SessionState<T>> {
         self.sessions.get(&session).map(Box::as_ref)
+    }
+
+    /// Returns the window outside which [`Self::submit_command`] refuses the session's ordinary calls.
+    pub fn get_admission_window(&self, session: VatId, now: Timestamp) -> Option<AdmissionWindow> {
+        self.throttle.get_window(&self.sessions.get(&session)?.advice, now)
     }
 
     /// Starts to open a session, and returns the `request_id` of its event. `key` must be random.

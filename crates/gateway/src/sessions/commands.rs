@@ -37,6 +37,8 @@ struct CommandBody {
     target: Slot,
     method: Option<String>,
     arguments: Option<Vec<Value>>,
+    #[serde(default)]
+    urgent: bool,
     attenuate: Option<Restriction>,
     drop: Option<Vec<Slot>>,
     #[serde(default)]
@@ -102,14 +104,14 @@ pub fn parse_command(body: &[u8]) -> ApiResult<Command> {
     if body.len() > MAX_UNCHECKED_BODY_BYTES {
         check_limit("size in bytes of the parsed objects and arrays", estimate_tree_bytes(body), MAX_TREE_BYTES)?;
     }
-    let CommandBody { target: Slot(slot), method, arguments, attenuate, drop, fence } = parse_body(body)?;
+    let CommandBody { target: Slot(slot), method, arguments, urgent, attenuate, drop, fence } = parse_body(body)?;
     match (method, arguments, attenuate, drop, fence) {
         (Some(method), arguments, None, None, false) => {
             let arguments = encode_json(&Value::Array(arguments.unwrap_or_default()));
             let Arguments { payload, handles } = arguments.map_err(ApiError::new_invalid_request)?;
             check_limit("method name length", method.len(), MAX_METHOD_BYTES)?;
             check_limit("payload size", payload.len(), MAX_BUILT_IN_PAYLOAD_BYTES)?;
-            Ok(Command::Call { target_slot: slot, method, payload, handles, is_urgent: false })
+            Ok(Command::Call { target_slot: slot, method, payload, handles, is_urgent: urgent })
         }
         (None, None, Some(Restriction { methods, expiry_us }), None, false) => {
             check_limit("method count", methods.as_ref().map_or(0, Vec::len), MAX_RESTRICTION_METHOD_COUNT)?;
@@ -190,6 +192,14 @@ mod tests {
             allocation_counter::measure(|| _ = parse_batch(body.as_bytes())).bytes_max
         });
         assert!(peak_sizes.iter().all(|&peak_bytes| peak_bytes < MAX_PEAK_BYTES), "{peak_sizes:?}");
+    }
+
+    #[test]
+    fn call_is_urgent_only_on_request() {
+        for (field, expected_flag) in [("", false), (r#","urgent":true"#, true)] {
+            let command = parse_command(format!(r#"{{"method":"cancel_offer"{field}}}"#).as_bytes()).unwrap();
+            assert!(matches!(command, Command::Call { is_urgent, .. } if is_urgent == expected_flag));
+        }
     }
 
     #[test]

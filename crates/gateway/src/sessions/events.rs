@@ -4,7 +4,8 @@ use axum::http::StatusCode;
 use kenvat_client::json::{convert_bytes, convert_integer, decode_json_text};
 use kenvat_client::{ClientError, Session};
 use kenvat_protocol::Status;
-use kenvat_protocol::session::{Event, EventKind};
+use kenvat_protocol::session::{AdmissionWindow, Event, EventKind};
+use kenvat_protocol::throttle::ADVICE_LIFETIME;
 use serde::Serialize;
 use serde_json::Value;
 use serde_json::value::RawValue;
@@ -41,6 +42,28 @@ pub struct EventBody {
 pub struct EventPage {
     events: Vec<EventBody>,
     admitted_sequence: u64,
+}
+
+/// An answer with the cluster's current advice on load shedding, if there is any.
+#[derive(Serialize)]
+pub struct Advised<T> {
+    #[serde(flatten)]
+    pub answer: T,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub admission_window: Option<WindowBody>,
+}
+
+#[derive(Serialize)]
+pub struct WindowBody {
+    open_us: u32,
+    period_us: u64,
+    lifetime_ms: u64,
+}
+
+impl From<AdmissionWindow> for WindowBody {
+    fn from(AdmissionWindow { open_us }: AdmissionWindow) -> Self {
+        Self { open_us, period_us: AdmissionWindow::PERIOD_US, lifetime_ms: ADVICE_LIFETIME.as_millis() as u64 }
+    }
 }
 
 impl EventBody {
@@ -118,6 +141,18 @@ mod tests {
             let peak_bytes = allocation_counter::measure(|| assert!(EventBody::new(event).result.is_some())).bytes_max;
             assert!(peak_bytes < 64 << 20, "{peak_bytes} bytes for items of {} bytes", item.len());
         }
+    }
+
+    #[test]
+    fn advice_is_a_further_field_of_an_answer() {
+        let kind = EventKind::Reply { sequence: 2, status: Status::Ok as u32 };
+        let answer =
+            EventBody::new(Event { index: 1, kind, payload: vec![0x81, 7].into(), references: Default::default() });
+        let admission_window = Some(AdmissionWindow { open_us: 900 }.into());
+        assert_eq!(
+            serde_json::to_string(&Advised { answer, admission_window }).unwrap(),
+            r#"{"index":1,"sequence":2,"result":[7],"admission_window":{"open_us":900,"period_us":50000,"lifetime_ms":300}}"#
+        );
     }
 
     #[test]

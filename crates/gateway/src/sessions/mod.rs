@@ -23,7 +23,7 @@ use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
 use self::commands::{Sequence, parse_batch, parse_command};
-use self::events::{EventBody, EventPage, is_full_page, list_page_events, measure_event};
+use self::events::{Advised, EventBody, EventPage, is_full_page, list_page_events, measure_event};
 use crate::SharedState;
 use crate::body::{RequestBody, build_json_response};
 use crate::cluster::{CLUSTER_TIMEOUT, SessionLease};
@@ -142,10 +142,11 @@ impl SessionRequest {
             None => Ok((StatusCode::ACCEPTED, Json(json!({ "sequence": sequence }))).into_response()),
             Some(None) => Ok(StatusCode::NO_CONTENT.into_response()),
             Some(Some(event)) => {
-                let size_bytes = measure_event(&event);
+                let (size_bytes, admission_window) =
+                    (measure_event(&event), session.get_admission_window().map(Into::into));
                 let build_response = move || {
-                    let body = EventBody::new(event);
-                    build_json_response(body.get_http_status(), &body)
+                    let answer = EventBody::new(event);
+                    build_json_response(answer.get_http_status(), &Advised { answer, admission_window })
                 };
                 self.run_conversion(size_bytes, build_response).await
             }
@@ -156,8 +157,14 @@ impl SessionRequest {
         let (events, admitted_sequence) =
             (list_page_events(session, after_index), session.position().admitted_sequence);
         let size_bytes = events.iter().map(measure_event).sum();
-        self.run_conversion(size_bytes, move || build_json_response(status, &EventPage::new(events, admitted_sequence)))
-            .await
+        let admission_window = session.get_admission_window().map(Into::into);
+        let build_response = move || {
+            build_json_response(
+                status,
+                &Advised { answer: EventPage::new(events, admitted_sequence), admission_window },
+            )
+        };
+        self.run_conversion(size_bytes, build_response).await
     }
 
     async fn parse_body<T: Send + 'static>(&self, body: RequestBody, parse: fn(&[u8]) -> ApiResult<T>) -> ApiResult<T> {
