@@ -83,7 +83,8 @@ current figures.
 | [grid-routing](grid-routing.md) | Routing and pacing on many machines |
 | [column-gateway-fallback](column-gateway-fallback.md) | When a client leaves its entry worker |
 | [client-failure-detection](client-failure-detection.md) | How a client notices a failover |
-| [http-gateway](http-gateway.md) | Exactly-once calls over HTTP |
+| [http-gateway](http-gateway.md) | Exactly-once calls over HTTP, and its shared pools |
+| [session-placement](session-placement.md) | The short path for an ordinary account |
 
 ## Speed
 

@@ -97,3 +97,14 @@ Each level of nesting copied, and for maps parsed, the text of the levels below:
 needs a map's form before its values, and skipping the values to find it is again depth times size. A first pass now records where each
 item ends, in 4 bytes per input byte. The same reply takes 0.13 s in a test build, and `cost_tests.rs` holds every route to 160 allocated
 bytes per input byte. The worst are 131 for nested objects in a request, and 122 for a map with repeated keys in a reply.
+
+## Swaps through HTTP
+
+`bench swap --http` cost 1.58 times the CPU time of the Rust client's path, at 1.05 times its p50 ([figures](session-placement.md)). At one
+call per request, the cost is per request: 38% of the gateway's samples were in the kernel and over 20% in the allocator, while no
+function of the JSON parser had 1%. A pipelining client also polls after every page, and each such poll sent a `Resume` to the shard in case another node had
+taken the events. A poll that continues at once, exactly where this node's last answer ended, now skips it. Its gain was not measured by
+itself. A long-lived stream of events would remove the polls altogether, and was not built.
+
+A node cannot shed a numbered command on the cluster's advice: an earlier attempt may have been admitted through another node. It passes
+the window on, and the client refuses a call before it gives it a number.

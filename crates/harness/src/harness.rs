@@ -29,7 +29,7 @@ pub struct PendingCall {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SpawnOptions {
     pub is_upgradable: bool,
-    /// `None` places vats on the shards in rotation.
+    /// `None` places an account's first vat on its home's shard, and later ones on the shards in rotation.
     pub shard: Option<ShardId>,
 }
 

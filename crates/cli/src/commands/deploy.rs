@@ -30,7 +30,7 @@ pub struct Arguments {
     /// Publish the root object in the directory, where every account can call it
     #[arg(long)]
     publish: bool,
-    /// Shard for the vat [default: the shards in rotation]
+    /// Shard for the vat [default: the home's shard for the account's first vat, then the shards in rotation]
     #[arg(long)]
     shard: Option<u32>,
     #[command(flatten)]

@@ -58,7 +58,7 @@ pub struct SpawnOptions<'a> {
     /// A tuple of start arguments.
     pub arguments: Option<&'a (dyn Encode + Sync)>,
     pub upgradable: bool,
-    /// `None` places vats on the shards in rotation.
+    /// `None` places an account's first vat on its home's shard, and later ones on the shards in rotation.
     pub shard: Option<u32>,
 }
 

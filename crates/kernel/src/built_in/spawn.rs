@@ -91,6 +91,15 @@ impl BuiltInObjects<'_, '_> {
         ShardId(self.services.placement_cursor)
     }
 
+    /// An account's first vat joins its home and its sessions, since an end user's only contract is the one that they
+    /// call. Homes are placed in rotation too, and the account's rotation continues from here, so vats still spread evenly.
+    fn choose_contract_shard(&mut self, vat_count: u64) -> ShardId {
+        if vat_count == 1 {
+            self.services.placement_cursor = self.services.shard.0 - 1;
+        }
+        self.choose_shard()
+    }
+
     /// Schedules the first turn of a vat that its home has reserved. `code` is the outcome of storing its module.
     pub(super) fn start_vat(
         &mut self,
@@ -141,7 +150,7 @@ pub fn spawn_contract(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> 
     let account = call.owner_account();
     let parameters = VatParameters { account, is_upgradable: is_upgradable.unwrap_or(false), arguments };
     let record = objects.reserve_vat(&parameters)?;
-    let shard = shard.unwrap_or_else(|| objects.choose_shard());
+    let shard = shard.unwrap_or_else(|| objects.choose_contract_shard(record.vat_count));
     objects.share_quotas(account, shard)?;
     let outcome = objects.send_code(call, account, code, shard, CodeUse::Spawn(parameters))?;
     objects.save_account(account, &record);

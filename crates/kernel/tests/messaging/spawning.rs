@@ -41,6 +41,22 @@ fn spawns_are_even_and_ship_the_module_once_per_shard() {
 }
 
 #[test]
+fn first_contract_of_an_account_is_on_the_shard_of_its_sessions() {
+    let mut harness = Harness::default();
+    let mut counts_by_shard = BTreeMap::<_, u32>::new();
+    for index in 0..6 {
+        let home = harness.create_account(&format!("user-{index}"));
+        let shards = [(); 2].map(|()| {
+            let root = harness.spawn(home, SEQUENCE_CHECKER, &NoArguments).unwrap().root;
+            harness.get_vat_id(root).shard()
+        });
+        assert!(shards[0] == harness.get_vat_id(home).shard() && shards[1] != shards[0], "{shards:?}");
+        shards.into_iter().for_each(|shard| *counts_by_shard.entry(shard).or_default() += 1);
+    }
+    assert_eq!(counts_by_shard.into_values().collect::<Vec<_>>(), [4; 3]);
+}
+
+#[test]
 fn ledger_is_placed_on_the_shard_of_its_policy() {
     let mut harness = Harness::default();
     let home = harness.create_account("alice");

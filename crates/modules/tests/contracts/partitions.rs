@@ -179,6 +179,8 @@ fn run_random_calls(partition_count: u32, seed: u8) -> Vec<Option<Data>> {
     }));
     let mut results = Vec::from_iter(calls.into_iter().map(|call| market.wait_for_reply(call)));
     results.extend([purse, local_purse, payee, payer].map(|purse| market.call(purse, "get_balance", &NoArguments)));
+    // A crash resets the counters of turns, so none may come between the audit and their check.
+    market.cluster().set_faults(Faults::default());
     market.audit_ledger(ledger);
     market.assert_no_turn_failed();
     results.into_iter().map(Result::ok).collect()
