@@ -97,3 +97,25 @@ One log for each node. In the C program of [background-disk-writes.md](backgroun
 millisecond took 0.3 ms each, and 24 logs with 16 KiB took 1.1 ms. Log threads also take an eighth of all CPU at 60,000 swaps/s.
 It would undo [shared-nothing-workers.md](shared-nothing-workers.md). Asynchronous I/O was not tried either: Linux runs its syncs on
 kernel threads, so it would save about what syncs on the worker's thread did.
+
+## Output from the follower with the second copy
+
+The idea is that a follower sends a batch's messages as soon as its own copy is durable, instead of acknowledging and letting the leader
+send them. It was analyzed and not built, and nothing below was measured on a fleet.
+
+- A follower does not know that its copy is the second, because the leader sends an entry before its own sync. Either the leader syncs first,
+  which costs a sync and an iteration, or it sends a second frame per batch, at 125 to 225 µs of CPU time on a small machine.
+- With that frame, a commit saves the acknowledgment's way back and the leader's wait for its next iteration. At a round trip of 2 ms and a period of
+  1 ms, that is about 1.5 to 2 ms of a commit's 8. Five commits then save 8 to 10 ms of a swap's 130.
+- Credit, sequence positions and client connections are soft state of the leader's kernel. Each append would have to carry its finished packets,
+  which nearly doubles the bytes of every message on that link, and the leader would still send them again after a loss.
+
+That is a gain of under 8% in latency for more CPU time, on machines whose latency already comes from waiting for the CPU.
+
+## The cost of Raft
+
+`perf` of three nodes with two workers at 12,000 swaps/s, in the `dev` profile, gave the `raft` and replication crates 2.8% of the nodes' CPU time,
+and no function of theirs more than 0.2%. Storage had 3.6%, of which 2.2% were flushes, and Linux 33%. Replacing the `raft` crate could therefore
+gain 1 to 2% at most, so it stays. What a paced commit costs is its frames, syncs and wake-ups.
+
+Applying an entry compared it byte by byte with its own cached copy, which had taken 0.6% in an earlier profile. It now compares their addresses.
