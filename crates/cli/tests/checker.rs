@@ -12,7 +12,7 @@ use kenvat_local_cluster::{LocalCluster, LocalClusterOptions};
 #[test]
 fn history_under_faults_has_no_violation() -> anyhow::Result<()> {
     use FaultKind::*;
-    assert_no_violation(3, vec![KillAll, Pause, Partition, Rollback, FlipBits])
+    assert_no_violation(3, vec![KillAll, Pause, Partition, Rollback, FlipBits, DuplicateNode])
 }
 
 #[test]

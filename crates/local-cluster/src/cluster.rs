@@ -205,13 +205,19 @@ impl LocalCluster {
         if slot.process.is_some() {
             return Ok(());
         }
-        let mut command = build_command(&["node", "--supervised"], &self.options, &self.layout, node_index);
-        command.arg("--config").arg(self.layout.configuration_path());
+        let mut command = self.build_node_command(node_index, &self.get_data_directory(node_index))?;
         command.arg("--http-listen-address").arg(self.layout.http_addresses[node_index].to_string());
-        command.arg("--join-token-file").arg(self.layout.credentials_directory().join("join-token"));
-        command.stderr(File::options().create(true).append(true).open(self.get_log_path(node_index))?);
         slot.process = Some(NodeProcess::spawn(command, &fault_settings)?);
         Ok(())
+    }
+
+    pub(crate) fn build_node_command(&self, node_index: usize, data_directory: &Path) -> Result<Command> {
+        let mut command = build_command(&["node", "--supervised"], &self.options, &self.layout, node_index);
+        command.arg("--data-directory").arg(data_directory);
+        command.arg("--config").arg(self.layout.configuration_path());
+        command.arg("--join-token-file").arg(self.layout.credentials_directory().join("join-token"));
+        command.stderr(File::options().create(true).append(true).open(self.get_log_path(node_index))?);
+        Ok(command)
     }
 
     /// Waits until every started node has been ready since its start.
@@ -276,7 +282,7 @@ impl LocalCluster {
         Ok(slot.with_context(|| format!("node index {node_index} is outside 0..{}", self.node_count()))?.lock())
     }
 
-    fn poll_node(
+    pub(crate) fn poll_node(
         &self,
         node_index: usize,
         expected_state: &str,
@@ -304,6 +310,7 @@ impl LocalCluster {
 
 fn create_cluster(options: &LocalClusterOptions, layout: &Layout) -> Result<()> {
     let mut command = build_command(&["cluster", "create"], options, layout, 0);
+    command.arg("--data-directory").arg(layout.get_node_path(0, ""));
     command.arg("--nodes").arg(options.node_count.to_string());
     command.arg("--output-directory").arg(layout.credentials_directory());
     if let Some(location) = &options.restore_location {
@@ -322,7 +329,6 @@ fn create_cluster(options: &LocalClusterOptions, layout: &Layout) -> Result<()> 
 fn build_command(subcommand: &[&str], options: &LocalClusterOptions, layout: &Layout, node_index: usize) -> Command {
     let mut command = Command::new(&options.binary);
     command.args(subcommand).env_remove("KENVAT_JOIN_TOKEN");
-    command.arg("--data-directory").arg(layout.get_node_path(node_index, ""));
     command.arg("--address").arg(layout.addresses[node_index].to_string());
     command.arg("--machine").arg(format!("local-{node_index}"));
     for seed in layout.addresses.iter().take(SEED_COUNT) {

@@ -7,7 +7,9 @@ pub mod control_pipe;
 mod faults;
 mod layout;
 mod node_process;
+mod replacement;
 
 pub use cluster::{LocalCluster, LocalClusterOptions};
 pub use faults::PartitionId;
 pub use layout::ADMIN_PROFILE_PATH;
+pub use replacement::Replacement;

@@ -47,6 +47,8 @@ pub enum FaultKind {
     ReplaceNode,
     /// A node is wiped and declared lost, and joins as a new one.
     LoseNode,
+    /// A node hangs and is replaced, and its first process resumes while another node is paused.
+    DuplicateNode,
     /// One of the two rolling restarts that replace the join token.
     JoinToken,
 }
@@ -55,12 +57,18 @@ impl FaultKind {
     fn is_data_loss(self) -> bool {
         matches!(
             self,
-            Self::Wipe | Self::Rollback | Self::FlipBits | Self::TruncateFile | Self::DeleteFile | Self::LoseNode
+            Self::Wipe
+                | Self::Rollback
+                | Self::FlipBits
+                | Self::TruncateFile
+                | Self::DeleteFile
+                | Self::LoseNode
+                | Self::DuplicateNode
         )
     }
 
     fn is_procedure(self) -> bool {
-        self.needs_spare_node() || matches!(self, Self::AddShard | Self::JoinToken)
+        self.needs_spare_node() || matches!(self, Self::AddShard | Self::JoinToken | Self::DuplicateNode)
     }
 
     fn needs_spare_node(self) -> bool {

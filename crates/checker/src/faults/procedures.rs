@@ -1,6 +1,7 @@
 //! Membership changes and rotations of the join token. One at a time stays in progress during the following faults.
 
 use anyhow::{Context, Result};
+use rand::Rng;
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
@@ -22,7 +23,7 @@ impl FaultInjector<'_> {
 
     /// No fault may be in effect, because this completes the previous procedure.
     pub(super) fn start_procedure(&mut self, kind: FaultKind) -> Result<()> {
-        if self.procedure.is_some() {
+        if self.procedure.is_some() || kind == FaultKind::DuplicateNode {
             self.wait_for_recovery()?;
         }
         let (operator, node_indexes) = (self.operator.clone(), self.choose_nodes(kind));
@@ -40,6 +41,10 @@ impl FaultInjector<'_> {
                     tokio::time::sleep(delay).await;
                     operator.declare_lost(node).await
                 }))
+            }
+            FaultKind::DuplicateNode => {
+                self.duplicate_node(node_indexes[0])?;
+                None
             }
             _ => {
                 self.join_tokens.install_next_token()?;
@@ -68,6 +73,19 @@ impl FaultInjector<'_> {
         }
         self.recorder.write_entry(Entry::FaultEnded(format!("{kind:?}")));
         Ok(())
+    }
+
+    fn duplicate_node(&mut self, node_index: usize) -> Result<()> {
+        let mut replacement = self.cluster.start_replacement(node_index)?;
+        self.sleep_up_to(1500);
+        let node_count = self.cluster.node_count();
+        let paused_index = (node_index + self.random.random_range(1..node_count)) % node_count;
+        self.cluster.pause_node(paused_index)?;
+        self.cluster.resume_replaced_node(&mut replacement)?;
+        self.sleep_up_to(1000);
+        self.cluster.resume_node(paused_index)?;
+        self.has_damaged_file = false;
+        self.cluster.adopt_replacement(replacement)
     }
 
     fn restart_gracefully(&self, node_index: usize) -> Result<()> {

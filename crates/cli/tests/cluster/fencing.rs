@@ -6,29 +6,17 @@ use anyhow::Result;
 use kenvat_modules::COUNTER;
 use serde_json::json;
 
-use crate::fixture::{Fixture, ProcessGuard, RunCommand, build_command, call_method, wait_until};
+use crate::fixture::{Fixture, RunCommand, build_command, call_method, wait_until};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn replaced_process_exits_and_its_directory_does_not_start_again() -> Result<()> {
     let fixture = Fixture::start(3).await?;
     let (cluster, counter) = (&fixture.cluster, fixture.spawn_vat(COUNTER, None).await?);
     assert_eq!(call_method(&counter, "add", json!([1])).await?, 1);
-    cluster.pause_node(2)?;
-
-    // The replacement cannot listen at the paused node's address, so it has only the links that it dials.
-    let identity = fs::read(cluster.get_data_directory(2).join("identity"))?;
-    fs::create_dir(cluster.directory().join("replacement"))?;
-    fs::write(cluster.directory().join("replacement/identity"), identity)?;
-    let arguments = "node --data-directory replacement --listen-address 127.0.0.1:0 --http-listen-address 127.0.0.1:0 \
-                     --join-token-file credentials/join-token";
-    let log_path = cluster.directory().join("replacement.log");
-    let mut replacement =
-        ProcessGuard(build_command(cluster.directory(), arguments).stderr(fs::File::create(&log_path)?).spawn()?);
-    wait_until(async || Ok(fs::read_to_string(&log_path)?.contains("is_ready=true"))).await?;
+    let mut replacement = cluster.start_replacement(2)?;
     assert_eq!(call_method(&counter, "add", json!([1])).await?, 2);
 
-    cluster.resume_node(2)?;
-    wait_until(async || Ok(cluster.get_exit_status(2).is_some())).await?;
+    cluster.resume_replaced_node(&mut replacement)?;
     assert!(fs::read_to_string(cluster.get_log_path(2))?.contains("this process is superseded"));
     let arguments = format!(
         "node --data-directory {} --join-token-file credentials/join-token",
@@ -36,7 +24,8 @@ async fn replaced_process_exits_and_its_directory_does_not_start_again() -> Resu
     );
     build_command(cluster.directory(), &arguments).assert_fails_with("this data directory is superseded");
     assert_eq!(call_method(&counter, "add", json!([1])).await?, 3);
-    assert_eq!(replacement.0.try_wait()?, None);
+    cluster.adopt_replacement(replacement)?;
+    fixture.wait_until_healthy()?;
     Ok(())
 }
 
