@@ -22,10 +22,13 @@ pub async fn inject_read_errors(simulation: &Simulation, duration: Duration) {
 }
 
 pub async fn fail_reads(simulation: &Simulation, node_indexes: &[usize], read_count: u64, duration: Duration) {
+    // A node may run on other disks by the end of the fault.
+    let mut disks = Vec::new();
     for &node_index in node_indexes {
         let cluster = &mut *simulation.cluster.borrow_mut();
         cluster.nodes[node_index].read_fault_count += 1;
         cluster.nodes[node_index].had_read_fault = true;
+        disks.extend(cluster.nodes[node_index].disks.clone());
         cluster.nodes[node_index].disks.iter().for_each(|disk| disk.fail_next_reads(read_count));
         if cluster.random.random_ratio(2, 3) {
             cluster.stop_node(node_index, false);
@@ -36,6 +39,6 @@ pub async fn fail_reads(simulation: &Simulation, node_indexes: &[usize], read_co
         let cluster = &mut *simulation.cluster.borrow_mut();
         cluster.stop_node(node_index, false);
         cluster.nodes[node_index].read_fault_count -= 1;
-        cluster.nodes[node_index].disks.iter().for_each(|disk| disk.fail_next_reads(0));
     }
+    disks.iter().for_each(|disk| disk.fail_next_reads(0));
 }
