@@ -192,3 +192,18 @@ The out-of-memory killer ends every process that shares the memory, so that case
 A profile of the 220 ms after the election then showed half of the workers' time in sorting the memtable's prefixes, one cache miss
 after another. Touching 64 operations before decoding them took 400,000 operations from 214, 221 and 230 ms of CPU time to 96, 105
 and 105. In the following second, loading the cold modules took a third of the nodes' CPU time, on the job threads.
+
+On a quiet host, `--local-nodes 6 --scale 1 --rate 66500 --warmup-s 12 --duration-s 9` with a kill for 3 s ran alternately with and without the
+holder, in one build of 7269c87:
+
+| Holder | Kill to closed links, ms | Longest stall, ms | Unaffected p99, ms | Rejected |
+|---|---|---|---|---|
+| Without | about 120 to 150 | 716, 766, 663 | 180, 212, 243 | 642, 1,003, 2,290 |
+| With | about 0 | 584, none, 247 | 1,638, none, 168 | 6,768, none, 0 |
+
+The first column is inferred from the restart 3 s after the kill. The second run with the holder exceeded the benchmark's limit of 150 s, where the
+others took 134 to 143 s, and left no output. In the first, latency stayed high until the end, for an unknown reason. Every shard was serving within
+30 ms of the closed links, so most of the stall is the backlog in front of a cold leader, and on a quiet host the holder saves less than I expected.
+
+The probable cause of the rejections is that a sender excused a backlog only after its 200 ms timeout had fired, which these failovers are too quick
+for. A new term now excuses it too. That change has a unit test, but the run above was not repeated with it.

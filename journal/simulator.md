@@ -125,4 +125,8 @@ No seed broke one of the five promises, and two stalled.
   quorum. Excluding broken links from that check was rejected as less strict. A voter that the leader cannot reach is now
   demoted only if the remaining follower misses it too, whether or not it is outgoing. A longer timeout would only have moved the failure.
 
+Seeds 1,000 to 8,999 at 955078b, with duplicated nodes and unmounted disks, found that a worker could report to a removed control leader for good,
+so that repairs stopped. It now addresses another replica. Two findings were the simulator's errors: it destroyed a disk while another node was still
+rebuilding unreadable replicas, and it did not end a read fault on a disk that had been swapped out meanwhile.
+
 Earlier, seed 9969 met two faults in the single-fault check: a crash point that no recovery had reached was still armed. The check now disarms them.

@@ -196,6 +196,11 @@ impl Shard {
         self.services.vats.granted_bytes()
     }
 
+    /// Attributes the coming backlog of `peer` to its new leader's cold start, and not to overload.
+    pub fn handle_new_term(&mut self, peer: ShardId, now: Timestamp) {
+        self.services.router.transport.channels.handle_new_term(peer, now);
+    }
+
     /// Probes `peer` at once, because it has a new leader or route.
     pub fn handle_leader_change(&mut self, peer: ShardId, now: Timestamp) {
         self.services.router.transport.channels.handle_leader_change(peer, now);

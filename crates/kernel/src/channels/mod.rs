@@ -260,6 +260,11 @@ impl Channels {
         Ok(())
     }
 
+    /// A failover can be quicker than any timeout, and its new leader is slow nevertheless.
+    pub fn handle_new_term(&mut self, peer: ShardId, now: Timestamp) {
+        self.channels.get_mut(peer.0 as usize).into_iter().for_each(|channel| channel.sender.start_recovery(now));
+    }
+
     pub fn handle_leader_change(&mut self, peer: ShardId, now: Timestamp) {
         let Some(channel) = self.channels.get_mut(peer.0 as usize) else { return };
         channel.sender.handle_leader_change(now);

@@ -146,9 +146,13 @@ impl Sender {
         self.probe_deadline = now + PROBE_TIMEOUT;
     }
 
+    pub fn start_recovery(&mut self, now: Timestamp) {
+        self.recovery_end = now + RECOVERY_PERIOD;
+    }
+
     pub fn handle_leader_change(&mut self, now: Timestamp) {
         if std::mem::take(&mut self.has_timed_out) {
-            self.recovery_end = now + RECOVERY_PERIOD;
+            self.start_recovery(now);
         }
         if self.has_messages_in_flight() {
             self.due_probe = Some(ProbeCause::LeaderChange);

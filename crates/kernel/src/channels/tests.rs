@@ -496,6 +496,24 @@ fn backlog_of_a_failover_is_no_overload_until_the_recovery_period_ends() {
 }
 
 #[test]
+fn backlog_of_a_failover_without_a_timeout_is_no_overload() {
+    for is_new_term in [false, true] {
+        let (mut mesh, peer) = (Mesh::new(2), ShardId(1));
+        mesh.send_messages(0, 1, 100_000);
+        mesh.run_steps(5);
+        if is_new_term {
+            mesh.endpoints[0].channels.handle_new_term(peer, mesh.now);
+        }
+        mesh.endpoints[0].channels.handle_leader_change(peer, mesh.now);
+        for _ in 0..10 {
+            mesh.now = mesh.now + Duration::from_millis(50);
+            mesh.run_step();
+        }
+        assert_eq!(mesh.endpoints[0].channels.list_pressures(mesh.now).any(|pressure| pressure > 0), !is_new_term);
+    }
+}
+
+#[test]
 fn retires_only_acknowledged_records_early() {
     for (unreachable_index, expected_record_counts) in [(None, 1..100), (Some(1), 500..501)] {
         let mut mesh = Mesh { unreachable_index, ..Mesh::new(2) };
