@@ -65,6 +65,7 @@ current figures.
 |---|---|
 | [raft-integration](raft-integration.md) | What the `raft` crate decides, and what it does not |
 | [rejoin-rule](rejoin-rule.md) | How a replica with an old or empty disk returns |
+| [fencing](fencing.md) | How two processes of one node, resumed snapshots and two empty disks are kept from losing data |
 | [lagging-replicas](lagging-replicas.md) | Why a leader does not wait for a slow replica |
 | [recovery-latency](recovery-latency.md) | Standbys, catch-up rates and backlogs |
 | [cluster-time](cluster-time.md) | Why one wrong clock cannot move a shard's time |
