@@ -234,11 +234,6 @@ impl Worker {
         self.clients.remove_connection(connection);
     }
 
-    /// Returns whether the client has presented a valid token or session key.
-    pub fn is_client_authenticated(&self, connection: ConnectionId) -> bool {
-        self.clients.is_authenticated(connection)
-    }
-
     pub fn handle_disk_completion(&mut self, completion: DiskCompletion) -> Result<(), WorkerError> {
         Ok(self.storage.handle_completion(completion)?)
     }
