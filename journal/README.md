@@ -19,6 +19,7 @@ current figures.
 | [ledger-pools](ledger-pools.md) | What accounts without funds can take from a ledger |
 | [audit-results](audit-results.md) | Exact totals, stable pages, and audits during an outage |
 | [leak-recovery](leak-recovery.md) | Who revokes a mint or a purse, and how |
+| [native-escrow](native-escrow.md) | Why the escrow is native code, and how it stores offers |
 | [large-ledgers](large-ledgers.md) | Large bundles, audits and millions of open offers |
 
 ## Vats and accounts
@@ -94,6 +95,7 @@ current figures.
 | [baseline](baseline.md) | The commit with which later versions are compared |
 | [shared-nothing-workers](shared-nothing-workers.md) | Why each worker has its own log and sockets |
 | [loop-pacing](loop-pacing.md) | Why a worker limits its rate of iterations |
+| [early-replies](early-replies.md) | A ledger's reply ahead of the session's commit |
 | [commit-latency](commit-latency.md) | Where a commit waits |
 | [rounds](rounds.md) | Why loaded workers run their turns at the same instants |
 | [one-host-speed](one-host-speed.md) | The roofline and the profile of one host |
