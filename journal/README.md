@@ -98,6 +98,7 @@ current figures.
 | [early-replies](early-replies.md) | A ledger's reply ahead of the session's commit |
 | [commit-latency](commit-latency.md) | Where a commit waits |
 | [rounds](rounds.md) | Why loaded workers run their turns at the same instants |
+| [profile-guided-build](profile-guided-build.md) | How the release archive is optimized, and why `cargo install` is not |
 | [one-host-speed](one-host-speed.md) | The roofline and the profile of one host |
 | [allocator](allocator.md) | The allocator and huge pages |
 | [load-generator](load-generator.md) | How the benchmark creates load |

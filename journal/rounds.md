@@ -62,7 +62,8 @@ machine on which a commit fits, whereas no one period suits both a fast and a sl
 A worker uses rounds only from 15,000 turns/s. A limit on iterations would also catch a single sequential client, and make each of
 its calls wait. With a threshold of 10,000, 200 swaps in flight lost a quarter of their throughput.
 
-Saturated, rounds settled the same 51,000 swaps/s at 9,350 against 8,280 per CPU-second, in one pair of runs.
+At saturation rounds change little: 10,300 against 10,000 and 6,640 against 6,580 per CPU-second, as medians of eight phases on two
+machines, at equal latency.
 
 ## Not solved
 

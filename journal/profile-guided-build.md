@@ -1,0 +1,30 @@
+# The profile-guided build
+
+## Problem
+
+A swap's profile is flat: no function of the node takes more than a few percent, and a turn passes through dozens of them. That is
+the case in which inlining and code layout by measured frequency help most.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A committed profile, applied by `.cargo/config.toml` | Rejected. `cargo install --git` ignores that file, a stable Cargo has no other way to pass `-Cprofile-use`, and a profile matches only the compiler, dependencies and source that produced it. A stale one is ignored silently. |
+| Fat link-time optimization with one code generation unit | About 3% more swaps per CPU-second (below), for more than twice the build time. Not the default. |
+| Build, train and build again, in `scripts/build-optimized` | Chosen for the release archive. `cargo install` keeps thin link-time optimization. |
+
+The script trains on saturated swaps, light swaps and transfers, with a seed that no reported figure uses. It runs them on
+`kenvat dev` and ends the nodes with SIGTERM, because the benchmark's own cluster kills them before they write a profile.
+
+## A wrong guess
+
+The first version built the instrumented executable without link-time optimization and the final one with the fat kind, to save
+time. It gained -5% to +18% in six pairs of runs, with a median of 3%. Cargo hashes the profile's settings into every symbol, so
+the counters cannot have matched, and the compiler does not warn of that. Those runs therefore measure fat link-time optimization.
+
+## Result
+
+The executables of `cargo build --release` and of the script, both of commit `b31eaee`, ran
+`kenvat bench swap --local-nodes 3 --workers-per-node 1 --scale 0.01 --threads 1` saturated, at the same time, with their data in
+memory. The host was overloaded by other work, so single pairs mean little. The script's settled 0.85, 1.01, 1.16, 1.17, 1.28, 1.29,
+1.36 and 1.51 times as many swaps per CPU-second, with a median of 1.22.
