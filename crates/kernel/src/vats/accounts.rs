@@ -113,6 +113,8 @@ struct Account {
 /// A write-back cache that keeps every account it has read. Only the operator creates accounts, which bounds it.
 pub struct Accounts {
     default_quotas: Quotas,
+    /// No loaded account has a lower `fuel_per_second`.
+    min_fuel_per_second: u64,
     accounts: HashMap<AccountId, Account>,
     dirty_accounts: Vec<AccountId>,
     /// The accounts whose counters have changed, each after the time of the last batch before that.
@@ -132,6 +134,7 @@ impl Accounts {
         let (accounts, dirty_accounts) = Default::default();
         Self {
             default_quotas,
+            min_fuel_per_second: default_quotas.fuel_per_second,
             accounts,
             dirty_accounts,
             counted_accounts: VecDeque::new(),
@@ -156,7 +159,9 @@ impl Accounts {
     pub fn load_account(&mut self, account: AccountId, state: &mut dyn StateReader) -> Result<(), StateError> {
         if let Entry::Vacant(entry) = self.accounts.entry(account) {
             let stored = state.read_value(get_account_key(account))?.map(|value| decode_value(&value)).transpose()?;
-            let usage = &mut entry.insert(stored.unwrap_or_default()).usage;
+            let Account { usage, quotas, .. } = entry.insert(stored.unwrap_or_default());
+            self.min_fuel_per_second =
+                quotas.iter().map(|quotas| quotas.fuel_per_second).fold(self.min_fuel_per_second, u64::min);
             (usage.queued_message_count, usage.queued_reply_bytes) = (0, 0);
         }
         Ok(())
@@ -190,6 +195,11 @@ impl Accounts {
         }))
     }
 
+    /// Reads the account only if it has to. Most are far below their quota, and out of the cache.
+    pub fn exceeds_fuel_rate(&self, account: AccountId, fuel_per_second: u64) -> bool {
+        fuel_per_second > self.min_fuel_per_second && fuel_per_second > self.get_quotas(account).fuel_per_second
+    }
+
     pub fn get_usage(&self, account: AccountId) -> &Usage {
         &self.accounts[&account].usage
     }
@@ -201,6 +211,7 @@ impl Accounts {
     pub fn set_quotas(&mut self, account: AccountId, quotas: Quotas) {
         if *self.accounts[&account].quotas.as_deref().unwrap_or(&self.default_quotas) != quotas {
             self.modify_account(account).quotas = Some(Box::new(quotas));
+            self.min_fuel_per_second = self.min_fuel_per_second.min(quotas.fuel_per_second);
         }
     }
 

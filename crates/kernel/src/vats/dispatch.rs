@@ -38,7 +38,7 @@ impl Vats {
         let now = context.clock.now;
         let initial_load_count = self.shared.counters.load_count;
         let Shared { system_load, accounts, .. } = &mut self.shared;
-        system_load.update_rates(now, |account| accounts.get_quotas(account).fuel_per_second);
+        system_load.update_rates(now, |account, rate| accounts.exceeds_fuel_rate(account, rate));
         self.wake_vats(context)?;
         self.wake_draining_vats(context)?;
         if now >= self.shared.next_retry {

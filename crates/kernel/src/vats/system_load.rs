@@ -37,7 +37,7 @@ impl SystemLoad {
     }
 
     /// Call it before each slice.
-    pub fn update_rates(&mut self, now: Timestamp, get_fuel_per_second: impl Fn(AccountId) -> u64) {
+    pub fn update_rates(&mut self, now: Timestamp, exceeds_quota: impl Fn(AccountId, u64) -> bool) {
         let interval_count = ((now - self.updated_at).as_micros() / UPDATE_INTERVAL.as_micros()) as u64;
         if interval_count == 0 {
             return;
@@ -52,7 +52,7 @@ impl SystemLoad {
                 }
             }
             let rate = *fuel * RATE_FACTOR;
-            if rate > get_fuel_per_second(account) {
+            if exceeds_quota(account, rate) {
                 heavy_accounts.push(account);
             } else {
                 neighbor_rate += rate;
