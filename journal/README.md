@@ -100,6 +100,7 @@ current figures.
 | [rounds](rounds.md) | Why loaded workers run their turns at the same instants |
 | [profile-guided-build](profile-guided-build.md) | How the release archive is optimized, and why `cargo install` is not |
 | [one-host-speed](one-host-speed.md) | The roofline and the profile of one host |
+| [kernel-turn-cost](kernel-turn-cost.md) | What the kernel's side of a turn costs |
 | [allocator](allocator.md) | The allocator and huge pages |
 | [load-generator](load-generator.md) | How the benchmark creates load |
 

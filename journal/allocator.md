@@ -21,4 +21,5 @@ default of the same round.
 ## Choice
 
 Whole huge pages. Never returning memory gains another 0 to 7%, but keeps the peak of every burst resident for good. An
-operator with memory to spare can choose it with `MIMALLOC_PURGE_DELAY=-1`.
+operator with memory to spare can choose it with `MIMALLOC_PURGE_DELAY=-1`. Free memory is returned after 10 s
+([kernel-turn-cost.md](kernel-turn-cost.md#wrong-guesses)).
