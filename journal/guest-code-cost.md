@@ -58,6 +58,24 @@ instructions. Three runs of each, interleaved, on a shared host (3 nodes with 2 
 The gain is about 1% of the CPU, which the last column cannot resolve. A trace of every instruction of the agent's turn
 showed no further waste of that size.
 
+## The ledger's turns
+
+`profile_swap` gives the ledger's four turns about 6 µs, which is a twentieth of a swap. Times were within the noise of a loaded
+host, so the table has fuel. 4,000 of each figure is the fixed price of one message.
+
+| Ledger | `make_offer` | `pay` |
+|---|---|---|
+| 0.1.0 | 10,659 | 7,076 |
+| With partitions, separate pools and revocation | 11,246 | 7,194 |
+| `make_offer` builds no queued operation unless it must wait | 11,250 | 7,194 |
+| The checks and balance changes are inlined, without the previous row | 11,314 | 6,922 |
+| Both, which is kept | 10,074 | 6,922 |
+| Also testing for `make_offer` first in the dispatch | 10,102 | 6,950 |
+
+Neither change helps `make_offer` alone. The turns write 64 and 36 bytes of heap, against 56 and 32 before. Each has two or three
+host calls: the input, the message, and for an offer the account's quota, which the kernel can lower at any time. A cache of it was
+not built, because checking its age would cost the same call.
+
 ## What remains
 
 Reading and writing CBOR heads is about 30% of the remaining instructions, partly because Wasm has no byte-swap

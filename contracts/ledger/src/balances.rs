@@ -46,7 +46,7 @@ impl LedgerState {
     }
 
     /// Succeeds if [`Self::apply_debit`] can take `amount` from `source`.
-    #[inline]
+    #[inline(always)]
     pub fn check_debit(&self, source: Access, amount: &Amount) -> Result {
         if self.revocations.freeze_bits != 0 {
             return Err(self.revocations.create_freeze_error());
@@ -87,7 +87,7 @@ impl LedgerState {
     }
 
     /// Takes an amount that [`Self::check_debit`] accepted. The caller must credit or hold it in this turn.
-    #[inline]
+    #[inline(always)]
     pub fn apply_debit(&mut self, source: Access, amount: &Amount) {
         let purse = source.purse;
         if let Some(limit) = source.spending_facet.and_then(|facet| self.spending_limits.get_mut(facet)) {
@@ -110,7 +110,7 @@ impl LedgerState {
     }
 
     /// Adds an amount that was debited or held before. No balance can overflow, because none exceeds the supply.
-    #[inline]
+    #[inline(always)]
     pub fn apply_credit(&mut self, purse: PurseId, amount: &Amount) {
         match *amount {
             Amount::Units(unit_count) => {

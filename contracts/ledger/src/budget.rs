@@ -112,7 +112,7 @@ impl Budget {
     }
 
     /// Adds to an account's usage, unless that would exceed its quota or [`get_allowance`].
-    #[inline]
+    #[inline(always)]
     pub fn reserve_usage(&mut self, Caller { account, is_delegated }: Caller, pool: Pool, weight: u32) -> Result {
         let usage = self.usage_by_account.get_or_insert_with(account, Usage::default);
         let (quota, quota_usage) = match pool {
@@ -137,7 +137,7 @@ impl Budget {
         self.total_usage.0[pool as usize] += weight;
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn release_usage(&mut self, account: u64, pool: Pool, weight: u32) {
         if let Some(usage) = self.usage_by_account.get_mut(account) {
             usage.0[pool as usize] -= weight;

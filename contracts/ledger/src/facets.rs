@@ -114,7 +114,7 @@ fn check_facet(object_id: u64, facet: Facet) -> Result {
 }
 
 /// Returns the object id of an argument that points into any partition of this ledger, and permits `facet` and `method`.
-#[inline]
+#[inline(always)]
 fn resolve_argument(purse: &PurseRef, facet: Facet, method: &str) -> Result<u64> {
     let object_id = match get_direct_target(purse) {
         Some((vat, object_id)) if get_ledger_vat_id(vat) == get_ledger_vat_id(get_own_vat()) => object_id,
@@ -127,7 +127,7 @@ fn resolve_argument(purse: &PurseRef, facet: Facet, method: &str) -> Result<u64>
 
 /// Returns the purse that the destination of an offer names, unless the reference cannot receive. It may be closed.
 /// A revoked reference still receives the payout, so that revocation leaves the owner's open offers intact.
-#[inline]
+#[inline(always)]
 pub fn get_payee(destination: &PurseRef) -> Option<PurseId> {
     resolve_argument(destination, Facet::Deposit, "deposit").ok().map(get_record_id)
 }
@@ -152,7 +152,7 @@ pub fn get_source_object(source: &PurseRef) -> Result<u64> {
 
 impl LedgerState {
     /// Returns the purse behind an object that is either the full purse or its facet `facet`.
-    #[inline]
+    #[inline(always)]
     pub fn resolve_object(&self, object_id: u64, facet: Facet) -> Result<Access> {
         check_facet(object_id, facet)?;
         let mut access = Access { purse: get_record_id(object_id), spending_facet: None };
@@ -169,7 +169,7 @@ impl LedgerState {
     }
 
     /// Returns the purse that was called, if the call came through the full purse or `facet`.
-    #[inline]
+    #[inline(always)]
     pub fn resolve_target(&self, facet: Facet) -> Result<Access> {
         self.resolve_object(get_target_object(), facet)
     }

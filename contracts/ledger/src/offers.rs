@@ -64,6 +64,7 @@ impl OfferRequest {
 
 impl LedgerState {
     /// Funds an offer, and passes it to the escrow with the right to send its receipt.
+    #[inline(always)]
     pub fn create_hold(&mut self, caller: Caller, request: OfferRequest, reply: &mut Reply<Receipt>) -> Result {
         let OfferRequest { source, offer_key, agent, destination, terms } = request;
         let (account, escrow, offer_id) = (caller.account, get_escrow_vat_id(agent.get_vat()), self.last_offer_id + 1);

@@ -23,7 +23,7 @@ pub fn create_refund_receipt(amount: Amount, reason: &str) -> Receipt {
 }
 
 /// A receipt with items can be large, and must then use the reply window of the offer's `account`, not the agent's.
-#[inline]
+#[inline(always)]
 fn send_receipt(reply: &mut Reply<Receipt>, account: u64, receipt: Receipt) {
     if receipt.amount.items().is_empty() {
         reply.send_value(receipt);
@@ -34,7 +34,7 @@ fn send_receipt(reply: &mut Reply<Receipt>, account: u64, receipt: Receipt) {
 
 impl LedgerState {
     /// Removes a hold of the calling escrow, and returns its source, account and amount. The caller must credit all of it.
-    #[inline]
+    #[inline(always)]
     fn release_hold(&mut self, HoldKey(purse, offer_key): HoldKey) -> (Access, u64, Amount) {
         match self.purses[purse].offers.remove(offer_key) {
             Some(OfferEntry::Held(hold)) if hold.escrow == get_sender_vat() => {
@@ -47,7 +47,7 @@ impl LedgerState {
     }
 
     /// Credits a payout to `destination`, or to another purse of `account` if that is unusable.
-    #[inline]
+    #[inline(always)]
     pub fn credit_payout(&mut self, destination: Option<PurseId>, account: u64, amount: Amount) -> Receipt {
         let mut receipt = Receipt { outcome: Outcome::Paid, amount, change: None, reason: None, purse: None };
         let purse = match destination.filter(|&purse| self.purses.contains_purse(purse)) {

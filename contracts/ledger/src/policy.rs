@@ -90,10 +90,15 @@ fn create_policy_request(account: u64, operation: &Operation) -> Option<PolicyRe
 }
 
 impl LedgerState {
+    #[inline(always)]
+    pub fn has_nothing_to_await(&self) -> bool {
+        self.options.policy.is_none() && self.partition.in_flight.is_empty() && self.pending.operations.is_empty()
+    }
+
     /// Executes the caller's operation now, or once the policy and the purse's earlier operations allow it.
     #[inline(always)]
     pub fn submit_operation(&mut self, operation: Operation) {
-        if self.options.policy.is_none() && self.partition.in_flight.is_empty() && self.pending.operations.is_empty() {
+        if self.has_nothing_to_await() {
             self.execute_operation(Caller::from_sender(), operation);
         } else {
             self.enqueue_operation(Caller::from_sender(), operation);

@@ -113,6 +113,10 @@ impl Purse for LedgerState {
         ensure!(is_unused, InvalidArgument, "the purse already has an open offer with offer_key {}", { offer_key });
         let request = OfferRequest { source, offer_key, agent, destination, terms };
         request.check_arguments()?;
+        // Building an `Operation` would copy the request twice.
+        if self.has_nothing_to_await() {
+            return self.create_hold(Caller::from_sender(), request, reply);
+        }
         self.submit_operation(Operation::Offer(request, reply.take()));
         Ok(())
     }
