@@ -187,6 +187,7 @@ impl Meter {
         let methods = Vec::from_iter(methods.iter().map(String::as_str));
         let reference = market.attenuate(vat.root, Some(&methods), None).unwrap();
         let (ledger, vat_id) = (market.open_ledger(ITEMS), market.get_vat_id(vat.root).0);
+        let ledger_id = market.get_vat_id(ledger.mint).0;
         // Every listing and the log have a full page.
         for index in 1..=PAGE_ITEM_COUNT {
             market.start_call(home, "set_reference", &(create_name(index), reference));
@@ -213,7 +214,8 @@ impl Meter {
                     "token_hash" => Rc::new(create_hash(index)),
                     "label" => Rc::new("x".repeat(512)),
                     "reference" => Rc::new(if target == home { reference } else { administration }),
-                    "ledger" => Rc::new(ledger.mint),
+                    "ledger" if target == home => Rc::new(ledger.mint),
+                    "ledger" => Rc::new(ledger_id),
                     "module" => {
                         let module = create_module(serial as u8);
                         last_upload = CodeHash::from_code(&module.0);
