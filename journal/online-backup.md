@@ -56,3 +56,19 @@ backup accepts a restore.
 
 Sessions end by one write, the highest ended index. The expiry sweep deletes them afterwards, so a million sessions do not
 delay the start.
+
+## Under load
+
+The target was a backup under 60,000 swaps/s at scale 1 that rejects no swap and stalls none for over 500 ms. It is **not met**:
+three runs on one host rejected 17,762, 11 and 9,802 swaps, and their longest stalls were 702, 190 and 1,457 ms
+([figures](../docs/backup.md#under-load)). At scale 0.01 and 1,500 swaps/s, with a debug build, none was rejected and the longest
+stall was 74 ms.
+
+The cause is not measured. The script kept no timeline, and there was no run without a backup, so the figures do not even show
+that the backup caused the rejections. The next steps, in order:
+
+1. `RUN_BACKUP=0`, alternating with backups, and the timeline of rejections beside the start of the backup.
+2. If they fall at the hold: a held receiver acknowledges nothing, which flow control may take for congestion.
+3. If they are spread over the copy: the backup wrote and synced 110 to 170 MiB/s in parts of 8 MiB on the disk of all the logs.
+   Storage writes its own tables 256 KiB at a time for that reason. Workers also read cold tables on their own threads. Separate
+   the two with a backup to another disk, and with a lower `--max-worker-mib-per-s`.
