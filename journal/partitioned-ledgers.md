@@ -61,6 +61,19 @@ partition. Callers drive the scan, as before, so no timer does unpaid work.
 A shard reports the partitioned ledgers among its eight busiest vats. No move joins two partitions, unless the ledger has
 more of them than there are workers: with a partition on every shard, that rule would forbid every move.
 
+## Measurement
+
+`bench swap --local-nodes 3 --workers-per-node 4 --scale 0.05 --duration-s 8 --warmup-s 4 --hot-share 1`, saturated, alternating, on
+a 32-core host whose other load was 60 to 95. That load limits both rows, so they show a direction and not a ratio.
+
+| `--partitions` | Swaps/s | Rejected | Turns/s of the busiest vat | Seconds to fund a million purses |
+|---|---|---|---|---|
+| 1 | 8,956, 14,516, 9,500 | 2,440, 2,241, 1,881 | 19,636, 31,957, 20,538 | 10.4, 3.9, 6.5 |
+| 12 | 32,718, 15,830, 11,753 | 0 | 10,935, 5,210, 4,548 | 7.0, 6.2, 8.7 |
+
+The busiest vat runs 2.2 turns per settled swap without partitions, and 0.33 to 0.39 with 12. An earlier pair of runs, with three
+workers per node, gave 23,142 swaps/s and, with 8 partitions, 57,756. No run had a violation.
+
 ## Checks
 
 The models visit 1.9 million states for transfers and 61,000 for the audit. A test compares pipelined random calls with an
