@@ -46,6 +46,7 @@ current figures.
 |---|---|
 | [channel-storage](channel-storage.md) | How channels store messages and counters |
 | [flow-control](flow-control.md) | Credit between shards, and admission to a congested vat |
+| [account-credit](account-credit.md) | Why each account has its own window, and what each remaining rule gains |
 | [overload](overload.md) | Where an overloaded cluster refuses work |
 | [reopening-channels](reopening-channels.md) | How an operator resumes a stopped channel |
 

@@ -52,7 +52,7 @@ impl Timing {
         message_time: Duration::ZERO,
         time_per_million_fuel: Duration::ZERO,
     };
-    /// Hundreds of small machines, on which one ledger runs about 115,000 transfers per second.
+    /// Hundreds of small machines, on which one ledger runs about 110,000 transfers per second.
     pub const FLEET: Self = Self {
         hop_latency: Duration::from_millis(7),
         client_latency: Duration::from_millis(3),

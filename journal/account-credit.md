@@ -1,0 +1,101 @@
+# Credit per account
+
+[docs/flow-control.md](../docs/flow-control.md) describes the result. It replaces the notices of [flow-control](flow-control.md) and the
+[reply windows](reply-windows.md).
+
+## The problem
+
+On 200 machines, ten seconds of `--hostile` took the honest p99 from 194 ms to 19 s, and it kept rising after the attack. A channel is one
+queue for all accounts. A notice from a congested receiver arrived after the flood had been saved in 400 outboxes, and every honest message
+then waited behind it. No penalty can act earlier than that. The excess must never enter the channel.
+
+## The model
+
+`crates/harness/tests/fleet` runs the real kernel and contracts on 200 shards in virtual time, with a price for each turn, hop and commit. 800 honest
+accounts use one popular ledger at half of its capacity, and twenty others. One more sends 5,000 calls/s from a single vat, which
+catches designs that are fair only to the smallest accounts. The normal p99 is 53 to 55 ms.
+
+| Load of one account | p99 of the first second, then steady, ms | Honest calls refused | With notices, in the prototype of this model |
+|---|---|---|---|
+| Transfers at the popular ledger | 74, 74 | 0 | 5,717 ms; 17,700 refused |
+| Offers to a cheating agent | 76, 65 | 0 | 5,499 ms; 6,050 refused |
+| Urgent cancels of unused keys | 72, 70 | 0 | 4,007 ms; 22% refused |
+| 150,000 offers with one deadline | 89 | 0 | 3,113 ms, with 300,000 |
+| Offers through 20 ledgers to one shard | 77, 68 | 0 | |
+
+## What failed
+
+| Attempt | Result | Instead |
+|---|---|---|
+| Shedding by the mean wait of all messages | One hot ledger holds most waiting messages, so 21,610 calls to other ledgers were refused. So was the large honest account while its window grew. | The mean over channels, without the longest quarter. An account's own queues shed only that account. |
+| Max-min fair grants over all who ask | 800 light accounts each asked once, and left the large honest one almost nothing | Only accounts above a sixteenth of the budget divide it |
+| Half of the budget for a lone heavy account | 129 ms in the first second | A quarter: 74 ms |
+| Answering each request for a grant as it arrives | The first senders got the whole share. Eight colluding accounts: 977 ms. | All requests of a slice are recorded first, and a grant at most quadruples a window |
+| Rounding a window up to whole messages | An account with 200 tiny windows got far more than its share. Eight colluders got 2,060 calls of the large honest account refused. | Rounding down, and a second of waiting in an account's own queue: none refused |
+| A stop that first holds messages, and refuses only when it is old | The flow stopped and resumed in turns, so it never refused, and its queue grew without a bound | A stop refuses at once, except urgent calls |
+| 32 expiries per quantum | Each quantum overdrew the flow by too much | 8 |
+
+## Messages that were lost
+
+Two losses had one cause: the receiver gave up on a message that had been saved.
+
+- A turn that failed only because a nearly full disk had lowered a quota consumed its input. It is now `Postponed`: undone, with its input kept, whether
+  that is a call, a reply or a timer. Failing calls that have a reply would have been safe, but their callers could not tell it from the contract's own fault.
+- A full session dropped a ledger's notification. Notifications are now always saved, and the session stops the flow, which refuses the transfers that
+  would cause more. A contract's one-way call that is still refused is reported in the sender's log.
+
+`Abandoned` for a large result went the same way. The turn that would exceed the caller's space is postponed, so the result is never computed and lost.
+
+## Each rule, disabled in turn
+
+Deleted outright: notices, slow start, reply windows and their releases, the outbox's shares per account, the choice of heavy accounts and harmless
+calls for shedding, `max_client_backlog`, owner congestion, `escrow_behind`, and the match of the name `cancel_offer`.
+
+37 rules and penalties remained, which is **not** under half of the former number. Each was disabled by itself at 045c873. The tests are the kernel's, the
+contracts' and the model's. The benchmark is one run with and one without the rule, on one eight-core machine that held three nodes and the generator, with every
+hostile behavior at half of capacity. Its figures with the rule vary from 0 to 916 rejected swaps, so only large differences count.
+
+| Rule | Without it |
+|---|---|
+| Windows | 12 tests fail. One second into a flood, the model's popular ledger completes 300 to 8,000 honest calls/s, not 50,000. |
+| Grants | Every scenario of the model fails. The large honest account completes about 200 of its 5,000 calls/s. |
+| At most a quarter for one account | Five scenarios fail, with a p99 of 88 to 136 ms |
+| Growth of the grant budget; of channel credit; unlimited loopback credit | One unit test each. Without the last two, the benchmark rejects 6,778, not 0. |
+| Waiting time of a flow | Three floods in the model are never refused, or get honest calls refused |
+| Postponed expiries | 721 ms, and 4,716 refused in one second |
+| Postponed ledger calls | 169 ms |
+| Waiting time of a request; less input while behind; shedding of all; of one account | One or two overload tests each |
+| Fair request queue; excused outage | Their unit tests |
+| Space for a result; a session's stop; a built-in object's stop; long ledger turns | One to three tests of a bound each |
+| Queue quota; its restricted half; the owner's quota; the reply quota; the inbox share | One or two tests each |
+| Long-turn penalty | Two tests. The benchmark's p99 goes from 766 to 2,818 ms. |
+| Effect penalty | The model's flood of offers. Rejected: 138 to 9,182. |
+| Byte penalty | One test. p99: 360 to 3,080 ms. |
+| Ledger penalty | One test. Rejected: 0 to 2,214. |
+| Factors on a busy worker | One test. Rejected: 295 to 26,764. |
+| Throttled fuel | One test. Rejected: 916 to 13,091. |
+| Shared penalties | Three tests. Rejected: 0 to 56,163. |
+| Failure penalty | Two tests. The benchmark timed out. |
+| Prepayment of system turns | No test. p99: 214 to 475 ms, which is within the noise. |
+| Halved windows over the rate | No test, and no worse in the benchmark. It is the only limit on a client's calls to a ledger, and was not tried under such a flood alone. |
+| Size of a queue; refusal behind unconsumed replies | No test. They bound disk use, and need tests. |
+| Waiting time of a channel | Not shown, since its scenario also failed with it, by an outdated constant. It causes 612,689 of that scenario's 616,569 refusals. |
+
+I had expected windows to make the penalties needless. They do not: a window bounds what waits in a channel, but a hostile turn's writes and sends cost its *own* worker, log and followers.
+
+## What still disturbs neighbors on one host
+
+The same eight-core machines at 045c873, 13,800 settled swaps/s, one behavior at a time, one or two runs each. None rejected a swap. Twelve of the fifteen
+stayed within twice the normal p99. These did not:
+
+| Behavior | p99, normal and hostile, ms | Cause |
+|---|---|---|
+| `cancel_flood` | 49, 287; 85, 340 | The client sends 200,000 commands/s. Each of 582,000 refusals is a saved event, and 440,000 storage reads brought them back. The request queue is fair, but nothing paces a session. |
+| `unanswered_calls` | 30, 303 | Only when its vats are deleted: one second at 537 ms, with a batch of 18 MB |
+| `cheating_agent` | 32, 152 | Not profiled. It grows through the attack, and peaks at the deletion. |
+
+A refusal should cost its account as a failed turn does, and pause its session. Dropping the requests instead would only make the client repeat them.
+A deletion should be paced as its account's turns are. Neither is built.
+
+In one run of a burst of 4.4 times the capacity, shedding by account lowered the throughput (16,000 to 47,000/s by second, against 35,000 to 42,000 without it), and refusals
+lasted 4 s after the burst. The benchmark's few accounts each have queues everywhere, so two controllers act on one overload.
