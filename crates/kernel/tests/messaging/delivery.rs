@@ -102,6 +102,25 @@ fn backlog_for_a_stopped_shard_blocks_no_other_and_leaves_no_state() {
 }
 
 #[test]
+fn calls_to_a_stopped_shard_are_refused_at_the_size_limit_and_the_accepted_ones_arrive() {
+    const MAX_WAITING_BYTES: u64 = 4 << 20;
+    let mut options = HarnessOptions::default();
+    options.kernel.max_waiting_bytes = MAX_WAITING_BYTES;
+    let mut harness = Harness::new(options);
+    let home = harness.create_account("alice");
+    let [sender, receiver] = [1, 3].map(|shard| spawn_checker(&mut harness, home, shard).root);
+    harness.cluster().stop_shard(ShardId(3));
+    let sent_count: u64 =
+        (0..100).map(|_| harness.call::<u64>(sender, "send_messages", &(receiver, 1, 100, 1_000)).unwrap()).sum();
+    assert!(harness.cluster().sum_metric("overloaded_queue_size_total") > 0);
+    assert!(harness.cluster().sum_metric("waiting_bytes") < MAX_WAITING_BYTES);
+    harness.cluster().start_shard(ShardId(3));
+    harness.run_until_idle();
+    let expected_counts = Counts { sent_count: 0, received_count: sent_count, violation_count: 0 };
+    assert_eq!(get_counts(&mut harness, receiver), expected_counts);
+}
+
+#[test]
 fn new_pairs_of_vats_add_no_state_records() {
     const VAT_COUNT: u32 = 40;
     let mut harness = Harness::new(HarnessOptions { shard_count: 2, ..HarnessOptions::default() });
