@@ -24,7 +24,7 @@ pub const SECOND_US: u64 = 1_000_000;
 /// The least time between two rounds of submissions. It makes one frame carry many calls, and its delay counts as
 /// latency.
 const TICK_US: u64 = 1_000;
-/// The same in a closed loop with many calls in flight, whose latency is mostly queueing anyway.
+/// The tick of a closed loop with many calls in flight, whose latency is mostly queueing anyway.
 const SATURATED_TICK_US: u64 = 4_000;
 /// With this many calls in flight, replies are read once in each round instead of as they arrive.
 const BUSY_CALL_COUNT: usize = 256;
@@ -100,7 +100,7 @@ pub enum Arrival {
 }
 
 /// One generator's share of the arrivals of a generated workload.
-pub struct Pacer {
+pub struct ArrivalSchedule {
     end_us: u64,
     /// `None` in a closed loop.
     interval_us: Option<f64>,
@@ -113,7 +113,7 @@ pub struct Pacer {
     pub poisson_random: Option<SmallRng>,
 }
 
-impl Pacer {
+impl ArrivalSchedule {
     /// `share` is the generator's fraction of the load.
     pub fn new(options: &LoadOptions, generator: &Generator, share: f64) -> Self {
         let default_count = MAX_DEFAULT_IN_FLIGHT_COUNT.min(IN_FLIGHT_COUNT_PER_WORKER * generator.run.worker_count);

@@ -39,7 +39,7 @@ pub trait Host {
     fn get_agent_state(&mut self, agent: VatId) -> Result<AgentState, StateError>;
 
     /// Returns whether `account` may send a new call to `agent` now.
-    fn admit_call(&mut self, account: AccountId, agent: VatId) -> bool;
+    fn can_call_agent(&mut self, account: AccountId, agent: VatId) -> bool;
 
     /// A contract of this shard gets `message` in the same batch, and every other vat after that batch has committed.
     fn send_message(&mut self, message: Message);

@@ -83,7 +83,7 @@ impl Operation<'_> {
         } else if offers.get_usage(account) + weight > limit {
             let vat = self.escrow.id;
             format!("declined: account {account} would exceed its limit of {limit} open offers in vat {vat}")
-        } else if !self.host.admit_call(account, agent) {
+        } else if !self.host.can_call_agent(account, agent) {
             format!("declined: agent {agent} is overloaded; retry later")
         } else {
             return Ok(None);

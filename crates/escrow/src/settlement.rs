@@ -66,7 +66,7 @@ struct Distribution {
     /// The holds in each of the ledger's vats, with their change. The first vat collects the units and pays the credits.
     holds: Vec<(VatId, Vec<HoldWithChange>)>,
     credits: Vec<Credit>,
-    /// Those of `credits`, in order.
+    /// The references of `credits`, in order.
     references: SmallVec<[Reference; 2]>,
     /// The agent's if it has added a fee, and otherwise that of the first offer.
     account: Option<AccountId>,
@@ -264,7 +264,7 @@ impl Operation<'_> {
         let Some(stored) = first_offer else { return Ok(()) };
         // Otherwise an agent could fill its own inbox without bound, by repeating a bad proposal.
         let is_pre_admitted = !stored.offer.is_refusal_sent;
-        if is_pre_admitted || self.host.admit_call(message.account, message.sender) {
+        if is_pre_admitted || self.host.can_call_agent(message.account, message.sender) {
             let call = Call::new(stored.offer.agent.clone(), REFUSAL_METHOD, &(open_offer_ids, error.message()));
             self.send_call(message.account, Call { is_pre_admitted, ..call });
         }

@@ -9,7 +9,7 @@ use kenvat_protocol::state::MAX_BATCH_BYTES;
 
 /// The most that [`KernelOptions::max_batch_bytes`](crate::KernelOptions::max_batch_bytes) can be.
 pub const MAX_INPUT_BYTES: usize = 2 << 20;
-/// The same for [`KernelOptions::max_uncommitted_bytes`](crate::KernelOptions::max_uncommitted_bytes).
+/// The most that [`KernelOptions::max_uncommitted_bytes`](crate::KernelOptions::max_uncommitted_bytes) can be.
 pub const MAX_UNCOMMITTED_BYTES: usize = 16 << 20;
 /// No delivery or turn starts once messages and records other than the vats' have this multiple of `max_batch_bytes`.
 pub const DELIVERY_LIMIT_FACTOR: usize = 2;

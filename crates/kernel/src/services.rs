@@ -82,7 +82,7 @@ impl Services {
         self.get_written_bytes() + self.retained_bytes
     }
 
-    /// The same without the memory that the batch only retains.
+    /// Returns the open batch's size, without the memory that it only retains.
     #[inline]
     pub fn get_written_bytes(&self) -> usize {
         let router_bytes = self.router.transport.channels.open_bytes() + self.router.flow_control.open_bytes();

@@ -79,7 +79,7 @@ pub struct Shard {
     delivered_count: u64,
     written_bytes: u64,
     largest_batch_bytes: usize,
-    /// That of the worker, for the status.
+    /// The worker's mean pressure, for the status.
     mean_pressure: u64,
 }
 

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 pub const WIRE_VERSION: u16 = 2;
 /// The largest frame on a peer or client connection.
 pub const MAX_FRAME_BYTES: usize = 64 << 20;
-/// Replaces that limit between workers, so that a full frame can still take a batch of any size.
+/// The largest frame between workers, so that a full frame can still take a batch of any size.
 pub const MAX_PEER_FRAME_BYTES: usize = MAX_FRAME_BYTES + crate::state::MAX_BATCH_BYTES;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

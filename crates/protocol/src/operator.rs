@@ -106,7 +106,7 @@ pub enum ControlRequest {
     SetDraining {
         node: NodeId,
         is_draining: bool,
-        /// That of the sender's map. The request is refused if another for `node` was decided after it, so a delayed
+        /// The version of the sender's map. The request is refused if another for `node` was decided after it, so a delayed
         /// duplicate cannot undo a later request.
         map_version: u64,
     },

@@ -15,7 +15,7 @@ use crate::{ExecutionMode, ModuleError};
 /// The fuel with which the interpreter has lost as much time as compiling one byte of ordinary code takes
 /// (journal/engine-tiers.md).
 const PROMOTION_FUEL_PER_CODE_BYTE: u64 = 4_000;
-/// The same for starting the compiler process.
+/// The fuel that a module must use to justify starting the compiler process.
 const MIN_PROMOTION_FUEL: u64 = 4_000_000;
 /// Wasmtime's store and instance, without the function table.
 const MIN_INSTANCE_BYTES: usize = 12 << 10;

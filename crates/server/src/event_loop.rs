@@ -16,7 +16,7 @@ use self::rounds::Rounds;
 use crate::Faults;
 use crate::mailbox::Input;
 use crate::network::{Network, NetworkEvent};
-use crate::pacer::Pacer;
+use crate::pacer::LoopPacer;
 use crate::process::{collect_process_metrics, read_clock, read_monotonic_time};
 use crate::readiness::Readiness;
 use crate::spare_cores::SpareCore;
@@ -29,8 +29,8 @@ pub(crate) struct EventLoop {
     pub worker: Worker,
     pub network: Network,
     pub disk_threads: DiskThreads,
-    pub pacer: Pacer,
-    pub grid_pacer: Pacer,
+    pub pacer: LoopPacer,
+    pub grid_pacer: LoopPacer,
     pub supervisor: Supervisor,
     /// Only one worker reports the shared engine, so that a sum over workers is correct.
     pub reported_engine: Option<Engine>,
@@ -183,7 +183,7 @@ impl EventLoop {
         Ok(())
     }
 
-    fn select_pacer(&mut self) -> &mut Pacer {
+    fn select_pacer(&mut self) -> &mut LoopPacer {
         if self.worker.uses_grid() { &mut self.grid_pacer } else { &mut self.pacer }
     }
 

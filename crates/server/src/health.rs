@@ -21,7 +21,7 @@ pub enum Condition {
 
 #[derive(Debug, Serialize)]
 pub struct ClusterHealth {
-    /// That of the worst problem.
+    /// The condition of the worst problem.
     pub condition: Condition,
     pub map_version: u64,
     /// The shards, including the control group, that have fewer than three healthy replicas.

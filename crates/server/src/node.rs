@@ -28,7 +28,7 @@ use crate::faults::SlowDisk;
 use crate::mailbox::{Input, Mailbox};
 use crate::membership::{describe_node, join_cluster, update_descriptor};
 use crate::network::{Acceptor, Network};
-use crate::pacer::Pacer;
+use crate::pacer::LoopPacer;
 use crate::process::{get_file_limit, read_clock, read_memory_limit};
 use crate::readiness::Readiness;
 use crate::relocation::Relocation;
@@ -236,7 +236,7 @@ impl Node {
         let tls_config = tls_material.build_dialer_config()?;
         let network = Network::new(id, poll, mailboxes.clone(), tls_config, self.faults.clone(), &self.config)?;
         let [pacer, grid_pacer] = [self.config.loop_period_us, self.config.grid_loop_period_us]
-            .map(|period_us| Pacer::new(Duration::from_micros(period_us.into())));
+            .map(|period_us| LoopPacer::new(Duration::from_micros(period_us.into())));
         let readiness = Readiness::new(worker_readiness[usize::from(id.index())].clone());
         let (engine, faults) = (self.engine.clone(), self.faults.clone());
         let crash_loop = self.crash_loop.clone();

@@ -11,13 +11,13 @@ use kenvat_protocol::Timestamp;
 /// Enough for every step that one worker takes in a few swaps.
 const BURST_ITERATION_COUNT: u32 = 256;
 
-pub(crate) struct Pacer {
+pub(crate) struct LoopPacer {
     period: Duration,
     /// When the bucket is full again.
     refill_time: Timestamp,
 }
 
-impl Pacer {
+impl LoopPacer {
     pub fn new(period: Duration) -> Self {
         Self { period, refill_time: Timestamp::ZERO }
     }
@@ -44,7 +44,7 @@ mod tests {
 
     const PERIOD: Duration = Duration::from_millis(1);
 
-    fn count_immediate_iterations(pacer: &mut Pacer, now: Timestamp) -> u32 {
+    fn count_immediate_iterations(pacer: &mut LoopPacer, now: Timestamp) -> u32 {
         let mut iteration_count = 0;
         while pacer.get_delay(now).is_zero() {
             pacer.record_iteration(now);
@@ -55,7 +55,7 @@ mod tests {
 
     #[test]
     fn permits_a_burst_and_then_one_iteration_per_period() {
-        let mut pacer = Pacer::new(PERIOD);
+        let mut pacer = LoopPacer::new(PERIOD);
         assert_eq!(count_immediate_iterations(&mut pacer, Timestamp::ZERO), BURST_ITERATION_COUNT + 1);
         assert_eq!(pacer.get_delay(Timestamp(300)), Duration::from_micros(700), "work counts toward the period");
         assert_eq!(count_immediate_iterations(&mut pacer, Timestamp(1000)), 1);
@@ -64,7 +64,7 @@ mod tests {
 
     #[test]
     fn delay_is_at_most_one_period() {
-        let mut pacer = Pacer::new(PERIOD);
+        let mut pacer = LoopPacer::new(PERIOD);
         (0..10_000).for_each(|_| pacer.record_iteration(Timestamp::ZERO));
         assert_eq!(pacer.get_delay(Timestamp::ZERO), PERIOD);
     }

@@ -8,7 +8,7 @@ use rand::rngs::SmallRng;
 
 use crate::deployment::poll_until;
 use crate::generator::Generator;
-use crate::load::{Arrival, Pacer};
+use crate::load::{Arrival, ArrivalSchedule};
 use crate::market::{
     Balances, InitialPurse, IssuerKind, IssuerPlan, Market, Operation, OperationSource, Population, PurseName,
     run_market_load,
@@ -102,8 +102,11 @@ impl Workload for HotMint {
         let hot_shards = find_hot_node(generator, &market).await?;
         let is_remote = |&trader: &u32| !hot_shards.contains(&market.traders[trader as usize].vat().shard());
         let traders = Vec::from_iter(own_traders.into_iter().filter(is_remote));
-        let pacer =
-            Pacer::new(&self.load, generator, if traders.is_empty() { 0.0 } else { 1.0 / generator.count as f64 });
+        let pacer = ArrivalSchedule::new(
+            &self.load,
+            generator,
+            if traders.is_empty() { 0.0 } else { 1.0 / generator.count as f64 },
+        );
         let source =
             TransferSource { workload: self, traders, pacer, random: generator.create_random(), in_flight_count: 0 };
         run_market_load(generator, &market, share, source).await
@@ -114,7 +117,7 @@ impl Workload for HotMint {
 struct TransferSource<'a> {
     workload: &'a HotMint,
     traders: Vec<u32>,
-    pacer: Pacer,
+    pacer: ArrivalSchedule,
     random: SmallRng,
     in_flight_count: usize,
 }

@@ -11,7 +11,7 @@ use smallvec::smallvec;
 use crate::contracts::{MessageCounts, SequenceChecker};
 use crate::deployment::{Store, poll_until, retry_overloaded};
 use crate::generator::{Generator, LocalVat, VatGroup, map_concurrently, spawn_vats};
-use crate::load::{Arrival, Calls, Load, Pacer, drive_load};
+use crate::load::{Arrival, ArrivalSchedule, Calls, Load, drive_load};
 use crate::measure::report::compute_ratio;
 use crate::measure::{Measurements, Outcome, Recorder};
 use crate::options::LoadOptions;
@@ -97,7 +97,7 @@ impl Workload for Messages {
         let mut load = MessageLoad {
             workload: self,
             senders: &own_vats,
-            pacer: Pacer::new(&self.load, generator, own_vats.len() as f64 / f64::from(self.vats)),
+            pacer: ArrivalSchedule::new(&self.load, generator, own_vats.len() as f64 / f64::from(self.vats)),
             generator,
             recorder: generator.run.create_recorder(clock),
             call_count: 0,
@@ -138,7 +138,7 @@ struct MessageLoad<'a> {
     workload: &'a Messages,
     generator: &'a Generator,
     senders: &'a [LocalVat],
-    pacer: Pacer,
+    pacer: ArrivalSchedule,
     recorder: Recorder<'a>,
     call_count: usize,
     in_flight_count: usize,

@@ -19,7 +19,7 @@ use super::hot_mint::find_hot_node;
 use super::mass_offers::{MassOffer, MassOfferOptions, MassOffers};
 use super::standard_population::{HotIssuer, StandardPopulation, ZIPF_EXPONENT, compute_zipf_weights};
 use crate::generator::Generator;
-use crate::load::{Arrival, Pacer, SECOND_US};
+use crate::load::{Arrival, ArrivalSchedule, SECOND_US};
 use crate::market::{
     Balances, Exchange, IssuerKind, JsonAmount, Market, Operation, OperationSource, Population, PurseName, Side, Swap,
     run_market_load_beside,
@@ -128,7 +128,7 @@ impl Workload for SwapWorkload {
             next_plan_index: 0,
             agents: WeightedAliasIndex::new(agents.iter().map(|&agent| agent_weights[agent as usize]).collect()).ok(),
 
-            pacer: Pacer::new(&self.options.load, generator, shares[generator.index]),
+            pacer: ArrivalSchedule::new(&self.options.load, generator, shares[generator.index]),
             random: generator.create_random(),
             offered_items: HashSet::default(),
             in_flight_count: 0,
@@ -180,7 +180,7 @@ struct SwapSource<'a> {
     next_plan_index: usize,
     /// `None` if the generator has no share of the load.
     agents: Option<WeightedAliasIndex<f64>>,
-    pacer: Pacer,
+    pacer: ArrivalSchedule,
     random: SmallRng,
     /// The issuer and id of each item in an unfinished swap.
     offered_items: HashSet<(u32, u64)>,

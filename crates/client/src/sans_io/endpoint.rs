@@ -8,7 +8,7 @@ use kenvat_protocol::codec::Reader;
 use kenvat_protocol::operator::{OperatorRequest, OperatorResult};
 use kenvat_protocol::{Timestamp, WorkerId};
 
-use super::router::Router;
+use super::router::RequestRouter;
 use super::table::get_response_shard;
 use super::{LinkAction, LinkId, RoutingOptions, SessionEvent, SessionOptions, SessionTable};
 
@@ -39,7 +39,7 @@ struct PendingOperatorRequest {
 /// After any call, drain [`Self::poll_event`] and note [`Self::next_deadline`].
 pub struct Endpoint<T> {
     sessions: SessionTable<T>,
-    router: Router,
+    router: RequestRouter,
     operator_requests: BTreeMap<u64, PendingOperatorRequest>,
     last_operator_request_id: u64,
     events: VecDeque<EndpointEvent<T>>,
@@ -56,7 +56,7 @@ impl<T> Endpoint<T> {
     ) -> Self {
         Self {
             sessions: SessionTable::new(session_options),
-            router: Router::new(addresses, routing_options, seed, now),
+            router: RequestRouter::new(addresses, routing_options, seed, now),
             operator_requests: BTreeMap::new(),
             last_operator_request_id: 0,
             events: VecDeque::new(),
@@ -182,7 +182,7 @@ impl<T> Endpoint<T> {
     }
 }
 
-fn send_attempt(pending: &mut PendingOperatorRequest, router: &mut Router, now: Timestamp) {
+fn send_attempt(pending: &mut PendingOperatorRequest, router: &mut RequestRouter, now: Timestamp) {
     router.send_to_worker(pending.target, pending.attempt, &pending.request, now);
     pending.attempt += 1;
     pending.retry_time = now + OPERATOR_RETRY_INTERVAL;

@@ -40,7 +40,7 @@ pub(super) enum LinkHealth {
     Dead,
 }
 
-pub(super) struct Link {
+pub(super) struct NodeLink {
     pub address: String,
     pub worker_index: Option<u8>,
     pub state: LinkState,
@@ -57,7 +57,7 @@ pub(super) struct Link {
     frames: VecDeque<Vec<u8>>,
 }
 
-impl Link {
+impl NodeLink {
     pub fn new(address: String, worker_index: Option<u8>) -> Self {
         Self {
             address,

@@ -14,7 +14,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 
-use super::link::{Link, LinkHealth, LinkState};
+use super::link::{LinkHealth, LinkState, NodeLink};
 
 const BUSY_TICK_INTERVAL: Duration = Duration::from_millis(25);
 const IDLE_TICK_INTERVAL: Duration = Duration::from_millis(125);
@@ -86,10 +86,10 @@ struct Route {
     column_retry_time: Option<Timestamp>,
 }
 
-pub(super) struct Router {
+pub(super) struct RequestRouter {
     options: RoutingOptions,
     random: SmallRng,
-    links: Vec<Link>,
+    links: Vec<NodeLink>,
     /// The links that are connecting or open.
     active_links: Vec<usize>,
     /// The healthy links or, if there is none, the open ones.
@@ -111,12 +111,12 @@ pub(super) struct Router {
     pub changed_shards: VecDeque<ShardId>,
 }
 
-impl Router {
+impl RequestRouter {
     pub fn new(addresses: Vec<String>, options: RoutingOptions, seed: u64, now: Timestamp) -> Self {
         let mut router = Self {
             options,
             random: SmallRng::seed_from_u64(seed),
-            links: addresses.into_iter().map(|address| Link::new(address, None)).collect(),
+            links: addresses.into_iter().map(|address| NodeLink::new(address, None)).collect(),
             active_links: Vec::new(),
             gateways: Vec::new(),
             worker_links: HashMap::default(),
@@ -139,7 +139,7 @@ impl Router {
     }
 
     /// Returns the link unless that connection has been closed.
-    pub fn get_link(&mut self, id: LinkId) -> Option<&mut Link> {
+    pub fn get_link(&mut self, id: LinkId) -> Option<&mut NodeLink> {
         self.links.get_mut(id.index).filter(|link| link.generation == id.generation)
     }
 
@@ -242,7 +242,7 @@ impl Router {
         for node in nodes {
             for worker in (0..node.worker_count).map(|worker_index| WorkerId::new(node.node, worker_index)) {
                 let link_index = previous_links.get(&worker).copied().unwrap_or_else(|| {
-                    self.links.push(Link::new(node.address.clone(), Some(worker.index())));
+                    self.links.push(NodeLink::new(node.address.clone(), Some(worker.index())));
                     self.links.len() - 1
                 });
                 self.worker_links.insert(worker, link_index);
@@ -301,14 +301,14 @@ impl Router {
     fn connect_link(&mut self, link_index: usize, now: Timestamp) {
         self.links[link_index].state = LinkState::Connecting { start_time: now };
         self.active_links.push(link_index);
-        let Link { address, worker_index, .. } = &self.links[link_index];
+        let NodeLink { address, worker_index, .. } = &self.links[link_index];
         let link = self.get_link_id(link_index);
         self.actions.push_back(LinkAction::Connect { link, address: address.clone(), worker_index: *worker_index });
     }
 
     /// Connects to random further nodes until enough links are healthy or likely to be soon.
     fn connect_gateways(&mut self, now: Timestamp) {
-        let is_usable = |link: &&Link| match link.state {
+        let is_usable = |link: &&NodeLink| match link.state {
             LinkState::Connecting { start_time } => now - start_time < self.options.ping_timeout,
             _ => link.is_healthy(),
         };
@@ -328,7 +328,7 @@ impl Router {
     }
 
     /// All clients start from the same few addresses, so in a large cluster they move on to random workers.
-    fn is_preferred_gateway(&self, link: &Link) -> bool {
+    fn is_preferred_gateway(&self, link: &NodeLink) -> bool {
         link.worker_index.is_some() || self.is_small_cluster()
     }
 
@@ -369,12 +369,12 @@ impl Router {
     }
 
     fn update_routes(&mut self) {
-        let select_links = |is_selected: &dyn Fn(&Link) -> bool| -> Vec<usize> {
+        let select_links = |is_selected: &dyn Fn(&NodeLink) -> bool| -> Vec<usize> {
             self.active_links.iter().copied().filter(|&index| is_selected(&self.links[index])).collect()
         };
         let choices = [
             select_links(&|link| link.is_healthy() && self.is_preferred_gateway(link)),
-            select_links(&Link::is_healthy),
+            select_links(&NodeLink::is_healthy),
             select_links(&|link| link.worker().is_some()),
         ];
         self.gateways = choices.into_iter().find(|links| !links.is_empty()).unwrap_or_default();

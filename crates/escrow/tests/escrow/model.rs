@@ -82,7 +82,7 @@ impl Host for TestHost {
         Ok(AgentState::Running)
     }
 
-    fn admit_call(&mut self, _account: AccountId, _agent: VatId) -> bool {
+    fn can_call_agent(&mut self, _account: AccountId, _agent: VatId) -> bool {
         true
     }
 

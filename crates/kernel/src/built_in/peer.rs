@@ -13,7 +13,7 @@ use super::directory::NamedReference;
 use super::paging::Cursor;
 use super::partitions::{PartitionRequest, PartitionTask};
 use super::spawn::VatParameters;
-use super::usage::Survey;
+use super::usage::UsageQuery;
 use super::{BuiltInObjects, Call, MethodResult, Outcome, REPLY_NULL};
 use crate::failure::Failure;
 use crate::flow_control::Flow;
@@ -87,7 +87,7 @@ pub struct Caller {
 pub enum Continuation {
     /// Waits for the first turn of a vat of this account.
     Spawn(AccountId),
-    Survey(Survey),
+    UsageQuery(UsageQuery),
     Upload(PendingUpload),
     Partitions(PartitionTask),
 }
@@ -264,8 +264,8 @@ impl BuiltInObjects<'_, '_> {
                     self.save_pending_call(call_id, &pending_call);
                 }
             }
-            Continuation::Survey(survey) => {
-                if !self.continue_survey(survey, pending_call.caller, &reply.payload) {
+            Continuation::UsageQuery(query) => {
+                if !self.continue_usage_query(query, pending_call.caller, &reply.payload) {
                     self.save_pending_call(call_id, &pending_call);
                 }
             }

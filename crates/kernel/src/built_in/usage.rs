@@ -14,7 +14,7 @@ use crate::work_budget::MESSAGE_COST;
 
 /// A home's exchange with every shard, in which it sends its quotas and receives the usage.
 #[derive(Serialize, Deserialize)]
-pub struct Survey {
+pub struct UsageQuery {
     missing_reply_count: u32,
     /// The sum so far, if the caller has asked for it.
     usage: Option<NamedValues>,
@@ -64,7 +64,7 @@ impl BuiltInObjects<'_, '_> {
             ("name_count".into(), record.name_count),
             ("uploaded_bytes".into(), record.uploaded_bytes),
         ];
-        self.start_survey(call, account, Some(usage.into()))
+        self.start_usage_query(call, account, Some(usage.into()))
     }
 
     pub(super) fn change_quotas(&mut self, call: &Call<'_>, account: AccountId, changes: NamedValues) -> MethodResult {
@@ -77,35 +77,35 @@ impl BuiltInObjects<'_, '_> {
         }
         quotas.0.extend(changes);
         self.save_quotas(account, &quotas)?;
-        self.start_survey(call, account, None)
+        self.start_usage_query(call, account, None)
     }
 
-    fn start_survey(&mut self, call: &Call<'_>, account: AccountId, usage: Option<NamedValues>) -> MethodResult {
+    fn start_usage_query(&mut self, call: &Call<'_>, account: AccountId, usage: Option<NamedValues>) -> MethodResult {
         self.charge_work(call, MESSAGE_COST * call.shard_count);
         let (quotas, target) = (self.read_quotas(account)?, self.allocate_reply_target());
         let request = PeerRequest::ExchangeQuotas { account, quotas: quotas.clone() };
         for shard in (1..=call.shard_count).map(ShardId) {
             self.send_request(call.caller.account, shard, &request, Some(target));
         }
-        let survey = Survey { missing_reply_count: call.shard_count, usage, quotas };
-        self.save_pending_call(target.call_id, &PendingCall::new(call, Continuation::Survey(survey)));
+        let query = UsageQuery { missing_reply_count: call.shard_count, usage, quotas };
+        self.save_pending_call(target.call_id, &PendingCall::new(call, Continuation::UsageQuery(query)));
         Ok(Outcome::Deferred)
     }
 
     /// Adds one shard's answer, and returns whether it was the last.
-    pub(super) fn continue_survey(&mut self, survey: &mut Survey, caller: Caller, payload: &[u8]) -> bool {
-        if let Some(usage) = &mut survey.usage {
+    pub(super) fn continue_usage_query(&mut self, query: &mut UsageQuery, caller: Caller, payload: &[u8]) -> bool {
+        if let Some(usage) = &mut query.usage {
             for (name, value) in minicbor_serde::from_slice::<NamedValues>(payload).unwrap_or_default() {
                 let sum = usage.entry(name).or_default();
                 *sum = sum.saturating_add(value);
             }
         }
-        survey.missing_reply_count -= 1;
-        if survey.missing_reply_count > 0 {
+        query.missing_reply_count -= 1;
+        if query.missing_reply_count > 0 {
             return false;
         }
-        let quotas = survey.quotas.to_limits(&self.context.runtime.options);
-        let result = match &survey.usage {
+        let quotas = query.quotas.to_limits(&self.context.runtime.options);
+        let result = match &query.usage {
             Some(usage) => data_map!(usage: usage, quotas: quotas),
             None => Value::from_data(quotas),
         };

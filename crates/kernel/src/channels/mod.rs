@@ -98,7 +98,7 @@ struct Counters {
 
 #[derive(Default)]
 pub struct Channels {
-    /// That of this shard's queued input. Every packet reports it, because a large cluster's many channels can overload a
+    /// The pressure of this shard's queued input. Every packet reports it, because a large cluster's many channels can overload a
     /// shard without any of them exceeding its implicit credit.
     pub input_pressure: Pressure,
     /// Indexed by the peer's shard id.

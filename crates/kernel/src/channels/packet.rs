@@ -18,7 +18,7 @@ pub struct PacketHeader {
     pub credit_bytes: Option<u32>,
     /// The round of a segment that arrived after a gap. It asks for everything after `acknowledged_sequence`.
     pub gap_round: Option<u8>,
-    /// That of the input that waits at the packet's sender.
+    /// The pressure of the input that waits at the packet's sender.
     pub input_pressure: Pressure,
     pub segment: Option<Segment>,
 }

@@ -18,7 +18,7 @@ const PROBE_TIMEOUT: Duration = Duration::from_millis(200);
 const PROBE_INTERVAL: Duration = Duration::from_millis(400);
 /// A receiver delivers a packet whole, so a larger one would overflow its slice into the inboxes.
 const MAX_SEGMENT_MESSAGE_COUNT: u64 = 512;
-/// Replaces that limit while the receiver recovers, because its slices are then short.
+/// The most messages in a segment while the receiver recovers, because its slices are then short.
 const RECOVERY_SEGMENT_MESSAGE_COUNT: u64 = 64;
 /// How long a new leader may take for the backlog of a failover before that counts as overload.
 pub const RECOVERY_PERIOD: Duration = Duration::from_millis(1_500);

@@ -74,7 +74,7 @@ impl FlowControl {
             OverloadCause::ShardBacklog
         } else if self.request_wait.total > max_wait {
             OverloadCause::FlowQueue
-        } else if !is_urgent && !shedder.admit_call(account, clock) {
+        } else if !is_urgent && !shedder.is_window_open(account, clock) {
             OverloadCause::LoadShedding
         } else {
             return Ok(());

@@ -26,7 +26,7 @@ const BUSY_PRESSURE: u64 = ADVISED_PRESSURE / 3;
 const MAX_PRESSURE: Pressure = 8 * ENFORCED_PRESSURE as Pressure;
 /// A round trip is assumed to take at least this many messages, because a few large ones are no overload.
 const MIN_ROUND_TRIP_LENGTH: u64 = 32;
-/// The same for its time. A queue must outlast the closed part of an admission period, or its receiver idles.
+/// The shortest assumed round trip. A queue must outlast the closed part of an admission period, or its receiver idles.
 const MIN_ROUND_TRIP_US: u64 = AdmissionWindow::PERIOD_US * 6 / 5;
 /// Each update halves the sums, so they cover about two intervals.
 pub const UPDATE_INTERVAL: Duration = Duration::from_millis(25);
@@ -121,7 +121,7 @@ impl LoadShedder {
 
     /// Returns whether to admit a client's call. `account` is the one that sends the messages which the call causes.
     #[inline]
-    pub fn admit_call(&self, account: AccountId, clock: Clock) -> bool {
+    pub fn is_window_open(&self, account: AccountId, clock: Clock) -> bool {
         self.list_meters(account, clock.now).all(|(_, meter)| meter.enforcement.window().contains(clock.unix_time_us))
     }
 
@@ -158,7 +158,7 @@ mod tests {
             let clock = create_clock(time_ms);
             let is_open =
                 shedder.list_advice(ACCOUNT, clock.now).all(|(_, window)| window.contains(clock.unix_time_us));
-            if (is_open || !is_cooperative) && shedder.admit_call(ACCOUNT, clock) {
+            if (is_open || !is_cooperative) && shedder.is_window_open(ACCOUNT, clock) {
                 queued_count += rate;
                 admitted_ms += u64::from(time_ms >= 5_000);
             }
@@ -189,7 +189,10 @@ mod tests {
             shedder.update_windows(clock.now);
             assert_eq!(shedder.list_advice(neighbor, clock.now).count(), 0);
         }
-        assert_eq!([ACCOUNT, neighbor].map(|account| shedder.admit_call(account, create_clock(999))), [false, true]);
+        assert_eq!(
+            [ACCOUNT, neighbor].map(|account| shedder.is_window_open(account, create_clock(999))),
+            [false, true]
+        );
     }
 
     #[test]
@@ -200,7 +203,7 @@ mod tests {
             shedder.record_pressures(None, &mut [if time_ms < 100 { MAX_PRESSURE } else { 0 }; 8]);
             shedder.update_windows(clock.now);
             if matches!(time_ms, 50..100 | 450..) {
-                assert_eq!(shedder.admit_call(ACCOUNT, clock), time_ms > 100, "at {time_ms} ms");
+                assert_eq!(shedder.is_window_open(ACCOUNT, clock), time_ms > 100, "at {time_ms} ms");
             }
         }
     }

@@ -60,7 +60,7 @@ impl SpaceOwner {
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct QueueRecord {
-    /// That of [`QUEUE_OVERHEAD_BYTES`].
+    /// Who is charged [`QUEUE_OVERHEAD_BYTES`].
     owner: SpaceOwner,
     /// The indexes of the stored chunks.
     first_index: u64,

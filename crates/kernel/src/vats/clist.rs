@@ -52,7 +52,7 @@ struct Slot {
     target: u64,
     /// The object id or call id.
     id: u64,
-    /// That of a right to reply.
+    /// The account of a right to reply.
     account: AccountId,
     restriction: Option<Arc<Restriction>>,
     /// The upper half of the slot's name, which tells it from earlier uses of the index. Zero marks a free slot.

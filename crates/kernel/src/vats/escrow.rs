@@ -102,7 +102,7 @@ impl Host for EscrowHost<'_> {
         })
     }
 
-    fn admit_call(&mut self, account: AccountId, agent: VatId) -> bool {
+    fn can_call_agent(&mut self, account: AccountId, agent: VatId) -> bool {
         self.sink.admit_call(self.id, Flow { target: agent, account }, false).is_ok()
     }
 

@@ -37,7 +37,7 @@ pub const MAX_LONG_LANE_FUEL: u64 = 10_000_000;
 const MAX_DISCARDED_RUN_COUNT: u32 = 3;
 /// What sending or checkpointing one byte of a long turn's output takes from the slice.
 pub const OUTPUT_BYTE_FUEL: u64 = 8;
-/// The same for one message or timer.
+/// What one message or timer of a long turn takes from the slice.
 const EFFECT_FUEL: u64 = 2_000;
 
 /// A turn that waits for its job to start, or for its large checkpoint to be written.

@@ -21,7 +21,7 @@ use super::{MessageSink, Refusal, Shared, VatContext, Vats};
 
 /// What validating and instrumenting a module counts, per byte of code.
 pub const LOADED_BYTE_FUEL: u64 = 150;
-/// The same for reading it from the state.
+/// What reading a module from the state counts, per byte.
 const READ_BYTE_FUEL: u64 = 4;
 /// A third party's larger module takes more than about 5 ms to load.
 const MAX_SHORT_JOB_BYTES: usize = 128 << 10;

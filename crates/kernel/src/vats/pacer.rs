@@ -19,9 +19,9 @@ const BYTE_PENALTY_FUEL: u64 = 100;
 /// Beside busy light accounts, the penalty of a written byte counts at least this many times, since all workers of a
 /// machine share one disk.
 const MIN_BUSY_WRITE_FACTOR: u64 = 4;
-/// The same for a sent byte, which is also transmitted, and often stored a second time.
+/// The least factor for a sent byte, which is also transmitted, and often stored a second time.
 const MIN_BUSY_SEND_FACTOR: u64 = 8;
-/// The same for a call to a ledger, which all workers can flood before its refusal reaches them.
+/// The least factor for a call to a ledger, which all workers can flood before its refusal reaches them.
 const MIN_BUSY_LEDGER_FACTOR: u64 = 4;
 /// Unwinding, undoing and logging a failed turn take longer than its fuel shows.
 pub const FAILURE_PENALTY_FUEL: u64 = 500_000;
@@ -35,8 +35,8 @@ const MAX_PAUSE_NS: u64 = 10_000_000_000;
 const CONTENTION_WINDOW: Duration = Duration::from_secs(1);
 /// Bounds the ordinary work that an account needs to become light again.
 const MAX_EXCESS_PENALTY_FUEL: u64 = 50_000_000;
-/// Above this [`Pacer::light_fuel`], which is a rate of about 200,000,000 per second, all penalties are shared.
-const BUSY_LIGHT_FUEL: u64 = 16_000_000;
+/// Above this [`Pacer::unpenalized_fuel`], which is a rate of about 200,000,000 per second, all penalties are shared.
+const BUSY_UNPENALIZED_FUEL: u64 = 16_000_000;
 /// A throttled account keeps at least one part in this many of its rate and its burst for ordinary turns.
 const MAX_FUEL_FACTOR: u64 = 4;
 const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_millis(10);
@@ -56,7 +56,7 @@ pub fn get_effect_penalty(effect_count: u64) -> u64 {
 #[derive(Clone, Copy, Default)]
 pub struct TurnCost {
     pub fuel: u64,
-    /// That for the turn's length, its failure and the number of its effects.
+    /// The penalty for the turn's length, its failure and the number of its effects.
     pub penalty: u64,
     /// The part of `penalty` that is for calls to ledgers.
     pub ledger_penalty: u64,
@@ -84,7 +84,7 @@ impl TurnCost {
 
 /// The monotonic times at which an account has paid for its past turns.
 #[derive(Clone, Copy, Default)]
-struct Debt {
+struct RateState {
     fuel_paid_ns: u64,
     penalties_paid_ns: u64,
     /// The account's recent penalties beyond half of its fuel. It is light if there are none.
@@ -95,11 +95,11 @@ struct Debt {
 
 #[derive(Default)]
 pub struct Pacer {
-    debts: HashMap<AccountId, Debt>,
+    rate_states: HashMap<AccountId, RateState>,
     /// The accounts that have not saved up a whole burst since their last penalty.
     penalized_accounts: HashSet<AccountId>,
     /// The fuel of light accounts. It loses an eighth at each expiry check.
-    light_fuel: u64,
+    unpenalized_fuel: u64,
     next_expiry_check: Timestamp,
     last_turn: Option<(AccountId, Timestamp)>,
     /// When an account other than that of `last_turn` last ran a turn.
@@ -109,7 +109,9 @@ pub struct Pacer {
 impl Pacer {
     /// Returns the earliest time at which `account` is within its rate.
     pub fn get_resume_time(&self, account: AccountId) -> Timestamp {
-        Timestamp(self.debts.get(&account).map_or(0, |debt| debt.fuel_paid_ns.max(debt.penalties_paid_ns) / 1000))
+        Timestamp(
+            self.rate_states.get(&account).map_or(0, |state| state.fuel_paid_ns.max(state.penalties_paid_ns) / 1000),
+        )
     }
 
     /// A throttled account, and any account while light ones keep the worker busy, pays `penalty` twice more for each
@@ -127,36 +129,36 @@ impl Pacer {
         let now_ns = now.0.saturating_mul(1000);
         let burst_start_ns = now_ns.saturating_sub(BURST_NS);
         if self.next_expiry_check <= now {
-            self.penalized_accounts.retain(|account| self.debts[account].penalties_paid_ns > burst_start_ns);
-            self.light_fuel -= self.light_fuel / 8;
+            self.penalized_accounts.retain(|account| self.rate_states[account].penalties_paid_ns > burst_start_ns);
+            self.unpenalized_fuel -= self.unpenalized_fuel / 8;
             self.next_expiry_check = now + EXPIRY_CHECK_INTERVAL;
         }
-        let add_debt = |paid_ns: &mut u64, fuel: u64| {
+        let add_cost = |paid_ns: &mut u64, fuel: u64| {
             let pause_ns = (fuel.saturating_mul(1_000_000_000) / fuel_per_second.max(1)).min(MAX_PAUSE_NS);
             *paid_ns = burst_start_ns.max(*paid_ns).saturating_add(pause_ns);
         };
-        let debt = self.debts.entry(account).or_default();
-        debt.is_throttled &= debt.fuel_paid_ns.max(debt.penalties_paid_ns) > burst_start_ns;
-        add_debt(&mut debt.fuel_paid_ns, fuel.saturating_add(penalty));
-        debt.is_throttled |= debt.fuel_paid_ns > now_ns;
-        debt.excess_penalty_fuel =
-            debt.excess_penalty_fuel.saturating_add(penalty).saturating_sub(fuel / 2).min(MAX_EXCESS_PENALTY_FUEL);
-        if debt.excess_penalty_fuel == 0 && !debt.is_throttled {
-            self.light_fuel = self.light_fuel.saturating_add(fuel);
+        let state = self.rate_states.entry(account).or_default();
+        state.is_throttled &= state.fuel_paid_ns.max(state.penalties_paid_ns) > burst_start_ns;
+        add_cost(&mut state.fuel_paid_ns, fuel.saturating_add(penalty));
+        state.is_throttled |= state.fuel_paid_ns > now_ns;
+        state.excess_penalty_fuel =
+            state.excess_penalty_fuel.saturating_add(penalty).saturating_sub(fuel / 2).min(MAX_EXCESS_PENALTY_FUEL);
+        if state.excess_penalty_fuel == 0 && !state.is_throttled {
+            self.unpenalized_fuel = self.unpenalized_fuel.saturating_add(fuel);
         }
-        let is_busy = self.light_fuel > BUSY_LIGHT_FUEL;
+        let is_busy = self.unpenalized_fuel > BUSY_UNPENALIZED_FUEL;
         // A whole rate or burst of ordinary turns, on top of the shared penalties, would saturate a busy worker.
         if is_busy && !self.penalized_accounts.is_empty() {
             let factor = (self.penalized_accounts.len() as u64).min(MAX_FUEL_FACTOR);
-            debt.is_throttled |= debt.fuel_paid_ns > now_ns.saturating_sub(BURST_NS - BURST_NS / factor);
-            if debt.is_throttled {
-                add_debt(&mut debt.penalties_paid_ns, fuel.saturating_mul(factor));
+            state.is_throttled |= state.fuel_paid_ns > now_ns.saturating_sub(BURST_NS - BURST_NS / factor);
+            if state.is_throttled {
+                add_cost(&mut state.penalties_paid_ns, fuel.saturating_mul(factor));
             }
         }
-        if penalty > 0 && (debt.is_throttled || is_busy) {
+        if penalty > 0 && (state.is_throttled || is_busy) {
             self.penalized_accounts.insert(account);
             let factor = (2 * self.penalized_accounts.len() as u64 - 1).min(MAX_PENALTY_FACTOR);
-            add_debt(&mut debt.penalties_paid_ns, cost.scale_penalties(factor, is_busy));
+            add_cost(&mut state.penalties_paid_ns, cost.scale_penalties(factor, is_busy));
         }
     }
 }

@@ -13,7 +13,7 @@ use crate::flow_control::Flow;
 
 /// How much of an inbox one read brings into memory.
 const READ_BYTES: u64 = 128 << 10;
-/// The same, while the shard is over its budget.
+/// The size of an inbox read while the shard is over its budget.
 const MIN_READ_BYTES: u64 = 4 << 10;
 /// One inbox can use this fraction of the shard's budget.
 const INBOX_BUDGET_DIVISOR: u64 = 4;

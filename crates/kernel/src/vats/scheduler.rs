@@ -33,7 +33,7 @@ pub struct Scheduler {
     groups: HashMap<GroupId, Group>,
     runnable_groups: BinaryHeap<Reverse<(u64, GroupId)>>,
     paced_groups: BinaryHeap<Reverse<(Timestamp, GroupId)>>,
-    /// That of the group that ran last. A group resumes no lower, so idle time earns it no credit.
+    /// The virtual fuel of the group that ran last. A group resumes no lower, so idle time earns it no credit.
     virtual_fuel: u64,
 }
 

@@ -30,7 +30,7 @@ const FULL_FRAME_BYTES: usize = 24 << 20;
 const RETAINED_BUFFER_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
-struct Link {
+struct PeerLink {
     /// Empty, or space for the header and then records.
     frame: Vec<u8>,
     /// Whether the frame is exempt from pacing.
@@ -47,7 +47,7 @@ struct Link {
 pub(crate) struct Links {
     /// Frames to its workers take no packet, so they are not paced.
     own_node: NodeId,
-    links: HashMap<WorkerId, Link>,
+    links: HashMap<WorkerId, PeerLink>,
     /// The peers with a non-empty frame.
     pending_peers: Vec<WorkerId>,
     /// The peers that failed, went down or recovered since the last `take_changed_peers`.
@@ -233,7 +233,7 @@ impl Links {
         Duration::from_secs(1) / frames_per_s.get()
     }
 
-    fn open_frame(&mut self, peer: WorkerId) -> &mut Link {
+    fn open_frame(&mut self, peer: WorkerId) -> &mut PeerLink {
         let link = self.links.entry(peer).or_default();
         if link.frame.is_empty() {
             link.frame.resize(FrameHeader::BYTES, 0);
@@ -242,7 +242,7 @@ impl Links {
         link
     }
 
-    fn reserve_record(&mut self, peer: WorkerId) -> Option<&mut Link> {
+    fn reserve_record(&mut self, peer: WorkerId) -> Option<&mut PeerLink> {
         if self.links.get(&peer).is_some_and(|link| link.frame.len() > FULL_FRAME_BYTES) {
             self.dropped_record_count += 1;
             return None;

@@ -34,7 +34,7 @@ struct KnownLeader {
     next_query_at: Timestamp,
 }
 
-pub(crate) struct Router {
+pub(crate) struct PeerRouter {
     own_id: WorkerId,
     options: RoutingOptions,
     map: ClusterMap,
@@ -49,7 +49,7 @@ pub(crate) struct Router {
     next_map_request_at: Timestamp,
 }
 
-impl Router {
+impl PeerRouter {
     pub fn new(own_id: WorkerId, options: RoutingOptions) -> Self {
         Self {
             own_id,

@@ -24,13 +24,14 @@ fn get_worker(node: u32) -> WorkerId {
     WorkerId::new(NodeId(node), 0)
 }
 
-fn create_router(own_node: u32, down_links: &[[u32; 2]]) -> Router {
+fn create_router(own_node: u32, down_links: &[[u32; 2]]) -> PeerRouter {
     let describe_node = |node: u32| NodeRecord {
         id: NodeId(node),
         descriptor: NodeDescriptor { address: node.to_string(), machine: node.to_string(), worker_count: 1 },
         state: NodeState::Active,
     };
-    let mut router = Router::new(get_worker(own_node), RoutingOptions { max_direct_workers: 4, ..Default::default() });
+    let mut router =
+        PeerRouter::new(get_worker(own_node), RoutingOptions { max_direct_workers: 4, ..Default::default() });
     let nodes = (1..=NODE_COUNT).map(describe_node).collect();
     router.set_map(ClusterMap { nodes, placements: vec![Placement::default()], ..ClusterMap::default() });
     for link in down_links.iter().filter(|link| link.contains(&own_node)) {

@@ -15,7 +15,7 @@ use super::Worker;
 use super::standby::WORKING_SET_INTERVAL;
 use crate::clients::Clients;
 use crate::frame::{LeaderHint, WorkerMessage};
-use crate::routing::Router;
+use crate::routing::PeerRouter;
 
 pub(super) struct LedShard {
     pub kernel: Box<Shard>,
@@ -46,7 +46,7 @@ pub(super) struct KernelOutput<'a> {
     own_id: WorkerId,
     shard: ShardId,
     now: Timestamp,
-    router: &'a mut Router,
+    router: &'a mut PeerRouter,
     clients: &'a mut Clients,
 }
 

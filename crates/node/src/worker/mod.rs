@@ -44,7 +44,7 @@ use crate::clients::Clients;
 use crate::cluster_clock::ClusterClock;
 use crate::control_leader::ControlLeader;
 use crate::elections::ElectionHistory;
-use crate::routing::Router;
+use crate::routing::PeerRouter;
 use crate::{FrameSink, WorkerOptions};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
@@ -104,7 +104,7 @@ pub struct Worker {
     cluster_clock: ClusterClock,
     storage: Storage,
     replicator: Replicator,
-    router: Router,
+    router: PeerRouter,
     clients: Clients,
     runtime: Runtime,
     led_shards: BTreeMap<ShardId, LedShard>,
@@ -164,7 +164,7 @@ impl Worker {
             cluster_clock: ClusterClock::new(incarnation),
             storage,
             replicator: Replicator::new(id, incarnation, fencing_record, options.replication.clone(), clock.now),
-            router: Router::new(id, options.routing.clone()),
+            router: PeerRouter::new(id, options.routing.clone()),
             clients: Clients::default(),
             runtime: Runtime::new(
                 engine,

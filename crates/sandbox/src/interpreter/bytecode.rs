@@ -122,7 +122,7 @@ macro_rules! define_opcodes {
             Enter,
             /// Calls the function at `I`, whose frame starts at slot `A`.
             Call,
-            /// The same for the table entry `[B]`, whose signature must be `I`.
+            /// Calls the table entry `[B]`, whose signature must be `I`.
             CallIndirect,
             /// Copies `[A]` to slot 0, and returns.
             Return,

@@ -28,7 +28,7 @@ const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Beyond this backlog, whole frames are dropped. It is twice what replication keeps in flight.
 pub(super) const MAX_UNSENT_BYTES: usize = 32 << 20;
-/// The same limit while the link is not open.
+/// The largest backlog while the link is not open.
 const MAX_QUEUED_BYTES: usize = 4 << 20;
 const MAX_READS_PER_ITERATION: usize = 8;
 

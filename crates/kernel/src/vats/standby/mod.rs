@@ -40,7 +40,7 @@ const KEY_BYTES: usize = 1 << 10;
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub struct Standby {
-    /// That of the last working set.
+    /// The role that the last working set named.
     pub role: StandbyRole,
     shard: ShardId,
     modules: StandbyModules,

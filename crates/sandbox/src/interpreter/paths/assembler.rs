@@ -26,7 +26,7 @@ pub enum Operand {
     Register(Register),
     /// A base and a displacement.
     Memory(Register, i32),
-    /// The same with an index register between them.
+    /// A base, an index register and a displacement.
     Indexed(Register, Register, i32),
 }
 
