@@ -132,8 +132,8 @@ impl ClusterClock {
             // Of two clocks that disagree, the later may pass a deadline, and the earlier would shorten the timeouts that
             // are running when a third corrects it.
             [vote_us] => {
-                let agrees = (get_offset_us(own_clock.unix_time_us, now) - vote_us).abs() <= TOLERANCE_US;
-                agrees.then_some((i64::MIN, vote_us))
+                let own_us = get_offset_us(own_clock.unix_time_us, now);
+                ((own_us - vote_us).abs() <= TOLERANCE_US).then_some((own_us.min(vote_us), vote_us))
             }
             _ => Some((votes_us[votes_us.len() / 2 - 1], votes_us[votes_us.len() / 2])),
         };
@@ -224,6 +224,26 @@ mod tests {
                 fixture.advance_time(pause_us);
             }
         }
+
+        /// A time that lags shortens the timeouts that begin before its correction. The own clock can jump between ticks.
+        #[test]
+        fn one_wrong_clock_delays_the_time_by_at_most_the_tolerance(
+            wrong_node in 0..3_u32,
+            steps in prop::collection::vec(
+                (1..3_u32, prop_oneof![-DAY_US..DAY_US, -SECOND_US..SECOND_US], prop::option::of(0..4 * SECOND_US)),
+                1..10,
+            ),
+        ) {
+            let mut fixture = Fixture::new(0);
+            let is_bounded = |fixture: &Fixture| fixture.get_error_us().is_none_or(|error_us| error_us >= -TOLERANCE_US);
+            for (node, error_us, pause_us) in steps {
+                fixture.own_error_us = if wrong_node == 0 { error_us } else { 0 };
+                prop_assert!(is_bounded(&fixture));
+                fixture.query_peer(node, if wrong_node == node { error_us } else { 0 }, 0);
+                prop_assert!(is_bounded(&fixture));
+                pause_us.inspect(|&pause_us| fixture.advance_time(pause_us));
+            }
+        }
     }
 
     #[test]
@@ -243,6 +263,14 @@ mod tests {
                 assert_eq!(fixture.find_own_error_us().unwrap_or(0), own_error_us);
             }
         }
+    }
+
+    #[test]
+    fn ignores_a_jump_of_the_own_clock_directly_after_the_first_reading() {
+        let mut fixture = Fixture::new(0);
+        fixture.query_peer(1, 0, 0);
+        fixture.own_error_us = -DAY_US;
+        assert_eq!(fixture.get_error_us(), Some(0));
     }
 
     #[test]
