@@ -76,7 +76,7 @@ pub const UNDELIVERED_MESSAGES: u8 = 17;
 /// `[token serial]`: what the sessions of a token use.
 pub const TOKEN_USAGE: u8 = 18;
 /// `[0]`: the serial number of the last partitioned ledger whose first partition is on this shard. On the root shard,
-/// also `[ledger]`: where its partitions are.
+/// also `[ledger]`: where its partitions are, and `[ledger, 1]`: when its running upgrade began.
 pub const LEDGER_PARTITIONS: u8 = 63;
 
 pub const fn create_key(table: u8, first_part: u64) -> StateKey {

@@ -8,7 +8,7 @@ use kenvat_interface::{Handle, LedgerOptions, decode_payload, encode_payload};
 use kenvat_protocol::abi::{MAX_PARTITIONED_LEDGERS_PER_SHARD, MAX_PARTITIONS_PER_SHARD, create_partition_vat_id};
 use kenvat_protocol::message::Message;
 use kenvat_protocol::state::{StateError, StateKey};
-use kenvat_protocol::{AccountId, ShardId, Status, VatId};
+use kenvat_protocol::{AccountId, OverloadCause, ShardId, Status, VatId};
 use serde::{Deserialize, Serialize};
 
 use super::code::{CodeSource, CodeUse};
@@ -22,6 +22,8 @@ use crate::vats::{Refusal, SpawnRequest, VatCode};
 use crate::work_budget::CALL_COST;
 
 const LAST_SERIAL_KEY: StateKey = create_key(LEDGER_PARTITIONS, 0);
+/// An upgrade stops excluding others after this long, because a shard that lost committed state may never reply.
+const UPGRADE_LOCK_TIMEOUT_US: u64 = 3_600_000_000;
 
 /// Where a ledger's partitions are: on consecutive shards, which are led by different workers.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -37,6 +39,10 @@ impl PartitionLayout {
     fn get_vat(self, partition: u32) -> VatId {
         let shard = (self.first_shard.0 - 1 + partition) % self.shard_count + 1;
         VatId(create_partition_vat_id(self.first_shard.0, self.serial, shard, partition / self.shard_count))
+    }
+
+    fn get_upgrade_lock_key(self) -> StateKey {
+        StateKey::new(LEDGER_PARTITIONS, [self.get_vat(0).0, 1, 0])
     }
 
     pub fn list_vats(self) -> Vec<u64> {
@@ -168,8 +174,28 @@ impl BuiltInObjects<'_, '_> {
         if ledger.is_partition() { self.read_record(create_key(LEDGER_PARTITIONS, ledger.0)) } else { Ok(None) }
     }
 
+    /// Refuses a second upgrade before it has any effect. It would otherwise follow the first from partition to
+    /// partition, and fail where it catches up.
+    pub(super) fn upgrade_partitioned_ledger(
+        &mut self,
+        call: &Call<'_>,
+        layout: PartitionLayout,
+        code: CodeSource,
+    ) -> MethodResult {
+        let (key, now_us) = (layout.get_upgrade_lock_key(), self.context.clock.unix_time_us);
+        if self.read_record::<u64>(key)?.is_some_and(|start_us| now_us.abs_diff(start_us) < UPGRADE_LOCK_TIMEOUT_US) {
+            let reason = format!("{}: ledger {} is already being upgraded", OverloadCause::VatBusy, layout.get_vat(0));
+            return Err(Failure::new_refusal(Status::Overloaded, reason));
+        }
+        // The later partitions continue admitted work, with one message in flight.
+        self.admit_request(call, layout.first_shard)?;
+        let outcome = self.upgrade_partitions(call.caller, (layout, 0), code)?;
+        self.services.overlay.put_record(key, &now_us);
+        Ok(outcome)
+    }
+
     /// Upgrades `partition`, and then the following ones.
-    pub(super) fn upgrade_partitions(
+    fn upgrade_partitions(
         &mut self,
         caller: Caller,
         (layout, partition): (PartitionLayout, u32),
@@ -185,7 +211,7 @@ impl BuiltInObjects<'_, '_> {
             shard_count: self.context.shard_count,
         };
         let upgrade_call = Call { caller: Caller { reply: Some(reply), ..caller }, ..call };
-        self.send_code(&upgrade_call, OPERATOR_ACCOUNT, code.clone(), vat.shard(), CodeUse::Upgrade(vat))?;
+        self.send_admitted_code(&upgrade_call, OPERATOR_ACCOUNT, code.clone(), vat.shard(), CodeUse::Upgrade(vat))?;
         let task = PartitionTask::Upgrade { layout, partition, code };
         self.save_pending_call(reply.call_id, &PendingCall::new(&call, Continuation::Partitions(task)));
         Ok(Outcome::Deferred)
@@ -213,6 +239,7 @@ impl BuiltInObjects<'_, '_> {
                 self.fail_upgrade(caller, partition, layout, create_refusal(), reply);
             }
             PartitionTask::Upgrade { layout, partition, .. } if partition + 1 == layout.partition_count => {
+                self.services.overlay.delete(layout.get_upgrade_lock_key());
                 self.answer_caller(caller, &Value::Null);
             }
             PartitionTask::Upgrade { layout, partition, ref code } => {
@@ -232,6 +259,7 @@ impl BuiltInObjects<'_, '_> {
         cause: Refusal,
         reply: &Message,
     ) {
+        self.services.overlay.delete(layout.get_upgrade_lock_key());
         let (Refusal { status, reason }, count) = (cause, layout.partition_count);
         let text = format!("{partition} of {count} partitions were upgraded, and the next was not: {reason}");
         // The other statuses promise that the call had no effect.

@@ -48,7 +48,7 @@ pub fn upgrade_system_contract(objects: &mut BuiltInObjects<'_, '_>, call: &Call
         return Err(Failure::new_invalid_argument(format!("vat {vat} is not a ledger{hint}")));
     }
     if let Some(layout) = objects.read_layout(vat)? {
-        return objects.upgrade_partitions(call.caller, (layout, 0), code);
+        return objects.upgrade_partitioned_ledger(call, layout, code);
     }
     objects.send_code(call, call.owner_account(), code, vat.shard(), CodeUse::Upgrade(vat))
 }

@@ -425,6 +425,31 @@ fn upgrade_of_a_ledger_reaches_every_partition() -> Result {
 }
 
 #[test]
+fn concurrent_upgrade_of_a_ledger_is_refused_without_effect() -> Result {
+    let mut market = Market::default();
+    let (ledger, administration) = (open_ledger(&mut market), market.administration());
+    let (partitions, vat) = (list_partitions(&mut market), market.get_vat_id(ledger.mint).0);
+    let start_upgrade = |market: &mut Market, version: u8| {
+        let module = kenvat_interface::ByteString([LEDGER, &[0, 2, 1, version]].concat());
+        let options = std::collections::BTreeMap::from([("code", module)]);
+        market.start_call(administration, "upgrade_system_contract", &(vat, options))
+    };
+    let get_code_hash = |market: &mut Market, partition: usize| {
+        market.call::<Description>(administration, "describe_vat", &(partitions[partition].0,)).unwrap().code_hash
+    };
+    let old_hash = get_code_hash(&mut market, 0);
+    let first_call = start_upgrade(&mut market, b'2');
+    while get_code_hash(&mut market, 0) == old_hash {}
+    let second_call = start_upgrade(&mut market, b'3');
+    assert_error(market.wait_for_reply::<()>(second_call), Status::Overloaded, "vat_busy");
+    market.wait_for_reply::<()>(first_call)?;
+    assert_eq!(BTreeSet::from_iter((0..partitions.len()).map(|index| get_code_hash(&mut market, index))).len(), 1);
+    upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
+    assert_eq!(get_code_hash(&mut market, partitions.len() - 1), old_hash);
+    Ok(())
+}
+
+#[test]
 fn ledger_of_the_first_release_upgrades_with_its_holds_and_pending_operations() -> Result {
     let mut options = HarnessOptions::default();
     options.system_modules.ledger = include_bytes!("../released/ledger-0.1.0.wasm").as_slice().into();
