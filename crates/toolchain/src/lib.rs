@@ -35,6 +35,11 @@ fn read_output(command: &mut Command) -> Option<String> {
     output.status.success().then(|| String::from_utf8_lossy(&output.stdout).trim().to_owned())
 }
 
+/// Returns the flags for `rustc` that put a module's stack in the memory that is not checkpointed.
+fn list_stack_flags() -> [String; 2] {
+    ["-Clink-arg=--stack-first".to_owned(), format!("-Clink-arg=-zstack-size={}", kenvat_abi::SCRATCH_BYTES)]
+}
+
 fn get_cache_directory() -> Result<PathBuf> {
     let cache_home = env::var_os("XDG_CACHE_HOME").map(PathBuf::from).or_else(|| Some(env::home_dir()?.join(".cache")));
     Ok(cache_home.context("neither XDG_CACHE_HOME nor HOME is set")?.join("kenvat"))
@@ -112,8 +117,13 @@ impl Toolchain {
     /// Returns `cargo` set up to build for [`TARGET`], with the stack in the memory that is not checkpointed.
     /// `extra_flags` are passed to `rustc`; the flags in the environment are not.
     pub fn create_cargo_command(&self, extra_flags: &[String]) -> Result<Command> {
-        let stack_size_flag = format!("-Clink-arg=-zstack-size={}", kenvat_abi::SCRATCH_BYTES);
-        let flags = [&["-Clink-arg=--stack-first".to_owned(), stack_size_flag], extra_flags].concat();
+        let mut command = self.create_plain_cargo_command()?;
+        command.env("CARGO_ENCODED_RUSTFLAGS", [&list_stack_flags(), extra_flags].concat().join("\x1f"));
+        Ok(command)
+    }
+
+    /// Returns `cargo` set up to build for [`TARGET`], with the rustflags of the project and the environment.
+    fn create_plain_cargo_command(&self) -> Result<Command> {
         let bin_directory = self.directory.join("bin");
         let inherited_path = env::var_os("PATH").unwrap_or_default();
         let mut command = Command::new(bin_directory.join("cargo"));
@@ -123,8 +133,7 @@ impl Toolchain {
             .env("RUSTC", bin_directory.join("rustc"))
             // Cargo may find `cargo-clippy` among rustup's proxies, which then select this toolchain.
             .env("RUSTUP_TOOLCHAIN", &self.directory)
-            .env("CARGO_BUILD_TARGET", TARGET)
-            .env("CARGO_ENCODED_RUSTFLAGS", flags.join("\x1f"));
+            .env("CARGO_BUILD_TARGET", TARGET);
         Ok(command)
     }
 }

@@ -80,6 +80,37 @@ async fn new_project_builds_outside_the_checkout_and_reports_its_panics() -> Res
     Ok(())
 }
 
+#[test]
+fn build_keeps_the_rustflags_of_a_project_and_selects_the_contract_of_a_workspace() -> Result<()> {
+    const SOURCE: &str = r#"
+        #[cfg(not(has_project_flag))]
+        compile_error!("the project's rustflags were discarded");
+        #[unsafe(no_mangle)]
+        pub extern "C" fn get_address() -> *const u8 { b"data".as_ptr() }
+    "#;
+    let directory = tempfile::tempdir()?;
+    let write_file = |path: &str, text: &str| {
+        let path = directory.path().join(path);
+        fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(path, text))
+    };
+    write_file("Cargo.toml", "workspace = { members = ['contract', 'library'], resolver = '3' }")?;
+    write_file("library/Cargo.toml", "package = { name = 'library', edition = '2024' }")?;
+    write_file("library/src/lib.rs", "")?;
+    write_file(
+        "contract/Cargo.toml",
+        "package = { name = 'contract', edition = '2024' }\nlib.crate-type = ['cdylib']",
+    )?;
+    write_file("contract/src/lib.rs", SOURCE)?;
+    for (table, project) in [("build", "."), ("target.wasm32-unknown-unknown", "contract")] {
+        write_file(".cargo/config.toml", &format!("[{table}]\nrustflags = ['--cfg', 'has_project_flag']"))?;
+        let mut build = build_command(directory.path(), &format!("build {project}"));
+        build.env_remove("RUSTFLAGS").env_remove("CARGO_ENCODED_RUSTFLAGS").env_remove("CARGO_TARGET_DIR");
+        // The module compiles, but has no turn function.
+        build.assert_fails_with("a node would refuse this module");
+    }
+    Ok(())
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn deploys_describes_calls_upgrades_and_deletes() -> Result<()> {
     let fixture = Fixture::start(3).await?;
