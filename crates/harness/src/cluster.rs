@@ -14,6 +14,7 @@ use kenvat_sandbox::{Engine, EngineOptions, ExecutionMode};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::failures::{print_failure, reset_failure_count};
 use crate::network::{Delivery, Network};
 use crate::shard_host::ShardHost;
 use crate::{Faults, HarnessOptions, Timing};
@@ -41,6 +42,8 @@ impl Cluster {
         let HarnessOptions { shard_count, seed, faults, is_compiled, mut kernel, system_modules } = options;
         // A job would make the timing depend on what other tests have left in the engine's cache.
         kernel.vats.max_inline_module_bytes = usize::MAX;
+        kernel.vats.report_failure.get_or_insert(print_failure);
+        reset_failure_count();
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let admin_token = Token { shard: ShardId::ROOT, secret: rng.random() };
         let create_host = |id| {

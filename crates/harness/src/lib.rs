@@ -3,6 +3,7 @@
 //! Start with [`Harness`]. `docs/testing-contracts.md` has examples.
 
 mod cluster;
+mod failures;
 mod harness;
 mod network;
 mod options;

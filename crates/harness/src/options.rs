@@ -70,7 +70,7 @@ pub struct HarnessOptions {
     pub seed: u64,
     pub faults: Faults,
     /// Compiles each module instead of interpreting it, which pays off in runs of millions of turns. It is off because it
-    /// adds about a second per module. See `journal/engine-tiers.md`.
+    /// adds about a second per module, and needs the feature `compiler`. See `journal/engine-tiers.md`.
     pub is_compiled: bool,
     pub kernel: KernelOptions,
     pub system_modules: SystemModules,

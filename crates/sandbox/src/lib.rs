@@ -4,6 +4,9 @@
 //! vat is only a [`Heap`]. Fuel, the call stack limit and the write barrier are planned once for both engines, so a turn
 //! has the same outcome on the interpreter and in native code.
 
+// Only the compiler uses the code that rewrites a module.
+#![cfg_attr(not(feature = "compiler"), allow(dead_code, unused_imports))]
+
 mod compile_queue;
 mod cpu;
 mod engine;

@@ -46,6 +46,8 @@ pub struct VatOptions {
     /// Is told what each thread runs for a third party. A server sets it, to find `crash_suspects` for its next start.
     pub record_activity: Option<ActivityRecorder>,
     pub crash_suspects: CrashSuspects,
+    /// Is told of each failed turn, such as a contract's panic. The test harness sets it.
+    pub report_failure: Option<fn(kenvat_protocol::VatId, &str)>,
 }
 
 impl Default for VatOptions {
@@ -63,6 +65,7 @@ impl Default for VatOptions {
             read_cpu_time: None,
             record_activity: None,
             crash_suspects: CrashSuspects::default(),
+            report_failure: None,
         }
     }
 }

@@ -144,6 +144,7 @@ impl Dispatcher<'_, '_> {
             InputKind::Call => format!("call of {} failed: {failure}", String::from_utf8_lossy(input.method)),
             kind => format!("{kind:?} turn for id {} failed: {failure}", input.id),
         };
+        self.context.runtime.options.report_failure.inspect(|report_failure| report_failure(self.vat.id, &text));
         self.shared.append_log(self.vat, LEVEL_ERROR, text);
         if matches!(input.kind, InputKind::Reply | InputKind::Timer) {
             // The contract frees the task that waited for the input, in the batch that consumes the input.

@@ -1,6 +1,7 @@
 //! Wasmtime with Cranelift, which runs the busy modules.
 
 mod compiler_process;
+#[cfg_attr(not(feature = "compiler"), path = "no_runtime.rs")]
 mod runtime;
 
 pub use compiler_process::{
