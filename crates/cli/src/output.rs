@@ -30,13 +30,13 @@ impl Output {
     /// Prints `value` on one line with `--json`, and otherwise `text`.
     pub fn print_result(self, value: &impl Serialize, text: impl Display) -> Result<()> {
         let line = if self.is_json { serde_json::to_string(value)? } else { text.to_string() };
-        Ok(writeln!(io::stdout(), "{}", line.trim_end())?)
+        Ok(writeln!(io::stdout(), "{}", escape_invisible_characters(line.trim_end()))?)
     }
 
     pub fn print_error(self, error: &anyhow::Error) {
         let message = format!("{error:#}");
         if self.is_json {
-            eprintln!("{}", json!({ "error": message }));
+            eprintln!("{}", escape_invisible_characters(&json!({ "error": message }).to_string()));
         } else {
             eprintln!("error: {}", escape_control_characters(message.trim_end()));
         }
@@ -118,12 +118,36 @@ pub fn escape_control_characters(text: &str) -> String {
             _ => escaped.push(character),
         }
     }
+    escape_invisible_characters(&escaped)
+}
+
+/// Escapes what JSON leaves unescaped and a terminal obeys: C1 controls, line separators and Unicode's bidirectional
+/// controls. A JSON document keeps its value.
+fn escape_invisible_characters(text: &str) -> String {
+    let mut escaped = String::with_capacity(text.len());
+    for character in text.chars() {
+        match u32::from(character) {
+            code @ (0x7f..=0x9f | 0x61c | 0x200e | 0x200f | 0x2028..=0x202e | 0x2066..=0x2069) => {
+                escaped.push_str(&format!("\\u{code:04x}"))
+            }
+            _ => escaped.push(character),
+        }
+    }
     escaped
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn bidirectional_controls_stay_text_and_json_keeps_its_value() {
+        let name = json!("gold\\\u{202e}revlis\u{2069}\u{200f}\u{61c} זהב");
+        assert_eq!(format_scalar(&name), r"gold\\u202erevlis\u2069\u200f\u061c זהב");
+        let document = escape_invisible_characters(&name.to_string());
+        assert!(!document.contains('\u{202e}'));
+        assert_eq!(serde_json::from_str::<Value>(&document).unwrap(), name);
+    }
 
     #[test]
     fn contract_text_stays_text() {

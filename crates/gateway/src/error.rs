@@ -115,7 +115,7 @@ impl From<ClientError> for ApiError {
                 Self::new_refusal(StatusCode::GONE, "SessionEnded", reason).with_outcome(Outcome::Unknown)
             }
             ClientError::Operator(OperatorError::Unauthorized) => {
-                Self::new_unauthorized("this request needs the administrator token")
+                Self::new_unauthorized("wrong token: this request needs the administrator token of this cluster")
             }
             error => Self::new_unavailable(error),
         }

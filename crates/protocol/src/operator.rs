@@ -159,7 +159,7 @@ pub enum OperatorResponse {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum OperatorError {
-    #[error("the token does not permit this request")]
+    #[error("the token does not permit this request: it is wrong, or is not the one that the request needs")]
     Unauthorized,
     #[error("{0}")]
     Refused(String),
