@@ -104,8 +104,12 @@ impl ClusterHealth {
         }
 
         let mut problems = Vec::from_iter((!map.is_formed()).then(|| explain_formation(settings, &nodes)));
-        problems
-            .extend(nodes.iter().filter(|node| map.is_formed() && !node.is_reachable).map(explain_unreachable_node));
+        problems.extend(
+            nodes
+                .iter()
+                .filter(|node| map.is_formed() && !node.is_reachable)
+                .map(|node| explain_unreachable_node(node, &nodes)),
+        );
         problems.extend(
             shards_by_cause.iter().map(|((condition, cause), shards)| explain_shards(*condition, cause, shards)),
         );
@@ -240,14 +244,18 @@ fn explain_formation(settings: &ClusterSettings, nodes: &[NodeHealth]) -> Proble
     }
 }
 
-fn explain_unreachable_node(NodeHealth { node, address, .. }: &NodeHealth) -> Problem {
+fn explain_unreachable_node(NodeHealth { node, address, .. }: &NodeHealth, nodes: &[NodeHealth]) -> Problem {
+    let other_nodes = nodes.iter().filter(|other| other.node != *node && other.state == NodeState::Active);
+    let can_drain = BTreeSet::from_iter(other_nodes.map(|other| &other.machine)).len() >= kenvat_control::REPLICA_COUNT;
+    let precondition = if can_drain { "" } else { "first add a node to replace it, and then " };
     Problem {
         kind: ProblemKind::UnreachableNode,
         condition: Condition::Degraded,
         summary: format!("Node {node} is unreachable"),
         cause: format!("{address} gave no status in time"),
         remedy: format!(
-            "start it with `kenvat node`, or retire it with `kenvat cluster drain {node}` and `kenvat cluster remove {node}`"
+            "if its process still runs, resume it, repair its network, or kill it; if it has ended, start it with \
+             `kenvat node`; to retire it, {precondition}run `kenvat cluster drain {node}` and `kenvat cluster remove {node}`"
         ),
     }
 }
