@@ -5,7 +5,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, bail, ensure};
-use kenvat_client::objects::Home;
+use kenvat_client::objects::{Home, LedgerEntry};
 use kenvat_client::{Reference, Status};
 use serde_json::{Value, json};
 
@@ -60,6 +60,15 @@ pub async fn list_items(target: &Reference, method: &str, account: Option<&str>)
             return Ok(items);
         }
     }
+}
+
+/// Returns the ledger of which `vat` is a partition, or all `ledgers` if it is `None`.
+pub fn select_ledgers(mut ledgers: Vec<LedgerEntry>, vat: Option<u64>) -> Result<Vec<LedgerEntry>> {
+    if let Some(vat) = vat {
+        ledgers.retain(|ledger| ledger.list_vats().any(|partition| partition.0 == vat));
+        ensure!(!ledgers.is_empty(), "vat {vat} is not a ledger");
+    }
+    Ok(ledgers)
 }
 
 /// A vat as its owner names it, or as an administrator does.

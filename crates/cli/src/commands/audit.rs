@@ -1,6 +1,6 @@
 //! `kenvat audit`: recomputes each issuer's total from its purses and holds, while the cluster keeps serving.
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, bail};
 use futures_util::StreamExt;
 use kenvat_client::Reference;
 use kenvat_client::audit::{AuditResult, AuditSummary, LedgerAudit, audit_facet, audit_ledgers, list_ledgers};
@@ -8,7 +8,7 @@ use kenvat_client::objects::{Administration, Auditor};
 use serde_json::json;
 
 use crate::connection::{Authority, ConnectionArguments};
-use crate::objects::{VatSelector, resolve_name};
+use crate::objects::{VatSelector, resolve_name, select_ledgers};
 use crate::output::{Output, format_records};
 
 #[derive(clap::Args)]
@@ -52,11 +52,8 @@ async fn run_audits(root: &Reference, ledger: Option<&VatSelector>, output: Outp
         return Ok(vec![audit_facet(&Auditor(resolve_name(root, name).await?)).await]);
     }
     let administration = Administration(root.clone());
-    let mut ledgers = list_ledgers(&administration).await?;
-    if let Some(&VatSelector::Id(vat)) = ledger {
-        ledgers.retain(|ledger| ledger.list_vats().any(|partition| partition.0 == vat));
-        ensure!(!ledgers.is_empty(), "vat {vat} is not a ledger");
-    }
+    let vat = if let Some(&VatSelector::Id(vat)) = ledger { Some(vat) } else { None };
+    let ledgers = select_ledgers(list_ledgers(&administration).await?, vat)?;
     let progress = output.start_progress("Auditing ledgers", Some(ledgers.len() as u64));
     Ok(audit_ledgers(&administration, ledgers).inspect(|_| progress.inc(1)).collect().await)
 }

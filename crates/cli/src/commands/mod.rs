@@ -12,6 +12,7 @@ mod deploy;
 mod describe;
 mod dev;
 mod ledger;
+mod ledger_upgrade;
 mod logs;
 mod new;
 mod node;
@@ -52,7 +53,7 @@ pub enum Command {
     Status(status::Arguments),
     /// Check each issuer's total against its purses and holds
     Audit(audit::Arguments),
-    /// Freeze a ledger, or revoke or recover a mint or a purse
+    /// Upgrade or freeze ledgers, or revoke or recover a mint or a purse
     Ledger(ledger::Arguments),
     /// List the open offers, or refund one
     Offer(offer::Arguments),

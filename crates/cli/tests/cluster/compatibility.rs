@@ -131,8 +131,9 @@ async fn assert_open_offer_settles(home: &Home) -> Result<()> {
 async fn upgrade_ledger(fixture: &Fixture) -> Result<()> {
     // The ledger of the seats keeps its code, so that old and new contracts settle together.
     let vat = fixture.home.get_reference("money").await?.vat();
-    fs::write(fixture.cluster.directory().join("current.wasm"), LEDGER)?;
-    fixture.build_admin_command(&format!("vat upgrade {vat} current.wasm")).assert_prints("upgraded");
+    fixture.build_admin_command(&format!("ledger upgrade {vat}")).capture_output(true)?;
+    let description = fixture.build_admin_command(&format!("describe {vat}")).get_json()?;
+    assert_eq!(description["code_hash"], kenvat_protocol::CodeHash::from_code(LEDGER).to_string());
     Ok(())
 }
 

@@ -6,9 +6,11 @@ use std::path::Path;
 use std::process::Stdio;
 
 use anyhow::Result;
+use kenvat_client::audit::list_ledgers;
 use kenvat_client::interface::Outcome;
+use kenvat_client::objects::LedgerEntry;
 use kenvat_modules::{COUNTER, LEDGER};
-use kenvat_protocol::NodeId;
+use kenvat_protocol::{CodeHash, NodeId};
 use rustix::fs::{OFlags, fcntl_setfl};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
@@ -27,6 +29,7 @@ async fn status_names_the_command_that_ends_an_outage() -> Result<()> {
     fixture.cluster.kill_node(returning_node)?;
     fixture.cluster.wipe_node(lost_node)?;
     fixture.wait_for_status_text("a commit needs 2 of 3 replicas, and nodes 2, 3 are unreachable").await?;
+    fixture.wait_for_status_text("first add a node to replace it, and then run `kenvat cluster drain 3`").await?;
     fixture.cluster.restart_node(returning_node)?;
     fixture.wait_for_status_text("`kenvat cluster declare-lost 3 --yes`").await?;
     fixture.build_admin_command("cluster declare-lost 3 --yes").assert_prints("Node 3 is fenced");
@@ -34,10 +37,40 @@ async fn status_names_the_command_that_ends_an_outage() -> Result<()> {
     Ok(())
 }
 
+/// An empty custom section named "2", which changes a module's hash and nothing else.
+const CUSTOM_SECTION: &[u8] = &[0, 2, 1, b'2'];
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn one_command_gives_every_ledger_and_partition_the_built_in_code() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let build = |arguments: &str| fixture.build_admin_command(arguments);
+    for (name, partition_count) in [("old", 1), ("current", 1), ("partitioned", 3)] {
+        let options = json!({ "name": name, "supply": { "units": 9 }, "partition_count": partition_count });
+        call_method(&fixture.home.0, "create_ledger", json!([options])).await?;
+    }
+    let administration = open_administration(&fixture.cluster, &fixture.client).await?;
+    let ledgers = list_ledgers(&administration).await?;
+    let vats = Vec::from_iter(ledgers.iter().flat_map(LedgerEntry::list_vats));
+    assert_eq!(vats.len(), 5);
+    std::fs::write(fixture.cluster.directory().join("old.wasm"), [LEDGER, CUSTOM_SECTION].concat())?;
+    // Only the last partition is outdated, as after an interrupted upgrade.
+    for vat in [vats[0], vats[4]] {
+        build(&format!("vat upgrade {vat} old.wasm")).assert_prints("upgraded");
+    }
+
+    fixture.build_account_command("ledger upgrade").assert_fails_with("needs the administrator token");
+    build("ledger upgrade 7").assert_fails_with("vat 7 is not a ledger");
+    build("ledger upgrade").assert_prints("Upgraded 2 ledgers; 1 had this code already");
+    for vat in vats {
+        assert_eq!(administration.describe_vat(vat.0).await?.code_hash, Some(CodeHash::from_code(LEDGER).to_string()));
+    }
+    assert_eq!(build("ledger upgrade").get_json()?, json!({ "upgraded_count": 0, "current_count": 3, "failures": [] }));
+    assert_eq!(build("audit").get_json()?["balanced_count"], 3);
+    Ok(())
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn upgrades_ledgers_under_load() -> Result<()> {
-    /// An empty custom section named "2", which changes a module's hash and nothing else.
-    const CUSTOM_SECTION: &[u8] = &[0, 2, 1, b'2'];
     let fixture = Fixture::start(3).await?;
     let market = Market::create(&fixture).await?;
     let administration = open_administration(&fixture.cluster, &fixture.client).await?;
