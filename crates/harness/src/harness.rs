@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kenvat_interface::{ByteString, Decode, Encode, Error, Handle, NoArguments, Result, Status, encode_payload};
+pub use kenvat_protocol::drain::DrainOptions;
 use kenvat_protocol::session::{
     ClientHandle, Command, ROOT_SLOT, SessionCredential, SessionKey, SessionRequest, SessionResponse,
 };
@@ -40,15 +41,6 @@ struct SpawnArguments<'a> {
     arguments: &'a dyn Encode,
     upgradable: bool,
     shard: Option<u32>,
-}
-
-/// What an upgrade does about the contract's tasks in progress.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct DrainOptions {
-    /// How long to wait for them. `None` is 10 s, or no time with `drop_tasks`.
-    pub timeout: Option<Duration>,
-    /// Discards those that remain, instead of failing.
-    pub drop_tasks: bool,
 }
 
 #[derive(Encode)]
@@ -209,7 +201,7 @@ impl Harness {
 
     pub fn upgrade_vat_with_options(&mut self, control: Handle, module: &[u8], options: DrainOptions) -> Result {
         let (code, drop_tasks) = (ByteString(module.into()), options.drop_tasks);
-        let drain_timeout_ms = options.timeout.map(|timeout| timeout.as_millis() as u64);
+        let drain_timeout_ms = options.timeout_ms();
         self.call(control, "upgrade", &(UpgradeArguments { code, drain_timeout_ms, drop_tasks },))
     }
 

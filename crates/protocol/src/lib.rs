@@ -5,6 +5,7 @@ pub mod client;
 pub mod cluster;
 pub mod codec;
 pub mod defect;
+pub mod drain;
 pub mod fair_queue;
 pub mod ids;
 pub mod message;

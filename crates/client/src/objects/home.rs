@@ -1,9 +1,9 @@
 //! An account's home, and the control facet of its vats.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use kenvat_interface::{ByteString, Decode, Decoder, Encode, Encoder, LedgerOptions, Page};
+pub use kenvat_protocol::drain::DrainOptions;
 use kenvat_protocol::{ShardId, Token};
 
 use super::{AccountInfo, Mint, Purse};
@@ -72,15 +72,6 @@ impl<'a> SpawnOptions<'a> {
 #[value(crate = kenvat_interface)]
 pub struct UpgradeOptions<'a> {
     pub code: Code<'a>,
-}
-
-/// What an upgrade does about the contract's tasks in progress.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct DrainOptions {
-    /// How long to wait for them. `None` is 10 s, or no time with `drop_tasks`.
-    pub timeout: Option<Duration>,
-    /// Discards those that remain, instead of failing.
-    pub drop_tasks: bool,
 }
 
 #[derive(Encode)]
@@ -209,8 +200,8 @@ define_object! {
 impl VatControl {
     /// Like [`Self::upgrade`], with another timeout or with the permission to drop tasks.
     pub async fn upgrade_with_drain(&self, code: Code<'_>, options: DrainOptions) -> Result<(), ClientError> {
-        let drain_timeout_ms = options.timeout.map(|timeout| timeout.as_millis().try_into().unwrap_or(u64::MAX));
-        let arguments = UpgradeArguments { code, drain_timeout_ms, drop_tasks: options.drop_tasks };
+        let arguments =
+            UpgradeArguments { code, drain_timeout_ms: options.timeout_ms(), drop_tasks: options.drop_tasks };
         self.0.call_typed("upgrade", &(arguments,)).await
     }
 }
