@@ -11,6 +11,8 @@ mod failure;
 mod flow_control;
 mod gate;
 mod input_queue;
+#[cfg(test)]
+mod limits_page;
 mod metered_state;
 mod object_ids;
 mod overlay;
