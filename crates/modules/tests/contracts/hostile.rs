@@ -181,7 +181,7 @@ fn notifications_to_a_suspended_agent_are_bounded() -> Result {
     for _ in 0..30 {
         let terms = Terms::new(1, 2).with_timeout(Duration::from_secs(1));
         let offers: Vec<MadeOffer> = (0..1000).map(|_| market.make_offer(purse, agent, purse, terms.clone())).collect();
-        // This is longer than the lease of a congestion notice.
+        // This exceeds the offers' timeout, and the longest interval at which a sender queries a stopped flow.
         market.advance_time(Duration::from_secs(3));
         for offer in offers {
             assert_eq!(market.wait_for_receipt(offer)?.outcome, Outcome::Refunded);
