@@ -14,8 +14,10 @@ use crate::log::{MEMBERSHIP_KIND, ReplicaLog, encode_membership};
 use crate::membership::{MIN_VOTER_COUNT, MemberHealth, Membership, WorkerList};
 use crate::message::Fitness;
 
-/// The ticks after which a leader abandons a hand-over and appends its proposals again.
+/// The ticks after which a leader abandons a hand-over and appends its proposals again, besides the time for syncs.
 const HANDOVER_TIMEOUT_TICKS: u32 = 3;
+/// Before it requests votes, a successor completes the sync in progress, one for the last entries and one for its ballot.
+const HANDOVER_SYNC_COUNT: u32 = 3;
 /// After a failed hand-over, its successor waits this many times `handover_delay_ticks`.
 const HANDOVER_BACKOFF_FACTOR: u32 = 3;
 /// The period of [`Event::SuccessorChosen`]. A confirmation lasts for two.
@@ -24,7 +26,7 @@ const PREPARATION_INTERVAL_TICKS: u32 = 10;
 pub struct Handover {
     pub successor: WorkerId,
     pub is_request_due: bool,
-    elapsed_ticks: u32,
+    remaining_ticks: u32,
 }
 
 impl Leader {
@@ -39,10 +41,10 @@ impl Leader {
             self.followers.iter_mut().for_each(|follower| follower.is_probe_due = true);
         }
         if let Some(handover) = &mut self.handover {
-            handover.elapsed_ticks += 1;
+            handover.remaining_ticks = handover.remaining_ticks.saturating_sub(1);
             handover.is_request_due = true;
         }
-        if let Some(handover) = self.handover.take_if(|handover| handover.elapsed_ticks >= HANDOVER_TIMEOUT_TICKS)
+        if let Some(handover) = self.handover.take_if(|handover| handover.remaining_ticks == 0)
             && let Some(successor) = self.find_follower(handover.successor)
         {
             successor.handover_backoff_ticks = HANDOVER_BACKOFF_FACTOR * context.worker.options.handover_delay_ticks;
@@ -97,11 +99,22 @@ impl Leader {
             && self.is_handover_due(successor, log, context)
         {
             tracing::info!(shard = %context.shard, %successor, "handing over leadership");
-            self.handover = Some(Handover { successor, is_request_due: true, elapsed_ticks: 0 });
+            let remaining_ticks = self.compute_handover_timeout_ticks(log, context);
+            self.handover = Some(Handover { successor, is_request_due: true, remaining_ticks });
             context.worker.has_started_handover = true;
             context.worker.counters.handovers += 1;
         }
         Ok(())
+    }
+
+    /// An outgoing leader allows for the syncs, because its move would never end on slow disks. Any other can stay.
+    fn compute_handover_timeout_ticks(&self, log: &ReplicaLog, context: &Context) -> u32 {
+        let options = &context.worker.options;
+        if !is_replaced(log.membership(), context.worker.id) {
+            return HANDOVER_TIMEOUT_TICKS;
+        }
+        let sync_ticks = (self.commit_latency * HANDOVER_SYNC_COUNT).div_duration_f64(options.tick_interval) as u32;
+        HANDOVER_TIMEOUT_TICKS + sync_ticks.min(options.demotion_timeout_ticks)
     }
 
     fn plan_membership(

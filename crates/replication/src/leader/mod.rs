@@ -3,6 +3,7 @@
 mod maintenance;
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
 use kenvat_protocol::replica_storage::LogEntry;
@@ -29,6 +30,8 @@ pub struct Leader {
     proposals: VecDeque<(BatchId, Bytes)>,
     appended_batches: VecDeque<AppendedBatch>,
     uncommitted_bytes: usize,
+    /// The time from the append of the last committed batch until it was applied.
+    commit_latency: Duration,
     handover: Option<Handover>,
     ticks_without_quorum: u32,
 }
@@ -56,6 +59,7 @@ impl Leader {
             proposals: VecDeque::new(),
             appended_batches: VecDeque::new(),
             uncommitted_bytes: 0,
+            commit_latency: Duration::ZERO,
             handover: None,
             ticks_without_quorum: 0,
         };
@@ -166,7 +170,8 @@ impl Leader {
         let mut last_batch = None;
         while let Some(batch) = self.appended_batches.pop_front_if(|batch| batch.index <= log.applied_index()) {
             self.uncommitted_bytes -= batch.size_bytes;
-            context.worker.budget.record_commit(context.now - batch.appended_at, context.now);
+            self.commit_latency = context.now - batch.appended_at;
+            context.worker.budget.record_commit(self.commit_latency, context.now);
             last_batch = Some(batch.id);
         }
         if let Some(batch) = last_batch {

@@ -16,6 +16,18 @@ fn group_moves_to_other_workers_under_load() {
 }
 
 #[test]
+fn outgoing_leader_hands_over_although_every_sync_is_slow() {
+    for sync_duration_ms in [100, 300, 900] {
+        let mut cluster = Cluster::with_one_shard(4);
+        cluster.machines.iter_mut().for_each(|machine| machine.sync_duration = milliseconds(sync_duration_ms));
+        cluster.move_shard(SHARD, &[1, 2, 3]);
+        cluster.run_for(seconds(60));
+        assert_eq!(cluster.get_voters(1), [1, 2, 3], "with syncs of {sync_duration_ms} ms");
+        assert_eq!(cluster.sum_metric("replication_handovers_total"), 1, "with syncs of {sync_duration_ms} ms");
+    }
+}
+
+#[test]
 fn failed_outgoing_replica_is_replaced() {
     let mut cluster = Cluster::with_one_shard(4);
     cluster.kill_worker(0);
