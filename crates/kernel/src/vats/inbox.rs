@@ -4,8 +4,8 @@
 //! and the tail. The tail holds messages that will be spilled once they commit. When the reader catches up with it,
 //! the tail moves into the queues, which ends the spilling even under constant input.
 
+use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, VecDeque};
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
@@ -17,15 +17,12 @@ use serde::{Deserialize, Serialize};
 
 use super::epochs::{Epoch, Epochs};
 use super::keys::{TABLE_INBOX, TABLE_INBOX_COUNTERS};
+use super::spill_index::SpillIndex;
 
 /// The memory that a queued message needs beyond its encoding.
 const MESSAGE_OVERHEAD_BYTES: u64 = 96;
 /// The most messages of one sender that a read takes before it moves on to the next sender.
 const READ_MESSAGES_PER_SENDER: usize = 64;
-/// The sender of one in this many spilled messages gets a read position. For a sender with fewer, a new scan costs more
-/// than passing its deleted keys.
-const READ_POSITION_SAMPLE_PERIOD: u64 = 61;
-const MAX_READ_POSITION_COUNT: usize = 4096;
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct InboxCounters {
@@ -94,13 +91,12 @@ impl SenderQueues {
         queue.messages.push_back(message);
     }
 
-    /// Returns the position at which a read must continue, unless it can take the message at the given one.
-    fn find_skip_position(&self, sender: u64, sequence: u64) -> Option<(u64, u64)> {
-        let queue = self.queues.get(&VatId(sender))?;
-        if queue.messages.len() >= READ_MESSAGES_PER_SENDER {
-            return Some((sender + 1, 0));
-        }
-        (sequence < queue.first_unread_sequence).then_some((sender, queue.first_unread_sequence))
+    fn is_full(&self, sender: u64) -> bool {
+        self.queues.get(&VatId(sender)).is_some_and(|queue| queue.messages.len() >= READ_MESSAGES_PER_SENDER)
+    }
+
+    fn get_first_unread_sequence(&self, sender: u64) -> u64 {
+        self.queues.get(&VatId(sender)).map_or(0, |queue| queue.first_unread_sequence)
     }
 }
 
@@ -113,9 +109,7 @@ pub struct Inbox {
     spilled_count: u64,
     /// The sender at which the next read of spilled messages starts.
     read_cursor: u64,
-    /// For busy senders, the sequence number before which no message is spilled. Reads start there, because a scan
-    /// takes time for every deleted key that the store has not compacted yet.
-    read_positions: BTreeMap<u64, u64>,
+    spill_index: SpillIndex,
     tail: VecDeque<(Epoch, QueuedMessage)>,
     /// The newest messages by sequence number, or `None` for those that are already consumed.
     unwritten: Vec<Option<QueuedMessage>>,
@@ -129,7 +123,7 @@ impl Inbox {
     /// Returns inbox `id`, whose stored messages `counters` describes.
     pub fn new(id: u64, counters: InboxCounters) -> Self {
         let spilled_count = counters.message_count;
-        Self { id, counters, spilled_count, ..Self::default() }
+        Self { id, counters, spilled_count, spill_index: SpillIndex::new(spilled_count == 0), ..Self::default() }
     }
 
     pub fn counters(&self) -> InboxCounters {
@@ -252,42 +246,53 @@ impl Inbox {
     /// Reads from `read_cursor` until the queues hold `limit_bytes` or the last sender is passed.
     fn read_spilled_messages(&mut self, state: &mut dyn StateReader, limit_bytes: u64) -> Result<(), StateError> {
         let first_tail_sequence = self.tail.front().map_or(u64::MAX, |(_, message)| message.sequence);
-        let mut next_position = Some((std::mem::take(&mut self.read_cursor), 0));
-        while let Some((sender, sequence)) = next_position.take().filter(|_| self.spilled_count > 0) {
-            let sequence = self.read_positions.get(&sender).map_or(sequence, |&position| position.max(sequence));
-            let next_busy_sender = self.read_positions.range(sender + 1..).next().map(|(&sender, _)| sender);
-            let last_sender = next_busy_sender.map_or(u64::MAX, |sender| sender - 1);
-            next_position = next_busy_sender.map(|sender| (sender, 0));
-            let range = self.get_key(sender, sequence)..=self.get_key(last_sender, u64::MAX);
+        if self.read_cursor == 0 {
+            self.spill_index.start_pass();
+        }
+        let mut next_sender = Some(std::mem::take(&mut self.read_cursor));
+        while self.spilled_count > 0
+            && let Some(senders) = next_sender.and_then(|sender| self.spill_index.find_next_senders(sender))
+        {
+            let (first_sender, last_sender) = senders.into_inner();
+            if self.ready.is_full(first_sender) && self.spill_index.contains_sender(first_sender) {
+                next_sender = first_sender.checked_add(1);
+                continue;
+            }
+            next_sender = last_sender.checked_add(1);
+            let position = self.spill_index.take_position(first_sender);
+            let first_sequence = position.max(self.ready.get_first_unread_sequence(first_sender));
+            let range = self.get_key(first_sender, first_sequence)..=self.get_key(last_sender, u64::MAX);
             state.scan_range(range, &mut |key, encoded| {
                 let [_, sender, sequence] = key.parts;
-                let tail_skip_position = (sequence >= first_tail_sequence).then_some((sender + 1, 0));
-                if let Some(position) = tail_skip_position.or_else(|| self.ready.find_skip_position(sender, sequence)) {
-                    next_position = Some(position);
-                    return ControlFlow::Break(());
-                }
-                if let Some(last_sender) = self.ready.rotation.back()
+                if sequence >= first_tail_sequence {
+                    next_sender = sender.checked_add(1);
+                } else if sequence < self.ready.get_first_unread_sequence(sender) {
+                    next_sender = Some(sender);
+                } else if self.ready.is_full(sender) {
+                    self.spill_index.insert_position(sender, sequence);
+                    next_sender = sender.checked_add(1);
+                } else if let Some(last_sender) = self.ready.rotation.back()
                     && self.ready.memory_bytes + get_memory_bytes(encoded) > limit_bytes
                 {
-                    (self.read_cursor, next_position) = (last_sender.0 + 1, None);
-                    return ControlFlow::Break(());
+                    self.spill_index.insert_position(sender, sequence);
+                    (self.read_cursor, next_sender) = (last_sender.0 + 1, None);
+                } else {
+                    let encoded = Bytes::copy_from_slice(encoded);
+                    self.ready.push_message(QueuedMessage { sender: VatId(sender), sequence, encoded });
+                    self.spilled_count -= 1;
+                    if self.spilled_count > 0 {
+                        return ControlFlow::Continue(());
+                    }
                 }
-                let encoded = Bytes::copy_from_slice(encoded);
-                self.ready.push_message(QueuedMessage { sender: VatId(sender), sequence, encoded });
-                self.record_read_position(sender, sequence + 1);
-                self.spilled_count -= 1;
-                if self.spilled_count == 0 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+                ControlFlow::Break(())
             })?;
         }
-        Ok(())
-    }
-
-    fn record_read_position(&mut self, sender: u64, position: u64) {
-        let is_sampled = self.spilled_count.is_multiple_of(READ_POSITION_SAMPLE_PERIOD)
-            && self.read_positions.len() < MAX_READ_POSITION_COUNT;
-        if is_sampled || self.read_positions.contains_key(&sender) {
-            self.read_positions.insert(sender, position);
+        if self.spilled_count == 0 {
+            self.spill_index = SpillIndex::new(true);
+        } else if self.read_cursor == 0 {
+            self.spill_index.finish_pass();
         }
+        Ok(())
     }
 
     /// Adds the net changes since the last call to `batch`.
@@ -311,7 +316,8 @@ impl Inbox {
 
     /// Frees the messages of the tail that can now be read from the state.
     pub fn handle_commit(&mut self, epochs: &Epochs) {
-        while self.tail.pop_front_if(|(epoch, _)| epochs.is_committed(*epoch)).is_some() {
+        while let Some((_, message)) = self.tail.pop_front_if(|(epoch, _)| epochs.is_committed(*epoch)) {
+            self.spill_index.record_spill(message.sender.0, message.sequence);
             self.spilled_count += 1;
         }
         if self.tail.is_empty() {
@@ -388,5 +394,47 @@ mod tests {
             }
             assert!(store.scanned_key_count < 2 * MESSAGE_COUNT, "{} keys were scanned", store.scanned_key_count);
         }
+    }
+
+    /// A blocked sender keeps the inbox spilled, so every other message passes through the store.
+    #[test]
+    fn messages_beside_a_blocked_sender_arrive_in_order_without_a_scan_of_consumed_keys() {
+        const BLOCKED_SENDER: u64 = 500;
+        let (mut inbox, mut epochs, mut store) = (Inbox::default(), Epochs::default(), UncompactedState::default());
+        let (mut sent_counts, mut received_counts) = ([0u64; 1_000], [0u64; 1_000]);
+        for round in 1..=300 {
+            for index in 0..50 {
+                let sender = if round <= 4 { BLOCKED_SENDER } else { (round * 50 + index) * 7 % 1_000 };
+                let target = ReplyTarget { vat: VatId(0), call_id: 0, account: AccountId(0) };
+                let payload = Bytes::copy_from_slice(&sent_counts[sender as usize].to_le_bytes());
+                sent_counts[sender as usize] += 1;
+                let message = Message::new_reply(VatId(sender), AccountId(0), target, Status::Ok, payload);
+                inbox.push_message(&message, true, &epochs);
+            }
+            let mut batch = WriteBatch::default();
+            inbox.write_changes(&mut batch, &epochs);
+            store.state.apply_batch(&batch.into_bytes()).unwrap();
+            store.written_keys.extend(store.state.values.keys());
+            epochs.handle_batch(BatchId(round));
+            epochs.handle_commit(BatchId(round));
+            inbox.handle_commit(&epochs);
+            if round == 150 {
+                // A new leader knows only the counters.
+                inbox = Inbox::new(0, inbox.counters());
+            }
+            inbox.unblock_senders();
+            while let Some(message) = inbox.peek_message(&mut store, 2 << 10).unwrap() {
+                if message.sender.0 == BLOCKED_SENDER && round < 300 {
+                    inbox.block_next_sender();
+                    continue;
+                }
+                let received_count = &mut received_counts[message.sender.0 as usize];
+                assert_eq!(message.payload[..], received_count.to_le_bytes());
+                *received_count += 1;
+                inbox.consume_message(message.account, &epochs);
+            }
+        }
+        assert_eq!(received_counts, sent_counts);
+        assert!(store.scanned_key_count < 3 * 300 * 50, "{} keys were scanned", store.scanned_key_count);
     }
 }

@@ -41,6 +41,7 @@ mod reclamation;
 mod refusal;
 mod runtime;
 mod scheduler;
+mod spill_index;
 mod standby;
 mod status;
 mod syscalls;
