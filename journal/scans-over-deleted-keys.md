@@ -14,3 +14,13 @@ compacts.
 
 The deletion of an ended session's slots, and of a revoked token's sessions, had the same flaw and got cursors. Timers,
 the reclamation of deleted vats, saved events and outbox chunks already read forwards only.
+
+## A blocked sender keeps an inbox spilled
+
+Sampling assumed that a spilled inbox drains. Once flow control could postpone one sender's calls at a ledger, it did not: the postponed calls stayed on
+disk, so every other message was spilled too, and each refill scanned the deleted keys of all unsampled senders twice. On 200 machines, after ten seconds of
+`--hostile`, the popular ledger's worker ran 16,000 turns/s in iterations of 100 ms, with three storage reads per turn and 39% of its own samples in the store's cursor. It lost
+three elections, and honest swaps took 30 s. The model of 200 shards missed it, since its store really removes keys and its reads cost nothing.
+
+`SpillIndex` replaces the samples. It has a position for exactly the senders that have spilled messages, so a refill scans no other key. A new leader builds it
+in its first pass. Beyond 65,536 senders, passes scan the gaps again, but then find at least that many messages.
