@@ -99,3 +99,15 @@ A deletion should be paced as its account's turns are. Neither is built.
 
 In one run of a burst of 4.4 times the capacity, shedding by account lowered the throughput (16,000 to 47,000/s by second, against 35,000 to 42,000 without it), and refusals
 lasted 4 s after the burst. The benchmark's few accounts each have queues everywhere, so two controllers act on one overload.
+
+## 200 machines
+
+Two runs at 60,000 swaps/s with every hostile behavior for ten seconds. During the attack throughput held, and the honest swaps that were rejected, as `shard_backlog`, were mostly in its first three seconds. The damage came about 5 s
+*after* it, when the hostile vats had been deleted: the popular ledger's worker stalled, lost its shard three times, and swaps through that ledger took tens of seconds. 2 to 3 million hostile messages were still waiting at their
+senders.
+
+In the first run the ledger then drained at 16,000 turns/s, because of [scans over deleted keys](scans-over-deleted-keys.md#a-blocked-sender-keeps-an-inbox-spilled). With that fixed, the honest backlog ended at
+second 44 of the run, not 62, and the cursor left the top of the profile. The stall itself remains, and I did not catch its cause. The two suspects are a new leader's first pass over the inbox's deleted keys, which would explain only the later elections, and the
+hostile purses' many holds, which the benchmark lists once a second. I stopped both runs before their audits, so they have no totals.
+
+A postponed call should probably wait at its sender, like any other. In the ledger's inbox it has been acknowledged, so its window admits more.

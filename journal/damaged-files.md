@@ -48,3 +48,12 @@ Two independent guards stop a second formation:
 
 A worker needs room for the kept files and the new copy at once. Before, a disk that was more than half full could repair
 itself; now its operator has to erase the directory, after checking that the other replicas are healthy.
+
+## Two damaged replicas of a new shard
+
+Five of 100,000 seeds at f1d477c lost an open session in the cluster's first second. Two replicas had committed it, and both were discarded after read errors.
+The third held only the first entry, and the placement did not yet show the shard as formed. The rejoin rule took that for a group that is still forming, in which empty replicas are
+normal, and copied the third's log. Two reports of a discarded replica now rule that exception out, so the shard waits for the kept files.
+
+Still not covered: two *erased* disks in that same moment, before the third replica has the second entry. Requiring the first term as well would cover part of it, but would make a shard wait
+for an operator after one fault, if a founder had never seen its peer's disk.

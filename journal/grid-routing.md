@@ -128,3 +128,20 @@ After the work in `one-host-speed.md` and `overload.md`, and built with link-tim
 Heartbeats on every grid link would cost an idle node 2√N packets per interval. Instead, a frame with routed records expects
 any frame in return, so a busy link is checked for free, and an idle worker probes one neighbour per second. The simulator
 found three ways in which the first version stalled; they are in `simulator.md`.
+
+## Five commits did not shorten a swap on 200 machines
+
+At c00e5b3, 122,000 swaps/s had a p50 of 137 ms and a p99 of 228 ms, against 130 to 151 and 213 to 257 with seven commits on other machines of that size. The last swaps of a run, on an
+idle cluster, take about 25 ms, so the rest is load. The node uses 42% of one core at that rate, and the machines' software tunnel runs on the same two cores.
+
+Shorter paths by less pacing made it worse. With `--hot-share 1 --partitions 128` at 204,000 swaps/s, one run each, the second after a restart:
+
+| `max_grid_frames_per_s` | p50, ms | p99, ms | Rejected |
+|---|---|---|---|
+| 2,200 | 172 | 371 | 287 |
+| 4,400 | 188 to 240 by second | 467 | 2,225 |
+
+Fewer frames, direct links and output from a follower were not tried.
+
+At 407,000 swaps/s with 32 partitions, the median machine is at 98% of its CPU time, and two stand out. One leads the busiest agent and runs 65% more turns than the median; it
+accounts for three quarters of the declines for a full inbox. The other needs twice the median's time for ordinary work, and refuses most of the calls that wait too long. The balancer moved neither.

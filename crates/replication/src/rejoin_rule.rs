@@ -106,7 +106,10 @@ pub fn decide_rejoin_step(
     };
     let empty_electors: WorkerList = electors.iter().copied().filter(has_lost_data).collect();
     let lost_count = electors.iter().filter(|&peer| is_lost(*peer) && !empty_electors.contains(peer)).count();
-    let is_forming = reached_version.is_none() && highest.last.index <= 1;
+    // A quorum can commit before the placement or the third replica shows that the group has formed.
+    let all_reports = reports.iter().map(|(_, report)| report).chain([own]);
+    let damaged_count = all_reports.filter(|report| report.is_incomplete && report.disk.is_none()).count();
+    let is_forming = reached_version.is_none() && highest.last.index <= 1 && damaged_count < MIN_VOTER_COUNT;
     let has_lost_quorum = !is_forming
         && (is_empty || !is_outdated)
         && !empty_electors.is_empty()
@@ -150,5 +153,17 @@ mod tests {
         };
         assert_eq!(decide_step(Some(0)), RejoinStep::Finish { term: 1 });
         assert_eq!(decide_step(Some(2)), RejoinStep::Await(WorkerList::new()));
+    }
+
+    #[test]
+    fn two_damaged_replicas_of_a_new_group_wait_for_their_files() {
+        let replicas = Vec::from_iter((0..3).map(WorkerId));
+        let placement = Placement { replicas: replicas.clone(), ..Placement::default() };
+        let (last, membership) = (LogPosition { term: 1, index: 1 }, Membership::from_placement(&placement));
+        let intact = Report { term: 1, last, membership, ..Report::default() };
+        let damaged = Report { is_incomplete: true, disk: None, ..Report::default() };
+        let reports = [(replicas[1], damaged.clone()), (replicas[2], intact)];
+        let step = decide_rejoin_step(replicas[0], &damaged, &reports, &placement, |_| false);
+        assert_eq!(step, RejoinStep::AwaitDisks(replicas[..2].into()));
     }
 }

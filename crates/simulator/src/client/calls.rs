@@ -151,7 +151,7 @@ impl Object<'_> {
 
     /// Calls a method that returns a reference.
     pub async fn fetch_object(self, method: &'static str, arguments: &dyn Encode) -> Result<Self, CallError> {
-        Ok(self.session.get_object(self.call(method, arguments).await?))
+        Ok(self.session.get_object(self.call_until_admitted(method, arguments).await?))
     }
 
     pub async fn restrict_methods(self, methods: &[&str]) -> Result<Self, CallError> {

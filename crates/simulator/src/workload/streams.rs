@@ -64,10 +64,12 @@ impl<'a> Streams<'a> {
 
     async fn verify_stream(&self, stream: usize) -> Result {
         let (expected_count, deadline) = (self.sent_counts[stream].get(), self.simulation.now() + DELIVERY_TIMEOUT);
-        let Counts { sent_count, .. } = self.checkers[stream / CHECKER_COUNT].call("get_counts", &(stream,)).await?;
+        let Counts { sent_count, .. } =
+            self.checkers[stream / CHECKER_COUNT].call_until_admitted("get_counts", &(stream,)).await?;
         ensure!(sent_count == expected_count, Delivery, "stream {stream} sent {sent_count}, expected {expected_count}");
         loop {
-            let counts: Counts = self.checkers[stream % CHECKER_COUNT].call("get_counts", &(stream,)).await?;
+            let counts: Counts =
+                self.checkers[stream % CHECKER_COUNT].call_until_admitted("get_counts", &(stream,)).await?;
             let is_in_transit = counts.received_count < sent_count && self.simulation.now() < deadline;
             let is_valid = counts.violation_count == 0 && (is_in_transit || counts.received_count == sent_count);
             ensure!(is_valid, Delivery, "stream {stream} sent {sent_count}, and its receiver has {counts:?}");
