@@ -69,7 +69,7 @@ test(
   BROWSER_TEST_OPTIONS,
   async (context) => {
     const cluster = await startCluster(context);
-    const { gold, agent, alice } = await createMarket(await cluster.openHome(), MARKUP);
+    const { gold, agent, alice } = await createMarket(await cluster.openHome(), `${MARKUP}\u202e`);
     const offer = alice.gold.makeOffer(agent, alice.tickets, {
       give: 2n ** 53n + 1n,
       want: [3n],
@@ -92,10 +92,12 @@ test(
     await page.goto(cluster.nodes[0]!.url);
     await signIn(cluster.token);
     await waitForText("#sign-in", "needs the administrator token");
+    await waitForText("#sign-in", "Wrong token");
     await saveScreenshot(page, "sign-in");
     await signIn(` ${cluster.adminToken} `);
     await waitForText("#totals", "3 of 3");
     await waitForText("#hottest-vats", "ledger");
+    await waitForText("#hottest-accounts", /^\d+ \(.+\)$/);
     await waitForText("#throughput", /^Turns: [\d.]+K$/);
     await page.waitForFunction(
       () => document.querySelector("#latency path")!.getAttribute("d")!.split(/[LM]/).length > 10,
@@ -106,6 +108,8 @@ test(
     await waitForText("main", /: (\d+) of \1 are balanced/);
     assert.match(await page.locator("#audits tr", { hasText: MARKUP }).innerText(), /18,446,744,073,709,551,615/);
     assert.equal(await page.locator("img, b").count(), 0);
+    await waitForText("#audits", `${MARKUP}\\u202e`);
+    await waitForText("#audit-summary .badge", /^balanced$/);
     await saveScreenshot(page, "audit");
 
     await page.getByRole("link", { name: "Offers" }).click();
@@ -114,9 +118,13 @@ test(
       .getByRole("button")
       .click();
     await waitForText("#offer", `Waits for its agent, vat ${agent.vat}`);
-    await waitForText("#offer", `9,007,199,254,740,993 of ledger ${gold.reference.vat}`);
+    await waitForText("#offer", `9,007,199,254,740,993 of ledger ${gold.reference.vat} (${MARKUP}\\u202e)`);
     await saveScreenshot(page, "offers");
     await Promise.all([offer.cancel(), offer.receipt]);
+    await page.getByRole("link", { name: "Audit" }).click();
+    await page.locator("#audits").waitFor();
+    await page.getByRole("link", { name: "Offers" }).click();
+    await waitForText("#offer", "it has ended");
     await page.getByRole("button", { name: "Find offer" }).click();
     await waitForText("#offer", "it has ended");
 
@@ -129,6 +137,15 @@ test(
     await page.waitForFunction(() => document.documentElement.scrollWidth <= innerWidth);
     await saveScreenshot(page, "narrow");
     process.kill(cluster.nodes[2]!.process_id, "SIGCONT");
+
+    // The poll of the cluster stays unanswered but does not fail, so only the liveness check can report the hang.
+    await page.evaluate(() => {
+      const fetchResource = fetch;
+      window.fetch = (path, options) => (path === "v1/cluster" ? new Promise(() => {}) : fetchResource(path, options));
+    });
+    process.kill(cluster.nodes[0]!.process_id, "SIGSTOP");
+    await waitForText("#condition", "no answer");
+    process.kill(cluster.nodes[0]!.process_id, "SIGCONT");
 
     await page.getByRole("button", { name: "Sign out" }).click();
     await page.getByLabel("Administrator token").waitFor();

@@ -5,7 +5,9 @@ use std::fmt;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, bail, ensure};
-use kenvat_client::objects::{Home, LedgerEntry};
+use kenvat_client::json::parse_integer;
+use kenvat_client::names::find_names;
+use kenvat_client::objects::{AccountInfo, Administration, Home, LedgerEntry};
 use kenvat_client::{Reference, Status};
 use serde_json::{Value, json};
 
@@ -50,7 +52,7 @@ pub async fn check_name_is_free(home: &Home, name: &str) -> Result<()> {
 }
 
 /// Reads every page of a built-in list. `account` is the argument before the cursor, if the method has one.
-pub async fn list_items(target: &Reference, method: &str, account: Option<&str>) -> Result<Vec<Value>> {
+pub async fn list_items(target: &Reference, method: &str, account: Option<u64>) -> Result<Vec<Value>> {
     let (mut items, mut cursor) = (Vec::new(), Value::Null);
     loop {
         let page = call_method(target, method, account.map(Value::from).into_iter().chain([cursor]).collect()).await?;
@@ -58,6 +60,32 @@ pub async fn list_items(target: &Reference, method: &str, account: Option<&str>)
         cursor = page["next"].clone();
         if cursor.is_null() {
             return Ok(items);
+        }
+    }
+}
+
+/// Returns the account with the name `text`, or else with that id.
+pub async fn find_account(administration: &Administration, text: &str) -> Result<AccountInfo> {
+    let mut result = administration.find_account(text).await;
+    if let (Ok(None), Ok(id)) = (&result, text.parse()) {
+        result = match administration.find_account_by_id(id).await {
+            Err(error) if error.status() == Some(Status::InvalidArgument) => Ok(None),
+            result => result,
+        };
+    }
+    result?.with_context(|| format!("no account has the name or id {text:?}"))
+}
+
+/// Adds `FIELD_name` to each of `rows` for each of `fields`, which hold ids of accounts or ledgers. It is null if unknown.
+pub async fn add_names(administration: &Administration, rows: &mut [Value], fields: &[&str]) {
+    let ids = rows.iter().flat_map(|row| fields.iter().filter_map(|&field| parse_integer(&row[field])));
+    let names = find_names(administration, ids.collect()).await;
+    for row in rows.iter_mut().filter_map(Value::as_object_mut) {
+        for &field in fields {
+            if let Some(id) = row.get(field) {
+                let name = parse_integer(id).and_then(|id: u64| names.get(&id));
+                row.insert(format!("{field}_name"), json!(name));
+            }
         }
     }
 }

@@ -7,6 +7,8 @@ pub mod audit;
 mod driver;
 mod error;
 pub mod json;
+pub mod load;
+pub mod names;
 pub mod objects;
 mod operator;
 mod private_file;

@@ -1,5 +1,6 @@
-// The cluster page: problems, totals, plots, nodes, hottest vats, backlogs and shards.
+// The cluster page: problems, totals, plots, nodes, busiest vats and accounts, backlogs and shards.
 
+import { createNamedId, getName } from "./names.js";
 import { MAX_WINDOW_S, drawPlot } from "./plot.js";
 import { computeRates, sumValues } from "./rates.js";
 import {
@@ -30,7 +31,8 @@ export function showCluster(cluster, timeS) {
   getElement("problems").replaceChildren(...health.problems.map(createProblem));
   getElement("totals").replaceChildren(...createTotals(health));
   getElement("nodes").replaceChildren(createNodeTable(health));
-  getElement("hottest-vats").replaceChildren(createVatTable());
+  getElement("hottest-vats").replaceChildren(createVatTable(cluster.load));
+  getElement("hottest-accounts").replaceChildren(createAccountTable(cluster.load));
   getElement("backlogs").replaceChildren(createBacklogTable());
   getElement("shards").replaceChildren(createShardTable(health));
   drawPlots();
@@ -95,19 +97,29 @@ function createNodeTable({ nodes }) {
   );
 }
 
-function createVatTable() {
+const LOAD_COLUMNS = [
+  defineCountColumn("Turns/s", (row) => row.turns_per_s),
+  defineCountColumn("Fuel/s", (row) => row.fuel_per_s),
+];
+const IDLE_TEXT = "No turn has run in the last seconds.";
+
+function createVatTable({ vats }) {
   const columns = [
     defineColumn("Vat", (vat) => vat.vat),
     defineColumn("Role", (vat) => vat.role),
-    defineColumn("Account", (vat) => vat.account || undefined),
+    defineColumn("Ledger name", (vat) => getName(vat.ledger)),
+    defineColumn("Account", (vat) => getName(vat.account) ?? vat.account),
     defineColumn("Shard", (vat) => vat.shard),
-    defineCountColumn("Turns/s", (vat) => vat.turnRate),
-    defineCountColumn("Turns", (vat) => vat.turn_count),
-    defineCountColumn("Inbox", (vat) => vat.inbox_message_count),
   ];
-  const compareVats = (first, second) =>
-    (second.turnRate ?? 0) - (first.turnRate ?? 0) || second.turn_count - first.turn_count;
-  return createTable(columns, rates.vats.toSorted(compareVats).slice(0, RANKED_ROW_COUNT), "No vat has run a turn.");
+  return createTable([...columns, ...LOAD_COLUMNS], vats, IDLE_TEXT);
+}
+
+function createAccountTable({ accounts }) {
+  return createTable(
+    [defineColumn("Account", (row) => createNamedId(row.account)), ...LOAD_COLUMNS],
+    accounts,
+    IDLE_TEXT,
+  );
 }
 
 function createBacklogTable() {

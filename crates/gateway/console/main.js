@@ -1,6 +1,7 @@
 // Signs in, switches pages and polls the cluster.
 
 import { drawPlots, showCluster } from "./cluster.js";
+import { loadNames } from "./names.js";
 import { showAudits, showOffer, showOpenOffers } from "./rights.js";
 import { createBadge, getElement } from "./view.js";
 
@@ -10,13 +11,15 @@ const POLL_INTERVAL_MS = 1000;
 /** Every poll asks every worker, so a large cluster is polled less often. */
 const POLL_MS_PER_WORKER = 10;
 const POLL_TIMEOUT_MS = 15_000;
+/** A poll takes seconds while any node is unreachable, so only `healthz` shows promptly that this one hangs. */
+const LIVENESS_TIMEOUT_MS = 2000;
 const QUERY_TIMEOUT_MS = 60_000;
 
 async function fetchJson(path, timeoutMs = QUERY_TIMEOUT_MS) {
   const headers = { authorization: `Bearer ${encodeURIComponent(sessionStorage.getItem(TOKEN_KEY))}` };
   const response = await fetch(path, { headers, signal: AbortSignal.timeout(timeoutMs) });
   const body = JSON.parse(await response.text(), (_, value) => (value?.$int ? BigInt(value.$int) : value));
-  if (response.status === 401) signOut(body.error.message);
+  if (response.status === 401) signOut(`Wrong token: ${body.error.message.replace(/^wrong token: /, "")}`);
   if (!response.ok) throw new Error(body.error.message);
   return body;
 }
@@ -28,6 +31,21 @@ function signOut(reason) {
   location.reload();
 }
 
+function showConnectionError(error) {
+  getElement("condition").replaceChildren(createBadge("unavailable", "no answer"));
+  getElement("connection-error").textContent =
+    `This node gives no status (${error.message}). Retrying; every other node serves the console too.`;
+}
+
+async function pollLiveness() {
+  if (!document.hidden)
+    await fetch("healthz", { signal: AbortSignal.timeout(LIVENESS_TIMEOUT_MS) }).catch(showConnectionError);
+  setTimeout(pollLiveness, POLL_INTERVAL_MS);
+}
+
+/** The request for names that is in progress. The poll after it shows them. */
+let nameRequest;
+
 async function pollCluster() {
   const startMs = performance.now();
   let intervalMs = POLL_INTERVAL_MS;
@@ -37,21 +55,27 @@ async function pollCluster() {
       // Workers report at once, even when the answer then waits for an unreachable one.
       showCluster(cluster, startMs / 1000);
       getElement("connection-error").textContent = "";
+      const ids = [...cluster.load.vats, ...cluster.load.accounts].flatMap((row) => [row.account, row.ledger]);
+      nameRequest ??= loadNames(fetchJson, ids).then(() => (nameRequest = undefined));
       intervalMs = Math.max(intervalMs, POLL_MS_PER_WORKER * cluster.workers.length);
     }
   } catch (error) {
-    getElement("condition").replaceChildren(createBadge("unavailable", "no answer"));
-    getElement("connection-error").textContent =
-      `This node gives no status (${error.message}). Retrying; every other node serves the console too.`;
+    showConnectionError(error);
   }
   setTimeout(pollCluster, startMs + intervalMs - performance.now());
 }
 
 const listOffers = () => showOpenOffers(fetchJson, getElement("escrow-form").elements.shard.valueAsNumber);
+
+function refreshOffers() {
+  listOffers();
+  if (getElement("offer").hasChildNodes()) showOffer(fetchJson);
+}
+
 const PAGE_LOADERS = new Map([
   ["cluster", drawPlots],
   ["audit", () => showAudits(fetchJson)],
-  ["offers", listOffers],
+  ["offers", refreshOffers],
 ]);
 
 function showPage() {
@@ -79,6 +103,7 @@ function startConsole() {
   addEventListener("resize", drawPlots);
   showPage();
   pollCluster();
+  pollLiveness();
 }
 
 if (sessionStorage.getItem(TOKEN_KEY)) {

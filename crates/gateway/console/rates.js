@@ -19,10 +19,10 @@ function estimateQuantileMs(counts, boundsUs, quantile) {
   return undefined;
 }
 
-/** `previous` is the result of the last call. A worker or vat that is new has no rate for one interval. */
+/** `previous` is the result of the last call. A worker that is new has no rate for one interval. */
 export function computeRates(cluster, timeS, previous) {
   const counters = new Map();
-  const [shards, nodeCpuPercents, vats, latencyRates] = [new Map(), new Map(), [], []];
+  const [shards, nodeCpuPercents, latencyRates] = [new Map(), new Map(), []];
   for (const worker of cluster.workers) {
     const computeRate = (name, value, initialValue) => {
       const key = `${worker.incarnation} ${name}`;
@@ -38,16 +38,13 @@ export function computeRates(cluster, timeS, previous) {
     for (const [index, count] of worker.commit_latency_counts.entries()) {
       latencyRates[index] = (latencyRates[index] ?? 0) + (computeRate(`bucket ${index}`, count) ?? 0);
     }
-    for (const { shard, metrics, hottest_vats: hottestVats } of worker.shards) {
+    for (const { shard, metrics } of worker.shards) {
       const [turnRate, failedRate, overloadedRate] = [
         "turns_total",
         "failed_turns_total",
         "overloaded_calls_total",
       ].map((name) => computeRate(`${name} ${shard}`, metrics[name], initialShardValue));
       shards.set(shard, { shard, ...metrics, turnRate, failedRate, overloadedRate });
-      vats.push(
-        ...hottestVats.map((vat) => ({ ...vat, shard, turnRate: computeRate(`vat ${vat.vat}`, vat.turn_count) })),
-      );
     }
   }
   const point = {
@@ -57,5 +54,5 @@ export function computeRates(cluster, timeS, previous) {
     p50Ms: estimateQuantileMs(latencyRates, cluster.latency_bounds_us, 0.5),
     p99Ms: estimateQuantileMs(latencyRates, cluster.latency_bounds_us, 0.99),
   };
-  return { timeS, counters, shards, nodeCpuPercents, vats, point };
+  return { timeS, counters, shards, nodeCpuPercents, point };
 }

@@ -1,5 +1,6 @@
 // The audit page and the offers page. `fetchJson` requests a path with the administrator token.
 
+import { createNamedId, loadNames } from "./names.js";
 import {
   createBadge,
   createDefinitions,
@@ -90,16 +91,30 @@ export function showAudits(fetchJson) {
   );
 }
 
+/** Requests `path`, and then the names in the offers that `listOffers` finds in the answer. */
+async function fetchOffers(fetchJson, path, listOffers) {
+  const answer = await fetchJson(path);
+  await loadNames(
+    fetchJson,
+    listOffers(answer).flatMap((offer) => [offer.give_ledger, offer.want_ledger, offer.account]),
+  );
+  return answer;
+}
+
+const describeAmount = (amount, ledger) =>
+  createElement("span", {}, `${formatAmount(amount)} of ledger `, createNamedId(ledger));
+
 export function showOffer(fetchJson) {
   const fields = getElement("offer-form").elements;
   const [ledger, purse, offerKey] = [fields.ledger, fields.purse, fields.offerKey].map((field) => field.value.trim());
-  showAnswer("offer", fetchJson(`v1/ledgers/${ledger}/purses/${purse}/offers/${offerKey}`), (offer) => {
+  const answer = fetchOffers(fetchJson, `v1/ledgers/${ledger}/purses/${purse}/offers/${offerKey}`, (offer) => [offer]);
+  showAnswer("offer", answer, (offer) => {
     const badge = offer.is_agent_suspended
       ? createBadge("degraded", "agent suspended")
       : createBadge(offer.state === "open" ? "healthy" : "degraded", offer.state.replace("_", " "));
     const details = createDefinitions([
-      ["Gives", `${formatAmount(offer.give)} of ledger ${offer.give_ledger}`],
-      ["Wants", offer.want_ledger && `${formatAmount(offer.want)} of ledger ${offer.want_ledger}`],
+      ["Gives", describeAmount(offer.give, offer.give_ledger)],
+      ["Wants", offer.want_ledger && describeAmount(offer.want, offer.want_ledger)],
       ["Deadline", formatTime(offer.deadline_us)],
       ["Id at the escrow", offer.id],
     ]);
@@ -119,12 +134,12 @@ export function showOpenOffers(fetchJson, shard, cursor) {
     showOffer(fetchJson);
   };
   const columns = [
-    defineColumn("Ledger vat", (offer) => offer.give_ledger),
+    defineColumn("Ledger vat", (offer) => createNamedId(offer.give_ledger)),
     defineColumn("Purse id", (offer) => offer.purse),
     defineColumn("Offer key", (offer) => offer.offer_key),
     defineColumn("Gives", (offer) => formatAmount(offer.give)),
     defineColumn("Wants", (offer) => formatAmount(offer.want)),
-    defineColumn("Account", (offer) => offer.account),
+    defineColumn("Account", (offer) => createNamedId(offer.account)),
     defineColumn("Agent vat", (offer) => `${offer.waiting_for}${offer.is_agent_suspended ? " (suspended)" : ""}`),
     defineColumn("Deadline", (offer) => formatTime(offer.deadline_us)),
     defineColumn("", (offer) => createElement("button", { onclick: () => selectOffer(offer) }, "Inspect")),
@@ -132,7 +147,8 @@ export function showOpenOffers(fetchJson, shard, cursor) {
   const { ledger, account } = getElement("escrow-form").elements;
   const parameters = Object.entries({ cursor, ledger: ledger.value.trim(), account: account.value.trim() });
   const query = `?${new URLSearchParams(parameters.filter(([, value]) => value))}`;
-  showAnswer("open-offers", fetchJson(`v1/shards/${shard}/offers${query}`), ({ entries, next }) => {
+  const answer = fetchOffers(fetchJson, `v1/shards/${shard}/offers${query}`, (page) => page.entries);
+  showAnswer("open-offers", answer, ({ entries, next }) => {
     updateNextButton("next-offers", next, (nextCursor) => showOpenOffers(fetchJson, shard, nextCursor));
     return createTable(
       columns,

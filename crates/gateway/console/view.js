@@ -8,9 +8,13 @@ export const getElement = (id) => document.getElementById(id);
 export const formatCount = (value) => (value == null ? "–" : COUNT_FORMAT.format(value));
 export const formatCompact = (value) => (value == null ? "–" : COMPACT_FORMAT.format(value));
 
+/** Keeps a name from reordering its own characters or its neighbors. */
+const escapeBidiControls = (text) =>
+  text.replace(/\p{Bidi_Control}/gu, (control) => `\\u${control.charCodeAt(0).toString(16).padStart(4, "0")}`);
+
 export function createElement(tag, properties, ...children) {
   const element = Object.assign(document.createElement(tag), properties);
-  element.append(...children);
+  element.append(...children.map((child) => (typeof child === "string" ? escapeBidiControls(child) : child)));
   return element;
 }
 

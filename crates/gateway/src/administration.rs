@@ -7,6 +7,8 @@ use axum::http::request::Parts;
 use futures_util::StreamExt;
 use kenvat_client::audit::{self, AuditSummary, LedgerAudit, list_ledgers};
 use kenvat_client::json::convert_integer;
+use kenvat_client::load::LoadRanking;
+use kenvat_client::names::find_names;
 use kenvat_client::objects::Administration;
 use kenvat_client::{Operator, Token};
 use kenvat_protocol::ShardId;
@@ -23,6 +25,8 @@ use crate::extract::{Bearer, Checked};
 use crate::monitoring::list_latency_bounds_us;
 
 const AUDIT_PAGE_LEDGER_COUNT: usize = 50;
+const RANKED_ROW_COUNT: usize = 10;
+const MAX_NAME_COUNT: usize = 100;
 /// The console polls every shard of the cluster, so it gets only what it shows. `/metrics` has the rest.
 const SHARD_METRIC_NAMES: [&str; 6] =
     ["turns_total", "failed_turns_total", "overloaded_calls_total", "vats", "inbox_messages", "outbox_messages"];
@@ -43,6 +47,13 @@ pub struct OfferQuery {
     ledger: Option<u64>,
     account: Option<u64>,
     agent: Option<u64>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NameQuery {
+    /// Separated by commas.
+    ids: String,
 }
 
 impl FromRequestParts<SharedState> for Administrator {
@@ -74,11 +85,28 @@ impl Administrator {
 
 pub async fn get_cluster(Administrator(operator): Administrator) -> ApiResult<Json<Value>> {
     let (settings, map, statuses) = operator.get_cluster_status().await?;
+    let ranking = LoadRanking::from_statuses(&statuses, RANKED_ROW_COUNT);
     Ok(Json(json!({
+        "load": { "vats": ranking.list_vat_rows(), "accounts": ranking.list_account_rows() },
         "health": ClusterHealth::diagnose(&settings, &map, &statuses),
         "latency_bounds_us": Value::from_iter(list_latency_bounds_us()),
         "workers": Value::from_iter(statuses.iter().map(summarize_worker)),
     })))
+}
+
+pub async fn get_names(
+    administrator: Administrator,
+    Checked(Query(NameQuery { ids })): Checked<Query<NameQuery>>,
+) -> ApiResult<Json<Value>> {
+    let ids: Option<Vec<u64>> = ids.split(',').take(MAX_NAME_COUNT + 1).map(|id| id.trim().parse().ok()).collect();
+    let ids = ids.filter(|ids| ids.len() <= MAX_NAME_COUNT).ok_or_else(|| {
+        ApiError::new_invalid_request(format!(
+            "ids must be 1 to {MAX_NAME_COUNT} unsigned integers, separated by commas"
+        ))
+    })?;
+    let query =
+        async |administration| Ok(json!({ "names": find_names(&administration, ids.into_iter().collect()).await }));
+    administrator.run_query(query).await
 }
 
 /// `cursor` is an index into the list of ledgers, which grows only at its end.

@@ -267,6 +267,7 @@ impl TestGateway {
         for (request_line, secret, expected_status) in [
             ("POST /v1/sessions", &token, 201),
             ("GET /v1/cluster", &admin_token, 200),
+            (&format!("GET /v1/names?ids={ledger}"), &admin_token, 200),
             ("GET /v1/audits", &admin_token, 200),
             ("GET /v1/shards/1/offers", &admin_token, 200),
             (&format!("GET /v1/ledgers/{ledger}/purses/0/offers/1"), &admin_token, 404),

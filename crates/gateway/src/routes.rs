@@ -33,6 +33,7 @@ pub fn list_api_routes() -> Vec<(&'static str, MethodRouter<SharedState>)> {
         ("/v1/sessions/{id}/calls/{sequence}", get(sessions::get_reply).put(sessions::submit_call)),
         ("/v1/sessions/{id}/events", get(sessions::list_events)),
         ("/v1/cluster", get(administration::get_cluster)),
+        ("/v1/names", get(administration::get_names)),
         ("/v1/audits", get(administration::audit_ledgers)),
         ("/v1/shards/{shard}/offers", get(administration::list_offers)),
         ("/v1/shards/{shard}/offers/{offer_id}", delete(administration::refund_offer)),

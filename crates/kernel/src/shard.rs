@@ -531,6 +531,10 @@ impl Shard {
         self.services.vats.describe_working_set(role, runtime.vats())
     }
 
+    pub fn get_recent_load(&self, now: Timestamp) -> kenvat_protocol::status::RecentLoad {
+        self.services.vats.get_recent_load(now)
+    }
+
     pub fn get_status(&self) -> ShardStatus {
         let mut status = ShardStatus { shard: self.services.shard, ..ShardStatus::default() };
         self.services.vats.collect_status(&mut status);

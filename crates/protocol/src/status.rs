@@ -106,10 +106,30 @@ pub struct ShardStatus {
     pub metrics: Metrics,
     /// The time that the shard's contracts see, in microseconds since the Unix epoch.
     pub time_us: u64,
+    /// The vats with the most turns under this leader.
     pub hottest_vats: Vec<VatActivity>,
+    /// Only a worker's status has it.
+    pub recent_load: RecentLoad,
     /// The peers whose channels are stopped, because this shard has lost committed state.
     pub stopped_channels: Vec<ShardId>,
     pub alarms: Vec<Alarm>,
+}
+
+/// The vats and accounts that have done the most work on a shard in the last few seconds, busiest first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecentLoad {
+    /// Each with its owner.
+    pub vats: Vec<((VatId, AccountId), Load)>,
+    /// A contract's turn counts for its owner, and a ledger's for the account that caused it.
+    pub accounts: Vec<(AccountId, Load)>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Load {
+    pub turns_per_s: u64,
+    pub fuel_per_s: u64,
+    /// The fuel plus the scheduler's fixed charge per turn, by which loads are ranked.
+    pub work_per_s: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

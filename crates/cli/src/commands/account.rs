@@ -9,7 +9,7 @@ use kenvat_client::{Reference, Token};
 use serde_json::{Map, Value, json};
 
 use crate::connection::{Authority, ConnectionArguments};
-use crate::objects::{call_method, list_items};
+use crate::objects::{call_method, find_account, list_items};
 use crate::output::{Output, format_records, format_scalar, format_table};
 
 #[derive(clap::Args)]
@@ -36,12 +36,12 @@ enum Command {
     List,
     /// Show what an account uses, and its quotas
     Usage {
-        /// An account's name, for administrators [default: the token's own account]
+        /// An account's name or id, for administrators [default: the token's own account]
         name: Option<String>,
     },
     /// Show or change an account's quotas
     Quotas {
-        /// The account's name
+        /// The account's name or id
         name: String,
         /// Quotas to change
         #[arg(value_name = "QUOTA=LIMIT", value_parser = parse_quota)]
@@ -51,7 +51,7 @@ enum Command {
 
 #[derive(clap::Args)]
 struct TokenArguments {
-    /// The account's name
+    /// The account's name, or an existing account's id
     name: String,
     /// Write a new profile with the token to this file, instead of printing the token
     #[arg(long, value_name = "FILE")]
@@ -71,8 +71,12 @@ pub async fn run(Arguments { command, connection }: Arguments, output: Output) -
             let accounts = list_items(root, "list_accounts", None).await?;
             output.print_result(&accounts, format_records(["name", "account", "shard"], &accounts))
         }
-        Command::Usage { name } => print_usage(root, name, output).await,
+        Command::Usage { name: None } => print_usage(root, None, output).await,
+        Command::Usage { name: Some(name) } => {
+            print_usage(root, Some(find_account(&Administration(root.clone()), &name).await?.name), output).await
+        }
         Command::Quotas { name, changes } => {
+            let name = find_account(&Administration(root.clone()), &name).await?.name;
             if !changes.is_empty() {
                 let limits: Map<_, _> = changes.into_iter().map(|(quota, limit)| (quota, limit.into())).collect();
                 call_method(root, "set_quotas", json!([name, limits])).await?;
@@ -91,10 +95,6 @@ pub async fn issue_token(administration: &Administration, name: &str, is_new: bo
     let account = find_account(administration, name).await?;
     let token = administration.replace_token(account.account).await?;
     Ok((account, token))
-}
-
-async fn find_account(administration: &Administration, name: &str) -> Result<AccountInfo> {
-    administration.find_account(name).await?.with_context(|| format!("no account is named {name:?}"))
 }
 
 async fn deliver_token(
@@ -119,6 +119,7 @@ async fn deliver_token(
     } else {
         issue_token(administration, &name, is_new).await?
     };
+    let name = info.name;
     let mut account = json!({ "account": convert_integer(info.account), "name": name });
     let save_result = output_profile.map(|path| profile.with_token(token).save(&path).map(|()| path)).transpose();
     if let Ok(Some(path)) = &save_result {

@@ -19,6 +19,7 @@ mod node;
 mod offer;
 mod reference;
 mod status;
+mod top;
 mod vat;
 
 use anyhow::Result;
@@ -51,6 +52,8 @@ pub enum Command {
     Vat(vat::Arguments),
     /// Show what is unavailable, why, and what fixes it
     Status(status::Arguments),
+    /// Show the vats and accounts with the most load in the last seconds
+    Top(top::Arguments),
     /// Check each issuer's total against its purses and holds
     Audit(audit::Arguments),
     /// Upgrade or freeze ledgers, or revoke or recover a mint or a purse
@@ -89,6 +92,7 @@ impl Command {
             Self::Logs(arguments) => block_on(logs::run(arguments, output)),
             Self::Vat(arguments) => block_on(vat::run(arguments, output)),
             Self::Status(arguments) => block_on(status::run(arguments, output)),
+            Self::Top(arguments) => block_on(top::run(arguments, output)),
             Self::Audit(arguments) => block_on(audit::run(arguments, output)),
             Self::Ledger(arguments) => block_on(ledger::run(arguments, output)),
             Self::Offer(arguments) => block_on(offer::run(arguments, output)),

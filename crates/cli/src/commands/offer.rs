@@ -1,14 +1,16 @@
 //! `kenvat offer`: lists the open offers, and refunds one.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use kenvat_client::Reference;
 use kenvat_client::json::convert_integer;
 use kenvat_client::objects::Administration;
 use serde_json::{Map, Value, json};
 
 use crate::connection::{Authority, ConnectionArguments};
-use crate::objects::call_method;
+use crate::objects::{add_names, call_method, find_account};
 use crate::output::{Output, format_records, format_scalar};
+
+const NAMED_FIELDS: [&str; 3] = ["account", "give_ledger", "want_ledger"];
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -84,10 +86,7 @@ async fn list_offers(
     arguments: &ListArguments,
 ) -> Result<Vec<Value>> {
     let account = match &arguments.account {
-        Some(name) => match administration.find_account(name).await.ok().flatten() {
-            Some(info) => Some(info.account),
-            None => Some(name.parse().ok().with_context(|| format!("no account has the name {name:?}"))?),
-        },
+        Some(text) => Some(find_account(administration, text).await?.account),
         None => None,
     };
     let ListArguments { ledger, agent, .. } = *arguments;
@@ -107,6 +106,7 @@ async fn list_offers(
             cursor = page["next"].take();
         }
     }
+    add_names(administration, &mut offers, &NAMED_FIELDS).await;
     Ok(offers)
 }
 
@@ -117,6 +117,11 @@ fn summarize_offer(offer: &Value) -> Value {
     for field in ["give", "want"] {
         if let Some(items) = offer[field].as_array().filter(|items| items.len() > MAX_SHOWN_ITEM_COUNT) {
             row[field] = format!("{} items", items.len()).into();
+        }
+    }
+    for field in NAMED_FIELDS {
+        if let Some(name) = offer[format!("{field}_name")].as_str() {
+            row[field] = format!("{} ({name})", format_scalar(&offer[field])).into();
         }
     }
     let suffix = if offer["is_agent_suspended"] == true { " (suspended)" } else { "" };

@@ -5,13 +5,13 @@ use std::path::PathBuf;
 use anyhow::Result;
 use futures_util::{TryStreamExt, stream};
 use kenvat_client::json::convert_bytes;
-use kenvat_client::objects::Home;
+use kenvat_client::objects::{Administration, Home};
 use kenvat_client::{Reference, Status};
 use serde_json::{Value, json};
 
 use super::build::load_module;
 use crate::connection::{Authority, ConnectionArguments};
-use crate::objects::{VatMethod, VatSelector, call_method, get_control_name, list_items};
+use crate::objects::{VatMethod, VatSelector, call_method, find_account, get_control_name, list_items};
 use crate::output::{Output, format_records};
 
 const CONCURRENT_CALL_COUNT: usize = 256;
@@ -34,7 +34,7 @@ enum Command {
         #[arg(long)]
         all: bool,
         /// List all vats of this account (administrators)
-        #[arg(long, value_name = "NAME")]
+        #[arg(long, value_name = "NAME_OR_ID")]
         account: Option<String>,
     },
     /// Replace a vat's code and keep its state and references
@@ -71,7 +71,7 @@ struct Selection {
     /// The vat's id
     vat: Option<u64>,
     /// All contracts of this account
-    #[arg(long, value_name = "NAME")]
+    #[arg(long, value_name = "NAME_OR_ID")]
     account: Option<String>,
 }
 
@@ -84,7 +84,7 @@ pub async fn run(Arguments { command, connection }: Arguments, output: Output) -
         }
         Command::List { account, .. } => {
             let authority = if account.is_some() { Authority::Administrator } else { Authority::Account };
-            let list = async |root: &Reference| list_items(root, "list_vats", account.as_deref()).await;
+            let list = async |root: &Reference| list_vats(root, account.as_deref()).await;
             let vats = connection.run_in_session(authority, list).await?;
             let keys = ["vat", "role", "state", "heap_bytes", "inbox_message_count"];
             return output.print_result(&vats, format_records(keys, &vats));
@@ -114,6 +114,15 @@ pub async fn run(Arguments { command, connection }: Arguments, output: Output) -
     print_state(&vat, state, output)
 }
 
+/// Lists the vats of the account with this name or id, or else of the token's own.
+async fn list_vats(root: &Reference, account: Option<&str>) -> Result<Vec<Value>> {
+    let account = match account {
+        Some(text) => Some(find_account(&Administration(root.clone()), text).await?.account),
+        None => None,
+    };
+    list_items(root, "list_vats", account).await
+}
+
 fn print_state(vat: &VatSelector, state: &str, output: Output) -> Result<()> {
     output.print_result(&json!({ "vat": vat.to_string(), "state": state }), format!("Vat {vat} is {state}."))
 }
@@ -131,7 +140,7 @@ async fn change_state(
             call_method(root, method, json!([vat])).await?;
             return print_state(&VatSelector::Id(vat), state, output);
         }
-        let mut vats = list_items(root, "list_vats", account.as_deref()).await?;
+        let mut vats = list_vats(root, account.as_deref()).await?;
         vats.retain(|vat| vat["role"] == "contract" && vat["state"] != "starting");
         let change_vat = async |vat: &Value| match root.call_json(method, &json!([vat["vat"]])).await {
             Err(error) if error.status() != Some(Status::VatDeleted) => Err(error),

@@ -20,4 +20,5 @@ mod relocation;
 mod stopped_channels;
 mod swaps;
 mod token_rotation;
+mod top;
 mod tutorial;

@@ -73,6 +73,11 @@ define_object! {
 }
 
 impl Administration {
+    /// Fails with `InvalidArgument` if `account` cannot be an account's id.
+    pub async fn find_account_by_id(&self, account: u64) -> Result<Option<AccountInfo>, ClientError> {
+        self.0.call_typed("find_account", &(account,)).await
+    }
+
     /// Creates an account with a new random token, whose secret never leaves this process.
     pub async fn create_account_with_token(&self, name: &str) -> Result<(AccountInfo, Token), ClientError> {
         let (secret, token_hash) = draw_secret();

@@ -70,6 +70,13 @@ impl BuiltInObjects<'_, '_> {
         Ok(self.read_record(create_name_key(ACCOUNT_NAMES, 0, name))?)
     }
 
+    pub(super) fn find_account_by_id(&mut self, account: AccountId) -> MethodResult {
+        let record = self.read_record::<AccountRecord>(create_key(ACCOUNTS, account.0))?;
+        Ok(Outcome::Reply(
+            record.map_or(Value::Null, |record| NamedAccount { account, name: record.name }.into_value()),
+        ))
+    }
+
     /// Passes `call` on to the home shard of the selected account.
     pub(super) fn forward_to_home(
         &mut self,
@@ -148,8 +155,12 @@ pub fn create_account(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> 
 }
 
 pub fn find_account(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
-    let (Name(name),) = call.decode_arguments()?;
-    Ok(Outcome::Reply(objects.find_named_account(&name)?.map_or(Value::Null, NamedAccount::into_value)))
+    match call.decode_arguments()? {
+        (AccountSelector::Name(Name(name)),) => {
+            Ok(Outcome::Reply(objects.find_named_account(&name)?.map_or(Value::Null, NamedAccount::into_value)))
+        }
+        (selector,) => objects.forward_to_home(call, selector, PeerRequest::FindAccount),
+    }
 }
 
 pub fn list_accounts(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {

@@ -4,7 +4,7 @@ use super::{Method, accounts, code, control, exported_tokens, ledger_recovery, s
 
 pub const METHODS: &[Method] = &[
     ("create_account", "name, token_hash", accounts::create_account),
-    ("find_account", "name", accounts::find_account),
+    ("find_account", "account", accounts::find_account),
     ("list_accounts", "cursor?", accounts::list_accounts),
     ("rotate_token", "account, token_hash, keep_sessions?", accounts::rotate_token),
     ("get_usage", "account", usage::get_account_usage),

@@ -55,6 +55,7 @@ pub enum PeerRequest {
     SendUpgradeWithPolicy { account: AccountId, hash: CodeHash, vat: VatId, policy: DrainPolicy },
     Partition(PartitionRequest),
     RenewToken { account: AccountId, token_hash: TokenHash },
+    FindAccount(AccountId),
 }
 
 /// Returns whether no shard has changed anything for `request` yet. The homes of all shards can send an account's requests
@@ -200,6 +201,7 @@ impl BuiltInObjects<'_, '_> {
                 self.sessions.revoke_token(hash, account, self.services, self.context)?;
                 REPLY_NULL
             }
+            PeerRequest::FindAccount(account) => self.find_account_by_id(account),
             PeerRequest::CollectUsage(account) => self.collect_usage(call, account),
             PeerRequest::ChangeQuotas { account, changes } => self.change_quotas(call, account, changes),
             PeerRequest::ExchangeQuotas { account, quotas } => self.exchange_quotas(account, &quotas),

@@ -1,11 +1,14 @@
 //! What operators see of a shard's vats.
 
+mod load_tracker;
+
 use std::cmp::Reverse;
 
-use kenvat_protocol::Role;
 use kenvat_protocol::problem::{Alarm, ProblemKind};
-use kenvat_protocol::status::{ShardStatus, VatActivity, add_metric};
+use kenvat_protocol::status::{RecentLoad, ShardStatus, VatActivity, add_metric};
+use kenvat_protocol::{AccountId, Role, Timestamp, VatId};
 
+use self::load_tracker::LoadTracker;
 use super::Vats;
 use super::vat::{InboxKind, Vat};
 
@@ -28,10 +31,14 @@ pub struct Counters {
     hottest_vats: Vec<VatActivity>,
     /// A vat with no more turns than this is not among `hottest_vats`.
     hottest_threshold: u64,
+    vat_load: LoadTracker<(VatId, AccountId)>,
+    account_load: LoadTracker<AccountId>,
 }
 
 impl Counters {
-    pub fn record_turn(&mut self, vat: &Vat, fuel_used: u64) {
+    pub fn record_turn(&mut self, vat: &Vat, account: AccountId, fuel_used: u64, now: Timestamp) {
+        self.vat_load.record_turn((vat.id, vat.record.account), fuel_used, now);
+        self.account_load.record_turn(account, fuel_used, now);
         self.turn_count += 1;
         self.fuel_used += fuel_used;
         if vat.turn_count <= self.hottest_threshold {
@@ -58,6 +65,11 @@ fn sort_by_activity(vats: &mut [VatActivity]) {
 impl Vats {
     pub fn get_used_fuel(&self) -> u64 {
         self.shared.counters.fuel_used
+    }
+
+    pub fn get_recent_load(&self, now: Timestamp) -> RecentLoad {
+        let Counters { vat_load, account_load, .. } = &self.shared.counters;
+        RecentLoad { vats: vat_load.list_busiest_keys(now), accounts: account_load.list_busiest_keys(now) }
     }
 
     /// Adds the vats' metrics, alarms and hottest vats to `status`.

@@ -171,7 +171,7 @@ impl Dispatcher<'_, '_> {
         usage.written_bytes += outcome.written_bytes;
         self.vat.turn_count += 1;
         self.vat.mean_turn_fuel = (self.vat.mean_turn_fuel * 15 + outcome.fuel_used) / 16;
-        self.shared.counters.record_turn(self.vat, outcome.fuel_used);
+        self.shared.counters.record_turn(self.vat, account, outcome.fuel_used, self.context.clock.now);
         let instance = self.vat.get_instance();
         instance.is_recently_used = true;
         instance.last_change = self.shared.epochs.get_current();

@@ -53,6 +53,9 @@ fn use_every_operation(api: &Api) -> Result<()> {
         assert_eq!(get_path(&format!("/v1/shards/2/offers?{query}"))?["entries"], expected_entries);
     }
     let report = get_path("/v1/audits")?["entries"][0].take();
+    let names = get_path(&format!("/v1/names?ids={},7", ledger["vat"]))?["names"].take();
+    assert_eq!(names, json!({ ledger["vat"].to_string(): report["name"] }));
+    administrator.send_request(2, "GET /v1/names?ids=gold", "", 400)?;
     assert_eq!((&report["result"], &report["hold_total"]), (&json!("balanced"), &json!(5)));
     let offer_id =
         expected_offer["id"]["$int"].as_str().map_or_else(|| expected_offer["id"].to_string(), str::to_owned);
