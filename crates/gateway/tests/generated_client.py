@@ -83,6 +83,9 @@ class GeneratedClientTest(unittest.TestCase):
         self.send_request("refund_offer", admin_token, 1, 1, expected_status=404)
         self.assertEqual([entry.result for entry in self.send_request("audit_ledgers", admin_token).entries], ["balanced"])
         self.assertEqual(len(self.send_request("get_cluster", admin_token).health.nodes), 3)
+        audit = self.send_request("audit_ledgers", admin_token).entries[0]
+        names = self.send_request("get_names", admin_token, ids=str(audit.vat)).names
+        self.assertEqual(names.to_dict(), {str(audit.vat): audit.name})
 
         call_method(treasury, "set_listener", {"$own": 4})
         purse = call_method(treasury, "withdraw", 1)
