@@ -326,6 +326,20 @@ fn pressure_includes_the_receivers_queued_input_and_ends_when_that_is_unavailabl
 }
 
 #[test]
+fn slow_round_trips_refuse_only_a_backlog_of_more_than_two_grants() {
+    for (message_count, expected_is_refused) in [(1_000, false), (5_000, true)] {
+        let (mut mesh, mut is_refused) = (Mesh::new(2), false);
+        for step in 0..60 {
+            mesh.send_messages(0, 1, message_count - mesh.sum_metric("outbox_messages"));
+            mesh.now = mesh.now + Duration::from_millis(300);
+            mesh.run_step();
+            is_refused |= step >= 40 && mesh.endpoints[0].channels.is_backlog_too_long(ShardId(1), 1);
+        }
+        assert_eq!(is_refused, expected_is_refused, "with {message_count} messages");
+    }
+}
+
+#[test]
 fn sender_that_outpaces_a_live_receiver_is_refused_without_starving_it() {
     let mut mesh = Mesh::new(2);
     let is_refused = |mesh: &Mesh| mesh.endpoints[0].channels.is_backlog_too_long(ShardId(1), 1);
