@@ -28,7 +28,8 @@ pub struct Heartbeat {
     pub fitness: Fitness,
     /// The highest [`Stamp::round`] that the sender has received from the recipient.
     pub peer_round: u64,
-    pub disk: DiskId,
+    /// `None` until the id is durable, because a crash before that would replace it.
+    pub disk: Option<DiskId>,
 }
 
 /// How suitable a worker is as a leader, best first.
@@ -60,6 +61,8 @@ pub enum GroupMessage {
     },
     ChunkRequest(ChunkId),
     Chunk(Chunk),
+    /// Answers a repeated request for a chunk that waits for the catch-up budget.
+    ChunkDelayed(ChunkId),
 }
 
 /// Part of the state at `position`. The last chunk has no data.

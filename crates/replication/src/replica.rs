@@ -97,7 +97,11 @@ impl Replica {
             (GroupMessage::Fetch(fetch), _) => self.source.handle_fetch(from, fetch),
             (GroupMessage::ChunkRequest(id), _) => self.source.handle_chunk_request(from, id, context)?,
             // The state must not be replaced under a running kernel.
-            (GroupMessage::Chunk(_), Phase::Participating(participant)) if participant.leader.is_some() => {}
+            (GroupMessage::Chunk(_) | GroupMessage::ChunkDelayed(_), Phase::Participating(participant))
+                if participant.leader.is_some() => {}
+            (GroupMessage::ChunkDelayed(id), _) => {
+                self.download.iter_mut().for_each(|download| download.handle_delay(id))
+            }
             (GroupMessage::Chunk(chunk), _) => {
                 if let Some(download) = &mut self.download {
                     download.handle_chunk(chunk, &self.log, context);

@@ -59,9 +59,12 @@ impl Upload {
     }
 
     /// A request acknowledges the chunks before `index`. One that acknowledges nothing new asks for a retransmission.
-    pub fn handle_request(&mut self, index: u64) {
+    pub fn handle_request(&mut self, receiver: WorkerId, index: u64, context: &mut Context) {
         self.idle_ticks = 0;
         if index == self.requested.index {
+            if self.sent_count == 0 {
+                context.send_message(receiver, GroupMessage::ChunkDelayed(self.requested));
+            }
             self.sent_count = 0;
         }
         while self.requested.index < index && self.window.pop_front().is_some() {
@@ -162,6 +165,15 @@ impl Download {
             context.storage.finish_install(context.shard, position);
             DownloadState::Installing
         };
+    }
+
+    /// Restarts the timeout. Many downloads that share one sender's budget would otherwise all time out, again and again.
+    pub fn handle_delay(&mut self, id: ChunkId) {
+        if let DownloadState::Requested { elapsed_ticks } = &mut self.state
+            && id == self.expected
+        {
+            *elapsed_ticks = 0;
+        }
     }
 
     pub fn handle_tick(&mut self, context: &mut Context) {

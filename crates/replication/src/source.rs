@@ -39,7 +39,7 @@ impl Source {
         context: &mut Context,
     ) -> Result<(), StateError> {
         if let Some(upload) = self.uploads.get_mut(&from).filter(|upload| upload.transfer() == id.transfer) {
-            upload.handle_request(id.index);
+            upload.handle_request(from, id.index, context);
         } else if id.index == 0
             && let Some(replaced) = self.uploads.insert(from, Upload::open(id.transfer, context)?)
         {

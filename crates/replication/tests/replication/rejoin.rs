@@ -104,6 +104,37 @@ fn wiped_follower_copies_a_snapshot_without_delaying_commits() {
 }
 
 #[test]
+fn downloads_that_share_a_small_budget_all_end() {
+    let mut cluster = Cluster::new(1, 3, 9);
+    (cluster.options.catch_up_bytes_per_s, cluster.options.max_download_count) = (100_000, 9);
+    cluster.environment.batch_bytes = 100_000;
+    cluster.environment.proposal_interval = Some(milliseconds(500));
+    cluster.start_all();
+    cluster.run_for(seconds(3));
+    cluster.environment.proposal_interval = None;
+    cluster.run_for(seconds(20));
+    cluster.wipe_worker(2);
+    cluster.start_worker(2);
+    cluster.wait_until(|cluster| cluster.sum_metric("replication_rejoining_replicas") == 9);
+    cluster.wait_until(|cluster| cluster.sum_metric("replication_rejoining_replicas") == 0);
+    assert!(cluster.sum_metric("replication_installed_snapshots_total") > 0);
+}
+
+#[test]
+fn crash_before_the_first_sync_does_not_count_as_a_lost_disk() {
+    let mut cluster = Cluster::new(1, 3, 1);
+    cluster.machines[2].sync_duration = seconds(100);
+    cluster.start_all();
+    cluster.run_for(seconds(4));
+    assert!(cluster.history().commit_count() > 0);
+    cluster.kill_worker(2);
+    cluster.machines[2].sync_duration = milliseconds(1);
+    cluster.wipe_worker(1);
+    [1, 2].into_iter().for_each(|index| cluster.start_worker(index));
+    cluster.assert_recovery();
+}
+
+#[test]
 fn repair_of_one_replica_leaves_the_other_groups_alone() {
     let mut cluster = Cluster::new(1, 3, 6);
     cluster.start_all();
