@@ -6,7 +6,9 @@
 use std::hint::black_box;
 use std::time::Duration;
 
-use kenvat::{ByteString, CallSet, Encode, Encoded, Reference, Result, Shared, StateReader, StateWriter, Upgrade};
+use kenvat::{
+    ByteString, CallSet, Encode, Encoded, Reference, Result, Shared, StateReader, StateWriter, Status, Upgrade,
+};
 
 /// 512 KiB.
 const SEGMENT_WORD_COUNT: usize = 1 << 16;
@@ -14,6 +16,7 @@ const SEGMENT_WORD_COUNT: usize = 1 << 16;
 const WORDS_PER_RECORD: usize = 1 << 12;
 const WRITES_PER_TURN: usize = 8;
 const ADDS_PER_LONG_TURN: u64 = 16;
+const RETAINED_BYTES_PER_MESSAGE: usize = 256;
 
 struct Segment {
     words: Vec<u64>,
@@ -39,6 +42,8 @@ struct HeapChecker {
     mismatch_count: u64,
     /// The stream, and the reference that the previous `send_messages` received. Using it tests the saved c-list.
     receiver: Option<(u64, Reference)>,
+    /// How many further received messages grow the heap.
+    growing_message_count: u64,
 }
 
 fn compute_checksum(words: &[u64]) -> u64 {
@@ -52,6 +57,11 @@ impl HeapChecker {
         let seed = self.generate_random();
         let words = Vec::from_iter((0..SEGMENT_WORD_COUNT as u64).map(|index| seed.wrapping_add(index)));
         self.segments.push(Segment { checksum: compute_checksum(&words), words });
+    }
+
+    /// Makes each of the next `message_count` one-way messages allocate memory, so that a nearly full disk fails some turns.
+    pub fn grow_with_messages(&mut self, message_count: u64) {
+        self.growing_message_count = message_count;
     }
 
     /// Verifies one segment, and returns how many verifications have failed in all.
@@ -96,6 +106,10 @@ impl HeapChecker {
 
     pub fn receive_message(&mut self, _stream: u64, number: u64, _padding: Encoded<'_, ByteString>) {
         self.check_number(number);
+        if self.growing_message_count > 0 {
+            self.growing_message_count -= 1;
+            black_box(vec![1_u8; RETAINED_BYTES_PER_MESSAGE].leak());
+        }
     }
 
     /// Adds 1, and sends the next number of the outgoing stream as its reply.
@@ -116,6 +130,10 @@ impl HeapChecker {
         _ = (0..count)
             .try_for_each(|_| calls.start_call(sender.create_request("take_number", (padding_bytes,))).map(drop));
         while let Some((_, result)) = calls.receive_result().await {
+            // A refused call must have taken no number, or the next reply is out of sequence.
+            if result.as_ref().is_err_and(|error| error.status() == Status::Overloaded) {
+                continue;
+            }
             this.borrow_mut().check_number(result?.0);
             received_count += 1;
         }

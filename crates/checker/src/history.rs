@@ -29,6 +29,8 @@ pub enum Entry {
     FaultEnded(String),
     /// From this line on, the nodes' clocks differ from the checker's by at most this many microseconds in sum.
     ClockSkew(u64),
+    /// A disk may be nearly full at any time of the run, which lowers the quotas.
+    DisksMayFill,
     /// A node crashed, the cluster did not recover, or a workload could not continue.
     Failure(String),
     /// How much some counters of the nodes grew, by metric name.

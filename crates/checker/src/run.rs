@@ -35,12 +35,18 @@ pub struct RemoteOptions {
     /// Add a shard about every 20 seconds, and in a cluster of four or more nodes drain one for a while
     #[arg(long)]
     pub change_membership: bool,
+    /// Accept the refusals that a nearly full disk causes
+    #[arg(long)]
+    pub permit_full_disks: bool,
 }
 
 /// Records load on a running cluster, whose faults are the caller's to inject.
 pub fn record_remote_run(options: &RemoteOptions, load: LoadOptions, history_path: &Path) -> Result<()> {
     let rotated_profile_path = options.rotate_admin_token.then_some(options.profile.as_path());
     record_run(Profile::load(&options.profile)?, rotated_profile_path, load, history_path, async |context| {
+        if options.permit_full_disks {
+            context.recorder.write_entry(Entry::DisksMayFill);
+        }
         let end = Instant::now() + Duration::from_secs(options.duration_s);
         while options.change_membership && Instant::now() < end {
             let change = tokio::time::timeout_at(end + PHASE_TIMEOUT, change_membership(context));

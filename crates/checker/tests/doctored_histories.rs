@@ -273,6 +273,21 @@ fn detects_a_quota_rejection_that_has_an_effect_or_no_cause() {
 }
 
 #[test]
+fn full_disk_explains_a_refused_session_but_no_failed_add() {
+    let failure = Response::Failed("call failed (TurnFailed): a disk is nearly full".to_owned());
+    let mut history = create_history(&[("rejected add", failure)]);
+    let call_id = create_script().len();
+    let request = Entry::Request(call_id, Operation::Prepare { method: "open_session".to_owned() }, None);
+    let entries = [request, Entry::Response(call_id, create_rejection("QuotaExceeded"))];
+    let end_index = history.len() - 1;
+    history.splice(end_index..end_index, entries.map(|entry| Line { time_us: 0, entry }));
+    assert_eq!(check_history(&history).violations.len(), 2);
+    history.insert(0, Line { time_us: 0, entry: Entry::DisksMayFill });
+    assert_eq!(check_history(&history).violations.len(), 1);
+    assert_violation(&history, Guarantee::Liveness, "a valid call failed: Add");
+}
+
+#[test]
 fn detects_a_corrupt_heap_and_a_committed_trap() {
     assert_detected("verification", create_result(1), Guarantee::Durability, "differs from its checksums");
     assert_detected("trap", create_result(()), Guarantee::ExactlyOnce, "did not fail");

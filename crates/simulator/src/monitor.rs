@@ -38,7 +38,7 @@ pub async fn monitor_workers(simulation: &Simulation, first_alarm: &OnceCell<Vio
         for (has_faulty_disk, status) in samples.collect::<Vec<_>>() {
             check_shard_times(&status, cluster)?;
             status.replicas.iter().try_for_each(|replica| monitor.check_replica(status.worker, replica))?;
-            if let Err(alarm) = check_alarms(&status, has_faulty_disk)
+            if let Err(alarm) = check_alarms(&status, has_faulty_disk, cluster.wrong_clock_index.is_none())
                 && first_alarm.set(alarm).is_ok()
             {
                 tracing::warn!(?first_alarm);
@@ -84,15 +84,15 @@ fn check_shard_times(status: &WorkerStatus, cluster: &Cluster) -> Result {
     Ok(())
 }
 
-fn check_alarms(status: &WorkerStatus, has_faulty_disk: bool) -> Result {
+fn check_alarms(status: &WorkerStatus, has_faulty_disk: bool, has_several_wrong_clocks: bool) -> Result {
     let WorkerStatus { worker, alarms, .. } = status;
     for name in DAMAGE_METRICS {
         let is_explained = has_faulty_disk || status.metrics[name] == 0;
         ensure!(is_explained, NoUnexpectedError, "worker {worker} has an intact disk, but counts {name}: {alarms:?}");
     }
     for ShardStatus { shard, alarms, stopped_channels, .. } in &status.shards {
-        // `check_shard_times` judges the time.
-        let is_explained = alarms.iter().all(|alarm| alarm.kind == ProblemKind::ShardTimeAhead);
+        let is_explained =
+            alarms.iter().all(|alarm| has_several_wrong_clocks && alarm.kind == ProblemKind::ShardTimeAhead);
         ensure!(is_explained, NoUnexpectedError, "shard {shard} has alarms: {alarms:?}");
         ensure!(stopped_channels.is_empty(), NoUnexpectedError, "shard {shard} stopped channels {stopped_channels:?}");
     }

@@ -87,7 +87,7 @@ pub fn pair_calls<'a>(lines: &'a [Line], report: &mut Report) -> Vec<Call<'a>> {
             }
             Entry::ClockSkew(skew_us) => clock_skews.push((line_number, *skew_us)),
             Entry::Failure(description) => failures.push((line_number, description.clone())),
-            Entry::FaultEnded(_) | Entry::End => {}
+            Entry::FaultEnded(_) | Entry::DisksMayFill | Entry::End => {}
         }
     }
     if lines.last().is_none_or(|line| line.entry != Entry::End) {

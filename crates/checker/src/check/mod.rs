@@ -11,12 +11,13 @@ mod streams;
 mod swaps;
 
 pub use self::report::{Guarantee, Report, Violation};
-use crate::history::Line;
+use crate::history::{Entry, Line};
 
 pub fn check_history(lines: &[Line]) -> Report {
     let mut report = Report::default();
     let calls = calls::pair_calls(lines, &mut report);
-    responses::check_responses(&calls, &mut report);
+    let may_disks_fill = lines.iter().any(|line| line.entry == Entry::DisksMayFill);
+    responses::check_responses(&calls, may_disks_fill, &mut report);
     counters::check_counters(&calls, &mut report);
     streams::check_streams(&calls, &mut report);
     balances::check_balances(&calls, &mut report);

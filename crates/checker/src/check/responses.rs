@@ -10,7 +10,7 @@ use crate::history::{DenialReason, Operation, Response};
 /// Tells the client library's own refusals from the cluster's, for the counts only.
 const LOCAL_REFUSAL_MESSAGE: &str = "the cluster is overloaded; retry later";
 
-pub fn check_responses(calls: &[Call<'_>], report: &mut Report) {
+pub fn check_responses(calls: &[Call<'_>], may_disks_fill: bool, report: &mut Report) {
     let mut counters_with_small_quotas = BTreeSet::new();
     let interruptions = Interruptions::from_calls(calls);
     for call in calls {
@@ -23,6 +23,9 @@ pub fn check_responses(calls: &[Call<'_>], report: &mut Report) {
             (_, Some(Response::Rejected { message, .. })) if call.is_rejected_with("Overloaded") => {
                 let origin = if message == LOCAL_REFUSAL_MESSAGE { "client" } else { "cluster" };
                 report.add_count(format!("calls rejected as overloaded by the {origin}"), 1);
+            }
+            _ if may_disks_fill && is_explained_by_full_disk(call) => {
+                report.add_count("calls refused for a nearly full disk", 1);
             }
             (Operation::LowerQuotas { counter }, Some(Response::Ok(_))) => {
                 counters_with_small_quotas.insert(counter);
@@ -82,6 +85,15 @@ pub fn check_responses(calls: &[Call<'_>], report: &mut Report) {
             (_, Some(Response::Ok(_))) => {}
             _ => report.add_violation(Guarantee::Liveness, call, "a valid call failed"),
         }
+    }
+}
+
+/// Only new sessions, vats and the like may be refused, and upgrades may fail. Saved inputs must wait instead.
+fn is_explained_by_full_disk(call: &Call<'_>) -> bool {
+    match (call.operation, call.response) {
+        (Operation::Upgrade { .. }, Some(Response::Failed(message))) => message.contains("a disk is nearly full"),
+        (Operation::Prepare { .. } | Operation::Upgrade { .. }, _) => call.is_rejected_with("QuotaExceeded"),
+        _ => false,
     }
 }
 

@@ -47,7 +47,9 @@ pub async fn retry_request<T>(mut send_request: impl AsyncFnMut() -> Result<T, C
     loop {
         match send_request().await {
             Err(
-                ClientError::Rejected { status: Status::Overloaded | Status::VatSuspended, .. }
+                ClientError::Rejected {
+                    status: Status::Overloaded | Status::VatSuspended | Status::QuotaExceeded, ..
+                }
                 | ClientError::Unavailable { .. },
             ) => {
                 tokio::time::sleep(RETRY_DELAY).await;

@@ -15,6 +15,8 @@ use crate::history::Operation;
 const LARGE_SEGMENT_COUNT: usize = 18;
 /// The segments that a vat adds during the run.
 const ADDED_SEGMENT_COUNT: usize = 8;
+/// At 256 bytes each, they add 24 MiB in about ten minutes.
+const GROWING_MESSAGE_COUNT: u64 = 100_000;
 const ROUNDS_PER_ADDED_SEGMENT: u32 = 200;
 const ROUNDS_PER_TRAP: u32 = 8;
 const ROUNDS_PER_UPGRADE: u32 = 30;
@@ -39,6 +41,9 @@ impl ChecksummedHeap {
         let initial_segment_count = if is_large { LARGE_SEGMENT_COUNT } else { 1 };
         for _ in 0..initial_segment_count {
             context.call_method(&vat, "add_segment", json!([])).await?;
+        }
+        if !is_interrupted {
+            context.call_method(&vat, "grow_with_messages", json!([GROWING_MESSAGE_COUNT])).await?;
         }
         let peer = context.spawn_vat(&context.create_home().await?, kenvat_modules::SEQUENCE_CHECKER).await?.root;
         let outgoing = Stream::connect(context, vat.vat().0, vat.clone(), &peer).await?;

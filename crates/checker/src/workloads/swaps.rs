@@ -20,6 +20,10 @@ pub const LONG_TIMEOUT_US: u64 = 3_000_000;
 /// About the latency of a swap, so that each side of a race wins sometimes.
 const RACE_WINDOW_US: u64 = 60_000;
 const ROUNDS_PER_AGENT: u32 = 200;
+/// For offers with an absolute deadline, which expire at once on a shard whose time is further ahead than this.
+const DISTANT_TIMEOUT_US: u64 = 60_000_000;
+const ROUNDS_PER_DISTANT_DEADLINE: u32 = 40;
+const MAX_DISTANT_CANCEL_DELAY_MS: u64 = 500;
 
 pub struct TraderPair {
     pub traders: [Trader; 2],
@@ -85,6 +89,7 @@ impl TraderPair {
     async fn run_swap(&self, context: &Context, ledgers: [usize; 2], gives: &[Amount; 2]) {
         let (agent, agent_kind, is_agent_correct) = self.agents.choose_agent();
         let swap = rand::random_range(0..1 << 53);
+        let has_distant_deadline = rand::random_ratio(1, ROUNDS_PER_DISTANT_DEADLINE);
         let is_racing = !is_agent_correct || rand::random_ratio(1, 2);
         let run_side = async |side: usize| {
             let trader = &self.traders[side];
@@ -107,6 +112,12 @@ impl TraderPair {
                 Some(4..8) => cancel_delay = Some(Duration::from_micros(choose_race_delay_us())),
                 Some(8..10) => tokio::time::sleep(Duration::from_micros(choose_race_delay_us())).await,
                 _ => {}
+            }
+            if has_distant_deadline {
+                // No settlement is possible, so the offer stays open until its cancel.
+                (offer.timeout_us, offer.is_cancellable) = (DISTANT_TIMEOUT_US, true);
+                offer.want = create_excessive_amount(&gives[1 - side]);
+                cancel_delay = Some(Duration::from_millis(rand::random_range(0..MAX_DISTANT_CANCEL_DELAY_MS)));
             }
             send_offer(context, trader, &agent, offer, cancel_delay).await;
         };
@@ -141,12 +152,14 @@ pub async fn send_offer(
 ) {
     let Offer { swap, source, destination, .. } = offer;
     let agent = encode_reference(agent);
+    let is_absolute = offer.timeout_us == DISTANT_TIMEOUT_US;
     let terms = json!({
         "give": offer.give,
         "want": offer.want,
         // The hostile agent accepts no data.
         "data": (offer.agent != AgentKind::Hostile).then_some(swap),
-        "timeout_us": offer.timeout_us,
+        "timeout_us": (!is_absolute).then_some(offer.timeout_us),
+        "deadline_us": is_absolute.then(|| context.recorder.get_time_us() + offer.timeout_us),
         "is_cancellable": offer.is_cancellable,
     });
     let (target, method, arguments, cancel_arguments) = if rand::random_ratio(1, 3) {
