@@ -102,6 +102,7 @@ current figures.
 | [profile-guided-build](profile-guided-build.md) | How the release archive is optimized, and why `cargo install` is not |
 | [one-host-speed](one-host-speed.md) | The roofline and the profile of one host |
 | [kernel-turn-cost](kernel-turn-cost.md) | What the kernel's side of a turn costs |
+| [earlier-fleet-figures](earlier-fleet-figures.md) | 200 and 1,000 nodes, and their faults, in version 0.1.0 |
 | [allocator](allocator.md) | The allocator and huge pages |
 | [load-generator](load-generator.md) | How the benchmark creates load |
 

@@ -51,7 +51,7 @@ itself; now its operator has to erase the directory, after checking that the oth
 
 ## Two damaged replicas of a new shard
 
-Five of 100,000 seeds at f1d477c lost an open session in the cluster's first second. Two replicas had committed it, and both were discarded after read errors.
+Six of 100,000 seeds near 6caf6ff lost an open session in the cluster's first second. Two replicas had committed it, and both were discarded after read errors.
 The third held only the first entry, and the placement did not yet show the shard as formed. The rejoin rule took that for a group that is still forming, in which empty replicas are
 normal, and copied the third's log. Two reports of a discarded replica now rule that exception out, so the shard waits for the kept files.
 

@@ -157,7 +157,7 @@ With `--sync-delay-ms 100 --rate 20000` on six workers, a fixed budget per round
 
 A mint with a policy and 18,432 transfers in flight settled 69,000 to 82,000/s, and refused 31,000 in the last run. With 3,000 in flight an earlier build settled 120,000/s.
 Packets of at most 512 messages emptied its inbox but did not close that gap. The later runs on 200 and 1,000 nodes are in
-[docs/performance.md](../docs/performance.md#many-machines).
+[earlier-fleet-figures](earlier-fleet-figures.md).
 
 ## A controller that does not oscillate
 
