@@ -114,16 +114,19 @@ impl LargeMarket<'_> {
         if are_agents_suspended {
             self.set_agents_suspended(true).await?;
         }
+        // They wait for the next pass, because suspended agents would have them declined forever.
+        let mut refused_offers = Vec::new();
         while !unsent_offers.is_empty() {
             let offers = unsent_offers.split_off(unsent_offers.len().saturating_sub(BULK_CALL_COUNT));
             let mut batch = Vec::from_iter(offers.iter().rev().map(|&offer| (offer, self.send_offer(offer))));
             // Calls keep their order, so after this reply every refusal of the ledger has arrived.
             retry_overloaded(|| self.purses[0].get_id()).await?;
-            unsent_offers.extend(self.remove_refused_offers(&mut batch)?);
+            refused_offers.extend(self.remove_refused_offers(&mut batch)?);
             open_offers.extend(batch);
             if unsent_offers.is_empty() {
                 self.wait_for_escrow().await?;
                 unsent_offers = self.remove_refused_offers(&mut open_offers)?;
+                unsent_offers.append(&mut refused_offers);
                 if are_agents_suspended || !unsent_offers.is_empty() {
                     // Before the repeats, each offer has either a hold or a receipt.
                     self.check_hold_count(open_offers.len()).await?;
