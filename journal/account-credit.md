@@ -111,3 +111,11 @@ second 44 of the run, not 62, and the cursor left the top of the profile. The st
 hostile purses' many holds, which the benchmark lists once a second. I stopped both runs before their audits, so they have no totals.
 
 A postponed call should probably wait at its sender, like any other. In the ledger's inbox it has been acknowledged, so its window admits more.
+
+## A backlog behind slow round trips
+
+The benchmark with every hostile behavior at 100 swaps/s rejected 11 swaps on a busy host. Pinned to one or two shared cores, 5 of 10 runs
+rejected 3 to 17, each starting with `shard_backlog`. The refusing channels held 111 to 991 unsent messages, less than two grants, and their round trips took 0.23
+to 0.9 s. Refusing a call does not shorten a round trip, so a backlog of at most two grants now refuses nothing. A bound of one grant would have
+covered four of the seven sampled refusals. Afterwards 0 of 12 such runs rejected a swap, and the model's scenarios passed unchanged. A host that is starved further
+still refuses calls.

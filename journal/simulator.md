@@ -130,3 +130,19 @@ so that repairs stopped. It now addresses another replica. Two findings were the
 rebuilding unreadable replicas, and it did not end a read fault on a disk that had been swapped out meanwhile.
 
 Earlier, seed 9969 met two faults in the single-fault check: a crash point that no recovery had reached was still armed. The check now disarms them.
+
+## Stalls and early deadlines after partitions, fencing and cluster time
+
+Each fix has a directed test, because a change shifts the schedule of a seed.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 31686, before 0c0a470 | With one agreeing peer, a starting worker's median had no lower bound until its next tick. Its own clock jumped back by hours, a kernel opened on its stored time, and the correction cut 1.5 s from a timeout. | The lower of the two agreeing clocks is the bound. |
+| 3919 at 47be168 | A second upgrade of a partitioned ledger followed the first, caught up with it, and failed with one partition upgraded. | It is refused as `vat_busy` before it has an effect. Retrying the busy partition was rejected: two waiting upgrades could pass each other, and both succeed with mixed code. |
+| 7135, 32323, 79251 at f1d477c | Six or more downloads shared one sender's budget of 1 MiB/s. Each timed out before its next chunk and began again; one sender sent 125 MB for 3 MB of tables. | The sender answers a repeated request with `ChunkDelayed`. A longer timeout would fail with more downloads. |
+| 8154, 86093, 88720 at f1d477c | A new node announced its disk's id while its first sync stalled, crashed, and drew another. Its peers counted it as having lost data, so one real loss stopped the shard. | Heartbeats carry the id only once it is durable. |
+
+The simulator's slow disks always recover, so it cannot find a stall that needs them to stay slow. The history checker once saw a drain that
+did not end in 90 s on a busy host. Five further runs passed, so its cause is not proven. A replication test then showed one such stall: with every sync
+at 300 ms or more, an outgoing leader abandoned over 50 hand-overs in 60 s, each before its successor could campaign. It now also waits for three
+commit latencies, and the first hand-over succeeds with syncs of 50 to 900 ms.
