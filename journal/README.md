@@ -19,6 +19,7 @@ current figures.
 | [ledger-pools](ledger-pools.md) | What accounts without funds can take from a ledger |
 | [audit-results](audit-results.md) | Exact totals, stable pages, and audits during an outage |
 | [leak-recovery](leak-recovery.md) | Who revokes a mint or a purse, and how |
+| [ledger-history](ledger-history.md) | Where a ledger keeps its journal, and why that is an option |
 | [native-escrow](native-escrow.md) | Why the escrow is native code, and how it stores offers |
 | [large-ledgers](large-ledgers.md) | Large bundles, audits and millions of open offers |
 

@@ -58,6 +58,34 @@ export interface Deposit<A extends Amount = bigint> {
   memo?: string;
 }
 
+/** One change of a purse's balance or holds. `docs/history.md` describes the fields. */
+export interface JournalEntry<A extends Amount = bigint> {
+  number: bigint;
+  time_us: bigint;
+  kind: "debit" | "credit" | "reversal" | "hold" | "release" | "refund" | "change" | "payout";
+  purse: bigint;
+  amount: A;
+  balance?: bigint;
+  counterparty?: bigint;
+  offer_key?: bigint;
+  memo?: string;
+}
+
+/** Newest first. `is_truncated` is set on the last page if older entries are no longer retained. */
+export type Statement<A extends Amount = bigint> = { entries: JournalEntry<A>[]; next?: bigint; is_truncated: boolean };
+
+/** Oldest first. `missed_count` entries after the cursor are no longer retained. */
+export type JournalPage<A extends Amount = bigint> = { entries: JournalEntry<A>[]; next: bigint; missed_count: bigint };
+
+export interface OutcomeSearch<A extends Amount = bigint> {
+  outcome?: "paid" | "refunded";
+  /** The release or the refund, whose `memo` is the reason. */
+  entry?: JournalEntry<A>;
+  is_open: boolean;
+  /** The offer may have ended in an entry that is no longer retained. */
+  is_truncated: boolean;
+}
+
 const BIGNUM_TAG = 2;
 
 /** Makes every integer in `value` a `bigint`, so that the type of an amount or id does not depend on its size. */
@@ -118,6 +146,27 @@ export class Mint<A extends Amount = bigint> extends SystemObject {
   /** Fails unless the ledger has a policy whose vat is deleted. */
   replacePolicy(policy: Reference | OwnObject): Promise<null> {
     return this.call("replace_policy", policy);
+  }
+
+  /** Starts a journal that retains the newest `entryCount` entries of each partition. It cannot be changed later. */
+  enableJournal(entryCount: number): Promise<null> {
+    return this.call("enable_journal", entryCount);
+  }
+
+  async getAuditor(): Promise<Auditor<A>> {
+    return new Auditor(await this.call("get_auditor"));
+  }
+}
+
+/** The read-only facet of a whole ledger. An ordinary ledger has only partition 0. */
+export class Auditor<A extends Amount = bigint> extends SystemObject {
+  listPurses(partition: number): AsyncGenerator<{ purse: bigint; account: bigint; balance?: bigint }, void> {
+    return this.listPages("list_purses", partition);
+  }
+
+  /** Returns no entries once the reader has caught up. Pass `next` as the `cursor` of the next call. */
+  readJournal(partition: number, cursor?: bigint): Promise<JournalPage<A>> {
+    return this.call("read_journal", partition, cursor);
   }
 }
 
@@ -215,6 +264,20 @@ export class Purse<A extends Amount = bigint> extends SystemObject {
   /** Returns null if the offer has ended. */
   inspectOffer(key: bigint): Promise<OfferInfo | null> {
     return this.call("inspect_offer", key);
+  }
+
+  /** Returns one page. While it has a `next`, pass that as `cursor`. */
+  getStatement(cursor?: bigint): Promise<Statement<A>> {
+    return this.call("get_statement", cursor);
+  }
+
+  /** Searches the statement for the end of the newest offer with `key`, in as many calls as that takes. */
+  async findOutcome(key: bigint): Promise<OutcomeSearch<A>> {
+    let search: (OutcomeSearch<A> & { next?: bigint }) | undefined;
+    do {
+      search = await this.call<OutcomeSearch<A> & { next?: bigint }>("find_outcome", key, search?.next);
+    } while (search.next !== undefined);
+    return search;
   }
 
   async getDepositFacet(): Promise<Purse<A>> {

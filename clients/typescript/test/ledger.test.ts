@@ -28,3 +28,22 @@ test("the audit of 2^64 items has exact totals", TEST_OPTIONS, async (context) =
   const report = await (await mint.getLedger()).audit();
   assert.deepEqual([report.supply_total, report.purse_total], [2n ** 64n, 2n ** 64n]);
 });
+
+test("a journal gives statements, outcomes and the auditor's gaps", TEST_OPTIONS, async (context) => {
+  const home = await (await startCluster(context)).openHome();
+  const mint = await home.createLedger({ name: "coin", supply: { units: 100n }, partition_count: 2 });
+  await mint.enableJournal(2);
+  const [auditor, treasury] = await Promise.all([mint.getAuditor(), mint.getTreasury()]);
+  const purse = await treasury.withdraw(30n, 1);
+  await purse.transfer(treasury, 1n, "rent");
+  await purse.transfer(treasury, 2n);
+
+  const { entries, is_truncated } = await purse.getStatement();
+  assert.deepEqual([entries.length, is_truncated], [2, true]);
+  assert.deepEqual([entries[1]?.kind, entries[1]?.balance, entries[1]?.memo], ["debit", 29n, "rent"]);
+  assert.deepEqual(await purse.findOutcome(1n), { is_open: false, is_truncated: true });
+  assert.deepEqual(await auditor.readJournal(1), { entries: entries.reverse(), next: 4n, missed_count: 1n });
+  const balances = [];
+  for await (const { balance } of auditor.listPurses(1)) balances.push(balance);
+  assert.deepEqual(balances, [27n]);
+});

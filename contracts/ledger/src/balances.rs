@@ -23,6 +23,11 @@ impl LedgerState {
         matches!(self.options.supply, Supply::Units(_))
     }
 
+    /// Returns `None` in a ledger of items.
+    pub fn get_unit_balance(&self, purse: PurseId) -> Option<u64> {
+        self.is_fungible().then(|| self.purses[purse].unit_count)
+    }
+
     pub fn read_balance(&self, purse: PurseId) -> Result<Amount> {
         if self.is_fungible() {
             return Ok(Amount::Units(self.purses[purse].unit_count));

@@ -12,6 +12,7 @@ mod facets;
 mod id_table;
 mod item_leaf;
 mod items;
+mod journal;
 mod mint;
 mod offers;
 mod operations;
@@ -39,6 +40,7 @@ use crate::audit::AuditState;
 use crate::budget::{Budget, Caller, Pool};
 use crate::facets::{MINT_FLAG, PUBLIC_OBJECT, RECOVERY_OBJECT, REPAIR_OBJECT, SpendingLimit, is_purse_object};
 use crate::items::ItemTable;
+use crate::journal::Journal;
 use crate::mint::MetadataTable;
 use crate::partitions::{
     PartitionChoice, PartitionPeer, PartitionState, PartitionedAuditor, PartitionedLedger, PartitionedMint,
@@ -68,6 +70,7 @@ struct LedgerState {
     partitions: Partitions,
     partition: PartitionState,
     revocations: Revocations,
+    journal: Journal,
 }
 
 impl LedgerState {
@@ -87,6 +90,7 @@ impl LedgerState {
             partitions,
             partition: PartitionState::default(),
             revocations: Revocations::default(),
+            journal: Journal::default(),
         }
     }
 

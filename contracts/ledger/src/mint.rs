@@ -5,8 +5,8 @@ use alloc::string::String;
 
 use kenvat::rights::limits::{MAX_METADATA_BYTES, METADATA_CAPACITY_BYTES};
 use kenvat::rights::{
-    AccountUsage, Amount, Audit, Auditor, AuditorRef, HoldInfo, Ledger, LedgerInfo, LedgerOptions, LedgerRef, Mint,
-    OfferInfo, PolicyRef, PurseId, PurseRef,
+    AccountUsage, Amount, Audit, Auditor, AuditorRef, HoldInfo, JournalPage, Ledger, LedgerInfo, LedgerOptions,
+    LedgerRef, Mint, OfferInfo, PolicyRef, PurseId, PurseInfo, PurseRef,
 };
 use kenvat::{IdMap, Page, Reference, Reply, Result, ensure};
 
@@ -126,6 +126,10 @@ impl Mint for LedgerState {
         self.change_freeze(Authority::Issuer, is_frozen, reply);
     }
 
+    fn enable_journal(&mut self, entry_count: u64, reply: &mut Reply) -> Result {
+        self.start_journal(self.purses.get_owner(TREASURY), entry_count, reply)
+    }
+
     fn replace_policy(&mut self, policy: PolicyRef, reply: &mut Reply) -> Result {
         self.request_replacement(policy, reply)
     }
@@ -173,5 +177,25 @@ impl Auditor for LedgerState {
 
     fn get_usage(&self, account: u64) -> AccountUsage {
         self.get_account_usage(account)
+    }
+
+    fn list_purses(&self, partition: u32, cursor: Option<u64>, reply: &mut Reply<Page<PurseInfo>>) -> Result {
+        if self.partitions.choose_remote_partition(Some(partition))?.is_some() {
+            return self.get_partition_auditor(partition).list_purses(partition, cursor).forward(reply);
+        }
+        let Page { entries, next } = self.purses.create_id_page(cursor.unwrap_or(0));
+        let is_purse =
+            |&purse: &PurseId| self.purses.contains_purse(purse) && !self.spending_limits.contains_key(purse);
+        let describe_purse =
+            |purse| PurseInfo { purse, account: self.purses.get_owner(purse), balance: self.get_unit_balance(purse) };
+        reply.send_value(Page { entries: entries.into_iter().filter(is_purse).map(describe_purse).collect(), next });
+        Ok(())
+    }
+
+    fn read_journal(&self, partition: u32, cursor: Option<u64>, reply: &mut Reply<JournalPage>) -> Result {
+        if self.partitions.choose_remote_partition(Some(partition))?.is_some() {
+            return self.get_partition_auditor(partition).read_journal(partition, cursor).forward(reply);
+        }
+        self.journal.read_page(cursor).map(|page| reply.send_value(page))
     }
 }

@@ -1,13 +1,14 @@
 //! Creating, cancelling and inspecting holds.
 
 use kenvat::rights::limits::MAX_TIMEOUT_US;
-use kenvat::rights::{Amount, HoldInfo, OfferId, OfferInfo, OfferState, PurseId, PurseRef, Receipt, Terms};
+use kenvat::rights::{Amount, EntryKind, HoldInfo, OfferId, OfferInfo, OfferState, PurseId, PurseRef, Receipt, Terms};
 use kenvat::system::{get_escrow_vat_id, get_ledger_vat_id};
 use kenvat::{Decode, Encode, Page, Reference, Reply, Result, Role, ensure, get_own_vat, get_time_us};
 
 use crate::LedgerState;
 use crate::budget::{Caller, Pool, weigh_amount};
 use crate::facets::Access;
+use crate::journal::Details;
 use crate::operations::Operation;
 use crate::payouts::create_refund_receipt;
 use crate::protocol::{EscrowPeerRef, HoldKey, send_required};
@@ -79,6 +80,7 @@ impl LedgerState {
 
         self.last_offer_id = offer_id;
         self.apply_debit(source, &terms.give);
+        self.record_entry(EntryKind::Hold, source.purse, &terms.give, Details::from_offer(offer_key));
         self.audit.record_hold_change(source.purse, offer_key, terms.give.count(), 1);
         let hold = Hold {
             amount: terms.give,

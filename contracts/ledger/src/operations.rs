@@ -2,12 +2,13 @@
 
 use alloc::string::String;
 
-use kenvat::rights::{Amount, Deposit, PurseId, PurseRef, Receipt};
+use kenvat::rights::{Amount, Deposit, EntryKind, PurseId, PurseRef, Receipt};
 use kenvat::{Decode, Encode, Error, Reply, Result, Status};
 
 use crate::LedgerState;
 use crate::budget::{Caller, weigh_amount, weigh_bytes};
 use crate::facets::{Access, Epoch, create_closed_error, create_full_facet};
+use crate::journal::Details;
 use crate::offers::OfferRequest;
 use crate::partitions::{DepositRequest, Destination, PartitionPeerRef, send_notice};
 use crate::policy_replacement::PolicyReplacement;
@@ -166,9 +167,17 @@ impl LedgerState {
     fn execute_withdrawal(&mut self, caller: Caller, source: Access, amount: &Amount) -> Result<PurseRef> {
         self.check_debit(source, amount)?;
         let purse = self.insert_purse(caller)?;
-        self.apply_debit(source, amount);
-        self.apply_credit(purse, amount);
+        self.move_amount(source, purse, amount, None);
         Ok(create_full_facet(purse))
+    }
+
+    /// Moves an amount that [`Self::check_debit`] accepted to a purse of this partition.
+    #[inline(always)]
+    fn move_amount(&mut self, source: Access, destination: PurseId, amount: &Amount, memo: Option<&str>) {
+        self.apply_debit(source, amount);
+        self.record_entry(EntryKind::Debit, source.purse, amount, Details::from_transfer(Some(destination), memo));
+        self.apply_credit(destination, amount);
+        self.record_entry(EntryKind::Credit, destination, amount, Details::from_transfer(Some(source.purse), memo));
     }
 
     fn execute_transfer(&mut self, transfer: &Transfer, mut reply: Reply) {
@@ -189,8 +198,7 @@ impl LedgerState {
     pub fn execute_local_transfer(&mut self, transfer: &Transfer) -> Result {
         self.check_debit(transfer.source, &transfer.amount)?;
         self.announce_deposit(transfer)?;
-        self.apply_debit(transfer.source, &transfer.amount);
-        self.apply_credit(transfer.destination, &transfer.amount);
+        self.move_amount(transfer.source, transfer.destination, &transfer.amount, transfer.memo.as_deref());
         Ok(())
     }
 

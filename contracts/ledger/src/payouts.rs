@@ -5,13 +5,14 @@
 
 use alloc::vec::Vec;
 
-use kenvat::rights::{Amount, Outcome, PurseId, PurseRef, Receipt};
+use kenvat::rights::{Amount, EntryKind, Outcome, PurseId, PurseRef, Receipt};
 use kenvat::system::run_as_account;
 use kenvat::{Reply, get_own_vat, get_sender_vat};
 
 use crate::LedgerState;
 use crate::budget::{Caller, Pool};
 use crate::facets::{Access, create_full_facet, get_payee};
+use crate::journal::Details;
 use crate::offers::OfferEntry;
 use crate::partitions::ChangeRoute;
 use crate::protocol::{Credit, EscrowPeerRef, HoldKey, LedgerPeer, SettlementPool, send_required};
@@ -48,7 +49,13 @@ impl LedgerState {
 
     /// Credits a payout to `destination`, or to another purse of `account` if that is unusable.
     #[inline(always)]
-    pub fn credit_payout(&mut self, destination: Option<PurseId>, account: u64, amount: Amount) -> Receipt {
+    pub fn credit_payout(
+        &mut self,
+        destination: Option<PurseId>,
+        account: u64,
+        amount: Amount,
+        payer: Option<PurseId>,
+    ) -> Receipt {
         let mut receipt = Receipt { outcome: Outcome::Paid, amount, change: None, reason: None, purse: None };
         let purse = match destination.filter(|&purse| self.purses.contains_purse(purse)) {
             Some(purse) => purse,
@@ -56,6 +63,7 @@ impl LedgerState {
             None => self.create_fallback_purse(account, &mut receipt),
         };
         self.apply_credit(purse, &receipt.amount);
+        self.record_entry(EntryKind::Payout, purse, &receipt.amount, Details::from_transfer(payer, None));
         receipt
     }
 
@@ -90,7 +98,7 @@ impl LedgerState {
                 continue;
             }
             let (change_ledger, change) = change.unzip();
-            let receipt = Receipt { change, ..self.credit_payout(destination, account, amount) };
+            let receipt = Receipt { change, ..self.credit_payout(destination, account, amount, None) };
             run_as_account(account, || {
                 match change_ledger.filter(|&ledger| ledger != get_own_vat() && reply.is_expected()) {
                     Some(ledger) => {
@@ -109,8 +117,10 @@ impl LedgerPeer for LedgerState {
     fn pay(&mut self, hold: HoldKey, destination: PurseRef, account: u64, receipt: &mut Reply<Receipt>) {
         let (_, _, amount) = self.release_hold(hold);
         let destination = get_payee(&destination);
+        let details = Details { counterparty: destination, ..Details::from_offer(hold.1) };
+        self.record_entry(EntryKind::Release, hold.0, &amount, details);
         match self.locate_remote_purse(destination) {
-            None => send_receipt(receipt, account, self.credit_payout(destination, account, amount)),
+            None => send_receipt(receipt, account, self.credit_payout(destination, account, amount, Some(hold.0))),
             Some(location) => self.send_remote_payout(location, (account, amount, None), receipt),
         }
     }
@@ -118,6 +128,8 @@ impl LedgerPeer for LedgerState {
     fn refund(&mut self, hold: HoldKey, reason: &str, receipt: &mut Reply<Receipt>) {
         let (source, account, amount) = self.release_hold(hold);
         self.reverse_debit(source, &amount);
+        let details = Details { memo: Some(reason), ..Details::from_offer(hold.1) };
+        self.record_entry(EntryKind::Refund, source.purse, &amount, details);
         send_receipt(receipt, account, create_refund_receipt(amount, reason));
     }
 
@@ -131,9 +143,11 @@ impl LedgerPeer for LedgerState {
         for (hold, change) in holds {
             let (source, _, amount) = self.release_hold(hold);
             unpaid_count += amount.count();
+            self.record_entry(EntryKind::Release, source.purse, &amount, Details::from_offer(hold.1));
             if let Some(change) = change {
                 unpaid_count -= change.count();
                 self.reverse_debit(source, &change);
+                self.record_entry(EntryKind::Change, source.purse, &change, Details::from_offer(hold.1));
             }
         }
         match pool {

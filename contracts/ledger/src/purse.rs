@@ -2,7 +2,8 @@
 
 use kenvat::rights::limits::MAX_MEMO_BYTES;
 use kenvat::rights::{
-    Amount, DepositListenerRef, HoldInfo, ItemRange, LedgerRef, OfferInfo, Purse, PurseId, PurseRef, Receipt, Terms,
+    Amount, DepositListenerRef, HoldInfo, ItemRange, LedgerRef, OfferInfo, OutcomeSearch, Purse, PurseId, PurseRef,
+    Receipt, Statement, Terms,
 };
 use kenvat::{Page, Reference, Reply, Result, ensure, get_target_object};
 
@@ -37,6 +38,7 @@ impl LedgerState {
         ensure!(is_idle, Forbidden, "the purse has open offers or pending operations");
         self.listeners.remove(purse);
         self.revocations.by_purse.remove(purse);
+        self.journal.last_number_by_purse.remove(purse);
         self.remove_purse(purse);
         Ok(())
     }
@@ -159,6 +161,14 @@ impl Purse for LedgerState {
             None => self.listeners.remove(purse),
         };
         Ok(())
+    }
+
+    fn get_statement(&self, cursor: Option<u64>) -> Result<Statement> {
+        self.journal.read_statement(self.resolve_target(Facet::ReadOnly)?.purse, cursor, &|_| false)
+    }
+
+    fn find_outcome(&self, offer_key: u64, cursor: Option<u64>) -> Result<OutcomeSearch> {
+        self.search_outcome(self.resolve_target(Facet::ReadOnly)?.purse, offer_key, cursor)
     }
 
     fn close(&mut self) -> Result {

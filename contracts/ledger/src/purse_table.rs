@@ -4,7 +4,7 @@ use alloc::vec::Vec;
 use core::ops::{Index, IndexMut};
 
 use kenvat::rights::PurseId;
-use kenvat::{Decode, Encode, IdMap, Result, StateReader, StateWriter};
+use kenvat::{Decode, Encode, IdMap, Page, Result, StateReader, StateWriter};
 
 use crate::budget::{Budget, Pool};
 use crate::facets::MAX_REVOCABLE_PURSE;
@@ -108,6 +108,16 @@ impl PurseTable {
 
     pub fn is_owned_by(&self, purse: PurseId, account: u64) -> bool {
         self.contains_purse(purse) && self[purse].account == account
+    }
+
+    pub fn get_owner(&self, purse: PurseId) -> u64 {
+        self[purse].account
+    }
+
+    /// Returns the ids of the records from `start_index`, including those that are free.
+    pub fn create_id_page(&self, start_index: u64) -> Page<PurseId> {
+        let indexes = start_index..self.record_count.into();
+        Page::from_entries(indexes.map_while(|index| Some((index, self.get_id(index as u32)?, 1))))
     }
 
     /// Returns the record at `index`, which may be free.

@@ -11,12 +11,14 @@ use crate::offers::OfferEntry;
 use crate::partitions::Partitions;
 use crate::policy::PendingOperation;
 
-/// Version 1 lacks the partitions and the records at the end.
-const STATE_VERSION: u64 = 2;
+/// Version 1 lacks the partitions and the records at the end. Version 2 lacks the journal, and a ledger without one
+/// still writes it.
+const STATE_VERSION: u64 = 3;
 
 impl Upgrade for LedgerState {
     async fn export_state(&self, writer: &mut StateWriter) {
-        writer.write_record(&STATE_VERSION).await;
+        let has_journal = self.journal.capacity > 0;
+        writer.write_record(&if has_journal { STATE_VERSION } else { 2 }).await;
         writer.write_record(&(&self.options, self.last_offer_id, &self.partitions)).await;
         writer.write_record(&(self.pending.last_id, self.items.issued_count, self.audit.completed_run_count)).await;
         self.purses.export_state(writer).await;
@@ -33,6 +35,10 @@ impl Upgrade for LedgerState {
         writer.write_sequence(self.partition.settlements.iter()).await;
         writer.write_record(&(self.revocations.mint_epoch, self.revocations.freeze_bits)).await;
         writer.write_sequence(self.revocations.by_purse.iter()).await;
+        if has_journal {
+            writer.write_record(&(self.journal.capacity, self.journal.last_number)).await;
+            writer.write_sequence(self.journal.last_number_by_purse.iter()).await;
+        }
     }
 
     async fn import_state(reader: &mut StateReader) -> Result<Self> {
@@ -69,6 +75,10 @@ impl Upgrade for LedgerState {
             ledger.partition.settlements = reader.read_id_map().await?;
             (ledger.revocations.mint_epoch, ledger.revocations.freeze_bits) = reader.read_record().await?;
             ledger.revocations.by_purse = reader.read_id_map().await?;
+        }
+        if version >= 3 {
+            (ledger.journal.capacity, ledger.journal.last_number) = reader.read_record().await?;
+            ledger.journal.last_number_by_purse = reader.read_id_map().await?;
         }
         Ok(ledger)
     }

@@ -228,6 +228,9 @@ pub const SEND_ADMIT_NOW: u64 = 2;
 /// call on its own account's queues. The calls of a turn inherit it from the turn's input.
 pub const SEND_URGENT: u64 = 4;
 
+/// The largest value of [`Syscall::WriteRecord`].
+pub const MAX_RECORD_BYTES: usize = 512;
+
 define_codes! {
     /// Operations, with their argument words. A handle takes two words, and so does a slice (pointer, element count).
     Syscall {
@@ -274,6 +277,14 @@ define_codes! {
         Reject = 17,
         /// `[]`: returns the [`OverloadCause`] of the turn's last `Send` that returned [`Status::Overloaded`], or 0.
         GetOverloadCause = 20,
+        /// `[account, record_count]`: charges `account` for that many records of [`MAX_RECORD_BYTES`], or returns
+        /// [`Status::QuotaExceeded`]. For ledgers only, and once in a turn.
+        ReserveRecords = 24,
+        /// `[index, value slice]`: replaces a record outside the heap. No quota refuses it. For ledgers only.
+        WriteRecord = 25,
+        /// `[index, output pointer]`: copies a record as it was before this turn, and returns its length, which is 0 if it
+        /// is absent. For ledgers only.
+        ReadRecord = 26,
     }
 }
 

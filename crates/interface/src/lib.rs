@@ -23,6 +23,7 @@ mod encoded;
 mod encoder;
 mod error;
 mod fields;
+mod history;
 mod ledger;
 pub mod limits;
 mod offer;
@@ -34,6 +35,7 @@ pub use encoded::{Data, Encoded, List};
 pub use encoder::{Encode, EncodeAs, Encoder, encode_payload};
 pub use error::{Error, Result};
 pub use fields::Schema;
+pub use history::{EntryKind, JournalEntry, JournalPage, OutcomeSearch, PurseInfo, Statement};
 pub use kenvat_abi::{Handle, OverloadCause, Role, Status};
 pub use kenvat_sdk_macros::{Decode, Encode};
 pub use ledger::{

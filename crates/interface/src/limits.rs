@@ -14,6 +14,10 @@ pub const MAX_TIMEOUT_US: u64 = 366 * 24 * 3600 * 1_000_000;
 pub const MAX_SETTLEMENT_ENTRY_COUNT: usize = 64;
 /// Entries in one [`crate::Page`].
 pub const MAX_PAGE_ENTRY_COUNT: usize = 256;
+/// Items in one [`crate::JournalEntry`].
+pub const MAX_ENTRY_ITEM_COUNT: usize = 16;
+/// The journal entries that one call reads.
+pub const MAX_JOURNAL_PAGE_ENTRY_COUNT: usize = 128;
 
 pub const DEFAULT_POLICY_TIMEOUT_US: u64 = 30_000_000;
 /// The partitions of one ledger. The capacities below apply to each.

@@ -236,8 +236,11 @@ impl Meter {
         }
     }
 
-    fn measure_ledger(&mut self) {
+    fn measure_ledger(&mut self, has_journal: bool) {
         let ledger = self.market.open_ledger(ITEMS);
+        if has_journal {
+            self.market.call::<()>(ledger.mint, "enable_journal", &(10_000,)).unwrap();
+        }
         let purse = self.market.open_purse(ledger, create_items(0, MAX_ITEM_COUNT));
         let auditor = self.market.query(ledger.mint, "get_auditor");
         let mut serial = 0;
@@ -255,6 +258,7 @@ impl Meter {
                     "agent" | "listener" => Rc::new(TEST_AGENT),
                     "terms" => Rc::new(create_terms(items.clone(), items).with_data(&"x".repeat(MAX_DATA_BYTES - 3))),
                     "offer_key" | "limit" | "purse_id" | "account" | "item" => Rc::new(1),
+                    "partition" if has_journal => Rc::new(0),
                     _ => return None,
                 })
             });
@@ -306,7 +310,12 @@ impl Meter {
 }
 
 fn measure_all_methods() -> Vec<Cost> {
-    let groups = [Meter::measure_built_in_objects, Meter::measure_ledger, Meter::measure_escrow];
+    let groups: [fn(&mut Meter); 4] = [
+        Meter::measure_built_in_objects,
+        |meter| meter.measure_ledger(false),
+        |meter| meter.measure_ledger(true),
+        Meter::measure_escrow,
+    ];
     let measure_group = |measure: fn(&mut Meter)| {
         let mut meter = Meter { market: Market::default(), costs: Vec::new() };
         measure(&mut meter);

@@ -4,9 +4,9 @@ use alloc::string::String;
 use alloc::vec::Vec;
 
 pub use kenvat_interface::{
-    AccountUsage, Allocation, Amount, Audit, AuditReport, CloseReason, Deposit, HoldInfo, ItemRange, LedgerInfo,
-    OfferId, OfferInfo, OfferState, OfferView, Operation, Outcome, PolicyRequest, PurseId, Supply, Terms,
-    choose_partition, limits,
+    AccountUsage, Allocation, Amount, Audit, AuditReport, CloseReason, Deposit, EntryKind, HoldInfo, ItemRange,
+    JournalEntry, JournalPage, LedgerInfo, OfferId, OfferInfo, OfferState, OfferView, Operation, Outcome,
+    OutcomeSearch, PolicyRequest, PurseId, PurseInfo, Statement, Supply, Terms, choose_partition, limits,
 };
 
 pub use crate::agent::{Agent, Offer, propose_settlement, reject_offer, settle_offers, settle_swap};
@@ -62,6 +62,10 @@ pub trait Purse {
     fn set_listener(&mut self, listener: Option<DepositListenerRef>) -> Result;
     /// Retires an empty purse without open offers, or revokes a spending facet.
     fn close(&mut self) -> Result;
+    /// Lists the purse's journal entries, newest first.
+    fn get_statement(&self, cursor: Option<u64>) -> Result<Statement>;
+    /// Searches the statement for the end of an offer. Repeat the call while the result has a `next`.
+    fn find_outcome(&self, offer_key: u64, cursor: Option<u64>) -> Result<OutcomeSearch>;
 }
 
 /// The public facet of a ledger.
@@ -109,6 +113,8 @@ pub trait Mint {
     fn replace_policy(&mut self, policy: PolicyRef, reply: &mut Reply) -> Result;
     /// Stops or resumes all new debits. Open offers still end as usual.
     fn set_frozen(&mut self, is_frozen: bool, reply: &mut Reply);
+    /// Starts a journal that retains the newest `entry_count` entries of each partition. It cannot be changed later.
+    fn enable_journal(&mut self, entry_count: u64, reply: &mut Reply) -> Result;
 }
 
 /// The read-only facet of a whole ledger.
@@ -120,6 +126,10 @@ pub trait Auditor {
     fn list_holds(&self, purse_id: PurseId, cursor: Option<u64>) -> Result<Page<HoldInfo>>;
     fn inspect_offer(&self, purse_id: PurseId, offer_key: u64, reply: &mut Reply<Option<OfferInfo>>) -> Result;
     fn get_usage(&self, account: u64) -> AccountUsage;
+    /// Lists the open purses of `partition`, which is 0 in an ordinary ledger.
+    fn list_purses(&self, partition: u32, cursor: Option<u64>, reply: &mut Reply<Page<PurseInfo>>) -> Result;
+    /// Lists the journal entries of `partition` from the number `cursor`.
+    fn read_journal(&self, partition: u32, cursor: Option<u64>, reply: &mut Reply<JournalPage>) -> Result;
 }
 
 /// An issuer's veto over new purses, transfers and offers. `kenvat::get_sender_vat()` identifies the calling ledger.

@@ -1,7 +1,7 @@
 //! The one import of a contract.
 #![allow(unsafe_code)]
 
-use kenvat_abi::{Handle, OverloadCause, Status, Syscall};
+use kenvat_abi::{Handle, MAX_RECORD_BYTES, OverloadCause, Status, Syscall};
 
 use crate::{Error, Result};
 
@@ -26,7 +26,7 @@ pub fn get_address<T>(slice: &[T]) -> u64 {
 /// Performs an operation that writes no guest memory.
 #[inline(always)]
 pub fn invoke_syscall(operation: Syscall, arguments: &[u64]) -> i64 {
-    assert!(!matches!(operation, Syscall::ReadInput | Syscall::ResolveOwn | Syscall::GetRandom));
+    assert!(!matches!(operation, Syscall::ReadInput | Syscall::ResolveOwn | Syscall::GetRandom | Syscall::ReadRecord));
     // SAFETY: the remaining operations only read, and the kernel fails the turn on an address out of bounds.
     unsafe { syscall(operation as u32, arguments.as_ptr()) }
 }
@@ -91,4 +91,12 @@ pub fn drop_handle(handle: Handle) {
     if handle.kind == Handle::SLOT {
         drop_slot(handle.value);
     }
+}
+
+/// Returns the part of `output` that holds the ledger's record at `index`. It is empty if the record is absent.
+pub fn read_record(index: u64, output: &mut [u8; MAX_RECORD_BYTES]) -> Result<&[u8]> {
+    let arguments = [index, output.as_mut_ptr().expose_provenance() as u64];
+    // SAFETY: the kernel writes at most `MAX_RECORD_BYTES` to `output`.
+    let length = check_result(unsafe { syscall(Syscall::ReadRecord as u32, arguments.as_ptr()) }, "read_record")?;
+    Ok(&output[..length as usize])
 }

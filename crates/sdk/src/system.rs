@@ -1,11 +1,15 @@
 //! Operations that the kernel permits only to ledgers and escrows.
 
 use kenvat_abi::{Handle, SEND_ADMIT_NOW, SEND_PRE_ADMITTED, Syscall};
-pub use kenvat_abi::{PEER_OBJECT, Quota, get_escrow_vat_id, get_ledger_vat_id, is_delegated_session_id};
+pub use kenvat_abi::{
+    MAX_RECORD_BYTES, PEER_OBJECT, Quota, get_escrow_vat_id, get_ledger_vat_id, is_delegated_session_id,
+};
+pub use kenvat_interface::{decode_payload, encode_payload};
 
 use crate::input::get_header;
-use crate::syscall::invoke_syscall;
-use crate::{Reference, Request};
+pub use crate::syscall::read_record;
+use crate::syscall::{check_result, get_address, invoke_syscall};
+use crate::{Reference, Request, Result};
 
 /// Returns a reference to any object of any vat.
 #[inline(always)]
@@ -40,6 +44,17 @@ pub fn run_as_account(account: u64, function: impl FnOnce()) {
 #[inline]
 pub fn get_quota(account: u64, quota: Quota) -> u64 {
     invoke_syscall(Syscall::GetQuota, &[account, quota as u64]).max(0) as u64
+}
+
+/// Charges `account` for the space of `record_count` records outside the heap.
+pub fn reserve_records(account: u64, record_count: u64) -> Result {
+    check_result(invoke_syscall(Syscall::ReserveRecords, &[account, record_count]), "reserve_records").map(drop)
+}
+
+/// Replaces a reserved record. [`read_record`] returns it from the next turn on.
+pub fn write_record(index: u64, value: &[u8]) -> Result {
+    let arguments = [index, get_address(value), value.len() as u64];
+    check_result(invoke_syscall(Syscall::WriteRecord, &arguments), "write_record").map(drop)
 }
 
 impl<A, T> Request<'_, A, T> {

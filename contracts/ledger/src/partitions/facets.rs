@@ -87,8 +87,11 @@ impl PartitionedLedger for LedgerState {
 
 impl LedgerState {
     fn find_remote_auditor(&self, purse: PurseId) -> Option<AuditorRef> {
-        let vat = self.partitions.get_vat(self.partitions.find_remote_partition(purse)?);
-        Some(AuditorRef(create_direct_reference(vat, OPERATOR_OBJECT)))
+        Some(self.get_partition_auditor(self.partitions.find_remote_partition(purse)?))
+    }
+
+    pub fn get_partition_auditor(&self, partition: u32) -> AuditorRef {
+        AuditorRef(create_direct_reference(self.partitions.get_vat(partition), OPERATOR_OBJECT))
     }
 
     /// Answers with a page of the calling account's purses. The pages go through the partitions in order.

@@ -11,7 +11,7 @@ mod transfers;
 use alloc::string::String;
 use alloc::vec::Vec;
 
-use kenvat::rights::{AccountUsage, Amount, PolicyRef, PurseId, PurseRef, Receipt, choose_partition};
+use kenvat::rights::{AccountUsage, Amount, EntryKind, PolicyRef, PurseId, PurseRef, Receipt, choose_partition};
 use kenvat::system::{PEER_OBJECT, create_direct_reference, get_ledger_vat_id};
 use kenvat::{Decode, Encode, IdMap, Page, Reply, Result, ensure, get_own_vat, get_sender_vat};
 
@@ -23,6 +23,7 @@ pub use self::transfers::{DepositRequest, Destination, InFlightCounts};
 use crate::LedgerState;
 use crate::budget::Caller;
 use crate::facets::{Access, create_full_facet};
+use crate::journal::Details;
 use crate::purse_table::get_generation;
 use crate::revocation::Authority;
 
@@ -154,6 +155,7 @@ pub trait PartitionPeer {
     fn confirm_flush(&mut self);
     /// Forgets the answers that this partition awaits, and passes the call on to the next.
     fn reset(&mut self, cut_number: u64, reply: &mut Reply);
+    fn enable_journal(&mut self, issuer: u64, entry_count: u64, reply: &mut Reply);
 }
 
 impl PartitionPeerRef {
@@ -204,9 +206,10 @@ impl PartitionPeer for LedgerState {
         self.record_arrival(cut_number, amount.count());
         if self.purses.contains_purse(source.purse) {
             self.reverse_debit(source, &amount);
+            self.record_entry(EntryKind::Reversal, source.purse, &amount, Details::default());
         } else {
             // Only a reset lets a purse close while its transfer is in flight.
-            self.credit_payout(None, Caller::from_sender().account, amount);
+            self.credit_payout(None, Caller::from_sender().account, amount, None);
         }
         reply.send_error(transfers::decode_error(error));
         self.confirm(source.purse);
@@ -250,6 +253,11 @@ impl PartitionPeer for LedgerState {
 
     fn set_frozen(&mut self, authority: Authority, is_frozen: bool, reply: &mut Reply) {
         self.change_freeze(authority, is_frozen, reply);
+    }
+
+    fn enable_journal(&mut self, issuer: u64, entry_count: u64, reply: &mut Reply) {
+        let result = self.start_journal(issuer, entry_count, reply);
+        reply.send_if_error(result);
     }
 
     fn run_audit_step(&mut self, step: AuditStep) {

@@ -53,7 +53,7 @@ impl LedgerState {
         change: Option<ChangeRoute>,
         reply: &mut Reply<Receipt>,
     ) {
-        let receipt = self.credit_payout(Some(destination), account, amount);
+        let receipt = self.credit_payout(Some(destination), account, amount, None);
         match change.filter(|_| reply.is_expected()) {
             None => reply.send_value(receipt),
             // Even this partition may not have returned the change yet.

@@ -5,13 +5,14 @@
 
 use alloc::string::String;
 
-use kenvat::rights::{Amount, PurseId, PurseRef};
+use kenvat::rights::{Amount, EntryKind, PurseId, PurseRef};
 use kenvat::{Decode, Encode, Error, Reply, Result, Status, get_sender_vat};
 
 use super::{PartitionPeerRef, send_notice};
 use crate::LedgerState;
 use crate::budget::Caller;
 use crate::facets::{Access, Epoch, create_full_facet};
+use crate::journal::Details;
 use crate::operations::{Operation, Transfer};
 use crate::protocol::send_required;
 
@@ -76,6 +77,8 @@ impl LedgerState {
         let arguments = (cut_number, source, destination, amount, memo);
         peer.create_request("receive", arguments).admit_once().forward(reply)?;
         self.apply_debit(source, amount);
+        let counterparty = if let Destination::Purse(purse, _) = destination { Some(purse) } else { None };
+        self.record_entry(EntryKind::Debit, source.purse, amount, Details::from_transfer(counterparty, memo));
         self.partition.in_flight.get_or_insert_with(source.purse, Default::default).outgoing_count += 1;
         Ok(())
     }
@@ -85,12 +88,15 @@ impl LedgerState {
         source: Access,
         destination: Destination,
         amount: Amount,
-        memo: Option<String>,
+        mut memo: Option<String>,
         reply: &mut Reply<Option<PurseRef>>,
     ) {
         let result = match destination {
             Destination::Purse(purse, epoch) => {
-                self.announce_deposit(&Transfer::new(source, (purse, epoch), amount.clone(), memo)).map(|()| purse)
+                let transfer = Transfer::new(source, (purse, epoch), amount.clone(), memo);
+                let result = self.announce_deposit(&transfer).map(|()| purse);
+                memo = transfer.memo;
+                result
             }
             Destination::NewPurse(is_delegated) => self.insert_purse(Caller { is_delegated, ..Caller::from_sender() }),
         };
@@ -98,6 +104,8 @@ impl LedgerState {
         match result {
             Ok(purse) => {
                 self.apply_credit(purse, &amount);
+                let details = Details::from_transfer(Some(source.purse), memo.as_deref());
+                self.record_entry(EntryKind::Credit, purse, &amount, details);
                 reply.send_value(matches!(destination, Destination::NewPurse(_)).then(|| create_full_facet(purse)));
                 send_notice(peer.confirm(source.purse));
             }

@@ -18,6 +18,7 @@ mod new;
 mod node;
 mod offer;
 mod reference;
+mod statement;
 mod status;
 mod top;
 mod vat;
@@ -58,6 +59,8 @@ pub enum Command {
     Audit(audit::Arguments),
     /// Upgrade or freeze ledgers, or revoke or recover a mint or a purse
     Ledger(ledger::Arguments),
+    /// Print the history of a purse as CSV or JSON Lines
+    Statement(statement::Arguments),
     /// List the open offers, or refund one
     Offer(offer::Arguments),
     /// Manage accounts, their tokens and their quotas
@@ -95,6 +98,7 @@ impl Command {
             Self::Top(arguments) => block_on(top::run(arguments, output)),
             Self::Audit(arguments) => block_on(audit::run(arguments, output)),
             Self::Ledger(arguments) => block_on(ledger::run(arguments, output)),
+            Self::Statement(arguments) => block_on(statement::run(arguments, output)),
             Self::Offer(arguments) => block_on(offer::run(arguments, output)),
             Self::Account(arguments) => block_on(account::run(arguments, output)),
             Self::Cluster(command) => block_on(cluster::run(command, output)),

@@ -17,6 +17,7 @@ mod operations;
 mod promises;
 mod recovery;
 mod relocation;
+mod statement;
 mod stopped_channels;
 mod swaps;
 mod token_rotation;

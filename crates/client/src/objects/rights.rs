@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use kenvat_interface::{
-    AccountUsage, Amount, AuditReport, Encode, HoldInfo, ItemRange, LedgerInfo, OfferId, OfferInfo, Page, PurseId,
-    Receipt, Terms,
+    AccountUsage, Amount, AuditReport, Encode, HoldInfo, ItemRange, JournalPage, LedgerInfo, OfferId, OfferInfo,
+    OutcomeSearch, Page, PurseId, PurseInfo, Receipt, Statement, Terms,
 };
 
 use crate::audit::audit_ledger_with_timeout;
@@ -22,6 +22,8 @@ define_object! {
         fn set_frozen(is_frozen: bool) -> ();
         /// Fails unless the ledger has a policy whose vat is deleted.
         fn replace_policy(policy: &Reference) -> ();
+        /// Starts a journal that retains the newest `entry_count` entries of each partition. It cannot be changed later.
+        fn enable_journal(entry_count: u64) -> ();
     }
 
     /// The public facet of a ledger.
@@ -37,6 +39,10 @@ define_object! {
         fn list_holds(purse_id: PurseId, cursor: Option<u64>) -> Page<HoldInfo>;
         fn inspect_offer(purse_id: PurseId, offer_key: u64) -> Option<OfferInfo>;
         fn get_usage(account: u64) -> AccountUsage;
+        /// `partition` is 0 in an ordinary ledger.
+        fn list_purses(partition: u32, cursor: Option<u64>) -> Page<PurseInfo>;
+        /// Lists the journal entries of `partition` from the number `cursor`.
+        fn read_journal(partition: u32, cursor: Option<u64>) -> JournalPage;
     }
 
     /// Any facet of a purse. Every error reply means that nothing changed.
@@ -59,6 +65,10 @@ define_object! {
         /// `listener` is a [`Reference`] or a [`crate::OwnObject`].
         fn set_listener(listener: Option<&(dyn Encode + Sync)>) -> ();
         fn close() -> ();
+        /// Lists the purse's journal entries, newest first.
+        fn get_statement(cursor: Option<u64>) -> Statement;
+        /// Searches the statement for the end of an offer. Repeat the call while the result has a `next`.
+        fn find_outcome(offer_key: u64, cursor: Option<u64>) -> OutcomeSearch;
     }
 
     /// The operator's view of one shard's escrow.

@@ -15,6 +15,7 @@ use super::instance::Instance;
 use super::syscalls::{MESSAGE_FUEL, TurnEffects, TurnHost, create_disk_failure};
 use super::turn::TURN_OVERHEAD_FUEL;
 use super::turn_budget::SyscallMeter;
+use crate::overlay::StateOverlay;
 
 /// A timed turn counts at least this much fuel per nanosecond.
 const FUEL_PER_CPU_NS: u64 = 3;
@@ -40,6 +41,7 @@ pub struct GuestEnvironment<'a> {
     pub effects: &'a mut TurnEffects,
     pub accounts: &'a mut Accounts,
     pub state: &'a mut dyn StateReader,
+    pub overlay: Option<&'a StateOverlay>,
     pub rng: &'a mut ChaCha12Rng,
     pub sink: &'a mut dyn MessageSink,
 }
@@ -59,7 +61,7 @@ impl GuestCall {
         &self,
         instance: &mut Instance,
         input: &Input,
-        GuestEnvironment { executor, effects, accounts, state, rng, sink }: GuestEnvironment,
+        GuestEnvironment { executor, effects, accounts, state, overlay, rng, sink }: GuestEnvironment,
     ) -> Result<TimedOutcome, StateError> {
         let (heap, clist, timers) = instance.get_turn_state(input.kind);
         // A module can declare an initial memory that is larger than the quota.
@@ -88,6 +90,7 @@ impl GuestCall {
             effects,
             accounts,
             state,
+            overlay,
             state_error: None,
             rng,
             sink,

@@ -44,6 +44,8 @@ pub const TABLE_MODULE_CHARGE: u8 = 20;
 pub const TABLE_MODULE_BYTES: u8 = 21;
 /// `[vat, call_id]` of the reply: an unanswered validation of a module.
 pub const TABLE_VALIDATION: u8 = 27;
+/// `[vat, index]`: a record that a ledger keeps outside its heap.
+pub const TABLE_LEDGER_RECORD: u8 = 30;
 /// `[peer shard]`: the operator has accepted that this shard or the peer has lost committed state.
 pub const TABLE_ACCEPTED_LOSS: u8 = 96;
 /// `[index]`: a payout that was discarded because of such a loss.

@@ -187,6 +187,7 @@ impl Dispatcher<'_, '_> {
         self.shared.jobs.start_job(JobCost { lane, account, estimated_fuel, held_bytes }, move |executor| {
             let (mut effects, LongTurn { turn, admission, .. }) = (TurnEffects::default(), &mut *long_turn);
             let environment = GuestEnvironment {
+                overlay: None,
                 executor,
                 effects: &mut effects,
                 accounts: &mut accounts,

@@ -135,7 +135,8 @@ impl Dispatcher<'_, '_> {
             read_cpu_time,
         };
         let (accounts, state, sink) = (&mut self.shared.accounts, &mut *self.context.state, &mut *self.sink);
-        let environment = GuestEnvironment { executor, effects, accounts, state, rng, sink };
+        let overlay = Some(&self.shared.overlay);
+        let environment = GuestEnvironment { executor, effects, accounts, state, overlay, rng, sink };
         let outcome = call.run(self.vat.get_instance(), input, environment)?;
         self.fuel_used += outcome.scheduling_fuel;
         Ok(outcome)
@@ -258,6 +259,12 @@ impl Dispatcher<'_, '_> {
         if effects.call_count > 0 {
             let call_count = self.vat.get_pending_call_count() + std::mem::take(&mut effects.call_count);
             self.shared.update_pending_call_count(self.vat, call_count);
+        }
+        if let Some((account, size_bytes)) = effects.record_reservation.take() {
+            self.shared.accounts.modify_allocation(account).ledger_bytes += size_bytes;
+        }
+        if !effects.records.is_empty() {
+            effects.records.drain(..).for_each(|(key, value)| self.shared.overlay.put_bytes(key, value));
         }
         for (level, text) in effects.log_entries.drain(..) {
             self.shared.append_log(self.vat, level, text);

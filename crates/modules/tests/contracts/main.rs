@@ -7,6 +7,7 @@ mod escrow_runtime;
 mod examples;
 mod exchange_flaws;
 mod exhaustion;
+mod history;
 mod hostile;
 mod large_upgrade;
 mod ledger;

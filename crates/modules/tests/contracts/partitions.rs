@@ -370,7 +370,7 @@ fn audit_is_exact_while_units_are_in_transit_and_partitions_are_upgraded() -> Re
     market.cluster().set_faults(Faults { crash_probability: 0.002, ..Faults::FREQUENT });
     let (administration, vat) = (market.administration(), market.get_vat_id(ledger.mint).0);
     let code = std::collections::BTreeMap::from([("code", kenvat_interface::ByteString(LEDGER.into()))]);
-    let (mut reports, mut calls) = (Vec::new(), Vec::new());
+    let (mut reports, mut calls, mut balances) = (Vec::new(), Vec::new(), [100; 8]);
     let mut audit_call = market.start_call(ledger.public_facet, "audit", &NoArguments);
     for round in 0.. {
         if reports.len() >= 12 && round > 200 {
@@ -378,8 +378,13 @@ fn audit_is_exact_while_units_are_in_transit_and_partitions_are_upgraded() -> Re
         } else if round == 20 {
             calls.push(market.start_call(administration, "upgrade_system_contract", &(vat, &code)));
         }
-        let [source, destination] = [(); 2].map(|()| purses[random.random_range(0..purses.len())]);
-        calls.push(market.start_call(source, "transfer", &(destination, 1)));
+        // The higher balance pays, because a random walk of this many rounds can empty a purse.
+        let mut indexes = [(); 2].map(|()| random.random_range(0..purses.len()));
+        indexes.sort_by_key(|&index| balances[index]);
+        let [destination, source] = indexes;
+        balances[source] -= 1;
+        balances[destination] += 1;
+        calls.push(market.start_call(purses[source], "transfer", &(purses[destination], 1)));
         market.advance_time(Duration::from_micros(700));
         if let Some(audit) = market.poll_reply::<Audit>(audit_call).transpose()? {
             reports.extend(audit.report);

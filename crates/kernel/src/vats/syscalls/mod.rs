@@ -3,12 +3,14 @@
 mod arena;
 mod handles;
 mod messages;
+mod records;
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use kenvat_protocol::abi::{Handle, InputKind, MAX_LOG_BYTES, MAX_PAYLOAD_BYTES, Quota, Syscall};
 use kenvat_protocol::message::{Message, ObjectReference};
-use kenvat_protocol::state::{StateError, StateReader};
+use kenvat_protocol::state::{StateError, StateKey, StateReader};
 use kenvat_protocol::{AccountId, OverloadCause, Status, VatId};
 use kenvat_sandbox::{Guest, Host, TurnFailure};
 use rand::RngCore;
@@ -24,6 +26,7 @@ use super::logs::{LEVEL_DEBUG, LEVEL_ERROR};
 use super::timers::{Timer, Timers};
 use super::vat::is_system_contract;
 use crate::batch_limits::{MAX_TURN_EFFECT_BYTES, MESSAGE_OVERHEAD_BYTES};
+use crate::overlay::StateOverlay;
 
 // The fuel for host work includes what follows the turn: encoding, logging and replicating its effects.
 const SYSCALL_FUEL: u64 = 200;
@@ -45,11 +48,15 @@ pub struct TurnEffects {
     pub call_count: u64,
     /// The size of the restrictions that the turn has created or sent.
     pub restriction_bytes: u64,
-    /// The payloads and references of `messages`, and the text of `log_entries`.
+    /// The payloads and references of `messages`, the text of `log_entries`, and `records`.
     pub content_bytes: u64,
     /// Whether each timer ends up set or cancelled.
     pub timers: BTreeMap<Timer, bool>,
     pub log_entries: Vec<(u8, String)>,
+    /// What a ledger has written outside its heap.
+    pub records: Vec<(StateKey, Bytes)>,
+    /// The account that is charged for a ledger's records, and their size.
+    pub record_reservation: Option<(AccountId, u64)>,
     /// The chunk of an `Export` turn, and whether it is the last.
     pub state_chunk: Option<(Vec<u8>, bool)>,
     /// The result of a trial `Export` turn, which outlasts the failure that ends that turn.
@@ -73,11 +80,12 @@ impl TurnEffects {
         (self.messages.len() + self.timers.len()) as u64
     }
 
-    /// Returns the size of the payloads, restrictions and log entries.
+    /// Returns the size of the payloads, restrictions, log entries and records.
     pub fn get_output_bytes(&self) -> u64 {
         let payload_sizes = self.messages.iter().map(|message| message.payload.len());
         let text_sizes = self.log_entries.iter().map(|(_, text)| text.len());
-        payload_sizes.chain(text_sizes).sum::<usize>() as u64 + self.restriction_bytes
+        let record_sizes = self.records.iter().map(|(_, value)| value.len());
+        payload_sizes.chain(text_sizes).chain(record_sizes).sum::<usize>() as u64 + self.restriction_bytes
     }
 
     /// Returns an upper bound of what the effects add to a batch.
@@ -98,6 +106,8 @@ impl TurnEffects {
         self.restriction_bytes = 0;
         self.timers.clear();
         self.log_entries.clear();
+        self.records.clear();
+        self.record_reservation = None;
         self.state_chunk = None;
     }
 }
@@ -148,6 +158,8 @@ pub struct TurnHost<'a> {
     pub effects: &'a mut TurnEffects,
     pub accounts: &'a mut Accounts,
     pub state: &'a mut dyn StateReader,
+    /// The uncommitted writes to `state`. A job has none.
+    pub overlay: Option<&'a StateOverlay>,
     /// Set if the turn was ended because the replica is unreadable.
     pub state_error: Option<StateError>,
     pub rng: &'a mut ChaCha12Rng,
@@ -203,6 +215,7 @@ impl TurnHost<'_> {
             Syscall::Send | Syscall::Reply | Syscall::SetTimer | Syscall::Attenuate if is_upgrading => {
                 Err(Status::Forbidden.into())
             }
+            Syscall::ReserveRecords | Syscall::WriteRecord if is_upgrading => Err(Status::Forbidden.into()),
             Syscall::ReadInput => self.read_input(guest.read_words(arguments)?, guest),
             Syscall::Send => self.send_call(guest.read_words(arguments)?, guest),
             Syscall::Reply => self.send_reply(guest.read_words(arguments)?, guest),
@@ -220,6 +233,9 @@ impl TurnHost<'_> {
             Syscall::GetOverloadCause => Ok(self.overload_cause.map_or(0, |cause| cause as u64)),
             Syscall::SetAccount => self.set_account(guest.read_words(arguments)?),
             Syscall::ReportTasks => self.report_tasks(guest.read_words(arguments)?),
+            Syscall::ReserveRecords => self.reserve_records(guest.read_words(arguments)?),
+            Syscall::WriteRecord => self.write_record(guest.read_words(arguments)?, guest),
+            Syscall::ReadRecord => self.read_record(guest.read_words(arguments)?, guest),
             Syscall::Reject => self.reject_call(guest.read_words(arguments)?, guest),
         }
     }
@@ -298,9 +314,7 @@ impl TurnHost<'_> {
     fn get_quota(&mut self, [account, quota]: [u64; 2]) -> SyscallResult {
         check_condition(is_system_contract(self.vat), Status::Forbidden)?;
         let quota = u32::try_from(quota).ok().and_then(Quota::from_code).ok_or(Status::InvalidArgument)?;
-        if let Err(error) = self.accounts.load_account(AccountId(account), self.state) {
-            return Err(TurnFailure::Internal(self.state_error.insert(error).to_string()).into());
-        }
+        self.accounts.load_account(AccountId(account), self.state).map_err(|error| self.save_state_error(error))?;
         let quotas = self.accounts.get_quotas(AccountId(account));
         let limit = match quota {
             Quota::Purses => quotas.max_purses,

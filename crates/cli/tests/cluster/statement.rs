@@ -1,0 +1,39 @@
+//! A purse's history, through the command line.
+
+use anyhow::Result;
+use kenvat_client::interface::{Amount, LedgerOptions, Supply};
+use serde_json::{Value, json};
+
+use crate::fixture::Fixture;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn statement_survives_a_failover_and_keeps_memos_as_text() -> Result<()> {
+    const MEMO: &str = "=1+1,\"x\"\u{1b}";
+    let fixture = Fixture::start(3).await?;
+    let shards = fixture.wait_until_healthy()?;
+    let mint = fixture.home.create_ledger(&LedgerOptions::new("coin", Supply::Units(1000))).await?.root;
+    mint.enable_journal(400).await?;
+    let treasury = mint.get_treasury().await?;
+    let purse = treasury.withdraw(&Amount::Units(5)).await?;
+    fixture.home.0.call_typed::<()>("set_reference", &("wallet", &purse.0)).await?;
+    let amount = Amount::Units(1);
+    let transfers = Vec::from_iter((0..250).map(|_| treasury.transfer(&purse, &amount, Some(MEMO))));
+    fixture.cluster.kill_node(shards[purse.0.vat().shard().0 as usize].leader)?;
+    futures_util::future::try_join_all(transfers).await?;
+
+    let read_statement = |options: &str| {
+        let output = fixture.build_account_command(&format!("statement wallet {options}")).output()?;
+        assert!(output.status.success(), "{output:?}");
+        anyhow::Ok((String::from_utf8(output.stdout)?, String::from_utf8(output.stderr)?))
+    };
+    let (text, warning) = read_statement("--format jsonl --since 1h")?;
+    let entries = text.lines().map(serde_json::from_str).collect::<Result<Vec<Value>, _>>()?;
+    assert!(entries.iter().map(|entry| entry["balance"].as_u64()).eq((56..=255).rev().map(Some)), "{text}");
+    assert_eq!([&entries[0]["kind"], &entries[0]["memo"]], [&json!("credit"), &json!(MEMO)]);
+    assert!(warning.contains("no longer retains"), "{warning}");
+    let (text, _) = read_statement("--format csv")?;
+    let rows = Vec::from_iter(text.lines());
+    assert_eq!((rows.len(), rows[0]), (201, "number,time,kind,purse,amount,balance,counterparty,offer_key,memo"));
+    assert!(rows[1].starts_with("502,") && rows[1].ends_with(r#"Z,credit,1,1,255,0,,"'=1+1,""x""\u{1b}""#), "{text}");
+    Ok(())
+}
