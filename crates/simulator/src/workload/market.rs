@@ -84,7 +84,7 @@ impl<'a> Market<'a> {
             std::array::from_fn(|trader| std::array::from_fn(|ledger| get_initial_balance(trader, ledger)));
         run_concurrently(traders.iter().zip(&balances).map(async |(trader, balances)| {
             let entries: Vec<_> = (0..LEDGER_COUNT).map(|index| (index, treasuries[index], &balances[index])).collect();
-            let failures: Vec<(u64, u32, String)> = trader[0].call("open_purses", &(entries,)).await?;
+            let failures: Vec<(u64, u32, String)> = trader[0].call_until_admitted("open_purses", &(entries,)).await?;
             ensure!(failures.is_empty(), NoUnexpectedError, "open_purses failed: {failures:?}");
             Ok(())
         }))
