@@ -40,6 +40,7 @@ current figures.
 | [crash-defense](crash-defense.md) | How a contract that crashes its node is found |
 | [work-and-pools](work-and-pools.md) | How kernel work is charged, and what a token shares with its account |
 | [scans-over-deleted-keys](scans-over-deleted-keys.md) | Why a queue does not scan its deleted keys |
+| [load-ranking](load-ranking.md) | Finding the busiest vats and accounts |
 
 ## Messages and overload
 
@@ -105,6 +106,7 @@ current figures.
 | [kernel-turn-cost](kernel-turn-cost.md) | What the kernel's side of a turn costs |
 | [earlier-fleet-figures](earlier-fleet-figures.md) | 200 and 1,000 nodes, and their faults, in version 0.1.0 |
 | [allocator](allocator.md) | The allocator and huge pages |
+| [first-test-build](first-test-build.md) | How long a new project's first `cargo test` takes |
 | [load-generator](load-generator.md) | How the benchmark creates load |
 
 ## Verification
