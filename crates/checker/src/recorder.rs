@@ -24,6 +24,8 @@ struct Output {
     file: BufWriter<File>,
     call_count: usize,
     first_error: Option<io::Error>,
+    /// After a failed run, other threads still make calls while the history is being checked.
+    is_finished: bool,
 }
 
 impl Recorder {
@@ -32,7 +34,7 @@ impl Recorder {
         Ok(Self {
             start: Instant::now(),
             start_unix_us: SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as u64,
-            output: Mutex::new(Output { file, call_count: 0, first_error: None }),
+            output: Mutex::new(Output { file, call_count: 0, first_error: None, is_finished: false }),
         })
     }
 
@@ -111,10 +113,31 @@ impl Recorder {
     }
 
     fn write_line(&self, output: &mut Output, entry: Entry) {
+        if output.is_finished {
+            return;
+        }
+        output.is_finished = entry == Entry::End;
         let line = Line { time_us: self.get_time_us(), entry };
         let result = serde_json::to_writer(&mut output.file, &line).map_err(io::Error::from);
         if let Err(error) = result.and_then(|()| output.file.write_all(b"\n")) {
             output.first_error.get_or_insert(error);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::history::read_history;
+
+    #[test]
+    fn writes_nothing_after_the_end() -> Result<()> {
+        let file = tempfile::NamedTempFile::new()?;
+        let recorder = Recorder::create(file.path())?;
+        recorder.finish_history()?;
+        recorder.write_request(Operation::Trap, None);
+        drop(recorder);
+        assert_eq!(Vec::from_iter(read_history(file.path())?.into_iter().map(|line| line.entry)), [Entry::End]);
+        Ok(())
     }
 }
