@@ -23,7 +23,7 @@ pub fn create_refund_receipt(amount: Amount, reason: &str) -> Receipt {
     Receipt { outcome: Outcome::Refunded, amount, change: None, reason: Some(reason.into()), purse: None }
 }
 
-/// A receipt with items can be large, and must then use the reply window of the offer's `account`, not the agent's.
+/// A receipt with items can be large, and must then count against the flow of the offer's `account`, not the agent's.
 #[inline(always)]
 fn send_receipt(reply: &mut Reply<Receipt>, account: u64, receipt: Receipt) {
     if receipt.amount.items().is_empty() {

@@ -24,7 +24,7 @@ pub const DEFAULT_POLICY_TIMEOUT_US: u64 = 30_000_000;
 pub const MAX_PARTITION_COUNT: u32 = 256;
 /// The purses of one ledger.
 pub const PURSE_CAPACITY: u32 = 1 << 24;
-/// The weight of all open offers in one ledger or escrow.
+/// The weight of all open offers in one ledger.
 pub const OFFER_CAPACITY: u32 = 1 << 22;
 /// The items of one ledger outside its treasury.
 pub const ISSUED_ITEM_CAPACITY: u32 = 1 << 23;
