@@ -26,7 +26,10 @@ impl Worker {
 
     /// Asks one worker of each node with which this worker shares a shard. Those have open links already.
     pub(super) fn request_clock_readings(&mut self) {
-        let Some(request) = self.cluster_clock.poll_request(self.own_clock) else { return };
+        let request = self.cluster_clock.poll_request(self.own_clock);
+        // A corrected own clock can make the time known, and a kernel may then open in this iteration.
+        self.set_clock(self.own_clock);
+        let Some(request) = request else { return };
         let placements = self.router.map().placements.iter();
         let own_placements = placements.filter(|placement| placement.members().any(|member| member == self.id));
         let peers = own_placements.flat_map(|placement| placement.members()).map(|peer| (peer.node(), peer));
