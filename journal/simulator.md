@@ -140,7 +140,9 @@ Each fix has a directed test, because a change shifts the schedule of a seed.
 | 31686, before 0c0a470 | With one agreeing peer, a starting worker's median had no lower bound until its next tick. Its own clock jumped back by hours, a kernel opened on its stored time, and the correction cut 1.5 s from a timeout. | The lower of the two agreeing clocks is the bound. |
 | 3919 at 47be168 | A second upgrade of a partitioned ledger followed the first, caught up with it, and failed with one partition upgraded. | It is refused as `vat_busy` before it has an effect. Retrying the busy partition was rejected: two waiting upgrades could pass each other, and both succeed with mixed code. |
 | 7135, 32323, 79251 at f1d477c | Six or more downloads shared one sender's budget of 1 MiB/s. Each timed out before its next chunk and began again; one sender sent 125 MB for 3 MB of tables. | The sender answers a repeated request with `ChunkDelayed`. A longer timeout would fail with more downloads. |
-| 8154, 86093, 88720 at f1d477c | A new node announced its disk's id while its first sync stalled, crashed, and drew another. Its peers counted it as having lost data, so one real loss stopped the shard. | Heartbeats carry the id only once it is durable. |
+| 8154, 86093, 88720 at f1d477c | A new node announced its disk's id while its first sync stalled, crashed, and drew another. Its peers counted it as having lost data, so one real loss stopped the shard. | None. Announcing the id only once it is durable caused the next row, and was reverted. |
+| 14239 at 2d9d902 | With that change, a replica that was cut off when a peer's first sync ended took the peer's second disk for its first. Two empty disks then did not stop the shard, and one term had two leaders. | The id is announced at once again. The witness cannot tell the two cases apart, so the shard waits for `accept-data-loss` in both. To end that wait, a replica would have to join only after its peers confirm its durable id. |
+| 21177, 77344, 82388 at 2d9d902 | A corrected own clock made the cluster's time known on a tick, but the worker kept time 0 for that iteration, and opened a kernel. | The tick updates the worker's time. |
 
 The simulator's slow disks always recover, so it cannot find a stall that needs them to stay slow. The history checker once saw a drain that
 did not end in 90 s on a busy host. Five further runs passed, so its cause is not proven. A replication test then showed one such stall: with every sync

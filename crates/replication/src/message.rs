@@ -28,8 +28,8 @@ pub struct Heartbeat {
     pub fitness: Fitness,
     /// The highest [`Stamp::round`] that the sender has received from the recipient.
     pub peer_round: u64,
-    /// `None` until the id is durable, because a crash before that would replace it.
-    pub disk: Option<DiskId>,
+    /// Announced before it is durable, or a peer that is cut off at that moment would take a later disk for the first.
+    pub disk: DiskId,
 }
 
 /// How suitable a worker is as a leader, best first.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use kenvat_protocol::{NodeId, WorkerId};
 
 use crate::Urgency;
-use crate::fencing::Fencing;
+use crate::fencing::{DiskId, Fencing};
 use crate::message::{Fitness, Heartbeat, Message};
 
 /// The workers with which this one shares a group. Any other worker counts as reachable and healthy.
@@ -32,7 +32,7 @@ impl Peer {
     const NEW: Self = Self {
         silent_ticks: 0,
         is_link_closed: false,
-        last_heartbeat: Heartbeat { is_receiving: true, fitness: Fitness::Healthy, peer_round: 0, disk: None },
+        last_heartbeat: Heartbeat { is_receiving: true, fitness: Fitness::Healthy, peer_round: 0, disk: DiskId(0) },
         inflight_bytes: 0,
     };
 
@@ -142,7 +142,7 @@ impl Peers {
         self.is_heartbeat_due = false;
         for (&id, peer) in self.peers.iter().filter(|(id, _)| !self.is_lost(**id)) {
             let is_receiving = peer.silent_ticks < self.timeout_ticks;
-            let (peer_round, disk) = (fencing.continuity.get_peer_round(id), fencing.get_durable_disk_id());
+            let (peer_round, disk) = (fencing.continuity.get_peer_round(id), fencing.disks.own_id());
             let heartbeat = Heartbeat { is_receiving, fitness, peer_round, disk };
             outbox.push((id, Message::Heartbeat(heartbeat), Urgency::Immediate));
         }

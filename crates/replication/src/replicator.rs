@@ -232,11 +232,8 @@ impl Replicator {
         while let Some(shard) = self.worker.disk.poll_durable_shard(durable) {
             self.ready_shards.push(shard);
         }
-        let previous_disk_id = self.worker.fencing.get_durable_disk_id();
         // Reports and rejoins wait for the record.
         self.worker.peers.has_changed |= self.worker.fencing.handle_durable(durable);
-        // The peers must learn the disk's id before it holds any entry.
-        self.worker.peers.is_heartbeat_due |= self.worker.fencing.get_durable_disk_id() != previous_disk_id;
         while let Some(&Reverse((deadline, shard))) = self.worker.timers.peek()
             && deadline <= now
         {

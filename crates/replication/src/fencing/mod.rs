@@ -105,7 +105,6 @@ pub struct Fencing {
     rivals: BTreeMap<WorkerId, Epoch>,
     pub continuity: Continuity,
     pub disks: DiskHistory,
-    is_disk_id_durable: bool,
     /// The claim that this process must exceed, and the ticks until it does.
     takeover: Option<(Claim, u32)>,
     /// Whether the process started on an empty disk, and has neither met a higher claim nor finished a rejoin since.
@@ -131,7 +130,6 @@ impl Fencing {
             rivals: BTreeMap::new(),
             continuity: Continuity::default(),
             disks: record.disks,
-            is_disk_id_durable: previous_claim.is_some(),
             takeover: None,
             is_replacement: previous_claim.is_none(),
             error: None,
@@ -253,11 +251,7 @@ impl Fencing {
 
     pub fn handle_heartbeat(&mut self, from: WorkerId, heartbeat: Heartbeat) {
         self.continuity.handle_repeated_round(from, heartbeat.peer_round);
-        self.is_record_changed |= heartbeat.disk.is_some_and(|disk| self.disks.record_disk(from, disk));
-    }
-
-    pub fn get_durable_disk_id(&self) -> Option<DiskId> {
-        self.is_disk_id_durable.then(|| self.disks.own_id())
+        self.is_record_changed |= self.disks.record_disk(from, heartbeat.disk);
     }
 
     pub fn create_stamp(&self, to: WorkerId, now: Timestamp) -> Stamp {
@@ -308,9 +302,7 @@ impl Fencing {
 
     /// Returns whether the record has just become durable.
     pub fn handle_durable(&mut self, durable: WriteSequence) -> bool {
-        let is_complete = self.pending_write.take_if(|(sequence, _)| *sequence <= durable).is_some();
-        self.is_disk_id_durable |= is_complete;
-        is_complete
+        self.pending_write.take_if(|(sequence, _)| *sequence <= durable).is_some()
     }
 
     pub fn is_durable(&self) -> bool {
