@@ -96,6 +96,7 @@ current figures.
 | Entry | Subject |
 |---|---|
 | [baseline](baseline.md) | The commit with which later versions are compared |
+| [earlier-figures](earlier-figures.md) | One-host figures of version 0.1.0 and before |
 | [shared-nothing-workers](shared-nothing-workers.md) | Why each worker has its own log and sockets |
 | [loop-pacing](loop-pacing.md) | Why a worker limits its rate of iterations |
 | [early-replies](early-replies.md) | A ledger's reply ahead of the session's commit |

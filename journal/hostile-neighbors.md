@@ -192,7 +192,7 @@ Three alternated runs on an otherwise idle host, with all behaviors for 5 s at h
 | `13e5e0f` | 46,000; 64,900; 58,400 | 71, 44, 40 | 307, 196, 210 |
 | `b186aeb` | 53,300; 51,500; 48,300 | 44, 51, 43 | 99, 110, 75 |
 
-At 68,000 to 81,000 swaps/s on another host, the first second was far worse ([docs/performance.md](../docs/performance.md#overload-and-hostile-contracts)).
+At 68,000 to 81,000 swaps/s on another host, the first second was far worse ([earlier figures](earlier-figures.md#overload-and-hostile-contracts)).
 
 ## Not solved: 200 machines
 

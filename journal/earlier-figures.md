@@ -1,0 +1,132 @@
+# One-host figures of earlier commits
+
+[Performance](../docs/performance.md#one-host) has the current figures. These are of version 0.1.0 and the commits before it, with the Wasm escrow.
+
+The host is a virtual machine with 32 AMD EPYC cores, 125 GiB of memory and one virtual disk. It runs six node processes
+with default settings, and the load generator. Other tenants share its hardware, and change its speed by up to half within an hour. The
+figures are of commit `afcfc53`, unless they name another. Those marked † are of `73b9739`, which differs only in how it limits a flooding
+account. No run had a violation or an unfinished operation.
+
+## Swaps
+
+```sh
+kenvat bench swap --local-nodes 6 --scale 0.1 --warmup-s 15 --duration-s 8 --seed 2   # and seeds 3 and 4
+```
+
+| Load, in three runs | Settled per second | Per CPU-second | p50, ms | p99, ms |
+|---|---|---|---|---|
+| Saturated | 136,000-160,000 | 5,560-6,800 | 93-117 | 222-239 |
+| `--rate 66500` † | 59,900 | 3,000-3,020 | 29-32 | 42, 43 and, beside a compiler, 96 |
+| `--rate 50 --scale 0.01 --warmup-s 2 --duration-s 6` † | 44-46 | | 6.9-7.2 | 10-15 |
+| Baseline commit `9f6acb7`: saturated | 43,000-60,000 | 2,730-3,310 | 63-95 | 124-194 |
+
+The saturated medians are 147,000 per second and 5,910 per CPU-second, which is 2.5 to 3.4 and 1.8 to 2.2 times the baseline's
+figures. The baseline was measured in an earlier run on the same kind of host, with a warm-up of 8 s.
+
+Each commit uses its own defaults and load generator. The baseline keeps a quarter as many swaps in flight. Since then,
+the busiest traders get a larger share of the swaps, and the generator avoids the core of the disk's interrupts, where
+its own stalls raised the reported p99.
+
+A swap writes 2.0 to 2.1 kB of log on each replica.
+
+## Scale 1 and memory
+
+One run of `--scale 1 --rate 66500 --warmup-s 20 --duration-s 25` set up in 62 s and took 18.5 GiB on all nodes together. It
+settled 60,300 swaps/s, with 2.3 kB of log each. The p99 was 143 to 311 ms in each second before a [kill](#faults). In one run of `be76170` it was 48 to 57 ms.
+
+At `be76170`, an evicted vat takes 71 bytes of memory. A resident one takes 6.3 KiB beyond a small heap, or 29 KiB beyond a mapped one.
+These figures exclude its module and storage's caches, and come from `crates/kernel/tests/vats/memory_use.rs`.
+
+## Other systems
+
+Each ran once on the same host, with 100,000 uniformly drawn accounts and no untrusted code. kenvat, at `be76170`, reached 5,740 per CPU-second beside them.
+
+| System | Swaps per second | Per CPU-second | kenvat's median per CPU-second, as a multiple |
+|---|---|---|---|
+| PostgreSQL 15, one transaction per swap, 2 of 3 replicas, 256 clients | 24,642 | 1,514 | 3.8 |
+| PostgreSQL 15, two-phase commit over two such clusters, 128 clients | 8,886 | 575 | 9.98 |
+| Restate 1.8.1, 3 nodes, 1,024 clients | 1,902 | 79 | 73 |
+
+PostgreSQL 18 reached 1,603 and 544 per CPU-second in the baseline's run, which gives multiples of 3.6 and 10.5.
+
+## One mint
+
+One run each of `kenvat bench hot-mint --local-nodes 6 --warmup-s 2 --duration-s 4`, with:
+
+| Options | Transfers per second |
+|---|---|
+| `--purses 4000000` | 383,000, while 538,000 calls were refused in 6 s |
+| `--purses 20000 --policy --in-flight 3000` † | 86,000 |
+
+## Faults
+
+At `--rate 66500`, the node that leads issuer 0 fails for 3 s, by `--faults`. Each row is one run.
+
+| Fault | Longest stall, ms | p99 by second before, ms | p99 of unaffected swaps, ms | Rejected |
+|---|---|---|---|---|
+| `kill`, scale 0.1 † | 151 | 44-53 | 170 | 0 |
+| `pause`, scale 0.1 † | 851 | 45-53 | 138 | 0 |
+| `kill`, scale 1 | 1,113 | 143-311 | 496 | 0 |
+
+Unaffected swaps slow down at the failover, and again when the node returns.
+
+At `be76170`, `kenvat bench backlog --local-nodes 6` drains 5 million messages at 3.0 million per second, against a normal peak of
+3.7 million. Its senders have an unlimited fuel quota. No node grows by more than 204 MiB. The p99 of unrelated calls is 19 ms
+meanwhile, 65 ms at the normal peak, and 3.2 ms when idle.
+
+## Other operations
+
+One run of each group of `kenvat bench operations --local-nodes 6` at `be76170`, through one session:
+
+| Operation | p50, ms | p99, ms | Per second, concurrently |
+|---|---|---|---|
+| Transfer | 3.0 | 4.7 | 166,000 |
+| Transfer among 2 million purses | 3.0 | 3.7 | 170,000 |
+| Transfer with a policy | 3.7 | 6.6 | 97,000 |
+| Balance | 3.0 | 4.3 | 160,000 |
+| Balance of 4,096 items | 4.2 | 8.5 | 1,140 |
+| Round trip of one item | 6.0 | 7.9 | 66,000 |
+| Round trip of one item among a million | 5.4 | 7.4 | 60,000 |
+| Round trip of 4,096 items | 10.5 | 23 | 222 |
+| Settle | 6.3 | 14 | 39,000 |
+| Settle among 2 million open offers | 5.4 | 7.2 | 28,000 |
+| Cancel | 4.8 | 7.9 | 53,000 |
+| Cancel among 2 million open offers | 4.2 | 13 | 53,000 |
+| Expire | 5.1 | 8.4 | 62,000 |
+| Expire among 2 million open offers | 4.5 | 13 | 48,000 |
+| Audit | 3.0 | 4.2 | |
+| Audit among 2 million purses | 86 | 101 | |
+| Call | 2.4 | 5.7 | 142,000 |
+| Call with 1 MB | 15 | 32 | 92 |
+| Open and close a session | 2.9 | 4.6 | 52,000 |
+| Spawn | 2.7 | 4.7 | 62,000 |
+| Upload | 2.8 | 3.6 | 1,100 |
+| Upload of 1 MB | 8.8 | 11 | 181 |
+
+Restarting every node and calling 2,000 cold vats with distinct modules takes 2.2 s.
+
+With 2 million open offers, no node uses more than 1.2 GiB. Upgrading the ledger then takes 3.4 s, during
+which that contract serves nothing. Both answer 2.1 s after a restart of every node. With 4 million purses on three
+two-worker nodes beside other work, an earlier commit took 3.7 to 6.8 s and 5.5 to 8.5 s for the upgrades.
+
+The [HTTP API](../docs/http-api.md#speed) page compares the Rust client, curl and the TypeScript client.
+
+## Overload and hostile contracts
+
+Each run has a `--rate` of half the capacity. A burst is a `--burst-rate` of four times the capacity, with `--duration-s 15`.
+
+| Burst on | Capacity per second | Share of that in the burst | Latency is normal after |
+|---|---|---|---|
+| `swap --scale 0.03 --local-nodes 3 --workers-per-node 2 --warmup-s 10 --threads 6`, three runs | 66,900, with `--in-flight 12000` | 97%, 97%, 65% | 1, 1 and 2 s |
+| `swap --scale 0.1 --local-nodes 6` | 220,000, with `--in-flight 36000` | 81% | |
+| `hot-mint --purses 20000 --local-nodes 3 --workers-per-node 3 --warmup-s 2 --threads 8` † | 472,000, by the default closed loop | 123% | 1 s |
+
+The largest node took at most 22% more memory than in the run that measured the capacity.
+
+With `swap --scale 0.1 --local-nodes 6 --warmup-s 15 --duration-s 30 --hostile`, no honest swap was rejected:
+
+| Settled per second | Normal p99, ms | p99 with hostile contracts, ms | In their first two seconds | In their other eight |
+|---|---|---|---|---|
+| 68,100 | 74 | 249 | 360, 168 | 72-95 |
+| 73,700 | 113 | 651 | 708, 823 | 84-132 |
+| 80,600 | 261 | 461 | 634, 203 | 132-393 |
