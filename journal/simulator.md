@@ -148,3 +148,8 @@ The simulator's slow disks always recover, so it cannot find a stall that needs 
 did not end in 90 s on a busy host. Five further runs passed, so its cause is not proven. A replication test then showed one such stall: with every sync
 at 300 ms or more, an outgoing leader abandoned over 50 hand-overs in 60 s, each before its successor could campaign. It now also waits for three
 commit latencies, and the first hand-over succeeds with syncs of 50 to 900 ms.
+
+Two stalls at 2d9d902 are not fixed:
+
+- **77309:** Reads failed on two nodes at their first start, before any group had formed. Two damaged replicas no longer count as a forming group, so every shard waits for an operator.
+- **98190:** Nodes 1 and 2 had just been removed, and node 3 paused. Every shard had a leader after 250 ms, but the client got no reply. It probably knew no other node; that is not confirmed.
