@@ -57,3 +57,7 @@ normal, and copied the third's log. Two reports of a discarded replica now rule 
 
 Still not covered: two *erased* disks in that same moment, before the third replica has the second entry. Requiring the first term as well would cover part of it, but would make a shard wait
 for an operator after one fault, if a founder had never seen its peer's disk.
+
+Also not covered, and found by seed 173 at 98cc0fe: about a second after the formation, two nodes restart on empty disks while the third cannot read its log. The shards form again. A replica with
+kept files does not form a group itself, but its empty report lets the other two do so, presumably because no surviving map shows the shards as initialized. Refusing to form beside any such report would
+close this, but one damaged file before the formation would then need an operator.

@@ -81,6 +81,8 @@ fn get_failure_count(engine: &Engine) -> u64 {
 #[test]
 fn oversized_native_code_is_refused() {
     let (_, module, mut job) = queue_module(kenvat_modules::SWAP_AGENT);
-    job.limits.max_artifact_bytes = 10_000;
-    assert!(matches!(run_job(job), Err(CompileError::ArtifactTooLarge { .. })) && !module.is_compiled());
+    // The time limit has its own test, and must not end this compilation on a slow machine.
+    (job.limits.max_artifact_bytes, job.limits.max_cpu_time_s) = (10_000, 60);
+    let result = run_job(job);
+    assert!(matches!(result, Err(CompileError::ArtifactTooLarge { .. })) && !module.is_compiled(), "{result:?}");
 }
