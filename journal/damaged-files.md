@@ -58,6 +58,7 @@ normal, and copied the third's log. Two reports of a discarded replica now rule 
 Still not covered: two *erased* disks in that same moment, before the third replica has the second entry. Requiring the first term as well would cover part of it, but would make a shard wait
 for an operator after one fault, if a founder had never seen its peer's disk.
 
-Also not covered, and found by seed 173 at 98cc0fe: about a second after the formation, two nodes restart on empty disks while the third cannot read its log. The shards form again. A replica with
-kept files does not form a group itself, but its empty report lets the other two do so, presumably because no surviving map shows the shards as initialized. Refusing to form beside any such report would
-close this, but one damaged file before the formation would then need an operator.
+Seeds 173 and 43141 at 98cc0fe still lose data: two nodes restart on empty disks while the third cannot read its log, and the shards form again. A replica with kept files does not form a group itself, but its
+empty report lets the other two do so if no map shows the shards as initialized. A real node keeps the current map in its identity file for that reason, and a simulated one keeps only the map with which it joined. So real nodes should be
+exposed only until that file is first rewritten, but this is from reading the code, not from a run. The simulator should save the map as a node does. Refusing to form beside any damaged replica would close the rest, but one damaged file before the
+formation would then need an operator.

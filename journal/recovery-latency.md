@@ -207,3 +207,14 @@ others took 134 to 143 s, and left no output. In the first, latency stayed high 
 
 The probable cause of the rejections is that a sender excused a backlog only after its 200 ms timeout had fired, which these failovers are too quick
 for. A new term now excuses it too. That change has a unit test, but the run above was not repeated with it.
+
+## A smaller kill, beside 0.1.0
+
+The kill at scale 1 rejected thousands of swaps at a71bb71. To find the cause, 98cc0fe and 0.1.0 each ran on four eight-core machines of their own, with `--local-nodes 6 --workers-per-node 1 --threads 2 --scale 0.25 --rate 15000`. The machines differ in speed.
+
+| Version | Longest stall, ms | Unaffected p99, ms | Rejected |
+|---|---|---|---|
+| 0.1.0 | 468, 555, 700, 858 | 350, 557, 573, and over 1% rejected | 0, 0, 0, 6,003 |
+| 98cc0fe | 124, 316, 362, 372 | 46, 220, 107, 175 | 0 |
+
+That did not reproduce it. Either it needs scale 1, or the inbox's index of spilled messages or the spared short backlogs have removed it.
