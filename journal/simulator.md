@@ -153,3 +153,8 @@ Two stalls at 2d9d902 are not fixed:
 
 - **77309:** Reads failed on two nodes at their first start, before any group had formed. Two damaged replicas no longer count as a forming group, so every shard waits for an operator.
 - **98190:** Nodes 1 and 2 had just been removed, and node 3 paused. Every shard had a leader after 250 ms, but the client got no reply. It probably knew no other node; that is not confirmed.
+
+## The seeds that fail at 98cc0fe
+
+Seeds 8,334 to 100,007 ran, and some of those below. 173 and 43141 lose data ([damaged-files](damaged-files.md#two-damaged-replicas-of-a-new-shard)). 77309, 86093 and 88720 stall, as described above. 34469 and 66145
+stall in the load phase, and have not been examined.
