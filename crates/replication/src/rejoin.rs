@@ -26,6 +26,8 @@ pub struct Rejoin {
     /// The latest report of each peer, newest first, so that of two equal logs the copy uses one that responds.
     reports: Vec<(WorkerId, Report)>,
     queried_peers: BTreeSet<WorkerId>,
+    /// The peers whose query has been answered with another since the last tick. Two rejoins could otherwise do that forever.
+    requeried_peers: BTreeSet<WorkerId>,
     pub awaited_peers: WorkerList,
     /// The replicas whose disks the rejoin waits for, and the ticks since it began to.
     pub empty_replicas: WorkerList,
@@ -62,6 +64,7 @@ impl Rejoin {
             nonce: context.worker.random.random(),
             reports,
             queried_peers: BTreeSet::new(),
+            requeried_peers: BTreeSet::new(),
             awaited_peers: WorkerList::new(),
             empty_replicas: WorkerList::new(),
             disk_wait_ticks: 0,
@@ -90,7 +93,7 @@ impl Rejoin {
     /// Repeats the query to `peer`, which has just started, if the first one came too early.
     pub fn handle_query(&mut self, peer: WorkerId, context: &mut Context) {
         self.discard_fenced_reports(context);
-        if self.reports.iter().all(|(reporter, _)| *reporter != peer) {
+        if self.reports.iter().all(|(reporter, _)| *reporter != peer) && self.requeried_peers.insert(peer) {
             self.queried_peers.remove(&peer);
             self.add_peer(peer, context);
         }
@@ -131,6 +134,7 @@ impl Rejoin {
     }
 
     pub fn handle_tick(&mut self, log: &ReplicaLog, context: &mut Context) {
+        self.requeried_peers.clear();
         self.disk_wait_ticks = if self.empty_replicas.is_empty() { 0 } else { self.disk_wait_ticks.saturating_add(1) };
         if self.disk_wait_ticks == DISK_WAIT_LOG_TICKS {
             tracing::error!(
