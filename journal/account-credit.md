@@ -11,7 +11,7 @@ then waited behind it. No penalty can act earlier than that. The excess must nev
 
 ## The model
 
-`crates/harness/tests/fleet` runs the real kernel and contracts on 200 shards in virtual time, with a price for each turn, hop and commit. 800 honest
+`crates/testing/harness/tests/fleet` runs the real kernel and contracts on 200 shards in virtual time, with a price for each turn, hop and commit. 800 honest
 accounts use one popular ledger at half of its capacity, and twenty others. One more sends 5,000 calls/s from a single vat, which
 catches designs that are fair only to the smallest accounts. The normal p99 is 53 to 55 ms.
 

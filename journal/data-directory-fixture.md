@@ -23,7 +23,7 @@ Only the chosen one was built.
 ## Result
 
 The archive has 5.5 MiB of log segments and compresses to 113 KiB with xz, whose window spans the three replicas' copies
-of each module. So small a cluster never flushes a table, so tables have a fixture of their own in `crates/storage`.
+of each module. So small a cluster never flushes a table, so tables have a fixture of their own in `crates/core/storage`.
 
 The test creates and checks a fresh archive on every run, so the generator cannot fall out of date, and a failure
 shows whether the format or the test broke.

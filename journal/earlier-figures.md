@@ -35,7 +35,7 @@ One run of `--scale 1 --rate 66500 --warmup-s 20 --duration-s 25` set up in 62 s
 settled 60,300 swaps/s, with 2.3 kB of log each. The p99 was 143 to 311 ms in each second before a [kill](#faults). In one run of `be76170` it was 48 to 57 ms.
 
 At `be76170`, an evicted vat takes 71 bytes of memory. A resident one takes 6.3 KiB beyond a small heap, or 29 KiB beyond a mapped one.
-These figures exclude its module and storage's caches, and come from `crates/kernel/tests/vats/memory_use.rs`.
+These figures exclude its module and storage's caches, and come from `crates/core/kernel/tests/vats/memory_use.rs`.
 
 ## Other systems
 

@@ -87,7 +87,7 @@ went from 7,230 to 7,030, which is within the noise, and other changes lay betwe
 
 ## Memory per vat
 
-`crates/kernel/tests/vats/memory_use.rs` counts what dropping 2,000 vats frees. Each has a reference and a timer. Storage's caches
+`crates/core/kernel/tests/vats/memory_use.rs` counts what dropping 2,000 vats frees. Each has a reference and a timer. Storage's caches
 and the module, which is estimated at eight times its size, are not included.
 
 | Vat | Bytes | Beyond its heap |

@@ -19,7 +19,7 @@ Only the last was built. The others were rejected from the code and the engines'
 For admission, a job that asks the worker would wait one loop iteration per call, and a first run that only discovers the calls
 would double every long turn. The job presumes admission instead, and a wrong presumption discards the instance.
 
-`measure_worker_stall_of_interpreted_turns` in `crates/kernel/tests/vats/measurements.rs` gives the worker's longest step, in
+`measure_worker_stall_of_interpreted_turns` in `crates/core/kernel/tests/vats/measurements.rs` gives the worker's longest step, in
 three runs on a shared host:
 
 | Turn | On the worker, ms | With a job after 500,000 fuel, ms |

@@ -6,7 +6,7 @@ All three replicas apply every swap. The estimate was 60 operations and 3 KiB pe
 and short-lived keys, with a budget of 5 µs per swap and replica. Leaders read rarely, and followers never.
 
 All figures come from one shared virtual machine with a load average of 20 to 57 on 32 cores. The synthetic load is that of
-`crates/storage/examples/swap_load`: 2,763 bytes per swap, and 5,000 vats per shard with Zipf 0.8.
+`crates/core/storage/examples/swap_load`: 2,763 bytes per swap, and 5,000 vats per shard with Zipf 0.8.
 
 ## redb or a log-structured store
 

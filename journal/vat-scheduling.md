@@ -6,7 +6,7 @@ A hostile vat must not double its neighbours' p99. Turns cannot be preempted, an
 
 ## Model
 
-`measure_pacing` in `crates/kernel/tests/vats/measurements.rs` runs the real scheduler and real Wasm on a virtual clock: 5,000 fuel per µs, 100 µs per loop iteration, and 1,000 honest requests/s of 7 turns with 1 ms between turns. A second account always has work. These are modelled figures, not a cluster's.
+`measure_pacing` in `crates/core/kernel/tests/vats/measurements.rs` runs the real scheduler and real Wasm on a virtual clock: 5,000 fuel per µs, 100 µs per loop iteration, and 1,000 honest requests/s of 7 turns with 1 ms between turns. A second account always has work. These are modelled figures, not a cluster's.
 
 | Honest p99 in ms, beside turns of | Nothing | 1 iteration | 20,000 | 200,000 | The whole fuel limit |
 |---|---|---|---|---|---|

@@ -20,7 +20,7 @@ Beside its heap, a vat has references, queued messages and timers. They must add
 
 ## Figures
 
-From `crates/kernel/tests/vats/measurements.rs`: release build without LTO, state in memory, on a shared 32-core machine with a load average near 50.
+From `crates/core/kernel/tests/vats/measurements.rs`: release build without LTO, state in memory, on a shared 32-core machine with a load average near 50.
 
 A call that adds to a counter and replies, from delivery to the written batch, sandbox included, in batches of 32 (three runs):
 

@@ -1,9 +1,10 @@
 //! Embeds the contract SDK and the test harness as a Cargo workspace, which `kenvat new` copies into each project.
 //!
 //! A project therefore builds without a checkout or a published crate, against the SDK of the installed version.
+//! The copy has every crate at `crates/NAME`, without this repository's groups, because projects' manifests name those paths.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::{env, fs};
 
 use anyhow::{Context, Result};
@@ -11,19 +12,23 @@ use toml::{Table, Value};
 use walkdir::WalkDir;
 
 const REPOSITORY_ROOT: &str = "../..";
-/// Directories under `crates`. Their path dependencies are embedded too.
-const EMBEDDED_CRATES: &[&str] = &["sdk", "harness", "toolchain"];
+/// Their path dependencies are embedded too.
+const EMBEDDED_CRATES: &[&str] = &["crates/authoring/sdk", "crates/authoring/toolchain", "crates/testing/harness"];
 
 fn main() -> Result<()> {
-    let mut root_manifest = read_manifest("Cargo.toml")?;
+    let root = fs::canonicalize(REPOSITORY_ROOT)?;
+    let mut root_manifest = read_manifest(&root)?;
     root_manifest.retain(|key, _| key == "workspace");
+    let workspace = root_manifest["workspace"].as_table_mut().context("the root manifest has no workspace")?;
+    workspace.retain(|key, _| !["default-members", "exclude"].contains(&key));
+    workspace.insert("members".to_owned(), vec!["crates/*"].into());
     let mut files = BTreeMap::from([("Cargo.toml".to_owned(), format_manifest(&root_manifest))]);
 
-    let mut pending_crates: Vec<String> = EMBEDDED_CRATES.iter().map(|&name| name.to_owned()).collect();
-    let mut visited_crates = BTreeSet::new();
-    while let Some(crate_name) = pending_crates.pop() {
-        if visited_crates.insert(crate_name.clone()) {
-            pending_crates.extend(embed_crate(&crate_name, &mut files)?);
+    let mut pending_directories: Vec<PathBuf> = EMBEDDED_CRATES.iter().map(|path| root.join(path)).collect();
+    let mut visited_directories = BTreeSet::new();
+    while let Some(directory) = pending_directories.pop() {
+        if visited_directories.insert(directory.clone()) {
+            pending_directories.extend(embed_crate(&directory, &mut files)?);
         }
     }
     let output_path = Path::new(&env::var("OUT_DIR")?).join("sdk_files.rs");
@@ -31,34 +36,47 @@ fn main() -> Result<()> {
     Ok(fs::write(output_path, format!("&[{entries}]"))?)
 }
 
-/// Adds a Rust expression for the bytes of each of the crate's files to `files`, and returns its path dependencies.
-fn embed_crate(crate_name: &str, files: &mut BTreeMap<String, String>) -> Result<Vec<String>> {
-    let manifest_path = format!("crates/{crate_name}/Cargo.toml");
-    let mut manifest = read_manifest(&manifest_path)?;
+/// Adds a Rust expression for the bytes of each of the crate's files to `files`, and returns the directories of its path
+/// dependencies.
+fn embed_crate(crate_directory: &Path, files: &mut BTreeMap<String, String>) -> Result<Vec<PathBuf>> {
+    let embedded_directory = format!("crates/{}", get_crate_name(crate_directory)?);
+    let mut manifest = read_manifest(crate_directory)?;
     manifest.retain(|key, _| !["dev-dependencies", "test", "bench", "example"].contains(&key));
-    files.insert(manifest_path, format_manifest(&manifest));
+    let mut dependency_directories = Vec::new();
+    for (_, dependency) in manifest.get_mut("dependencies").and_then(Value::as_table_mut).into_iter().flatten() {
+        if let Some(Value::String(path)) = dependency.get_mut("path") {
+            let directory = fs::canonicalize(crate_directory.join(&path))?;
+            *path = format!("../{}", get_crate_name(&directory)?);
+            dependency_directories.push(directory);
+        }
+    }
+    files.insert(format!("{embedded_directory}/Cargo.toml"), format_manifest(&manifest));
 
-    let root = fs::canonicalize(REPOSITORY_ROOT)?;
-    let directories = ["src", "wasm"].map(|name| root.join("crates").join(crate_name).join(name));
+    let directories = ["src", "wasm"].map(|name| crate_directory.join(name));
     for directory in directories.into_iter().filter(|directory| directory.exists()) {
         println!("cargo::rerun-if-changed={}", directory.display());
         for entry in WalkDir::new(directory) {
             let path = entry?.into_path();
             if path.is_file() {
-                files.insert(path.strip_prefix(&root)?.display().to_string(), format!("include_bytes!({path:?})"));
+                let embedded_path = format!("{embedded_directory}/{}", path.strip_prefix(crate_directory)?.display());
+                files.insert(embedded_path, format!("include_bytes!({path:?})"));
             }
         }
     }
-    let dependencies = manifest.get("dependencies").and_then(Value::as_table).into_iter().flat_map(Table::values);
-    Ok(dependencies.filter_map(|entry| Some(entry.get("path")?.as_str()?.strip_prefix("../")?.to_owned())).collect())
+    Ok(dependency_directories)
+}
+
+fn get_crate_name(crate_directory: &Path) -> Result<&str> {
+    let name = crate_directory.file_name().and_then(|name| name.to_str());
+    name.with_context(|| format!("{} is not the directory of a crate", crate_directory.display()))
 }
 
 fn format_manifest(manifest: &Table) -> String {
     format!("{:?}.as_bytes()", manifest.to_string())
 }
 
-fn read_manifest(relative_path: &str) -> Result<Table> {
-    let path = format!("{REPOSITORY_ROOT}/{relative_path}");
-    println!("cargo::rerun-if-changed={path}");
-    Ok(fs::read_to_string(&path).with_context(|| format!("cannot read {path}"))?.parse()?)
+fn read_manifest(directory: &Path) -> Result<Table> {
+    let path = directory.join("Cargo.toml");
+    println!("cargo::rerun-if-changed={}", path.display());
+    Ok(fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?.parse()?)
 }

@@ -2,7 +2,7 @@
 #![no_main]
 
 #[allow(dead_code)]
-#[path = "../../crates/escrow/tests/escrow/model.rs"]
+#[path = "../../crates/core/escrow/tests/escrow/model.rs"]
 mod model;
 
 libfuzzer_sys::fuzz_target!(|input: (u8, Vec<u8>, Vec<[u8; model::ACTION_BYTES]>)| {

@@ -2,7 +2,7 @@
 #![no_main]
 
 #[allow(dead_code, reason = "the target uses a part of storage's test harness")]
-#[path = "../../crates/storage/tests/storage/harness.rs"]
+#[path = "../../crates/core/storage/tests/storage/harness.rs"]
 mod harness;
 
 use harness::{Harness, OTHER_SHARD, SHARD, open_storage, run_jobs};

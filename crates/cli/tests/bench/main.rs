@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_kenvat");
 const SMALL_NODES: &str = "--workers-per-node 1 --shards-per-worker 2";
-const SAMPLE_TRACE: &str = include_str!("../../../bench/samples/trace.jsonl");
+const SAMPLE_TRACE: &str = include_str!("../../../testing/bench/samples/trace.jsonl");
 
 fn start_command(directory: &Path, arguments: &str) -> Child {
     let mut command = Command::new(BINARY);

@@ -1,0 +1,122 @@
+//! Tells flow control which flows the shard's vats cannot consume.
+//!
+//! Every rule selects the accounts that cause the load, so that a flood does not stop other accounts' calls.
+
+use std::time::Duration;
+
+use kenvat_protocol::state::{StateError, StateReader};
+use kenvat_protocol::{AccountId, OverloadCause, VatId};
+
+use super::inbox::Inbox;
+use crate::flow_control::Flow;
+use crate::storage_allowance::QUEUED_MESSAGE_BYTES;
+use crate::vats::Vats;
+use crate::vats::execution::turn::TURN_OVERHEAD_FUEL;
+use crate::vats::state::vat::{Vat, is_system_contract};
+
+/// An inbox is full when its messages need this much fuel, which is about 50 ms of work.
+const FULL_INBOX_FUEL: u64 = 250_000_000;
+/// However slow its turns are, a vat can queue this many messages.
+const MIN_FULL_INBOX_MESSAGE_COUNT: u64 = 256;
+const FULL_INBOX_BYTES: u64 = 32 << 20;
+/// An account may keep one part in this many of a full inbox, until that is as many times too full. Many light accounts would
+/// otherwise lower the mean share so far that one account's backlog stops the busiest of them.
+const INBOX_SHARE_COUNT: u64 = 8;
+/// An account that uses over half of `max_queued_messages` can queue this many calls at each vat. A few stalled vats
+/// therefore do not use up the quota, which would stop its calls to all others.
+const RESTRICTED_ACCOUNT_MESSAGE_COUNT: u64 = 64;
+/// How far an account's long turns in system contracts can run ahead of its rate.
+const SYSTEM_BURST: Duration = Duration::from_secs(2);
+/// A slice that leaves more scheduler groups than this runnable was too short for light accounts too.
+const MAX_WAITING_GROUP_COUNT: usize = 32;
+
+impl Vats {
+    /// Returns whether the last slice has left work that no single vat or account is to blame for, so that the shard
+    /// should take less input.
+    pub fn is_behind(&self) -> bool {
+        self.shared.scheduler.runnable_group_count() > MAX_WAITING_GROUP_COUNT
+    }
+
+    /// Returns the owner of `vat` if that is loaded on this shard.
+    pub fn find_loaded_owner(&self, vat: VatId) -> Option<AccountId> {
+        self.table.get(&vat).map(|vat| vat.record.account)
+    }
+
+    /// Returns whether `flow` goes to system contracts, of which its account uses more than its `fuel_per_second`.
+    pub fn exceeds_rate(&self, flow: Flow) -> bool {
+        self.shared.system_load.is_excessive(flow.account) && is_system_contract(flow.target)
+    }
+
+    /// Returns `flow`, or the flow to all of the shard's vats with its target's role, if that must stop.
+    #[inline]
+    pub fn find_stop(
+        &mut self,
+        flow: Flow,
+        state: &mut dyn StateReader,
+    ) -> Result<Option<(Flow, OverloadCause)>, StateError> {
+        let (shared, is_system) = (&self.shared, is_system_contract(flow.target));
+        if is_system && shared.system_pacer.get_resume_time(flow.account) - shared.clock.updated_at() > SYSTEM_BURST {
+            return Ok(Some((flow.widen_to_shard(), OverloadCause::WorkRate)));
+        }
+        if shared.inbox_message_counts == [0, 0] {
+            return Ok(None);
+        }
+        self.shared.accounts.load_account(flow.account, state)?;
+        if self.exceeds_queue_quota(flow, 1) {
+            return Ok(Some((flow.widen_to_shard(), OverloadCause::QueueQuota)));
+        }
+        if !is_system && self.exceeds_reply_quota(flow.account, 2) {
+            return Ok(Some((flow.widen_to_shard(), OverloadCause::UnconsumedReplies)));
+        }
+        Ok(self.table.get(&flow.target).and_then(|vat| self.find_vat_stop(vat, flow)).map(|cause| (flow, cause)))
+    }
+
+    fn find_vat_stop(&self, vat: &Vat, flow: Flow) -> Option<OverloadCause> {
+        let (accounts, owner, is_system) = (&self.shared.accounts, vat.record.account, is_system_contract(vat.id));
+        if !is_system && accounts.get_usage(owner).queued_message_count > accounts.get_quotas(owner).max_queued_messages
+        {
+            return Some(OverloadCause::QueueQuota);
+        }
+        vat.inboxes.iter().flatten().find_map(|inbox| {
+            let message_count = inbox.get_account_share(flow.account).0;
+            if message_count > RESTRICTED_ACCOUNT_MESSAGE_COUNT && self.exceeds_queue_quota(flow, 2) {
+                Some(OverloadCause::QueueQuota)
+            } else if !is_system && inbox.counters().get_reply_bytes() > 0 && self.exceeds_reply_quota(owner, 1) {
+                Some(OverloadCause::UnconsumedReplies)
+            } else {
+                is_share_full(inbox, vat.mean_turn_fuel, flow.account).then_some(OverloadCause::InboxShare)
+            }
+        })
+    }
+
+    /// Returns whether the account's calls that wait for the shard's vats with the target's role exceed its quota.
+    pub(crate) fn is_queue_quota_exceeded(
+        &mut self,
+        flow: Flow,
+        state: &mut dyn StateReader,
+    ) -> Result<bool, StateError> {
+        self.shared.accounts.load_account(flow.account, state)?;
+        Ok(self.exceeds_queue_quota(flow, 1))
+    }
+
+    /// Returns whether the waiting calls exceed the account's quota divided by `divisor`.
+    fn exceeds_queue_quota(&self, flow: Flow, divisor: u64) -> bool {
+        let call_count = self.shared.waiting_calls.get_count(flow);
+        call_count > 0 && call_count > self.shared.accounts.get_quotas(flow.account).max_queued_messages / divisor
+    }
+
+    /// Returns whether the replies in the inboxes of the account's contracts exceed `factor` times its quota.
+    fn exceeds_reply_quota(&self, account: AccountId, factor: u64) -> bool {
+        let reply_count = self.shared.accounts.get_usage(account).queued_reply_bytes / QUEUED_MESSAGE_BYTES;
+        reply_count > 0 && reply_count / factor > self.shared.accounts.get_quotas(account).max_queued_messages
+    }
+}
+
+/// Returns whether `inbox` is full, and `account` has queued at least the mean share of it.
+fn is_share_full(inbox: &Inbox, mean_turn_fuel: u64, account: AccountId) -> bool {
+    let ((account_count, mean_count), counters) = (inbox.get_account_share(account), inbox.counters());
+    let max_count = (FULL_INBOX_FUEL / (mean_turn_fuel + TURN_OVERHEAD_FUEL)).max(MIN_FULL_INBOX_MESSAGE_COUNT);
+    let load_factor = (counters.message_count / max_count).max(counters.encoded_bytes / FULL_INBOX_BYTES);
+    let is_heavy = account_count * INBOX_SHARE_COUNT * load_factor >= counters.message_count;
+    load_factor > 0 && account_count >= mean_count.max(1) && (is_heavy || load_factor >= INBOX_SHARE_COUNT)
+}

@@ -1,0 +1,440 @@
+//! A durable message queue with bounded memory, served round-robin across senders and in order per sender.
+//!
+//! Each sender's messages are in up to three places, oldest first: its queue in memory, the disk alone ("spilled"),
+//! and the tail. The tail holds messages that will be spilled once they commit. When the reader catches up with it,
+//! the tail moves into the queues, which ends the spilling even under constant input.
+
+use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+use kenvat_protocol::codec::encode_value;
+use kenvat_protocol::message::Message;
+use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
+use kenvat_protocol::{AccountId, HashMap, VatId};
+use serde::{Deserialize, Serialize};
+
+use super::spill_index::SpillIndex;
+use crate::vats::state::epochs::{Epoch, Epochs};
+use crate::vats::state::keys::{TABLE_INBOX, TABLE_INBOX_COUNTERS};
+
+/// The memory that a queued message needs beyond its encoding.
+const MESSAGE_OVERHEAD_BYTES: u64 = 96;
+/// The most messages of one sender that a read takes before it moves on to the next sender.
+const READ_MESSAGES_PER_SENDER: usize = 64;
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct InboxCounters {
+    pub message_count: u64,
+    pub encoded_bytes: u64,
+    /// The part of `encoded_bytes` that is not replies.
+    pub call_bytes: u64,
+    next_sequence: u64,
+}
+
+impl InboxCounters {
+    pub fn get_reply_bytes(&self) -> i64 {
+        (self.encoded_bytes - self.call_bytes) as i64
+    }
+}
+
+#[derive(Clone)]
+struct QueuedMessage {
+    sender: VatId,
+    sequence: u64,
+    encoded: Bytes,
+}
+
+fn get_memory_bytes(encoded: &[u8]) -> u64 {
+    encoded.len() as u64 + MESSAGE_OVERHEAD_BYTES
+}
+
+fn get_call_bytes(encoded: &[u8]) -> u64 {
+    if Message::is_encoded_call(encoded) { encoded.len() as u64 } else { 0 }
+}
+
+#[derive(Default)]
+struct SenderQueue {
+    messages: VecDeque<QueuedMessage>,
+    /// Stored messages before this sequence number are in `messages`, or consumed with an uncommitted deletion.
+    first_unread_sequence: u64,
+    last_deletion: Epoch,
+}
+
+/// The messages in memory that are ready to run.
+#[derive(Default)]
+struct SenderQueues {
+    queues: HashMap<VatId, SenderQueue>,
+    /// The senders that have messages and are not blocked. The first one is served next.
+    rotation: VecDeque<VatId>,
+    memory_bytes: u64,
+    /// Empty queues are freed when there are more queues than this, which amortizes the scan.
+    prune_threshold: usize,
+}
+
+impl SenderQueues {
+    fn prune_queues(&mut self, epochs: &Epochs) {
+        if self.queues.len() > self.prune_threshold {
+            self.queues.retain(|_, queue| !queue.messages.is_empty() || !epochs.is_committed(queue.last_deletion));
+            self.prune_threshold = 2 * self.queues.len() + 16;
+        }
+    }
+
+    fn push_message(&mut self, message: QueuedMessage) {
+        let queue = self.queues.entry(message.sender).or_default();
+        if queue.messages.is_empty() {
+            self.rotation.push_back(message.sender);
+        }
+        self.memory_bytes += get_memory_bytes(&message.encoded);
+        queue.first_unread_sequence = message.sequence + 1;
+        queue.messages.push_back(message);
+    }
+
+    fn is_full(&self, sender: u64) -> bool {
+        self.queues.get(&VatId(sender)).is_some_and(|queue| queue.messages.len() >= READ_MESSAGES_PER_SENDER)
+    }
+
+    fn get_first_unread_sequence(&self, sender: u64) -> u64 {
+        self.queues.get(&VatId(sender)).map_or(0, |queue| queue.first_unread_sequence)
+    }
+}
+
+#[derive(Default)]
+pub struct Inbox {
+    id: u64,
+    counters: InboxCounters,
+    ready: SenderQueues,
+    blocked_senders: Vec<VatId>,
+    spilled_count: u64,
+    /// The sender at which the next read of spilled messages starts.
+    read_cursor: u64,
+    spill_index: SpillIndex,
+    tail: VecDeque<(Epoch, QueuedMessage)>,
+    /// The newest messages by sequence number, or `None` for those that are already consumed.
+    unwritten: Vec<Option<QueuedMessage>>,
+    deleted_keys: Vec<StateKey>,
+    /// Queued messages by the account that caused them. A new leader counts only those that it receives.
+    account_counts: HashMap<AccountId, u64>,
+    account_count_sum: u64,
+}
+
+impl Inbox {
+    /// Returns inbox `id`, whose stored messages `counters` describes.
+    pub fn new(id: u64, counters: InboxCounters) -> Self {
+        let spilled_count = counters.message_count;
+        Self { id, counters, spilled_count, spill_index: SpillIndex::new(spilled_count == 0), ..Self::default() }
+    }
+
+    pub fn counters(&self) -> InboxCounters {
+        self.counters
+    }
+
+    pub fn get_memory_bytes(&self) -> u64 {
+        self.ready.memory_bytes
+    }
+
+    /// Returns whether [`Self::handle_commit`] must be called when the current epoch commits.
+    pub fn has_tail(&self) -> bool {
+        !self.tail.is_empty()
+    }
+
+    /// Returns how many messages `account` has queued, and the mean over the accounts that have any.
+    pub fn get_account_share(&self, account: AccountId) -> (u64, u64) {
+        let mean_count = self.account_count_sum / self.account_counts.len().max(1) as u64;
+        (self.account_counts.get(&account).copied().unwrap_or(0), mean_count)
+    }
+
+    fn get_key(&self, sender: u64, sequence: u64) -> StateKey {
+        StateKey::new(TABLE_INBOX, [self.id, sender, sequence])
+    }
+
+    pub fn push_message(&mut self, message: &Message, is_memory_full: bool, epochs: &Epochs) {
+        let mut encoded = Vec::with_capacity(message.payload.len() + 96);
+        message.encode(&mut encoded);
+        let sequence = self.counters.next_sequence;
+        self.counters.next_sequence += 1;
+        self.counters.message_count += 1;
+        self.counters.encoded_bytes += encoded.len() as u64;
+        self.counters.call_bytes += get_call_bytes(&encoded);
+        *self.account_counts.entry(message.account).or_default() += 1;
+        self.account_count_sum += 1;
+
+        let queued = QueuedMessage { sender: message.sender, sequence, encoded: encoded.into() };
+        self.unwritten.push(Some(queued.clone()));
+        if is_memory_full || self.spilled_count > 0 || self.has_tail() {
+            self.tail.push_back((epochs.get_current(), queued));
+        } else {
+            self.ready.push_message(queued);
+        }
+    }
+
+    /// Returns the next message, after reading about `read_bytes` of spilled ones if none is in memory. It stays
+    /// queued until [`Self::consume_message`].
+    pub fn peek_message(
+        &mut self,
+        state: &mut dyn StateReader,
+        read_bytes: u64,
+    ) -> Result<Option<Message>, StateError> {
+        if self.ready.rotation.is_empty() {
+            self.refill_queues(state, read_bytes)?;
+        }
+        let queued = self.ready.rotation.front().and_then(|sender| self.ready.queues[sender].messages.front());
+        Ok(queued.map(|queued| Message::decode(&queued.encoded)).transpose()?)
+    }
+
+    /// Removes the message that [`Self::peek_message`] returned, which `account` caused.
+    pub fn consume_message(&mut self, account: AccountId, epochs: &Epochs) {
+        let sender = self.ready.rotation.pop_front().expect("a message was peeked");
+        let queue = self.ready.queues.get_mut(&sender).expect("a sender in the rotation has a queue");
+        let message = queue.messages.pop_front().expect("a sender in the rotation has a message");
+        queue.last_deletion = epochs.get_current();
+        if queue.messages.is_empty() {
+            queue.messages = VecDeque::new();
+        } else {
+            self.ready.rotation.push_back(sender);
+        }
+        self.ready.memory_bytes -= get_memory_bytes(&message.encoded);
+        self.counters.message_count -= 1;
+        self.counters.encoded_bytes -= message.encoded.len() as u64;
+        self.counters.call_bytes -= get_call_bytes(&message.encoded);
+        match message.sequence.checked_sub(self.counters.next_sequence - self.unwritten.len() as u64) {
+            Some(index) => self.unwritten[index as usize] = None,
+            None => self.deleted_keys.push(self.get_key(sender.0, message.sequence)),
+        }
+        if let Entry::Occupied(mut entry) = self.account_counts.entry(account) {
+            self.account_count_sum -= 1;
+            *entry.get_mut() -= 1;
+            if *entry.get() == 0 {
+                entry.remove();
+            }
+        }
+    }
+
+    /// Skips the sender of the next message until [`Self::unblock_senders`].
+    pub fn block_next_sender(&mut self) {
+        self.blocked_senders.extend(self.ready.rotation.pop_front());
+    }
+
+    pub fn unblock_senders(&mut self) {
+        self.ready.rotation.extend(self.blocked_senders.drain(..));
+    }
+
+    fn refill_queues(&mut self, state: &mut dyn StateReader, read_bytes: u64) -> Result<(), StateError> {
+        if self.spilled_count == 0 {
+            let limit_bytes = self.ready.memory_bytes + read_bytes;
+            while (self.ready.rotation.is_empty() || self.ready.memory_bytes < limit_bytes)
+                && let Some((_, message)) = self.tail.pop_front()
+            {
+                self.ready.push_message(message);
+            }
+            return Ok(());
+        }
+        // The second pass starts again at the first sender.
+        for _ in 0..2 {
+            self.read_spilled_messages(state, self.ready.memory_bytes + read_bytes)?;
+            if !self.ready.rotation.is_empty() {
+                return Ok(());
+            }
+        }
+        if self.blocked_senders.is_empty() {
+            return Err(StateError(format!("inbox {} lacks {} stored messages", self.id, self.spilled_count)));
+        }
+        Ok(())
+    }
+
+    /// Reads from `read_cursor` until the queues hold `limit_bytes` or the last sender is passed.
+    fn read_spilled_messages(&mut self, state: &mut dyn StateReader, limit_bytes: u64) -> Result<(), StateError> {
+        let first_tail_sequence = self.tail.front().map_or(u64::MAX, |(_, message)| message.sequence);
+        if self.read_cursor == 0 {
+            self.spill_index.start_pass();
+        }
+        let mut next_sender = Some(std::mem::take(&mut self.read_cursor));
+        while self.spilled_count > 0
+            && let Some(senders) = next_sender.and_then(|sender| self.spill_index.find_next_senders(sender))
+        {
+            let (first_sender, last_sender) = senders.into_inner();
+            if self.ready.is_full(first_sender) && self.spill_index.contains_sender(first_sender) {
+                next_sender = first_sender.checked_add(1);
+                continue;
+            }
+            next_sender = last_sender.checked_add(1);
+            let position = self.spill_index.take_position(first_sender);
+            let first_sequence = position.max(self.ready.get_first_unread_sequence(first_sender));
+            let range = self.get_key(first_sender, first_sequence)..=self.get_key(last_sender, u64::MAX);
+            state.scan_range(range, &mut |key, encoded| {
+                let [_, sender, sequence] = key.parts;
+                if sequence >= first_tail_sequence {
+                    next_sender = sender.checked_add(1);
+                } else if sequence < self.ready.get_first_unread_sequence(sender) {
+                    next_sender = Some(sender);
+                } else if self.ready.is_full(sender) {
+                    self.spill_index.insert_position(sender, sequence);
+                    next_sender = sender.checked_add(1);
+                } else if let Some(last_sender) = self.ready.rotation.back()
+                    && self.ready.memory_bytes + get_memory_bytes(encoded) > limit_bytes
+                {
+                    self.spill_index.insert_position(sender, sequence);
+                    (self.read_cursor, next_sender) = (last_sender.0 + 1, None);
+                } else {
+                    let encoded = Bytes::copy_from_slice(encoded);
+                    self.ready.push_message(QueuedMessage { sender: VatId(sender), sequence, encoded });
+                    self.spilled_count -= 1;
+                    if self.spilled_count > 0 {
+                        return ControlFlow::Continue(());
+                    }
+                }
+                ControlFlow::Break(())
+            })?;
+        }
+        if self.spilled_count == 0 {
+            self.spill_index = SpillIndex::new(true);
+        } else if self.read_cursor == 0 {
+            self.spill_index.finish_pass();
+        }
+        Ok(())
+    }
+
+    /// Adds the net changes since the last call to `batch`.
+    pub fn write_changes(&mut self, batch: &mut WriteBatch, epochs: &Epochs) {
+        self.ready.prune_queues(epochs);
+        let initial_length = batch.len();
+        for message in std::mem::take(&mut self.unwritten).into_iter().flatten() {
+            batch.put(self.get_key(message.sender.0, message.sequence), &message.encoded);
+        }
+        std::mem::take(&mut self.deleted_keys).into_iter().for_each(|key| batch.delete(key));
+        if batch.len() == initial_length {
+            return;
+        }
+        let counters_key = StateKey::new(TABLE_INBOX_COUNTERS, [self.id, 0, 0]);
+        if self.counters.message_count > 0 {
+            batch.put(counters_key, &encode_value(&self.counters));
+        } else {
+            batch.delete(counters_key);
+        }
+    }
+
+    /// Frees the messages of the tail that can now be read from the state.
+    pub fn handle_commit(&mut self, epochs: &Epochs) {
+        while let Some((_, message)) = self.tail.pop_front_if(|(epoch, _)| epochs.is_committed(*epoch)) {
+            self.spill_index.record_spill(message.sender.0, message.sequence);
+            self.spilled_count += 1;
+        }
+        if self.tail.is_empty() {
+            self.tail = VecDeque::new();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+    use std::ops::RangeInclusive;
+
+    use kenvat_protocol::message::ReplyTarget;
+    use kenvat_protocol::state::{MemoryState, ScanVisitor};
+    use kenvat_protocol::{BatchId, Status};
+
+    use super::*;
+
+    /// A store that never compacts, so its scans pass every key that was ever written.
+    #[derive(Default)]
+    struct UncompactedState {
+        state: MemoryState,
+        written_keys: BTreeSet<StateKey>,
+        scanned_key_count: u64,
+    }
+
+    impl StateReader for UncompactedState {
+        fn read_value(&mut self, key: StateKey) -> Result<Option<Bytes>, StateError> {
+            self.state.read_value(key)
+        }
+
+        fn scan_range(&mut self, range: RangeInclusive<StateKey>, visit: &mut ScanVisitor) -> Result<(), StateError> {
+            _ = self.written_keys.range(range).try_for_each(|key| {
+                self.scanned_key_count += 1;
+                self.state.values.get(key).map_or(ControlFlow::Continue(()), |value| visit(*key, value))
+            });
+            Ok(())
+        }
+    }
+
+    #[test]
+    fn draining_scans_each_key_a_bounded_number_of_times() {
+        const MESSAGE_COUNT: u64 = 30_000;
+        for sender_count in [1, 3, 50] {
+            let (mut inbox, mut epochs, mut store) = (Inbox::default(), Epochs::default(), UncompactedState::default());
+            for call_id in 0..MESSAGE_COUNT {
+                let sender = VatId(call_id % sender_count);
+                let target = ReplyTarget { vat: VatId(0), call_id, account: AccountId(0) };
+                let payload = Bytes::copy_from_slice(&(call_id / sender_count).to_le_bytes());
+                inbox.push_message(
+                    &Message::new_reply(sender, AccountId(0), target, Status::Ok, payload),
+                    true,
+                    &epochs,
+                );
+            }
+            let mut received_counts = vec![0u64; sender_count as usize];
+            for batch_id in (1..=MESSAGE_COUNT).map(BatchId) {
+                let mut batch = WriteBatch::default();
+                inbox.write_changes(&mut batch, &epochs);
+                store.state.apply_batch(&batch.into_bytes()).unwrap();
+                if store.written_keys.is_empty() {
+                    store.written_keys.extend(store.state.values.keys());
+                }
+                epochs.handle_batch(batch_id);
+                epochs.handle_commit(batch_id);
+                inbox.handle_commit(&epochs);
+
+                let message = inbox.peek_message(&mut store, 16 << 10).unwrap().unwrap();
+                let received_count = &mut received_counts[message.sender.0 as usize];
+                assert_eq!(message.payload[..], received_count.to_le_bytes());
+                *received_count += 1;
+                inbox.consume_message(message.account, &epochs);
+            }
+            assert!(store.scanned_key_count < 2 * MESSAGE_COUNT, "{} keys were scanned", store.scanned_key_count);
+        }
+    }
+
+    /// A blocked sender keeps the inbox spilled, so every other message passes through the store.
+    #[test]
+    fn messages_beside_a_blocked_sender_arrive_in_order_without_a_scan_of_consumed_keys() {
+        const BLOCKED_SENDER: u64 = 500;
+        let (mut inbox, mut epochs, mut store) = (Inbox::default(), Epochs::default(), UncompactedState::default());
+        let (mut sent_counts, mut received_counts) = ([0u64; 1_000], [0u64; 1_000]);
+        for round in 1..=300 {
+            for index in 0..50 {
+                let sender = if round <= 4 { BLOCKED_SENDER } else { (round * 50 + index) * 7 % 1_000 };
+                let target = ReplyTarget { vat: VatId(0), call_id: 0, account: AccountId(0) };
+                let payload = Bytes::copy_from_slice(&sent_counts[sender as usize].to_le_bytes());
+                sent_counts[sender as usize] += 1;
+                let message = Message::new_reply(VatId(sender), AccountId(0), target, Status::Ok, payload);
+                inbox.push_message(&message, true, &epochs);
+            }
+            let mut batch = WriteBatch::default();
+            inbox.write_changes(&mut batch, &epochs);
+            store.state.apply_batch(&batch.into_bytes()).unwrap();
+            store.written_keys.extend(store.state.values.keys());
+            epochs.handle_batch(BatchId(round));
+            epochs.handle_commit(BatchId(round));
+            inbox.handle_commit(&epochs);
+            if round == 150 {
+                // A new leader knows only the counters.
+                inbox = Inbox::new(0, inbox.counters());
+            }
+            inbox.unblock_senders();
+            while let Some(message) = inbox.peek_message(&mut store, 2 << 10).unwrap() {
+                if message.sender.0 == BLOCKED_SENDER && round < 300 {
+                    inbox.block_next_sender();
+                    continue;
+                }
+                let received_count = &mut received_counts[message.sender.0 as usize];
+                assert_eq!(message.payload[..], received_count.to_le_bytes());
+                *received_count += 1;
+                inbox.consume_message(message.account, &epochs);
+            }
+        }
+        assert_eq!(received_counts, sent_counts);
+        assert!(store.scanned_key_count < 3 * 300 * 50, "{} keys were scanned", store.scanned_key_count);
+    }
+}

@@ -1,0 +1,166 @@
+//! Moves messages into and out of a vat's inboxes within the shard's memory budget.
+
+use kenvat_protocol::message::Message;
+use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
+use kenvat_protocol::{AccountId, VatId};
+
+use super::inbox::{Inbox, InboxCounters};
+use crate::flow_control::Flow;
+use crate::vats::state::epochs::Epochs;
+use crate::vats::state::keys::{TABLE_INBOX_COUNTERS, decode_vat, encode_vat};
+use crate::vats::state::vat::{InboxKind, Vat};
+use crate::vats::{Shared, VatContext, Vats};
+
+/// How much of an inbox one read brings into memory.
+const READ_BYTES: u64 = 128 << 10;
+/// The size of an inbox read while the shard is over its budget.
+const MIN_READ_BYTES: u64 = 4 << 10;
+/// One inbox can use this fraction of the shard's budget.
+const INBOX_BUDGET_DIVISOR: u64 = 4;
+
+impl Vats {
+    /// Returns the number of messages that wait for `vat`.
+    pub fn get_inbox_length(&self, vat: VatId) -> u64 {
+        self.table.get(&vat).map_or(0, |vat| vat.get_message_count())
+    }
+
+    /// Returns the number of messages that wait for the shard's vats, except those that a suspension set aside.
+    pub fn get_backlog(&self) -> u64 {
+        self.shared.inbox_message_counts[InboxKind::Backlog as usize] + self.shared.arrivals.message_count()
+    }
+
+    /// Schedules the vats that have stored messages, without reading any of those.
+    pub(in crate::vats) fn open_inboxes(&mut self, context: &mut VatContext) -> Result<(), StateError> {
+        let range = StateKey::get_prefix_range(TABLE_INBOX_COUNTERS, &[]);
+        for (key, counters) in self.shared.overlay.scan_records::<InboxCounters>(context.state, range, usize::MAX)? {
+            let inbox_id = key.parts[0];
+            let (vat, shared) = self.load_vat(decode_vat(self.shared.shard, inbox_id >> 1), context)?;
+            let kind = if inbox_id & 1 == 0 { InboxKind::Backlog } else { InboxKind::Deferred };
+            vat.inboxes[kind as usize] = Some(Box::new(Inbox::new(inbox_id, counters)));
+            shared.update_queued_count(vat, kind, 0, counters.message_count);
+            shared.accounts.update_queued_reply_bytes(vat.get_charged_account(), counters.get_reply_bytes());
+            shared.schedule_vat(vat);
+        }
+        Ok(())
+    }
+}
+
+impl Shared {
+    fn update_queued_count(&mut self, vat: &Vat, kind: InboxKind, previous_count: u64, message_count: u64) {
+        let total_count = &mut self.inbox_message_counts[kind as usize];
+        *total_count = *total_count + message_count - previous_count;
+        if kind == InboxKind::Backlog {
+            self.accounts.update_queued_count(vat.get_charged_account(), message_count as i64 - previous_count as i64);
+        }
+    }
+
+    /// Applies `update` to an inbox, which is created if necessary, and keeps the shard's totals current.
+    fn update_inbox<T>(&mut self, vat: &mut Vat, kind: InboxKind, update: impl FnOnce(&mut Inbox, &Epochs) -> T) -> T {
+        let inbox_id = encode_vat(vat.id) << 1 | kind as u64;
+        let inbox = &mut vat.inboxes[kind as usize];
+        let inbox = inbox.get_or_insert_with(|| Box::new(Inbox::new(inbox_id, InboxCounters::default())));
+        let (previous_count, previous_bytes) = (inbox.counters().message_count, inbox.get_memory_bytes());
+        let previous_reply_bytes = inbox.counters().get_reply_bytes();
+        let result = update(inbox, &self.epochs);
+        self.inbox_memory_bytes = self.inbox_memory_bytes + inbox.get_memory_bytes() - previous_bytes;
+        let message_count = inbox.counters().message_count;
+        if message_count != previous_count {
+            let reply_difference = inbox.counters().get_reply_bytes() - previous_reply_bytes;
+            self.accounts.update_queued_reply_bytes(vat.get_charged_account(), reply_difference);
+            self.update_queued_count(vat, kind, previous_count, message_count);
+            self.mark_dirty(vat);
+        }
+        result
+    }
+
+    /// Like [`Self::update_inbox`], for an `update` that adds or consumes at most one message, which `account` caused.
+    fn update_messages(
+        &mut self,
+        vat: &mut Vat,
+        kind: InboxKind,
+        account: AccountId,
+        update: impl FnOnce(&mut Inbox, &Epochs),
+    ) {
+        let size_change_bytes = self.update_inbox(vat, kind, |inbox, epochs| {
+            let previous_bytes = inbox.counters().call_bytes;
+            update(inbox, epochs);
+            inbox.counters().call_bytes as i64 - previous_bytes as i64
+        });
+        if size_change_bytes != 0 {
+            self.waiting_calls.count_call(Flow { target: vat.id, account }, size_change_bytes);
+        }
+    }
+
+    pub fn enqueue_message(&mut self, vat: &mut Vat, kind: InboxKind, message: &Message) {
+        let (used_bytes, budget_bytes) = (self.inbox_memory_bytes, self.inbox_budget_bytes);
+        self.update_messages(vat, kind, message.account, |inbox, epochs| {
+            let is_full = used_bytes >= budget_bytes || inbox.get_memory_bytes() >= budget_bytes / INBOX_BUDGET_DIVISOR;
+            inbox.push_message(message, is_full, epochs);
+        });
+    }
+
+    /// Returns the next message of `vat`, and the inbox in which it stays until [`Self::consume_message`] or
+    /// [`Self::block_message`].
+    #[inline]
+    pub fn find_next_message(
+        &mut self,
+        vat: &mut Vat,
+        state: &mut dyn StateReader,
+    ) -> Result<Option<(Message, Option<InboxKind>)>, StateError> {
+        let has_messages =
+            |kind| vat.inboxes[kind as usize].as_ref().is_some_and(|inbox| inbox.counters().message_count > 0);
+        let kind = if has_messages(InboxKind::Deferred) && !vat.is_deferring() {
+            InboxKind::Deferred
+        } else if has_messages(InboxKind::Backlog) {
+            InboxKind::Backlog
+        } else {
+            return Ok(self.arrivals.pop_message(&mut vat.arrivals).map(|message| (message, None)));
+        };
+        let read_bytes = if self.inbox_memory_bytes < self.inbox_budget_bytes { READ_BYTES } else { MIN_READ_BYTES };
+        let message = self.update_inbox(vat, kind, |inbox, _| inbox.peek_message(state, read_bytes))?;
+        Ok(message.map(|message| (message, Some(kind))))
+    }
+
+    pub fn consume_message(&mut self, vat: &mut Vat, source: Option<InboxKind>, account: AccountId) {
+        if let Some(kind) = source {
+            self.update_messages(vat, kind, account, |inbox, epochs| inbox.consume_message(account, epochs));
+        }
+    }
+
+    /// Keeps `message` as the next one of `vat`, across batches too. Returns the inbox that holds it.
+    pub fn retain_message(&mut self, vat: &mut Vat, source: Option<InboxKind>, message: &Message) -> InboxKind {
+        source.unwrap_or_else(|| {
+            self.update_messages(vat, InboxKind::Backlog, message.account, |inbox, epochs| {
+                inbox.push_message(message, false, epochs)
+            });
+            self.enqueue_arrivals(vat);
+            InboxKind::Backlog
+        })
+    }
+
+    /// Keeps `message` queued, and skips its sender until the next retry.
+    pub fn block_message(&mut self, vat: &mut Vat, source: Option<InboxKind>, message: &Message) {
+        let kind = self.retain_message(vat, source, message);
+        self.update_inbox(vat, kind, |inbox, _| inbox.block_next_sender());
+    }
+
+    fn enqueue_arrivals(&mut self, vat: &mut Vat) {
+        while let Some(message) = self.arrivals.pop_message(&mut vat.arrivals) {
+            self.enqueue_message(vat, InboxKind::Backlog, &message);
+        }
+    }
+
+    /// Makes the messages that `vat` has not run durable.
+    pub fn write_inboxes(&mut self, vat: &mut Vat, batch: &mut WriteBatch) {
+        self.enqueue_arrivals(vat);
+        for entry in &mut vat.inboxes {
+            let Some(inbox) = entry else { continue };
+            inbox.write_changes(batch, &self.epochs);
+            if inbox.has_tail() {
+                self.commit_waiters.push_back((self.epochs.get_current(), vat.id));
+            } else if inbox.counters().message_count == 0 {
+                *entry = None;
+            }
+        }
+    }
+}

@@ -1,0 +1,11 @@
+//! Runs one turn: its input, its syscalls, its limits, and the commit or rollback of its effects.
+
+pub mod crash_defense;
+pub mod guest_call;
+pub mod input;
+pub mod large_checkpoint;
+pub mod long_turn;
+pub mod syscalls;
+pub mod trigger;
+pub mod turn;
+pub mod turn_budget;

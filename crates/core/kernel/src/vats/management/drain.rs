@@ -1,0 +1,202 @@
+//! Lets a contract's tasks finish before an upgrade replaces their code.
+//!
+//! The vat keeps running its replies and timers, while new calls wait in its deferred inbox. After each turn, a trial
+//! `Export` turn, which is always undone, tells whether a task remains. See `journal/upgrade-drain.md`.
+
+use std::time::Duration;
+
+use kenvat_protocol::abi::is_task_id;
+use kenvat_protocol::message::{Message, MessageKind};
+use kenvat_protocol::state::StateError;
+use kenvat_protocol::{HashSet, Status, Timestamp, VatId};
+use serde::{Deserialize, Serialize};
+
+use crate::vats::execution::trigger::{Trigger, Turn};
+use crate::vats::scheduling::dispatch::Dispatcher;
+use crate::vats::state::vat::{InboxKind, Vat, is_system_contract};
+use crate::vats::{Refusal, Shared, VatContext, Vats};
+
+/// The most awaited calls that an error names.
+const MAX_NAMED_CALL_COUNT: usize = 5;
+
+/// What an upgrade does about the tasks of the old code.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DrainPolicy {
+    /// How long to wait for them. A new leader starts the wait again.
+    pub timeout_ms: u64,
+    /// Whether to drop those that remain after the timeout, instead of failing.
+    pub drops_tasks: bool,
+}
+
+impl DrainPolicy {
+    pub const MAX_TIMEOUT_MS: u64 = 3_600_000;
+    pub const DROP_AT_ONCE: Self = Self { timeout_ms: 0, drops_tasks: true };
+}
+
+impl Default for DrainPolicy {
+    fn default() -> Self {
+        Self { timeout_ms: 10_000, drops_tasks: false }
+    }
+}
+
+/// What a trial `Export` turn has shown.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TrialOutcome {
+    Idle,
+    Busy,
+    /// The code neither reported its tasks nor freed anything, so only its awaited calls can show a task.
+    Unreported,
+}
+
+/// The progress of this leader's wait.
+pub struct Drain {
+    policy: DrainPolicy,
+    deadline: Timestamp,
+    /// The vat's turn count when a trial last found a task.
+    busy_turn_count: Option<u64>,
+    /// The senders of the calls in the deferred inbox. `None` while that inbox is being emptied.
+    deferred_senders: Option<HashSet<VatId>>,
+    /// The awaited call that the last trial found. A scan from it passes few deleted keys.
+    awaited_call_id: u64,
+}
+
+impl Vat {
+    /// Returns whether the messages in the deferred inbox must keep waiting.
+    #[inline]
+    pub fn is_deferring(&self) -> bool {
+        self.record.is_suspended || self.drain.as_ref().is_some_and(|drain| drain.deferred_senders.is_some())
+    }
+
+    /// Returns whether the next `message` of a draining vat goes to the deferred inbox.
+    pub fn defers_message(&mut self, message: &Message) -> bool {
+        let Some(drain) = &mut self.drain else { return false };
+        let Some(senders) = &mut drain.deferred_senders else { return false };
+        // Tasks depend on the calls of escrows, ledgers and their own vat, as a seller does on its counteroffer.
+        let is_new_work = matches!(message.kind, MessageKind::Call { .. })
+            && !is_system_contract(message.sender)
+            && message.sender != self.id;
+        if is_new_work {
+            senders.insert(message.sender);
+        } else if senders.contains(&message.sender) {
+            // A reply must not overtake its sender's calls, so all deferred messages run.
+            drain.deferred_senders = None;
+        } else {
+            return false;
+        }
+        true
+    }
+}
+
+impl Shared {
+    pub fn begin_drain(&mut self, vat: &mut Vat, policy: DrainPolicy, now: Timestamp) {
+        if policy != DrainPolicy::DROP_AT_ONCE && !is_system_contract(vat.id) {
+            let deadline = now + Duration::from_millis(policy.timeout_ms);
+            self.drain_deadlines.insert((deadline, vat.id));
+            let drain = Drain { policy, deadline, busy_turn_count: None, deferred_senders: None, awaited_call_id: 0 };
+            vat.drain = Some(Box::new(drain));
+        }
+    }
+
+    pub fn end_drain(&mut self, vat: &mut Vat) {
+        if let Some(drain) = vat.drain.take() {
+            self.drain_deadlines.remove(&(drain.deadline, vat.id));
+        }
+    }
+}
+
+impl Vats {
+    /// Schedules the vats whose drains have timed out.
+    pub(in crate::vats) fn wake_draining_vats(&mut self, context: &mut VatContext) -> Result<(), StateError> {
+        while let Some(&(deadline, id)) = self.shared.drain_deadlines.first()
+            && deadline <= context.clock.now
+        {
+            self.shared.drain_deadlines.pop_first();
+            let (vat, shared) = self.load_vat(id, context)?;
+            shared.schedule_vat(vat);
+        }
+        Ok(())
+    }
+}
+
+impl Dispatcher<'_, '_> {
+    /// Returns whether the vat's upgrade lets it run an ordinary input.
+    pub fn is_waiting_for_tasks(&mut self) -> bool {
+        let is_stopped = self.is_stopped();
+        let Some(drain) = &mut self.vat.drain else { return false };
+        let deferred_inbox = &self.vat.inboxes[InboxKind::Deferred as usize];
+        if deferred_inbox.as_ref().is_none_or(|inbox| inbox.counters().message_count == 0) {
+            drain.deferred_senders.get_or_insert_default();
+        }
+        !is_stopped && drain.busy_turn_count == Some(self.vat.turn_count) && self.context.clock.now < drain.deadline
+    }
+
+    /// Runs a trial in the resident vat, or ends the drain if the last trial is current and the timeout has passed.
+    pub fn run_drain_step(&mut self) -> Result<Result<(), Refusal>, StateError> {
+        let drain = self.vat.drain.as_ref().expect("the vat is draining");
+        let policy = drain.policy;
+        if drain.busy_turn_count != Some(self.vat.turn_count) {
+            return self.run_turn(&Turn::new(Trigger::TrialExport)).map(Ok);
+        }
+        self.shared.end_drain(self.vat);
+        if policy.drops_tasks {
+            return Ok(Ok(()));
+        }
+        let waits = self.describe_waits()?;
+        let reason = format!(
+            "vat {} was not upgraded, because tasks are still in progress after drain_timeout_ms {}{waits}. Retry later or \
+             with a longer timeout, or pass drop_tasks (--drop-tasks) to discard them",
+            self.vat.id, policy.timeout_ms,
+        );
+        Ok(Err(Refusal::new(Status::LimitExceeded, reason)))
+    }
+
+    /// `result` is that of the turn, which fails even if the code does not.
+    pub fn finish_trial(&mut self, result: Result<(), String>) -> Result<(), StateError> {
+        let has_tasks = match self.context.runtime.effects.trial_outcome.take() {
+            Some(TrialOutcome::Idle) => false,
+            Some(TrialOutcome::Busy) => true,
+            Some(TrialOutcome::Unreported) => self.has_awaited_call()?,
+            None => return self.abort_transfer("export", 0, &result.err().unwrap_or_default()),
+        };
+        if has_tasks {
+            self.vat.drain.as_mut().expect("the vat is draining").busy_turn_count = Some(self.vat.turn_count);
+        } else {
+            self.shared.end_drain(self.vat);
+        }
+        Ok(())
+    }
+
+    fn has_awaited_call(&mut self) -> Result<bool, StateError> {
+        let last_found_id = self.vat.drain.as_ref().expect("the vat is draining").awaited_call_id;
+        for first_id in [last_found_id, 0] {
+            if let Some((call_id, _)) = self.shared.list_awaited_calls(self.vat, first_id, 1, self.context.state)?.pop()
+            {
+                self.vat.drain.as_mut().expect("the vat is draining").awaited_call_id = call_id;
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Lists what the tasks wait for, and who waits for them, with a semicolon before each item.
+    fn describe_waits(&mut self) -> Result<String, StateError> {
+        let calls = self.shared.list_awaited_calls(self.vat, 0, MAX_NAMED_CALL_COUNT + 1, self.context.state)?;
+        let mut items = Vec::from_iter(calls.iter().take(MAX_NAMED_CALL_COUNT).map(|(_, call)| {
+            format!("a call of {:?} to vat {} is unanswered", String::from_utf8_lossy(&call.method), call.target)
+        }));
+        items.extend((calls.len() > MAX_NAMED_CALL_COUNT).then(|| "further calls are unanswered".to_owned()));
+        let (time_us, instance) = (self.shared.clock.time_us(), self.vat.get_instance());
+        let timers = instance.timers.iter().flat_map(|timers| timers.iter_loaded());
+        let deadlines_us = timers.filter(|timer| is_task_id(timer.id)).map(|timer| timer.deadline_us);
+        let (timer_count, last_us) =
+            deadlines_us.fold((0, 0), |(count, last_us), next_us| (count + 1, next_us.max(last_us)));
+        if timer_count > 0 {
+            let remaining_ms = last_us.saturating_sub(time_us) / 1000;
+            items.push(format!("sleeps and timeouts: {timer_count}, of which the last ends in {remaining_ms} ms"));
+        }
+        if instance.clist.reply_count() > 0 {
+            items.push(format!("callers that wait for the vat: {}", instance.clist.reply_count()));
+        }
+        Ok(items.iter().flat_map(|item| ["; ", item]).collect())
+    }
+}

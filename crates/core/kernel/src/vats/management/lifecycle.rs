@@ -1,0 +1,391 @@
+//! Creates, describes, suspends and deletes vats.
+
+use bytes::Bytes;
+use kenvat_protocol::abi::{NO_UPGRADE_SECTION, ROOT_OBJECT};
+use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference, ReplyTarget};
+use kenvat_protocol::state::{StateError, StateKey};
+use kenvat_protocol::{AccountId, CodeHash, OverloadCause, Role, Status, VatId};
+use serde::Serialize;
+use smallvec::SmallVec;
+
+use super::reclamation::ALL_SECTIONS;
+use crate::flow_control::{Flow, create_overload_refusal};
+use crate::vats::execution::input::Input;
+use crate::vats::execution::trigger::{Trigger, Turn};
+use crate::vats::scheduling::dispatch::Dispatcher;
+use crate::vats::state::keys::{
+    LAST_VAT_INDEX_KEY, SECTION_FIRST_HEAP, TABLE_AWAITED_CALL, TABLE_DATA, TABLE_RECORD, TABLE_TIMER, VAT_COUNT_KEY,
+    decode_vat, get_vat_key,
+};
+use crate::vats::state::vat::{InboxKind, Vat, VatRecord, VatState, is_system_contract};
+use crate::vats::{Refusal, Shared, VatContext, Vats};
+
+/// A failover can lower a vat's count of unanswered calls by less than this. It never raises it, because no reply would
+/// release the excess.
+const MAX_UNSAVED_CALL_COUNT: i64 = 64;
+/// Tag 39 around index 0.
+const CBOR_FIRST_REFERENCE: &[u8] = &[0xd8, 39, 0];
+
+/// What a new vat runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum VatCode {
+    /// A module that is stored on the shard.
+    Contract(CodeHash),
+    Ledger,
+    /// The partition of a ledger with this id. It cannot be refused, so [`Vats::check_ledger_quotas`] must precede it.
+    Partition(VatId),
+}
+
+#[derive(Clone, Debug)]
+pub struct SpawnRequest {
+    pub code: VatCode,
+    /// The owner.
+    pub account: AccountId,
+    pub is_upgradable: bool,
+    /// The arguments of the `Start` turn.
+    pub payload: Bytes,
+    pub references: SmallVec<[Reference; 2]>,
+    /// Receives the root object, or the failure of the `Start` turn.
+    pub reply: Option<ReplyTarget>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct VatDescription {
+    pub account: AccountId,
+    pub code_hash: CodeHash,
+    /// Whether the owner can upgrade the vat. The operator can always upgrade a system contract.
+    pub is_upgradable: bool,
+    /// `starting`, `running`, `suspended` or `upgrading`.
+    pub state: &'static str,
+    pub heap_bytes: u64,
+    pub inbox_message_count: u64,
+}
+
+impl VatDescription {
+    fn from_vat(vat: &Vat) -> Self {
+        let VatRecord { account, code_hash, is_upgradable, heap_bytes, .. } = vat.record;
+        let state = match vat.record.state {
+            VatState::Starting => "starting",
+            _ if vat.record.is_suspended => "suspended",
+            _ if vat.upgrade.is_some() => "upgrading",
+            _ => "running",
+        };
+        let inbox_message_count = vat.get_message_count();
+        Self { account, code_hash, is_upgradable, state, heap_bytes, inbox_message_count }
+    }
+}
+
+pub fn create_deleted_refusal(vat: VatId) -> Refusal {
+    Refusal::new(Status::VatDeleted, format!("vat {vat} is deleted or was never created"))
+}
+
+pub fn create_suspended_refusal(vat: VatId) -> Refusal {
+    Refusal::new(Status::VatSuspended, format!("vat {vat} is suspended"))
+}
+
+impl Vats {
+    /// Creates a vat and queues its `Start` turn. If that fails, the vat is deleted again.
+    pub fn spawn(
+        &mut self,
+        request: SpawnRequest,
+        context: &mut VatContext,
+    ) -> Result<Result<VatId, Refusal>, StateError> {
+        let SpawnRequest { code, account, is_upgradable, payload, references, reply } = request;
+        let role = if matches!(code, VatCode::Contract(_)) { Role::Contract } else { Role::Ledger };
+        if !matches!(code, VatCode::Partition(_))
+            && let Err(refusal) = self.check_spawn_queue(account, role, context)?
+        {
+            return Ok(Err(refusal));
+        }
+        let shared = &mut self.shared;
+        let code_hash = match code {
+            VatCode::Ledger | VatCode::Partition(_) => {
+                shared.insert_module(context.runtime.ledger_code.clone(), context)?
+            }
+            VatCode::Contract(hash) => match shared.retain_module(hash, context)? {
+                Ok(()) => hash,
+                Err(refusal) => return Ok(Err(refusal)),
+            },
+        };
+        let id = if let VatCode::Partition(id) = code {
+            id
+        } else {
+            shared.last_vat_index += 1;
+            shared.overlay.put_record(LAST_VAT_INDEX_KEY, &shared.last_vat_index);
+            VatId::new(shared.shard, role, shared.last_vat_index)
+        };
+        shared.create_record(id, account, code_hash, is_upgradable && role == Role::Contract, context)?;
+
+        let target = ObjectReference::new(id, ROOT_OBJECT);
+        let kind = MessageKind::Call { target, method: Bytes::new(), reply, is_pre_admitted: false, is_urgent: false };
+        let sender = VatId::new(shared.shard, Role::Kernel, 0);
+        self.deliver(Message { sender, account, kind, references, payload }, context)?;
+        Ok(Ok(id))
+    }
+
+    fn check_spawn_queue(
+        &mut self,
+        account: AccountId,
+        role: Role,
+        context: &mut VatContext,
+    ) -> Result<Result<(), Refusal>, StateError> {
+        let flow = Flow { target: VatId::new(self.shared.shard, role, 0), account };
+        let is_exceeded = self.is_queue_quota_exceeded(flow, context.state)?;
+        Ok(if is_exceeded { Err(create_overload_refusal(OverloadCause::QueueQuota)) } else { Ok(()) })
+    }
+
+    /// Refuses a partitioned ledger of `account` if an ordinary one could not start on this shard.
+    pub fn check_ledger_quotas(
+        &mut self,
+        account: AccountId,
+        context: &mut VatContext,
+    ) -> Result<Result<(), Refusal>, StateError> {
+        self.shared.accounts.load_account(account, context.state)?;
+        if self.shared.accounts.get_unused_ledger_bytes(account) == 0 {
+            let reason = format!("account {account} has used up max_shard_ledger_bytes on shard {}", self.shared.shard);
+            return Ok(Err(Refusal::new(Status::QuotaExceeded, reason)));
+        }
+        self.check_spawn_queue(account, Role::Ledger, context)
+    }
+
+    /// Returns `None` unless `id` is an existing vat of this shard.
+    pub fn describe(&mut self, id: VatId, context: &mut VatContext) -> Result<Option<VatDescription>, StateError> {
+        let Ok((vat, _)) = self.find_vat(id, context)? else { return Ok(None) };
+        Ok(Some(VatDescription::from_vat(vat)))
+    }
+
+    /// Describes up to `limit` vats in the order of their indexes, from `start`, and loads none.
+    pub fn list_vats(
+        &self,
+        start: VatId,
+        limit: usize,
+        context: &mut VatContext,
+    ) -> Result<Vec<(VatId, VatDescription)>, StateError> {
+        let range = get_vat_key(TABLE_RECORD, start)..=*StateKey::get_prefix_range(TABLE_RECORD, &[]).end();
+        let records = self.shared.overlay.scan_records(context.state, range, limit)?;
+        Ok(Vec::from_iter(records.into_iter().map(|(key, record)| {
+            let stored_vat = Vat { id: decode_vat(self.shared.shard, key.parts[0]), record, ..Vat::default() };
+            (stored_vat.id, VatDescription::from_vat(self.table.get(&stored_vat.id).map_or(&stored_vat, |vat| vat)))
+        })))
+    }
+
+    /// Stops or resumes a contract. While it is suspended, calls that expect a reply fail with
+    /// [`Status::VatSuspended`], and its other messages and its timers wait.
+    pub fn set_suspended(
+        &mut self,
+        id: VatId,
+        is_suspended: bool,
+        context: &mut VatContext,
+    ) -> Result<Result<(), Refusal>, StateError> {
+        Ok(self.find_vat(id, context)?.and_then(|(vat, shared)| {
+            check_is_contract(id)?;
+            check_is_started(vat)?;
+            vat.record.is_suspended = is_suspended;
+            if !is_suspended {
+                shared.remove_crash_suspension(id);
+                context.runtime.options.crash_suspects.remove_vat(id, &vat.record);
+            }
+            shared.save_record(vat);
+            Ok(())
+        }))
+    }
+
+    /// Deletes a contract. Later slices answer its queued and unanswered calls with [`Status::VatDeleted`] and
+    /// remove its state.
+    pub fn delete(&mut self, id: VatId, context: &mut VatContext) -> Result<Result<(), Refusal>, StateError> {
+        match check_is_contract(id).and(self.find_vat(id, context)?) {
+            Ok((vat, shared)) => {
+                shared.refund_agent_offers(id);
+                shared.delete_vat(vat, context).map(Ok)
+            }
+            Err(refusal) => Ok(Err(refusal)),
+        }
+    }
+
+    /// Returns the entry of an existing vat, for an id that may come from an operator. The vat is scheduled, so that
+    /// it acts on a change and its entry is removed again.
+    pub(in crate::vats) fn find_vat(
+        &mut self,
+        id: VatId,
+        context: &mut VatContext,
+    ) -> Result<Result<(&mut Vat, &mut Shared), Refusal>, StateError> {
+        if self.shared.is_local_vat(id) {
+            let (vat, shared) = self.load_vat(id, context)?;
+            shared.schedule_vat(vat);
+            if vat.record.state != VatState::Deleted {
+                return Ok(Ok((vat, shared)));
+            }
+        }
+        Ok(Err(create_deleted_refusal(id)))
+    }
+}
+
+fn check_is_contract(vat: VatId) -> Result<(), Refusal> {
+    if is_system_contract(vat) {
+        let reason = format!("vat {vat} is a system contract, which cannot be suspended or deleted");
+        return Err(Refusal::new(Status::Forbidden, reason));
+    }
+    Ok(())
+}
+
+pub fn check_is_started(vat: &Vat) -> Result<(), Refusal> {
+    if vat.record.state == VatState::Starting {
+        return Err(create_overload_refusal(OverloadCause::VatBusy));
+    }
+    Ok(())
+}
+
+impl Shared {
+    /// Stores the record of a new vat, for which the caller has retained module `code_hash`.
+    fn create_record(
+        &mut self,
+        id: VatId,
+        account: AccountId,
+        code_hash: CodeHash,
+        is_upgradable: bool,
+        context: &mut VatContext,
+    ) -> Result<(), StateError> {
+        let record = VatRecord {
+            state: VatState::Starting,
+            is_upgradable,
+            account,
+            code_hash,
+            heap_section: SECTION_FIRST_HEAP,
+            last_heap_section: SECTION_FIRST_HEAP,
+            ..VatRecord::default()
+        };
+        self.overlay.put_record(get_vat_key(TABLE_RECORD, id), &record);
+        self.accounts.load_account(account, context.state)?;
+        self.update_vat_count(account, 1);
+        Ok(())
+    }
+
+    /// The escrow has no record. Its entry holds only its inbox.
+    pub fn read_record(&mut self, id: VatId, context: &mut VatContext) -> Result<VatRecord, StateError> {
+        Ok(self.overlay.read_record(context.state, get_vat_key(TABLE_RECORD, id))?.unwrap_or_default())
+    }
+
+    pub fn save_record(&mut self, vat: &Vat) {
+        self.overlay.put_record(get_vat_key(TABLE_RECORD, vat.id), &vat.record);
+    }
+
+    /// Deletes the record of `vat` now, and its other state in later slices.
+    pub fn delete_vat(&mut self, vat: &mut Vat, context: &mut VatContext) -> Result<(), StateError> {
+        for table in [TABLE_DATA, TABLE_TIMER].into_iter().chain(vat.record.is_upgradable.then_some(TABLE_AWAITED_CALL))
+        {
+            self.reclamation.add_range(table, vat.id, ALL_SECTIONS, &self.epochs, &mut self.overlay);
+        }
+        self.delete_record(vat, context)
+    }
+
+    fn delete_record(&mut self, vat: &mut Vat, context: &mut VatContext) -> Result<(), StateError> {
+        self.update_heap_size(vat, 0);
+        self.save_pending_call_count(vat, 0);
+        self.update_owed_reply_count(vat, 0);
+        self.update_vat_count(vat.record.account, -1);
+        self.remove_crash_suspension(vat.id);
+        self.overlay.delete(get_vat_key(TABLE_RECORD, vat.id));
+        self.wakeups.remove_vat(vat.id, &mut self.overlay);
+        vat.record.state = VatState::Deleted;
+        vat.record.is_suspended = false;
+        vat.has_due_timers = false;
+        self.mark_dirty(vat);
+        self.release_module(vat.record.code_hash, context)
+    }
+
+    fn update_vat_count(&mut self, account: AccountId, difference: i64) {
+        for count in [&mut self.vat_count, &mut self.accounts.modify_allocation(account).vat_count] {
+            *count = count.strict_add_signed(difference);
+        }
+        self.overlay.put_record(VAT_COUNT_KEY, &self.vat_count);
+    }
+
+    /// Sets the number of unanswered calls. A resident vat saves only a large change, which spares each swap four writes.
+    #[inline]
+    pub fn update_pending_call_count(&mut self, vat: &mut Vat, call_count: u64) {
+        let difference = call_count as i64 - vat.record.pending_call_count as i64;
+        if vat.instance.is_none() || difference >= MAX_UNSAVED_CALL_COUNT {
+            return self.save_pending_call_count(vat, call_count);
+        }
+        if difference < 0 {
+            self.save_pending_call_count(vat, call_count.saturating_sub(MAX_UNSAVED_CALL_COUNT as u64 / 2));
+        }
+        vat.unsaved_call_count = (call_count - vat.record.pending_call_count) as i16;
+    }
+
+    pub fn save_pending_call_count(&mut self, vat: &mut Vat, call_count: u64) {
+        vat.unsaved_call_count = 0;
+        if call_count == vat.record.pending_call_count {
+            return;
+        }
+        let usage = self.accounts.modify_allocation(vat.record.account);
+        usage.contract_call_count = usage.contract_call_count + call_count - vat.record.pending_call_count;
+        vat.record.pending_call_count = call_count;
+        self.save_record(vat);
+    }
+
+    /// Saves the record of `vat` with a new number of rights to reply.
+    pub fn update_owed_reply_count(&mut self, vat: &mut Vat, reply_count: u64) {
+        let usage = self.accounts.modify_allocation(vat.record.account);
+        usage.owed_reply_count += reply_count;
+        usage.owed_reply_count -= std::mem::replace(&mut vat.record.owed_reply_count, reply_count);
+        self.save_record(vat);
+    }
+
+    /// Saves the record of `vat` with a new heap size.
+    pub fn update_heap_size(&mut self, vat: &mut Vat, heap_bytes: u64) {
+        let usage = self.accounts.modify_allocation(vat.get_charged_account());
+        usage.heap_bytes = usage.heap_bytes + heap_bytes - vat.record.heap_bytes;
+        vat.record.heap_bytes = heap_bytes;
+        self.save_record(vat);
+    }
+}
+
+impl Dispatcher<'_, '_> {
+    /// Runs the `Start` turn. Returns false if the vat must wait.
+    pub fn start_vat(&mut self) -> Result<bool, StateError> {
+        if !self.ensure_resident()? {
+            return Ok(false);
+        }
+        let (message, source) = self.read_start_message()?;
+        if self.vat.record.is_upgradable
+            && self.vat.get_instance().heap.module().find_custom_section(NO_UPGRADE_SECTION).is_some()
+        {
+            let reason = "the vat cannot be upgradable, because its module does not export its state; \
+                          implement `Upgrade`, and use `export_contract!(Type: Upgrade)`";
+            return self
+                .finish_start(message, source, Err(Refusal::new(Status::InvalidArgument, reason)))
+                .map(|()| true);
+        }
+        self.run_turn(&Turn::new(Trigger::Start(message, source))).map(|()| true)
+    }
+
+    /// Returns the message that [`Vats::spawn`] queued, and its inbox. Nobody can send another before it has run.
+    pub fn read_start_message(&mut self) -> Result<(Message, Option<InboxKind>), StateError> {
+        let message = self.shared.find_next_message(self.vat, self.context.state)?;
+        message.ok_or_else(|| StateError(format!("starting vat {} has no message", self.vat.id)))
+    }
+
+    /// Answers the vat's creator, and deletes a vat that could not start.
+    pub fn finish_start(
+        &mut self,
+        message: Message,
+        source: Option<InboxKind>,
+        result: Result<(), Refusal>,
+    ) -> Result<(), StateError> {
+        self.shared.consume_message(self.vat, source, message.account);
+        if let Err(refusal) = result {
+            self.refuse_message(message, &refusal);
+            return self.shared.delete_record(self.vat, self.context);
+        }
+        self.vat.record.state = VatState::Started;
+        self.shared.save_record(self.vat);
+        if let Some(target) = Input::from_message(&message).reply {
+            let payload = Bytes::from_static(CBOR_FIRST_REFERENCE);
+            let mut reply = Message::new_reply(self.vat.id, message.account, target, Status::Ok, payload);
+            reply.references.push(Reference::Object(ObjectReference::new(self.vat.id, ROOT_OBJECT)));
+            self.sink.send(reply);
+        }
+        Ok(())
+    }
+}

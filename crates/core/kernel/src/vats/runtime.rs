@@ -1,0 +1,140 @@
+//! What the vats of all shards of one worker share.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kenvat_protocol::state::StateReader;
+use kenvat_protocol::{Clock, CodeHash};
+use kenvat_sandbox::{Engine, Executor};
+use rand::SeedableRng;
+use rand_chacha::ChaCha12Rng;
+
+use super::execution::crash_defense::{ActivityRecorder, CrashSuspects};
+use super::execution::syscalls::TurnEffects;
+use super::residency::eviction::MemoryBudget;
+use super::scheduling::job_queues::{JobLane, JobQueues};
+use super::scheduling::pacer::Pacer;
+use super::state::accounts::{Quotas, SYSTEM_ACCOUNT};
+
+/// The budgets of one worker's vats.
+#[derive(Clone, Debug)]
+pub struct VatOptions {
+    /// Above this much resident memory per worker, the least recently used vats are evicted.
+    pub memory_budget_bytes: usize,
+    /// What the worker's standbys hold at most, beside `memory_budget_bytes`.
+    pub standby_budget_bytes: usize,
+    /// Followers keep a copy of each resident vat of at least this size.
+    pub min_standby_vat_bytes: usize,
+    /// Above this much queued data per shard, new messages stay only on disk.
+    pub inbox_memory_bytes: u64,
+    /// [`Vats::run_turns`](super::Vats::run_turns) starts no further turn after this much fuel, unless many messages
+    /// have just been delivered.
+    pub slice_fuel: u64,
+    /// A contract's turn that needs more fuel than this is undone, and runs again as a job.
+    pub max_inline_fuel: u64,
+    /// A larger module is loaded by a job.
+    pub max_inline_module_bytes: usize,
+    /// The open offers that each shard's escrow keeps in memory. The others are on disk only.
+    pub max_resident_offer_count: usize,
+    /// The quotas of an account for which the operator has set none.
+    pub default_quotas: Quotas,
+    /// Returns the CPU time of the calling thread. With it, a contract whose instructions are slow, such as one that
+    /// always misses the cache, is scheduled by the time that it takes. It never changes the result of a turn. It is
+    /// unset by default to keep simulations reproducible, and a server sets it. See `journal/vat-scheduling.md`.
+    pub read_cpu_time: Option<fn() -> Duration>,
+    /// Is told what each thread runs for a third party. A server sets it, to find `crash_suspects` for its next start.
+    pub record_activity: Option<ActivityRecorder>,
+    pub crash_suspects: CrashSuspects,
+    /// Is told of each failed turn, such as a contract's panic. The test harness sets it.
+    pub report_failure: Option<fn(kenvat_protocol::VatId, &str)>,
+}
+
+impl Default for VatOptions {
+    fn default() -> Self {
+        Self {
+            memory_budget_bytes: 2 << 30,
+            standby_budget_bytes: 1 << 30,
+            min_standby_vat_bytes: 8 << 20,
+            inbox_memory_bytes: 8 << 20,
+            slice_fuel: 10_000_000,
+            max_inline_fuel: 500_000,
+            max_inline_module_bytes: 8 << 10,
+            max_resident_offer_count: kenvat_escrow::DEFAULT_RESIDENT_OFFER_COUNT,
+            default_quotas: Quotas::default(),
+            read_cpu_time: None,
+            record_activity: None,
+            crash_suspects: CrashSuspects::default(),
+            report_failure: None,
+        }
+    }
+}
+
+/// The code with which new ledgers start.
+#[derive(Clone, Debug)]
+pub struct SystemModules {
+    pub ledger: Bytes,
+}
+
+/// A module with its hash.
+#[derive(Clone)]
+pub(super) struct HashedCode {
+    pub hash: CodeHash,
+    pub code: Bytes,
+}
+
+impl HashedCode {
+    pub fn new(code: Bytes) -> Self {
+        Self { hash: CodeHash::from_code(&code), code }
+    }
+}
+
+/// One worker's executor and budgets. None of it is durable.
+pub struct VatRuntime {
+    pub(super) executor: Executor,
+    pub(super) options: VatOptions,
+    pub(super) ledger_code: HashedCode,
+    pub(super) rng: ChaCha12Rng,
+    pub(super) memory_budget: Arc<MemoryBudget>,
+    pub(super) standby_budget: Arc<MemoryBudget>,
+    pub(super) pacer: Pacer,
+    pub(crate) job_queues: JobQueues,
+    /// Empty between turns, and kept for its capacity.
+    pub(super) effects: TurnEffects,
+}
+
+impl VatRuntime {
+    /// `seed` must be secret and used for nothing else, because contracts draw random bytes from it.
+    pub fn new(engine: Engine, options: VatOptions, system_modules: SystemModules, seed: [u8; 32]) -> Self {
+        Self {
+            executor: Executor::new(engine),
+            ledger_code: HashedCode::new(system_modules.ledger),
+            rng: ChaCha12Rng::from_seed(seed),
+            memory_budget: Arc::new(MemoryBudget::new(options.memory_budget_bytes)),
+            standby_budget: Arc::new(MemoryBudget::new(options.standby_budget_bytes)),
+            pacer: Pacer::default(),
+            job_queues: JobQueues::default(),
+            effects: TurnEffects::default(),
+            options,
+        }
+    }
+
+    /// Frees `value` on another thread, because freeing thousands of vats takes tens of milliseconds.
+    pub fn drop_in_job(&self, value: impl Send + 'static) {
+        self.job_queues.push_job(JobLane::Long, SYSTEM_ACCOUNT, 0, move |_| drop(value));
+    }
+
+    /// Runs one job on the calling thread, for a driver without other threads. Returns false if there is none.
+    pub fn run_next_job(&mut self) -> bool {
+        let job = JobLane::ALL.into_iter().find_map(|lane| self.job_queues.poll_job(lane));
+        job.map(|job| job(&mut self.executor)).is_some()
+    }
+}
+
+/// The environment of one operation on a shard's vats.
+pub struct VatContext<'a> {
+    pub clock: Clock,
+    /// The committed state of that shard.
+    pub state: &'a mut dyn StateReader,
+    pub runtime: &'a mut VatRuntime,
+}

@@ -1,0 +1,336 @@
+//! Takes a vat's inputs one at a time, and decides what becomes of each: a turn, a refusal or a retry.
+
+use std::fmt::Display;
+use std::time::Duration;
+
+use kenvat_protocol::abi::ATTEST_METHOD;
+use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference, ReplyTarget};
+use kenvat_protocol::state::StateError;
+use kenvat_protocol::{CodeHash, Role, Status, Timestamp};
+use serde::Serialize;
+
+use crate::batch_limits::{INPUT_OVERHEAD_BYTES, MESSAGE_OVERHEAD_BYTES, SLICE_OUTPUT_BYTES};
+use crate::flow_control::{Flow, create_overload_refusal};
+use crate::vats::delivery::refusal::refuse_message;
+use crate::vats::execution::trigger::{Trigger, Turn};
+use crate::vats::execution::turn::TURN_OVERHEAD_FUEL;
+use crate::vats::management::lifecycle::{create_deleted_refusal, create_suspended_refusal};
+use crate::vats::residency::instance::Instance;
+use crate::vats::state::clist::get_content_bytes;
+use crate::vats::state::vat::{InboxKind, Vat, VatState, Wait, is_system_contract};
+use crate::vats::{MessageSink, Refusal, Shared, VatContext, Vats};
+
+/// A vat keeps running until it has used this much fuel, while its memory is in the cache.
+const QUANTUM_FUEL: u64 = 250_000;
+/// A slice grows with the messages delivered before it, up to [`MAX_SLICE_FACTOR`] times. Otherwise a busy worker would
+/// spend its time writing messages to inboxes, which costs more than running them.
+const DELIVERY_FUEL: u64 = 50_000;
+const MAX_SLICE_FACTOR: u64 = 8;
+
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// The most vats that one slice wakes for their timers.
+const SLICE_WAKEUP_COUNT: usize = 1024;
+
+impl Vats {
+    /// Runs due timers and queued messages for one slice of fuel. What `sink` receives belongs to the next batch, and
+    /// must not be revealed before that commits.
+    pub fn run_turns(&mut self, context: &mut VatContext, sink: &mut dyn MessageSink) -> Result<(), StateError> {
+        let now = context.clock.now;
+        let initial_load_count = self.shared.counters.load_count;
+        let Shared { system_load, accounts, .. } = &mut self.shared;
+        system_load.update_rates(now, |account, rate| accounts.exceeds_fuel_rate(account, rate));
+        self.wake_vats(context)?;
+        self.wake_draining_vats(context)?;
+        if now >= self.shared.next_retry {
+            self.retry_blocked_inputs(context)?;
+        }
+        self.resume_postponed_calls(sink);
+        let max_unwritten_bytes = self.estimate_unwritten_bytes() + SLICE_OUTPUT_BYTES;
+        self.apply_job_outcomes(context, sink)?;
+        self.run_validations(context, sink)?;
+        let base_fuel = context.runtime.options.slice_fuel;
+        let delivered_fuel = std::mem::take(&mut self.shared.delivered_count) * DELIVERY_FUEL;
+        let mut remaining_fuel = delivered_fuel.clamp(base_fuel, base_fuel.saturating_mul(MAX_SLICE_FACTOR));
+
+        while remaining_fuel > 0
+            && self.estimate_unwritten_bytes() < max_unwritten_bytes
+            && let Some((group, id)) = self.shared.scheduler.pop_vat(&context.runtime.pacer, now)
+        {
+            self.shared.scheduler.predict_next_vat(group).inspect(|&next_id| self.prefetch_turn(next_id));
+            let vat = self.table.get_mut(&id).expect("a scheduled vat is in the table");
+            vat.is_scheduled = false;
+            let mut dispatcher = Dispatcher { vat, shared: &mut self.shared, context, sink, fuel_used: 0 };
+            dispatcher.run_quantum()?;
+            let fuel_used = dispatcher.fuel_used;
+            remaining_fuel = remaining_fuel.saturating_sub(fuel_used);
+            self.shared.scheduler.charge_group(group, fuel_used);
+            self.shared.write_idle_vat(vat, &mut context.runtime.executor);
+            if vat.is_removable() {
+                self.table.remove(&id);
+            }
+        }
+        let Shared { reclamation, epochs, overlay, shard, .. } = &mut self.shared;
+        if reclamation.next_deadline(epochs) <= now {
+            reclamation.run_step(*shard, now, context.state, overlay, sink)?;
+        }
+        self.evict_vats(now, self.shared.counters.load_count - initial_load_count);
+        Ok(())
+    }
+
+    fn wake_vats(&mut self, context: &mut VatContext) -> Result<(), StateError> {
+        let time_us = self.get_time_us(context.clock);
+        for _ in 0..SLICE_WAKEUP_COUNT {
+            let Some(id) = self.shared.wakeups.pop_due_vat(time_us) else { break };
+            let (vat, shared) = self.load_vat(id, context)?;
+            vat.has_due_timers = true;
+            shared.schedule_vat(vat);
+        }
+        Ok(())
+    }
+
+    /// A flow recovers by an acknowledgment or by the silence of its receiver, and a slice follows both.
+    fn resume_postponed_calls(&mut self, sink: &dyn MessageSink) {
+        let postponed_calls = &mut self.shared.postponed_calls;
+        for flow in
+            Vec::from_iter(postponed_calls.extract_if(.., |flow| !sink.is_overdrawn(flow.account, Role::Escrow)))
+        {
+            if let Some(vat) = self.table.get_mut(&flow.target) {
+                vat.inboxes.iter_mut().flatten().for_each(|inbox| inbox.unblock_senders());
+                self.shared.schedule_vat(vat);
+            }
+        }
+    }
+
+    fn retry_blocked_inputs(&mut self, context: &mut VatContext) -> Result<(), StateError> {
+        self.shared.next_retry = Timestamp::MAX;
+        self.shared.orphaned_payouts.handle_retry();
+        for id in std::mem::take(&mut self.shared.retry_causes).into_keys() {
+            let (vat, shared) = self.load_vat(id, context)?;
+            vat.inboxes.iter_mut().flatten().for_each(|inbox| inbox.unblock_senders());
+            vat.instance.iter_mut().for_each(Instance::unblock_timers);
+            vat.wait.take_if(|wait| *wait == Wait::Retry);
+            vat.has_due_timers = shared.wakeups.contains_vat(id);
+            shared.schedule_vat(vat);
+        }
+        Ok(())
+    }
+}
+
+/// One vat while it runs.
+pub struct Dispatcher<'a, 'context> {
+    pub vat: &'a mut Vat,
+    pub shared: &'a mut Shared,
+    pub context: &'a mut VatContext<'context>,
+    pub sink: &'a mut dyn MessageSink,
+    /// The fuel of the turns so far, and an equivalent for the kernel's work.
+    pub fuel_used: u64,
+}
+
+/// The result of [`ATTEST_METHOD`].
+#[derive(Serialize)]
+struct Attestation {
+    role: &'static str,
+    code_hash: String,
+    is_upgradable: bool,
+}
+
+impl Dispatcher<'_, '_> {
+    fn run_quantum(&mut self) -> Result<(), StateError> {
+        if self.context.runtime.options.crash_suspects.contains_vat(self.vat.id, &self.vat.record, self.context.clock) {
+            self.stop_suspect()?;
+        }
+        if self.yield_memory() {
+            return Ok(());
+        }
+        loop {
+            let initial_fuel = self.fuel_used;
+            if !self.run_step()? {
+                return Ok(());
+            }
+            self.fuel_used = self.fuel_used.max(initial_fuel + TURN_OVERHEAD_FUEL);
+            self.shared.unwritten_bytes += INPUT_OVERHEAD_BYTES;
+            if self.fuel_used >= QUANTUM_FUEL {
+                self.shared.schedule_vat(self.vat);
+                return Ok(());
+            }
+        }
+    }
+
+    /// Handles one input. Returns false if there is none, in which case whatever provides one schedules the vat.
+    fn run_step(&mut self) -> Result<bool, StateError> {
+        // A load is finished even if its input is gone, because a partial instance cannot be evicted.
+        if self.vat.wait.is_some() || (self.vat.instance.is_some() && !self.ensure_resident()?) {
+            return Ok(false);
+        }
+        if self.vat.id.role() == Some(Role::Escrow) {
+            return self.run_conversion_step();
+        }
+        if self.vat.has_finished_turn() {
+            return self.continue_finished_turn().map(|()| true);
+        }
+        if self.vat.long_turn.is_some() {
+            if !self.is_stopped() {
+                return self.start_long_turn().map(|()| false);
+            }
+            self.vat.long_turn = None;
+        }
+        if self.vat.record.state == VatState::Starting {
+            return self.start_vat();
+        }
+        if self.vat.upgrade.is_some() && !self.is_waiting_for_tasks() {
+            return self.run_upgrade_step();
+        }
+        if !self.vat.has_due_timers || self.vat.record.is_suspended {
+            return self.run_next_message();
+        }
+        self.vat.is_timer_next ^= true;
+        if self.vat.is_timer_next {
+            return Ok(self.run_next_timer()? || self.run_next_message()?);
+        }
+        Ok(self.run_next_message()? || self.run_next_timer()?)
+    }
+
+    fn run_next_timer(&mut self) -> Result<bool, StateError> {
+        if !self.ensure_resident()? {
+            return Ok(false);
+        }
+        let id = self.vat.id;
+        let timers = self.vat.get_instance().get_timers(id);
+        let Some((timer, account)) = timers.find_due_timer(self.shared.clock.time_us(), self.context.state)? else {
+            self.shared.wakeups.reset_deadline(id, timers, &mut self.shared.overlay);
+            self.vat.has_due_timers = false;
+            return Ok(false);
+        };
+        timers.update_timer(timer, None);
+        self.run_turn(&Turn::new(Trigger::Timer(timer, account)))?;
+        Ok(true)
+    }
+
+    fn run_next_message(&mut self) -> Result<bool, StateError> {
+        let Some((message, source)) = self.shared.find_next_message(self.vat, self.context.state)? else {
+            return Ok(false);
+        };
+        let account = message.account;
+        if self.is_postponed(&message) {
+            self.shared.block_message(self.vat, source, &message);
+            self.shared.postponed_calls.insert(Flow { target: self.vat.id, account });
+            return Ok(true);
+        }
+        // The message can be written again, to the c-list or to another inbox.
+        let content_bytes = get_content_bytes(&message);
+        self.shared.unwritten_bytes += content_bytes;
+        self.fuel_used += content_bytes;
+        if self.vat.defers_message(&message) {
+            self.shared.enqueue_message(self.vat, InboxKind::Deferred, &message);
+        } else if let Some(refusal) = self.find_refusal(&message) {
+            self.refuse_message(message, &refusal);
+        } else if matches!(&message.kind, MessageKind::Call { method, .. } if method == ATTEST_METHOD) {
+            send_attestation(message, self.vat.record.code_hash, self.vat.record.is_upgradable, self.sink);
+        } else if self.vat.record.is_suspended {
+            self.shared.enqueue_message(self.vat, InboxKind::Deferred, &message);
+        } else if self.ensure_resident()? {
+            return self.run_turn(&Turn::new(Trigger::Message(message, source))).map(|()| true);
+        } else {
+            self.shared.retain_message(self.vat, source, &message);
+            return Ok(false);
+        }
+        self.shared.consume_message(self.vat, source, account);
+        Ok(true)
+    }
+
+    /// A ledger's offers never wait on their way to an escrow, so the calls that make them do.
+    #[inline]
+    fn is_postponed(&self, message: &Message) -> bool {
+        self.vat.id.role() == Some(Role::Ledger)
+            && matches!(message.kind, MessageKind::Call { is_pre_admitted: false, .. })
+            && self.sink.is_overdrawn(message.account, Role::Escrow)
+    }
+
+    fn find_refusal(&mut self, message: &Message) -> Option<Refusal> {
+        if self.vat.record.state == VatState::Deleted {
+            return Some(create_deleted_refusal(self.vat.id));
+        }
+        let MessageKind::Call { target, method, reply, is_pre_admitted, .. } = &message.kind else { return None };
+        if let Err(refusal) = check_restriction(target, method, self.shared.clock.time_us()) {
+            return Some(refusal);
+        }
+        // Only a caller that hears of the refusal can repeat its message. The others wait until the vat resumes.
+        let reply = reply.filter(|_| !is_pre_admitted)?;
+        if self.vat.record.is_suspended {
+            return Some(create_suspended_refusal(self.vat.id));
+        }
+        let account = if is_system_contract(self.vat.id) { message.account } else { self.vat.record.account };
+        self.sink.admit_turn(message, account, reply).err().map(create_overload_refusal)
+    }
+
+    pub fn refuse_message(&mut self, message: Message, refusal: &Refusal) {
+        // A message can hold a thousand rights to reply, each of which gets the reason.
+        refuse_message(message, refusal, |reply| {
+            let size_bytes = MESSAGE_OVERHEAD_BYTES + reply.payload.len() as u64;
+            self.shared.unwritten_bytes += size_bytes;
+            self.fuel_used += size_bytes;
+            self.sink.send(reply);
+        });
+    }
+
+    /// Raises an alarm for the vat, and runs its blocked inputs again within [`RETRY_INTERVAL`].
+    pub fn schedule_retry(&mut self, cause: &dyn Display) {
+        self.shared.retry_causes.insert(self.vat.id, cause.to_string());
+        self.shared.next_retry = self.shared.next_retry.min(self.context.clock.now + RETRY_INTERVAL);
+    }
+
+    /// Like [`Self::schedule_retry`], for a cause that blocks all of the vat's inputs.
+    pub fn wait_for_retry(&mut self, cause: &dyn Display) {
+        self.vat.wait = Some(Wait::Retry);
+        self.schedule_retry(cause);
+    }
+}
+
+/// Answers a call of [`ATTEST_METHOD`].
+pub fn send_attestation(mut message: Message, code_hash: CodeHash, is_upgradable: bool, sink: &mut dyn MessageSink) {
+    let vat = message.receiver();
+    if let Some(target) = take_reply_target(&mut message) {
+        let role = match vat.role() {
+            Some(Role::Ledger) => "ledger",
+            Some(Role::Escrow) => "escrow",
+            _ => "contract",
+        };
+        let payload = minicbor_serde::to_vec(Attestation { role, code_hash: code_hash.to_string(), is_upgradable })
+            .expect("an attestation serializes into a Vec without errors");
+        sink.send(Message::new_reply(vat, message.account, target, Status::Ok, payload.into()));
+    }
+    for reference in &message.references {
+        if let Reference::Reply(target) = reference {
+            let text = format!("{ATTEST_METHOD} takes no references");
+            sink.send(Message::new_error_reply(vat, message.account, *target, Status::Abandoned, text));
+        }
+    }
+}
+
+#[inline]
+pub fn check_restriction(target: &ObjectReference, method: &[u8], time_us: u64) -> Result<(), Refusal> {
+    if target.permits(method, time_us) || method == ATTEST_METHOD.as_bytes() {
+        return Ok(());
+    }
+    Err(Refusal::new(Status::Forbidden, describe_restriction(target, method, time_us)))
+}
+
+fn take_reply_target(message: &mut Message) -> Option<ReplyTarget> {
+    match &mut message.kind {
+        MessageKind::Call { reply, .. } => reply.take(),
+        MessageKind::Reply { .. } => None,
+    }
+}
+
+/// Explains why `target` does not permit `method`.
+fn describe_restriction(target: &ObjectReference, method: &[u8], time_us: u64) -> String {
+    let restriction = target.restriction.clone().unwrap_or_default();
+    match restriction.expiry_us.filter(|&expiry_us| expiry_us <= time_us) {
+        Some(expiry_us) => format!("the reference expired at expiry_us {expiry_us}; the time is {time_us}"),
+        None => format!(
+            "the reference does not permit method {:?}; it permits {:?}",
+            String::from_utf8_lossy(method),
+            restriction.methods.as_deref().unwrap_or_default()
+        ),
+    }
+}

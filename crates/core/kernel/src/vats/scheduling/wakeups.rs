@@ -1,0 +1,80 @@
+//! When each vat must next check its timers.
+//!
+//! There is one entry per vat, so opening a shard costs the same however many timers are pending. An entry is a lower
+//! bound: a cancelled timer leaves it unchanged, and it is raised only when it has passed.
+
+use std::collections::BTreeSet;
+
+use kenvat_protocol::codec::decode_value;
+use kenvat_protocol::state::{StateError, StateKey, StateReader};
+use kenvat_protocol::{HashMap, ShardId, VatId};
+
+use crate::overlay::StateOverlay;
+use crate::vats::state::keys::{TABLE_WAKEUP, decode_vat, get_vat_key, scan_keys};
+use crate::vats::state::timers::Timers;
+
+#[derive(Default)]
+pub struct Wakeups {
+    deadlines_us: HashMap<VatId, u64>,
+    /// The entries that have not been reported as due.
+    queue: BTreeSet<(u64, VatId)>,
+}
+
+impl Wakeups {
+    pub fn open(shard: ShardId, state: &mut dyn StateReader) -> Result<Self, StateError> {
+        let mut wakeups = Self::default();
+        scan_keys(state, StateKey::get_prefix_range(TABLE_WAKEUP, &[]), usize::MAX, |key, value| {
+            wakeups.insert_deadline(decode_vat(shard, key.parts[0]), decode_value(value)?);
+            Ok(())
+        })?;
+        Ok(wakeups)
+    }
+
+    fn insert_deadline(&mut self, vat: VatId, deadline_us: u64) {
+        if let Some(previous_us) = self.deadlines_us.insert(vat, deadline_us) {
+            self.queue.remove(&(previous_us, vat));
+        }
+        self.queue.insert((deadline_us, vat));
+    }
+
+    /// Returns false if `vat` certainly has no stored timers.
+    pub fn contains_vat(&self, vat: VatId) -> bool {
+        self.deadlines_us.contains_key(&vat)
+    }
+
+    pub fn get_next_deadline_us(&self) -> Option<u64> {
+        self.queue.first().map(|entry| entry.0)
+    }
+
+    /// Returns a vat that must run its due timers and then call [`Self::reset_deadline`].
+    pub fn pop_due_vat(&mut self, time_us: u64) -> Option<VatId> {
+        self.get_next_deadline_us().filter(|&deadline_us| deadline_us <= time_us)?;
+        self.queue.pop_first().map(|entry| entry.1)
+    }
+
+    /// Must be called in every batch that sets a timer of `vat`.
+    pub fn lower_deadline(&mut self, vat: VatId, timers: &Timers, overlay: &mut StateOverlay) {
+        let current_us = self.deadlines_us.get(&vat);
+        let is_earlier = |deadline_us| current_us.is_none_or(|&current_us| deadline_us < current_us);
+        if timers.get_next_deadline_us().is_some_and(is_earlier) {
+            self.reset_deadline(vat, timers, overlay);
+        }
+    }
+
+    pub fn reset_deadline(&mut self, vat: VatId, timers: &Timers, overlay: &mut StateOverlay) {
+        let deadline_us = timers.get_next_deadline_us();
+        // The next leader knows nothing of blocked timers, so it must find them due.
+        let Some(stored_us) = timers.has_blocked_timers().then_some(0).or(deadline_us) else {
+            return self.remove_vat(vat, overlay);
+        };
+        self.insert_deadline(vat, deadline_us.unwrap_or(u64::MAX));
+        overlay.put_record(get_vat_key(TABLE_WAKEUP, vat), &stored_us);
+    }
+
+    pub fn remove_vat(&mut self, vat: VatId, overlay: &mut StateOverlay) {
+        if let Some(deadline_us) = self.deadlines_us.remove(&vat) {
+            self.queue.remove(&(deadline_us, vat));
+            overlay.delete(get_vat_key(TABLE_WAKEUP, vat));
+        }
+    }
+}

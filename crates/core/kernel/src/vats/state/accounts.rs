@@ -1,0 +1,283 @@
+//! Each account's quotas and usage on one shard.
+
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use kenvat_protocol::codec::{decode_value, encode_value};
+use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
+use kenvat_protocol::{AccountId, HashMap, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use super::keys::{GRANTED_BYTES_KEY, TABLE_ACCOUNT};
+use crate::storage_allowance::{StorageAllowance, get_granted_bytes};
+
+/// Owns the escrows, and is charged for the memory of all system contracts. No real account has this id.
+pub const SYSTEM_ACCOUNT: AccountId = AccountId(0);
+/// A change of only the counters of turns is written this much later, so a failover can lose their latest increments.
+const COUNTER_WRITE_DELAY: Duration = Duration::from_secs(10);
+/// The most accounts that one batch writes for their counters.
+const MAX_COUNTER_WRITE_COUNT: usize = 1024;
+
+/// The limits of one account.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quotas {
+    pub max_turn_fuel: u64,
+    /// The account's share of one worker while another account also uses it. Long turns count more than their fuel.
+    pub fuel_per_second: u64,
+    /// The heap bytes that one turn can write.
+    pub max_turn_written_bytes: u64,
+    /// The heap size of one vat.
+    pub max_heap_bytes: u64,
+    /// The heap size of all of the account's contracts on one shard.
+    pub max_shard_heap_bytes: u64,
+    /// How much the turns that the account causes can grow the heaps of the ledgers on one shard.
+    pub max_shard_ledger_bytes: u64,
+    /// The c-list size of one vat.
+    pub max_references: u64,
+    /// The pending timers of one vat.
+    pub max_timers: u64,
+    /// The vats of the account in the whole cluster.
+    pub max_vats: u64,
+    /// The messages that wait for the account's contracts on one shard, and the calls of the account that wait for any
+    /// contracts there, and for any ledgers.
+    pub max_queued_messages: u64,
+    /// The unanswered calls of the account's sessions on one shard, and of one contract. Its contracts share twice that.
+    pub max_pending_calls: u64,
+    /// The unconfirmed events of the account's sessions on one shard, and separately their references.
+    pub max_session_event_bytes: u64,
+    /// The account's purses in one ledger.
+    pub max_purses: u64,
+    /// The account's open offers in one ledger or one escrow.
+    pub max_open_offers: u64,
+}
+
+impl Default for Quotas {
+    fn default() -> Self {
+        Self {
+            max_turn_fuel: crate::vats::execution::turn_budget::DEFAULT_TURN_FUEL,
+            fuel_per_second: 1_000_000_000,
+            max_turn_written_bytes: 4 << 30,
+            max_heap_bytes: 256 << 20,
+            max_shard_heap_bytes: 32 << 30,
+            max_shard_ledger_bytes: 8 << 30,
+            max_references: 1_000_000,
+            max_timers: 100_000,
+            max_vats: 1_000_000,
+            max_queued_messages: 50_000,
+            max_pending_calls: 3_000_000,
+            max_session_event_bytes: 4 << 30,
+            max_purses: 5_000_000,
+            max_open_offers: 2_500_000,
+        }
+    }
+}
+
+/// What one account uses. Turns of system contracts count for the account that caused them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    pub vat_count: u64,
+    pub heap_bytes: u64,
+    /// It never decreases, because a ledger cannot be deleted and does not return memory.
+    pub ledger_bytes: u64,
+    pub queued_message_count: u64,
+    /// The replies in the inboxes of the account's contracts. Like `queued_message_count`, opening the shard counts it again.
+    pub queued_reply_bytes: u64,
+    /// The unanswered calls of the account's contracts. It omits small changes of each resident one.
+    pub contract_call_count: u64,
+    /// The calls that the account's contracts have not answered, rounded down for each.
+    pub owed_reply_count: u64,
+    pub session_count: u64,
+    /// This and the next two omit small changes of each session.
+    pub pending_call_count: u64,
+    pub session_event_bytes: u64,
+    pub session_slot_bytes: u64,
+    pub turn_count: u64,
+    pub fuel_used: u64,
+    pub written_bytes: u64,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Account {
+    /// `None` follows the default quotas.
+    quotas: Option<Box<Quotas>>,
+    usage: Usage,
+    /// The result of [`get_granted_bytes`] when the account was last written.
+    granted_bytes: u64,
+    #[serde(skip)]
+    is_dirty: bool,
+    #[serde(skip)]
+    has_unwritten_counters: bool,
+}
+
+/// A write-back cache that keeps every account it has read. Only the operator creates accounts, which bounds it.
+pub struct Accounts {
+    default_quotas: Quotas,
+    /// No loaded account has a lower `fuel_per_second`.
+    min_fuel_per_second: u64,
+    accounts: HashMap<AccountId, Account>,
+    dirty_accounts: Vec<AccountId>,
+    /// The accounts whose counters have changed, each after the time of the last batch before that.
+    counted_accounts: VecDeque<(Timestamp, AccountId)>,
+    last_batch_time: Timestamp,
+    pub allowance: StorageAllowance,
+    /// The sum of [`Account::granted_bytes`] over all accounts, loaded or not.
+    granted_bytes: u64,
+}
+
+pub fn get_account_key(account: AccountId) -> StateKey {
+    StateKey::new(TABLE_ACCOUNT, [account.0, 0, 0])
+}
+
+impl Accounts {
+    fn new(default_quotas: Quotas) -> Self {
+        let (accounts, dirty_accounts) = Default::default();
+        Self {
+            default_quotas,
+            min_fuel_per_second: default_quotas.fuel_per_second,
+            accounts,
+            dirty_accounts,
+            counted_accounts: VecDeque::new(),
+            last_batch_time: Timestamp::ZERO,
+            allowance: StorageAllowance::default(),
+            granted_bytes: 0,
+        }
+    }
+
+    pub fn open(default_quotas: Quotas, state: &mut dyn StateReader) -> Result<Self, StateError> {
+        let granted_bytes = state.read_value(GRANTED_BYTES_KEY)?.map_or(Ok(0), |value| decode_value(&value))?;
+        let mut accounts = Self { granted_bytes, ..Self::new(default_quotas) };
+        accounts.load_account(SYSTEM_ACCOUNT, state)?;
+        Ok(accounts)
+    }
+
+    pub fn granted_bytes(&self) -> u64 {
+        self.granted_bytes
+    }
+
+    /// Must precede every other use of `account`.
+    pub fn load_account(&mut self, account: AccountId, state: &mut dyn StateReader) -> Result<(), StateError> {
+        if let Entry::Vacant(entry) = self.accounts.entry(account) {
+            let stored = state.read_value(get_account_key(account))?.map(|value| decode_value(&value)).transpose()?;
+            let Account { usage, quotas, .. } = entry.insert(stored.unwrap_or_default());
+            self.min_fuel_per_second =
+                quotas.iter().map(|quotas| quotas.fuel_per_second).fold(self.min_fuel_per_second, u64::min);
+            (usage.queued_message_count, usage.queued_reply_bytes) = (0, 0);
+        }
+        Ok(())
+    }
+
+    /// Returns a copy that holds only `account`, for a job.
+    pub fn copy_account(&self, account: AccountId) -> Self {
+        let accounts = HashMap::from_iter([(account, self.accounts[&account].clone())]);
+        Self { accounts, allowance: self.allowance, ..Self::new(self.default_quotas) }
+    }
+
+    /// Returns the quotas as lowered by the storage allowance.
+    #[inline]
+    pub fn get_quotas(&self, account: AccountId) -> Quotas {
+        let Account { quotas, usage, .. } = &self.accounts[&account];
+        self.allowance.lower_quotas(quotas.as_deref().unwrap_or(&self.default_quotas), usage)
+    }
+
+    /// Returns the quotas that the operator has set. Only exceeding one of these is a contract's own fault.
+    #[inline]
+    pub fn get_configured_quotas(&self, account: AccountId) -> &Quotas {
+        self.accounts[&account].quotas.as_deref().unwrap_or(&self.default_quotas)
+    }
+
+    /// Returns the loaded accounts whose heaps, ledger growth or session events have reached the storage allowance.
+    pub fn list_exhausted_accounts(&self) -> BTreeMap<AccountId, Usage> {
+        let Some(bytes) = self.allowance.get_bytes() else { return BTreeMap::new() };
+        let usages = self.accounts.iter().map(|(&id, account)| (id, account.usage));
+        BTreeMap::from_iter(usages.filter(|(id, usage)| {
+            *id != SYSTEM_ACCOUNT && usage.heap_bytes.max(usage.ledger_bytes).max(usage.session_event_bytes) >= bytes
+        }))
+    }
+
+    /// Reads the account only if it has to. Most are far below their quota, and out of the cache.
+    pub fn exceeds_fuel_rate(&self, account: AccountId, fuel_per_second: u64) -> bool {
+        fuel_per_second > self.min_fuel_per_second && fuel_per_second > self.get_quotas(account).fuel_per_second
+    }
+
+    pub fn get_usage(&self, account: AccountId) -> &Usage {
+        &self.accounts[&account].usage
+    }
+
+    pub fn get_unused_ledger_bytes(&self, account: AccountId) -> u64 {
+        self.get_quotas(account).max_shard_ledger_bytes.saturating_sub(self.get_usage(account).ledger_bytes)
+    }
+
+    pub fn set_quotas(&mut self, account: AccountId, quotas: Quotas) {
+        if *self.accounts[&account].quotas.as_deref().unwrap_or(&self.default_quotas) != quotas {
+            self.modify_account(account).quotas = Some(Box::new(quotas));
+            self.min_fuel_per_second = self.min_fuel_per_second.min(quotas.fuel_per_second);
+        }
+    }
+
+    /// Returns the usage for a change that goes into the next batch.
+    pub fn modify_allocation(&mut self, account: AccountId) -> &mut Usage {
+        &mut self.modify_account(account).usage
+    }
+
+    /// Returns the usage for a change that need not be written at once.
+    #[inline]
+    pub fn modify_counters(&mut self, id: AccountId) -> &mut Usage {
+        let account = self.accounts.get_mut(&id).expect("the account is loaded");
+        if !std::mem::replace(&mut account.has_unwritten_counters, true) {
+            self.counted_accounts.push_back((self.last_batch_time, id));
+        }
+        &mut account.usage
+    }
+
+    /// Changes `queued_message_count`, which need not be written because opening the shard counts it again.
+    pub fn update_queued_count(&mut self, account: AccountId, difference: i64) {
+        let count = &mut self.accounts.get_mut(&account).expect("the account is loaded").usage.queued_message_count;
+        *count = count.strict_add_signed(difference);
+    }
+
+    pub fn update_queued_reply_bytes(&mut self, account: AccountId, difference: i64) {
+        let bytes = &mut self.accounts.get_mut(&account).expect("the account is loaded").usage.queued_reply_bytes;
+        *bytes = bytes.strict_add_signed(difference);
+    }
+
+    fn modify_account(&mut self, id: AccountId) -> &mut Account {
+        let account = self.accounts.get_mut(&id).expect("the account is loaded");
+        if !std::mem::replace(&mut account.is_dirty, true) {
+            self.dirty_accounts.push(id);
+        }
+        account
+    }
+
+    pub fn has_changes(&self) -> bool {
+        !self.dirty_accounts.is_empty()
+    }
+
+    pub fn write_changes(&mut self, batch: &mut WriteBatch, now: Timestamp) {
+        self.last_batch_time = now;
+        for _ in 0..MAX_COUNTER_WRITE_COUNT {
+            let Some((_, id)) = self.counted_accounts.pop_front_if(|(time, _)| *time + COUNTER_WRITE_DELAY <= now)
+            else {
+                break;
+            };
+            self.modify_account(id).has_unwritten_counters = false;
+        }
+        let previous_granted_bytes = self.granted_bytes;
+        for id in self.dirty_accounts.drain(..) {
+            let account = self.accounts.get_mut(&id).expect("a dirty account is loaded");
+            account.is_dirty = false;
+            // The ledgers' heaps are counted for the accounts that grew them.
+            let granted_bytes = if id == SYSTEM_ACCOUNT { 0 } else { get_granted_bytes(&account.usage) };
+            self.granted_bytes += granted_bytes;
+            self.granted_bytes -= std::mem::replace(&mut account.granted_bytes, granted_bytes);
+            if account.quotas.is_none() && account.usage == Usage::default() {
+                batch.delete(get_account_key(id));
+            } else {
+                batch.put(get_account_key(id), &encode_value(account));
+            }
+        }
+        if self.granted_bytes != previous_granted_bytes {
+            batch.put(GRANTED_BYTES_KEY, &encode_value(&self.granted_bytes));
+        }
+    }
+}

@@ -1,0 +1,10 @@
+//! What a shard stores about each vat and account, and the keys under which it does.
+
+pub mod accounts;
+pub mod clist;
+pub mod clock;
+pub mod epochs;
+pub mod keys;
+pub mod logs;
+pub mod timers;
+pub mod vat;

@@ -1,0 +1,132 @@
+//! What operators see of a shard's vats.
+
+mod load_tracker;
+
+use std::cmp::Reverse;
+
+use kenvat_protocol::problem::{Alarm, ProblemKind};
+use kenvat_protocol::status::{RecentLoad, ShardStatus, VatActivity, add_metric};
+use kenvat_protocol::{AccountId, Role, Timestamp, VatId};
+
+use self::load_tracker::LoadTracker;
+use super::Vats;
+use super::state::vat::{InboxKind, Vat};
+
+const HOTTEST_VAT_COUNT: usize = 8;
+const MAX_ALARM_COUNT: usize = 16;
+
+/// Totals since the shard was opened.
+#[derive(Default)]
+pub struct Counters {
+    turn_count: u64,
+    fuel_used: u64,
+    pub failed_turn_count: u64,
+    pub long_turn_count: u64,
+    pub load_count: u64,
+    pub eviction_count: u64,
+    /// What the leader took over from its standby.
+    pub adopted_vat_count: u64,
+    pub adopted_bytes: u64,
+    /// Maintained turn by turn, so that a status request scans no table.
+    hottest_vats: Vec<VatActivity>,
+    /// A vat with no more turns than this is not among `hottest_vats`.
+    hottest_threshold: u64,
+    vat_load: LoadTracker<(VatId, AccountId)>,
+    account_load: LoadTracker<AccountId>,
+}
+
+impl Counters {
+    pub fn record_turn(&mut self, vat: &Vat, account: AccountId, fuel_used: u64, now: Timestamp) {
+        self.vat_load.record_turn((vat.id, vat.record.account), fuel_used, now);
+        self.account_load.record_turn(account, fuel_used, now);
+        self.turn_count += 1;
+        self.fuel_used += fuel_used;
+        if vat.turn_count <= self.hottest_threshold {
+            return;
+        }
+        if let Some(activity) = self.hottest_vats.iter_mut().find(|activity| activity.vat == vat.id) {
+            activity.turn_count += 1;
+            return;
+        }
+        let (account, turn_count) = (vat.record.account, vat.turn_count);
+        self.hottest_vats.push(VatActivity { vat: vat.id, account, turn_count, inbox_message_count: 0 });
+        if self.hottest_vats.len() > HOTTEST_VAT_COUNT {
+            sort_by_activity(&mut self.hottest_vats);
+            self.hottest_vats.truncate(HOTTEST_VAT_COUNT);
+            self.hottest_threshold = self.hottest_vats[HOTTEST_VAT_COUNT - 1].turn_count;
+        }
+    }
+}
+
+fn sort_by_activity(vats: &mut [VatActivity]) {
+    vats.sort_by_key(|activity| Reverse(activity.turn_count));
+}
+
+impl Vats {
+    pub fn get_used_fuel(&self) -> u64 {
+        self.shared.counters.fuel_used
+    }
+
+    pub fn get_recent_load(&self, now: Timestamp) -> RecentLoad {
+        let Counters { vat_load, account_load, .. } = &self.shared.counters;
+        RecentLoad { vats: vat_load.list_busiest_keys(now), accounts: account_load.list_busiest_keys(now) }
+    }
+
+    /// Adds the vats' metrics, alarms and hottest vats to `status`.
+    pub fn collect_status(&self, status: &mut ShardStatus) {
+        let (shared, counters) = (&self.shared, &self.shared.counters);
+        for (name, value) in [
+            ("turns_total", counters.turn_count),
+            ("failed_turns_total", counters.failed_turn_count),
+            ("long_turns_total", counters.long_turn_count),
+            ("fuel_total", counters.fuel_used),
+            ("vat_loads_total", counters.load_count),
+            ("vat_evictions_total", counters.eviction_count),
+            ("adopted_vats_total", counters.adopted_vat_count),
+            ("adopted_vat_bytes_total", counters.adopted_bytes),
+            ("vats", shared.vat_count),
+            ("resident_vats", shared.resident_set.get_vat_count() as u64),
+            ("resident_vat_bytes", shared.resident_set.resident_bytes() as u64),
+            ("granted_disk_bytes", shared.accounts.granted_bytes()),
+            ("blocked_vats", shared.retry_causes.len() as u64),
+            ("inbox_messages", self.get_backlog()),
+            ("deferred_messages", shared.inbox_message_counts[InboxKind::Deferred as usize]),
+            ("inbox_memory_bytes", shared.inbox_memory_bytes),
+            ("reclamation_jobs", shared.reclamation.get_job_count() as u64),
+        ] {
+            add_metric(&mut status.metrics, name, value);
+        }
+        status.time_us = shared.clock.time_us();
+        status.hottest_vats.extend(
+            counters
+                .hottest_vats
+                .iter()
+                .map(|activity| VatActivity { inbox_message_count: self.get_inbox_length(activity.vat), ..*activity }),
+        );
+        sort_by_activity(&mut status.hottest_vats);
+        let exhausted_accounts = shared.accounts.list_exhausted_accounts();
+        status.alarms.extend(exhausted_accounts.iter().take(MAX_ALARM_COUNT).map(|(account, usage)| {
+            let cause = format!(
+                "a disk is nearly full, and it has heap_bytes {}, ledger_bytes {} and session_event_bytes {}",
+                usage.heap_bytes, usage.ledger_bytes, usage.session_event_bytes
+            );
+            let summary = format!("Account {account} cannot grow on shard {}", shared.shard);
+            Alarm::new(ProblemKind::AccountCannotGrow, summary, cause, "delete data or add space")
+        }));
+        if let Some(bytes) = shared.accounts.allowance.get_bytes() {
+            add_metric(&mut status.metrics, "storage_allowance_bytes", bytes);
+        }
+        shared.orphaned_payouts.collect_status(status);
+        shared.escrow.collect_status(status);
+        status.alarms.extend(shared.crash_suspensions.list_alarms().take(MAX_ALARM_COUNT));
+        status.alarms.extend(shared.retry_causes.iter().take(MAX_ALARM_COUNT).map(|(vat, cause)| {
+            let (kind, name) = match vat.role() {
+                Some(Role::Ledger) => (ProblemKind::BlockedLedger, "Ledger"),
+                _ => (ProblemKind::BlockedVat, "Vat"),
+            };
+            let cause = format!("it cannot run an input, which is kept and retried every second: {cause}");
+            let remedy = "remove that cause; the vat then continues by itself";
+            Alarm::new(kind, format!("{name} {vat} is blocked"), cause, remedy)
+        }));
+    }
+}

@@ -1,0 +1,31 @@
+//! The Rust client for kenvat clusters.
+//!
+//! A [`Client`] holds the connections, a [`Session`] numbers its calls so that each runs exactly once, and a
+//! [`Reference`] names an object that a session may call. [`sans_io`] has the same logic without sockets or clocks.
+
+pub mod audit;
+mod driver;
+mod error;
+pub mod json;
+pub mod load;
+pub mod names;
+pub mod objects;
+mod operator;
+mod private_file;
+mod profile;
+pub mod sans_io;
+mod typed;
+
+pub use driver::{Arguments, Client, ClientOptions, PendingReply, Reference, Reply, SavedSession, Session};
+pub use error::ClientError;
+pub use kenvat_interface as interface;
+pub use kenvat_protocol::{self as protocol, OverloadCause, Status, Token};
+pub use operator::Operator;
+pub use private_file::write_private_file;
+pub use profile::{Profile, ProfileError};
+pub use typed::OwnObject;
+
+/// Compiles the examples of the manual.
+#[cfg(doctest)]
+#[doc = include_str!("../../../../docs/rust-client.md")]
+struct ManualExamples;
