@@ -9,6 +9,7 @@ pub mod drain;
 pub mod fair_queue;
 pub mod ids;
 pub mod message;
+pub mod metrics;
 pub mod operator;
 pub mod patch;
 pub mod problem;

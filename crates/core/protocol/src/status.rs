@@ -1,19 +1,16 @@
 //! What a worker reports to operators. Status commands, metrics and the console all derive from it.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use crate::metrics::{Metric, Metrics};
 use crate::problem::Alarm;
 use crate::{AccountId, ShardId, VatId, WorkerId};
 
-/// Measurements by Prometheus name, without a prefix. A name that ends in `_total` is a counter, any other a gauge.
-pub type Metrics = BTreeMap<String, u64>;
-
 /// Adds `value` to the metric `name`.
 pub fn add_metric(metrics: &mut Metrics, name: &str, value: u64) {
-    *metrics.entry(name.to_owned()).or_default() += value;
+    metrics.add_by_name(name, value);
 }
 
 /// Counts durations in buckets whose bounds double.

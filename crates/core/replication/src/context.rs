@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 
 use kenvat_protocol::replica_storage::ReplicaStorage;
-use kenvat_protocol::status::{Metrics, add_metric};
+use kenvat_protocol::status::{Metric, Metrics};
 use kenvat_protocol::{ShardId, Timestamp, WorkerId};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -114,7 +114,7 @@ impl Context<'_> {
 }
 
 macro_rules! define_counters {
-    ($($name:ident),*) => {
+    ($($name:ident: $metric:ident,)*) => {
         #[derive(Default)]
         pub struct Counters {
             $(pub $name: u64,)*
@@ -122,27 +122,27 @@ macro_rules! define_counters {
 
         impl Counters {
             pub fn collect_metrics(&self, metrics: &mut Metrics) {
-                $(add_metric(metrics, concat!("replication_", stringify!($name), "_total"), self.$name);)*
+                $(metrics.add(Metric::$metric, self.$name);)*
             }
         }
     };
 }
 
-define_counters!(
-    proposed_batches,
-    proposed_bytes,
-    applied_entries,
-    sent_messages,
-    sent_bytes,
-    malformed_messages,
-    catch_up_bytes,
-    campaigns,
-    elections_won,
-    handovers,
-    membership_changes,
-    demotions,
-    rejoins,
-    repairs,
-    takeovers,
-    installed_snapshots
-);
+define_counters! {
+    proposed_batches: ReplicationProposedBatchesTotal,
+    proposed_bytes: ReplicationProposedBytesTotal,
+    applied_entries: ReplicationAppliedEntriesTotal,
+    sent_messages: ReplicationSentMessagesTotal,
+    sent_bytes: ReplicationSentBytesTotal,
+    malformed_messages: ReplicationMalformedMessagesTotal,
+    catch_up_bytes: ReplicationCatchUpBytesTotal,
+    campaigns: ReplicationCampaignsTotal,
+    elections_won: ReplicationElectionsWonTotal,
+    handovers: ReplicationHandoversTotal,
+    membership_changes: ReplicationMembershipChangesTotal,
+    demotions: ReplicationDemotionsTotal,
+    rejoins: ReplicationRejoinsTotal,
+    repairs: ReplicationRepairsTotal,
+    takeovers: ReplicationTakeoversTotal,
+    installed_snapshots: ReplicationInstalledSnapshotsTotal,
+}

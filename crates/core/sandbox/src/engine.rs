@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::process::Command;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use kenvat_protocol::status::{Metrics, add_metric};
+use kenvat_protocol::status::{Metric, Metrics};
 use kenvat_protocol::{AccountId, CodeHash};
 
 use crate::compile_queue::{CompileLane, CompileQueue};
@@ -122,11 +122,11 @@ impl Engine {
     /// Adds the metrics of the whole process.
     pub fn collect_metrics(&self, metrics: &mut Metrics) {
         let cache = self.lock_cache();
-        add_metric(metrics, "sandbox_modules", cache.modules.len() as u64);
-        add_metric(metrics, "sandbox_compiled_modules", cache.compiled_count as u64);
-        add_metric(metrics, "sandbox_queued_compilations", cache.compile_queue.get_queued_count() as u64);
-        add_metric(metrics, "sandbox_failed_compilations_total", cache.compile_failure_count);
-        add_metric(metrics, "sandbox_mappings", get_mapping_count() as u64);
+        metrics.add(Metric::SandboxModules, cache.modules.len() as u64);
+        metrics.add(Metric::SandboxCompiledModules, cache.compiled_count as u64);
+        metrics.add(Metric::SandboxQueuedCompilations, cache.compile_queue.get_queued_count() as u64);
+        metrics.add(Metric::SandboxFailedCompilationsTotal, cache.compile_failure_count);
+        metrics.add(Metric::SandboxMappings, get_mapping_count() as u64);
     }
 
     pub(crate) fn record_interpreted_fuel(&self, module: &Module, account: AccountId, fuel: u64) {

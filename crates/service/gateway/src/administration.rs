@@ -12,7 +12,7 @@ use kenvat_client::names::find_names;
 use kenvat_client::objects::Administration;
 use kenvat_client::{Operator, Token};
 use kenvat_protocol::ShardId;
-use kenvat_protocol::status::{ShardStatus, WorkerStatus};
+use kenvat_protocol::status::{Metric, ShardStatus, WorkerStatus};
 use kenvat_server::health::ClusterHealth;
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
@@ -28,8 +28,14 @@ const AUDIT_PAGE_LEDGER_COUNT: usize = 50;
 const RANKED_ROW_COUNT: usize = 10;
 const MAX_NAME_COUNT: usize = 100;
 /// The console polls every shard of the cluster, so it gets only what it shows. `/metrics` has the rest.
-const SHARD_METRIC_NAMES: [&str; 6] =
-    ["turns_total", "failed_turns_total", "overloaded_calls_total", "vats", "inbox_messages", "outbox_messages"];
+const SHARD_METRICS: [Metric; 6] = [
+    Metric::TurnsTotal,
+    Metric::FailedTurnsTotal,
+    Metric::OverloadedCallsTotal,
+    Metric::Vats,
+    Metric::InboxMessages,
+    Metric::OutboxMessages,
+];
 
 /// A token that the cluster has just accepted as the administrator's.
 pub struct Administrator(pub Operator);
@@ -177,14 +183,14 @@ fn summarize_worker(status: &WorkerStatus) -> Value {
     json!({
         "node": status.worker.node(),
         "incarnation": status.incarnation.to_string(),
-        "process_cpu_microseconds_total": status.metrics.get("process_cpu_microseconds_total").unwrap_or(&0),
+        "process_cpu_microseconds_total": status.metrics.get_value(Metric::ProcessCpuMicrosecondsTotal),
         "commit_latency_counts": status.commit_latency.bucket_counts,
         "shards": Value::from_iter(status.shards.iter().map(summarize_shard)),
     })
 }
 
 fn summarize_shard(status: &ShardStatus) -> Value {
-    let metrics = SHARD_METRIC_NAMES.map(|name| (name.to_owned(), json!(status.metrics.get(name).unwrap_or(&0))));
+    let metrics = SHARD_METRICS.map(|metric| (metric.name().to_owned(), json!(status.metrics.get_value(metric))));
     let hottest_vats = status.hottest_vats.iter().map(|activity| {
         json!({
             "vat": convert_integer(activity.vat.0),

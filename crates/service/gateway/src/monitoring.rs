@@ -9,7 +9,7 @@ use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::IntoResponse;
 use bytes::Bytes;
 use kenvat_protocol::problem::ProblemKind;
-use kenvat_protocol::status::{LatencyHistogram, ReplicaRole, WorkerStatus};
+use kenvat_protocol::status::{LatencyHistogram, Metric, ReplicaRole, WorkerStatus};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
@@ -125,11 +125,11 @@ impl Samples {
         for (kind, count) in alarm_counts {
             self.add_sample("alarms_by_kind", &[&labels[..], &[("kind", kind.to_string())]].concat(), count);
         }
-        for (name, value) in status.metrics {
+        for (name, &value) in status.metrics.iter() {
             // Every worker reports the figures of the process, which a sum must count once.
             if !name.starts_with("process_") {
                 self.add_sample(name, &labels, value);
-            } else if !self.families.contains_key(&name) {
+            } else if !self.families.contains_key(name) {
                 self.add_sample(name, &labels[..1], value);
             }
         }
@@ -145,10 +145,7 @@ impl Samples {
         }
         for shard in status.shards {
             let labels = create_shard_labels(shard.shard.0);
-            shard
-                .metrics
-                .into_iter()
-                .for_each(|(name, value)| self.add_sample(format!("shard_{name}"), &labels, value));
+            shard.metrics.iter().for_each(|(name, &value)| self.add_sample(format!("shard_{name}"), &labels, value));
         }
         self.commit_latencies.push((labels, status.commit_latency));
     }
@@ -157,10 +154,12 @@ impl Samples {
 impl Collector for Samples {
     fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
         for (name, samples) in &self.families {
+            let metric = Metric::from_name(name.strip_prefix("shard_").unwrap_or(name));
             let counter_name = name.strip_suffix("_total");
             let (name, metric_type) =
                 counter_name.map_or((&**name, MetricType::Gauge), |name| (name, MetricType::Counter));
-            let mut family = encoder.encode_descriptor(name, &name.replace('_', " "), None, metric_type)?;
+            let help = metric.map_or_else(|| name.replace('_', " "), |metric| metric.description().to_owned());
+            let mut family = encoder.encode_descriptor(name, &help, None, metric_type)?;
             for (labels, value) in samples {
                 match counter_name {
                     Some(_) => family.encode_family(labels)?.encode_counter::<NoLabelSet, _, u64>(value, None)?,

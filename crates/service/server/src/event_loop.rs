@@ -8,7 +8,7 @@ use std::{iter, thread};
 
 use anyhow::Result;
 use kenvat_node::Worker;
-use kenvat_protocol::status::{Metrics, add_metric};
+use kenvat_protocol::status::{Metric, Metrics};
 use kenvat_protocol::{Clock, Timestamp};
 use kenvat_sandbox::Engine;
 
@@ -202,8 +202,8 @@ impl EventLoop {
             engine.collect_metrics(&mut metrics);
         }
         self.network.collect_metrics(&mut metrics);
-        add_metric(&mut metrics, "loop_iterations_total", statistics.iteration_count);
-        add_metric(&mut metrics, "loop_busy_microseconds_total", statistics.busy_time.as_micros() as u64);
+        metrics.add(Metric::LoopIterationsTotal, statistics.iteration_count);
+        metrics.add(Metric::LoopBusyMicrosecondsTotal, statistics.busy_time.as_micros() as u64);
         self.worker.set_process_metrics(metrics);
     }
 }

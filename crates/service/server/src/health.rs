@@ -5,7 +5,7 @@ use std::fmt::{self, Display};
 
 use kenvat_protocol::cluster::{ClusterMap, ClusterSettings, NodeRecord, NodeState, Placement};
 use kenvat_protocol::problem::{Alarm, ProblemKind, format_ids};
-use kenvat_protocol::status::{ReplicaRole, ReplicaStatus, ShardStatus, WorkerStatus};
+use kenvat_protocol::status::{Metric, ReplicaRole, ReplicaStatus, ShardStatus, WorkerStatus};
 use kenvat_protocol::{NodeId, ShardId, WorkerId};
 use serde::Serialize;
 
@@ -136,10 +136,10 @@ fn summarize_node(record: &NodeRecord, workers: &BTreeMap<WorkerId, &WorkerStatu
         version: statuses.first().map(|status| status.version.clone()),
         leader_count: led_shards.clone().count(),
         replica_count: statuses.iter().map(|status| status.replicas.len()).sum(),
-        vat_count: led_shards.filter_map(|shard| shard.metrics.get("vats")).sum(),
+        vat_count: led_shards.filter_map(|shard| shard.metrics.find_value(Metric::Vats)).sum(),
         resident_bytes: statuses
             .iter()
-            .find_map(|status| status.metrics.get("process_resident_bytes").copied())
+            .find_map(|status| status.metrics.find_value(Metric::ProcessResidentBytes))
             .unwrap_or(0),
     }
 }

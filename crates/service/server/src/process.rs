@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 use std::time::{Duration, Instant, SystemTime};
 use std::{io, thread};
 
-use kenvat_protocol::status::{Metrics, add_metric};
+use kenvat_protocol::status::{Metric, Metrics};
 use kenvat_protocol::{Clock, Timestamp};
 use procfs::FromRead;
 use procfs::process::StatM;
@@ -59,8 +59,8 @@ pub(crate) fn get_file_limit() -> usize {
 
 pub(crate) fn collect_process_metrics(metrics: &mut Metrics) {
     let cpu_time = read_cpu_time(ClockId::ProcessCPUTime);
-    add_metric(metrics, "process_cpu_microseconds_total", cpu_time.as_micros() as u64);
+    metrics.add(Metric::ProcessCpuMicrosecondsTotal, cpu_time.as_micros() as u64);
     if let Ok(memory) = StatM::from_file("/proc/self/statm") {
-        add_metric(metrics, "process_resident_bytes", memory.resident * procfs::page_size());
+        metrics.add(Metric::ProcessResidentBytes, memory.resident * procfs::page_size());
     }
 }

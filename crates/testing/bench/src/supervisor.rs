@@ -9,6 +9,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::future::try_join_all;
 use kenvat_client::Profile;
 use kenvat_local_cluster::LocalCluster;
+use kenvat_protocol::status::Metric;
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -228,7 +229,7 @@ impl Supervisor {
         let local_cpu_time = get_local_cpu_time().zip(start_cpu_time).map(|(end, start)| end.saturating_sub(start));
         self.observer.sample_workers(&self.injector.list_stopped_nodes()).await;
         let usage = self.observer.take_usage();
-        let reported_cpu_us = usage.counters.get("process_cpu_microseconds_total").copied().unwrap_or_default();
+        let reported_cpu_us = usage.counters.get_value(Metric::ProcessCpuMicrosecondsTotal);
         let cpu_s = local_cpu_time.unwrap_or(Duration::from_micros(reported_cpu_us)).as_secs_f64();
         let generator_cpu_s = get_own_cpu_s() - start_own_cpu_s;
         Observations { duration_us, usage, cpu_s, generator_cpu_s, max_stall_us: None, faults: Vec::new() }

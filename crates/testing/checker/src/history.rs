@@ -3,12 +3,12 @@
 //! A request is written before it is sent, and a response after it is received. So if one call's response is on an
 //! earlier line than another call's request, the first call ended before the second began.
 
-use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use kenvat_client::protocol::status::Metrics;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -34,7 +34,7 @@ pub enum Entry {
     /// A node crashed, the cluster did not recover, or a workload could not continue.
     Failure(String),
     /// How much some counters of the nodes grew, by metric name.
-    NodeMetrics(BTreeMap<String, u64>),
+    NodeMetrics(Metrics),
     /// The last line of a complete record.
     End,
 }

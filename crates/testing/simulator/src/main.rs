@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use clap::builder::{PossibleValuesParser, RangedU64ValueParser, TypedValueParser};
 use kenvat_protocol::defect::Defect;
-use kenvat_protocol::status::{Metrics, add_metric};
+use kenvat_protocol::status::Metrics;
 use kenvat_simulator::{Report, RunOptions, Simulator};
 
 #[global_allocator]
@@ -69,7 +69,7 @@ impl Summary {
         self.violation_count += u64::from(report.violation.is_some());
         self.simulated_time += report.simulated_time;
         self.trace_hash ^= report.trace_hash;
-        report.coverage.iter().for_each(|(name, &count)| add_metric(&mut self.coverage, name, count));
+        report.coverage.iter().for_each(|(name, &count)| self.coverage.add_by_name(name, count));
     }
 }
 

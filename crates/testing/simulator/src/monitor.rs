@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kenvat_protocol::problem::ProblemKind;
-use kenvat_protocol::status::{Metrics, ReplicaRole, ReplicaStatus, ShardStatus, WorkerStatus, add_metric};
+use kenvat_protocol::status::{Metric, Metrics, ReplicaRole, ReplicaStatus, ShardStatus, WorkerStatus};
 use kenvat_protocol::{HashMap, ShardId, WorkerId};
 
 use crate::cluster::Cluster;
@@ -50,7 +50,7 @@ pub async fn monitor_workers(simulation: &Simulation, first_alarm: &OnceCell<Vio
 
 /// Returns once no shard holds a reply or waits for the release of one.
 pub async fn wait_for_empty_reply_windows(simulation: &Simulation) {
-    let is_empty = |shard: &ShardStatus| shard.metrics["waiting_bytes"] == 0;
+    let is_empty = |shard: &ShardStatus| shard.metrics.get_value(Metric::WaitingBytes) == 0;
     while !simulation.cluster.borrow().iter_workers().all(|(_, worker)| worker.get_status().shards.iter().all(is_empty))
     {
         simulation.sleep(simulation.configuration.monitor_interval).await;
@@ -128,7 +128,7 @@ impl Monitor {
                 // A smaller value means that the counter has restarted.
                 let increase = previous.get(name).and_then(|&previous| value.checked_sub(previous)).unwrap_or(value);
                 if increase > 0 {
-                    add_metric(coverage, name, increase);
+                    coverage.add_by_name(name, increase);
                 }
             }
             *previous = metrics;

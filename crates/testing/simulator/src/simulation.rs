@@ -12,7 +12,6 @@ use futures::channel::oneshot;
 use futures::stream::FuturesUnordered;
 use kenvat_protocol::Timestamp;
 use kenvat_protocol::backup::RestoreSettings;
-use kenvat_protocol::status::add_metric;
 use kenvat_sandbox::Engine;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -116,7 +115,7 @@ impl Simulation {
     }
 
     pub fn record_coverage(&self, name: &str, count: u64) {
-        add_metric(&mut self.cluster.borrow_mut().coverage, name, count);
+        self.cluster.borrow_mut().coverage.add_by_name(name, count);
     }
 
     pub async fn sleep(&self, duration: Duration) {

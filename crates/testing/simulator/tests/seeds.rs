@@ -1,7 +1,7 @@
 //! A quick share of the seeds, and proof that the checks catch each deliberate defect.
 
 use kenvat_protocol::defect::Defect;
-use kenvat_protocol::status::{Metrics, add_metric};
+use kenvat_protocol::status::Metrics;
 use kenvat_simulator::{Check, RunOptions, Simulator};
 
 /// The search for a defect stops at the first seed that reveals it, which is usually among the first twenty.
@@ -13,7 +13,7 @@ fn keeps_the_promises_and_reaches_the_recovery_paths() {
     for seed in 0..100 {
         let report = simulator.run_seed(seed, &RunOptions::default());
         assert_eq!(report.violation, None, "seed {seed}");
-        report.coverage.iter().for_each(|(name, &count)| add_metric(&mut coverage, name, count));
+        report.coverage.iter().for_each(|(name, &count)| coverage.add_by_name(name, count));
     }
     for name in [
         "swap Paid",

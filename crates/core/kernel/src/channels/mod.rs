@@ -19,7 +19,7 @@ use bytes::Bytes;
 use kenvat_protocol::codec::{DecodeError, Reader, write_value};
 use kenvat_protocol::message::Message;
 use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
-use kenvat_protocol::status::{ShardStatus, add_metric};
+use kenvat_protocol::status::{Metric, ShardStatus};
 use kenvat_protocol::{BatchId, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -444,17 +444,20 @@ impl Channels {
         let sum_outboxes = |measure: fn(&Outbox) -> u64| -> u64 {
             self.channels.iter().map(|channel| measure(&channel.sender.outbox)).sum()
         };
-        for (name, value) in [
-            ("outbox_messages", sum_outboxes(Outbox::message_count)),
-            ("outbox_spilled_bytes", sum_outboxes(Outbox::spilled_bytes)),
-            ("outbox_resident_bytes", self.journal.retained_bytes() as u64 + sum_outboxes(Outbox::get_loaded_bytes)),
-            ("channel_sent_messages_total", self.counters.sent_messages),
-            ("channel_transmitted_messages_total", self.counters.transmitted_messages),
-            ("channel_packets_total", self.counters.packets),
-            ("channel_packet_bytes_total", self.counters.packet_bytes),
-            ("channel_timeouts_total", self.counters.timeouts),
+        for (metric, value) in [
+            (Metric::OutboxMessages, sum_outboxes(Outbox::message_count)),
+            (Metric::OutboxSpilledBytes, sum_outboxes(Outbox::spilled_bytes)),
+            (
+                Metric::OutboxResidentBytes,
+                self.journal.retained_bytes() as u64 + sum_outboxes(Outbox::get_loaded_bytes),
+            ),
+            (Metric::ChannelSentMessagesTotal, self.counters.sent_messages),
+            (Metric::ChannelTransmittedMessagesTotal, self.counters.transmitted_messages),
+            (Metric::ChannelPacketsTotal, self.counters.packets),
+            (Metric::ChannelPacketBytesTotal, self.counters.packet_bytes),
+            (Metric::ChannelTimeoutsTotal, self.counters.timeouts),
         ] {
-            add_metric(&mut status.metrics, name, value);
+            status.metrics.add(metric, value);
         }
         let stopped_channels = (0..).zip(&self.channels).filter(|(_, channel)| channel.is_stopped);
         status.stopped_channels = stopped_channels.map(|(peer, _)| ShardId(peer)).collect();

@@ -23,7 +23,7 @@ use std::collections::{BTreeMap, VecDeque};
 use kenvat_protocol::defect::{Defect, is_injected};
 use kenvat_protocol::message::Message;
 use kenvat_protocol::state::{StateError, StateReader, WriteBatch};
-use kenvat_protocol::status::{ShardStatus, add_metric};
+use kenvat_protocol::status::{Metric, ShardStatus};
 use kenvat_protocol::{BatchId, HashMap, OverloadCause, Role, ShardId, Timestamp};
 
 pub use self::admission::create_overload_refusal;
@@ -277,18 +277,18 @@ impl FlowControl {
     }
 
     pub fn collect_status(&self, status: &mut ShardStatus) {
-        for (name, value) in [
-            ("waiting_messages", self.queues.count_messages()),
-            ("waiting_bytes", self.queues.sum_bytes()),
-            ("waited_messages_total", self.waited_message_count),
-            ("stopped_flows", self.stops.len() as u64),
-            ("overloaded_calls_total", self.refusal_counts.values().sum()),
+        for (metric, value) in [
+            (Metric::WaitingMessages, self.queues.count_messages()),
+            (Metric::WaitingBytes, self.queues.sum_bytes()),
+            (Metric::WaitedMessagesTotal, self.waited_message_count),
+            (Metric::StoppedFlows, self.stops.len() as u64),
+            (Metric::OverloadedCallsTotal, self.refusal_counts.values().sum()),
         ] {
-            add_metric(&mut status.metrics, name, value);
+            status.metrics.add(metric, value);
         }
         for cause in OverloadCause::list_causes() {
             let count = self.refusal_counts.get(&cause).copied().unwrap_or(0);
-            add_metric(&mut status.metrics, &format!("overloaded_{}_total", cause.name()), count);
+            status.metrics.add_overload_count(cause, count);
         }
     }
 }

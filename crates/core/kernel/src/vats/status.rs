@@ -5,7 +5,7 @@ mod load_tracker;
 use std::cmp::Reverse;
 
 use kenvat_protocol::problem::{Alarm, ProblemKind};
-use kenvat_protocol::status::{RecentLoad, ShardStatus, VatActivity, add_metric};
+use kenvat_protocol::status::{Metric, RecentLoad, ShardStatus, VatActivity};
 use kenvat_protocol::{AccountId, Role, Timestamp, VatId};
 
 use self::load_tracker::LoadTracker;
@@ -75,26 +75,26 @@ impl Vats {
     /// Adds the vats' metrics, alarms and hottest vats to `status`.
     pub fn collect_status(&self, status: &mut ShardStatus) {
         let (shared, counters) = (&self.shared, &self.shared.counters);
-        for (name, value) in [
-            ("turns_total", counters.turn_count),
-            ("failed_turns_total", counters.failed_turn_count),
-            ("long_turns_total", counters.long_turn_count),
-            ("fuel_total", counters.fuel_used),
-            ("vat_loads_total", counters.load_count),
-            ("vat_evictions_total", counters.eviction_count),
-            ("adopted_vats_total", counters.adopted_vat_count),
-            ("adopted_vat_bytes_total", counters.adopted_bytes),
-            ("vats", shared.vat_count),
-            ("resident_vats", shared.resident_set.get_vat_count() as u64),
-            ("resident_vat_bytes", shared.resident_set.resident_bytes() as u64),
-            ("granted_disk_bytes", shared.accounts.granted_bytes()),
-            ("blocked_vats", shared.retry_causes.len() as u64),
-            ("inbox_messages", self.get_backlog()),
-            ("deferred_messages", shared.inbox_message_counts[InboxKind::Deferred as usize]),
-            ("inbox_memory_bytes", shared.inbox_memory_bytes),
-            ("reclamation_jobs", shared.reclamation.get_job_count() as u64),
+        for (metric, value) in [
+            (Metric::TurnsTotal, counters.turn_count),
+            (Metric::FailedTurnsTotal, counters.failed_turn_count),
+            (Metric::LongTurnsTotal, counters.long_turn_count),
+            (Metric::FuelTotal, counters.fuel_used),
+            (Metric::VatLoadsTotal, counters.load_count),
+            (Metric::VatEvictionsTotal, counters.eviction_count),
+            (Metric::AdoptedVatsTotal, counters.adopted_vat_count),
+            (Metric::AdoptedVatBytesTotal, counters.adopted_bytes),
+            (Metric::Vats, shared.vat_count),
+            (Metric::ResidentVats, shared.resident_set.get_vat_count() as u64),
+            (Metric::ResidentVatBytes, shared.resident_set.resident_bytes() as u64),
+            (Metric::GrantedDiskBytes, shared.accounts.granted_bytes()),
+            (Metric::BlockedVats, shared.retry_causes.len() as u64),
+            (Metric::InboxMessages, self.get_backlog()),
+            (Metric::DeferredMessages, shared.inbox_message_counts[InboxKind::Deferred as usize]),
+            (Metric::InboxMemoryBytes, shared.inbox_memory_bytes),
+            (Metric::ReclamationJobs, shared.reclamation.get_job_count() as u64),
         ] {
-            add_metric(&mut status.metrics, name, value);
+            status.metrics.add(metric, value);
         }
         status.time_us = shared.clock.time_us();
         status.hottest_vats.extend(
@@ -114,7 +114,7 @@ impl Vats {
             Alarm::new(ProblemKind::AccountCannotGrow, summary, cause, "delete data or add space")
         }));
         if let Some(bytes) = shared.accounts.allowance.get_bytes() {
-            add_metric(&mut status.metrics, "storage_allowance_bytes", bytes);
+            status.metrics.add(Metric::StorageAllowanceBytes, bytes);
         }
         shared.orphaned_payouts.collect_status(status);
         shared.escrow.collect_status(status);

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use kenvat_protocol::status::{Metrics, add_metric};
+use kenvat_protocol::status::{Metric, Metrics};
 use kenvat_protocol::{HashMap, NodeId, Timestamp, WorkerId};
 use kenvat_replication::{Transport, Urgency};
 
@@ -220,11 +220,11 @@ impl Links {
     }
 
     pub fn collect_metrics(&self, metrics: &mut Metrics) {
-        add_metric(metrics, "peer_frames_sent_total", self.sent_frame_count);
-        add_metric(metrics, "peer_bytes_sent_total", self.sent_bytes);
-        add_metric(metrics, "peer_records_dropped_total", self.dropped_record_count);
-        add_metric(metrics, "link_failures_total", self.failure_count);
-        add_metric(metrics, "failed_links", self.links.keys().filter(|&&peer| self.is_failed(peer)).count() as u64);
+        metrics.add(Metric::PeerFramesSentTotal, self.sent_frame_count);
+        metrics.add(Metric::PeerBytesSentTotal, self.sent_bytes);
+        metrics.add(Metric::PeerRecordsDroppedTotal, self.dropped_record_count);
+        metrics.add(Metric::LinkFailuresTotal, self.failure_count);
+        metrics.add(Metric::FailedLinks, self.links.keys().filter(|&&peer| self.is_failed(peer)).count() as u64);
     }
 
     fn get_frame_interval(&self) -> Duration {

@@ -7,7 +7,7 @@ use kenvat_kernel::{Context, Output, Shard};
 use kenvat_protocol::client::{ClientAddress, ClientResponse};
 use kenvat_protocol::session::SessionResponse;
 use kenvat_protocol::state::{MAX_BATCH_BYTES, StateError};
-use kenvat_protocol::status::ShardStatus;
+use kenvat_protocol::status::{Metric, ShardStatus};
 use kenvat_protocol::{BatchId, ShardId, Timestamp, VatId, WorkerId};
 use kenvat_replication::Event;
 
@@ -33,11 +33,11 @@ impl LedShard {
     /// and the ledgers that have a partition among the busiest vats.
     pub fn sample_load(&mut self, elapsed: Duration) -> (u64, u64, Vec<VatId>) {
         let ShardStatus { metrics, hottest_vats, .. } = self.kernel.get_status();
-        let turn_count =
-            metrics["turns_total"] - std::mem::replace(&mut self.reported_turn_count, metrics["turns_total"]);
+        let turn_count = metrics.get_value(Metric::TurnsTotal)
+            - std::mem::replace(&mut self.reported_turn_count, metrics.get_value(Metric::TurnsTotal));
         self.turns_per_s = (turn_count as f64 / elapsed.as_secs_f64()) as u64;
         let partitions = hottest_vats.iter().map(|activity| activity.vat).filter(|vat| vat.is_partition());
-        (self.turns_per_s, metrics["runnable_messages"], partitions.map(VatId::get_ledger_vat).collect())
+        (self.turns_per_s, metrics.get_value(Metric::RunnableMessages), partitions.map(VatId::get_ledger_vat).collect())
     }
 }
 

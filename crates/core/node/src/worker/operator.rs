@@ -4,7 +4,7 @@ use kenvat_kernel::{Context, Shard};
 use kenvat_protocol::client::{ClientAddress, ClientResponse};
 use kenvat_protocol::operator::{ControlRequest, OperatorError, OperatorRequest, OperatorResponse};
 use kenvat_protocol::state::StateError;
-use kenvat_protocol::status::{ShardStatus, WorkerStatus, add_metric};
+use kenvat_protocol::status::{Metric, ShardStatus, WorkerStatus};
 use kenvat_protocol::{NodeId, ShardId, TokenHash};
 
 use super::Worker;
@@ -18,7 +18,7 @@ impl Worker {
         self.replicator.collect_metrics(&mut metrics);
         self.standby_shards.values().for_each(|shard| shard.standby.collect_metrics(&mut metrics));
         self.router.links.collect_metrics(&mut metrics);
-        add_metric(&mut metrics, "led_shards", self.led_shards.len() as u64);
+        metrics.add(Metric::LedShards, self.led_shards.len() as u64);
         let mut shards = Vec::from_iter(self.led_shards.values().map(|shard| ShardStatus {
             recent_load: shard.kernel.get_recent_load(self.clock.now),
             ..shard.kernel.get_status()

@@ -19,7 +19,7 @@ use bytes::Bytes;
 use kenvat_node::FrameSink;
 use kenvat_protocol::client::Party;
 use kenvat_protocol::cluster::ClusterMap;
-use kenvat_protocol::status::{Metrics, add_metric};
+use kenvat_protocol::status::{Metric, Metrics};
 use kenvat_protocol::{ConnectionId, NodeId, Timestamp, WorkerId};
 use mio::{Events, Poll, Token};
 use rustix::event::{PollFd, PollFlags};
@@ -190,11 +190,11 @@ impl Network {
     }
 
     pub fn collect_metrics(&self, metrics: &mut Metrics) {
-        add_metric(metrics, "open_links", self.links.count_open_links() as u64);
-        add_metric(metrics, "client_connections", self.clients.connection_count() as u64);
-        add_metric(metrics, "sent_frames_total", self.sent_frame_count);
-        add_metric(metrics, "sent_bytes_total", self.sent_bytes);
-        add_metric(metrics, "dropped_frames_total", self.dropped_frame_count);
+        metrics.add(Metric::OpenLinks, self.links.count_open_links() as u64);
+        metrics.add(Metric::ClientConnections, self.clients.connection_count() as u64);
+        metrics.add(Metric::SentFramesTotal, self.sent_frame_count);
+        metrics.add(Metric::SentBytesTotal, self.sent_bytes);
+        metrics.add(Metric::DroppedFramesTotal, self.dropped_frame_count);
     }
 
     fn count_frame(&mut self, frame: &[u8], is_accepted: bool) {

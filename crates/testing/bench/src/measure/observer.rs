@@ -9,7 +9,7 @@ use anyhow::Result;
 use futures_util::future::join_all;
 use kenvat_client::{Client, Token};
 use kenvat_protocol::cluster::{ClusterMap, NodeRecord};
-use kenvat_protocol::status::{Metrics, ReplicaRole, WorkerStatus, add_metric};
+use kenvat_protocol::status::{Metric, Metrics, ReplicaRole, WorkerStatus};
 use kenvat_protocol::{HashMap, NodeId, ShardId, VatId, WorkerId};
 
 const STATUS_TIMEOUT: Duration = Duration::from_millis(1_500);
@@ -34,7 +34,7 @@ impl Usage {
     fn add_counters<'a>(&mut self, previous: Option<&Metrics>, current: impl Iterator<Item = (&'a String, &'a u64)>) {
         for (name, value) in current.filter(|(name, _)| name.ends_with("_total")) {
             let previous_value = previous.and_then(|previous| previous.get(name)).unwrap_or(&0);
-            add_metric(&mut self.counters, name, value.saturating_sub(*previous_value));
+            self.counters.add_by_name(name, value.saturating_sub(*previous_value));
         }
     }
 
@@ -42,7 +42,7 @@ impl Usage {
         let previous = Some(previous).filter(|previous| previous.incarnation == current.incarnation);
         self.add_counters(previous.map(|previous| &previous.metrics), list_worker_metrics(current));
         let max_bytes = self.max_resident_bytes.entry(current.worker.node()).or_default();
-        *max_bytes = current.metrics.get("process_resident_bytes").map_or(*max_bytes, |&bytes| bytes.max(*max_bytes));
+        *max_bytes = current.metrics.get_value(Metric::ProcessResidentBytes).max(*max_bytes);
         for shard in &current.shards {
             let previous_shard =
                 previous.and_then(|status| status.shards.iter().find(|other| other.shard == shard.shard));
@@ -129,9 +129,10 @@ impl Observer {
         let view = &mut *self.view.borrow_mut();
         let mut usage = std::mem::take(&mut view.usage);
         for status in view.list_current_statuses() {
-            let metrics = list_worker_metrics(status).chain(status.shards.iter().flat_map(|shard| &shard.metrics));
+            let metrics =
+                list_worker_metrics(status).chain(status.shards.iter().flat_map(|shard| shard.metrics.iter()));
             for (name, &value) in metrics.filter(|(name, _)| !name.ends_with("_total")) {
-                add_metric(&mut usage.gauges, name, value);
+                usage.gauges.add_by_name(name, value);
             }
         }
         usage
@@ -190,7 +191,7 @@ mod tests {
         let create_status = |worker_index, incarnation, value| WorkerStatus {
             worker: WorkerId::new(NodeId(1), worker_index),
             incarnation,
-            metrics: ["turns_total", "process_cpu_microseconds_total"].map(|name| (name.to_owned(), value)).into(),
+            metrics: Metrics::from_iter([(Metric::TurnsTotal, value), (Metric::ProcessCpuMicrosecondsTotal, value)]),
             ..WorkerStatus::default()
         };
         let mut usage = Usage::default();

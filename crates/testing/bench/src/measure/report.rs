@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use indicatif::{HumanBytes, HumanCount};
-use kenvat_protocol::status::Metrics;
+use kenvat_protocol::status::{Metric, Metrics};
 use serde::Serialize;
 
 use super::observer::Usage;
@@ -97,7 +97,7 @@ impl Report {
             p99_ms: interval.latencies.get_quantile_ms(0.99),
             unaffected_p99_ms: max_stall_us.map(|_| interval.unaffected_latencies.get_quantile_ms(0.99)),
         };
-        let log_bytes = usage.counters.get("log_bytes_total").copied().unwrap_or_default() as f64;
+        let log_bytes = usage.counters.get_value(Metric::LogBytesTotal) as f64;
         let hottest_turn_count = usage.vat_turn_counts.into_values().max().unwrap_or_default();
         Self {
             timeline: timeline.iter().map(summarize_interval).collect(),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kenvat_client::Operator;
-use kenvat_client::protocol::status::{Metrics, add_metric};
+use kenvat_client::protocol::status::Metrics;
 
 use super::Context;
 use crate::history::Entry;
@@ -37,7 +37,7 @@ pub async fn record_node_metrics(context: &Context) {
                 for name in METRIC_NAMES {
                     let value = metrics.get(name).copied().unwrap_or(0);
                     let last_value = last_values.insert((status.worker, status.incarnation, leadership, name), value);
-                    add_metric(&mut totals, name, value.saturating_sub(last_value.unwrap_or(0)));
+                    totals.add_by_name(name, value.saturating_sub(last_value.unwrap_or(0)));
                 }
             }
         }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kenvat_node::{Worker, WorkerConfig, WorkerError};
 use kenvat_protocol::cluster::{ClusterMap, NodeDescriptor};
-use kenvat_protocol::status::{Metrics, add_metric};
+use kenvat_protocol::status::Metrics;
 use kenvat_protocol::{ConnectionId, HashMap, NodeId, Timestamp, TokenHash, WorkerId};
 use kenvat_sandbox::{Engine, EngineOptions, ExecutionMode};
 use kenvat_storage::{DiskCompletion, DiskQueue, StorageError};
@@ -197,11 +197,11 @@ impl Cluster {
         match error {
             // If the other process has ended too, the operator starts this directory again.
             WorkerError::Superseded(_) => {
-                add_metric(&mut self.coverage, "superseded processes", 1);
+                self.coverage.add_by_name("superseded processes", 1);
                 self.restore_dormant_process(node_index);
             }
             WorkerError::ResumedFromSnapshot(_) => {
-                add_metric(&mut self.coverage, "exits of resumed snapshots", 1);
+                self.coverage.add_by_name("exits of resumed snapshots", 1);
                 self.nodes[node_index].disks.iter().for_each(|disk| disk.restore_image(&Default::default()));
             }
             _ => {}

@@ -10,7 +10,7 @@ use kenvat_escrow::{AgentState, Escrow, Host};
 use kenvat_protocol::abi::ATTEST_METHOD;
 use kenvat_protocol::message::{Message, MessageKind, Reference};
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
-use kenvat_protocol::status::{ShardStatus, add_metric};
+use kenvat_protocol::status::{Metric, ShardStatus};
 use kenvat_protocol::{AccountId, CodeHash, Role, ShardId, Status, Timestamp, VatId};
 
 use crate::flow_control::{Flow, create_overload_refusal};
@@ -46,9 +46,9 @@ impl EscrowRunner {
     }
 
     pub fn collect_status(&self, status: &mut ShardStatus) {
-        add_metric(&mut status.metrics, "open_offers", self.escrow.open_offer_count());
-        add_metric(&mut status.metrics, "escrow_messages_total", self.message_count);
-        add_metric(&mut status.metrics, "escrow_fuel_total", self.fuel_used);
+        status.metrics.add(Metric::OpenOffers, self.escrow.open_offer_count());
+        status.metrics.add(Metric::EscrowMessagesTotal, self.message_count);
+        status.metrics.add(Metric::EscrowFuelTotal, self.fuel_used);
     }
 }
 

@@ -12,7 +12,7 @@ use kenvat_protocol::message::{Message, MessageKind};
 use kenvat_protocol::operator::{OrphanedPayout, PayoutReport, PayoutRequest};
 use kenvat_protocol::problem::{Alarm, ProblemKind};
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
-use kenvat_protocol::status::{ShardStatus, add_metric};
+use kenvat_protocol::status::{Metric, ShardStatus};
 use kenvat_protocol::{ShardId, Status, VatId};
 use kenvat_sandbox::TurnFailure;
 use minicbor::Decoder;
@@ -64,7 +64,7 @@ impl OrphanedPayouts {
 
     pub fn collect_status(&self, status: &mut ShardStatus) {
         let (shard, Counters { discarded_count, acknowledged_count }) = (status.shard, self.counters);
-        add_metric(&mut status.metrics, "discarded_payouts", discarded_count);
+        status.metrics.add(Metric::DiscardedPayouts, discarded_count);
         if !self.blocked.is_empty() {
             status.alarms.push(Alarm::new(
                 ProblemKind::BlockedLedger,

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
 use kenvat_client::objects::Home;
+use kenvat_protocol::status::Metric;
 
 use crate::generator::Generator;
 use crate::measure::observer::Observer;
@@ -163,8 +164,8 @@ impl Suite<'_> {
     async fn take_costs(&self) -> [u64; 3] {
         self.observer.sample_workers(&[]).await;
         let counters = self.observer.take_usage().counters;
-        ["process_cpu_microseconds_total", "fuel_total", "batch_bytes_total"]
-            .map(|name| counters.get(name).copied().unwrap_or(0))
+        [Metric::ProcessCpuMicrosecondsTotal, Metric::FuelTotal, Metric::BatchBytesTotal]
+            .map(|metric| counters.get_value(metric))
     }
 
     /// Kills every node of a local cluster, and starts them again.

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use kenvat_protocol::codec::{Reader, decode_value};
 use kenvat_protocol::state::{MemoryState, Operation, StateError, StateKey, StateReader, read_operation};
-use kenvat_protocol::status::{Metrics, add_metric};
+use kenvat_protocol::status::{Metric, Metrics};
 use kenvat_protocol::{HashMap, HashSet, ShardId, Timestamp, VatId};
 use kenvat_sandbox::Heap;
 use rand::RngCore;
@@ -147,8 +147,8 @@ impl Standby {
     }
 
     pub fn collect_metrics(&self, metrics: &mut Metrics) {
-        add_metric(metrics, "standby_vats", self.vats.len() as u64);
-        add_metric(metrics, "standby_bytes", self.memory.resident_bytes() as u64);
+        metrics.add(Metric::StandbyVats, self.vats.len() as u64);
+        metrics.add(Metric::StandbyBytes, self.memory.resident_bytes() as u64);
     }
 
     /// Adds an empty copy of vat `id`, if it has started and its module is loaded.
