@@ -9,8 +9,11 @@ const MODULE_SHAPE: &str = r#"(module
     (import "kenvat_v1" "syscall" (func (param i32 i32) (result i64)))
     (memory (export "memory") 2 8)
     (func (export "entry") (param i32)))"#;
+/// Sends the 8 bytes at address 0.
+pub const SEND_WORD: &str = "(drop (call $syscall (i32.const 8) (i32.const 0)))";
 
-/// Generates a module and replaces its import and exports with those of a test contract.
+/// Generates a module and replaces its import and exports with those of a test contract. A turn calls the module's
+/// entry, or, if the top byte of its input is not zero, the function with that index.
 pub fn generate_arbitrary_contract(entropy: &[u8]) -> Option<Vec<u8>> {
     let mut entropy = Unstructured::new(entropy);
     let config = wasm_smith::Config {
@@ -46,7 +49,39 @@ pub fn generate_arbitrary_contract(entropy: &[u8]) -> Option<Vec<u8>> {
     let entry_index =
         lines.clone().find_map(|line| line.strip_prefix(r#"(export "entry" (func "#)?.strip_suffix("))"))?;
     let fields = Vec::from_iter(lines.filter(|line| !line.starts_with("(import") && !line.starts_with("(export")));
-    Some(build_contract(&fields.join("\n"), &format!("(call {entry_index} (local.get $input))")))
+    let calls = String::from_iter(fields.iter().filter_map(|line| build_call(line)));
+    Some(build_contract(
+        &fields.join("\n"),
+        &format!("(local $bits i64) {calls} (call {entry_index} (local.get $input))"),
+    ))
+}
+
+/// If `line` starts a function, returns the code that calls it with arguments derived from the input, and sends its results.
+fn build_call(line: &str) -> Option<String> {
+    let (function_index, signature) = line.strip_prefix("(func (;")?.split_once(";)")?;
+    let list_types = |keyword| {
+        let types = signature.split_once(keyword).and_then(|(_, rest)| rest.split(')').next());
+        types.unwrap_or_default().split_whitespace()
+    };
+    let arguments = String::from_iter(list_types("(param").enumerate().map(|(index, value_type)| {
+        let conversion = match value_type {
+            "i32" => String::new(),
+            "i64" => "i64.extend_i32_s".into(),
+            _ => format!("{value_type}.convert_i32_s"),
+        };
+        format!("(i32.shr_s (i32.shl (local.get $input) (i32.const 8)) (i32.const {})) {conversion} ", 8 + 5 * index)
+    }));
+    let sends = String::from_iter(list_types("(result").rev().map(|value_type| {
+        let conversion = match value_type {
+            "i32" => "i64.extend_i32_u",
+            "f32" => "i32.reinterpret_f32 i64.extend_i32_u",
+            "f64" => "i64.reinterpret_f64",
+            _ => "",
+        };
+        format!("{conversion} local.set $bits (i64.store (i32.const 0) (local.get $bits)) {SEND_WORD} ")
+    }));
+    let is_selected = format!("(i32.eq (i32.shr_u (local.get $input) (i32.const 24)) (i32.const {function_index}))");
+    Some(format!("(if {is_selected} (then {arguments} call {function_index} {sends} return))"))
 }
 
 /// Checks that the valid `code` gives the same outcomes and heaps on all engines, and that checkpoints equal heaps.

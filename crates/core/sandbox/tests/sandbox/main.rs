@@ -10,6 +10,7 @@ mod hostile;
 mod load_cost;
 mod operators;
 mod oracle;
+mod path_code;
 mod properties;
 mod repeated_forms;
 mod validation;
