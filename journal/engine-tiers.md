@@ -101,3 +101,23 @@ zeroing of a heap at instantiation, the memory that stayed readable after an und
 The kept bytes do not include the room for [path code](path-code.md), which came later. The new interpreter was expected to be
 slower than `wasmi`, since it has one `match` and bounds checks. A swap's turns took 110 µs against 123: both are bound by
 mispredicted dispatches.
+
+## Native frames
+
+The stack limit counts a function's locals and operands, but Cranelift reuses equal expressions and so keeps any number of values
+in a frame. A recursive function with one local, which stores 300 products before and after its call, counts 96 bytes and takes
+2,464. Its deepest recursion succeeded on the interpreter, and overflowed the native stack once the module was compiled.
+
+The compiler now reads each frame's size from the stack check in its prologue, and refuses a module whose frames could exceed the
+native stack before the counted one. That module stays on path code. Of the 3,367 functions in the repository's 19 modules, the
+largest ratio of native to counted size is 3.0, so the native stack grew from 4 to 6 times the counted one.
+
+| Alternative | Objection |
+|---|---|
+| A larger native stack alone | A frame can take hundreds of KiB, at a depth of thousands. |
+| Repeating the turn on the interpreter | The host has already handled its syscalls. |
+| Compiling without optimization | It slows every module, and the register allocator still promises no bound. |
+| Limiting only the functions in a cycle | Not built. Nearly every Rust function reaches an indirect call, through its panic paths. |
+
+Only the x86-64 prologue is recognized, since no other processor was available to test on. `native_frames.rs` fails if an update
+of Wasmtime changes it.

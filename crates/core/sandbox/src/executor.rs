@@ -10,7 +10,7 @@ use crate::{Engine, Heap, HeapChange, Host, TurnLimits, TurnOutcome};
 /// Compared with compiled code, path code loses this many times less time than the interpreter.
 const PATH_CODE_FUEL_DIVISOR: u64 = 8;
 
-/// Holds engine instances and buffers, but no vat's state. Its thread needs 1.25 MiB of free stack for a turn.
+/// Holds engine instances and buffers, but no vat's state. Its thread needs 1.75 MiB of free stack for a turn.
 pub struct Executor {
     engine: Engine,
     workspaces: WorkspaceCache,

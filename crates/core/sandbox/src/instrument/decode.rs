@@ -92,6 +92,10 @@ impl Function {
         self.local_groups.end..self.instructions.last().map_or(self.local_groups.end, |last| last.end as usize)
     }
 
+    pub fn has_calls(&self) -> bool {
+        self.instructions.iter().any(|instruction| matches!(instruction.opcode, Opcode::Call(_) | Opcode::CallIndirect))
+    }
+
     /// Returns what one call counts against `MAX_CALL_STACK_BYTES`.
     pub fn get_frame_bytes(&self) -> u32 {
         64 + 8 * (self.local_count + self.max_operand_count)

@@ -26,10 +26,12 @@ pub struct CompileLimits {
 pub enum CompileError {
     #[error("compilation exceeded max_cpu_time_s {limit_s}")]
     TimeLimitExceeded { limit_s: u64 },
-    #[error("the compiler ended with {status}, as it does beyond max_memory_bytes {limit_bytes}")]
+    #[error("the compiler ended with {status}, as it does beyond max_memory_bytes {limit_bytes} or a frame limit")]
     Failed { status: ExitStatus, limit_bytes: u64 },
     #[error("the native code exceeds max_artifact_bytes {limit_bytes}")]
     ArtifactTooLarge { limit_bytes: u64 },
+    #[error("a native frame of {size_bytes} bytes exceeds its function's limit of {limit_bytes}")]
+    FrameTooLarge { size_bytes: u32, limit_bytes: u32 },
     #[error("native code of {size_bytes} bytes exceeds its account's share")]
     ShareExceeded { size_bytes: usize },
     #[error("cannot run the compiler process: {0}")]

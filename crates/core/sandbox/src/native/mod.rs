@@ -1,6 +1,8 @@
 //! Wasmtime with Cranelift, which runs the busy modules.
 
 mod compiler_process;
+#[cfg(feature = "compiler")]
+mod frames;
 #[cfg_attr(not(feature = "compiler"), path = "no_runtime.rs")]
 mod runtime;
 

@@ -8,10 +8,10 @@ use kenvat_protocol::patch::PAGE_BYTES;
 use wasmtime::{Caller, Config, InstancePre, LinearMemory, Linker, MemoryCreator, MemoryType, Store, TypedFunc};
 
 use super::CompileError;
+use super::frames::{MAX_NATIVE_STACK_BYTES, check_frame_sizes};
 use crate::cpu::prefetch_line;
 use crate::instrument::{ParsedModule, instrument_module};
 use crate::layout::{CONTROL_BYTES, ENTRY_EXPORT, FIRST_GLOBAL_REGISTER, HostFunction, STACK_POINTER_EXPORT};
-use crate::limits::MAX_CALL_STACK_BYTES;
 use crate::memory::{ADDRESS_SPACE_BYTES, GUARD_BYTES, Mapping, TurnMemory};
 use crate::turn::Turn;
 use crate::{Trap, TurnFailure};
@@ -50,8 +50,10 @@ impl From<wasmtime::Error> for CompileError {
 
 /// Instruments and compiles `code`. Hostile code can make this take any amount of time and memory.
 pub fn compile_artifact(code: &[u8]) -> Result<Vec<u8>, CompileError> {
-    let instrumented_code = instrument_module(&ParsedModule::parse(code).map_err(wasmtime::Error::from)?);
-    Ok(get_linker()?.engine().precompile_module(&instrumented_code)?)
+    let module = ParsedModule::parse(code).map_err(wasmtime::Error::from)?;
+    let artifact = get_linker()?.engine().precompile_module(&instrument_module(&module))?;
+    check_frame_sizes(&module, CompiledCode::load(&artifact)?.instance_template.module())?;
+    Ok(artifact)
 }
 
 fn get_linker() -> Result<&'static Linker<TurnAddress>, CompileError> {
@@ -64,7 +66,7 @@ impl Compiler {
         config.with_host_memory(Arc::new(PendingMemories)).memory_init_cow(false).memory_may_move(false);
         config.memory_reservation(ADDRESS_SPACE_BYTES as u64).memory_guard_size(GUARD_BYTES as u64);
         // The instrumented stack limit is reached first.
-        config.max_wasm_stack(4 * MAX_CALL_STACK_BYTES as usize);
+        config.max_wasm_stack(MAX_NATIVE_STACK_BYTES as usize);
         config.cranelift_nan_canonicalization(true).wasm_branch_hinting(true).table_lazy_init(false);
         config.wasm_backtrace_max_frames(None).native_unwind_info(false).generate_address_map(false);
         let mut linker = Linker::new(&wasmtime::Engine::new(&config)?);
