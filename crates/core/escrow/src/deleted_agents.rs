@@ -7,11 +7,11 @@ use std::collections::VecDeque;
 use kenvat_interface::OfferId;
 use kenvat_protocol::VatId;
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
+use kenvat_protocol::tables::DELETED_AGENTS;
 
 use crate::Escrow;
 use crate::offer::Offer;
 use crate::operation::{ARCHIVE_FUEL, Operation};
-use crate::store::keys::DELETED_AGENTS;
 use crate::store::scan_table;
 
 /// The archived offers of one agent that are marked before the next agent's.

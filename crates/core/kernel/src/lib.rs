@@ -24,12 +24,12 @@ mod services;
 mod sessions;
 mod shard;
 mod storage_allowance;
-mod tables;
 mod value;
 pub mod vats;
 mod work_budget;
 
 pub use flow_control::Flow;
+use kenvat_protocol::tables;
 pub use runtime::{Context, KernelOptions, Runtime};
 pub use shard::{Output, Shard};
 pub use storage_allowance::{MIN_SHARD_RESERVE_BYTES, StorageAllowance};

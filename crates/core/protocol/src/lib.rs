@@ -17,6 +17,7 @@ pub mod replica_storage;
 pub mod session;
 pub mod state;
 pub mod status;
+pub mod tables;
 pub mod throttle;
 pub mod time;
 pub mod token;

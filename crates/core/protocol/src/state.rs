@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{DecodeError, Reader, write_bytes, write_varint};
 
-/// A key, ordered by table and then by parts. Table 0 belongs to replication.
+/// A key, ordered by table and then by parts. [`crate::tables`] lists the tables.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct StateKey {
     pub table: u8,

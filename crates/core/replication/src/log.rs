@@ -5,6 +5,7 @@ use kenvat_protocol::WorkerId;
 use kenvat_protocol::codec::{Reader, decode_value, encode_value};
 use kenvat_protocol::replica_storage::{LogEntry, LogPosition, WriteSequence};
 use kenvat_protocol::state::{Operation, StateError, StateKey, WriteBatch, read_operation};
+use kenvat_protocol::tables::REPLICATION;
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
@@ -16,9 +17,9 @@ use crate::message::LogSegment;
 pub const BATCH_KIND: u8 = 0;
 /// An entry whose data is a write batch that puts [`MEMBERSHIP_KEY`], so that snapshots include the membership.
 pub const MEMBERSHIP_KIND: u8 = 1;
-const MEMBERSHIP_KEY: StateKey = StateKey::new(0, [0; 3]);
+const MEMBERSHIP_KEY: StateKey = StateKey::new(REPLICATION, [0; 3]);
 /// The epochs of the members, as the leader knew them. With these, a new voter fences processes that it never met.
-const EPOCHS_KEY: StateKey = StateKey::new(0, [1, 0, 0]);
+const EPOCHS_KEY: StateKey = StateKey::new(REPLICATION, [1, 0, 0]);
 /// Bounds the time for which one replica's backlog of committed entries delays the worker's other work.
 const MAX_APPLY_BYTES: usize = 1 << 20;
 

@@ -6,10 +6,11 @@ use bytes::Bytes;
 use kenvat_interface::OfferId;
 use kenvat_protocol::codec::{decode_value, encode_value};
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
+use kenvat_protocol::tables::{ACCOUNT_SUMMARIES, OFFERS_BY_AGENT, OFFERS_BY_DEADLINE};
 use kenvat_protocol::{AccountId, HashMap, VatId};
 use serde::{Deserialize, Serialize};
 
-use super::keys::{ACCOUNT_SUMMARIES, OFFERS_BY_AGENT, OFFERS_BY_DEADLINE, get_id_key};
+use super::keys::get_id_key;
 use super::{StoredOffer, scan_table};
 use crate::Host;
 use crate::offer::{Offer, get_weight};

@@ -9,9 +9,9 @@ use std::collections::BinaryHeap;
 use bytes::Bytes;
 use kenvat_interface::OfferId;
 use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
+use kenvat_protocol::tables::RESIDENT_OFFERS;
 use kenvat_protocol::{AccountId, HashMap, VatId};
 
-use super::keys::RESIDENT_OFFERS;
 use super::{StoredOffer, scan_table};
 use crate::offer::{Offer, get_weight};
 

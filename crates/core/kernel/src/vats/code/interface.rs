@@ -1,11 +1,11 @@
 //! A module's description of its methods. It is stored apart, so that reading it does not cost the module's size.
 
-use kenvat_protocol::CodeHash;
 use kenvat_protocol::message::MAX_PAYLOAD_BYTES;
 use kenvat_protocol::state::StateError;
+use kenvat_protocol::{CodeHash, tables};
 use wasmparser::{Parser, Payload};
 
-use crate::vats::state::keys::{TABLE_MODULE_INTERFACE, get_module_key};
+use crate::vats::state::keys::get_module_key;
 use crate::vats::{VatContext, Vats};
 
 const INTERFACE_SECTION: &str = "kenvat.interface";
@@ -15,7 +15,7 @@ const MAX_INTERFACE_BYTES: usize = MAX_PAYLOAD_BYTES / 2;
 impl Vats {
     /// Returns the interface of a stored module, and saves it on its first use.
     pub fn read_interface(&mut self, hash: CodeHash, context: &mut VatContext) -> Result<Option<String>, StateError> {
-        let key = get_module_key(TABLE_MODULE_INTERFACE, hash);
+        let key = get_module_key(tables::MODULE_INTERFACES, hash);
         if let Some(interface) = self.shared.overlay.read_record(context.state, key)? {
             return Ok(interface);
         }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use kenvat_protocol::message::{Message, ReplyTarget};
 use kenvat_protocol::state::{StateError, StateKey};
-use kenvat_protocol::{AccountId, CodeHash, HashMap, Status};
+use kenvat_protocol::{AccountId, CodeHash, HashMap, Status, tables};
 use kenvat_sandbox::{Engine, Module, ModuleError};
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +15,6 @@ use crate::vats::scheduling::dispatch::Dispatcher;
 use crate::vats::scheduling::job_queues::JobLane;
 use crate::vats::scheduling::jobs::{JobCost, JobOutcome, Waiter};
 use crate::vats::state::accounts::SYSTEM_ACCOUNT;
-use crate::vats::state::keys::TABLE_VALIDATION;
 use crate::vats::state::vat::{VatState, Wait, is_system_contract};
 use crate::vats::{MessageSink, Refusal, Shared, VatContext, Vats};
 
@@ -38,7 +37,7 @@ pub struct Validation {
 
 impl Validation {
     fn to_key(self) -> StateKey {
-        StateKey::new(TABLE_VALIDATION, [self.reply.vat.0, self.reply.call_id, 0])
+        StateKey::new(tables::VALIDATIONS, [self.reply.vat.0, self.reply.call_id, 0])
     }
 }
 
@@ -87,7 +86,7 @@ impl Vats {
         first_key: StateKey,
         context: &mut VatContext,
     ) -> Result<(), StateError> {
-        let range = first_key..=*StateKey::get_prefix_range(TABLE_VALIDATION, &[]).end();
+        let range = first_key..=*StateKey::get_prefix_range(tables::VALIDATIONS, &[]).end();
         let mut records =
             self.shared.overlay.scan_records(context.state, range, READ_VALIDATION_COUNT + 1)?.into_iter();
         let loads = &mut self.shared.module_loads;

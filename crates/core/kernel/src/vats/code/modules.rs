@@ -2,17 +2,14 @@
 
 use bytes::Bytes;
 use kenvat_protocol::state::{StateError, StateKey};
-use kenvat_protocol::{AccountId, CodeHash, Status};
+use kenvat_protocol::{AccountId, CodeHash, Status, tables};
 
 use crate::vats::runtime::HashedCode;
-use crate::vats::state::keys::{
-    TABLE_MODULE_BYTES, TABLE_MODULE_CHARGE, TABLE_MODULE_CODE, TABLE_MODULE_COUNT, TABLE_MODULE_INTERFACE,
-    get_module_key,
-};
+use crate::vats::state::keys::get_module_key;
 use crate::vats::{Refusal, Shared, VatContext, Vats};
 
 fn get_module_bytes_key(account: AccountId) -> StateKey {
-    StateKey::new(TABLE_MODULE_BYTES, [account.0, 0, 0])
+    StateKey::new(tables::MODULE_BYTES, [account.0, 0, 0])
 }
 
 impl Vats {
@@ -36,7 +33,7 @@ impl Vats {
     }
 
     pub fn is_module_charged(&self, hash: CodeHash, context: &mut VatContext) -> Result<bool, StateError> {
-        Ok(self.shared.overlay.read_bytes(context.state, get_module_key(TABLE_MODULE_CHARGE, hash))?.is_some())
+        Ok(self.shared.overlay.read_bytes(context.state, get_module_key(tables::MODULE_CHARGES, hash))?.is_some())
     }
 
     /// Charges `account` for a stored, uncharged module until that is deleted.
@@ -49,7 +46,7 @@ impl Vats {
     ) -> Result<(), StateError> {
         let total_bytes = self.read_module_bytes(account, context)? + size_bytes;
         self.shared.overlay.put_record(get_module_bytes_key(account), &total_bytes);
-        self.shared.overlay.put_record(get_module_key(TABLE_MODULE_CHARGE, hash), &(account, size_bytes));
+        self.shared.overlay.put_record(get_module_key(tables::MODULE_CHARGES, hash), &(account, size_bytes));
         Ok(())
     }
 
@@ -65,7 +62,7 @@ impl Shared {
     }
 
     fn remove_module_charge(&mut self, hash: CodeHash, context: &mut VatContext) -> Result<(), StateError> {
-        let key = get_module_key(TABLE_MODULE_CHARGE, hash);
+        let key = get_module_key(tables::MODULE_CHARGES, hash);
         if let Some((account, size_bytes)) = self.overlay.read_record::<(AccountId, u64)>(context.state, key)? {
             let total_bytes = self.read_module_bytes(account, context)? - size_bytes;
             self.overlay.put_record(get_module_bytes_key(account), &total_bytes);
@@ -75,18 +72,18 @@ impl Shared {
     }
 
     fn read_reference_count(&self, hash: CodeHash, context: &mut VatContext) -> Result<u64, StateError> {
-        Ok(self.overlay.read_record(context.state, get_module_key(TABLE_MODULE_COUNT, hash))?.unwrap_or(0))
+        Ok(self.overlay.read_record(context.state, get_module_key(tables::MODULE_COUNTS, hash))?.unwrap_or(0))
     }
 
     pub fn read_module(&self, hash: CodeHash, context: &mut VatContext) -> Result<Option<Bytes>, StateError> {
-        self.overlay.read_bytes(context.state, get_module_key(TABLE_MODULE_CODE, hash))
+        self.overlay.read_bytes(context.state, get_module_key(tables::MODULE_CODE, hash))
     }
 
     /// Adds a reference to `module`, and stores it if that is the first.
     pub fn insert_module(&mut self, module: HashedCode, context: &mut VatContext) -> Result<CodeHash, StateError> {
         if self.retain_module(module.hash, context)?.is_err() {
-            self.overlay.put_bytes(get_module_key(TABLE_MODULE_CODE, module.hash), module.code);
-            self.overlay.put_record(get_module_key(TABLE_MODULE_COUNT, module.hash), &1_u64);
+            self.overlay.put_bytes(get_module_key(tables::MODULE_CODE, module.hash), module.code);
+            self.overlay.put_record(get_module_key(tables::MODULE_COUNTS, module.hash), &1_u64);
         }
         Ok(module.hash)
     }
@@ -102,19 +99,19 @@ impl Shared {
             let reason = format!("module {hash} is not stored on shard {}", self.shard);
             return Ok(Err(Refusal::new(Status::InvalidArgument, reason)));
         }
-        self.overlay.put_record(get_module_key(TABLE_MODULE_COUNT, hash), &(reference_count + 1));
+        self.overlay.put_record(get_module_key(tables::MODULE_COUNTS, hash), &(reference_count + 1));
         Ok(Ok(()))
     }
 
     pub fn release_module(&mut self, hash: CodeHash, context: &mut VatContext) -> Result<(), StateError> {
-        let count_key = get_module_key(TABLE_MODULE_COUNT, hash);
+        let count_key = get_module_key(tables::MODULE_COUNTS, hash);
         match self.read_reference_count(hash, context)? {
             0 => {}
             1 => {
                 self.remove_module_charge(hash, context)?;
                 self.overlay.delete(count_key);
-                self.overlay.delete(get_module_key(TABLE_MODULE_CODE, hash));
-                self.overlay.delete(get_module_key(TABLE_MODULE_INTERFACE, hash));
+                self.overlay.delete(get_module_key(tables::MODULE_CODE, hash));
+                self.overlay.delete(get_module_key(tables::MODULE_INTERFACES, hash));
             }
             reference_count => self.overlay.put_record(count_key, &(reference_count - 1)),
         }

@@ -7,10 +7,10 @@ use std::collections::BTreeSet;
 
 use kenvat_protocol::codec::{decode_value, encode_value};
 use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
-use kenvat_protocol::{AccountId, HashMap, VatId};
+use kenvat_protocol::{AccountId, HashMap, VatId, tables};
 
 use crate::flow_control::Flow;
-use crate::vats::state::keys::{TABLE_WAITING_CALLS, scan_keys};
+use crate::vats::state::keys::scan_keys;
 
 /// A call counts once more for each multiple of this size.
 const BYTES_PER_COUNT: u64 = 4096;
@@ -25,7 +25,7 @@ pub struct WaitingCalls {
 impl WaitingCalls {
     pub fn open(state: &mut dyn StateReader) -> Result<Self, StateError> {
         let mut counts = HashMap::default();
-        scan_keys(state, StateKey::get_prefix_range(TABLE_WAITING_CALLS, &[]), usize::MAX, |key, value| {
+        scan_keys(state, StateKey::get_prefix_range(tables::WAITING_CALLS, &[]), usize::MAX, |key, value| {
             counts.insert(Flow { target: VatId(key.parts[0]), account: AccountId(key.parts[1]) }, decode_value(value)?);
             Ok(())
         })?;
@@ -47,7 +47,7 @@ impl WaitingCalls {
     /// Must follow the writing of the inboxes, in the same batch.
     pub fn write_changes(&mut self, batch: &mut WriteBatch) {
         while let Some(flow) = self.dirty_flows.pop_first() {
-            let key = StateKey::new(TABLE_WAITING_CALLS, [flow.target.0, flow.account.0, 0]);
+            let key = StateKey::new(tables::WAITING_CALLS, [flow.target.0, flow.account.0, 0]);
             match self.counts[&flow] {
                 0 => {
                     self.counts.remove(&flow);

@@ -7,13 +7,13 @@ use std::collections::BTreeMap;
 
 use kenvat_protocol::problem::{Alarm, ProblemKind};
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
-use kenvat_protocol::{AccountId, Clock, CodeHash, ShardId, Status, VatId};
+use kenvat_protocol::{AccountId, Clock, CodeHash, ShardId, Status, VatId, tables};
 use serde::{Deserialize, Serialize};
 
 use super::input::Input;
 use crate::overlay::StateOverlay;
 use crate::vats::scheduling::dispatch::Dispatcher;
-use crate::vats::state::keys::{TABLE_CRASH_SUSPENSION, decode_vat, get_vat_key};
+use crate::vats::state::keys::{decode_vat, get_vat_key};
 use crate::vats::state::logs::LEVEL_ERROR;
 use crate::vats::state::vat::{VatRecord, VatState, is_system_contract};
 use crate::vats::{Refusal, Shared};
@@ -94,7 +94,7 @@ pub struct CrashSuspensions(BTreeMap<VatId, AccountId>);
 
 impl CrashSuspensions {
     pub fn open(shard: ShardId, state: &mut dyn StateReader) -> Result<Self, StateError> {
-        let range = StateKey::get_prefix_range(TABLE_CRASH_SUSPENSION, &[]);
+        let range = StateKey::get_prefix_range(tables::CRASH_SUSPENSIONS, &[]);
         let records = StateOverlay::default().scan_records(state, range, usize::MAX)?;
         Ok(Self(records.into_iter().map(|(key, account)| (decode_vat(shard, key.parts[0]), account)).collect()))
     }
@@ -114,7 +114,7 @@ impl Shared {
     /// Ends the alarm for a vat that is resumed or deleted.
     pub fn remove_crash_suspension(&mut self, vat: VatId) {
         if self.crash_suspensions.0.remove(&vat).is_some() {
-            self.overlay.delete(get_vat_key(TABLE_CRASH_SUSPENSION, vat));
+            self.overlay.delete(get_vat_key(tables::CRASH_SUSPENSIONS, vat));
         }
     }
 }
@@ -135,7 +135,7 @@ impl Dispatcher<'_, '_> {
         self.shared.save_record(self.vat);
         self.shared.append_log(self.vat, LEVEL_ERROR, format!("the vat was suspended, because {CRASH_CAUSE}"));
         self.shared.crash_suspensions.0.insert(id, account);
-        self.shared.overlay.put_record(get_vat_key(TABLE_CRASH_SUSPENSION, id), &account);
+        self.shared.overlay.put_record(get_vat_key(tables::CRASH_SUSPENSIONS, id), &account);
         Ok(())
     }
 }

@@ -4,12 +4,13 @@
 //! batch that consumes the input then switches the vat's record to that section. Until then the section is marked for
 //! deletion, so a new leader discards it and runs the turn again.
 
+use kenvat_protocol::tables;
 use kenvat_sandbox::{Executor, Heap, HeapChange};
 
 use super::long_turn::OUTPUT_BYTE_FUEL;
 use crate::vats::scheduling::dispatch::Dispatcher;
 use crate::vats::scheduling::pacer::TurnCost;
-use crate::vats::state::keys::{HEAP_HEADER_INDEX, TABLE_DATA, get_data_key};
+use crate::vats::state::keys::{HEAP_HEADER_INDEX, get_data_key};
 
 /// A turn that changes more than this is saved in steps.
 pub const MAX_SINGLE_BATCH_BYTES: u64 = 8 << 20;
@@ -86,6 +87,6 @@ impl Dispatcher<'_, '_> {
             std::mem::swap(&mut self.vat.record.heap_section, &mut unused_section);
             shared.save_record(self.vat);
         }
-        shared.reclamation.add_range(TABLE_DATA, id, unused_section, &shared.epochs, &mut shared.overlay);
+        shared.reclamation.add_range(tables::VAT_DATA, id, unused_section, &shared.epochs, &mut shared.overlay);
     }
 }

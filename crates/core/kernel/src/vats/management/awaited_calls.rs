@@ -1,14 +1,14 @@
 //! The calls that the tasks of an upgradable contract await, so that an upgrade can wait for them and name them.
 
 use bytes::Bytes;
-use kenvat_protocol::VatId;
 use kenvat_protocol::abi::is_task_id;
 use kenvat_protocol::message::{Message, MessageKind};
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
+use kenvat_protocol::{VatId, tables};
 use serde::{Deserialize, Serialize};
 
 use crate::vats::Shared;
-use crate::vats::state::keys::{TABLE_AWAITED_CALL, encode_vat};
+use crate::vats::state::keys::encode_vat;
 use crate::vats::state::vat::Vat;
 
 #[derive(Serialize, Deserialize)]
@@ -18,7 +18,7 @@ pub struct AwaitedCall {
 }
 
 fn create_key(vat: &Vat, call_id: u64) -> StateKey {
-    StateKey::new(TABLE_AWAITED_CALL, [encode_vat(vat.id), call_id, 0])
+    StateKey::new(tables::AWAITED_CALLS, [encode_vat(vat.id), call_id, 0])
 }
 
 impl Shared {

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use kenvat_protocol::abi::{NO_UPGRADE_SECTION, ROOT_OBJECT};
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference, ReplyTarget};
 use kenvat_protocol::state::{StateError, StateKey};
-use kenvat_protocol::{AccountId, CodeHash, OverloadCause, Role, Status, VatId};
+use kenvat_protocol::{AccountId, CodeHash, OverloadCause, Role, Status, VatId, tables};
 use serde::Serialize;
 use smallvec::SmallVec;
 
@@ -13,10 +13,7 @@ use crate::flow_control::{Flow, create_overload_refusal};
 use crate::vats::execution::input::Input;
 use crate::vats::execution::trigger::{Trigger, Turn};
 use crate::vats::scheduling::dispatch::Dispatcher;
-use crate::vats::state::keys::{
-    LAST_VAT_INDEX_KEY, SECTION_FIRST_HEAP, TABLE_AWAITED_CALL, TABLE_DATA, TABLE_RECORD, TABLE_TIMER, VAT_COUNT_KEY,
-    decode_vat, get_vat_key,
-};
+use crate::vats::state::keys::{LAST_VAT_INDEX_KEY, SECTION_FIRST_HEAP, VAT_COUNT_KEY, decode_vat, get_vat_key};
 use crate::vats::state::vat::{InboxKind, Vat, VatRecord, VatState, is_system_contract};
 use crate::vats::{Refusal, Shared, VatContext, Vats};
 
@@ -161,7 +158,8 @@ impl Vats {
         limit: usize,
         context: &mut VatContext,
     ) -> Result<Vec<(VatId, VatDescription)>, StateError> {
-        let range = get_vat_key(TABLE_RECORD, start)..=*StateKey::get_prefix_range(TABLE_RECORD, &[]).end();
+        let range =
+            get_vat_key(tables::VAT_RECORDS, start)..=*StateKey::get_prefix_range(tables::VAT_RECORDS, &[]).end();
         let records = self.shared.overlay.scan_records(context.state, range, limit)?;
         Ok(Vec::from_iter(records.into_iter().map(|(key, record)| {
             let stored_vat = Vat { id: decode_vat(self.shared.shard, key.parts[0]), record, ..Vat::default() };
@@ -254,7 +252,7 @@ impl Shared {
             last_heap_section: SECTION_FIRST_HEAP,
             ..VatRecord::default()
         };
-        self.overlay.put_record(get_vat_key(TABLE_RECORD, id), &record);
+        self.overlay.put_record(get_vat_key(tables::VAT_RECORDS, id), &record);
         self.accounts.load_account(account, context.state)?;
         self.update_vat_count(account, 1);
         Ok(())
@@ -262,16 +260,18 @@ impl Shared {
 
     /// The escrow has no record. Its entry holds only its inbox.
     pub fn read_record(&mut self, id: VatId, context: &mut VatContext) -> Result<VatRecord, StateError> {
-        Ok(self.overlay.read_record(context.state, get_vat_key(TABLE_RECORD, id))?.unwrap_or_default())
+        Ok(self.overlay.read_record(context.state, get_vat_key(tables::VAT_RECORDS, id))?.unwrap_or_default())
     }
 
     pub fn save_record(&mut self, vat: &Vat) {
-        self.overlay.put_record(get_vat_key(TABLE_RECORD, vat.id), &vat.record);
+        self.overlay.put_record(get_vat_key(tables::VAT_RECORDS, vat.id), &vat.record);
     }
 
     /// Deletes the record of `vat` now, and its other state in later slices.
     pub fn delete_vat(&mut self, vat: &mut Vat, context: &mut VatContext) -> Result<(), StateError> {
-        for table in [TABLE_DATA, TABLE_TIMER].into_iter().chain(vat.record.is_upgradable.then_some(TABLE_AWAITED_CALL))
+        for table in [tables::VAT_DATA, tables::TIMERS]
+            .into_iter()
+            .chain(vat.record.is_upgradable.then_some(tables::AWAITED_CALLS))
         {
             self.reclamation.add_range(table, vat.id, ALL_SECTIONS, &self.epochs, &mut self.overlay);
         }
@@ -284,7 +284,7 @@ impl Shared {
         self.update_owed_reply_count(vat, 0);
         self.update_vat_count(vat.record.account, -1);
         self.remove_crash_suspension(vat.id);
-        self.overlay.delete(get_vat_key(TABLE_RECORD, vat.id));
+        self.overlay.delete(get_vat_key(tables::VAT_RECORDS, vat.id));
         self.wakeups.remove_vat(vat.id, &mut self.overlay);
         vat.record.state = VatState::Deleted;
         vat.record.is_suspended = false;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kenvat_protocol::message::Message;
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
-use kenvat_protocol::{ShardId, Timestamp, VatId};
+use kenvat_protocol::{ShardId, Timestamp, VatId, tables};
 
 use super::lifecycle::create_deleted_refusal;
 use crate::overlay::StateOverlay;
@@ -14,7 +14,7 @@ use crate::vats::MessageSink;
 use crate::vats::state::accounts::SYSTEM_ACCOUNT;
 use crate::vats::state::clist::find_reply_targets;
 use crate::vats::state::epochs::{Epoch, Epochs};
-use crate::vats::state::keys::{SECTION_CLIST, TABLE_DATA, TABLE_RECLAMATION, decode_vat, encode_vat, scan_keys};
+use crate::vats::state::keys::{SECTION_CLIST, decode_vat, encode_vat, scan_keys};
 
 /// In place of a section, selects all keys of the vat.
 pub const ALL_SECTIONS: u64 = 0;
@@ -38,13 +38,13 @@ pub struct Reclamation {
 }
 
 fn get_job_key(table: u8, vat: VatId, section: u64) -> StateKey {
-    StateKey::new(TABLE_RECLAMATION, [table.into(), encode_vat(vat), section])
+    StateKey::new(tables::RECLAMATIONS, [table.into(), encode_vat(vat), section])
 }
 
 impl Reclamation {
     pub fn open(state: &mut dyn StateReader) -> Result<Self, StateError> {
         let mut reclamation = Self::default();
-        scan_keys(state, StateKey::get_prefix_range(TABLE_RECLAMATION, &[]), usize::MAX, |key, _| {
+        scan_keys(state, StateKey::get_prefix_range(tables::RECLAMATIONS, &[]), usize::MAX, |key, _| {
             reclamation.push_job(key, Epoch::default());
             Ok(())
         })?;
@@ -69,11 +69,11 @@ impl Reclamation {
 
     /// Makes the next leader delete a heap section that this one is still writing.
     pub fn mark_range(&self, vat: VatId, section: u64, overlay: &mut StateOverlay) {
-        overlay.put_record(get_job_key(TABLE_DATA, vat, section), &());
+        overlay.put_record(get_job_key(tables::VAT_DATA, vat, section), &());
     }
 
     pub fn unmark_range(&self, vat: VatId, section: u64, overlay: &mut StateOverlay) {
-        overlay.delete(get_job_key(TABLE_DATA, vat, section));
+        overlay.delete(get_job_key(tables::VAT_DATA, vat, section));
     }
 
     pub fn get_job_count(&self) -> usize {
@@ -102,7 +102,7 @@ impl Reclamation {
                 next_key = Some(key);
                 return ControlFlow::Break(());
             }
-            if key.table == TABLE_DATA && key.parts[1] == SECTION_CLIST {
+            if key.table == tables::VAT_DATA && key.parts[1] == SECTION_CLIST {
                 reply_targets = Some(find_reply_targets(value));
             }
             overlay.delete(key);

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use kenvat_protocol::OverloadCause;
 use kenvat_protocol::message::{Message, ReplyTarget};
 use kenvat_protocol::state::{StateError, StateKey};
-use kenvat_protocol::{CodeHash, Status, VatId};
+use kenvat_protocol::{CodeHash, Status, VatId, tables};
 use kenvat_sandbox::Heap;
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +18,7 @@ use super::lifecycle::{check_is_started, create_deleted_refusal, create_suspende
 use crate::batch_limits::MAX_TURN_EFFECT_BYTES;
 use crate::vats::execution::trigger::{Trigger, Turn};
 use crate::vats::scheduling::dispatch::Dispatcher;
-use crate::vats::state::keys::{TABLE_DATA, TABLE_DRAIN_POLICY, TABLE_UPGRADE, decode_vat, get_vat_key};
+use crate::vats::state::keys::{decode_vat, get_vat_key};
 use crate::vats::state::vat::{Vat, VatState, is_system_contract};
 use crate::vats::{Refusal, VatContext, Vats};
 
@@ -63,19 +63,19 @@ impl Vats {
         };
         Ok(shared.retain_module(code_hash, context)?.map(|()| {
             let upgrade = vat.upgrade.insert(Box::new(PendingUpgrade { code_hash, reply, heap_section: None }));
-            shared.overlay.put_record(get_vat_key(TABLE_UPGRADE, id), upgrade);
-            shared.overlay.put_record(get_vat_key(TABLE_DRAIN_POLICY, id), &policy);
+            shared.overlay.put_record(get_vat_key(tables::UPGRADES, id), upgrade);
+            shared.overlay.put_record(get_vat_key(tables::DRAIN_POLICIES, id), &policy);
             shared.begin_drain(vat, policy, context.clock.now);
         }))
     }
 
     /// Schedules the upgrades that an earlier leader did not finish.
     pub(in crate::vats) fn open_upgrades(&mut self, context: &mut VatContext) -> Result<(), StateError> {
-        let range = StateKey::get_prefix_range(TABLE_UPGRADE, &[]);
+        let range = StateKey::get_prefix_range(tables::UPGRADES, &[]);
         for (key, upgrade) in self.shared.overlay.scan_records(context.state, range, usize::MAX)? {
             let (vat, shared) = self.load_vat(decode_vat(self.shared.shard, key.parts[0]), context)?;
             vat.upgrade = Some(upgrade);
-            let policy = shared.overlay.read_record(context.state, get_vat_key(TABLE_DRAIN_POLICY, vat.id))?;
+            let policy = shared.overlay.read_record(context.state, get_vat_key(tables::DRAIN_POLICIES, vat.id))?;
             shared.begin_drain(vat, policy.unwrap_or_default(), context.clock.now);
             shared.schedule_vat(vat);
         }
@@ -146,7 +146,7 @@ impl Dispatcher<'_, '_> {
         self.shared.save_record(self.vat);
         let upgrade = self.vat.upgrade.as_mut().expect("the vat is being upgraded");
         let abandoned_section = upgrade.heap_section.replace(heap_section);
-        self.shared.overlay.put_record(get_vat_key(TABLE_UPGRADE, self.vat.id), upgrade);
+        self.shared.overlay.put_record(get_vat_key(tables::UPGRADES, self.vat.id), upgrade);
         self.reclaim_heap(abandoned_section);
         Ok(true)
     }
@@ -230,7 +230,7 @@ impl Dispatcher<'_, '_> {
     fn reclaim_heap(&mut self, section: Option<u64>) {
         if let Some(section) = section {
             let shared = &mut *self.shared;
-            shared.reclamation.add_range(TABLE_DATA, self.vat.id, section, &shared.epochs, &mut shared.overlay);
+            shared.reclamation.add_range(tables::VAT_DATA, self.vat.id, section, &shared.epochs, &mut shared.overlay);
         }
     }
 
@@ -239,7 +239,7 @@ impl Dispatcher<'_, '_> {
             self.sink.send(Message::new_reply(self.vat.id, self.vat.record.account, target, status, payload));
         }
         self.shared.end_drain(self.vat);
-        for table in [TABLE_UPGRADE, TABLE_DRAIN_POLICY] {
+        for table in [tables::UPGRADES, tables::DRAIN_POLICIES] {
             self.shared.overlay.delete(get_vat_key(table, self.vat.id));
         }
         self.shared.release_module(unused_module, self.context)

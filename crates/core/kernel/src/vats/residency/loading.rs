@@ -3,8 +3,8 @@
 use std::ops::{ControlFlow, RangeInclusive};
 use std::time::Duration;
 
-use kenvat_protocol::VatId;
 use kenvat_protocol::state::{StateError, StateKey};
+use kenvat_protocol::{VatId, tables};
 use kenvat_sandbox::{Heap, Module};
 use rand::RngCore;
 
@@ -16,7 +16,7 @@ use crate::vats::scheduling::jobs::{JobCost, JobOutcome, Waiter};
 use crate::vats::scheduling::pacer::{TurnCost, get_long_turn_penalty};
 use crate::vats::state::clist::CList;
 use crate::vats::state::keys::{
-    HEAP_HEADER_INDEX, SECTION_CLIST, SECTION_RESTRICTION, TABLE_TIMER, encode_vat, get_data_key, get_section_range,
+    HEAP_HEADER_INDEX, SECTION_CLIST, SECTION_RESTRICTION, encode_vat, get_data_key, get_section_range,
 };
 use crate::vats::state::vat::{VatState, Wait, is_system_contract};
 
@@ -125,7 +125,7 @@ impl Dispatcher<'_, '_> {
         let id = self.vat.id;
         let clist_range = get_data_key(id, SECTION_CLIST, 0)..=get_data_key(id, SECTION_RESTRICTION, u64::MAX);
         let timer_range = (self.shared.wakeups.contains_vat(id) && !is_system_contract(id))
-            .then(|| StateKey::get_prefix_range(TABLE_TIMER, &[encode_vat(id)]));
+            .then(|| StateKey::get_prefix_range(tables::TIMERS, &[encode_vat(id)]));
         [clist_range, get_section_range(id, self.vat.record.heap_section)].into_iter().chain(timer_range)
     }
 
@@ -140,7 +140,7 @@ impl Dispatcher<'_, '_> {
                 } else {
                     self.fuel_used += KEY_FUEL + value.len() as u64 * BYTE_FUEL;
                     match (key.table, key.parts[1]) {
-                        (TABLE_TIMER, _) => instance.get_timers(id).load_timer(key, value),
+                        (tables::TIMERS, _) => instance.get_timers(id).load_timer(key, value),
                         (_, SECTION_CLIST | SECTION_RESTRICTION) => instance.apply_entry(key, value),
                         _ => {
                             self.fuel_used += HEAP_PAGE_FUEL;

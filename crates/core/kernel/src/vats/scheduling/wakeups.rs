@@ -7,10 +7,10 @@ use std::collections::BTreeSet;
 
 use kenvat_protocol::codec::decode_value;
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
-use kenvat_protocol::{HashMap, ShardId, VatId};
+use kenvat_protocol::{HashMap, ShardId, VatId, tables};
 
 use crate::overlay::StateOverlay;
-use crate::vats::state::keys::{TABLE_WAKEUP, decode_vat, get_vat_key, scan_keys};
+use crate::vats::state::keys::{decode_vat, get_vat_key, scan_keys};
 use crate::vats::state::timers::Timers;
 
 #[derive(Default)]
@@ -23,7 +23,7 @@ pub struct Wakeups {
 impl Wakeups {
     pub fn open(shard: ShardId, state: &mut dyn StateReader) -> Result<Self, StateError> {
         let mut wakeups = Self::default();
-        scan_keys(state, StateKey::get_prefix_range(TABLE_WAKEUP, &[]), usize::MAX, |key, value| {
+        scan_keys(state, StateKey::get_prefix_range(tables::WAKEUPS, &[]), usize::MAX, |key, value| {
             wakeups.insert_deadline(decode_vat(shard, key.parts[0]), decode_value(value)?);
             Ok(())
         })?;
@@ -68,13 +68,13 @@ impl Wakeups {
             return self.remove_vat(vat, overlay);
         };
         self.insert_deadline(vat, deadline_us.unwrap_or(u64::MAX));
-        overlay.put_record(get_vat_key(TABLE_WAKEUP, vat), &stored_us);
+        overlay.put_record(get_vat_key(tables::WAKEUPS, vat), &stored_us);
     }
 
     pub fn remove_vat(&mut self, vat: VatId, overlay: &mut StateOverlay) {
         if let Some(deadline_us) = self.deadlines_us.remove(&vat) {
             self.queue.remove(&(deadline_us, vat));
-            overlay.delete(get_vat_key(TABLE_WAKEUP, vat));
+            overlay.delete(get_vat_key(tables::WAKEUPS, vat));
         }
     }
 }

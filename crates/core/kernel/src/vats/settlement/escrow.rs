@@ -11,14 +11,14 @@ use kenvat_protocol::abi::ATTEST_METHOD;
 use kenvat_protocol::message::{Message, MessageKind, Reference};
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
 use kenvat_protocol::status::{Metric, ShardStatus};
-use kenvat_protocol::{AccountId, CodeHash, Role, ShardId, Status, Timestamp, VatId};
+use kenvat_protocol::{AccountId, CodeHash, Role, ShardId, Status, Timestamp, VatId, tables};
 
 use crate::flow_control::{Flow, create_overload_refusal};
 use crate::overlay::StateOverlay;
 use crate::vats::scheduling::dispatch::{check_restriction, send_attestation};
 use crate::vats::scheduling::pacer::{SHORT_TURN_FUEL, TurnCost};
 use crate::vats::state::accounts::Accounts;
-use crate::vats::state::keys::{TABLE_RECORD, get_vat_key};
+use crate::vats::state::keys::get_vat_key;
 use crate::vats::state::vat::VatRecord;
 use crate::vats::{MessageSink, Refusal, Shared, VatContext, Vats, refuse_message};
 
@@ -41,7 +41,7 @@ pub struct EscrowRunner {
 impl EscrowRunner {
     pub fn open(shard: ShardId, context: &mut VatContext) -> Result<Self, StateError> {
         let escrow = Escrow::open(shard, context.runtime.options.max_resident_offer_count, context.state)?;
-        let is_converting = context.state.read_value(get_vat_key(TABLE_RECORD, escrow.id()))?.is_some();
+        let is_converting = context.state.read_value(get_vat_key(tables::VAT_RECORDS, escrow.id()))?.is_some();
         Ok(Self { escrow, is_converting, has_backlog: false, remaining_fuel: 1, message_count: 0, fuel_used: 0 })
     }
 
@@ -95,7 +95,7 @@ impl Host for EscrowHost<'_> {
         if agent.role() != Some(Role::Contract) {
             return Ok(AgentState::Running);
         }
-        Ok(match self.overlay.read_record::<VatRecord>(self.state, get_vat_key(TABLE_RECORD, agent))? {
+        Ok(match self.overlay.read_record::<VatRecord>(self.state, get_vat_key(tables::VAT_RECORDS, agent))? {
             Some(record) if record.is_suspended => AgentState::Suspended,
             Some(_) => AgentState::Running,
             None => AgentState::Deleted,

@@ -13,7 +13,7 @@ use kenvat_protocol::operator::{OrphanedPayout, PayoutReport, PayoutRequest};
 use kenvat_protocol::problem::{Alarm, ProblemKind};
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
 use kenvat_protocol::status::{Metric, ShardStatus};
-use kenvat_protocol::{ShardId, Status, VatId};
+use kenvat_protocol::{ShardId, Status, VatId, tables};
 use kenvat_sandbox::TurnFailure;
 use minicbor::Decoder;
 use minicbor::data::Type;
@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::vats::execution::trigger::Trigger;
 use crate::vats::scheduling::dispatch::Dispatcher;
-use crate::vats::state::keys::{PAYOUT_COUNTERS_KEY, TABLE_ACCEPTED_LOSS, TABLE_DISCARDED_PAYOUT, scan_keys};
+use crate::vats::state::keys::{PAYOUT_COUNTERS_KEY, scan_keys};
 use crate::vats::state::logs::LEVEL_ERROR;
 use crate::vats::{Refusal, Vats};
 
@@ -42,11 +42,11 @@ pub struct OrphanedPayouts {
 }
 
 fn get_loss_key(peer: ShardId) -> StateKey {
-    StateKey::new(TABLE_ACCEPTED_LOSS, [peer.0.into(), 0, 0])
+    StateKey::new(tables::ACCEPTED_LOSSES, [peer.0.into(), 0, 0])
 }
 
 fn get_payout_key(index: u64) -> StateKey {
-    StateKey::new(TABLE_DISCARDED_PAYOUT, [index, 0, 0])
+    StateKey::new(tables::DISCARDED_PAYOUTS, [index, 0, 0])
 }
 
 fn read_counters(state: &mut dyn StateReader) -> Result<Counters, StateError> {

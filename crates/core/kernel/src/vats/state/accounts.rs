@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use kenvat_protocol::codec::{decode_value, encode_value};
 use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
-use kenvat_protocol::{AccountId, HashMap, Timestamp};
+use kenvat_protocol::{AccountId, HashMap, Timestamp, tables};
 use serde::{Deserialize, Serialize};
 
-use super::keys::{GRANTED_BYTES_KEY, TABLE_ACCOUNT};
+use super::keys::GRANTED_BYTES_KEY;
 use crate::storage_allowance::{StorageAllowance, get_granted_bytes};
 
 /// Owns the escrows, and is charged for the memory of all system contracts. No real account has this id.
@@ -126,7 +126,7 @@ pub struct Accounts {
 }
 
 pub fn get_account_key(account: AccountId) -> StateKey {
-    StateKey::new(TABLE_ACCOUNT, [account.0, 0, 0])
+    StateKey::new(tables::ACCOUNT_USAGE, [account.0, 0, 0])
 }
 
 impl Accounts {

@@ -7,10 +7,10 @@ use std::collections::{BTreeMap, VecDeque};
 
 use kenvat_protocol::codec::{Reader, write_varint};
 use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
-use kenvat_protocol::{AccountId, VatId};
+use kenvat_protocol::{AccountId, VatId, tables};
 
 use super::epochs::{Epoch, Epochs};
-use super::keys::{TABLE_TIMER, encode_vat, scan_keys};
+use super::keys::{encode_vat, scan_keys};
 use super::vat::is_system_contract;
 
 /// The most timers that a system contract keeps in memory.
@@ -28,7 +28,7 @@ impl Timer {
     const MAX: Self = Self { deadline_us: u64::MAX, id: u64::MAX };
 
     fn to_key(self, vat: VatId) -> StateKey {
-        StateKey::new(TABLE_TIMER, [encode_vat(vat), self.deadline_us, self.id])
+        StateKey::new(tables::TIMERS, [encode_vat(vat), self.deadline_us, self.id])
     }
 }
 

@@ -6,11 +6,11 @@
 use bytes::Bytes;
 use kenvat_protocol::abi::MAX_RECORD_BYTES;
 use kenvat_protocol::state::{StateError, StateKey};
-use kenvat_protocol::{AccountId, Role, Status};
+use kenvat_protocol::{AccountId, Role, Status, tables};
 use kenvat_sandbox::{Guest, TurnFailure};
 
 use super::{ENTRY_BYTES, PAYLOAD_BYTE_FUEL, SyscallResult, TurnHost, check_condition};
-use crate::vats::state::keys::{TABLE_LEDGER_RECORD, encode_vat};
+use crate::vats::state::keys::encode_vat;
 
 const WRITE_FUEL: u64 = 4000;
 /// A read can miss the store's cache.
@@ -22,7 +22,7 @@ impl TurnHost<'_> {
     }
 
     fn get_record_key(&self, index: u64) -> StateKey {
-        StateKey::new(TABLE_LEDGER_RECORD, [encode_vat(self.vat), index, 0])
+        StateKey::new(tables::LEDGER_RECORDS, [encode_vat(self.vat), index, 0])
     }
 
     pub(super) fn save_state_error(&mut self, error: StateError) -> TurnFailure {

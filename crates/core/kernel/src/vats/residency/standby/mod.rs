@@ -13,7 +13,7 @@ use std::time::Duration;
 use kenvat_protocol::codec::{Reader, decode_value};
 use kenvat_protocol::state::{MemoryState, Operation, StateError, StateKey, StateReader, read_operation};
 use kenvat_protocol::status::{Metric, Metrics};
-use kenvat_protocol::{HashMap, HashSet, ShardId, Timestamp, VatId};
+use kenvat_protocol::{HashMap, HashSet, ShardId, Timestamp, VatId, tables};
 use kenvat_sandbox::Heap;
 use rand::RngCore;
 
@@ -24,10 +24,7 @@ use super::loading::LoadCursor;
 use super::working_set::{StandbyRole, WorkingSet};
 use crate::vats::state::accounts::get_account_key;
 use crate::vats::state::clist::CList;
-use crate::vats::state::keys::{
-    SECTION_CLIST, SECTION_RESTRICTION, TABLE_ACCOUNT, TABLE_DATA, TABLE_RECORD, TABLE_TIMER, decode_vat, get_data_key,
-    get_vat_key,
-};
+use crate::vats::state::keys::{SECTION_CLIST, SECTION_RESTRICTION, decode_vat, get_data_key, get_vat_key};
 use crate::vats::state::vat::{Vat, VatRecord, VatState};
 use crate::vats::{VatContext, VatRuntime, Vats};
 
@@ -78,7 +75,8 @@ impl Standby {
         self.accounts.values.retain(|key, _| accounts.contains(&key.parts[0]));
         self.modules.set_uses(working_set.modules, &mut self.memory);
         self.pending_vats = working_set.vats.into();
-        self.pending_vats.retain(|id| self.vats.get_mut(id).is_none_or(|vat| get_cursor(vat).table == TABLE_DATA));
+        self.pending_vats
+            .retain(|id| self.vats.get_mut(id).is_none_or(|vat| get_cursor(vat).table == tables::VAT_DATA));
     }
 
     /// Returns whether the working set is loaded, as far as the memory budget permits.
@@ -106,10 +104,11 @@ impl Standby {
         while !reader.is_empty() {
             let (key, operation) = read_operation(&mut reader)?;
             match key.table {
-                TABLE_DATA | TABLE_RECORD => self.update_vat(decode_vat(self.shard, key.parts[0]), |vat| {
-                    apply_operation(vat, key, operation).is_some()
-                }),
-                TABLE_ACCOUNT => {
+                tables::VAT_DATA | tables::VAT_RECORDS => self
+                    .update_vat(decode_vat(self.shard, key.parts[0]), |vat| {
+                        apply_operation(vat, key, operation).is_some()
+                    }),
+                tables::ACCOUNT_USAGE => {
                     _ = self.accounts.values.entry(key).and_modify(|value| operation.value().clone_into(value))
                 }
                 _ => {}
@@ -153,7 +152,7 @@ impl Standby {
 
     /// Adds an empty copy of vat `id`, if it has started and its module is loaded.
     fn create_vat(&mut self, id: VatId, context: &mut VatContext) -> Result<(), StateError> {
-        let Some(record) = context.state.read_value(get_vat_key(TABLE_RECORD, id))? else { return Ok(()) };
+        let Some(record) = context.state.read_value(get_vat_key(tables::VAT_RECORDS, id))? else { return Ok(()) };
         let record: VatRecord = decode_value(&record)?;
         let is_eligible = record.state == VatState::Started && id.shard() == self.shard;
         let Some(module) = self.modules.get_module(record.code_hash).filter(|_| is_eligible) else { return Ok(()) };
@@ -196,7 +195,7 @@ fn get_cursor(vat: &mut Vat) -> &mut StateKey {
 
 /// Loads the c-list and the heap until `read_bytes` reaches [`STEP_BYTES`]. A leader's load adds the timers.
 fn read_keys(vat: &mut Vat, read_bytes: &mut usize, state: &mut dyn StateReader) -> Result<LoadProgress, StateError> {
-    let (mut progress, mut next_key) = (LoadProgress::Complete, get_vat_key(TABLE_TIMER, vat.id));
+    let (mut progress, mut next_key) = (LoadProgress::Complete, get_vat_key(tables::TIMERS, vat.id));
     state.scan_range(
         *get_cursor(vat)..=get_data_key(vat.id, vat.record.heap_section, u64::MAX),
         &mut |key, value| {
@@ -215,7 +214,7 @@ fn read_keys(vat: &mut Vat, read_bytes: &mut usize, state: &mut dyn StateReader)
 
 /// Returns `None` if the copy cannot follow `operation`, as after a deletion or an upgrade.
 fn apply_operation(vat: &mut Vat, key: StateKey, operation: Operation<'_>) -> Option<()> {
-    if key.table == TABLE_DATA {
+    if key.table == tables::VAT_DATA {
         return if key < *get_cursor(vat) { apply_data(vat, key, operation.value()) } else { Some(()) };
     }
     let get_identity = |record: &VatRecord| (record.state, record.account, record.code_hash, record.heap_section);

@@ -5,13 +5,13 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use kenvat_protocol::state::StateError;
-use kenvat_protocol::{CodeHash, HashSet, Timestamp};
+use kenvat_protocol::{CodeHash, HashSet, Timestamp, tables};
 use kenvat_sandbox::Module;
 
 use crate::vats::code::module_loading::{LOADED_BYTE_FUEL, load_account_module};
 use crate::vats::residency::eviction::ResidentSet;
 use crate::vats::residency::working_set::ModuleUse;
-use crate::vats::state::keys::{TABLE_MODULE_CODE, get_module_key};
+use crate::vats::state::keys::get_module_key;
 use crate::vats::{Activity, JobLane, SYSTEM_ACCOUNT, VatContext};
 
 /// No further job starts while the unfinished ones hold this much code.
@@ -82,7 +82,7 @@ impl StandbyModules {
         if context.runtime.options.crash_suspects.contains_module(module_use.hash, context.clock) {
             return Ok(());
         }
-        let Some(code) = context.state.read_value(get_module_key(TABLE_MODULE_CODE, module_use.hash))? else {
+        let Some(code) = context.state.read_value(get_module_key(tables::MODULE_CODE, module_use.hash))? else {
             return Ok(());
         };
         let (result, fuel) = (Arc::new(OnceLock::new()), code.len() as u64 * LOADED_BYTE_FUEL);

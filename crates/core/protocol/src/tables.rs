@@ -1,0 +1,195 @@
+//! The registry of the tables of a shard's state. Each comment gives the key parts and the value.
+//!
+//! A number is part of the stored format, so it never changes and is never reused. The control group has no kernel, and
+//! keeps its cluster map in table 1.
+
+use sha2::{Digest, Sha256};
+
+use crate::state::StateKey;
+
+macro_rules! define_tables {
+    ($($(#[$documentation:meta])* $name:ident = $number:literal;)*) => {
+        $($(#[$documentation])* pub const $name: u8 = $number;)*
+
+        /// The compiler rejects two tables with one number, as a repeated discriminant.
+        #[expect(dead_code, non_camel_case_types, clippy::upper_case_acronyms)]
+        enum Table {
+            $($name = $number,)*
+        }
+    };
+}
+
+define_tables! {
+    // Replication
+    /// `[0]`: the group's membership. `[1]`: the epochs of its members.
+    REPLICATION = 0;
+
+    // Vats
+    /// `[vat, section, index]`: what a vat's turns change.
+    VAT_DATA = 1;
+    /// `[vat]`: the vat's record.
+    VAT_RECORDS = 2;
+    /// `[vat, deadline_us, timer_id]`: the account that is charged for the timer.
+    TIMERS = 3;
+    /// `[vat]`: a lower bound of the vat's earliest deadline.
+    WAKEUPS = 4;
+    /// `[inbox, sender, sequence]`: a queued message.
+    INBOX_MESSAGES = 5;
+    /// `[inbox]`: the counters of an inbox that is not empty.
+    INBOX_COUNTERS = 6;
+    /// `[hash]`: a module as it was uploaded.
+    MODULE_CODE = 7;
+    /// `[hash]`: a module's reference count.
+    MODULE_COUNTS = 8;
+    /// `[account]`: quotas and usage.
+    ACCOUNT_USAGE = 9;
+    /// `[vat]`: an unfinished upgrade.
+    UPGRADES = 10;
+    /// `[table, vat, section]`: a key range that is being deleted.
+    RECLAMATIONS = 11;
+    /// `[index]`: one value of the whole shard, such as its time limit or its count of vats.
+    SHARD_VALUES = 12;
+    /// `[vat]`: what an unfinished upgrade does about tasks.
+    DRAIN_POLICIES = 13;
+    /// `[vat, call_id]`: a call that a task of an upgradable contract awaits.
+    AWAITED_CALLS = 14;
+    /// `[hash]`: a module's interface, once it has been asked for.
+    MODULE_INTERFACES = 15;
+    /// `[vat]`: the account of a vat that was suspended because a node died in it.
+    CRASH_SUSPENSIONS = 16;
+    /// `[role's vat with index 0, account]`: the count of the account's calls in the inboxes of vats with that role.
+    WAITING_CALLS = 19;
+    /// `[hash]`: the account that is charged for a module, and the module's size.
+    MODULE_CHARGES = 20;
+    /// `[account]`: the total size of the modules for which the account is charged.
+    MODULE_BYTES = 21;
+    /// `[vat, call_id]` of the reply: an unanswered validation of a module.
+    VALIDATIONS = 27;
+    /// `[vat, index]`: a record that a ledger keeps outside its heap.
+    LEDGER_RECORDS = 30;
+    /// `[peer shard]`: the operator has accepted that this shard or the peer has lost committed state.
+    ACCEPTED_LOSSES = 96;
+    /// `[index]`: a payout that was discarded because of such a loss.
+    DISCARDED_PAYOUTS = 97;
+    /// `[]`: the number of discarded payouts, and of those that the operator has listed.
+    PAYOUT_COUNTERS = 98;
+
+    // Escrow
+    /// `[0, slot index]`: the record of a resident offer.
+    RESIDENT_OFFERS = 99;
+    /// `[high half of the id, low half]`: the record of an archived offer.
+    OFFERS_BY_ID = 100;
+    /// `[account, deadline_us, id]`: a copy of that record, so that expiry reads sequentially.
+    OFFERS_BY_DEADLINE = 101;
+    /// `[agent, id]`: nothing, for each archived offer.
+    OFFERS_BY_AGENT = 102;
+    /// `[account]`: the summary of the account's archived offers.
+    ACCOUNT_SUMMARIES = 103;
+    /// `[0, agent]`: a deleted agent that may still have offers.
+    DELETED_AGENTS = 104;
+
+    // Channels and flow control
+    /// `[index, sender's shard]`: an accepted message that waits for a batch with room for its effects.
+    UNDELIVERED_MESSAGES = 17;
+    /// `[record index]`: the messages that one batch sent, and the sequence numbers that it accepted.
+    CHANNEL_JOURNAL = 32;
+    /// `[peer shard]`: a channel's counters.
+    CHANNEL_COUNTERS = 33;
+    /// `[peer shard, chunk index]`: consecutive unacknowledged messages.
+    OUTBOX_CHUNKS = 34;
+    /// In format version 1 only: the sizes of a flow's unreleased and held replies.
+    VERSION_1_REPLY_WINDOWS = 36;
+    /// In format version 1 only: the charge of a large reply.
+    VERSION_1_WITHHELD_RELEASES = 37;
+    /// `[queue id, index]`: a message that format version 1 has held for a reply window.
+    VERSION_1_HELD_MESSAGES = 38;
+    /// In format version 1 only: the position of the last held message of a sender and a receiver.
+    VERSION_1_HELD_PAIRS = 48;
+    /// `[sender, receiver, chunk index]`: consecutive messages that wait for flow control.
+    WAITING_CHUNKS = 112;
+    /// `[sender, receiver]`: the position and the length of their queue in [`WAITING_CHUNKS`].
+    WAITING_PAIRS = 113;
+    /// `[caller's account, receivers, callee's account]`: the size of the waiting messages that count for that caller.
+    WAITING_BYTES = 114;
+
+    // Sessions and tokens
+    /// `[token serial]`: what the sessions of a token use.
+    TOKEN_USAGE = 18;
+    /// `[]`: the last serial number given to a session, token or pending call. `[1]`: the last one before a restore.
+    LAST_SERIAL = 35;
+    /// `[token hash; 3]`: a token's target.
+    TOKENS = 40;
+    /// `[token serial]`: a revoked token whose sessions have not all ended.
+    REVOKED_TOKENS = 41;
+    /// `[token serial, session key hash; 2]`: a session's index.
+    TOKEN_SESSIONS = 42;
+    /// `[session index]`: what never changes in a session.
+    SESSIONS = 43;
+    /// `[session index]`: a session's counters.
+    SESSION_PROGRESS = 44;
+    /// `[session index, event index]`: an unconfirmed event.
+    SESSION_EVENTS = 45;
+    /// `[session index, slot]`: a reference in a session's c-list.
+    SESSION_SLOTS = 46;
+    /// `[session index]`: an ended session whose events and slots are not all deleted.
+    ENDED_SESSIONS = 47;
+    /// `[session index]`: the newest sequence numbers that have no reply.
+    SESSION_REPLYLESS = 49;
+
+    // Built-in objects
+    /// On the root shard, `[]`: the administrator token that it has adopted.
+    ADMIN_TOKEN = 39;
+    /// `[account]`: an account whose home is on this shard.
+    ACCOUNTS = 50;
+    /// `[account]`: the account's quotas that differ from the defaults.
+    QUOTA_OVERRIDES = 51;
+    /// `[account, name hash; 2]`: a named reference.
+    NAMED_REFERENCES = 52;
+    /// `[account, code hash; 2]`: an uploaded module.
+    UPLOADS = 53;
+    /// `[account, token hash; 2]`: a token that the account has exported.
+    EXPORTED_TOKENS = 54;
+    /// The entries of [`EXPORTED_TOKENS`] that point to the account's home.
+    HOME_TOKENS = 55;
+    /// `[call id]`: a built-in method that waits for replies.
+    PENDING_CALLS = 56;
+    /// On the root shard, `[0, name hash; 2]`: an account's id.
+    ACCOUNT_NAMES = 57;
+    /// On the root shard, `[0, path hash; 2]`: a published reference.
+    DIRECTORY = 58;
+    /// On the root shard, `[0, u64::MAX, serial]`, or from 0.1.0 `[0, vat]`: a ledger and the account that created it.
+    LEDGERS = 59;
+    /// `[account, name hash; 2]`: the home's copy of a directory entry.
+    PUBLISHED_REFERENCES = 60;
+    /// On the root shard, `[]`: the index of the newest account.
+    ACCOUNT_COUNT = 61;
+    /// `[account, code hash; 2]`: this shard holds the module for an upload of the account.
+    UPLOAD_COPIES = 62;
+    /// `[0]`: the serial number of the last partitioned ledger whose first partition is on this shard. On the root shard,
+    /// also `[ledger]`: where its partitions are, and `[ledger, 1]`: when its running upgrade began.
+    LEDGER_PARTITIONS = 63;
+}
+
+/// All tables of the reply windows of format version 1, in ascending order.
+pub const VERSION_1_REPLY_WINDOW_TABLES: [u8; 4] =
+    [VERSION_1_REPLY_WINDOWS, VERSION_1_WITHHELD_RELEASES, VERSION_1_HELD_MESSAGES, VERSION_1_HELD_PAIRS];
+
+pub const fn create_key(table: u8, first_part: u64) -> StateKey {
+    StateKey::new(table, [first_part, 0, 0])
+}
+
+/// Returns the first `N` words of `hash`.
+pub fn truncate_hash<const N: usize>(hash: &[u8; 32]) -> [u64; N] {
+    std::array::from_fn(|index| u64::from_be_bytes(hash.as_chunks().0[index]))
+}
+
+/// Returns the key of `hash` among the entries of `scope`.
+pub fn create_hash_key(table: u8, scope: u64, hash: &[u8; 32]) -> StateKey {
+    let [high, low] = truncate_hash(hash);
+    StateKey::new(table, [scope, high, low])
+}
+
+/// Returns the key of `name` among the entries of `scope`.
+pub fn create_name_key(table: u8, scope: u64, name: impl AsRef<[u8]>) -> StateKey {
+    create_hash_key(table, scope, &Sha256::digest(name).into())
+}
