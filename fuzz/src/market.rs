@@ -3,10 +3,9 @@
 use std::time::Duration;
 
 use arbitrary::Arbitrary;
-use kenvat_harness::interface::{
-    Amount, Audit, Decode, Decoder, Encode, Encoder, ItemRange, LedgerOptions, Supply, Terms,
-};
+use kenvat_harness::interface::{Amount, Decode, Decoder, Encode, Encoder, ItemRange, LedgerOptions, Supply, Terms};
 use kenvat_harness::{Handle, Harness, HarnessOptions, NoArguments, Result, create_own_handle};
+use kenvat_test_market::{HarnessClient, Ledger, run_audit};
 
 /// Methods of the ledger, the escrow and an account's home. None creates a ledger, so all ledgers are audited.
 const METHODS: &str = "make_offer cancel_offer swap settle reject transfer deposit withdraw issue redeem close \
@@ -96,7 +95,7 @@ pub struct Market {
     pub home: Handle,
     /// What that account holds, including its own object, which can act as an agent.
     pub references: Vec<Handle>,
-    public_facets: [Handle; 2],
+    ledgers: [Ledger<Handle>; 2],
     /// A purse of another account, to which `references` give no access.
     protected_purse: Handle,
 }
@@ -106,20 +105,16 @@ impl Market {
     pub fn open() -> Result<Self> {
         let mut harness = Harness::new(HarnessOptions { shard_count: 2, ..HarnessOptions::default() });
         let (home, agent) = (harness.create_account("caller"), create_own_handle(1));
-        let mut create_ledger = |supply| -> Result<[Handle; 3]> {
-            let mint = harness.create_ledger(home, &LedgerOptions::<Handle>::new("test", supply))?;
-            Ok([
-                mint,
-                harness.call(mint, "get_treasury", &NoArguments)?,
-                harness.call(mint, "get_ledger", &NoArguments)?,
-            ])
-        };
-        let unit_facets @ [_, units, unit_ledger] = create_ledger(Supply::Units(u64::MAX))?;
-        let item_facets @ [_, items, item_ledger] =
-            create_ledger(Supply::Items(ItemRange { first: 0, last: u64::MAX }))?;
+        let mut open_ledger =
+            |supply| HarnessClient { harness: &mut harness, home }.open_ledger(&LedgerOptions::new("test", supply));
+        let ledgers = [
+            open_ledger(Supply::Units(u64::MAX))?,
+            open_ledger(Supply::Items(ItemRange { first: 0, last: u64::MAX }))?,
+        ];
+        let [units, items] = ledgers.map(|ledger| ledger.treasury);
 
         let other_home = harness.create_account("other");
-        let other_ledger = harness.share_reference(unit_ledger, other_home)?;
+        let other_ledger = harness.share_reference(ledgers[0].public_facet, other_home)?;
         let protected_purse = harness.call(other_ledger, "create_purse", &NoArguments)?;
         let deposit_facet = harness.call(protected_purse, "get_deposit_facet", &NoArguments)?;
         let deposit_facet = harness.share_reference(deposit_facet, home)?;
@@ -131,8 +126,9 @@ impl Market {
             harness.start_call(purse, "make_offer", &(0, agent, destination, terms));
         }
         harness.run_until_idle();
+        let [unit_facets, item_facets] = ledgers.map(|ledger| [ledger.mint, ledger.treasury, ledger.public_facet]);
         let references = [unit_facets, item_facets, [agent, deposit_facet, home]].concat();
-        Ok(Self { harness, home, references, public_facets: [unit_ledger, item_ledger], protected_purse })
+        Ok(Self { harness, home, references, ledgers, protected_purse })
     }
 
     /// Checks, after a crash, that every offer ends, that units are conserved and that the protected purse lost none.
@@ -144,8 +140,8 @@ impl Market {
             self.harness.call::<ReceivedReferences>(self.home, "get_account", &NoArguments)?;
             assert!(self.harness.call::<u64>(self.protected_purse, "get_balance", &NoArguments)? >= PROTECTED_UNITS);
         }
-        for ledger in self.public_facets {
-            let report = self.harness.call::<Audit>(ledger, "audit", &NoArguments)?.report.unwrap();
+        for ledger in self.ledgers {
+            let report = run_audit(&mut self.harness, ledger)?;
             assert!(report.is_balanced && report.hold_count == 0, "{report:?}");
         }
         let alarms: Vec<_> = self.harness.cluster().get_statuses().flat_map(|status| status.alarms).collect();

@@ -7,9 +7,10 @@ use std::time::Duration;
 use anyhow::Result;
 use futures_util::future::try_join_all;
 use kenvat_client::Reference;
-use kenvat_client::interface::{Amount, LedgerOptions, Outcome, Supply, Terms};
-use kenvat_client::objects::{Purse, audit_ledger};
+use kenvat_client::interface::{Amount, LedgerOptions, NoArguments, Outcome, Supply, Terms};
+use kenvat_client::objects::{self, Purse, audit_ledger};
 use kenvat_modules::SWAP_AGENT;
+use kenvat_test_market::{Ledger, MarketClient};
 use tokio::runtime::Handle;
 use tokio::task::block_in_place;
 
@@ -33,14 +34,31 @@ pub struct Market {
     paid_counts: Arc<[AtomicU64; 2]>,
 }
 
+impl MarketClient for &Fixture {
+    type Reference = Reference;
+    type Error = anyhow::Error;
+
+    async fn spawn_vat(&mut self, module: &[u8]) -> Result<Reference> {
+        Fixture::spawn_vat(self, module, None).await
+    }
+
+    async fn create_ledger(&mut self, options: &LedgerOptions<Reference>) -> Result<Reference> {
+        Ok(self.home.create_ledger(options).await?.root.0)
+    }
+
+    async fn fetch_reference(&mut self, target: &Reference, method: &'static str) -> Result<Reference> {
+        Ok(target.call_typed(method, &NoArguments).await?)
+    }
+}
+
 impl Market {
     pub async fn create(fixture: &Fixture) -> Result<Self> {
         let agent = fixture.spawn_vat(SWAP_AGENT, None).await?;
         let (mut treasuries, mut payee_purses) = (Vec::new(), Vec::new());
         for name in ["first", "second"] {
-            let mint = fixture.home.create_ledger(&LedgerOptions::new(name, Supply::Units(SUPPLY))).await?.root;
-            treasuries.push(mint.get_treasury().await?);
-            payee_purses.push(mint.get_ledger().await?.create_purse().await?);
+            let ledger = Ledger::create(&mut &*fixture, &LedgerOptions::new(name, Supply::Units(SUPPLY))).await?;
+            treasuries.push(Purse(ledger.treasury));
+            payee_purses.push(objects::Ledger(ledger.public_facet).create_purse().await?);
         }
         Ok(Self { agent, treasuries, payee_purses, next_swap_id: Arc::default(), paid_counts: Arc::default() })
     }

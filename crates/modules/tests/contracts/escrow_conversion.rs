@@ -15,7 +15,7 @@ use kenvat_interface::{Amount, Handle, Result};
 use kenvat_protocol::state::MemoryState;
 use kenvat_protocol::{ShardId, Token};
 
-use crate::market::{Ledger, Market, OFFER_TIMEOUT, create_payout_receipt, create_terms};
+use crate::market::{Market, OFFER_TIMEOUT, create_payout_receipt, create_terms};
 
 const FIXTURE: &[u8] = include_bytes!("../fixtures/wasm-escrow-shard.bin");
 const SHARD: ShardId = ShardId::ROOT;
@@ -44,8 +44,7 @@ fn check_conversion(seed: u64, crash_probability: f64) -> Result {
     let home = market.open_session(Token { shard: SHARD, secret: *secret })?;
     let [mint, payee, agent] =
         ["mint", "payee", "agent"].map(|name| market.call::<Handle>(home, "get_reference", &(name,)).unwrap());
-    let ledger =
-        Ledger { mint, treasury: market.query(mint, "get_treasury"), public_facet: market.query(mint, "get_ledger") };
+    let ledger = market.as_client().fetch_facets(mint)?;
     market.advance_time(Duration::from_secs(1));
     market.cluster().set_faults(Faults::default());
     market.run_until_idle();

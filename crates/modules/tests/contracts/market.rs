@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use kenvat_harness::{Harness, HarnessOptions, PendingCall, SpawnOptions, SpawnedVat, create_own_handle};
 use kenvat_interface::{
-    Amount, Audit, AuditReport, Data, Decode, DecodeOwned, Handle, ItemRange, LedgerOptions, NoArguments, OfferView,
-    Outcome, Page, Receipt, Result, Status, Supply, Terms,
+    Amount, AuditReport, Data, Decode, DecodeOwned, Handle, ItemRange, LedgerOptions, NoArguments, OfferView, Outcome,
+    Page, Receipt, Result, Status, Supply, Terms,
 };
+use kenvat_test_market::{HarnessClient, run_audit};
 
 pub const FIXTURE: &[u8] = include_bytes!("../../wasm/sdk-fixture.wasm");
 /// The test itself as an agent.
@@ -24,12 +25,7 @@ pub struct Market {
     last_offer_key: u64,
 }
 
-#[derive(Clone, Copy)]
-pub struct Ledger {
-    pub mint: Handle,
-    pub treasury: Handle,
-    pub public_facet: Handle,
-}
+pub type Ledger = kenvat_test_market::Ledger<Handle>;
 
 /// An offer that the test has made.
 #[derive(Clone, Copy)]
@@ -140,8 +136,11 @@ impl Market {
     }
 
     fn open_ledger_with_options(&mut self, options: &LedgerOptions) -> Ledger {
-        let mint = self.harness.create_ledger(self.home, options).unwrap();
-        Ledger { mint, treasury: self.query(mint, "get_treasury"), public_facet: self.query(mint, "get_ledger") }
+        self.as_client().open_ledger(options).unwrap()
+    }
+
+    pub fn as_client(&mut self) -> HarnessClient<'_> {
+        HarnessClient { harness: &mut self.harness, home: self.home }
     }
 
     #[track_caller]
@@ -202,11 +201,9 @@ impl Market {
     /// Runs an audit to its end, and checks that the ledger is balanced.
     #[track_caller]
     pub fn audit_ledger(&mut self, ledger: Ledger) -> AuditReport {
-        let mut audit: Audit = self.query(ledger.public_facet, "audit");
-        while audit.report.is_none() {
-            audit = self.call(ledger.public_facet, "audit", &(audit.run,)).unwrap();
-        }
-        audit.report.filter(|report| report.is_balanced).unwrap_or_else(|| panic!("unbalanced: {audit:?}"))
+        let report = run_audit(&mut self.harness, ledger).unwrap();
+        assert!(report.is_balanced, "unbalanced: {report:?}");
+        report
     }
 
     #[track_caller]

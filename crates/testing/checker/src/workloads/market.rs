@@ -6,8 +6,10 @@ use std::time::Duration;
 use anyhow::Result;
 use futures_util::future::try_join_all;
 use kenvat_client::Reference;
+use kenvat_client::interface::{self, ItemRange, LedgerOptions, Supply};
 use kenvat_client::json::convert_integer;
 use kenvat_client::protocol::VatId;
+use kenvat_test_market::{LedgerPlan, MarketClient};
 use serde_json::{Value, json};
 
 use super::agents::{Agents, ClientAgent};
@@ -54,15 +56,53 @@ pub fn has_policy(ledger_index: usize) -> bool {
 }
 
 /// Each fungible ledger is partitioned.
-fn get_partition_count(ledger_index: usize) -> u32 {
-    if ledger_index.is_multiple_of(2) { PARTITION_COUNT } else { 1 }
+fn get_plan(ledger_index: usize) -> LedgerPlan {
+    let is_fungible = ledger_index.is_multiple_of(2);
+    let (allocation_count, partition_count) =
+        if is_fungible { (UNITS_PER_TRADER, PARTITION_COUNT) } else { (ITEMS_PER_TRADER, 1) };
+    LedgerPlan { is_fungible, allocation_count, has_policy: has_policy(ledger_index), partition_count }
 }
 
 /// Returns what the traders with these indexes start with.
 fn get_allocation(ledger_index: usize, trader_indexes: Range<u64>) -> Amount {
-    match ledger_index % 2 {
-        0 => Amount::Units((trader_indexes.end - trader_indexes.start) * UNITS_PER_TRADER),
-        _ => Amount::Items((trader_indexes.start * ITEMS_PER_TRADER..trader_indexes.end * ITEMS_PER_TRADER).collect()),
+    match get_plan(ledger_index).get_allocation(trader_indexes) {
+        interface::Amount::Units(unit_count) => Amount::Units(unit_count),
+        interface::Amount::Items(items) => Amount::Items(items),
+    }
+}
+
+/// Records the set-up of one ledger in the history.
+struct LedgerOwner<'a> {
+    context: &'a Context,
+    home: Reference,
+    creation: Operation,
+}
+
+impl MarketClient for LedgerOwner<'_> {
+    type Reference = Reference;
+    type Error = anyhow::Error;
+
+    async fn spawn_vat(&mut self, module: &[u8]) -> Result<Reference> {
+        Ok(self.context.spawn_vat(&self.home, module).await?.root)
+    }
+
+    async fn create_ledger(&mut self, options: &LedgerOptions<Reference>) -> Result<Reference> {
+        let arguments = json!([{
+            "name": options.name,
+            "supply": match options.supply {
+                Supply::Units(unit_count) => json!({"units": unit_count}),
+                Supply::Items(ItemRange { first, last }) => json!({"items": {"first": first, "last": last}}),
+            },
+            "partition_count": options.partition_count,
+            "policy": options.policy.as_ref().map(encode_reference),
+            "policy_timeout_us": options.policy_timeout_us,
+        }]);
+        let reply = self.context.require_call(self.creation.clone(), &self.home, "create_ledger", arguments).await?;
+        Ok(reply.get_reference(0)?)
+    }
+
+    async fn fetch_reference(&mut self, target: &Reference, method: &'static str) -> Result<Reference> {
+        self.context.fetch_reference(target, method, json!([])).await
     }
 }
 
@@ -146,34 +186,19 @@ async fn deploy_ring(context: &Context, ledgers: &[Ledger], trader_indexes: Rang
 
 impl Ledger {
     async fn deploy(context: &Context, index: usize, trader_count: u64) -> Result<Self> {
-        let home = context.create_home().await?;
-        let mut policy = None;
-        if has_policy(index) {
-            policy = Some(context.spawn_vat(&home, kenvat_modules::CURRENCY_ISSUER).await?.root);
-        }
-        let (name, supply) = (PurseName { ledger: index, owner: 0 }, get_allocation(index, 0..trader_count));
-        let options = json!([{
-            "name": format!("ledger-{index}"),
-            "supply": match &supply {
-                Amount::Units(unit_count) => json!({"units": unit_count}),
-                Amount::Items(items) => json!({"items": {"first": items.first(), "last": items.last()}}),
-            },
-            "partition_count": get_partition_count(index),
-            "policy": policy.as_ref().map(encode_reference),
-            // Longer than any outage, so that every `Forbidden` is a veto.
-            "policy_timeout_us": 3_600_000_000_u64,
-        }]);
-        let operation = Operation::CreateLedger { treasury: name, supply };
-        let mint = context.require_call(operation, &home, "create_ledger", options).await?.get_reference(0)?;
-        let treasury = Purse { name, reference: context.fetch_reference(&mint, "get_treasury", json!([])).await? };
-        Ok(Self { index, policy, treasury, auditor: context.fetch_reference(&mint, "get_auditor", json!([])).await? })
+        let name = PurseName { ledger: index, owner: 0 };
+        let creation = Operation::CreateLedger { treasury: name, supply: get_allocation(index, 0..trader_count) };
+        let owner = &mut LedgerOwner { context, home: context.create_home().await?, creation };
+        let (ledger, policy) = get_plan(index).deploy(owner, format!("ledger-{index}"), trader_count).await?;
+        let auditor = owner.fetch_reference(&ledger.mint, "get_auditor").await?;
+        Ok(Self { index, policy, treasury: Purse { name, reference: ledger.treasury }, auditor })
     }
 
     /// Moves `amount` from the treasury into a new purse, in the session of `home`.
     async fn withdraw_purse(&self, context: &Context, home: &Reference, owner: VatId, amount: Amount) -> Result<Purse> {
         let name = PurseName { ledger: self.index, owner: owner.0 };
         let treasury = context.share_reference(&self.treasury.reference, home).await?;
-        let arguments = json!([amount, rand::random_range(0..get_partition_count(self.index))]);
+        let arguments = json!([amount, rand::random_range(0..get_plan(self.index).partition_count)]);
         let operation = Operation::Transfer { source: self.treasury.name, destination: name, amount };
         let reference = context.require_call(operation, &treasury, "withdraw", arguments).await?.get_reference(0)?;
         Ok(Purse { name, reference })
