@@ -1,7 +1,7 @@
 //! Limits on what each account keeps in the ledger's heap.
 
 use kenvat::rights::Amount;
-use kenvat::rights::limits::{OFFER_CAPACITY, PURSE_CAPACITY};
+use kenvat::rights::limits::{KEY_CAPACITY, OFFER_CAPACITY, PURSE_CAPACITY};
 use kenvat::system::{Quota, get_quota, get_sender_account, is_delegated_session_id};
 use kenvat::{Error, Result, format_error, get_sender_vat};
 
@@ -32,6 +32,8 @@ pub enum Pool {
     /// Operations that wait for the policy or for another partition.
     PendingOperations,
     Purses,
+    /// Idempotency keys with their results and waiting calls, in units of 64 bytes.
+    Keys,
 }
 
 impl Pool {
@@ -47,6 +49,7 @@ impl Pool {
             Self::FundedHolds | Self::EmptyHolds => OFFER_CAPACITY,
             Self::PendingOperations => OFFER_CAPACITY / 2,
             Self::Purses => PURSE_CAPACITY,
+            Self::Keys => KEY_CAPACITY,
         }
     }
 }
@@ -80,7 +83,7 @@ fn get_allowance(capacity: u32, total_usage: u32) -> u32 {
 
 /// The use of each [`Pool`], by one account or by all.
 #[derive(Clone, Copy, Default)]
-pub struct Usage([u32; 4]);
+pub struct Usage([u32; 5]);
 
 impl Usage {
     #[inline(always)]
@@ -88,10 +91,14 @@ impl Usage {
         self.0[Pool::Purses as usize]
     }
 
+    pub fn get_key_weight(self) -> u32 {
+        self.0[Pool::Keys as usize]
+    }
+
     /// Returns what counts towards `max_open_offers`.
     #[inline(always)]
     pub fn get_offer_weight(self) -> u32 {
-        let [funded_weight, empty_weight, pending_weight, _] = self.0;
+        let [funded_weight, empty_weight, pending_weight, ..] = self.0;
         funded_weight + empty_weight + pending_weight
     }
 }
@@ -117,6 +124,8 @@ impl Budget {
         let usage = self.usage_by_account.get_or_insert_with(account, Usage::default);
         let (quota, quota_usage) = match pool {
             Pool::Purses => (get_quota(account, Quota::Purses), usage.get_purse_count()),
+            // Like all growth of the heap, they count towards `max_shard_ledger_bytes`.
+            Pool::Keys => (u64::MAX, 0),
             _ => (get_quota(account, Quota::OpenOffers), usage.get_offer_weight()),
         };
         let (pool_usage, total_usage) = (usage.0[pool as usize] + weight, self.total_usage.0[pool as usize] + weight);
@@ -149,6 +158,11 @@ impl Budget {
 #[cold]
 #[inline(never)]
 fn create_quota_error(pool: Pool, account: u64, limit: u64) -> Error {
-    let (resource, vat) = (if pool == Pool::Purses { "purses" } else { "open offers" }, kenvat::get_own_vat());
+    let resource = match pool {
+        Pool::Purses => "purses",
+        Pool::Keys => "idempotency keys",
+        _ => "open offers",
+    };
+    let vat = kenvat::get_own_vat();
     format_error!(QuotaExceeded, "account {account} would exceed its limit of {limit} {resource} in vat {vat}")
 }

@@ -1,7 +1,9 @@
 //! The object ids of a ledger. A purse's facets are derived from its id, so they take no memory.
 
 use kenvat::rights::{LedgerRef, PurseId, PurseRef};
-use kenvat::system::{create_direct_reference, get_direct_target, get_ledger_vat_id, is_restricted};
+use kenvat::system::{
+    create_direct_reference, get_direct_target, get_ledger_vat_id, get_reference_target, is_restricted,
+};
 use kenvat::{Decode, Encode, Error, Page, Reference, Result, format_error, get_own_vat, get_target_object};
 
 use crate::LedgerState;
@@ -132,6 +134,12 @@ pub fn get_payee(destination: &PurseRef) -> Option<PurseId> {
     resolve_argument(destination, Facet::Deposit, "deposit").ok().map(get_record_id)
 }
 
+/// Returns a value that is equal for all references to one purse, except its spending facets. The purse may be closed.
+pub fn identify_purse(purse: &PurseRef) -> (u64, Option<PurseId>) {
+    let (vat, object_id) = get_reference_target(&purse.0);
+    (get_ledger_vat_id(vat), is_purse_object(object_id).then(|| get_record_id(object_id)))
+}
+
 /// Removes from a restricted reference the method names that will never be called, because the kernel stores them for as
 /// long as the ledger keeps the reference.
 pub fn trim_restriction(reference: &mut Reference, methods: &[&str]) {
@@ -166,6 +174,17 @@ impl LedgerState {
             return Err(create_closed_error());
         }
         self.revocations.check_epoch(access.purse, epoch).map(|()| access)
+    }
+
+    /// Returns the id of the full purse or of the spending facet that `object_id` is. It may be closed, but not revoked.
+    pub fn resolve_spender(&self, object_id: u64) -> Result<PurseId> {
+        check_facet(object_id, Facet::Spending)?;
+        let record_id = get_record_id(object_id);
+        let purse = self.spending_limits.get(record_id).map_or(record_id, |limit| limit.purse);
+        if self.purses.contains_purse(purse) {
+            self.resolve_object(object_id, Facet::Spending)?;
+        }
+        Ok(record_id)
     }
 
     /// Returns the purse that was called, if the call came through the full purse or `facet`.

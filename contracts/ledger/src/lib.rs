@@ -10,6 +10,7 @@ mod balances;
 mod budget;
 mod facets;
 mod id_table;
+mod idempotency;
 mod item_leaf;
 mod items;
 mod journal;
@@ -39,12 +40,13 @@ use kenvat::{
 use crate::audit::AuditState;
 use crate::budget::{Budget, Caller, Pool};
 use crate::facets::{MINT_FLAG, PUBLIC_OBJECT, RECOVERY_OBJECT, REPAIR_OBJECT, SpendingLimit, is_purse_object};
+use crate::idempotency::{KEY_FLAG, KeyTable, KeyedMint, KeyedPurse};
 use crate::items::ItemTable;
 use crate::journal::Journal;
 use crate::mint::MetadataTable;
 use crate::partitions::{
-    PartitionChoice, PartitionPeer, PartitionState, PartitionedAuditor, PartitionedLedger, PartitionedMint,
-    PartitionedPurse, Partitions, Repair,
+    PartitionChoice, PartitionPeer, PartitionState, PartitionedAuditor, PartitionedLedger, PartitionedPurse,
+    Partitions, Repair,
 };
 use crate::policy::PendingOperations;
 use crate::protocol::{LedgerPeer, OPERATOR_OBJECT};
@@ -71,6 +73,7 @@ struct LedgerState {
     partition: PartitionState,
     revocations: Revocations,
     journal: Journal,
+    keys: KeyTable,
 }
 
 impl LedgerState {
@@ -91,6 +94,7 @@ impl LedgerState {
             partition: PartitionState::default(),
             revocations: Revocations::default(),
             journal: Journal::default(),
+            keys: KeyTable::default(),
         }
     }
 
@@ -139,7 +143,10 @@ impl Object for LedgerState {
         if kenvat::get_target_object() != this.borrow().revocations.get_mint_object() {
             return Err(create_revoked_error());
         }
-        dispatch_partitioned!(PartitionedMint; Mint, this, call).map(|()| true)
+        if !<Self as KeyedMint>::dispatch_method(this, call)? {
+            dispatch_interface!(Mint, this, call)?;
+        }
+        Ok(true)
     }
 }
 
@@ -168,19 +175,25 @@ impl Contract for LedgerState {
         Ok(ledger)
     }
 
-    fn handle_timer(&mut self, operation_id: u64) {
-        self.handle_policy_timer(operation_id);
+    fn handle_timer(&mut self, timer_id: u64) {
+        match timer_id {
+            KEY_FLAG.. => self.handle_key_timer(timer_id),
+            operation_id => self.handle_policy_timer(operation_id),
+        }
     }
 
-    fn handle_reply(&mut self, operation_id: u64, response: Response<'_>) {
-        self.handle_policy_reply(operation_id, response.check_status());
+    fn handle_reply(&mut self, call_id: u64, response: Response<'_>) {
+        match call_id {
+            KEY_FLAG.. => self.handle_key_reply(call_id, response),
+            operation_id => self.handle_policy_reply(operation_id, response.check_status()),
+        }
     }
 
     #[inline]
     fn dispatch_facet(this: &Shared<Self>, object_id: u64, call: &mut Call<'_>) -> Result {
         match object_id {
-            _ if is_purse_object(object_id) && call.has_method("withdraw") => {
-                dispatch_interface!(PartitionChoice, this, call)
+            _ if is_purse_object(object_id) && (call.has_method("transfer") || call.has_method("withdraw")) => {
+                dispatch_interface!(KeyedPurse, this, call)
             }
             _ if is_purse_object(object_id) => dispatch_partitioned!(PartitionedPurse; Purse, this, call),
             PEER_OBJECT if kenvat::is_sent_by(Role::Escrow) => dispatch_interface!(LedgerPeer, this, call),

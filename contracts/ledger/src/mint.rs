@@ -67,7 +67,28 @@ impl LedgerState {
 
     pub fn get_account_usage(&self, account: u64) -> AccountUsage {
         let usage = self.budget.get_usage(account);
-        AccountUsage { offer_weight: usage.get_offer_weight(), purse_count: usage.get_purse_count() }
+        AccountUsage {
+            offer_weight: usage.get_offer_weight(),
+            purse_count: usage.get_purse_count(),
+            key_weight: Some(usage.get_key_weight()).filter(|&weight| weight > 0),
+        }
+    }
+
+    /// Checks the arguments of `issue`.
+    pub fn create_issue(&self, destination: &PurseRef, amount: Amount, metadata: Option<&str>) -> Result<Transfer> {
+        let source = Access { purse: TREASURY, spending_facet: None };
+        let transfer = Transfer::new(source, self.resolve_destination(destination)?, amount, None);
+        metadata.map(|text| self.metadata.check_insertion(transfer.amount.items(), text)).transpose()?;
+        Ok(transfer)
+    }
+
+    /// Issues in a ledger that is not partitioned.
+    pub fn execute_issue(&mut self, transfer: &Transfer, metadata: Option<&str>) -> Result {
+        self.execute_local_transfer(transfer)?;
+        if let Some(text) = metadata {
+            self.metadata.insert_text(transfer.amount.items(), text);
+        }
+        Ok(())
     }
 
     fn check_purse_id(&self, purse_id: PurseId) -> Result<PurseId> {
@@ -91,15 +112,8 @@ impl Mint for LedgerState {
     }
 
     fn issue(&mut self, destination: PurseRef, amount: Amount, metadata: Option<&str>) -> Result {
-        let source = Access { purse: TREASURY, spending_facet: None };
-        let transfer = Transfer::new(source, self.resolve_destination(&destination)?, amount, None);
-        let items = transfer.amount.items();
-        metadata.map(|text| self.metadata.check_insertion(items, text)).transpose()?;
-        self.execute_local_transfer(&transfer)?;
-        if let Some(text) = metadata {
-            self.metadata.insert_text(items, text);
-        }
-        Ok(())
+        let transfer = self.create_issue(&destination, amount, metadata)?;
+        self.execute_issue(&transfer, metadata)
     }
 
     fn redeem(&mut self, source: PurseRef, amount: Amount, reply: &mut Reply) -> Result {

@@ -3,6 +3,7 @@
 use alloc::string::String;
 
 use kenvat::rights::{Amount, Deposit, EntryKind, PurseId, PurseRef, Receipt};
+use kenvat::system::get_own_call_id;
 use kenvat::{Decode, Encode, Error, Reply, Result, Status};
 
 use crate::LedgerState;
@@ -148,7 +149,11 @@ impl LedgerState {
                 self.execute_transfer(&transfer, reply);
             }
             Operation::Offer(request, mut reply) => {
+                let (purse, offer_key, call_id) = (request.source.purse, request.offer_key, get_own_call_id(&reply));
                 let result = self.create_hold(caller, request, &mut reply);
+                if let (Ok(()), Some(call_id)) = (&result, call_id) {
+                    self.request_acceptance(call_id, purse, offer_key);
+                }
                 reply.send_if_error(result);
             }
             Operation::Close(purse, mut reply) => reply.send_result(self.close_purse(purse)),

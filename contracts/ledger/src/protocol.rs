@@ -52,6 +52,8 @@ pub trait EscrowPeer {
         receipt: &mut Reply<Receipt>,
     );
     fn cancel(&mut self, offer_id: OfferId);
+    /// Answers whether the offer was accepted and is still undecided.
+    fn is_open(&self, offer_id: OfferId) -> bool;
     /// Answers with the offer, or with `fallback` if it is already decided.
     fn describe_offer(&self, offer_id: OfferId, fallback: OfferInfo) -> Option<OfferInfo>;
     /// Passes a receipt to the ledger that returns its change, behind the message that credits that change.

@@ -2,8 +2,8 @@
 
 use kenvat::rights::limits::MAX_MEMO_BYTES;
 use kenvat::rights::{
-    Amount, DepositListenerRef, HoldInfo, ItemRange, LedgerRef, OfferInfo, OutcomeSearch, Purse, PurseId, PurseRef,
-    Receipt, Statement, Terms,
+    Amount, DepositListenerRef, HoldInfo, IdempotencyKey, ItemRange, LedgerRef, OfferInfo, OutcomeSearch, Purse,
+    PurseId, PurseRef, Receipt, Statement, SubmittedOffer, Terms,
 };
 use kenvat::{Page, Reference, Reply, Result, ensure, get_target_object};
 
@@ -13,7 +13,7 @@ use crate::facets::{
 };
 use crate::offers::OfferRequest;
 use crate::operations::{Operation, Transfer};
-use crate::partitions::{DepositRequest, PartitionChoice};
+use crate::partitions::DepositRequest;
 use crate::{LedgerState, TREASURY, check_text_size};
 
 impl LedgerState {
@@ -27,6 +27,13 @@ impl LedgerState {
         check_text_size("memo", memo, MAX_MEMO_BYTES)?;
         let transfer = Transfer::new(source, destination, amount, memo.map(Into::into));
         self.submit_operation(Operation::Transfer(transfer, reply.take()));
+        Ok(())
+    }
+
+    pub fn submit_withdrawal(&mut self, amount: Amount, partition: Option<u32>, reply: &mut Reply<PurseRef>) -> Result {
+        let source = self.resolve_target(Facet::Spending)?;
+        let partition = self.partitions.choose_remote_partition(partition)?;
+        self.submit_operation(Operation::Withdraw(source, amount, reply.take(), partition));
         Ok(())
     }
 
@@ -98,7 +105,7 @@ impl Purse for LedgerState {
     }
 
     fn withdraw(&mut self, amount: Amount, reply: &mut Reply<PurseRef>) -> Result {
-        PartitionChoice::withdraw(self, amount, None, reply)
+        self.submit_withdrawal(amount, None, reply)
     }
 
     #[inline]
@@ -169,6 +176,21 @@ impl Purse for LedgerState {
 
     fn find_outcome(&self, offer_key: u64, cursor: Option<u64>) -> Result<OutcomeSearch> {
         self.search_outcome(self.resolve_target(Facet::ReadOnly)?.purse, offer_key, cursor)
+    }
+
+    fn submit_offer(
+        &mut self,
+        idempotency_key: IdempotencyKey<'_>,
+        agent: Reference,
+        destination: PurseRef,
+        terms: Terms,
+        reply: &mut Reply<SubmittedOffer>,
+    ) -> Result {
+        self.submit_keyed_offer(idempotency_key, (agent, destination, terms), reply)
+    }
+
+    fn wait_for_receipt(&mut self, idempotency_key: IdempotencyKey<'_>, reply: &mut Reply<Receipt>) -> Result {
+        self.request_keyed_receipt(idempotency_key, reply)
     }
 
     fn close(&mut self) -> Result {

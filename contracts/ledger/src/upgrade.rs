@@ -7,18 +7,18 @@ use kenvat::{Result, StateReader, StateWriter, Upgrade, ensure};
 
 use crate::LedgerState;
 use crate::budget::Pool;
+use crate::idempotency::KeyTable;
 use crate::offers::OfferEntry;
 use crate::partitions::Partitions;
 use crate::policy::PendingOperation;
 
-/// Version 1 lacks the partitions and the records at the end. Version 2 lacks the journal, and a ledger without one
-/// still writes it.
-const STATE_VERSION: u64 = 3;
+/// Version 1 lacks the partitions and the records at the end. Version 2 lacks the journal, and version 3 the
+/// idempotency keys.
+const STATE_VERSION: u64 = 4;
 
 impl Upgrade for LedgerState {
     async fn export_state(&self, writer: &mut StateWriter) {
-        let has_journal = self.journal.capacity > 0;
-        writer.write_record(&if has_journal { STATE_VERSION } else { 2 }).await;
+        writer.write_record(&STATE_VERSION).await;
         writer.write_record(&(&self.options, self.last_offer_id, &self.partitions)).await;
         writer.write_record(&(self.pending.last_id, self.items.issued_count, self.audit.completed_run_count)).await;
         self.purses.export_state(writer).await;
@@ -35,10 +35,9 @@ impl Upgrade for LedgerState {
         writer.write_sequence(self.partition.settlements.iter()).await;
         writer.write_record(&(self.revocations.mint_epoch, self.revocations.freeze_bits)).await;
         writer.write_sequence(self.revocations.by_purse.iter()).await;
-        if has_journal {
-            writer.write_record(&(self.journal.capacity, self.journal.last_number)).await;
-            writer.write_sequence(self.journal.last_number_by_purse.iter()).await;
-        }
+        writer.write_record(&(self.journal.capacity, self.journal.last_number)).await;
+        writer.write_sequence(self.journal.last_number_by_purse.iter()).await;
+        self.keys.export_state(writer).await;
     }
 
     async fn import_state(reader: &mut StateReader) -> Result<Self> {
@@ -79,6 +78,9 @@ impl Upgrade for LedgerState {
         if version >= 3 {
             (ledger.journal.capacity, ledger.journal.last_number) = reader.read_record().await?;
             ledger.journal.last_number_by_purse = reader.read_id_map().await?;
+        }
+        if version >= 4 {
+            ledger.keys = KeyTable::import_state(reader, &mut ledger.budget).await?;
         }
         Ok(ledger)
     }

@@ -12,7 +12,8 @@ use std::time::{Duration, Instant};
 
 use kenvat_harness::{Handle, SpawnOptions};
 use kenvat_interface::limits::{
-    MAX_DATA_BYTES, MAX_ITEM_COUNT, MAX_MEMO_BYTES, MAX_METADATA_BYTES, MAX_SETTLEMENT_ENTRY_COUNT,
+    MAX_DATA_BYTES, MAX_IDEMPOTENCY_KEY_BYTES, MAX_ITEM_COUNT, MAX_MEMO_BYTES, MAX_METADATA_BYTES,
+    MAX_SETTLEMENT_ENTRY_COUNT,
 };
 use kenvat_interface::{
     Allocation, Amount, ByteString, Decode, Decoder, Encode, LedgerOptions, NoArguments, Status, encode_payload,
@@ -164,8 +165,10 @@ impl Meter {
         let Description { interface } = self.market.call(home, "describe", &(target,)).unwrap();
         let lines =
             Vec::from_iter(interface.lines().map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap()));
+        // A method that takes an idempotency key is described both with and without it.
+        let count_parameters = |line: &&serde_json::Value| line["parameters"].as_array().map(Vec::len);
         let list_parameters = |name: &str| {
-            let line = lines.iter().find(|line| line["method"] == name)?;
+            let line = lines.iter().filter(|line| line["method"] == name).max_by_key(count_parameters)?;
             Some(
                 line["parameters"]
                     .as_array()?
@@ -258,6 +261,7 @@ impl Meter {
                     "agent" | "listener" => Rc::new(TEST_AGENT),
                     "terms" => Rc::new(create_terms(items.clone(), items).with_data(&"x".repeat(MAX_DATA_BYTES - 3))),
                     "offer_key" | "limit" | "purse_id" | "account" | "item" => Rc::new(1),
+                    "idempotency_key" => Rc::new(format!("{serial:0MAX_IDEMPOTENCY_KEY_BYTES$}")),
                     "partition" if has_journal => Rc::new(0),
                     _ => return None,
                 })

@@ -1,32 +1,26 @@
 //! The methods whose arguments or effects depend on partitions. Each takes the place of the method with its name in
 //! `kenvat::rights`.
 
-use kenvat::rights::{AccountUsage, Amount, Audit, AuditorRef, HoldInfo, OfferInfo, PurseId, PurseRef};
+use kenvat::rights::{AccountUsage, Audit, AuditorRef, HoldInfo, OfferInfo, PurseId, PurseRef};
 use kenvat::system::{create_direct_reference, get_sender_account};
 use kenvat::{Page, Reply, Result, get_target_object};
 
 use super::PartitionPeer;
-use crate::facets::{Access, Facet};
-use crate::operations::{Operation, Transfer};
+use crate::LedgerState;
+use crate::facets::Facet;
+use crate::operations::Operation;
 use crate::protocol::OPERATOR_OBJECT;
 use crate::purse_table::{create_list_start, is_list_start};
-use crate::{LedgerState, TREASURY};
 
-/// The optional last argument of the methods that create a purse. An ordinary ledger accepts it too.
+/// The optional last argument of `create_purse`. An ordinary ledger accepts it too.
 #[kenvat::interface]
 pub trait PartitionChoice {
     fn create_purse(&mut self, partition: Option<u32>, reply: &mut Reply<PurseRef>) -> Result;
-    fn withdraw(&mut self, amount: Amount, partition: Option<u32>, reply: &mut Reply<PurseRef>) -> Result;
 }
 
 #[kenvat::interface]
 pub trait PartitionedPurse {
     fn close(&mut self, reply: &mut Reply) -> Result;
-}
-
-#[kenvat::interface]
-pub trait PartitionedMint {
-    fn issue(&mut self, destination: PurseRef, amount: Amount, metadata: Option<&str>, reply: &mut Reply) -> Result;
 }
 
 #[kenvat::interface]
@@ -49,13 +43,6 @@ impl PartitionChoice for LedgerState {
         });
         Ok(())
     }
-
-    fn withdraw(&mut self, amount: Amount, partition: Option<u32>, reply: &mut Reply<PurseRef>) -> Result {
-        let source = self.resolve_target(Facet::Spending)?;
-        let partition = self.partitions.choose_remote_partition(partition)?;
-        self.submit_operation(Operation::Withdraw(source, amount, reply.take(), partition));
-        Ok(())
-    }
 }
 
 impl PartitionedPurse for LedgerState {
@@ -65,16 +52,6 @@ impl PartitionedPurse for LedgerState {
         } else {
             self.submit_operation(Operation::Close(self.resolve_target(Facet::Full)?.purse, reply.take()));
         }
-        Ok(())
-    }
-}
-
-impl PartitionedMint for LedgerState {
-    fn issue(&mut self, destination: PurseRef, amount: Amount, metadata: Option<&str>, reply: &mut Reply) -> Result {
-        kenvat::ensure!(metadata.is_none(), InvalidArgument, "`metadata` needs an amount with at least one item");
-        let source = Access { purse: TREASURY, spending_facet: None };
-        let transfer = Transfer::new(source, self.resolve_destination(&destination)?, amount, None);
-        self.submit_operation(Operation::Redeem(transfer, reply.take()));
         Ok(())
     }
 }

@@ -16,7 +16,7 @@ use kenvat::system::{PEER_OBJECT, create_direct_reference, get_ledger_vat_id};
 use kenvat::{Decode, Encode, IdMap, Page, Reply, Result, ensure, get_own_vat, get_sender_vat};
 
 use self::audit::{AuditRun, AuditStep, CutState, StepResult};
-pub use self::facets::{PartitionChoice, PartitionedAuditor, PartitionedLedger, PartitionedMint, PartitionedPurse};
+pub use self::facets::{PartitionChoice, PartitionedAuditor, PartitionedLedger, PartitionedPurse};
 pub use self::payouts::ChangeRoute;
 use self::payouts::PooledSettlement;
 pub use self::transfers::{DepositRequest, Destination, InFlightCounts};
@@ -233,10 +233,11 @@ impl PartitionPeer for LedgerState {
     }
 
     fn sum_usage(&self, account: u64, usage: AccountUsage, reply: &mut Reply<AccountUsage>) {
-        let AccountUsage { offer_weight, purse_count } = self.get_account_usage(account);
+        let AccountUsage { offer_weight, purse_count, key_weight } = self.get_account_usage(account);
         let usage = AccountUsage {
             offer_weight: usage.offer_weight.saturating_add(offer_weight),
             purse_count: usage.purse_count.saturating_add(purse_count),
+            key_weight: usage.key_weight.into_iter().chain(key_weight).reduce(u32::saturating_add),
         };
         match self.partitions.get_next_peer() {
             Some(peer) => {

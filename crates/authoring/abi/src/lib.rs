@@ -140,6 +140,8 @@ define_codes! {
         Abandoned = 11,
         VatDeleted = 12,
         VatSuspended = 13,
+        /// The call's idempotency key belongs to a different operation.
+        Conflict = 14,
     }
 }
 
@@ -228,6 +230,16 @@ pub const SEND_ADMIT_NOW: u64 = 2;
 /// call on its own account's queues. The calls of a turn inherit it from the turn's input.
 pub const SEND_URGENT: u64 = 4;
 
+/// In the id of a ledger's call, marks a reply that arrives whole, and is kept and retried if its turn fails. Only system
+/// contracts ever hold the right to send it.
+pub const REQUIRED_REPLY_FLAG: u64 = 1 << 63;
+
+/// Returns whether the reply to call `call_id` of vat `vat_id` has [`REQUIRED_REPLY_FLAG`].
+#[inline]
+pub const fn is_required_reply(vat_id: u64, call_id: u64) -> bool {
+    call_id & REQUIRED_REPLY_FLAG != 0 && matches!(Role::from_vat_id(vat_id), Some(Role::Ledger))
+}
+
 /// The largest value of [`Syscall::WriteRecord`].
 pub const MAX_RECORD_BYTES: usize = 512;
 
@@ -285,6 +297,8 @@ define_codes! {
         /// `[index, output pointer]`: copies a record as it was before this turn, and returns its length, which is 0 if it
         /// is absent. For ledgers only.
         ReadRecord = 26,
+        /// `[handle, result pointer]`: writes the object id of any reference. For system contracts only.
+        GetObjectId = 27,
     }
 }
 

@@ -158,6 +158,8 @@ pub struct AccountUsage {
     pub offer_weight: u32,
     /// Zero for an escrow.
     pub purse_count: u32,
+    /// The weight of the account's idempotency keys, if it has any.
+    pub key_weight: Option<u32>,
 }
 
 /// The notification of a transfer, for the listener of the purse that received it.

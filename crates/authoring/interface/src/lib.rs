@@ -24,6 +24,7 @@ mod encoder;
 mod error;
 mod fields;
 mod history;
+mod idempotency;
 mod ledger;
 pub mod limits;
 mod offer;
@@ -36,6 +37,7 @@ pub use encoder::{Encode, EncodeAs, Encoder, encode_payload};
 pub use error::{Error, Result};
 pub use fields::Schema;
 pub use history::{EntryKind, JournalEntry, JournalPage, OutcomeSearch, PurseInfo, Statement};
+pub use idempotency::{IdempotencyKey, SubmittedOffer};
 pub use kenvat_abi::{Handle, OverloadCause, Role, Status};
 pub use kenvat_sdk_macros::{Decode, Encode};
 pub use ledger::{

@@ -18,6 +18,11 @@ pub const MAX_PAGE_ENTRY_COUNT: usize = 256;
 pub const MAX_ENTRY_ITEM_COUNT: usize = 16;
 /// The journal entries that one call reads.
 pub const MAX_JOURNAL_PAGE_ENTRY_COUNT: usize = 128;
+pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 255;
+/// How long the outcome of a keyed operation is retained: from 1 minute to 31 days, and 24 hours by default.
+pub const MIN_KEY_RETENTION_US: u64 = 60 * 1_000_000;
+pub const MAX_KEY_RETENTION_US: u64 = 31 * DEFAULT_KEY_RETENTION_US;
+pub const DEFAULT_KEY_RETENTION_US: u64 = 24 * 3600 * 1_000_000;
 
 pub const DEFAULT_POLICY_TIMEOUT_US: u64 = 30_000_000;
 /// The partitions of one ledger. The capacities below apply to each.
@@ -26,6 +31,8 @@ pub const MAX_PARTITION_COUNT: u32 = 256;
 pub const PURSE_CAPACITY: u32 = 1 << 24;
 /// The weight of all open offers in one ledger.
 pub const OFFER_CAPACITY: u32 = 1 << 22;
+/// The weight of all idempotency keys in one ledger, in units of 64 bytes.
+pub const KEY_CAPACITY: u32 = 1 << 23;
 /// The items of one ledger outside its treasury.
 pub const ISSUED_ITEM_CAPACITY: u32 = 1 << 23;
 /// The memory that one ledger spends on the metadata of items.

@@ -17,7 +17,7 @@ pub fn encode_waiter_id(id: u64) -> u64 {
 }
 
 #[inline(always)]
-pub fn encode_explicit_id(id: u64) -> u64 {
+pub const fn encode_explicit_id(id: u64) -> u64 {
     assert!(id < 1 << 62, "an explicit call or timer id must be below 2^62");
     id << 2 | 2
 }

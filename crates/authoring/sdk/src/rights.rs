@@ -4,8 +4,8 @@ use alloc::string::String;
 use alloc::vec::Vec;
 
 pub use kenvat_interface::{
-    AccountUsage, Allocation, Amount, Audit, AuditReport, CloseReason, Deposit, EntryKind, HoldInfo, ItemRange,
-    JournalEntry, JournalPage, LedgerInfo, OfferId, OfferInfo, OfferState, OfferView, Operation, Outcome,
+    AccountUsage, Allocation, Amount, Audit, AuditReport, CloseReason, Deposit, EntryKind, HoldInfo, IdempotencyKey,
+    ItemRange, JournalEntry, JournalPage, LedgerInfo, OfferId, OfferInfo, OfferState, OfferView, Operation, Outcome,
     OutcomeSearch, PolicyRequest, PurseId, PurseInfo, Statement, Supply, Terms, choose_partition, limits,
 };
 
@@ -14,6 +14,7 @@ pub use crate::sale::fill_offer;
 use crate::{Encode, EncodeAs, Page, Reference, Reply, Request, Result};
 
 pub type Receipt = kenvat_interface::Receipt<PurseRef>;
+pub type SubmittedOffer = kenvat_interface::SubmittedOffer<PurseRef>;
 pub type Fee = kenvat_interface::Fee<PurseRef>;
 pub type LedgerOptions = kenvat_interface::LedgerOptions<PolicyRef>;
 
@@ -66,6 +67,17 @@ pub trait Purse {
     fn get_statement(&self, cursor: Option<u64>) -> Result<Statement>;
     /// Searches the statement for the end of an offer. Repeat the call while the result has a `next`.
     fn find_outcome(&self, offer_key: u64, cursor: Option<u64>) -> Result<OutcomeSearch>;
+    /// Makes an offer once for each `idempotency_key`, and answers as soon as it is open at `agent` or has ended.
+    fn submit_offer(
+        &mut self,
+        idempotency_key: IdempotencyKey<'_>,
+        agent: Reference,
+        destination: PurseRef,
+        terms: Terms,
+        reply: &mut Reply<SubmittedOffer>,
+    ) -> Result;
+    /// Returns the receipt of the offer that was submitted under `idempotency_key`, when that offer has ended.
+    fn wait_for_receipt(&mut self, idempotency_key: IdempotencyKey<'_>, reply: &mut Reply<Receipt>) -> Result;
 }
 
 /// The public facet of a ledger.
@@ -88,6 +100,50 @@ impl PurseRef {
         partition: u32,
     ) -> Request<'_, impl Encode, Self> {
         self.0.create_request("withdraw", (amount, partition))
+    }
+
+    /// As [`Self::transfer`], but a repeat with the same `key` has no effect and gets the first outcome.
+    pub fn transfer_once<'a>(
+        &self,
+        destination: impl EncodeAs<Self>,
+        amount: impl EncodeAs<Amount>,
+        memo: Option<&str>,
+        key: impl EncodeAs<IdempotencyKey<'a>>,
+    ) -> Request<'_, impl Encode, ()> {
+        self.0.create_request("transfer", (destination, amount, memo, key))
+    }
+
+    /// As [`Self::withdraw`], but a repeat with the same `key` has no effect and gets the same purse.
+    pub fn withdraw_once<'a>(
+        &self,
+        amount: impl EncodeAs<Amount>,
+        partition: Option<u32>,
+        key: impl EncodeAs<IdempotencyKey<'a>>,
+    ) -> Request<'_, impl Encode, Self> {
+        self.0.create_request("withdraw", (amount, partition, key))
+    }
+}
+
+impl MintRef {
+    /// As [`Self::issue`], but a repeat with the same `key` has no effect and gets the first outcome.
+    pub fn issue_once<'a>(
+        &self,
+        destination: impl EncodeAs<PurseRef>,
+        amount: impl EncodeAs<Amount>,
+        metadata: Option<&str>,
+        key: impl EncodeAs<IdempotencyKey<'a>>,
+    ) -> Request<'_, impl Encode, ()> {
+        self.0.create_request("issue", (destination, amount, metadata, key))
+    }
+
+    /// As [`Self::redeem`], but a repeat with the same `key` has no effect and gets the first outcome.
+    pub fn redeem_once<'a>(
+        &self,
+        source: impl EncodeAs<PurseRef>,
+        amount: impl EncodeAs<Amount>,
+        key: impl EncodeAs<IdempotencyKey<'a>>,
+    ) -> Request<'_, impl Encode, ()> {
+        self.0.create_request("redeem", (source, amount, key))
     }
 }
 

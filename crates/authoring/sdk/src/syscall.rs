@@ -26,7 +26,10 @@ pub fn get_address<T>(slice: &[T]) -> u64 {
 /// Performs an operation that writes no guest memory.
 #[inline(always)]
 pub fn invoke_syscall(operation: Syscall, arguments: &[u64]) -> i64 {
-    assert!(!matches!(operation, Syscall::ReadInput | Syscall::ResolveOwn | Syscall::GetRandom | Syscall::ReadRecord));
+    assert!(!matches!(
+        operation,
+        Syscall::ReadInput | Syscall::ResolveOwn | Syscall::GetRandom | Syscall::ReadRecord | Syscall::GetObjectId
+    ));
     // SAFETY: the remaining operations only read, and the kernel fails the turn on an address out of bounds.
     unsafe { syscall(operation as u32, arguments.as_ptr()) }
 }
@@ -47,6 +50,16 @@ pub fn resolve_own(handle: Handle, method: &str) -> Result<u64> {
     // SAFETY: the kernel writes one `u64` to `output`.
     check_result(unsafe { syscall(Syscall::ResolveOwn as u32, arguments.as_ptr()) }, method)?;
     Ok(object_id)
+}
+
+/// Panics outside a system contract.
+pub fn get_object_id(handle: Handle) -> u64 {
+    let mut object_id = 0_u64;
+    let arguments = [handle.kind, handle.value, (&raw mut object_id).expose_provenance() as u64];
+    // SAFETY: the kernel writes one `u64` to the last argument.
+    let result = unsafe { syscall(Syscall::GetObjectId as u32, arguments.as_ptr()) };
+    assert!(result == 0, "the kernel refused to identify an object");
+    object_id
 }
 
 pub fn get_random(output: &mut [u8]) -> i64 {

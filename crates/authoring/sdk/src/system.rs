@@ -6,10 +6,36 @@ pub use kenvat_abi::{
 };
 pub use kenvat_interface::{decode_payload, encode_payload};
 
+use crate::call_id::{Route, decode_id, encode_explicit_id};
 use crate::input::get_header;
 pub use crate::syscall::read_record;
-use crate::syscall::{check_result, get_address, invoke_syscall};
-use crate::{Reference, Request, Result};
+use crate::syscall::{check_result, get_address, get_object_id, invoke_syscall};
+use crate::{Reference, Reply, Request, Result, get_own_vat};
+
+/// In the `call_id` of a ledger's call, makes the kernel deliver the whole reply, and keep it until its turn succeeds.
+/// The right to send that reply must not reach a third party.
+pub const REQUIRED_REPLY_FLAG: u64 = 1 << 61;
+const _: () = assert!(encode_explicit_id(REQUIRED_REPLY_FLAG) & kenvat_abi::REQUIRED_REPLY_FLAG != 0);
+
+/// Returns a right to reply whose use calls this vat's [`crate::Contract::handle_reply`] with `call_id`.
+pub fn create_own_reply<T>(call_id: u64) -> Reply<T> {
+    Reply::new(Handle { kind: get_own_vat() | Handle::REPLY_FLAG, value: encode_explicit_id(call_id) })
+}
+
+/// Returns the `call_id` of a right to reply that [`create_own_reply`] has made in this vat.
+#[inline]
+pub fn get_own_call_id<T>(reply: &Reply<T>) -> Option<u64> {
+    match decode_id(reply.handle.value) {
+        Route::Explicit(call_id) if reply.handle.kind == get_own_vat() | Handle::REPLY_FLAG => Some(call_id),
+        _ => None,
+    }
+}
+
+/// Returns the vat id and the object id of any reference, whatever it permits.
+pub fn get_reference_target(reference: &Reference) -> (u64, u64) {
+    let Handle { kind, value } = reference.0;
+    (reference.get_vat(), if kind == Handle::SLOT { get_object_id(reference.0) } else { value })
+}
 
 /// Returns a reference to any object of any vat.
 #[inline(always)]

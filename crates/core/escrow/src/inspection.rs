@@ -67,6 +67,13 @@ impl Operation<'_> {
         Ok(())
     }
 
+    pub fn confirm_open_offer(&mut self, message: &Message) -> MethodResult {
+        decode_arguments!(message, "is_open", id: OfferId);
+        let is_open = self.find_offer(id)?.is_some_and(|stored| stored.offer.hold_vat == message.sender);
+        self.send_result(message, &is_open);
+        Ok(())
+    }
+
     fn create_info(&mut self, offer: Offer) -> Result<OfferInfo, StateError> {
         Ok(OfferInfo {
             state: OfferState::Open,

@@ -108,6 +108,7 @@ impl Operation<'_> {
             (ROOT_OBJECT, _) => Err(create_method_error(method, "swap, settle, reject")),
             (PEER_OBJECT, b"cancel") if is_from_ledger => self.cancel_offer(message),
             (PEER_OBJECT, b"describe_offer") if is_from_ledger => self.describe_offer(message),
+            (PEER_OBJECT, b"is_open") if is_from_ledger => self.confirm_open_offer(message),
             (PEER_OBJECT, b"relay_receipt") if is_from_ledger => self.relay_receipt(message),
             (PEER_OBJECT, b"decline") if !is_from_ledger => self.decline_failed_offer(message),
             (PEER_OBJECT, b"defer") if message.sender == self.escrow.id => self.resume_deferred_message(message),

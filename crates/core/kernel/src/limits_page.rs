@@ -104,6 +104,9 @@ fn format_tables() -> String {
         ("Partitions of a ledger", format_count(rights::MAX_PARTITION_COUNT)),
         ("Purses in a ledger, or in each partition", format_count(rights::PURSE_CAPACITY)),
         ("Weight of open offers in a ledger, or in each partition", format_count(rights::OFFER_CAPACITY)),
+        ("An idempotency key", format_size(rights::MAX_IDEMPOTENCY_KEY_BYTES)),
+        ("Retention of an idempotency key", format_days(Duration::from_micros(rights::MAX_KEY_RETENTION_US))),
+        ("Weight of idempotency keys in a ledger, or in each partition", format_count(rights::KEY_CAPACITY)),
         ("Items outside the treasury", format_count(rights::ISSUED_ITEM_CAPACITY)),
         ("Metadata in a ledger", format_size(rights::METADATA_CAPACITY_BYTES as usize)),
     ];

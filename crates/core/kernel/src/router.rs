@@ -1,5 +1,6 @@
 //! Takes every message that this shard's vats, sessions and built-in objects send.
 
+use kenvat_protocol::abi::is_required_reply;
 use kenvat_protocol::message::{Message, MessageKind, ReplyTarget};
 use kenvat_protocol::{AccountId, OverloadCause, Role, ShardId, Status, VatId};
 
@@ -82,6 +83,7 @@ impl MessageSink for Router {
             // Nothing can stop a reply to a system contract, and a ledger needs only the status of its policy's answer.
             MessageKind::Reply { target, status }
                 if target.vat.role().is_some_and(Role::is_system_contract)
+                    && !is_required_reply(target.vat.0, target.call_id)
                     && get_content_bytes(&message) > MAX_SMALL_REPLY_BYTES =>
             {
                 self.shorten_reply(message, target, status);

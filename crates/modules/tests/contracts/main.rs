@@ -9,6 +9,7 @@ mod exchange_flaws;
 mod exhaustion;
 mod history;
 mod hostile;
+mod idempotency;
 mod large_upgrade;
 mod ledger;
 mod market;

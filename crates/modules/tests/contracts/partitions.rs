@@ -90,7 +90,7 @@ fn kernel_attests_the_ledger_for_every_partition() -> Result {
         assert_eq!((info.give_ledger, info.purse), (ledger_vat.0, purse_id));
         assert_eq!(market.call::<Page<HoldInfo>>(auditor, "list_holds", &(purse_id,))?.entries.len(), 1);
         let usage: AccountUsage = market.call(auditor, "get_usage", &(offer.view.account,))?;
-        assert_eq!(usage, AccountUsage { offer_weight: partition + 1, purse_count: partition + 2 });
+        assert_eq!(usage, AccountUsage { offer_weight: partition + 1, purse_count: partition + 2, key_weight: None });
     }
     Ok(())
 }
@@ -472,7 +472,10 @@ fn ledger_of_the_first_release_upgrades_with_its_holds_and_pending_operations() 
     market.cancel_offer(offer)?;
     assert_eq!(market.wait_for_receipt(offer)?, create_refund_receipt(10, "cancelled"));
     let (auditor, account) = (market.query(ledger.mint, "get_auditor"), market.get_vat_id(market.home).0);
-    assert_eq!(market.call(auditor, "get_usage", &(account,)), Ok(AccountUsage { offer_weight: 0, purse_count: 2 }));
+    assert_eq!(
+        market.call(auditor, "get_usage", &(account,)),
+        Ok(AccountUsage { offer_weight: 0, purse_count: 2, key_weight: None })
+    );
     Ok(())
 }
 

@@ -80,7 +80,10 @@ fn timeout_releases_a_long_queue_in_bounded_turns() -> Result {
     }
     reads.into_iter().for_each(|call| assert_eq!(market.wait_for_reply(call), Ok(1000)));
     let (auditor, account) = (market.query(ledger.mint, "get_auditor"), market.get_vat_id(market.home).0);
-    assert_eq!(market.call(auditor, "get_usage", &(account,)), Ok(AccountUsage { offer_weight: 0, purse_count: 1 }));
+    assert_eq!(
+        market.call(auditor, "get_usage", &(account,)),
+        Ok(AccountUsage { offer_weight: 0, purse_count: 1, key_weight: None })
+    );
     Ok(())
 }
 

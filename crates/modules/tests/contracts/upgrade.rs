@@ -173,7 +173,10 @@ fn system_contracts_are_upgraded_with_open_holds() -> Result {
     assert_error(market.transfer(closed_purse, funds, 1), Status::Retired, "closed");
     assert_eq!(market.call::<Page<Handle>>(home, "recover_purses", &(funds,))?.entries.len(), 4);
     let (auditor, account) = (market.query(money.mint, "get_auditor"), market.get_vat_id(home).0);
-    assert_eq!(market.call(auditor, "get_usage", &(account,)), Ok(AccountUsage { offer_weight: 0, purse_count: 4 }));
+    assert_eq!(
+        market.call(auditor, "get_usage", &(account,)),
+        Ok(AccountUsage { offer_weight: 0, purse_count: 4, key_weight: None })
+    );
     Ok(())
 }
 

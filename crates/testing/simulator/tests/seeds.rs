@@ -18,6 +18,7 @@ fn keeps_the_promises_and_reaches_the_recovery_paths() {
     for name in [
         "swap Paid",
         "swap Refunded",
+        "keyed repeats",
         "numbered messages",
         "refused calls",
         "channel_timeouts_total",

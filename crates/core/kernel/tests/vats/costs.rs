@@ -54,6 +54,7 @@ fn create_programs(syscall: Syscall) -> Vec<Program> {
         Syscall::Abort => vec![call(&[&text])],
         Syscall::Reject => vec![call(&[&[Literal(9)], &text])],
         Syscall::GetVatId => vec![call(&[&restricted]).repeat(10_000)],
+        Syscall::GetObjectId => vec![call(&[&restricted, &[Literal(HEAP_ADDRESS)]]).repeat(10_000)],
         Syscall::Attenuate => ["", &list_longest_methods().join(",")]
             .map(|methods| Program::new().attenuate_handle(restricted.clone(), methods, 1).repeat(500))
             .into(),
@@ -78,7 +79,7 @@ fn measure_program(syscall: Syscall, program: &Program) -> Cost {
     let mut harness = Harness::with_options(VatOptions { max_inline_fuel: u64::MAX, ..VatOptions::default() }, &[]);
     harness.set_quotas(ALICE, Quotas { max_turn_fuel: u64::MAX, ..Quotas::default() });
     let vat = match syscall {
-        Syscall::GetQuota | Syscall::SetAccount => harness.spawn_ledger(),
+        Syscall::GetQuota | Syscall::SetAccount | Syscall::GetObjectId => harness.spawn_ledger(),
         Syscall::ReserveRecords | Syscall::WriteRecord | Syscall::ReadRecord => harness.spawn_ledger(),
         _ => harness.spawn_contract(&Vec::from_iter(is_export.then(|| (InputKind::Export, program.clone())))),
     };

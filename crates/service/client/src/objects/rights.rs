@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use kenvat_interface::{
-    AccountUsage, Amount, AuditReport, Encode, HoldInfo, ItemRange, JournalPage, LedgerInfo, OfferId, OfferInfo,
-    OutcomeSearch, Page, PurseId, PurseInfo, Receipt, Statement, Terms,
+    AccountUsage, Amount, AuditReport, Encode, HoldInfo, IdempotencyKey, ItemRange, JournalPage, LedgerInfo, OfferId,
+    OfferInfo, OutcomeSearch, Page, PurseId, PurseInfo, Receipt, Statement, SubmittedOffer, Terms,
 };
 
 use crate::audit::audit_ledger_with_timeout;
@@ -69,6 +69,10 @@ define_object! {
         fn get_statement(cursor: Option<u64>) -> Statement;
         /// Searches the statement for the end of an offer. Repeat the call while the result has a `next`.
         fn find_outcome(offer_key: u64, cursor: Option<u64>) -> OutcomeSearch;
+        /// Makes an offer once for each `key`, and resolves as soon as it is open at `agent` or has ended.
+        fn submit_offer(key: IdempotencyKey<'_>, agent: &Reference, destination: &Purse, terms: &Terms) -> SubmittedOffer<Purse>;
+        /// Resolves when the offer that was submitted under `key` has ended.
+        fn wait_for_receipt(key: IdempotencyKey<'_>) -> Receipt<Purse>;
     }
 
     /// The operator's view of one shard's escrow.
@@ -97,6 +101,50 @@ impl Purse {
         partition: u32,
     ) -> impl Future<Output = Result<Self, ClientError>> + Send + use<> {
         self.0.call_typed("withdraw", &(amount, partition))
+    }
+
+    /// As [`Self::transfer`], but a repeat with the same `key`, from any session, has no effect and gets the first outcome.
+    pub fn transfer_once(
+        &self,
+        destination: &Self,
+        amount: &Amount,
+        memo: Option<&str>,
+        key: IdempotencyKey<'_>,
+    ) -> impl Future<Output = Result<(), ClientError>> + Send + use<> {
+        self.0.call_typed("transfer", &(destination, amount, memo, key))
+    }
+
+    /// As [`Self::withdraw`], but a repeat with the same `key` has no effect and gets the same purse.
+    pub fn withdraw_once(
+        &self,
+        amount: &Amount,
+        partition: Option<u32>,
+        key: IdempotencyKey<'_>,
+    ) -> impl Future<Output = Result<Self, ClientError>> + Send + use<> {
+        self.0.call_typed("withdraw", &(amount, partition, key))
+    }
+}
+
+impl Mint {
+    /// As [`Self::issue`], but a repeat with the same `key` has no effect and gets the first outcome.
+    pub fn issue_once(
+        &self,
+        destination: &Purse,
+        amount: &Amount,
+        metadata: Option<&str>,
+        key: IdempotencyKey<'_>,
+    ) -> impl Future<Output = Result<(), ClientError>> + Send + use<> {
+        self.0.call_typed("issue", &(destination, amount, metadata, key))
+    }
+
+    /// As [`Self::redeem`], but a repeat with the same `key` has no effect and gets the first outcome.
+    pub fn redeem_once(
+        &self,
+        source: &Purse,
+        amount: &Amount,
+        key: IdempotencyKey<'_>,
+    ) -> impl Future<Output = Result<(), ClientError>> + Send + use<> {
+        self.0.call_typed("redeem", &(source, amount, key))
     }
 }
 

@@ -17,14 +17,14 @@ pub const LEDGER_COUNT: usize = 3;
 pub const TRADER_COUNT: usize = 3;
 pub const AGENT_COUNT: usize = 2;
 const POLICY_LEDGER: usize = 1;
-const NON_FUNGIBLE_LEDGER: usize = 2;
+pub const NON_FUNGIBLE_LEDGER: usize = 2;
 /// The units or items in each purse at the start, which is more than all swaps of a run can give.
 const INITIAL_COUNT: u64 = 250;
 const MAX_PARTITION_COUNT: u32 = 5;
 const SUPPLY_COUNT: u64 = 1000;
 
-/// An object as each of the two accounts refers to it.
-pub type SharedObject<'a> = [Object<'a>; 2];
+/// An object as each of the two accounts refers to it, and as another session of the second account does.
+pub type SharedObject<'a> = [Object<'a>; 3];
 
 pub struct Market<'a> {
     pub simulation: &'a Simulation,
@@ -69,9 +69,12 @@ async fn create_ledger<'a>(
 
 impl<'a> Market<'a> {
     pub async fn set_up(simulation: &'a Simulation, owner: &Account<'a>, partner: &Account<'a>) -> Result<Self> {
+        let second_session = Account { token: partner.token, home: simulation.open_session(&partner.token).await? };
         let spawn_shared = async |module| {
             let object = owner.spawn_vat(module).await?;
-            Result::Ok([object, owner.share_object(object, partner).await?])
+            let copies =
+                try_join(owner.share_object(object, partner), owner.share_object(object, &second_session)).await?;
+            Result::Ok([object, copies.0, copies.1])
         };
         let (ledgers, traders, agents) = try_join3(
             try_join_all((0..LEDGER_COUNT).map(|index| create_ledger(simulation, owner, index))),

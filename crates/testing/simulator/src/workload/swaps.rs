@@ -66,20 +66,11 @@ impl Swap<'_> {
     async fn make_offer(&self, side_index: usize) -> Result<Outcome> {
         let (own, other, market) = (&self.sides[side_index], &self.sides[1 - side_index], self.market);
         let terms = Terms::new(own.give.clone(), other.give.clone()).with_data(&self.id).with_timeout(self.timeout);
-        let agent = market.agents[self.agent_index][side_index];
-        let arguments = (self.id, agent, own.ledger_index, other.ledger_index, terms);
-        // With `trade`, a task stays suspended in the trader's heap until the receipt arrives.
-        let method = market.simulation.random().choose_value(&["make_offer", "trade"]);
         self.open_offer_count.update(|count| count + 1);
         let start = market.simulation.now();
-        let result = market.traders[own.trader_index][side_index].call::<Receipt>(method, &arguments).await;
+        let result = self.request_receipt(side_index, &terms).await;
         self.open_offer_count.update(|count| count - 1);
-        let receipt = match result {
-            Err(error) if error.is_temporary_refusal() => {
-                return Ok(self.record_outcome(side_index, Outcome::Refunded));
-            }
-            result => result?,
-        };
+        let Some(receipt) = result? else { return Ok(self.record_outcome(side_index, Outcome::Refunded)) };
         let (elapsed, timeout) = (market.simulation.now() - start, self.timeout);
         let lag = Duration::from_micros(market.simulation.cluster.borrow().tolerated_clock_lag_us);
         let is_early = receipt.reason.as_deref() == Some("expired") && elapsed + MAX_TIME_ERROR + lag < timeout;
@@ -89,6 +80,24 @@ impl Swap<'_> {
         let is_exact = receipt.amount == *expected && receipt.change.is_none() && receipt.purse.is_none();
         ensure!(is_exact, EscrowOutcome, "swap {} gave {receipt:?}, expected {expected:?}", self.id);
         Ok(self.record_outcome(side_index, receipt.outcome))
+    }
+
+    /// Returns `None` if the offer was refused.
+    async fn request_receipt(&self, side_index: usize, terms: &Terms) -> Result<Option<Receipt>> {
+        let (own, other, market) = (&self.sides[side_index], &self.sides[1 - side_index], self.market);
+        // Only the first offer is cancelled, which needs its offer key.
+        if side_index == 1 && market.simulation.random().random_ratio(1, 4) {
+            let (key, ledgers) = (format!("swap-{}", self.id), [own.ledger_index, other.ledger_index]);
+            return market.make_keyed_offer(&key, (own.trader_index, self.agent_index), ledgers, terms).await;
+        }
+        let agent = market.agents[self.agent_index][side_index];
+        let arguments = (self.id, agent, own.ledger_index, other.ledger_index, terms);
+        // With `trade`, a task stays suspended in the trader's heap until the receipt arrives.
+        let method = market.simulation.random().choose_value(&["make_offer", "trade"]);
+        match market.traders[own.trader_index][side_index].call(method, &arguments).await {
+            Err(error) if error.is_temporary_refusal() => Ok(None),
+            result => Ok(Some(result?)),
+        }
     }
 
     /// Returns the side whose amount goes to side `side_index`.

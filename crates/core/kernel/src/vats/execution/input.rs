@@ -1,6 +1,6 @@
 //! What a turn receives, and its layout in guest memory.
 
-use kenvat_protocol::abi::{EXPORT_TRIAL, Handle, InputHeader, InputKind, PEER_OBJECT};
+use kenvat_protocol::abi::{EXPORT_TRIAL, Handle, InputHeader, InputKind, PEER_OBJECT, is_required_reply};
 use kenvat_protocol::message::{Message, MessageKind, Reference, ReplyTarget};
 use kenvat_protocol::{AccountId, VatId};
 
@@ -53,7 +53,8 @@ impl<'a> Input<'a> {
                 Self { reply: *reply, method, is_guaranteed, ..Self::new(InputKind::Call, target.object_id, *account) }
             }
             MessageKind::Reply { target, status } => {
-                Self { status: *status as u32, ..Self::new(InputKind::Reply, target.call_id, *account) }
+                let is_guaranteed = is_required_reply(target.vat.0, target.call_id);
+                Self { status: *status as u32, is_guaranteed, ..Self::new(InputKind::Reply, target.call_id, *account) }
             }
         };
         Self { sender: *sender, references, payload, is_urgent: message.is_urgent(), ..input }

@@ -115,6 +115,12 @@ impl TurnHost<'_> {
         })
     }
 
+    pub(super) fn write_object_id(&self, [kind, value, result_pointer]: [u64; 3], guest: &mut Guest) -> SyscallResult {
+        check_condition(is_system_contract(self.vat), Status::Forbidden)?;
+        guest.write(result_pointer, &self.resolve_object([kind, value])?.object_id.to_le_bytes())?;
+        Ok(0)
+    }
+
     pub(super) fn attenuate_reference(&mut self, words: [u64; 5], guest: &mut Guest) -> SyscallResult {
         let [kind, value, list_pointer, list_length, expiry_us] = words;
         let object = self.resolve_object([kind, value])?;

@@ -225,6 +225,7 @@ impl TurnHost<'_> {
             Syscall::Log => self.append_log(guest.read_words(arguments)?, guest),
             Syscall::Abort => Err(TurnFailure::Aborted(read_text(guest.read_words(arguments)?, guest)?).into()),
             Syscall::GetVatId => self.get_vat_id(guest.read_words(arguments)?),
+            Syscall::GetObjectId => self.write_object_id(guest.read_words(arguments)?, guest),
             Syscall::Attenuate => self.attenuate_reference(guest.read_words(arguments)?, guest),
             Syscall::ResolveOwn => self.resolve_own_object(guest.read_words(arguments)?, guest),
             Syscall::GetRandom => self.write_random_bytes(guest.read_words(arguments)?, guest),

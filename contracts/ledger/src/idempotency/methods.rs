@@ -1,0 +1,209 @@
+//! The methods that take an idempotency key: the scope of each one's keys, and the arguments that a repeat must match.
+
+use kenvat::rights::limits::MAX_MEMO_BYTES;
+use kenvat::rights::{Amount, IdempotencyKey, Mint, Purse, PurseId, PurseRef, Receipt, SubmittedOffer, Terms};
+use kenvat::system::get_reference_target;
+use kenvat::{Encode, Reference, Reply, Result, get_target_object};
+
+use super::{Completion, ResultKind, ScopedKey, weigh_receipt_items};
+use crate::facets::{Facet, identify_purse};
+use crate::offers::OfferRequest;
+use crate::operations::{Operation, Transfer};
+use crate::{LedgerState, check_text_size};
+
+/// The scope of the mint's keys, which is no purse's id.
+const MINT_SCOPE: PurseId = u64::MAX;
+/// JSON has these offer keys as plain numbers.
+const OFFER_KEY_MASK: u64 = (1 << 53) - 1;
+
+/// Takes the place of the methods with these names in [`Purse`].
+#[kenvat::interface]
+pub trait KeyedPurse {
+    /// Moves an amount to another purse of the same ledger, once for each `idempotency_key`.
+    fn transfer(
+        &mut self,
+        destination: PurseRef,
+        amount: Amount,
+        memo: Option<&str>,
+        idempotency_key: Option<IdempotencyKey<'_>>,
+        reply: &mut Reply,
+    ) -> Result;
+    /// Moves an amount into a new purse of the caller's account, once for each `idempotency_key`.
+    fn withdraw(
+        &mut self,
+        amount: Amount,
+        partition: Option<u32>,
+        idempotency_key: Option<IdempotencyKey<'_>>,
+        reply: &mut Reply<PurseRef>,
+    ) -> Result;
+}
+
+/// Takes the place of the methods with these names in [`Mint`].
+#[kenvat::interface]
+pub trait KeyedMint {
+    /// Moves an amount out of the treasury, once for each `idempotency_key`.
+    fn issue(
+        &mut self,
+        destination: PurseRef,
+        amount: Amount,
+        metadata: Option<&str>,
+        idempotency_key: Option<IdempotencyKey<'_>>,
+        reply: &mut Reply,
+    ) -> Result;
+    /// Moves an amount back into the treasury, once for each `idempotency_key`.
+    fn redeem(
+        &mut self,
+        source: PurseRef,
+        amount: Amount,
+        idempotency_key: Option<IdempotencyKey<'_>>,
+        reply: &mut Reply,
+    ) -> Result;
+}
+
+/// The lowest bit of a fingerprint tells offers from other operations, even after an offer has failed.
+pub fn is_offer_fingerprint(fingerprint: u64) -> bool {
+    fingerprint & 1 == 1
+}
+
+impl LedgerState {
+    /// Scopes `key` to the purse or the spending facet that was called. One that is closed can still repeat its calls.
+    fn scope_purse_key<'a>(&mut self, key: IdempotencyKey<'a>) -> Result<ScopedKey<'a>> {
+        let scope = self.resolve_spender(get_target_object())?;
+        self.scope_key(scope, key)
+    }
+
+    /// Repeats the operation of `key`, or calls `start` with the right to reply that records its result.
+    /// `arguments` starts with the name of the method.
+    fn run_once<T, U>(
+        &mut self,
+        (key, arguments): (ScopedKey<'_>, &dyn Encode),
+        (kind, item_weight): (ResultKind, u32),
+        reply: &mut Reply<T>,
+        start: impl FnOnce(&mut Self, &mut Reply<U>) -> Result<Completion>,
+    ) -> Result {
+        let fingerprint = self.keys.hash_value(arguments)[0] << 1 | u64::from(matches!(kind, ResultKind::Offer(_)));
+        let mut reply = reply.take().cast();
+        let result = match self.repeat_operation(key, fingerprint, &mut reply) {
+            Ok(false) => self.start_operation((key, fingerprint), (kind, item_weight), &mut reply, |ledger, reply| {
+                start(ledger, &mut reply.cast())
+            }),
+            result => result.map(drop),
+        };
+        reply.send_if_error(result);
+        Ok(())
+    }
+
+    pub fn submit_keyed_offer(
+        &mut self,
+        key: IdempotencyKey<'_>,
+        (agent, destination, terms): (Reference, PurseRef, Terms),
+        reply: &mut Reply<SubmittedOffer>,
+    ) -> Result {
+        let (key, source) = (self.scope_purse_key(key)?, self.resolve_target(Facet::Spending));
+        let mut offer_key = key.checksum & OFFER_KEY_MASK;
+        while source.as_ref().is_ok_and(|source| self.purses[source.purse].offers.contains_key(offer_key)) {
+            offer_key = (offer_key + 1) & OFFER_KEY_MASK;
+        }
+        let compared_terms = Terms { is_cancellable: Some(terms.is_cancellable != Some(false)), ..terms.clone() };
+        let arguments = ("submit_offer", get_reference_target(&agent), identify_purse(&destination), compared_terms);
+        let result_type = (ResultKind::Offer(offer_key), weigh_receipt_items(&terms.give, &terms.want));
+        self.run_once((key, &arguments), result_type, reply, |ledger, reply| {
+            let request = OfferRequest { source: source?, offer_key, agent, destination, terms };
+            request.check_arguments()?;
+            ledger.submit_operation(Operation::Offer(request, reply.take()));
+            Ok(Completion::Pending)
+        })
+    }
+
+    pub fn request_keyed_receipt(&mut self, key: IdempotencyKey<'_>, reply: &mut Reply<Receipt>) -> Result {
+        let (key, mut reply) = (self.scope_purse_key(key)?, reply.take().cast());
+        let result = self.wait_for_keyed_receipt(key, &mut reply);
+        reply.send_if_error(result);
+        Ok(())
+    }
+}
+
+#[kenvat::facet]
+impl KeyedPurse for LedgerState {
+    fn transfer(
+        &mut self,
+        destination: PurseRef,
+        amount: Amount,
+        memo: Option<&str>,
+        idempotency_key: Option<IdempotencyKey<'_>>,
+        reply: &mut Reply,
+    ) -> Result {
+        let Some(key) = idempotency_key else { return Purse::transfer(self, destination, amount, memo, reply) };
+        let (key, arguments) = (self.scope_purse_key(key)?, ("transfer", identify_purse(&destination), &amount, memo));
+        self.run_once((key, &arguments), (ResultKind::Transfer, 0), reply, |ledger, reply| {
+            let (source, destination) =
+                (ledger.resolve_target(Facet::Spending)?, ledger.resolve_destination(&destination)?);
+            check_text_size("memo", memo, MAX_MEMO_BYTES)?;
+            let transfer = Transfer::new(source, destination, amount.clone(), memo.map(Into::into));
+            if ledger.has_nothing_to_await() && ledger.partitions.find_remote_partition(transfer.destination).is_none()
+            {
+                return Ok(Completion::Immediate(ledger.execute_local_transfer(&transfer)));
+            }
+            ledger.submit_operation(Operation::Transfer(transfer, reply.take()));
+            Ok(Completion::Pending)
+        })
+    }
+
+    fn withdraw(
+        &mut self,
+        amount: Amount,
+        partition: Option<u32>,
+        idempotency_key: Option<IdempotencyKey<'_>>,
+        reply: &mut Reply<PurseRef>,
+    ) -> Result {
+        let Some(key) = idempotency_key else { return self.submit_withdrawal(amount, partition, reply) };
+        let (key, arguments) = (self.scope_purse_key(key)?, ("withdraw", &amount, partition));
+        self.run_once((key, &arguments), (ResultKind::Withdrawal, 0), reply, |ledger, reply| {
+            ledger.submit_withdrawal(amount.clone(), partition, reply).map(|()| Completion::Pending)
+        })
+    }
+}
+
+#[kenvat::facet]
+impl KeyedMint for LedgerState {
+    fn issue(
+        &mut self,
+        destination: PurseRef,
+        amount: Amount,
+        metadata: Option<&str>,
+        idempotency_key: Option<IdempotencyKey<'_>>,
+        reply: &mut Reply,
+    ) -> Result {
+        let start_issue = |ledger: &mut Self, reply: &mut Reply| {
+            let transfer = ledger.create_issue(&destination, amount.clone(), metadata)?;
+            if !ledger.partitions.is_partitioned() {
+                return Ok(Completion::Immediate(ledger.execute_issue(&transfer, metadata)));
+            }
+            ledger.submit_operation(Operation::Redeem(transfer, reply.take()));
+            Ok(Completion::Pending)
+        };
+        let Some(key) = idempotency_key else {
+            if let Completion::Immediate(result) = start_issue(self, reply)? {
+                reply.send_result(result);
+            }
+            return Ok(());
+        };
+        let arguments = ("issue", identify_purse(&destination), &amount, metadata);
+        let key = self.scope_key(MINT_SCOPE, key)?;
+        self.run_once((key, &arguments), (ResultKind::Transfer, 0), reply, start_issue)
+    }
+
+    fn redeem(
+        &mut self,
+        source: PurseRef,
+        amount: Amount,
+        idempotency_key: Option<IdempotencyKey<'_>>,
+        reply: &mut Reply,
+    ) -> Result {
+        let Some(key) = idempotency_key else { return Mint::redeem(self, source, amount, reply) };
+        let (key, arguments) = (self.scope_key(MINT_SCOPE, key)?, ("redeem", identify_purse(&source), &amount));
+        self.run_once((key, &arguments), (ResultKind::Transfer, 0), reply, |ledger, reply| {
+            Mint::redeem(ledger, source, amount.clone(), reply).map(|()| Completion::Pending)
+        })
+    }
+}
