@@ -20,6 +20,7 @@ current figures.
 | [audit-results](audit-results.md) | Exact totals, stable pages, and audits during an outage |
 | [leak-recovery](leak-recovery.md) | Who revokes a mint or a purse, and how |
 | [ledger-history](ledger-history.md) | Where a ledger keeps its journal, and why that is an option |
+| [idempotency-keys](idempotency-keys.md) | How a ledger learns and keeps the outcome of a keyed operation, and whose key it is |
 | [native-escrow](native-escrow.md) | Why the escrow is native code, and how it stores offers |
 | [large-ledgers](large-ledgers.md) | Large bundles, audits and millions of open offers |
 

@@ -44,3 +44,18 @@ export function withTimeout<T>(reply: Promise<T>, timeoutMs: number): Promise<T>
     void reply.then(resolve, reject).finally(() => clearTimeout(timer));
   });
 }
+
+const [MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS] = [10, 1000];
+
+/** Repeats `call` with backoff while it is rejected with `Overloaded`. After `timeoutMs`, it throws the last such error. */
+export async function retryWhileOverloaded<T>(call: () => Promise<T>, timeoutMs = 30_000): Promise<T> {
+  const deadlineMs = performance.now() + timeoutMs;
+  for (let delayMs = MIN_RETRY_DELAY_MS; ; delayMs = Math.min(2 * delayMs, MAX_RETRY_DELAY_MS)) {
+    try {
+      return await call();
+    } catch (error) {
+      if (!(error instanceof KenvatError && error.code === "Overloaded") || performance.now() > deadlineMs) throw error;
+    }
+    await new Promise((resolve) => setTimeout(resolve, delayMs * (0.5 + Math.random())));
+  }
+}

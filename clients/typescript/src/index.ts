@@ -1,5 +1,5 @@
 export { type BackupSummary, Client, type ClientOptions, type ResumeOptions } from "./client.js";
-export { KenvatError, type Outcome, withTimeout } from "./errors.js";
+export { KenvatError, type Outcome, retryWhileOverloaded, withTimeout } from "./errors.js";
 export * from "./escrow.js";
 export * from "./home.js";
 export { type HttpRequest, type Transport, fetchTransport } from "./nodes.js";

@@ -27,6 +27,18 @@ export type Receipt<Give extends Amount = bigint, Want extends Amount = bigint> 
     }
   | { outcome: "refunded"; amount: Give; reason: string };
 
+/**
+ * Your name for one operation, such as an order number. A repeat with the same key, from any session, has no effect and
+ * gets the first outcome. That is retained for 24 hours after the operation has ended, or for `retention_us`.
+ */
+export type IdempotencyKey = string | { key: string; retention_us: number | bigint };
+
+/** An offer that is open at its agent, or has a `receipt`. `offer_key` names it in `cancelOffer` and in statements. */
+export interface SubmittedOffer<Give extends Amount = bigint, Want extends Amount = bigint> {
+  offer_key: bigint;
+  receipt?: Receipt<Give, Want>;
+}
+
 export interface OfferInfo {
   state: "awaiting_policy" | "open" | "awaiting_payout";
   /** The vat that acts next. */
@@ -103,6 +115,9 @@ export function widenIntegers<Result>(value: Value): Result {
 /** A ledger that still runs the code of 0.1.0 refuses even a null in place of an argument that it does not know. */
 const listIfPresent = (argument?: number) => (argument === undefined ? [] : [argument]);
 
+/** A ledger reads null as no key, and would then run every repeat. It refuses an empty key. */
+const requireKey = (key: IdempotencyKey | null | undefined) => key ?? "";
+
 /** A built-in object or a system contract. All integers in its results are `bigint`. */
 export class SystemObject extends RemoteObject {
   protected async call<Result>(method: string, ...callArguments: Value[]): Promise<Result> {
@@ -134,6 +149,10 @@ export class Mint<A extends Amount = bigint> extends SystemObject {
     return this.call("issue", destination, amount, metadata);
   }
 
+  issueOnce(key: IdempotencyKey, destination: Purse<A>, amount: A, metadata?: string): Promise<null> {
+    return this.call("issue", destination, amount, metadata, requireKey(key));
+  }
+
   /** Stops or resumes all new debits. Open offers still end as usual. */
   setFrozen(isFrozen: boolean): Promise<null> {
     return this.call("set_frozen", isFrozen);
@@ -141,6 +160,10 @@ export class Mint<A extends Amount = bigint> extends SystemObject {
 
   redeem(source: Purse<A>, amount: A): Promise<null> {
     return this.call("redeem", source, amount);
+  }
+
+  redeemOnce(key: IdempotencyKey, source: Purse<A>, amount: A): Promise<null> {
+    return this.call("redeem", source, amount, requireKey(key));
   }
 
   /** Fails unless the ledger has a policy whose vat is deleted. */
@@ -231,6 +254,10 @@ export class Purse<A extends Amount = bigint> extends SystemObject {
     return this.call("transfer", destination, amount, memo);
   }
 
+  transferOnce(key: IdempotencyKey, destination: Purse<A>, amount: A, memo?: string): Promise<null> {
+    return this.call("transfer", destination, amount, memo, requireKey(key));
+  }
+
   deposit(source: Purse<A>, amount: A, memo?: string): Promise<null> {
     return this.call("deposit", source, amount, memo);
   }
@@ -238,6 +265,26 @@ export class Purse<A extends Amount = bigint> extends SystemObject {
   /** `partition` is that of the new purse. */
   async withdraw(amount: A, partition?: number): Promise<Purse<A>> {
     return new Purse(await this.call("withdraw", amount, ...listIfPresent(partition)));
+  }
+
+  /** A repeat returns the same purse. */
+  async withdrawOnce(key: IdempotencyKey, amount: A, partition?: number): Promise<Purse<A>> {
+    return new Purse(await this.call("withdraw", amount, partition, requireKey(key)));
+  }
+
+  /** Makes an offer once for each `key`, and resolves as soon as it is open at `agent` or has ended. */
+  submitOffer<Want extends Amount>(
+    key: IdempotencyKey,
+    agent: Reference | RemoteObject,
+    destination: Purse<Want>,
+    terms: Terms<A, NoInfer<Want>>,
+  ): Promise<SubmittedOffer<A, Want>> {
+    return this.call("submit_offer", key, agent, destination, terms);
+  }
+
+  /** Resolves when the offer that was submitted under `key` has ended. */
+  waitForReceipt<Want extends Amount = bigint>(key: IdempotencyKey): Promise<Receipt<A, Want>> {
+    return this.call("wait_for_receipt", key);
   }
 
   /** Offers `terms.give` to `agent`. `key` must differ from that of every other open offer of this purse. */

@@ -1,7 +1,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { TEST_OPTIONS, startCluster } from "./cluster.js";
+import { KenvatError, Purse, retryWhileOverloaded } from "../src/node.js";
+import { TEST_OPTIONS, createMarket, startCluster } from "./cluster.js";
 
 test("a partitioned ledger is audited, frozen and revoked", TEST_OPTIONS, async (context) => {
   const home = await (await startCluster(context)).openHome();
@@ -46,4 +47,39 @@ test("a journal gives statements, outcomes and the auditor's gaps", TEST_OPTIONS
   const balances = [];
   for await (const { balance } of auditor.listPurses(1)) balances.push(balance);
   assert.deepEqual(balances, [27n]);
+});
+
+test("two sessions repeat operations under their keys", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context);
+  const [home, otherHome] = await Promise.all([cluster.openHome(), cluster.openHome()]);
+  const { gold, agent, alice, bob } = await createMarket(home);
+  const mint = await home.recoverMint(gold);
+  const wallet = await alice.gold.withdrawOnce("wallet", 100n);
+  await Promise.all([home.setReference("treasury", alice.gold), home.setReference("bob", bob.gold)]);
+  const otherWallet = await new Purse(await otherHome.getReference("treasury")).withdrawOnce("wallet", 100n);
+  const otherPayee = new Purse(await otherHome.getReference("bob"));
+  await Promise.all([
+    wallet.transferOnce("rent", bob.gold, 10n),
+    otherWallet.transferOnce({ key: "rent", retention_us: 60_000_000 }, otherPayee, 10n),
+    ...[1, 2].flatMap(() => [mint.issueOnce("top-up", wallet, 5n), mint.redeemOnce("cash-out", wallet, 2n)]),
+  ]);
+  await assert.rejects(wallet.transferOnce("rent", bob.gold, 11n), { outcome: "rejected", code: "Conflict" });
+  await assert.rejects(wallet.transferOnce(undefined as unknown as string, bob.gold, 1n), /the key is empty/);
+
+  const shared = { data: 1, timeout_us: 3_600_000_000 };
+  const submitBid = () => wallet.submitOffer("bid", agent, alice.tickets, { give: 30n, want: [1n], ...shared });
+  const { offer_key, receipt } = await submitBid();
+  assert.deepEqual([receipt, (await wallet.inspectOffer(offer_key))?.state], [undefined, "open"]);
+  await bob.tickets.submitOffer("ask", agent, bob.gold, { give: [1n], want: 30n, ...shared });
+  const expectedReceipt = { outcome: "paid", amount: [1n] };
+  assert.deepEqual(await otherWallet.waitForReceipt("bid"), expectedReceipt);
+  assert.deepEqual(await submitBid(), { offer_key, receipt: expectedReceipt });
+  assert.equal(await wallet.getBalance(), 63n);
+});
+
+test("only a call that is overloaded is retried", async () => {
+  const codes = ["Overloaded", "Overloaded", "Conflict", "Overloaded"];
+  const call = () => Promise.reject(new KenvatError({ outcome: "rejected", code: codes.shift()!, message: "" }));
+  await assert.rejects(retryWhileOverloaded(call, Infinity), { code: "Conflict" });
+  await assert.rejects(retryWhileOverloaded(call, -1), { code: "Overloaded" });
 });

@@ -7,7 +7,7 @@ use alloc::string::String;
 use alloc::vec::Vec;
 use core::time::Duration;
 
-use kenvat::rights::{PolicyRequest, PurseRef, Terms};
+use kenvat::rights::{MintRef, PolicyRequest, PurseRef, Receipt, Terms};
 use kenvat::{Attestation, CallSet, Contract, Decode, Encode, Exported, Forwarder, NoArguments, Reference, Reply};
 use kenvat::{Response, Result, Shared, StateReader, StateWriter, Upgrade, ensure, format_error};
 
@@ -132,6 +132,19 @@ impl Fixture {
     pub fn make_offers(&self, purse: PurseRef, agent: Reference, first_key: u64, count: u64) -> Result {
         let terms = Terms::new(1, 1).with_timeout(Duration::from_secs(30 * 24 * 3600));
         (first_key..first_key + count).try_for_each(|key| purse.make_offer(key, &agent, &purse, &terms).send())
+    }
+
+    /// Calls every method that takes an idempotency key, and returns the new purse and the receipt of its offer.
+    pub async fn use_keys(_this: Shared<Self>, mint: MintRef, agent: Reference) -> Result<(PurseRef, Receipt)> {
+        let treasury = mint.get_treasury().await?;
+        let purse = treasury.withdraw_once("purse".into(), 100, None).await?;
+        purse.transfer_once("transfer".into(), &treasury, 20, None).await?;
+        mint.issue_once("issue".into(), &purse, 4, None).await?;
+        mint.redeem_once("redeem".into(), &purse, 1).await?;
+        let terms = Terms::new(5, 1).with_timeout(Duration::from_secs(1));
+        purse.submit_offer("offer".into(), &agent, &purse, &terms).await?;
+        let receipt = purse.wait_for_receipt("offer".into()).await?;
+        Ok((purse, receipt))
     }
 
     /// Adds `amount` to `target`, and answers with twice the result. It panics if the result is zero.

@@ -3,7 +3,7 @@
 use core::time::Duration;
 
 use crate::limits::{DEFAULT_KEY_RETENTION_US, MAX_IDEMPOTENCY_KEY_BYTES, MAX_KEY_RETENTION_US, MIN_KEY_RETENTION_US};
-use crate::{Decode, Decoder, Encode, EncodeAs, Encoder, Handle, Receipt, Result, ensure};
+use crate::{Decode, Decoder, Encode, Encoder, Handle, Receipt, Result, ensure};
 
 /// The caller's name for one operation, such as an order number. It is encoded as text, or as `{key, retention_us}`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,8 +36,6 @@ impl<'a> From<&'a str> for IdempotencyKey<'a> {
         Self::new(text)
     }
 }
-
-impl EncodeAs<IdempotencyKey<'_>> for &str {}
 
 impl Encode for IdempotencyKey<'_> {
     fn encode(&self, encoder: &mut Encoder<'_>) {

@@ -103,22 +103,22 @@ impl PurseRef {
     }
 
     /// As [`Self::transfer`], but a repeat with the same `key` has no effect and gets the first outcome.
-    pub fn transfer_once<'a>(
+    pub fn transfer_once(
         &self,
+        key: IdempotencyKey<'_>,
         destination: impl EncodeAs<Self>,
         amount: impl EncodeAs<Amount>,
         memo: Option<&str>,
-        key: impl EncodeAs<IdempotencyKey<'a>>,
     ) -> Request<'_, impl Encode, ()> {
         self.0.create_request("transfer", (destination, amount, memo, key))
     }
 
     /// As [`Self::withdraw`], but a repeat with the same `key` has no effect and gets the same purse.
-    pub fn withdraw_once<'a>(
+    pub fn withdraw_once(
         &self,
+        key: IdempotencyKey<'_>,
         amount: impl EncodeAs<Amount>,
         partition: Option<u32>,
-        key: impl EncodeAs<IdempotencyKey<'a>>,
     ) -> Request<'_, impl Encode, Self> {
         self.0.create_request("withdraw", (amount, partition, key))
     }
@@ -126,22 +126,22 @@ impl PurseRef {
 
 impl MintRef {
     /// As [`Self::issue`], but a repeat with the same `key` has no effect and gets the first outcome.
-    pub fn issue_once<'a>(
+    pub fn issue_once(
         &self,
+        key: IdempotencyKey<'_>,
         destination: impl EncodeAs<PurseRef>,
         amount: impl EncodeAs<Amount>,
         metadata: Option<&str>,
-        key: impl EncodeAs<IdempotencyKey<'a>>,
     ) -> Request<'_, impl Encode, ()> {
         self.0.create_request("issue", (destination, amount, metadata, key))
     }
 
     /// As [`Self::redeem`], but a repeat with the same `key` has no effect and gets the first outcome.
-    pub fn redeem_once<'a>(
+    pub fn redeem_once(
         &self,
+        key: IdempotencyKey<'_>,
         source: impl EncodeAs<PurseRef>,
         amount: impl EncodeAs<Amount>,
-        key: impl EncodeAs<IdempotencyKey<'a>>,
     ) -> Request<'_, impl Encode, ()> {
         self.0.create_request("redeem", (source, amount, key))
     }

@@ -1,8 +1,9 @@
 //! Operations that are repeated under an idempotency key.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use kenvat_harness::{Faults, HarnessOptions, PendingCall, create_own_handle};
+use kenvat_interface::limits::KEY_CAPACITY;
 use kenvat_interface::{
     AccountUsage, Allocation, Amount, Data, Fee, Handle, IdempotencyKey, NoArguments, OfferView, Outcome, Receipt,
     Result, Status, SubmittedOffer,
@@ -403,5 +404,101 @@ fn ledger_of_0_1_0_refuses_keys_but_pays_keyed_offers_and_can_be_upgraded() -> R
     market.call::<()>(escrow, "swap", &(offer_id, ask.view.id))?;
     assert_eq!(market.call(purse, "wait_for_receipt", &("bid",)), Ok(create_payout_receipt(3)));
     market.assert_balance(purse, 7);
+    Ok(())
+}
+
+#[test]
+fn contract_repeats_its_calls_whoever_calls_it() -> Result {
+    let mut market = Market::default();
+    let (ledger, contract, bob) =
+        (market.open_ledger(UNITS), market.spawn_fixture().root, market.create_account("bob"));
+    let references = [contract, ledger.mint, market.spawn_example(SWAP_AGENT).root];
+    for [contract, mint, agent] in
+        [references, references.map(|reference| market.share_reference(reference, bob).unwrap())]
+    {
+        let (purse, receipt): (Handle, Receipt) = market.call(contract, "use_keys", &(mint, agent))?;
+        assert_eq!((receipt.outcome, receipt.amount), (Outcome::Refunded, Amount::Units(5)));
+        market.assert_balance(purse, 83);
+    }
+    market.assert_balance(ledger.treasury, 917);
+    Ok(())
+}
+
+#[test]
+fn full_allowance_refuses_new_keys_but_not_repeats_or_other_accounts() -> Result {
+    let mut market = Market::default();
+    let ([money, tickets], home) = ([UNITS, ITEMS].map(|supply| market.open_ledger(supply)), market.home);
+    let seats = market.open_purse(tickets, 0);
+    market.call::<SubmittedOffer>(money.treasury, "submit_offer", &("order", TEST_AGENT, seats, create_terms(1, 0)))?;
+    let (escrow, offer_id) = receive_offer(&mut market);
+    let sale = market.open_offer(tickets.treasury, money.treasury, create_terms(Amount::from_items(0..4096), 1));
+    // Each of these reserves space for 4,096 items. The agent ignores them.
+    let agent = market.spawn_example(SWAP_AGENT).root;
+    let agent = market.attenuate(agent, Some(&["get_nothing"]), None)?;
+    let terms = create_terms(0, Amount::from_items(0..4096)).with_timeout(DAY);
+    let submit_offer = |market: &mut Market, key: u32| {
+        market.call::<SubmittedOffer>(money.treasury, "submit_offer", &(key.to_string(), agent, seats, &terms))
+    };
+    let refusal = (0..7000).find_map(|key| submit_offer(&mut market, key).err()).unwrap();
+    assert_error::<()>(Err(refusal), Status::QuotaExceeded, "idempotency keys");
+    assert!((KEY_CAPACITY / 2 - 1000..=KEY_CAPACITY / 2).contains(&get_key_weight(&mut market, money, home)));
+    assert!(
+        (0..1000)
+            .any(|index| transfer_once(&mut market, money.treasury, money.treasury, 0, &format!("t{index}")).is_err())
+    );
+    submit_offer(&mut market, 0)?;
+    let bob = market.create_account("bob");
+    let purse = market.share_reference(money.treasury, bob)?;
+    transfer_once(&mut market, purse, purse, 1, "rent")?;
+
+    market.call::<()>(escrow, "swap", &(offer_id, sale.view.id))?;
+    let result = market.call::<Receipt>(money.treasury, "wait_for_receipt", &("order",));
+    assert_error(result, Status::Application, "was paid 4096 items");
+    market.assert_balance(seats, Amount::from_items(0..4096));
+    Ok(())
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn measure_key_cost() -> Result {
+    const BATCH_LENGTH: u64 = 500;
+    for (has_keys, call_count) in [(false, 10_000), (true, 10_000), (true, 2_000_000)] {
+        let mut market = Market::default();
+        let (ledger, agent) = (market.open_ledger(UNITS), market.spawn_example(SWAP_AGENT).root);
+        let purse = ledger.treasury;
+        let mut measure_calls = |name: &str, count: u64, start_call: &dyn Fn(&mut Market, u64) -> PendingCall| {
+            let metrics = ["fuel_total", "batch_bytes_total"];
+            let (initial_totals, start) = (metrics.map(|name| market.cluster().sum_metric(name)), Instant::now());
+            for first_index in (0..count).step_by(BATCH_LENGTH as usize) {
+                let calls = Vec::from_iter(
+                    (first_index..first_index + BATCH_LENGTH).map(|index| start_call(&mut market, index)),
+                );
+                calls.into_iter().for_each(|call| drop(market.wait_for_reply::<Data>(call).unwrap()));
+            }
+            market.run_until_idle();
+            let duration = start.elapsed() / count as u32;
+            let [fuel, bytes] =
+                [0, 1].map(|index| (market.cluster().sum_metric(metrics[index]) - initial_totals[index]) / count);
+            println!("{count} {name}, has_keys {has_keys}: {duration:?}, {fuel} fuel and {bytes} bytes each");
+        };
+        measure_calls("transfers", call_count, &|market, index| match has_keys {
+            true => market.start_call(purse, "transfer", &(purse, 1, NO_MEMO, format!("transfer-{index}"))),
+            false => market.start_call(purse, "transfer", &(purse, 1)),
+        });
+        measure_calls("offers", 10_000, &|market, index| {
+            let terms = create_terms(1, 1).with_data(&(index / 2));
+            match has_keys {
+                true => market.start_call(purse, "submit_offer", &(format!("offer-{index}"), agent, purse, terms)),
+                false => market.start_call(purse, "make_offer", &(index, agent, purse, terms)),
+            }
+        });
+        let start = Instant::now();
+        upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
+        let upgrade_duration = start.elapsed();
+        market.advance_time(DAY + EXPIRY_DELAY);
+        let home = market.home;
+        assert_eq!(get_key_weight(&mut market, ledger, home), 0);
+        println!("upgrade {upgrade_duration:?}, expiry {:?}", start.elapsed() - upgrade_duration);
+    }
     Ok(())
 }

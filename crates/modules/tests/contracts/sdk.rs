@@ -208,7 +208,7 @@ fn description_lists_served_interfaces() -> Result {
     })));
     let interface_names =
         std::collections::BTreeSet::from_iter(methods.iter().flat_map(|line| line["interface"].as_str()));
-    assert_eq!(Vec::from_iter(interface_names), ["Auditor", "Ledger", "Mint", "Purse"]);
+    assert_eq!(Vec::from_iter(interface_names), ["Auditor", "KeyedMint", "KeyedPurse", "Ledger", "Mint", "Purse"]);
     Ok(())
 }
 

@@ -1,6 +1,7 @@
 //! The HTTP side of a node, through curl.
 
 pub mod api;
+mod ledgers;
 mod listener;
 mod monitoring;
 mod sessions;

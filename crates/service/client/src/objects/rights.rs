@@ -106,10 +106,10 @@ impl Purse {
     /// As [`Self::transfer`], but a repeat with the same `key`, from any session, has no effect and gets the first outcome.
     pub fn transfer_once(
         &self,
+        key: IdempotencyKey<'_>,
         destination: &Self,
         amount: &Amount,
         memo: Option<&str>,
-        key: IdempotencyKey<'_>,
     ) -> impl Future<Output = Result<(), ClientError>> + Send + use<> {
         self.0.call_typed("transfer", &(destination, amount, memo, key))
     }
@@ -117,9 +117,9 @@ impl Purse {
     /// As [`Self::withdraw`], but a repeat with the same `key` has no effect and gets the same purse.
     pub fn withdraw_once(
         &self,
+        key: IdempotencyKey<'_>,
         amount: &Amount,
         partition: Option<u32>,
-        key: IdempotencyKey<'_>,
     ) -> impl Future<Output = Result<Self, ClientError>> + Send + use<> {
         self.0.call_typed("withdraw", &(amount, partition, key))
     }
@@ -129,10 +129,10 @@ impl Mint {
     /// As [`Self::issue`], but a repeat with the same `key` has no effect and gets the first outcome.
     pub fn issue_once(
         &self,
+        key: IdempotencyKey<'_>,
         destination: &Purse,
         amount: &Amount,
         metadata: Option<&str>,
-        key: IdempotencyKey<'_>,
     ) -> impl Future<Output = Result<(), ClientError>> + Send + use<> {
         self.0.call_typed("issue", &(destination, amount, metadata, key))
     }
@@ -140,9 +140,9 @@ impl Mint {
     /// As [`Self::redeem`], but a repeat with the same `key` has no effect and gets the first outcome.
     pub fn redeem_once(
         &self,
+        key: IdempotencyKey<'_>,
         source: &Purse,
         amount: &Amount,
-        key: IdempotencyKey<'_>,
     ) -> impl Future<Output = Result<(), ClientError>> + Send + use<> {
         self.0.call_typed("redeem", &(source, amount, key))
     }
