@@ -2,7 +2,6 @@
 
 use proc_macro2::TokenStream;
 use quote::{format_ident, quote, quote_spanned};
-use serde_json::json;
 use syn::ext::IdentExt;
 use syn::spanned::Spanned;
 use syn::{Attribute, FnArg, Ident, Pat, ReturnType, Signature, Type, parse_quote};
@@ -107,15 +106,17 @@ impl Method {
 
     /// Returns the method's line in the `kenvat.interface` section.
     fn format_description(&self, interface_name: &str) -> String {
-        let parameters = self.describe_parameters().map(|(name, type_name)| json!({"name": name, "type": type_name}));
-        let description = json!({
-            "interface": interface_name,
-            "method": format_name(&self.identifier),
-            "parameters": Vec::from_iter(parameters),
-            "result": format_type(&self.reply_type),
-            "doc": self.summary,
-        });
-        format!("{description}\n")
+        let mut line = String::new();
+        let mut description = write_json::object(&mut line);
+        description.string("doc", &self.summary).string("interface", interface_name);
+        let mut parameters = description.string("method", &format_name(&self.identifier)).array("parameters");
+        for (name, type_name) in self.describe_parameters() {
+            parameters.object().string("name", &name).string("type", &type_name);
+        }
+        drop(parameters);
+        description.string("result", &format_type(&self.reply_type));
+        drop(description);
+        line + "\n"
     }
 
     /// Returns statements that call the Rust function and answer `call`.
