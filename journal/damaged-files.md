@@ -62,3 +62,5 @@ Seeds 173 and 43141 at 98cc0fe still lose data: two nodes restart on empty disks
 empty report lets the other two do so if no map shows the shards as initialized. A real node keeps the current map in its identity file for that reason, and a simulated one keeps only the map with which it joined. So real nodes should be
 exposed only until that file is first rewritten, but this is from reading the code, not from a run. The simulator should save the map as a node does. Refusing to form beside any damaged replica would close the rest, but one damaged file before the
 formation would then need an operator.
+
+Both gaps were then closed in another way, by [disk ids](disk-ids.md) that outlast the log.

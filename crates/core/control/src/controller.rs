@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use kenvat_protocol::cluster::{ClusterMap, ClusterSettings, NodeRecord, NodeState};
 use kenvat_protocol::operator::ControlRequest;
+use kenvat_protocol::replica_storage::DiskId;
 use kenvat_protocol::{NodeId, ShardId, Timestamp, VatId, WorkerId};
 use serde::{Deserialize, Serialize};
 
@@ -51,6 +52,7 @@ impl Default for ControlOptions {
 pub struct WorkerReport {
     /// Changes on every start of the worker.
     pub incarnation: u64,
+    pub disk: DiskId,
     pub led_shards: Vec<LeaderReport>,
     /// Nodes that an operator declared lost and that the map does not show as removed yet, each with the generation of
     /// the administrator token that authorized it. A worker with an old map accepts a replaced token.
@@ -96,8 +98,8 @@ pub struct Controller {
     next_balancing_at: Timestamp,
     /// When each node last sent a report or a join request.
     last_contact_times: BTreeMap<NodeId, Timestamp>,
-    /// The workers that have reported to this controller.
-    incarnations: BTreeMap<WorkerId, u64>,
+    /// The workers that have reported to this controller, each with its disk.
+    incarnations: BTreeMap<WorkerId, (u64, DiskId)>,
     shards: Vec<ShardObservation>,
     /// For how many consecutive rounds each worker has had a leadership that should move.
     imbalance_round_counts: BTreeMap<WorkerId, u32>,
@@ -172,7 +174,7 @@ impl Controller {
 
     pub fn handle_report(&mut self, worker: WorkerId, report: &WorkerReport, now: Timestamp) {
         self.last_contact_times.insert(worker.node(), now);
-        self.incarnations.insert(worker, report.incarnation);
+        self.incarnations.insert(worker, (report.incarnation, report.disk));
         for &(node, token_generation) in &report.lost_nodes {
             if token_generation >= self.admin_token_generation()
                 && let Err(reason) = membership::set_node_state(&mut self.map, node, NodeState::Removed)
@@ -294,7 +296,7 @@ impl Controller {
         let first_index = self.map.placements.len();
         self.grow_shards(&self.build_occupancy(now), shard_count)?;
         for placement in &mut self.map.placements[first_index..] {
-            placement.founding_incarnations = placement.replicas.iter().map(|id| self.incarnations[id]).collect();
+            placement.set_founders(&Vec::from_iter(placement.replicas.iter().map(|id| self.incarnations[id])));
         }
         Ok(())
     }

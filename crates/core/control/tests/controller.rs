@@ -88,7 +88,12 @@ impl TestCluster {
                 }
             }
             for (worker, led_shards) in reports {
-                let report = WorkerReport { incarnation: worker.0.into(), led_shards, lost_nodes: Vec::new() };
+                let report = WorkerReport {
+                    incarnation: worker.0.into(),
+                    disk: Default::default(),
+                    led_shards,
+                    lost_nodes: Vec::new(),
+                };
                 self.controller.handle_report(worker, &report, self.now);
             }
             self.controller.handle_tick(self.now);

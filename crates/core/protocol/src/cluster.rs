@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::backup::RestoreSettings;
+use crate::replica_storage::DiskId;
 use crate::{NodeId, ShardId, TokenHash, WorkerId};
 
 /// Returns the number of columns of the routing grid, which the workers of all members fill row by row in id order.
@@ -74,6 +75,8 @@ pub struct Placement {
     /// The incarnation that each of `replicas` had reported when the shard was created. No earlier process of that worker
     /// can have been in the group, so this one starts its replica without waiting for its peers. It is empty for the
     /// shards of the formation, and once `is_initialized`.
+    ///
+    /// The ids of their disks follow the incarnations, which keeps the stored encoding of a placement.
     pub founding_incarnations: Vec<u64>,
     /// Increases with every change of `replicas`.
     pub version: u64,
@@ -84,6 +87,19 @@ pub struct Placement {
 impl Placement {
     pub fn members(&self) -> impl Iterator<Item = WorkerId> {
         self.replicas.iter().chain(&self.outgoing).copied()
+    }
+
+    /// `founders` has the incarnation and the disk of each of `replicas`.
+    pub fn set_founders(&mut self, founders: &[(u64, DiskId)]) {
+        let (incarnations, disks) =
+            (founders.iter().map(|founder| founder.0), founders.iter().map(|founder| founder.1));
+        self.founding_incarnations = incarnations.chain(disks.map(|disk| disk.0.into())).collect();
+    }
+
+    /// Returns the disk that each replica had when the shard was created, as far as [`Self::set_founders`] named them.
+    pub fn list_founding_disks(&self) -> impl Iterator<Item = (WorkerId, DiskId)> {
+        let disks = self.founding_incarnations.iter().skip(self.replicas.len()).map(|&id| DiskId(id as u32));
+        self.replicas.iter().copied().zip(disks)
     }
 
     pub fn is_founding_incarnation(&self, worker: WorkerId, incarnation: u64) -> bool {

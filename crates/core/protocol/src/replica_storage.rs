@@ -5,8 +5,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::ShardId;
 use crate::state::StateError;
+use crate::{ShardId, WorkerId};
 
 /// Ordered as Raft compares logs: by term, then by index.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -41,6 +41,10 @@ pub struct WriteSequence(pub u64);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SnapshotId(pub u64);
+
+/// Drawn at random when a worker starts on an empty directory.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct DiskId(pub u32);
 
 /// The logs and states of all replicas of one worker. Writes never block, and reads see them at once.
 pub trait ReplicaStorage {
@@ -100,6 +104,15 @@ pub trait ReplicaStorage {
 
     /// Returns whether kept files may hold entries of `shard`.
     fn may_have_kept_entries(&self, shard: ShardId) -> bool;
+
+    /// Returns the id of this disk, which is durable.
+    fn get_disk_id(&self) -> DiskId;
+
+    /// Returns the disk with which `peer` was first seen. The answer does not depend on a readable log.
+    fn get_first_disk(&self, peer: WorkerId) -> Option<DiskId>;
+
+    /// Records `disk` if it is the first that is seen of `peer`, and returns whether it did. The next write makes it durable.
+    fn record_first_disk(&mut self, peer: WorkerId, disk: DiskId) -> bool;
 
     /// Forgets the replica's metadata, log and state. The shard may be written again at once, as an empty replica.
     fn remove_replica(&mut self, shard: ShardId) -> WriteSequence;

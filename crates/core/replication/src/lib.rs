@@ -22,7 +22,7 @@ mod replicator;
 mod snapshot;
 mod source;
 
-pub use fencing::{DiskId, Epoch, EpochList, FencingError, FencingRecord};
+pub use fencing::{Epoch, EpochList, FencingError, FencingRecord};
 use kenvat_protocol::{BatchId, ShardId, WorkerId};
 pub use options::ReplicationOptions;
 pub use replicator::Replicator;

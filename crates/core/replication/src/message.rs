@@ -4,11 +4,11 @@
 use bytes::Bytes;
 use kenvat_protocol::ShardId;
 use kenvat_protocol::codec::{DecodeError, Reader, write_value, write_varint};
-use kenvat_protocol::replica_storage::{LogEntry, LogPosition};
+use kenvat_protocol::replica_storage::{DiskId, LogEntry, LogPosition};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::fencing::{Claim, DiskId, FencingMessage, Stamp};
+use crate::fencing::{Claim, FencingMessage, Stamp};
 use crate::rejoin_rule::Report;
 
 /// The bound on received terms and indexes, below which arithmetic on them cannot overflow.
@@ -28,7 +28,6 @@ pub struct Heartbeat {
     pub fitness: Fitness,
     /// The highest [`Stamp::round`] that the sender has received from the recipient.
     pub peer_round: u64,
-    /// Announced before it is durable, or a peer that is cut off at that moment would take a later disk for the first.
     pub disk: DiskId,
 }
 
@@ -49,6 +48,7 @@ pub enum GroupMessage {
     Query {
         nonce: u64,
         claim: Claim,
+        disk: DiskId,
     },
     Report {
         nonce: u64,

@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use kenvat_protocol::replica_storage::DiskId;
 use kenvat_protocol::{NodeId, WorkerId};
 
 use crate::Urgency;
-use crate::fencing::{DiskId, Fencing};
+use crate::fencing::Fencing;
 use crate::message::{Fitness, Heartbeat, Message};
 
 /// The workers with which this one shares a group. Any other worker counts as reachable and healthy.
@@ -137,12 +138,13 @@ impl Peers {
         &mut self,
         fitness: Fitness,
         fencing: &Fencing,
+        disk: DiskId,
         outbox: &mut Vec<(WorkerId, Message, Urgency)>,
     ) {
         self.is_heartbeat_due = false;
         for (&id, peer) in self.peers.iter().filter(|(id, _)| !self.is_lost(**id)) {
             let is_receiving = peer.silent_ticks < self.timeout_ticks;
-            let (peer_round, disk) = (fencing.continuity.get_peer_round(id), fencing.disks.own_id());
+            let peer_round = fencing.continuity.get_peer_round(id);
             let heartbeat = Heartbeat { is_receiving, fitness, peer_round, disk };
             outbox.push((id, Message::Heartbeat(heartbeat), Urgency::Immediate));
         }

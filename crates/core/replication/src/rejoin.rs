@@ -44,7 +44,8 @@ struct LogCopy {
 }
 
 pub fn create_report(log: &ReplicaLog, placement: &Placement, context: &Context) -> Report {
-    let fencing = &context.worker.fencing;
+    let (fencing, storage) = (&context.worker.fencing, &*context.storage);
+    let electors = BTreeSet::from_iter(log.membership().electors().chain(placement.replicas.iter().copied()));
     Report {
         term: log.ballot().term,
         last: log.last(),
@@ -52,8 +53,8 @@ pub fn create_report(log: &ReplicaLog, placement: &Placement, context: &Context)
         reached_version: placement.is_initialized.then_some(placement.reached_version),
         is_incomplete: !log.is_complete(),
         epochs: fencing.list_epochs(placement.members().chain(log.membership().members()).chain([context.worker.id])),
-        disk: (!context.storage.may_have_kept_entries(context.shard)).then_some(fencing.disks.own_id()),
-        first_disks: fencing.disks.list_first_ids(log.membership().electors()),
+        disk: (!storage.may_have_kept_entries(context.shard)).then(|| storage.get_disk_id()),
+        first_disks: electors.into_iter().filter_map(|peer| Some((peer, storage.get_first_disk(peer)?))).collect(),
         is_unsynced: !fencing.is_durable(),
     }
 }
@@ -79,8 +80,8 @@ impl Rejoin {
     }
 
     fn send_query(&self, peer: WorkerId, context: &mut Context) {
-        let claim = context.worker.fencing.own_claim().clone();
-        context.send_message(peer, GroupMessage::Query { nonce: self.nonce, claim });
+        let (claim, disk) = (context.worker.fencing.own_claim().clone(), context.storage.get_disk_id());
+        context.send_message(peer, GroupMessage::Query { nonce: self.nonce, claim, disk });
     }
 
     /// Queries `peer` unless that was done before. A stale disk and a stale placement may not name the current members.
@@ -102,6 +103,9 @@ impl Rejoin {
     pub fn handle_report(&mut self, from: WorkerId, nonce: u64, report: Report, context: &mut Context) {
         if nonce == self.nonce {
             context.worker.fencing.learn_epochs(report.epochs.iter().copied());
+            if let Some(disk) = report.disk {
+                context.worker.fencing.learn_disk(from, disk, context.storage);
+            }
             report.membership.members().for_each(|member| self.add_peer(member, context));
             self.reports.retain(|(reporter, _)| *reporter != from);
             self.reports.insert(0, (from, report));

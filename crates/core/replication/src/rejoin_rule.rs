@@ -3,10 +3,10 @@
 use kenvat_protocol::WorkerId;
 use kenvat_protocol::cluster::Placement;
 use kenvat_protocol::defect::{Defect, is_injected};
-use kenvat_protocol::replica_storage::LogPosition;
+use kenvat_protocol::replica_storage::{DiskId, LogPosition};
 use serde::{Deserialize, Serialize};
 
-use crate::fencing::{DiskId, Epoch, EpochList};
+use crate::fencing::{Epoch, EpochList};
 use crate::membership::{MIN_VOTER_COUNT, Membership, WorkerList};
 
 /// What a replica tells a rejoining peer, after it has fenced the peer's earlier incarnations.
@@ -22,6 +22,7 @@ pub struct Report {
     /// `None` if the replica was discarded as damaged.
     pub disk: Option<DiskId>,
     /// The disks with which the reporter first saw its peers. An incomplete replica on such a disk never had any data.
+    /// A reporter knows them even if its log is unreadable.
     pub first_disks: Vec<(WorkerId, DiskId)>,
     /// The highest epochs that the reporter knows of the group's members, itself included.
     pub epochs: EpochList,
@@ -86,32 +87,35 @@ pub fn decide_rejoin_step(
     awaited.retain(|&mut peer| peer != id && !is_lost(peer));
     awaited.sort_unstable();
     awaited.dedup();
-    // One stalled disk blocks no rejoin, but the fence must be durable on some peer.
-    if !awaited.iter().all(|&peer| find_report(peer).is_some_and(|report| report.is_unsynced)) {
-        awaited.retain(|&mut peer| find_report(peer).is_none());
-    }
+    // One stalled disk blocks no rejoin, but the fence must be durable on some peer. A new group needs this disk's id to
+    // be durable on every peer, since that may be the only trace of the group.
+    let is_unsynced = |peer| find_report(peer).is_some_and(|report| report.is_unsynced);
+    let needs_every_sync = own.is_incomplete && reached_version.is_none() || awaited.iter().copied().all(is_unsynced);
+    awaited.retain(|&mut peer| find_report(peer).is_none() || needs_every_sync && is_unsynced(peer));
 
     let electors: WorkerList =
         if is_empty { placement.replicas.iter().copied().collect() } else { highest.membership.electors().collect() };
-    let complete_reports =
-        || reports.iter().map(|(_, report)| report).chain([own]).filter(|report| !report.is_incomplete);
+    let witnesses = || reports.iter().map(|(_, report)| report).chain([own]);
+    // A quorum can commit before the placement or the third replica shows that the group has formed.
+    let may_be_forming = reached_version.is_none() && highest.last.index <= 1;
     let has_lost_data = |&peer: &WorkerId| {
         let report = if peer == id { Some(own) } else { find_report(peer) };
         let Some(report) = report.filter(|report| report.is_incomplete) else {
             return false;
         };
-        let is_first_disk =
-            |witness: &Report| report.disk.is_some_and(|disk| witness.first_disks.contains(&(peer, disk)));
-        !complete_reports().any(is_first_disk)
+        let Some(disk) = report.disk else { return true };
+        if let Some((_, founding_disk)) = placement.list_founding_disks().find(|(founder, _)| *founder == peer) {
+            disk != founding_disk
+        } else if may_be_forming {
+            // If it had taken part on another disk, every peer would have seen that one first.
+            witnesses().flat_map(|witness| &witness.first_disks).any(|first| first.0 == peer && first.1 != disk)
+        } else {
+            !witnesses().any(|witness| !witness.is_incomplete && witness.first_disks.contains(&(peer, disk)))
+        }
     };
     let empty_electors: WorkerList = electors.iter().copied().filter(has_lost_data).collect();
     let lost_count = electors.iter().filter(|&peer| is_lost(*peer) && !empty_electors.contains(peer)).count();
-    // A quorum can commit before the placement or the third replica shows that the group has formed.
-    let all_reports = reports.iter().map(|(_, report)| report).chain([own]);
-    let damaged_count = all_reports.filter(|report| report.is_incomplete && report.disk.is_none()).count();
-    let is_forming = reached_version.is_none() && highest.last.index <= 1 && damaged_count < MIN_VOTER_COUNT;
-    let has_lost_quorum = !is_forming
-        && (is_empty || !is_outdated)
+    let has_lost_quorum = (is_empty || !is_outdated)
         && !empty_electors.is_empty()
         && empty_electors.len() + lost_count >= MIN_VOTER_COUNT
         && !is_injected(Defect::RejoinOfTwoEmptyDisks)

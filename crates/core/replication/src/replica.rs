@@ -86,7 +86,10 @@ impl Replica {
                 }
             }
             (GroupMessage::Raft(_), Phase::Rejoining(rejoin)) => rejoin.add_peer(from, context),
-            (GroupMessage::Query { nonce, claim }, _) => self.handle_query(from, nonce, claim, context),
+            (GroupMessage::Query { nonce, claim, disk }, _) => {
+                context.worker.fencing.learn_disk(from, disk, context.storage);
+                self.handle_query(from, nonce, claim, context)
+            }
             (GroupMessage::Report { nonce, report }, Phase::Rejoining(rejoin)) => {
                 rejoin.handle_report(from, nonce, *report, context)
             }

@@ -119,6 +119,9 @@ impl Replicator {
         // A founder asks nobody for a report, so its placement must fence its predecessors.
         let founders = placement.replicas.iter().zip(&placement.founding_incarnations);
         self.worker.fencing.learn_epochs(founders.map(|(&founder, &epoch)| (founder, Epoch(epoch))));
+        for (founder, disk) in placement.list_founding_disks() {
+            self.worker.fencing.learn_disk(founder, disk, storage);
+        }
         match self.replicas.get_mut(&shard) {
             Some(replica) if replica.placement == *placement || replica.placement.version > placement.version => return,
             Some(replica) => replica.placement = placement.clone(),
@@ -166,7 +169,7 @@ impl Replicator {
                 self.worker.peers.record_message(from, &message);
                 match message {
                     Message::Heartbeat(heartbeat) => {
-                        self.worker.fencing.handle_heartbeat(from, heartbeat);
+                        self.worker.fencing.handle_heartbeat(from, heartbeat, storage);
                     }
                     Message::Group(shard, message) if !self.worker.fencing.is_fenced() => {
                         self.run_replica(shard, now, storage, |replica, context| {
@@ -384,7 +387,7 @@ impl Replicator {
             self.replicas.keys().for_each(|&shard| self.ready_shards.push(shard));
         }
         if peers.is_heartbeat_due {
-            peers.send_heartbeats(*fitness, fencing, outbox);
+            peers.send_heartbeats(*fitness, fencing, storage.get_disk_id(), outbox);
         }
     }
 }

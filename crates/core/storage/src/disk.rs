@@ -5,6 +5,9 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
+use kenvat_protocol::WorkerId;
+use kenvat_protocol::replica_storage::DiskId;
+
 use crate::{Caching, File, FileSystem, StorageError};
 
 /// A failed read counts as damage only after this many attempts.
@@ -14,6 +17,8 @@ const READ_ATTEMPT_COUNT: usize = 3;
 pub enum FileName {
     Segment(u64),
     Table(u64),
+    OwnDisk { id: DiskId, is_late: bool },
+    PeerDisk(WorkerId, DiskId),
 }
 
 impl fmt::Display for FileName {
@@ -21,14 +26,22 @@ impl fmt::Display for FileName {
         match self {
             Self::Segment(number) => write!(formatter, "{number:010}.segment"),
             Self::Table(number) => write!(formatter, "{number:010}.table"),
+            Self::OwnDisk { id, is_late: false } => write!(formatter, "{:010}.disk", id.0),
+            Self::OwnDisk { id, is_late: true } => write!(formatter, "{:010}.late-disk", id.0),
+            Self::PeerDisk(peer, id) => {
+                write!(formatter, "{:010}.peer-disk", u64::from(peer.0) << 32 | u64::from(id.0))
+            }
         }
     }
 }
 
 impl FileName {
     fn parse(text: &str) -> Option<Self> {
-        let number = text.split_once('.')?.0.parse().ok()?;
-        [Self::Segment(number), Self::Table(number)].into_iter().find(|name| name.to_string() == text)
+        let number: u64 = text.split_once('.')?.0.parse().ok()?;
+        let (peer, id) = (WorkerId((number >> 32) as u32), DiskId(number as u32));
+        let own_disks = [false, true].map(|is_late| Self::OwnDisk { id, is_late });
+        let names = [Self::Segment(number), Self::Table(number), Self::PeerDisk(peer, id)];
+        names.into_iter().chain(own_disks).find(|name| name.to_string() == text)
     }
 }
 
@@ -36,7 +49,7 @@ impl FileName {
 pub struct Disk(pub Arc<dyn FileSystem>);
 
 impl Disk {
-    /// Returns the segments and then the tables, each in ascending order. Other files are ignored.
+    /// Returns the files by kind, each kind in ascending order. Foreign files are ignored.
     pub fn list_files(&self) -> Result<Vec<FileName>, StorageError> {
         let names = self.0.list_files().map_err(|error| StorageError::Io { file: "the directory".into(), error })?;
         let mut names: Vec<_> = names.iter().filter_map(|name| FileName::parse(name)).collect();

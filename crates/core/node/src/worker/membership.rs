@@ -15,12 +15,12 @@ use crate::routing::FOUNDING_WORKER;
 /// The cluster map and the worker's `lost_nodes`.
 type StoredMembership = (ClusterMap, BTreeMap<NodeId, u64>);
 
-pub(super) fn read_worker_record(storage: &Storage) -> Result<(StoredMembership, Option<FencingRecord>), DecodeError> {
+pub(super) fn read_worker_record(storage: &Storage) -> Result<(StoredMembership, FencingRecord), DecodeError> {
     let Some(record) = storage.worker_record() else { return Ok(Default::default()) };
     let mut reader = Reader::new(&record);
     let membership = reader.read_value()?;
     // Version 1 of the log has no fencing record.
-    Ok((membership, if reader.is_empty() { None } else { Some(reader.read_value()?) }))
+    Ok((membership, if reader.is_empty() { FencingRecord::default() } else { reader.read_value()? }))
 }
 
 impl Worker {

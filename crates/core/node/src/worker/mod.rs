@@ -27,11 +27,11 @@ use kenvat_protocol::client::GRID_CLIENT_FRAME_INTERVAL;
 use kenvat_protocol::cluster::{ClusterMap, ClusterSettings};
 use kenvat_protocol::codec::DecodeError;
 use kenvat_protocol::problem::Alarm;
-use kenvat_protocol::replica_storage::{ReplicaStorage, WriteSequence};
+use kenvat_protocol::replica_storage::{DiskId, ReplicaStorage, WriteSequence};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::status::{LatencyHistogram, Metrics, ReplicaRole};
 use kenvat_protocol::{Clock, ConnectionId, HashSet, NodeId, ShardId, Timestamp, TokenHash, WorkerId};
-use kenvat_replication::{FencingError, FencingRecord, Replicator};
+use kenvat_replication::{FencingError, Replicator};
 use kenvat_sandbox::Engine;
 use kenvat_storage::{DiskCompletion, DiskJob, FileSystem, Storage, StorageError};
 use leadership::LedShard;
@@ -153,9 +153,9 @@ impl Worker {
         let mut rng = ChaCha12Rng::from_seed(seed);
         let incarnation = rng.random();
         let system_modules = SystemModules { ledger: Bytes::from_static(kenvat_modules::LEDGER) };
-        let storage = Storage::open(file_system, options.storage.clone())?;
+        let mut storage = Storage::open(file_system, options.storage.clone())?;
+        storage.assign_disk_id(DiskId(rng.random()))?;
         let (membership, fencing_record) = membership::read_worker_record(&storage)?;
-        let fencing_record = fencing_record.unwrap_or_else(|| FencingRecord::new(incarnation, &storage));
         let mut worker = Self {
             id,
             incarnation,

@@ -7,7 +7,6 @@
 //! it may be the newer one, on an old or empty disk, so it takes a higher epoch and rejoins.
 
 mod continuity;
-mod disks;
 mod epoch;
 
 use std::collections::BTreeMap;
@@ -15,11 +14,9 @@ use std::mem::discriminant;
 
 pub use continuity::Stamp;
 use continuity::{Continuity, Discontinuity};
-use disks::DiskHistory;
-pub use disks::DiskId;
 pub use epoch::{Epoch, EpochList};
 use kenvat_protocol::defect::{Defect, is_injected};
-use kenvat_protocol::replica_storage::{ReplicaStorage, WriteSequence};
+use kenvat_protocol::replica_storage::{DiskId, ReplicaStorage, WriteSequence};
 use kenvat_protocol::{Timestamp, WorkerId};
 use serde::{Deserialize, Serialize};
 
@@ -71,18 +68,9 @@ impl Claim {
 }
 
 /// What a worker keeps on its disk: the highest claim that it knows for itself and for each peer.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct FencingRecord {
     claims: BTreeMap<WorkerId, Claim>,
-    disks: DiskHistory,
-}
-
-impl FencingRecord {
-    /// Returns the record for a `storage` that has none. `incarnation` is that of [`crate::Replicator::new`].
-    pub fn new(incarnation: u64, storage: &dyn ReplicaStorage) -> Self {
-        let disk = DiskId((incarnation >> u32::BITS) as u32);
-        Self { claims: BTreeMap::new(), disks: DiskHistory::new(disk, !storage.list_replicas().is_empty()) }
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,7 +92,6 @@ pub struct Fencing {
     /// answers a message of the higher one.
     rivals: BTreeMap<WorkerId, Epoch>,
     pub continuity: Continuity,
-    pub disks: DiskHistory,
     /// The claim that this process must exceed, and the ticks until it does.
     takeover: Option<(Claim, u32)>,
     /// Whether the process started on an empty disk, and has neither met a higher claim nor finished a rejoin since.
@@ -129,7 +116,6 @@ impl Fencing {
             peer_claims: record.claims,
             rivals: BTreeMap::new(),
             continuity: Continuity::default(),
-            disks: record.disks,
             takeover: None,
             is_replacement: previous_claim.is_none(),
             error: None,
@@ -249,9 +235,14 @@ impl Fencing {
         }
     }
 
-    pub fn handle_heartbeat(&mut self, from: WorkerId, heartbeat: Heartbeat) {
+    pub fn handle_heartbeat(&mut self, from: WorkerId, heartbeat: Heartbeat, storage: &mut dyn ReplicaStorage) {
         self.continuity.handle_repeated_round(from, heartbeat.peer_round);
-        self.is_record_changed |= self.disks.record_disk(from, heartbeat.disk);
+        self.learn_disk(from, heartbeat.disk, storage);
+    }
+
+    /// Stores the first disk that is seen of `peer`. Reports wait for it as for an epoch.
+    pub fn learn_disk(&mut self, peer: WorkerId, disk: DiskId, storage: &mut dyn ReplicaStorage) {
+        self.is_record_changed |= storage.record_first_disk(peer, disk);
     }
 
     pub fn create_stamp(&self, to: WorkerId, now: Timestamp) -> Stamp {
@@ -292,7 +283,7 @@ impl Fencing {
     pub fn create_record(&self) -> FencingRecord {
         let mut claims = self.peer_claims.clone();
         claims.insert(self.id, self.own_claim.clone());
-        FencingRecord { claims, disks: self.disks.clone() }
+        FencingRecord { claims }
     }
 
     pub fn record_write(&mut self, sequence: WriteSequence) {

@@ -2,6 +2,7 @@
 
 mod commit;
 mod failover;
+mod formation;
 mod harness;
 mod membership;
 mod randomized;

@@ -120,23 +120,19 @@ fn downloads_that_share_a_small_budget_all_end() {
     assert!(cluster.sum_metric("replication_installed_snapshots_total") > 0);
 }
 
-/// The third replica cannot know that the sync never ended.
 #[test]
-fn crash_before_the_first_sync_counts_as_a_lost_disk() {
-    let mut cluster = Cluster::new(1, 3, 1);
+fn crash_before_the_first_sync_does_not_count_as_a_lost_disk() {
+    let mut cluster = Cluster::new(1, 3, 0);
     cluster.machines[2].sync_duration = seconds(100);
     cluster.start_all();
+    cluster.add_shard(&[0, 1, 2]);
     cluster.run_for(seconds(4));
     assert!(cluster.history().commit_count() > 0);
     cluster.kill_worker(2);
     cluster.machines[2].sync_duration = milliseconds(1);
     cluster.wipe_worker(1);
     [1, 2].into_iter().for_each(|index| cluster.start_worker(index));
-    cluster.run_for(seconds(2));
-    let commit_count = cluster.history().commit_count();
-    cluster.run_for(seconds(10));
-    assert_eq!(cluster.history().commit_count(), commit_count);
-    assert_eq!(cluster.sum_metric("replication_rejoining_replicas"), 2);
+    cluster.assert_recovery();
 }
 
 #[test]

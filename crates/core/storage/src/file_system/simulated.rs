@@ -127,10 +127,13 @@ impl SimulatedFileSystem {
         Some(name.clone())
     }
 
-    /// Durably removes a random file, and returns its name.
+    /// Durably removes a random file, and returns its name. The empty files together are as likely as one other file.
     pub fn remove_random_file(&self) -> Option<String> {
         let disk = &mut *lock(&self.disk);
-        let name = disk.directory.keys().choose(&mut disk.random)?.clone();
+        let (empty_files, files): (Vec<_>, Vec<_>) =
+            disk.directory.iter().partition(|(_, inode)| lock(inode).data.is_empty());
+        let empty_file = empty_files.into_iter().choose(&mut disk.random);
+        let name = files.into_iter().chain(empty_file).choose(&mut disk.random)?.0.clone();
         disk.change_directory(DirectoryChange { removed: Some(name.clone()), added: None });
         disk.persist_directory();
         Some(name)

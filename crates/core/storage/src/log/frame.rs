@@ -20,6 +20,8 @@ pub struct Frame {
     pub start_block: u32,
     pub last_sequence: WriteSequence,
     pub payload_length: usize,
+    /// The empty files whose names become durable before the records.
+    pub created_files: Vec<FileName>,
     headers: Vec<u8>,
     /// Each record's header length in `headers`, and its data.
     records: Vec<(usize, Bytes)>,
@@ -28,7 +30,8 @@ pub struct Frame {
 impl Frame {
     pub fn new(segment: u64, start_block: u32) -> Self {
         let (headers, records) = (Vec::with_capacity(512), Vec::with_capacity(24));
-        Self { segment, start_block, last_sequence: WriteSequence(0), payload_length: 0, headers, records }
+        let (last_sequence, payload_length, created_files) = Default::default();
+        Self { segment, start_block, last_sequence, payload_length, created_files, headers, records }
     }
 
     pub fn push_record(&mut self, record: Record, data: Bytes) -> LogAddress {
@@ -72,6 +75,10 @@ pub struct FrameWriter {
 
 impl FrameWriter {
     pub fn write_frame(&mut self, disk: &Disk, frame: &Frame) -> Result<(), StorageError> {
+        if !frame.created_files.is_empty() {
+            frame.created_files.iter().try_for_each(|&name| disk.create_file(name, Caching::Buffered).map(drop))?;
+            disk.sync_directory()?;
+        }
         let name = FileName::Segment(frame.segment);
         let file = match &mut self.file {
             Some(file) if file.name == name => file,

@@ -144,6 +144,17 @@ impl Log {
         self.open_frame.insert(frame).push_record(record, data)
     }
 
+    /// Adds a record that changes nothing, so that a frame is written.
+    pub fn append_no_op(&mut self) {
+        self.append_record(Record::Truncation { first_segment: self.first_segment }, Bytes::new());
+    }
+
+    /// Creates the empty file `name` before the open frame is written.
+    pub fn create_file_with_frame(&mut self, name: FileName) {
+        self.append_no_op();
+        self.open_frame.as_mut().expect("a record was appended").created_files.push(name);
+    }
+
     fn begin_frame(&mut self) -> Frame {
         let previous_block_count = self.used_block_count;
         let is_full = self.used_block_count + self.last_frame_block_count.max(1) > self.prepared_block_count;
@@ -252,7 +263,7 @@ impl Log {
     /// Starts a new segment if the active one is damaged, even though nothing else is being written.
     pub fn rotate_if_damaged(&mut self) {
         if self.is_damaged(self.active_segment()) && self.open_frame.is_none() && !self.spare_block_counts.is_empty() {
-            self.append_record(Record::Truncation { first_segment: self.first_segment }, Bytes::new());
+            self.append_no_op();
         }
     }
 

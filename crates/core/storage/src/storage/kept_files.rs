@@ -119,7 +119,9 @@ fn replay_incident(
     let mut state = RecoveredState { awaited_removal: incident.replica, ..RecoveredState::default() };
     let mut scan = LogScan::run(disk, numbers, &mut state)?;
     let Some((shard, _)) = incident.replica else {
-        return Ok((scan.take_damage().is_none() && scan.last_segment().is_some()).then_some(state));
+        // A log whose first segment has no frame was never written.
+        let is_present = scan.last_segment().is_some() || numbers.first() == Some(&1);
+        return Ok((scan.take_damage().is_none() && is_present).then_some(state));
     };
     let replicas = state.removed_replica.map(|replica| [(shard, replica)].into_iter().collect());
     Ok(replicas.map(|replicas| RecoveredState { replicas, ..RecoveredState::default() }))

@@ -2,6 +2,7 @@
 
 mod backup;
 mod completion;
+mod disk_ids;
 mod disk_space;
 mod health;
 mod kept_files;
@@ -20,6 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use disk_ids::DiskIds;
 use health::Health;
 use kenvat_protocol::replica_storage::{LogPosition, SnapshotId, WriteSequence};
 use kenvat_protocol::state::{ScanVisitor, StateError, StateKey, StateReader};
@@ -61,6 +63,7 @@ pub struct Storage {
     merges: Vec<(Owner, Merge)>,
     table_files: TableFiles,
     kept_files: KeptFiles,
+    disk_ids: DiskIds,
     scrubber: Scrubber,
     is_background_job_running: bool,
     /// Set by the events that can create background work, so that `poll_job` usually scans nothing.
@@ -125,6 +128,7 @@ impl Storage {
             merges: Vec::new(),
             table_files: TableFiles::default(),
             kept_files: recovered.kept_files,
+            disk_ids: recovered.disk_ids,
             scrubber: Scrubber::new(recovered.scrub_record),
             is_background_job_running: false,
             is_planning_due: true,

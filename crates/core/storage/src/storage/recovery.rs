@@ -7,6 +7,7 @@ use kenvat_protocol::codec::{DecodeError, decode_value};
 use kenvat_protocol::replica_storage::LogPosition;
 use kenvat_protocol::{HashMap, HashSet, ShardId};
 
+use super::disk_ids::DiskIds;
 use super::health::Health;
 use super::kept_files::{Incident, KeptFiles, restore_replicas};
 use crate::disk::{Disk, FileName};
@@ -22,6 +23,7 @@ pub struct RecoveredState {
     pub replicas: HashMap<ShardId, Replica>,
     pub last_table_number: u64,
     pub kept_files: KeptFiles,
+    pub disk_ids: DiskIds,
     /// The shard and last entry of the replica that `removed_replica` captures at its removal.
     pub awaited_removal: Option<(ShardId, LogPosition)>,
     pub removed_replica: Option<Replica>,
@@ -33,14 +35,17 @@ pub fn recover_directory(
     health: &mut Health,
 ) -> Result<(Log, RecoveredState), StorageError> {
     let (mut segment_numbers, mut table_numbers) = (Vec::new(), Vec::new());
+    let mut disk_ids = DiskIds::default();
     for name in disk.list_files()? {
         match name {
             FileName::Segment(number) => segment_numbers.push(number),
             FileName::Table(number) => table_numbers.push(number),
+            FileName::OwnDisk { id, is_late } => (disk_ids.own_id, disk_ids.is_late) = (Some(id), is_late),
+            FileName::PeerDisk(peer, id) => _ = disk_ids.first_ids.insert(peer, id),
         }
     }
     let last_table_number = table_numbers.last().copied().unwrap_or(0);
-    let mut state = RecoveredState { last_table_number, ..RecoveredState::default() };
+    let mut state = RecoveredState { last_table_number, disk_ids, ..RecoveredState::default() };
     let mut log = recover_log(disk, &segment_numbers, options, &mut state, health)?;
     load_replicas(disk, &mut log, &mut state, health)?;
     // An incident can be replayed only once its removal is in the log.
@@ -71,7 +76,7 @@ pub fn recover_directory(
     Ok((log, state))
 }
 
-fn write_open_frame(disk: &Disk, log: &mut Log) -> Result<(), StorageError> {
+pub fn write_open_frame(disk: &Disk, log: &mut Log) -> Result<(), StorageError> {
     if let Some((mut writer, frame)) = log.take_frame() {
         writer.write_frame(disk, &frame)?;
         log.handle_frame_durable(writer, &frame);
@@ -95,6 +100,12 @@ fn recover_log(
             health.report_damage(&error, "any entries that it held are copied again from other replicas");
         }
         return Log::resume(disk, &scan);
+    }
+    // Nothing else would show that a log without any frame has lost its replicas.
+    if let Some(name) = state.disk_ids.get_own_file_name().filter(|_| damage.is_none()) {
+        disk.remove_if_present(name)?;
+        disk.sync_directory()?;
+        state.disk_ids.own_id = None;
     }
     let has_tables = state.last_table_number > 0;
     if let Some(error) = damage.or_else(|| has_tables.then(|| StorageError::from_damage("the log", "it is missing"))) {

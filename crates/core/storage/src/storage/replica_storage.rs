@@ -3,13 +3,14 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use kenvat_protocol::ShardId;
 use kenvat_protocol::replica_storage::{
-    LogEntry, LogPosition, ReplicaStorage, SnapshotId, StoredReplica, WriteSequence,
+    DiskId, LogEntry, LogPosition, ReplicaStorage, SnapshotId, StoredReplica, WriteSequence,
 };
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
+use kenvat_protocol::{ShardId, WorkerId};
 
 use super::{CachedEntry, Storage};
+use crate::disk::FileName;
 use crate::job::Owner;
 use crate::log::{self, Record, ReplicaRecord};
 use crate::replica::EntrySlot;
@@ -189,6 +190,23 @@ impl ReplicaStorage for Storage {
 
     fn may_have_kept_entries(&self, shard: ShardId) -> bool {
         self.kept_files.incidents.iter().any(|incident| incident.replica.is_none_or(|replica| replica.0 == shard))
+    }
+
+    fn get_disk_id(&self) -> DiskId {
+        self.disk_ids.own_id.expect("`assign_disk_id` precedes replication")
+    }
+
+    fn get_first_disk(&self, peer: WorkerId) -> Option<DiskId> {
+        self.disk_ids.first_ids.get(&peer).copied()
+    }
+
+    fn record_first_disk(&mut self, peer: WorkerId, disk: DiskId) -> bool {
+        let is_first = !self.disk_ids.is_late && self.get_first_disk(peer).is_none();
+        if is_first {
+            self.disk_ids.first_ids.insert(peer, disk);
+            self.log.create_file_with_frame(FileName::PeerDisk(peer, disk));
+        }
+        is_first
     }
 
     fn remove_replica(&mut self, shard: ShardId) -> WriteSequence {

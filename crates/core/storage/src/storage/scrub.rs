@@ -57,7 +57,7 @@ impl Scrubber {
     fn get_progress(&self) -> Option<ScrubProgress> {
         let mut numbers = self.files.iter().filter_map(|name| match *name {
             FileName::Table(number) => Some(number),
-            FileName::Segment(_) => None,
+            _ => None,
         });
         let first_number = numbers.next()?;
         let table_numbers = first_number..=numbers.next_back().unwrap_or(first_number);

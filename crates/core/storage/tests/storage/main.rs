@@ -1,5 +1,6 @@
 mod compatibility;
 mod damage;
+mod disk_ids;
 mod harness;
 mod kept_files;
 mod limits;

@@ -9,10 +9,11 @@ use std::sync::Arc;
 
 use kenvat_protocol::WorkerId;
 use kenvat_protocol::cluster::Placement;
+use kenvat_protocol::replica_storage::DiskId;
 use kenvat_replication::Epoch;
 use kenvat_replication::membership::{MemberHealth, Membership};
 use kenvat_replication::rejoin_rule::{RejoinStep, decide_rejoin_step, list_initial_reports};
-use state::{Entry, Role};
+use state::{Entry, MAX_REPLICA_COUNT, Role};
 pub use state::{Replica, State};
 use stateright::{Model, Property};
 
@@ -54,6 +55,10 @@ pub enum Rule {
     NoEpochsInMemberships,
     /// The report of a replica that has lost its data counts like any other.
     EmptyDisksCount,
+    /// A new group forms whatever disks its replicas have seen before.
+    NoFirstDisks,
+    /// The disks of the peers are stored in the log, and unknown while that is unreadable.
+    DisksInLog,
 }
 
 #[derive(Clone)]
@@ -79,6 +84,8 @@ pub struct Budget {
     pub disk_faults: u8,
     /// Further disks that are emptied without that wait.
     pub concurrent_wipes: u8,
+    /// Two of three disks are emptied in one step, in which the third log may become unreadable.
+    pub double_wipes: u8,
     /// At most one. The start of either process of a duplicated worker waits like a disk fault.
     pub duplications: u8,
 }
@@ -109,6 +116,9 @@ pub enum Action {
         length: usize,
     },
     ConcurrentWipe,
+    WipeOtherDisks {
+        is_own_log_readable: bool,
+    },
     /// Starts a second process of the same worker from a disk with a prefix of the log. The first keeps running.
     Duplicate {
         length: usize,
@@ -132,7 +142,13 @@ impl RejoinModel {
             state.get_replica_mut(index).epoch = state.replicas[index].epoch.max(state.replicas[duplicate].epoch) + 1;
             state.damaged_replica = Some(index);
         }
-        state.get_replica_mut(index).role = Role::Rejoining { reports };
+        let replica = state.get_replica_mut(index);
+        replica.role = Role::Rejoining { reports };
+        self.placement.list_founding_disks().for_each(|(founder, disk)| replica.learn_disk(founder, disk));
+        // The order in which disks meet multiplies the states, so it is explored only where two are emptied at once.
+        if self.budget.double_wipes == 0 {
+            (0..MAX_REPLICA_COUNT).for_each(|peer| replica.learn_disk(get_id(peer), DiskId(0)));
+        }
     }
 
     fn decide_step(&self, replica: &Replica) -> RejoinStep {
@@ -146,6 +162,10 @@ impl RejoinModel {
             own.is_incomplete = false;
             reports.iter_mut().for_each(|(_, report)| report.is_incomplete = false);
         }
+        if self.rule == Rule::NoFirstDisks {
+            own.first_disks.clear();
+            reports.iter_mut().for_each(|(_, report)| report.first_disks.clear());
+        }
         let is_satisfied = matches!(self.rule, Rule::AnyReport | Rule::LeaderReport) && !reports.is_empty();
         own.is_incomplete &= !is_satisfied;
         match (self.rule, decide_rejoin_step(replica.id(), &own, &reports, &self.placement, |_| is_satisfied)) {
@@ -158,6 +178,7 @@ impl RejoinModel {
     fn advance_rejoin(&self, state: &mut State, index: usize) -> Option<()> {
         match self.decide_step(&state.replicas[index]) {
             RejoinStep::Await(_) | RejoinStep::AwaitDisks(_) => return None,
+            RejoinStep::Form if state.replicas[index].has_kept_files => return None,
             RejoinStep::Form => {
                 let replica = state.get_replica_mut(index);
                 (replica.term, replica.is_complete) = (replica.term.max(1), true);
@@ -174,7 +195,7 @@ impl RejoinModel {
             RejoinStep::Finish { term } => {
                 let replica = state.get_replica_mut(index);
                 (replica.term, replica.role) = (term, Role::Follower { has_voted: self.rule != Rule::UnspentVote });
-                replica.is_complete = true;
+                (replica.is_complete, replica.has_kept_files) = (true, false);
                 state.damaged_replica.take_if(|damaged| *damaged == index);
             }
         }
@@ -194,7 +215,10 @@ impl RejoinModel {
             RejoinStep::Finish { .. } => own.last == highest.last,
             RejoinStep::Form => highest.last.index == 0,
             RejoinStep::Await(_) => false,
-            RejoinStep::AwaitDisks(_) => state.budget.concurrent_wipes < self.budget.concurrent_wipes,
+            RejoinStep::AwaitDisks(_) => {
+                state.budget.concurrent_wipes < self.budget.concurrent_wipes
+                    || state.budget.double_wipes < self.budget.double_wipes
+            }
         })
     }
 }
@@ -251,6 +275,9 @@ fn list_actions(rule: Rule, state: &State, index: usize) -> Vec<Action> {
     actions.extend(
         (budget.concurrent_wipes > 0 && state.damaged_replica.is_some_and(is_empty)).then_some(Action::ConcurrentWipe),
     );
+    if budget.double_wipes > 0 {
+        actions.extend([true, false].map(|is_own_log_readable| Action::WipeOtherDisks { is_own_log_readable }));
+    }
     actions
 }
 
@@ -309,6 +336,17 @@ impl Model for RejoinModel {
                 state.roll_back_disk(index, 0);
                 self.start_process(&mut state, index, FIRST_INCARNATION + 1);
             }
+            Action::WipeOtherDisks { is_own_log_readable } => {
+                state.budget.double_wipes -= 1;
+                if !is_own_log_readable {
+                    state.discard_log(index);
+                    self.start_process(&mut state, index, FIRST_INCARNATION + 1);
+                }
+                for peer in (0..state.replicas.len()).filter(|&peer| peer != index) {
+                    state.roll_back_disk(peer, 0);
+                    self.start_process(&mut state, peer, FIRST_INCARNATION + 1);
+                }
+            }
             Action::Duplicate { length } => {
                 state.budget.duplications -= 1;
                 let duplicate = state.replicas.len();
@@ -327,8 +365,10 @@ impl Model for RejoinModel {
             Property::always(KEEPS_COMMITTED_ENTRIES, |_, state: &State| state.are_leaders_complete()),
             Property::always(HAS_ONE_LEADER_PER_TERM, |_, state: &State| state.elected_terms.is_sorted_by(u64::lt)),
             Property::always(CAN_RECOVER, Self::can_recover),
-            Property::sometimes("a new leader commits after every fault and change", |_, state: &State| {
-                state.budget == Budget::default() && state.damaged_replica.is_none() && state.commit_term() > 1
+            Property::sometimes("a new leader commits after every fault and change", |model: &Self, state: &State| {
+                // Founders wait for two empty disks even if these never had data.
+                let is_repaired = state.damaged_replica.is_none() || model.budget.double_wipes > 0;
+                state.budget == Budget::default() && is_repaired && state.commit_term() > 1
             }),
         ]
     }

@@ -4,14 +4,14 @@ use std::sync::{Arc, LazyLock};
 
 use kenvat_protocol::WorkerId;
 use kenvat_protocol::cluster::Placement;
-use kenvat_protocol::replica_storage::LogPosition;
+use kenvat_protocol::replica_storage::{DiskId, LogPosition};
 use kenvat_replication::membership::Membership;
 use kenvat_replication::rejoin_rule::Report;
-use kenvat_replication::{DiskId, Epoch, EpochList};
+use kenvat_replication::{Epoch, EpochList};
 
 use super::{Budget, FIRST_EPOCH, Rule, get_id};
 
-const MAX_REPLICA_COUNT: usize = 4;
+pub const MAX_REPLICA_COUNT: usize = 4;
 
 /// The highest known epoch of each worker.
 pub type EpochTable = [u8; MAX_REPLICA_COUNT];
@@ -60,8 +60,11 @@ pub struct Replica {
     pub(super) epoch: u8,
     pub(super) peer_epochs: EpochTable,
     pub(super) is_complete: bool,
-    /// Whether its disk is no longer the one with which its peers first saw it.
-    is_wiped: bool,
+    /// The number of times that its disk was emptied.
+    disk: DiskId,
+    first_disks: [Option<DiskId>; MAX_REPLICA_COUNT],
+    /// Whether it has discarded an unreadable log, and not finished a rejoin since.
+    pub(super) has_kept_files: bool,
     pub(super) term: u64,
     pub(super) log: Vec<Entry>,
     pub(super) role: Role,
@@ -94,6 +97,10 @@ impl Replica {
         }
     }
 
+    pub(super) fn learn_disk(&mut self, peer: WorkerId, disk: DiskId) {
+        self.first_disks[peer.0 as usize].get_or_insert(disk);
+    }
+
     pub(super) fn is_leader(&self) -> bool {
         matches!(self.role, Role::Leader { .. })
     }
@@ -113,8 +120,8 @@ impl Replica {
             membership,
             reached_version,
             is_incomplete: !self.is_complete,
-            disk: Some(DiskId(self.is_wiped.into())),
-            first_disks: self.membership().electors().map(|id| (id, DiskId(0))).collect(),
+            disk: Some(self.disk).filter(|_| !self.has_kept_files),
+            first_disks: (0..).zip(self.first_disks).filter_map(|(index, disk)| Some((get_id(index), disk?))).collect(),
             epochs,
             is_unsynced: false,
         }
@@ -146,7 +153,9 @@ impl State {
             epoch: FIRST_EPOCH,
             peer_epochs: EpochTable::default(),
             is_complete: false,
-            is_wiped: false,
+            disk: DiskId(0),
+            first_disks: Default::default(),
+            has_kept_files: false,
             term: 0,
             log: Vec::new(),
             role: Role::Rejoining { reports: Vec::new() },
@@ -172,6 +181,7 @@ impl State {
             };
             let replica = Arc::make_mut(replica);
             (replica.term, replica.log, replica.role, replica.is_complete) = (1, self.committed.clone(), role, true);
+            replica.first_disks = [Some(DiskId(0)); MAX_REPLICA_COUNT];
         }
     }
 
@@ -326,22 +336,43 @@ impl State {
     }
 
     pub(super) fn roll_back_disk(&mut self, index: usize, length: usize) {
+        self.truncate_log(index, length);
+        if length == 0 {
+            let replica = self.get_replica_mut(index);
+            (replica.disk.0, replica.first_disks, replica.has_kept_files) =
+                (replica.disk.0 + 1, Default::default(), false);
+        }
+    }
+
+    pub(super) fn discard_log(&mut self, index: usize) {
+        self.truncate_log(index, 0);
+        self.get_replica_mut(index).has_kept_files = true;
+        if self.rule == Rule::DisksInLog {
+            self.get_replica_mut(index).first_disks = Default::default();
+        }
+    }
+
+    fn truncate_log(&mut self, index: usize, length: usize) {
         self.damaged_replica = Some(index);
         let replica = self.get_replica_mut(index);
         replica.log.truncate(length);
         replica.term = replica.last().term;
         replica.is_complete &= length > 0;
-        replica.is_wiped |= length == 0;
         replica.peer_epochs = EpochTable::default();
     }
 
     pub(super) fn query_peer(&mut self, index: usize, peer: usize, placement: &Placement) -> Option<()> {
         self.admit_message(index, peer).then_some(())?;
         self.set_matched_length(peer, index, 0);
+        let (id, disk) = (self.replicas[index].id(), self.replicas[index].disk);
+        self.get_replica_mut(peer).learn_disk(id, disk);
         if !self.admit_message(peer, index) {
             return Some(());
         }
         let reporter = self.replicas[peer].clone();
+        if !reporter.has_kept_files {
+            self.get_replica_mut(index).learn_disk(reporter.id(), reporter.disk);
+        }
         if self.rule != Rule::NoEpochsInReports {
             self.learn_epochs(index, reporter.list_epochs());
         }

@@ -22,6 +22,15 @@ fn assert_properties(model: impl Model<State: Value + Hash, Action: Value> + Sen
     println!("{}: {} states", std::thread::current().name().unwrap(), checker.unique_state_count());
 }
 
+/// Like [`assert_violation`], for a counterexample that is too long for a breadth-first search.
+fn assert_deep_violation(
+    model: impl Model<State: Value + Hash, Action: Value> + Send + Sync + 'static,
+    property: &'static str,
+) {
+    let checker = model.checker().finish_when(HasDiscoveries::AllOf(BTreeSet::from([property]))).spawn_dfs().join();
+    checker.assert_any_discovery(property);
+}
+
 /// Finds and prints a counterexample to `property`.
 fn assert_violation(
     model: impl Model<State: Value + Hash, Action: Value> + Send + Sync + 'static,

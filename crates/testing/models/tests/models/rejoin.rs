@@ -3,9 +3,10 @@ use kenvat_models::rejoin::{
 };
 use kenvat_protocol::WorkerId;
 use kenvat_protocol::cluster::Placement;
+use kenvat_protocol::replica_storage::DiskId;
 use kenvat_replication::membership::Membership;
 
-use crate::{assert_properties, assert_violation};
+use crate::{assert_deep_violation, assert_properties, assert_violation};
 
 const ONE_FAULT: Budget = Budget {
     campaigns: 1,
@@ -15,9 +16,11 @@ const ONE_FAULT: Budget = Budget {
     restarts: 0,
     disk_faults: 1,
     concurrent_wipes: 0,
+    double_wipes: 0,
     duplications: 0,
 };
 const ONE_DUPLICATE: Budget = Budget { disk_faults: 0, duplications: 1, ..ONE_FAULT };
+const TWO_WIPES: Budget = Budget { campaigns: 2, disk_faults: 0, double_wipes: 1, ..ONE_FAULT };
 const ALL: &[u32] = &[0, 1, 2];
 
 fn create_model(voters: &[u32], target: &[u32], budget: Budget) -> RejoinModel {
@@ -27,13 +30,10 @@ fn create_model(voters: &[u32], target: &[u32], budget: Budget) -> RejoinModel {
     RejoinModel { rule: Rule::Complete, initial_membership, placement, budget }
 }
 
-/// Returns three empty replicas, of which the first `founder_count` run in processes that are older than the group.
+/// Returns three empty replicas. `founder_count` is 3 if their processes are older than the group, and otherwise 0.
 fn create_new_group(founder_count: usize, budget: Budget) -> RejoinModel {
-    let placement = Placement {
-        replicas: ALL.iter().copied().map(WorkerId).collect(),
-        founding_incarnations: vec![FIRST_INCARNATION; founder_count],
-        ..Placement::default()
-    };
+    let mut placement = Placement { replicas: ALL.iter().copied().map(WorkerId).collect(), ..Placement::default() };
+    placement.set_founders(&vec![(FIRST_INCARNATION, DiskId(0)); founder_count]);
     RejoinModel { rule: Rule::Complete, initial_membership: Membership::from_placement(&placement), placement, budget }
 }
 
@@ -70,6 +70,20 @@ fn rule_is_safe_during_the_promotion_of_a_fourth_voter() {
 fn new_group_is_safe_with_and_without_founders() {
     for founder_count in [0, 3] {
         assert_properties(create_new_group(founder_count, Budget { campaigns: 2, ..ONE_FAULT }));
+    }
+}
+
+#[test]
+fn new_group_is_safe_with_two_empty_disks_and_an_unreadable_log() {
+    for founder_count in [0, 3] {
+        assert_properties(create_new_group(founder_count, TWO_WIPES));
+    }
+}
+
+#[test]
+fn new_group_forms_twice_unless_the_first_disks_outlast_the_log() {
+    for rule in [Rule::NoFirstDisks, Rule::DisksInLog] {
+        assert_deep_violation(RejoinModel { rule, ..create_new_group(0, TWO_WIPES) }, HAS_ONE_LEADER_PER_TERM);
     }
 }
 

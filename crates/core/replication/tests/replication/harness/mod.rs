@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use history::History;
 use kenvat_protocol::cluster::Placement;
+use kenvat_protocol::replica_storage::ReplicaStorage;
 use kenvat_protocol::status::{Metrics, ReplicaRole, ReplicaStatus};
 use kenvat_protocol::{NodeId, ShardId, Timestamp, WorkerId};
 use kenvat_replication::ReplicationOptions;
@@ -156,12 +157,11 @@ impl Cluster {
 
     /// Adds a shard whose founders are the processes that now run on `replicas`.
     pub fn add_shard(&mut self, replicas: &[usize]) {
-        let get_incarnation = |&index: &usize| self.get_process(index).replicator.epoch().0;
-        let placement = Placement {
-            replicas: replicas.iter().copied().map(get_worker_id).collect(),
-            founding_incarnations: replicas.iter().map(get_incarnation).collect(),
-            ..Placement::default()
-        };
+        let processes = replicas.iter().map(|&index| self.get_process(index));
+        let founders = processes.map(|process| (process.replicator.epoch().0, process.storage.get_disk_id()));
+        let mut placement =
+            Placement { replicas: replicas.iter().copied().map(get_worker_id).collect(), ..Placement::default() };
+        placement.set_founders(&Vec::from_iter(founders));
         self.placements.insert(ShardId(self.placements.len() as u32 + 1), placement);
     }
 

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use kenvat_protocol::cluster::Placement;
 use kenvat_protocol::codec::{decode_value, encode_value};
-use kenvat_protocol::replica_storage::ReplicaStorage;
+use kenvat_protocol::replica_storage::{DiskId, ReplicaStorage};
 use kenvat_protocol::{BatchId, ShardId, Timestamp, WorkerId};
-use kenvat_replication::{Event, FencingRecord, ReplicationOptions, Replicator, Transport, Urgency};
+use kenvat_replication::{Event, ReplicationOptions, Replicator, Transport, Urgency};
 use kenvat_storage::{DiskJob, DiskQueue, SimulatedFileSystem, Storage, StorageOptions};
 
 use super::history::{History, encode_batch, read_values};
@@ -66,9 +66,9 @@ impl Process {
         options: ReplicationOptions,
         now: Timestamp,
     ) -> Self {
-        let storage = Storage::open(Arc::new(disk.clone()), StorageOptions::for_simulation()).unwrap();
-        let record = storage.worker_record().map(|record| decode_value(&record).unwrap());
-        let record = record.unwrap_or_else(|| FencingRecord::new(incarnation, &storage));
+        let mut storage = Storage::open(Arc::new(disk.clone()), StorageOptions::for_simulation()).unwrap();
+        storage.assign_disk_id(DiskId((incarnation >> 32) as u32)).unwrap();
+        let record = storage.worker_record().map(|record| decode_value(&record).unwrap()).unwrap_or_default();
         Self {
             id,
             replicator: Replicator::new(id, incarnation, record, options, now),
