@@ -108,7 +108,7 @@ The stack limit counts a function's locals and operands, but Cranelift reuses eq
 in a frame. A recursive function with one local, which stores 300 products before and after its call, counts 96 bytes and takes
 2,464. Its deepest recursion succeeded on the interpreter, and overflowed the native stack once the module was compiled.
 
-The compiler now reads each frame's size from the stack check in its prologue, and refuses a module whose frames could exceed the
+The node now reads each frame's size from the stack check in its prologue, and refuses a module whose frames could exceed the
 native stack before the counted one. That module stays on path code. Of the 3,367 functions in the repository's 19 modules, the
 largest ratio of native to counted size is 3.0, so the native stack grew from 4 to 6 times the counted one.
 
@@ -118,6 +118,10 @@ largest ratio of native to counted size is 3.0, so the native stack grew from 4 
 | Repeating the turn on the interpreter | The host has already handled its syscalls. |
 | Compiling without optimization | It slows every module, and the register allocator still promises no bound. |
 | Limiting only the functions in a cycle | Not built. Nearly every Rust function reaches an indirect call, through its panic paths. |
+
+The check first ran in the compiler process, where it failed every compilation: it maps the code, and that process was always
+above its memory limit. `mimalloc` reserves 1 GiB at its first allocation, before the limit is set, so the real limit was 1 GiB and
+not 384 MiB. The process now reserves 32 MiB at a time. The sandbox's own tests use neither that allocator nor that process.
 
 Only the x86-64 prologue is recognized, since no other processor was available to test on. `native_frames.rs` fails if an update
 of Wasmtime changes it.

@@ -142,7 +142,7 @@ impl Engine {
         if !self.lock_cache().compile_queue.charge_native_code(module.hash(), artifact.len()) {
             return Err(CompileError::ShareExceeded { size_bytes: artifact.len() });
         }
-        module.set_compiled_code(CompiledCode::load(artifact)?);
+        module.set_compiled_code(CompiledCode::load(artifact, module.code())?);
         self.lock_cache().compiled_count += 1;
         Ok(())
     }

@@ -26,7 +26,7 @@ pub struct CompileLimits {
 pub enum CompileError {
     #[error("compilation exceeded max_cpu_time_s {limit_s}")]
     TimeLimitExceeded { limit_s: u64 },
-    #[error("the compiler ended with {status}, as it does beyond max_memory_bytes {limit_bytes} or a frame limit")]
+    #[error("the compiler ended with {status}, as it does beyond max_memory_bytes {limit_bytes}")]
     Failed { status: ExitStatus, limit_bytes: u64 },
     #[error("the native code exceeds max_artifact_bytes {limit_bytes}")]
     ArtifactTooLarge { limit_bytes: u64 },
@@ -46,6 +46,8 @@ pub fn compile_in_child_process(
     code: &[u8],
     limits: CompileLimits,
 ) -> Result<Vec<u8>, CompileError> {
+    // The limit counts reserved memory, and `mimalloc` would reserve 1 GiB before it is set, and use all of that.
+    command.env("MIMALLOC_ARENA_RESERVE", "32MiB");
     let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn()?;
     let (mut input, output) = child.stdin.take().zip(child.stdout.take()).expect("both streams are piped");
     let header = [limits.max_cpu_time_s, limits.max_memory_bytes].map(u64::to_le_bytes);

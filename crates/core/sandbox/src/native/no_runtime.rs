@@ -18,7 +18,7 @@ pub fn compile_artifact(_code: &[u8]) -> Result<Vec<u8>, CompileError> {
 }
 
 impl CompiledCode {
-    pub fn load(_artifact: &[u8]) -> Result<Self, CompileError> {
+    pub fn load(_artifact: &[u8], _code: &[u8]) -> Result<Self, CompileError> {
         Err(create_error())
     }
 

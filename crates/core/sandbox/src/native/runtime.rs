@@ -50,10 +50,8 @@ impl From<wasmtime::Error> for CompileError {
 
 /// Instruments and compiles `code`. Hostile code can make this take any amount of time and memory.
 pub fn compile_artifact(code: &[u8]) -> Result<Vec<u8>, CompileError> {
-    let module = ParsedModule::parse(code).map_err(wasmtime::Error::from)?;
-    let artifact = get_linker()?.engine().precompile_module(&instrument_module(&module))?;
-    check_frame_sizes(&module, CompiledCode::load(&artifact)?.instance_template.module())?;
-    Ok(artifact)
+    let instrumented_code = instrument_module(&ParsedModule::parse(code).map_err(wasmtime::Error::from)?);
+    Ok(get_linker()?.engine().precompile_module(&instrumented_code)?)
 }
 
 fn get_linker() -> Result<&'static Linker<TurnAddress>, CompileError> {
@@ -86,11 +84,12 @@ impl Compiler {
 }
 
 impl CompiledCode {
-    /// `artifact` must be the result of [`compile_artifact`] in this executable.
-    pub fn load(artifact: &[u8]) -> Result<Self, CompileError> {
+    /// `artifact` must be the result of [`compile_artifact`] for `code`, in this executable.
+    pub fn load(artifact: &[u8], code: &[u8]) -> Result<Self, CompileError> {
         let linker = get_linker()?;
         // SAFETY: the callers pass the unchanged output of `precompile_module`, from this process or from its child.
         let module = unsafe { wasmtime::Module::deserialize(linker.engine(), artifact) }?;
+        check_frame_sizes(&ParsedModule::parse(code).map_err(wasmtime::Error::from)?, &module)?;
         Ok(Self { instance_template: linker.instantiate_pre(&module)?, size_bytes: artifact.len() })
     }
 
