@@ -3,15 +3,16 @@
 use std::cell::{Cell, RefCell};
 
 use futures::future::{try_join, try_join_all, try_join3};
-use kenvat_interface::{Amount, Audit, ItemRange, LedgerOptions, NoArguments, Supply};
-use kenvat_modules::{CURRENCY_ISSUER, SWAP_AGENT, TRADER};
+use kenvat_interface::{Amount, Audit, LedgerOptions, NoArguments};
+use kenvat_modules::{SWAP_AGENT, TRADER};
+use kenvat_test_market::{LedgerPlan, MarketClient};
 use rand::Rng;
 
 use super::account::Account;
 use crate::client::Object;
 use crate::configuration::RandomChoices;
 use crate::simulation::{Simulation, run_concurrently};
-use crate::violation::{Result, ensure};
+use crate::violation::{Result, Violation, ensure};
 
 pub const LEDGER_COUNT: usize = 3;
 pub const TRADER_COUNT: usize = 3;
@@ -36,35 +37,43 @@ pub struct Market<'a> {
     expected_balances: RefCell<[[Amount; LEDGER_COUNT]; TRADER_COUNT]>,
 }
 
-fn get_initial_balance(trader_index: usize, ledger_index: usize) -> Amount {
-    let first_item = trader_index as u64 * INITIAL_COUNT;
-    match ledger_index {
-        NON_FUNGIBLE_LEDGER => Amount::from_items(first_item..first_item + INITIAL_COUNT),
-        _ => Amount::Units(INITIAL_COUNT),
+fn choose_plan(simulation: &Simulation, ledger_index: usize) -> LedgerPlan {
+    let is_fungible = ledger_index != NON_FUNGIBLE_LEDGER;
+    let partition_count =
+        if is_fungible { simulation.random().choose_value(&[1, 1, 2, MAX_PARTITION_COUNT]) } else { 1 };
+    LedgerPlan {
+        is_fungible,
+        allocation_count: INITIAL_COUNT,
+        has_policy: ledger_index == POLICY_LEDGER,
+        partition_count,
+    }
+}
+
+impl<'a> MarketClient for &Account<'a> {
+    type Reference = Object<'a>;
+    type Error = Violation;
+
+    async fn spawn_vat(&mut self, module: &[u8]) -> Result<Object<'a>> {
+        Account::spawn_vat(self, module).await
+    }
+
+    async fn create_ledger(&mut self, options: &LedgerOptions<Object<'a>>) -> Result<Object<'a>> {
+        self.create_vat("create_ledger", options).await
+    }
+
+    async fn fetch_reference(&mut self, target: &Object<'a>, method: &'static str) -> Result<Object<'a>> {
+        Ok(target.fetch_object(method, &NoArguments).await?)
     }
 }
 
 /// Returns the ledger's treasury and auditor.
 async fn create_ledger<'a>(
-    simulation: &Simulation,
-    owner: &Account<'a>,
+    mut owner: &Account<'a>,
     index: usize,
+    plan: LedgerPlan,
 ) -> Result<(Object<'a>, Object<'a>)> {
-    let supply = match index {
-        NON_FUNGIBLE_LEDGER => Supply::Items(ItemRange { first: 0, last: SUPPLY_COUNT - 1 }),
-        _ => Supply::Units(SUPPLY_COUNT),
-    };
-    let mut options = LedgerOptions::new(format!("ledger-{index}"), supply);
-    if index != NON_FUNGIBLE_LEDGER {
-        options.partition_count = Some(simulation.random().choose_value(&[1, 1, 2, MAX_PARTITION_COUNT]));
-    }
-    if index == POLICY_LEDGER {
-        options.policy = Some(owner.spawn_vat(CURRENCY_ISSUER).await?);
-        // Longer than any clock jump, so that the set-up cannot fail.
-        options.policy_timeout_us = Some(7 * 86_400_000_000);
-    }
-    let mint = owner.create_vat("create_ledger", options).await?;
-    Ok((mint.fetch_object("get_treasury", &NoArguments).await?, mint.fetch_object("get_auditor", &NoArguments).await?))
+    let (ledger, _) = plan.deploy(&mut owner, format!("ledger-{index}"), SUPPLY_COUNT / INITIAL_COUNT).await?;
+    Ok((ledger.treasury, owner.fetch_reference(&ledger.mint, "get_auditor").await?))
 }
 
 impl<'a> Market<'a> {
@@ -76,15 +85,16 @@ impl<'a> Market<'a> {
                 try_join(owner.share_object(object, partner), owner.share_object(object, &second_session)).await?;
             Result::Ok([object, copies.0, copies.1])
         };
+        let plans: [_; LEDGER_COUNT] = std::array::from_fn(|index| choose_plan(simulation, index));
         let (ledgers, traders, agents) = try_join3(
-            try_join_all((0..LEDGER_COUNT).map(|index| create_ledger(simulation, owner, index))),
+            try_join_all((0..LEDGER_COUNT).map(|index| create_ledger(owner, index, plans[index]))),
             try_join_all((0..TRADER_COUNT).map(|_| spawn_shared(TRADER))),
             try_join_all((0..AGENT_COUNT).map(|_| spawn_shared(SWAP_AGENT))),
         )
         .await?;
         let (treasuries, auditors): (Vec<_>, _) = ledgers.into_iter().unzip();
         let balances: [[_; LEDGER_COUNT]; TRADER_COUNT] =
-            std::array::from_fn(|trader| std::array::from_fn(|ledger| get_initial_balance(trader, ledger)));
+            std::array::from_fn(|trader| plans.map(|plan| plan.get_allocation(trader as u64..trader as u64 + 1)));
         run_concurrently(traders.iter().zip(&balances).map(async |(trader, balances)| {
             let entries: Vec<_> = (0..LEDGER_COUNT).map(|index| (index, treasuries[index], &balances[index])).collect();
             let failures: Vec<(u64, u32, String)> = trader[0].call_until_admitted("open_purses", &(entries,)).await?;
