@@ -2,9 +2,9 @@
 
 use anyhow::{Result, bail};
 use futures_util::StreamExt;
-use kenvat_client::Reference;
 use kenvat_client::audit::{AuditResult, AuditSummary, LedgerAudit, audit_facet, audit_ledgers, list_ledgers};
-use kenvat_client::objects::{Administration, Auditor};
+use kenvat_client::objects::{Administration, Auditor, Purse};
+use kenvat_client::{Reference, Status};
 use serde_json::json;
 
 use crate::connection::{Authority, ConnectionArguments};
@@ -13,7 +13,7 @@ use crate::output::{Output, format_records};
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The name or ACCOUNT/NAME of a ledger's public facet, or for administrators its vat id [default: all ledgers]
+    /// The name or ACCOUNT/NAME of a ledger's public facet, mint or purse, or for administrators its vat id [default: all ledgers]
     ledger: Option<VatSelector>,
     #[command(flatten)]
     connection: ConnectionArguments,
@@ -49,7 +49,15 @@ pub async fn run(Arguments { ledger, connection }: Arguments, output: Output) ->
 
 async fn run_audits(root: &Reference, ledger: Option<&VatSelector>, output: Output) -> Result<Vec<LedgerAudit>> {
     if let Some(VatSelector::Name(name)) = ledger {
-        return Ok(vec![audit_facet(&Auditor(resolve_name(root, name).await?)).await]);
+        let reference = resolve_name(root, name).await?;
+        let mut audit = audit_facet(&Auditor(reference.clone())).await;
+        // A mint or a purse cannot audit, but gives the facet that can.
+        if audit.result.as_ref().is_err_and(|error| error.status() == Some(Status::UnknownMethod))
+            && let Ok(ledger) = Purse(reference).get_ledger().await
+        {
+            audit = audit_facet(&Auditor(ledger.0)).await;
+        }
+        return Ok(vec![audit]);
     }
     let administration = Administration(root.clone());
     let vat = if let Some(&VatSelector::Id(vat)) = ledger { Some(vat) } else { None };

@@ -102,6 +102,9 @@ async fn commands_freeze_revoke_and_audit_a_partitioned_ledger() -> Result<()> {
     fixture.build_account_command("call treasury withdraw 5 3 --save till").capture_output(true)?;
     fixture.build_account_command("ledger revoke-purse till").assert_prints("Saved");
     fixture.build_account_command("call till get_balance").assert_prints("5");
+    for name in ["coin", "till"] {
+        fixture.build_account_command(&format!("audit {name}")).assert_prints("1 of 1 ledgers are balanced");
+    }
 
     fixture.build_admin_command("account rotate tester --keep-sessions").capture_output(true)?;
     fixture.build_account_command("call till get_balance").assert_fails_with("revoked");
