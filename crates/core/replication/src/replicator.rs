@@ -7,7 +7,7 @@ use bytes::Bytes;
 use kenvat_protocol::cluster::Placement;
 use kenvat_protocol::replica_storage::{ReplicaStorage, WriteSequence};
 use kenvat_protocol::state::StateError;
-use kenvat_protocol::status::{Metrics, ReplicaStatus, add_metric};
+use kenvat_protocol::status::{Metric, Metrics, ReplicaStatus};
 use kenvat_protocol::{BatchId, HashMap, HashSet, NodeId, ShardId, Timestamp, WorkerId};
 
 use crate::context::{Context, WorkerState};
@@ -286,16 +286,19 @@ impl Replicator {
     pub fn collect_metrics(&self, metrics: &mut Metrics) {
         self.worker.counters.collect_metrics(metrics);
         let leaders = self.replicas.values().filter_map(Replica::leader);
-        for (name, value) in [
-            ("replication_replicas", self.replicas.len()),
-            ("replication_active_replicas", self.active_shards.order.len()),
-            ("replication_rejoining_replicas", self.replicas.values().filter(|replica| replica.is_rejoining()).count()),
-            ("replication_leaders", leaders.clone().count()),
-            ("replication_uncommitted_bytes", leaders.map(|leader| leader.get_uncommitted().1).sum()),
-            ("replication_snapshot_downloads", self.worker.download_queue.len()),
-            ("replication_unreachable_peers", self.worker.peers.count_unreachable()),
+        for (metric, value) in [
+            (Metric::ReplicationReplicas, self.replicas.len()),
+            (Metric::ReplicationActiveReplicas, self.active_shards.order.len()),
+            (
+                Metric::ReplicationRejoiningReplicas,
+                self.replicas.values().filter(|replica| replica.is_rejoining()).count(),
+            ),
+            (Metric::ReplicationLeaders, leaders.clone().count()),
+            (Metric::ReplicationUncommittedBytes, leaders.map(|leader| leader.get_uncommitted().1).sum()),
+            (Metric::ReplicationSnapshotDownloads, self.worker.download_queue.len()),
+            (Metric::ReplicationUnreachablePeers, self.worker.peers.count_unreachable()),
         ] {
-            add_metric(metrics, name, value as u64);
+            metrics.add(metric, value as u64);
         }
     }
 

@@ -25,7 +25,7 @@ use disk_ids::DiskIds;
 use health::Health;
 use kenvat_protocol::replica_storage::{LogPosition, SnapshotId, WriteSequence};
 use kenvat_protocol::state::{ScanVisitor, StateError, StateKey, StateReader};
-use kenvat_protocol::status::{Metrics, add_metric};
+use kenvat_protocol::status::{Metric, Metrics};
 use kenvat_protocol::{HashMap, ShardId, Timestamp};
 use kept_files::KeptFiles;
 use scrub::Scrubber;
@@ -187,29 +187,29 @@ impl Storage {
 
     pub fn collect_metrics(&self, metrics: &mut Metrics) {
         let tables = self.replicas.values().flat_map(|replica| &replica.store.tables);
-        for (name, value) in [
-            ("log_bytes_total", self.counters.log_bytes),
-            ("log_disk_bytes_total", self.counters.log_disk_bytes),
-            ("log_syncs_total", self.counters.log_sync_count),
-            ("log_size_bytes", self.log.get_size_bytes()),
-            ("storage_entry_cache_bytes", self.cached_entry_bytes as u64),
-            ("storage_memtable_bytes", self.memtable_bytes as u64),
-            ("storage_tables", tables.clone().count() as u64),
-            ("storage_table_bytes", tables.map(|table| table.size_bytes()).sum()),
-            ("storage_index_bytes", self.sum_index_bytes()),
-            ("storage_open_files", self.files.borrow().file_count() as u64),
-            ("storage_flushes_total", self.counters.flush_count),
-            ("storage_flushed_bytes_total", self.counters.flushed_bytes),
-            ("storage_merges_total", self.counters.merge_count),
-            ("storage_merged_bytes_total", self.counters.merged_bytes),
-            ("storage_recycled_tables_total", self.counters.recycled_table_count),
-            ("storage_installs_total", self.counters.install_count),
-            ("storage_reads_total", self.counters.read_count),
-            ("storage_backpressure_ticks_total", self.counters.backpressure_tick_count),
-            ("storage_scrub_passes_total", self.scrubber.pass_count),
-            ("storage_damage_reports_total", self.health.borrow().damage_count),
+        for (metric, value) in [
+            (Metric::LogBytesTotal, self.counters.log_bytes),
+            (Metric::LogDiskBytesTotal, self.counters.log_disk_bytes),
+            (Metric::LogSyncsTotal, self.counters.log_sync_count),
+            (Metric::LogSizeBytes, self.log.get_size_bytes()),
+            (Metric::StorageEntryCacheBytes, self.cached_entry_bytes as u64),
+            (Metric::StorageMemtableBytes, self.memtable_bytes as u64),
+            (Metric::StorageTables, tables.clone().count() as u64),
+            (Metric::StorageTableBytes, tables.map(|table| table.size_bytes()).sum()),
+            (Metric::StorageIndexBytes, self.sum_index_bytes()),
+            (Metric::StorageOpenFiles, self.files.borrow().file_count() as u64),
+            (Metric::StorageFlushesTotal, self.counters.flush_count),
+            (Metric::StorageFlushedBytesTotal, self.counters.flushed_bytes),
+            (Metric::StorageMergesTotal, self.counters.merge_count),
+            (Metric::StorageMergedBytesTotal, self.counters.merged_bytes),
+            (Metric::StorageRecycledTablesTotal, self.counters.recycled_table_count),
+            (Metric::StorageInstallsTotal, self.counters.install_count),
+            (Metric::StorageReadsTotal, self.counters.read_count),
+            (Metric::StorageBackpressureTicksTotal, self.counters.backpressure_tick_count),
+            (Metric::StorageScrubPassesTotal, self.scrubber.pass_count),
+            (Metric::StorageDamageReportsTotal, self.health.borrow().damage_count),
         ] {
-            add_metric(metrics, name, value);
+            metrics.add(metric, value);
         }
     }
 
