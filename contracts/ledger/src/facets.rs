@@ -82,7 +82,7 @@ pub fn create_public_reference() -> LedgerRef {
 pub struct SpendingLimit {
     pub purse: PurseId,
     pub remaining_count: u64,
-    /// That of `purse` when the facet was created. Absent stands for 0.
+    /// The epoch of `purse` when the facet was created. Absent stands for 0.
     pub epoch: Option<Epoch>,
 }
 

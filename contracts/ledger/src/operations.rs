@@ -21,7 +21,7 @@ pub struct Transfer {
     pub destination: PurseId,
     pub amount: Amount,
     pub memo: Option<String>,
-    /// That of the reference to `destination`. Absent stands for 0.
+    /// The epoch in the reference to `destination`. Absent stands for 0.
     pub destination_epoch: Option<Epoch>,
 }
 

@@ -47,7 +47,7 @@ pub struct CutState {
     pub number: u64,
     /// By partition: whether units were sent to it since that cut. It grows on demand.
     has_sent_units: Vec<bool>,
-    /// The same for the time before that cut, until the flushes are sent.
+    /// By partition: whether units were sent to it before that cut. It is kept until the flushes are sent.
     needs_flush: Vec<bool>,
     awaited_flush_count: u32,
     /// At that cut.

@@ -23,7 +23,7 @@ impl Intervals {
 #[derive(Default)]
 pub struct Interruptions {
     suspensions: Intervals,
-    /// Those that may drop tasks, and did not fail.
+    /// The upgrades that may drop tasks, and did not fail.
     upgrades: Intervals,
 }
 

@@ -18,7 +18,7 @@ use crate::vats::state::vat::{InboxKind, is_system_contract};
 pub enum Trigger {
     /// A message, and the inbox that still holds it.
     Message(Message, Option<InboxKind>),
-    /// The same for the message that [`Vats::spawn`](crate::vats::Vats::spawn) queued.
+    /// The first message, which [`Vats::spawn`](crate::vats::Vats::spawn) queued, and the inbox that still holds it.
     Start(Message, Option<InboxKind>),
     /// A timer that has been consumed, because its turn may set it again.
     Timer(Timer, AccountId),
