@@ -36,6 +36,14 @@ back, the leader drops the transitional replica, and the voter rejoins without l
 Now only voters campaign, and a leader sends a replica its demotion only after it is committed. A rejoin can still copy
 the entry early. If the leader fails at that moment, the group waits until it returns or is declared lost.
 
+## Queries that answered each other
+
+A worker that starts later than its peer has missed that peer's query. So a rejoin that lacks a report from the sender of a query
+answers with a query of its own, which saves up to a tick when all nodes restart. Two rejoins that both lacked the report, because it
+waited for a sync or was discarded as fenced, did that without end. It cost a message per round trip, and one simulator test never ended.
+
+Removing the answer would have delayed every cold start by up to 100 ms. It is now sent at most once per tick and peer.
+
 ## States checked
 
 Every run has one disk fault and one campaign unless stated. All passed.

@@ -70,6 +70,22 @@ fn two_founders_start_a_group_but_a_wiped_one_cannot_start_it_again() {
     cluster.assert_recovery();
 }
 
+/// A rejoin answers the query of a peer from which it has no report with a query of its own.
+#[test]
+fn two_rejoins_without_reports_exchange_a_bounded_number_of_queries() {
+    let mut cluster = Cluster::new(1, 3, 1);
+    for index in 0..2 {
+        // Reports wait for the first sync.
+        cluster.machines[index].sync_duration = seconds(100);
+        cluster.start_worker(index);
+    }
+    cluster.run_for(milliseconds(900));
+    assert_eq!(cluster.get_status(0).awaited_peers, [1, 2].map(get_worker_id));
+    // In each of 10 ticks, each worker sends two heartbeats, two queries and one answering query, with some slack.
+    let message_count = cluster.sum_metric("replication_sent_messages_total");
+    assert!(message_count <= 10 * 2 * 6, "{message_count} messages");
+}
+
 #[test]
 fn initialized_group_never_forms_again() {
     let mut cluster = Cluster::with_one_shard(3);

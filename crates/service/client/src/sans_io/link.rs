@@ -46,6 +46,8 @@ pub(super) struct NodeLink {
     pub state: LinkState,
     /// Counts connection attempts, so that input from an earlier connection is ignored.
     pub generation: u32,
+    /// Whether a session has been served on this connection, without which the worker lists no nodes.
+    pub is_authenticated: bool,
     is_suspect: bool,
     reconnect_delay: Duration,
     /// A few round trips, which scales the ping timeout to the network.
@@ -64,6 +66,7 @@ impl NodeLink {
             worker_index,
             state: LinkState::Closed { retry_time: Timestamp::ZERO },
             generation: 0,
+            is_authenticated: false,
             is_suspect: false,
             reconnect_delay: MIN_RECONNECT_DELAY,
             handshake_duration: Duration::ZERO,
@@ -99,7 +102,7 @@ impl NodeLink {
         self.state = LinkState::Closed { retry_time: now + self.reconnect_delay };
         self.reconnect_delay = (self.reconnect_delay * 2).min(MAX_RECONNECT_DELAY);
         self.generation = self.generation.wrapping_add(1);
-        self.is_suspect = false;
+        (self.is_authenticated, self.is_suspect) = (false, false);
         self.unanswered_ping_time = None;
         self.upload_end_time = Timestamp::ZERO;
         self.frames.clear();

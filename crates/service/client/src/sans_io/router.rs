@@ -102,7 +102,9 @@ pub(super) struct RequestRouter {
     row_selector: u64,
     routes: HashMap<ShardId, Route>,
     tick_time: Timestamp,
+    /// When the node list is next requested, and the earliest time to which that may be brought forward.
     node_list_time: Timestamp,
+    node_list_retry_time: Timestamp,
     /// The gateways that silent shards have added to `gateway_count`, and when the next may be added.
     spare_gateway_count: usize,
     spare_gateway_time: Timestamp,
@@ -125,6 +127,7 @@ impl RequestRouter {
             routes: HashMap::default(),
             tick_time: now + BUSY_TICK_INTERVAL,
             node_list_time: Timestamp::ZERO,
+            node_list_retry_time: Timestamp::ZERO,
             spare_gateway_count: 0,
             spare_gateway_time: Timestamp::ZERO,
             actions: VecDeque::new(),
@@ -180,7 +183,7 @@ impl RequestRouter {
         link.handle_closed(now);
         self.active_links.retain(|&link_index| link_index != id.index);
         self.actions.push_back(LinkAction::Close { link: id });
-        self.expire_node_list(now);
+        self.expire_node_list();
         self.update_routes();
         self.connect_gateways(now);
     }
@@ -196,13 +199,11 @@ impl RequestRouter {
 
     /// Records that `leader` answered an authenticated session of `shard` through link `id`.
     pub fn handle_shard_response(&mut self, id: LinkId, shard: ShardId, leader: WorkerId, now: Timestamp) {
+        self.links[id.index].is_authenticated = true;
         if !self.worker_links.contains_key(&leader) {
-            self.expire_node_list(now);
+            self.expire_node_list();
         }
-        if self.options.is_discovery_enabled && now >= self.node_list_time {
-            self.node_list_time = now + NODE_LIST_RETRY_INTERVAL;
-            self.send_on_link(id.index, &ClientRequest::ListNodes, now);
-        }
+        self.request_due_node_list(now);
         let Some(route) = self.routes.get_mut(&shard) else { return };
         let previous_leader = route.leader.replace(leader);
         let is_column_retry_due = route.column_retry_time.take_if(|retry_time| *retry_time <= now).is_some();
@@ -217,6 +218,9 @@ impl RequestRouter {
     }
 
     pub fn handle_leader_change(&mut self, shard: ShardId, leader: WorkerId, term: u64) {
+        if !self.worker_links.contains_key(&leader) {
+            self.expire_node_list();
+        }
         let Some(route) = self.routes.get_mut(&shard).filter(|route| term > route.term) else { return };
         (route.leader, route.term, route.column_retry_time) = (Some(leader), term, None);
         self.update_route(shard);
@@ -279,13 +283,26 @@ impl RequestRouter {
             }
         }
         self.connect_gateways(now);
+        self.request_due_node_list(now);
         let is_busy = !self.is_connected() || self.active_links.iter().any(|&index| self.links[index].is_busy(now));
         self.tick_time = now + if is_busy { BUSY_TICK_INTERVAL } else { IDLE_TICK_INTERVAL };
     }
 
-    /// Makes the next response refresh the node list, after a sign that nodes have left or joined.
-    fn expire_node_list(&mut self, now: Timestamp) {
-        self.node_list_time = self.node_list_time.min(now + NODE_LIST_RETRY_INTERVAL);
+    /// Refreshes the node list after a sign that nodes have left or joined, while some known node still answers.
+    fn expire_node_list(&mut self) {
+        self.node_list_time = self.node_list_time.min(self.node_list_retry_time);
+    }
+
+    fn request_due_node_list(&mut self, now: Timestamp) {
+        if !self.options.is_discovery_enabled || now < self.node_list_time {
+            return;
+        }
+        let is_usable = |&index: &usize| self.links[index].is_healthy() && self.links[index].is_authenticated;
+        if let Some(link_index) = self.active_links.iter().copied().filter(is_usable).choose(&mut self.random) {
+            self.node_list_retry_time = now + NODE_LIST_RETRY_INTERVAL;
+            self.node_list_time = self.node_list_retry_time;
+            self.send_on_link(link_index, &ClientRequest::ListNodes, now);
+        }
     }
 
     fn get_link_id(&self, index: usize) -> LinkId {

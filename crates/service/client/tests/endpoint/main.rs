@@ -49,6 +49,18 @@ fn wait_for_reply(model: &mut Model, number: u64) -> Duration {
     )
 }
 
+#[test]
+fn idle_client_learns_of_a_new_leader_node_before_every_known_node_stops() {
+    let (mut model, session) = discover_nodes(Model::new(RoutingOptions::default(), 0));
+    model.run_for_ms(1500);
+    model.node_count += 1;
+    model.elect_leader(model.node_count, true);
+    model.isolated_nodes.extend(1..=NODE_COUNT);
+    model.run_for_ms(200);
+    model.paused_nodes.extend(1..=NODE_COUNT);
+    complete_call(&mut model, session, 1);
+}
+
 fn create_gateway_options() -> RoutingOptions {
     RoutingOptions { max_direct_worker_count: 0, ..RoutingOptions::default() }
 }
