@@ -48,7 +48,7 @@ impl QuotaOverrides {
     /// Fails if `usage` exceeds `quota`, as lowered by `allowance`.
     pub fn check_usage(&self, quota: AccountQuota, allowance: StorageAllowance, usage: u64) -> Result<(), Refusal> {
         let limit = self.0.get(quota.name).copied().unwrap_or(quota.default_limit);
-        check_limit(quota.name, allowance.lower_limit(limit, quota.item_bytes), usage)
+        check_lowered_limit(quota.name, limit, allowance.lower_limit(limit, quota.item_bytes), usage)
     }
 
     /// Returns every quota with its effective limit.
@@ -73,6 +73,17 @@ pub fn check_limit(quota_name: &str, limit: u64, usage: u64) -> Result<(), Refus
         Status::QuotaExceeded,
         format!("{usage} would exceed the account's quota {quota_name} of {limit}"),
     ))
+}
+
+/// Like [`check_limit`], for a quota that a nearly full disk may have lowered from `limit` to `lowered_limit`.
+pub fn check_lowered_limit(quota_name: &str, limit: u64, lowered_limit: u64, usage: u64) -> Result<(), Refusal> {
+    check_limit(quota_name, limit, usage)?;
+    check_limit(quota_name, lowered_limit, usage).map_err(|Refusal { status, reason, .. }| {
+        Refusal::new(
+            status,
+            format!("{reason}, which is lowered from {limit} because a disk of the shard is nearly full"),
+        )
+    })
 }
 
 /// Converts between a struct of `u64` fields and [`NamedValues`] that cover them.

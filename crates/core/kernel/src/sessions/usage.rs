@@ -13,7 +13,7 @@ use super::token_usage::TokenUsage;
 use super::tokens::TokenRecord;
 use crate::Context;
 use crate::failure::Failure;
-use crate::quotas::check_limit;
+use crate::quotas::check_lowered_limit;
 use crate::services::Services;
 use crate::storage_allowance::QUEUED_MESSAGE_BYTES;
 use crate::vats::{Quotas, Usage};
@@ -142,12 +142,14 @@ impl ActiveSession<'_, '_> {
         if call_count <= factor * self.get_guaranteed_usage()?.pending_call_count {
             return Ok(());
         }
-        let (usage, Quotas { max_pending_calls: mut limit, .. }) = self.read_account()?;
+        let (usage, Quotas { max_pending_calls: limit, .. }) = self.read_account()?;
+        let mut lowered_limit = limit;
         // A ledger answers a cancel at once, and refuses a new offer by its own lowered quota.
         if !is_urgent || target.role() != Some(Role::Ledger) {
-            limit = self.services.vats.storage_allowance().lower_limit(limit, QUEUED_MESSAGE_BYTES);
+            lowered_limit = self.services.vats.storage_allowance().lower_limit(limit, QUEUED_MESSAGE_BYTES);
         }
         let other_call_count = usage.pending_call_count - self.session.progress.charged_usage.pending_call_count;
-        Ok(check_limit("max_pending_calls", limit.saturating_mul(factor), other_call_count + call_count)?)
+        let [limit, lowered_limit] = [limit, lowered_limit].map(|limit| limit.saturating_mul(factor));
+        Ok(check_lowered_limit("max_pending_calls", limit, lowered_limit, other_call_count + call_count)?)
     }
 }

@@ -199,3 +199,13 @@ fn modules_of_vats_count_towards_a_quota_until_they_are_deleted() {
     harness.call::<()>(home, "remove_upload", &(&hash,)).unwrap();
     assert_error(spawn_vat(&mut harness, &first_code), Status::QuotaExceeded, "max_shard_module_bytes");
 }
+
+#[test]
+fn refusal_of_a_session_names_the_nearly_full_disk_that_lowered_its_quota() {
+    let mut harness = Harness::default();
+    let home = harness.create_account("alice");
+    let token = harness.export_token(home, home).unwrap();
+    harness.cluster().set_spare_disk_bytes(Some(0));
+    let result = (0..1000).map(|_| harness.open_session(token)).find(Result::is_err).unwrap();
+    assert_error(result, Status::QuotaExceeded, "lowered from 200000 because a disk of the shard is nearly full");
+}
