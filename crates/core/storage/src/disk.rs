@@ -83,6 +83,8 @@ fn retry_read<T>(name: FileName, mut read: impl FnMut() -> io::Result<T>) -> Res
     for attempt_number in 1..READ_ATTEMPT_COUNT {
         match read() {
             Ok(value) => return Ok(value),
+            // Every new table is first looked for as a recycled file.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Err(StorageError::from_read(name, error)),
             Err(error) => tracing::warn!(file = %name, %error, attempt_number, "retrying a failed read"),
         }
     }
