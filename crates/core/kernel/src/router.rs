@@ -70,8 +70,13 @@ impl MessageSink for Router {
     }
 
     #[inline]
-    fn is_overdrawn(&self, account: AccountId, role: Role) -> bool {
-        self.flow_control.is_overdrawn(account, role, &self.transport.channels)
+    fn is_overdrawn(&self, flow: Flow) -> bool {
+        self.flow_control.is_overdrawn(flow, &self.transport.channels)
+    }
+
+    #[inline]
+    fn find_overdrawn_flow(&self, account: AccountId, role: Role) -> Option<Flow> {
+        self.flow_control.find_overdrawn_flow(account, role, &self.transport.channels)
     }
 
     fn count_refusal(&mut self, cause: OverloadCause) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kenvat_protocol::client::ClientAddress;
 use kenvat_protocol::defect::{Defect, is_injected};
-use kenvat_protocol::message::Message;
+use kenvat_protocol::message::{Message, MessageKind};
 use kenvat_protocol::operator::{ChannelPosition, ChannelRequest, PayoutReport, PayoutRequest};
 use kenvat_protocol::session::{SessionRequest, SessionResponse};
 use kenvat_protocol::state::{StateError, WriteBatch};
@@ -17,7 +17,9 @@ use crate::batch_limits::{DELIVERY_LIMIT_FACTOR, MAX_INPUT_BYTES, MAX_UNCOMMITTE
 use crate::built_in::BuiltInObjects;
 use crate::channels::RECOVERY_PERIOD;
 use crate::delivery_queue::DeliveryQueue;
-use crate::flow_control::{Charge, Class, FlowReceiver, RequestQueue, RequestWait, decode_feedback, is_feedback};
+use crate::flow_control::{
+    Charge, Class, FlowReceiver, LONG_SLICE_INPUT_COUNT, RequestQueue, RequestWait, decode_feedback, is_feedback,
+};
 use crate::gate::GatedOutput;
 use crate::input_queue::InputQueue;
 use crate::router::Router;
@@ -34,8 +36,6 @@ const BATCH_OVERHEAD_BYTES: usize = 1 << 10;
 /// The messages after which input waits for the next slice. That slice could not run more, and the rest would cost a write
 /// to an inbox and a read. Input that waits is not acknowledged, which slows its senders.
 const MAX_SLICE_INPUT_COUNT: i64 = 2048;
-/// A slice of more messages takes milliseconds, by which it delays every account. The accounts' windows then stop growing.
-const LONG_SLICE_INPUT_COUNT: i64 = 256;
 /// Replaces [`MAX_SLICE_INPUT_COUNT`] during [`RECOVERY_PERIOD`]. The backlog that awaits a new leader then gets the time that the worker's
 /// other shards leave, without lengthening their iterations. See `journal/recovery-latency.md`.
 const RECOVERY_SLICE_INPUT_COUNT: i64 = 96;
@@ -238,7 +238,7 @@ impl Shard {
             self.renew_input_count(is_recovering, context.runtime);
             self.sessions.run_maintenance(&mut self.services, context)?;
             let is_congested = !self.queued_packets.is_empty()
-                || MAX_SLICE_INPUT_COUNT - remaining_input_count > LONG_SLICE_INPUT_COUNT;
+                || MAX_SLICE_INPUT_COUNT - remaining_input_count > LONG_SLICE_INPUT_COUNT as i64;
             FlowReceiver { services: &mut self.services, sessions: &mut self.sessions, context }
                 .answer_requests(is_congested);
             for (peer, packet) in self.services.router.flow_control.take_feedback() {
@@ -324,6 +324,8 @@ impl Shard {
                 .adopt_admin_token()?;
         }
         self.sessions.handle_request(from, request, &mut self.services, context)?;
+        // A request that is refused, discarded or passed on takes time too.
+        self.remaining_input_count -= i64::from(self.services.router.transport.immediate_messages.is_empty());
         self.deliver_immediate_messages(context)
     }
 
@@ -402,6 +404,7 @@ impl Shard {
         self.delivered_count += 1;
         let Self { services, sessions, .. } = self;
         let Charge { flow, class, .. } = Charge::from_message(&message);
+        let is_call = matches!(message.kind, MessageKind::Call { .. });
         match message.receiver().role() {
             Some(Role::Session) => sessions.deliver_message(message, services, context),
             Some(Role::Kernel | Role::Account) => {
@@ -412,7 +415,7 @@ impl Shard {
             }
             _ => services.vats.deliver(message, &mut context.as_vat_context()),
         }?;
-        if matches!(class, Class::Overdraft | Class::Stoppable) {
+        if is_call || class == Class::Stoppable {
             FlowReceiver { services, sessions, context }.check_delivered_flow(from, flow)?;
         }
         Ok(())

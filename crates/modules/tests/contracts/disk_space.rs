@@ -1,9 +1,10 @@
 //! One account fills the disk under default quotas.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kenvat_harness::{PendingCall, ShardId, SpawnOptions, StorageAllowance, create_own_handle};
-use kenvat_interface::{ByteString, Handle, NoArguments, Result, Status, Supply};
+use kenvat_interface::{ByteString, Encode, Handle, NoArguments, Result, Status, Supply};
 use kenvat_modules::{REGISTRY, SWAP_AGENT, TRADER};
 
 use crate::market::{
@@ -95,6 +96,35 @@ fn open_offers_end_when_the_disk_has_nothing_to_spare() -> Result {
     assert_eq!(market.wait_for_receipt(expired)?, create_refund_receipt(10, "expired"));
     market.advance_time(Duration::from_secs(30));
     assert_eq!(ledgers.map(|ledger| market.audit_ledger(ledger).hold_count), [0, 0]);
+    Ok(())
+}
+
+#[test]
+fn another_accounts_large_spawns_neither_fill_the_channel_nor_get_an_offer_refused() -> Result {
+    const MODULE_BYTES: usize = 3 << 20;
+    let mut market = Market::default();
+    let (home, treasury) = (market.home, market.open_ledger(UNITS).treasury);
+    let ledger_shard = market.get_vat_id(treasury).shard();
+    let homes = ["bob", "carol", "dave"].map(|name| market.create_account(name));
+    let attacker = homes.into_iter().find(|&home| market.get_vat_id(home).shard() == ledger_shard).unwrap();
+    let shard = ShardId(ledger_shard.0 % 3 + 1);
+    let options = SpawnOptions { shard: Some(shard), ..SpawnOptions::default() };
+    let agent = market.spawn_with_options(home, SWAP_AGENT, &NoArguments, options)?.root;
+
+    market.cluster().set_commits_paused(shard, true);
+    for byte in 0..5 {
+        let code = ByteString(vec![byte; MODULE_BYTES]);
+        let options = BTreeMap::<_, &dyn Encode>::from([("code", &code as _), ("shard", &shard.0 as _)]);
+        market.start_call(attacker, "spawn", &(options,));
+    }
+    market.advance_time(Duration::from_secs(5));
+    assert_eq!(market.cluster().sum_metric("outbox_spilled_bytes") as usize / MODULE_BYTES, 1);
+
+    market.cluster().set_storage_allowance(StorageAllowance { spare_bytes: Some(0), shard_reserve_bytes: 0 });
+    let offer = market.make_offer(treasury, agent, treasury, create_terms(10, 20).with_data(&0u64));
+    market.advance_time(Duration::from_secs(1));
+    market.cluster().set_commits_paused(shard, false);
+    assert_eq!(market.wait_for_receipt(offer)?, create_refund_receipt(10, "expired"));
     Ok(())
 }
 

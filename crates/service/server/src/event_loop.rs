@@ -82,6 +82,7 @@ impl EventLoop {
             let now = read_monotonic_time();
             statistics.iteration_count += 1;
             statistics.busy_time += now - clock.now;
+            self.worker.record_iteration(now - clock.now, now);
             if rounds.is_active() {
                 self.wait_in_round(&rounds, estimate_unix_time_us(clock, now))?;
             } else {

@@ -93,7 +93,10 @@ impl FlowControl {
         }
         let limit_bytes = self.get_waiting_limit();
         let has_space = self.queues.has_space(SpaceOwner::from_call(flow), limit_bytes, (2 / factor).into())
-            && (can_wait || channels.get_spilled_bytes(peer) < limit_bytes);
+            // All accounts share the channel, so a full one refuses only those that have used their windows.
+            && (can_wait
+                || channels.get_spilled_bytes(peer) < limit_bytes
+                || self.windows.has_recorded_room(flow.widen_to_shard(), now));
         if !has_space {
             return Some(OverloadCause::QueueSize);
         }
@@ -140,11 +143,16 @@ impl FlowControl {
         self.queues.has_space(SpaceOwner::from_reply(vat, account, target), self.get_waiting_limit(), 1)
     }
 
-    /// Returns whether system contracts have overdrawn a flow of `account` to vats with `role`, on a shard that answers.
-    /// The inputs that would add to it are then postponed.
+    /// Returns whether system contracts have overdrawn `flow`, to a shard that answers. The inputs that would add to it are
+    /// then postponed.
+    pub fn is_overdrawn(&self, flow: Flow, channels: &Channels) -> bool {
+        self.windows.is_overdrawn(flow) && channels.is_live(flow.target.shard(), self.now)
+    }
+
+    /// Returns a flow of `account` to vats with `role` that [is overdrawn](Self::is_overdrawn).
     #[inline]
-    pub fn is_overdrawn(&self, account: AccountId, role: Role, channels: &Channels) -> bool {
+    pub fn find_overdrawn_flow(&self, account: AccountId, role: Role, channels: &Channels) -> Option<Flow> {
         let is_live = |flow: &Flow| flow.target.role() == Some(role) && channels.is_live(flow.target.shard(), self.now);
-        self.windows.list_overdrawn_flows(account).iter().any(is_live)
+        self.windows.list_overdrawn_flows(account).iter().copied().find(is_live)
     }
 }

@@ -35,9 +35,10 @@ impl Flow {
 pub enum Class {
     /// A small reply of a system contract or a built-in object. Each follows from one call, which has been charged.
     Uncharged,
-    /// A call of a system contract or a kernel. It can overdraw its flow, so that nothing blocks a payout.
+    /// A call of a system contract. It can overdraw its flow, so that nothing blocks a payout.
     Overdraft,
-    /// A small reply of a contract or a session. It waits for its flow's window.
+    /// A small reply of a contract or a session, or a kernel's request, which can carry a module. It waits for its flow's
+    /// window. A stop would hold all accounts' requests to that kernel, since they share one queue.
     Windowed,
     /// Any other call, or a large reply. It also waits while its receiver has stopped its flow.
     Stoppable,
@@ -61,7 +62,10 @@ impl Charge {
     pub fn from_message(message: &Message) -> Self {
         let (content_bytes, is_sender_trusted) = (get_content_bytes(message), is_trusted(message.sender));
         let (account, class) = match message.kind {
-            MessageKind::Call { .. } if is_sender_trusted => (message.account, Class::Overdraft),
+            MessageKind::Call { .. } if message.sender.role().is_some_and(Role::is_system_contract) => {
+                (message.account, Class::Overdraft)
+            }
+            MessageKind::Call { .. } if is_sender_trusted => (message.account, Class::Windowed),
             MessageKind::Call { .. } => (message.account, Class::Stoppable),
             // The caller has chosen to receive it.
             MessageKind::Reply { target, .. } if content_bytes > MAX_SMALL_REPLY_BYTES && !is_trusted(target.vat) => {

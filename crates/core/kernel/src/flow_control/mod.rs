@@ -43,6 +43,8 @@ use crate::KernelOptions;
 use crate::channels::{Channels, IMPLICIT_CREDIT_BYTES};
 use crate::storage_allowance::StorageAllowance;
 
+/// A slice of more messages takes milliseconds, by which it delays every account. The accounts' windows then stop growing.
+pub const LONG_SLICE_INPUT_COUNT: u64 = 256;
 /// One step sends about this much of the waiting messages, as windows count it.
 const RELEASE_STEP_BYTES: u64 = 1 << 20;
 

@@ -96,6 +96,12 @@ impl Windows {
         self.windows.get(&flow).is_none_or(|window| self.has_room_in(window, now))
     }
 
+    /// Like [`Self::has_room`], but false while overdrafts to the flow's shard are not recorded.
+    pub fn has_recorded_room(&self, flow: Flow, now: Timestamp) -> bool {
+        let messages = self.in_flight.get(flow.target.shard().0 as usize);
+        messages.is_none_or(|messages| messages.len() < MAX_OVERDRAFT_COUNT) && self.has_room(flow, now)
+    }
+
     #[inline]
     fn has_room_in(&self, window: &Window, now: Timestamp) -> bool {
         // Rounding up would give an account with hundreds of small windows much more than its share.
@@ -106,6 +112,10 @@ impl Windows {
     #[inline]
     pub fn find_waiting(&mut self, flow: Flow) -> Option<&mut Waiting> {
         self.windows.get_mut(&flow)?.waiting.as_deref_mut()
+    }
+
+    pub fn is_overdrawn(&self, flow: Flow) -> bool {
+        self.windows.get(&flow).is_some_and(|window| window.is_overdrawn)
     }
 
     /// Returns the flows of `account` whose messages that never wait have exceeded their windows.

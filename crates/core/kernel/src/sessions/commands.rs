@@ -24,7 +24,7 @@ use crate::flow_control::{Flow, UPDATE_INTERVAL};
 use crate::services::Services;
 use crate::value::Value;
 use crate::vats::{MessageSink, Refusal, get_content_bytes};
-use crate::work_budget::{LOOKUP_COST, WorkBudget};
+use crate::work_budget::{LOOKUP_COST, MESSAGE_COST, WorkBudget};
 
 /// Stands for a right to reply in an event. A client cannot hold one, so this slot is always empty.
 const EMPTY_SLOT: u64 = (1 << 53) - 1;
@@ -84,6 +84,8 @@ impl ActiveSession<'_, '_> {
         };
         if let Err(failure) = result {
             let Refusal { status, reason } = failure.into_refusal()?;
+            // No window limits a refused command, though its reply is saved, sent and deleted like any other.
+            self.charge_work(MESSAGE_COST);
             self.emit_event(EventKind::Reply { sequence, status: status as u32 }, reason.into(), &[]);
         } else if is_replyless {
             self.session.replyless.append_run(first_sequence..=sequence);
@@ -142,6 +144,10 @@ impl ActiveSession<'_, '_> {
         self.send_advice(AdviceCause::Call);
         let (shedding_account, shedder) = (self.session.shedding_account, &self.context.runtime.load_shedder);
         self.services.router.flow_control.admit_request(shedding_account, is_urgent, shedder, self.context.clock)?;
+        // A call within the shard has no window that could shrink.
+        if target.vat.shard() == self.services.shard && self.services.vats.exceeds_rate(flow) {
+            return Err(self.services.router.flow_control.count_refusal(OverloadCause::WorkRate).into());
+        }
         self.services.router.admit_call(sender, flow, is_urgent)?;
         let reply = Some(ReplyTarget { vat: sender, call_id: sequence, account });
         let kind = MessageKind::Call { target, method: method.into(), reply, is_pre_admitted: false, is_urgent };

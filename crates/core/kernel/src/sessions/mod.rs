@@ -59,7 +59,7 @@ pub struct Sessions {
     last_ended_index: u64,
     committed_batch: BatchId,
     maintenance: Maintenance,
-    /// Slot lookups and reads of saved events. An account that exceeds it waits, and is not refused.
+    /// Slot lookups, refused commands and reads of saved events. An account that exceeds it waits, and is not refused.
     work_budget: WorkBudget,
     buffer: Vec<u8>,
 }

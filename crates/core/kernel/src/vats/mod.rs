@@ -55,7 +55,7 @@ pub(crate) use self::state::keys::LAST_VAT_INDEX_KEY;
 use self::state::keys::{TABLE_VALIDATION, VAT_COUNT_KEY};
 use self::state::logs;
 pub use self::state::logs::LogEntry;
-use self::state::vat::{InboxKind, Vat, VatState, Wait};
+use self::state::vat::{Vat, VatState, Wait};
 use self::status::Counters;
 use crate::flow_control::Flow;
 use crate::overlay::StateOverlay;
@@ -76,9 +76,14 @@ pub trait MessageSink {
         true
     }
 
-    /// Returns whether the inputs that make system contracts send to vats with `role` for `account` should wait.
-    fn is_overdrawn(&self, _account: AccountId, _role: Role) -> bool {
+    /// Returns whether the inputs that make system contracts add to `flow` should wait.
+    fn is_overdrawn(&self, _flow: Flow) -> bool {
         false
+    }
+
+    /// Returns a flow of `account` to vats with `role` that [is overdrawn](Self::is_overdrawn).
+    fn find_overdrawn_flow(&self, _account: AccountId, _role: Role) -> Option<Flow> {
+        None
     }
 
     /// Counts a refusal that the vats have decided by a quota.
@@ -137,7 +142,7 @@ struct Shared {
     retry_causes: BTreeMap<VatId, String>,
     next_retry: Timestamp,
     /// The ledgers at which calls wait because their account has overdrawn a flow to an escrow.
-    postponed_calls: BTreeSet<Flow>,
+    postponed_calls: BTreeSet<(VatId, Flow)>,
     crash_suspensions: CrashSuspensions,
     orphaned_payouts: OrphanedPayouts,
     /// Empty between uses, and kept for its capacity.
@@ -251,12 +256,8 @@ impl Vats {
         if vat.get_pending_call_count() > 0 && matches!(message.kind, MessageKind::Reply { .. }) {
             shared.update_pending_call_count(vat, vat.get_pending_call_count() - 1);
         }
-        if vat.inboxes[InboxKind::Backlog as usize].is_some() {
-            shared.enqueue_message(vat, InboxKind::Backlog, &message);
-        } else {
-            shared.arrivals.push_message(&mut vat.arrivals, message);
-            shared.mark_dirty(vat);
-        }
+        shared.arrivals.push_message(&mut vat.arrivals, message);
+        shared.mark_dirty(vat);
         shared.schedule_vat(vat);
         Ok(())
     }

@@ -1,9 +1,11 @@
 //! What the vats of all shards of one worker share.
 
 use std::sync::Arc;
+
 use std::time::Duration;
 
 use bytes::Bytes;
+use kenvat_protocol::Timestamp;
 use kenvat_protocol::state::StateReader;
 use kenvat_protocol::{Clock, CodeHash};
 use kenvat_sandbox::{Engine, Executor};
@@ -15,6 +17,7 @@ use super::execution::syscalls::TurnEffects;
 use super::residency::eviction::MemoryBudget;
 use super::scheduling::job_queues::{JobLane, JobQueues};
 use super::scheduling::pacer::Pacer;
+use super::scheduling::worker_load::WorkerLoad;
 use super::state::accounts::{Quotas, SYSTEM_ACCOUNT};
 
 /// The budgets of one worker's vats.
@@ -98,12 +101,18 @@ pub struct VatRuntime {
     pub(super) memory_budget: Arc<MemoryBudget>,
     pub(super) standby_budget: Arc<MemoryBudget>,
     pub(super) pacer: Pacer,
+    pub(super) worker_load: WorkerLoad,
     pub(crate) job_queues: JobQueues,
     /// Empty between turns, and kept for its capacity.
     pub(super) effects: TurnEffects,
 }
 
 impl VatRuntime {
+    /// Records that an iteration of the worker has taken `busy_time` until `now`.
+    pub fn record_iteration(&mut self, busy_time: Duration, now: Timestamp) {
+        self.worker_load.record_iteration(busy_time, now);
+    }
+
     /// `seed` must be secret and used for nothing else, because contracts draw random bytes from it.
     pub fn new(engine: Engine, options: VatOptions, system_modules: SystemModules, seed: [u8; 32]) -> Self {
         Self {
@@ -113,6 +122,7 @@ impl VatRuntime {
             memory_budget: Arc::new(MemoryBudget::new(options.memory_budget_bytes)),
             standby_budget: Arc::new(MemoryBudget::new(options.standby_budget_bytes)),
             pacer: Pacer::default(),
+            worker_load: WorkerLoad::default(),
             job_queues: JobQueues::default(),
             effects: TurnEffects::default(),
             options,

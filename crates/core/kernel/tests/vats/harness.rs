@@ -32,11 +32,20 @@ pub type Handlers<'a> = &'a [(InputKind, Program)];
 pub struct Sink {
     pub messages: Vec<Message>,
     pub is_overloaded: bool,
+    pub overdrawn_flow: Option<Flow>,
 }
 
 impl MessageSink for Sink {
     fn admit_call(&mut self, _: VatId, _: Flow, _: bool) -> Result<(), OverloadCause> {
         if self.is_overloaded { Err(OverloadCause::FlowQueue) } else { Ok(()) }
+    }
+
+    fn is_overdrawn(&self, flow: Flow) -> bool {
+        self.overdrawn_flow == Some(flow)
+    }
+
+    fn find_overdrawn_flow(&self, account: AccountId, _: Role) -> Option<Flow> {
+        self.overdrawn_flow.filter(|flow| flow.account == account)
     }
 
     fn send(&mut self, message: Message) {

@@ -2,7 +2,7 @@
 
 use kenvat_kernel::Flow;
 use kenvat_kernel::vats::{Quotas, VatOptions};
-use kenvat_protocol::message::Message;
+use kenvat_protocol::message::{Message, ObjectReference, Reference};
 use kenvat_protocol::{AccountId, Role, ShardId, Status, VatId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -10,15 +10,20 @@ use rand_chacha::ChaCha8Rng;
 use crate::harness::*;
 use crate::program::{Program, Send, Word, create_own_handle};
 
+const SLOW_SHARD: ShardId = ShardId(7);
+/// While it is overdrawn, ledgers postpone the calls of its account that can add to it.
+const BOB_FLOW: Flow = Flow { target: VatId::new(SLOW_SHARD, Role::Escrow, 0), account: BOB };
+
 fn create_sender(index: u64) -> VatId {
     VatId::new(ShardId(9), Role::Contract, index)
 }
 
-/// Senders number their messages to two vats. Like channels, they resend what no committed batch acknowledged.
+/// Senders number their messages to a contract that is suspended at times, and to a ledger that postpones those of one
+/// account at times. Like channels, they resend what no committed batch acknowledged.
 #[test]
 fn random_schedules_deliver_once_and_in_order() {
     const STREAM_COUNT: usize = 80;
-    for seed in 0..150 {
+    for seed in 0..450 {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let options = VatOptions {
             inbox_memory_bytes: [0, 8000, 200_000][rng.random_range(0..3)],
@@ -27,7 +32,10 @@ fn random_schedules_deliver_once_and_in_order() {
             ..VatOptions::default()
         };
         let mut harness = Harness::with_options(options, &[]);
-        let vats = [harness.spawn_contract(&[]), harness.spawn_contract(&[])];
+        let vats = [
+            harness.spawn_contract(&[]),
+            if seed % 3 == 0 { harness.spawn_contract(&[]) } else { harness.spawn_ledger() },
+        ];
         let initial_keys = harness.get_stored_keys();
         let mut sent_counts = [0; STREAM_COUNT];
         // The counts as of the last committed batch, and as of each later one.
@@ -40,11 +48,15 @@ fn random_schedules_deliver_once_and_in_order() {
                     for _ in 0..rng.random_range(1..25) {
                         let message =
                             create_report_message(vats[stream % 2], (stream as u64) << 32 | sent_counts[stream]);
-                        harness.deliver(message.with_sender(create_sender(stream as u64 / 2)));
+                        let account = if stream % 3 == 0 && rng.random_bool(0.5) { BOB } else { ALICE };
+                        harness.deliver(Message { account, ..message.with_sender(create_sender(stream as u64 / 2)) });
                         sent_counts[stream] += 1;
                     }
                 }
-                35..55 => harness.run_slice(),
+                35..55 => {
+                    harness.sink.overdrawn_flow = rng.random_bool(0.8).then_some(BOB_FLOW);
+                    harness.run_slice();
+                }
                 55..75 if harness.vats.has_changes() => {
                     harness.take_batch();
                     batch_counts.push_back(sent_counts);
@@ -60,6 +72,8 @@ fn random_schedules_deliver_once_and_in_order() {
             }
         }
         harness.apply(|shard, context| shard.set_suspended(vats[0], false, context)).unwrap();
+        harness.sink.overdrawn_flow = None;
+        harness.run_slice();
         let mut received_counts = [0; STREAM_COUNT];
         for report in harness.collect_reports_after(0) {
             let received_count = &mut received_counts[(report >> 32) as usize];
@@ -100,6 +114,50 @@ fn flood_stays_on_disk_and_does_not_starve_another_sender() {
     assert!(index - earlier_count <= 64, "the second sender waited for {} messages", index - earlier_count);
     reports.remove(index);
     assert!(reports.into_iter().eq(0..30_000));
+}
+
+#[test]
+fn other_senders_pass_a_spilled_backlog_without_a_write_or_a_read() {
+    let options = VatOptions { inbox_memory_bytes: 64 << 10, ..VatOptions::default() };
+    let mut harness = Harness::with_options(options, &[]);
+    let ledger = harness.spawn_ledger();
+    harness.sink.overdrawn_flow = Some(BOB_FLOW);
+    for index in 0..5_000 {
+        let message = create_report_message(ledger, index).with_sender(create_sender(1_000 + index % 5));
+        harness.deliver(Message { account: BOB, ..message });
+    }
+    harness.take_batch();
+    harness.commit_batch();
+    assert_eq!(harness.run_until_idle().len(), 0);
+
+    harness.state.read_key_count = 0;
+    for round in 0..20 {
+        (0..10).for_each(|index| {
+            harness.deliver(create_report_message(ledger, index).with_sender(create_sender(round + index)))
+        });
+        assert_eq!((harness.run_iteration(), harness.state.read_key_count), (0, 0));
+        assert!(get_reports(&std::mem::take(&mut harness.output)).into_iter().eq(0..10));
+    }
+    harness.sink.overdrawn_flow = None;
+    harness.run_slice();
+    assert_eq!(harness.run_until_idle().len(), 5_000);
+}
+
+#[test]
+fn overdrawn_flow_postpones_only_the_calls_that_can_add_to_it() {
+    let mut harness = Harness::new();
+    let ledger = harness.spawn_ledger();
+    harness.sink.overdrawn_flow = Some(BOB_FLOW);
+    for (index, agent_shard) in (0..).zip([Some(SLOW_SHARD), Some(ShardId(8)), None]) {
+        let mut message = create_report_message(ledger, index).with_sender(create_sender(index));
+        let create_agent = |shard| Reference::Object(ObjectReference::new(VatId::new(shard, Role::Contract, 1), 0));
+        message.references.extend(agent_shard.map(create_agent));
+        harness.deliver(Message { account: BOB, ..message });
+    }
+    assert_eq!(harness.collect_reports_after(0), [1]);
+    harness.sink.overdrawn_flow = None;
+    harness.run_slice();
+    assert_eq!(harness.collect_reports_after(0), [0, 2]);
 }
 
 #[test]

@@ -12,19 +12,24 @@ const ATTACK_S: u64 = 2;
 
 /// Runs `behavior` of the hostile contract on every shard, for each of `account_count` accounts.
 fn run_hostile_behavior(behavior: &str, account_count: usize) -> Fleet {
+    run_hostile_behaviors(&vec![behavior; account_count])
+}
+
+/// Gives each of `behaviors` an account of its own.
+fn run_hostile_behaviors(behaviors: &[&str]) -> Fleet {
     let mut fleet = Fleet::new();
-    let attackers = Vec::from_iter((0..account_count).map(|index| {
+    let attackers = Vec::from_iter((0..behaviors.len()).map(|index| {
         let home = fleet.harness.create_account(&format!("hostile-{index}"));
         (fleet.spawn_everywhere(home, HOSTILE), fleet.create_purse(home, 0))
     }));
     fleet.run_second(NORMAL_RATES, |_| {});
-    for (vats, purse) in &attackers {
+    for ((vats, purse), behavior) in attackers.iter().zip(behaviors) {
         for (vat, peer) in vats.iter().zip(vats.iter().cycle().skip(1)) {
             fleet.harness.start_call(*vat, "start_behavior", &(behavior, ATTACK_S * 1_000_000, peer, purse));
         }
     }
     (0..=ATTACK_S).for_each(|_| fleet.run_second(NORMAL_RATES, |_| {}));
-    fleet.finish_run(&format!("{behavior} by {account_count} accounts"));
+    fleet.finish_run(&format!("{behaviors:?}"));
     assert!(fleet.harness.cluster().sum_metric("overloaded_calls_total") > 0, "the flood was never refused");
     fleet
 }
@@ -45,6 +50,15 @@ fn flood_of_transfers_slows_only_its_account() {
 #[test]
 fn flood_of_offers_slows_only_its_account() {
     run_hostile_behavior("cheating_agent", 1).assert_undisturbed();
+}
+
+#[test]
+fn floods_that_only_together_saturate_the_ledger_slow_only_their_accounts() {
+    let fleet = run_hostile_behaviors(&["ledger_flood", "cheating_agent", "cancel_flood", "shared_deadline"]);
+    fleet.assert_nothing_refused();
+    fleet.assert_p99_at_most_doubles(Stream::Cold, 1);
+    // In the first second, the windows that need no grant admit 60 ms of work at once.
+    fleet.assert_p99_at_most_doubles(Stream::Hot, 2);
 }
 
 #[test]

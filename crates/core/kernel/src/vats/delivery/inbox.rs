@@ -3,9 +3,12 @@
 //! Each sender's messages are in up to three places, oldest first: its queue in memory, the disk alone ("spilled"),
 //! and the tail. The tail holds messages that will be spilled once they commit. When the reader catches up with it,
 //! the tail moves into the queues, which ends the spilling even under constant input.
+//!
+//! A sender that has no message here need not pass through the inbox, however full it is: see [`Inbox::holds_sender`].
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
+use std::hash::Hash;
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
@@ -100,6 +103,39 @@ impl SenderQueues {
     }
 }
 
+/// The messages that are spilled once their epochs commit.
+#[derive(Default)]
+struct Tail {
+    messages: VecDeque<(Epoch, QueuedMessage)>,
+    sender_counts: HashMap<VatId, u64>,
+}
+
+impl Tail {
+    fn push_message(&mut self, epoch: Epoch, message: QueuedMessage) {
+        *self.sender_counts.entry(message.sender).or_default() += 1;
+        self.messages.push_back((epoch, message));
+    }
+
+    fn pop_message_if(&mut self, is_due: impl FnOnce(Epoch) -> bool) -> Option<QueuedMessage> {
+        let (_, message) = self.messages.pop_front_if(|(epoch, _)| is_due(*epoch))?;
+        decrement_count(&mut self.sender_counts, message.sender);
+        if self.messages.is_empty() {
+            *self = Self::default();
+        }
+        Some(message)
+    }
+}
+
+/// Returns whether `key` had a count.
+fn decrement_count<K: Eq + Hash>(counts: &mut HashMap<K, u64>, key: K) -> bool {
+    let Entry::Occupied(mut entry) = counts.entry(key) else { return false };
+    *entry.get_mut() -= 1;
+    if *entry.get() == 0 {
+        entry.remove();
+    }
+    true
+}
+
 #[derive(Default)]
 pub struct Inbox {
     id: u64,
@@ -110,7 +146,11 @@ pub struct Inbox {
     /// The sender at which the next read of spilled messages starts.
     read_cursor: u64,
     spill_index: SpillIndex,
-    tail: VecDeque<(Epoch, QueuedMessage)>,
+    /// Whether the last read found only blocked senders, and no message has been spilled since.
+    has_only_blocked_spills: bool,
+    tail: Tail,
+    /// Alternates, so that neither the inbox nor the messages that pass it starve the other.
+    pub is_arrival_next: bool,
     /// The newest messages by sequence number, or `None` for those that are already consumed.
     unwritten: Vec<Option<QueuedMessage>>,
     deleted_keys: Vec<StateKey>,
@@ -136,7 +176,14 @@ impl Inbox {
 
     /// Returns whether [`Self::handle_commit`] must be called when the current epoch commits.
     pub fn has_tail(&self) -> bool {
-        !self.tail.is_empty()
+        !self.tail.messages.is_empty()
+    }
+
+    /// Returns false only if no message of `sender` is queued, so that its next one can run without being written.
+    pub fn holds_sender(&self, sender: VatId) -> bool {
+        self.ready.queues.get(&sender).is_some_and(|queue| !queue.messages.is_empty())
+            || self.tail.sender_counts.contains_key(&sender)
+            || (self.spilled_count > 0 && self.spill_index.may_contain_sender(sender.0))
     }
 
     /// Returns how many messages `account` has queued, and the mean over the accounts that have any.
@@ -149,7 +196,8 @@ impl Inbox {
         StateKey::new(TABLE_INBOX, [self.id, sender, sequence])
     }
 
-    pub fn push_message(&mut self, message: &Message, is_memory_full: bool, epochs: &Epochs) {
+    /// Numbers and counts `message`, and adds it to the next batch.
+    fn count_message(&mut self, message: &Message) -> QueuedMessage {
         let mut encoded = Vec::with_capacity(message.payload.len() + 96);
         message.encode(&mut encoded);
         let sequence = self.counters.next_sequence;
@@ -162,11 +210,23 @@ impl Inbox {
 
         let queued = QueuedMessage { sender: message.sender, sequence, encoded: encoded.into() };
         self.unwritten.push(Some(queued.clone()));
+        queued
+    }
+
+    pub fn push_message(&mut self, message: &Message, is_memory_full: bool, epochs: &Epochs) {
+        let queued = self.count_message(message);
         if is_memory_full || self.spilled_count > 0 || self.has_tail() {
-            self.tail.push_back((epochs.get_current(), queued));
+            self.tail.push_message(epochs.get_current(), queued);
         } else {
             self.ready.push_message(queued);
         }
+    }
+
+    /// Queues `message` as the next one. The inbox must not hold its sender.
+    pub fn push_next_message(&mut self, message: &Message) {
+        let queued = self.count_message(message);
+        self.ready.push_message(queued);
+        self.ready.rotation.rotate_right(1);
     }
 
     /// Returns the next message, after reading about `read_bytes` of spilled ones if none is in memory. It stays
@@ -202,13 +262,7 @@ impl Inbox {
             Some(index) => self.unwritten[index as usize] = None,
             None => self.deleted_keys.push(self.get_key(sender.0, message.sequence)),
         }
-        if let Entry::Occupied(mut entry) = self.account_counts.entry(account) {
-            self.account_count_sum -= 1;
-            *entry.get_mut() -= 1;
-            if *entry.get() == 0 {
-                entry.remove();
-            }
-        }
+        self.account_count_sum -= u64::from(decrement_count(&mut self.account_counts, account));
     }
 
     /// Skips the sender of the next message until [`Self::unblock_senders`].
@@ -218,16 +272,20 @@ impl Inbox {
 
     pub fn unblock_senders(&mut self) {
         self.ready.rotation.extend(self.blocked_senders.drain(..));
+        self.has_only_blocked_spills = false;
     }
 
     fn refill_queues(&mut self, state: &mut dyn StateReader, read_bytes: u64) -> Result<(), StateError> {
         if self.spilled_count == 0 {
             let limit_bytes = self.ready.memory_bytes + read_bytes;
             while (self.ready.rotation.is_empty() || self.ready.memory_bytes < limit_bytes)
-                && let Some((_, message)) = self.tail.pop_front()
+                && let Some(message) = self.tail.pop_message_if(|_| true)
             {
                 self.ready.push_message(message);
             }
+            return Ok(());
+        }
+        if self.has_only_blocked_spills {
             return Ok(());
         }
         // The second pass starts again at the first sender.
@@ -240,12 +298,13 @@ impl Inbox {
         if self.blocked_senders.is_empty() {
             return Err(StateError(format!("inbox {} lacks {} stored messages", self.id, self.spilled_count)));
         }
+        self.has_only_blocked_spills = true;
         Ok(())
     }
 
     /// Reads from `read_cursor` until the queues hold `limit_bytes` or the last sender is passed.
     fn read_spilled_messages(&mut self, state: &mut dyn StateReader, limit_bytes: u64) -> Result<(), StateError> {
-        let first_tail_sequence = self.tail.front().map_or(u64::MAX, |(_, message)| message.sequence);
+        let first_tail_sequence = self.tail.messages.front().map_or(u64::MAX, |(_, message)| message.sequence);
         if self.read_cursor == 0 {
             self.spill_index.start_pass();
         }
@@ -316,12 +375,10 @@ impl Inbox {
 
     /// Frees the messages of the tail that can now be read from the state.
     pub fn handle_commit(&mut self, epochs: &Epochs) {
-        while let Some((_, message)) = self.tail.pop_front_if(|(epoch, _)| epochs.is_committed(*epoch)) {
+        while let Some(message) = self.tail.pop_message_if(|epoch| epochs.is_committed(epoch)) {
             self.spill_index.record_spill(message.sender.0, message.sequence);
             self.spilled_count += 1;
-        }
-        if self.tail.is_empty() {
-            self.tail = VecDeque::new();
+            self.has_only_blocked_spills = false;
         }
     }
 }

@@ -109,13 +109,47 @@ impl Shared {
     ) -> Result<Option<(Message, Option<InboxKind>)>, StateError> {
         let has_messages =
             |kind| vat.inboxes[kind as usize].as_ref().is_some_and(|inbox| inbox.counters().message_count > 0);
-        let kind = if has_messages(InboxKind::Deferred) && !vat.is_deferring() {
-            InboxKind::Deferred
+        if has_messages(InboxKind::Deferred) && !vat.is_deferring() {
+            self.peek_message(vat, InboxKind::Deferred, state)
         } else if has_messages(InboxKind::Backlog) {
-            InboxKind::Backlog
+            self.find_message_beside_backlog(vat, state)
         } else {
-            return Ok(self.arrivals.pop_message(&mut vat.arrivals).map(|message| (message, None)));
-        };
+            Ok(self.arrivals.pop_message(&mut vat.arrivals).map(|message| (message, None)))
+        }
+    }
+
+    /// Alternates between the backlog and the arrivals of the senders that have no part in it. One account's backlog
+    /// therefore costs the messages of others no write, no read and no further commit.
+    fn find_message_beside_backlog(
+        &mut self,
+        vat: &mut Vat,
+        state: &mut dyn StateReader,
+    ) -> Result<Option<(Message, Option<InboxKind>)>, StateError> {
+        let is_arrival_next = self.update_inbox(vat, InboxKind::Backlog, |inbox, _| {
+            inbox.is_arrival_next ^= true;
+            inbox.is_arrival_next
+        });
+        if !is_arrival_next && let Some(found) = self.peek_message(vat, InboxKind::Backlog, state)? {
+            return Ok(Some(found));
+        }
+        while let Some(message) = self.arrivals.pop_message(&mut vat.arrivals) {
+            if !vat.inboxes[InboxKind::Backlog as usize]
+                .as_ref()
+                .is_some_and(|inbox| inbox.holds_sender(message.sender))
+            {
+                return Ok(Some((message, None)));
+            }
+            self.enqueue_message(vat, InboxKind::Backlog, &message);
+        }
+        self.peek_message(vat, InboxKind::Backlog, state)
+    }
+
+    fn peek_message(
+        &mut self,
+        vat: &mut Vat,
+        kind: InboxKind,
+        state: &mut dyn StateReader,
+    ) -> Result<Option<(Message, Option<InboxKind>)>, StateError> {
         let read_bytes = if self.inbox_memory_bytes < self.inbox_budget_bytes { READ_BYTES } else { MIN_READ_BYTES };
         let message = self.update_inbox(vat, kind, |inbox, _| inbox.peek_message(state, read_bytes))?;
         Ok(message.map(|message| (message, Some(kind))))
@@ -130,10 +164,7 @@ impl Shared {
     /// Keeps `message` as the next one of `vat`, across batches too. Returns the inbox that holds it.
     pub fn retain_message(&mut self, vat: &mut Vat, source: Option<InboxKind>, message: &Message) -> InboxKind {
         source.unwrap_or_else(|| {
-            self.update_messages(vat, InboxKind::Backlog, message.account, |inbox, epochs| {
-                inbox.push_message(message, false, epochs)
-            });
-            self.enqueue_arrivals(vat);
+            self.update_messages(vat, InboxKind::Backlog, message.account, |inbox, _| inbox.push_next_message(message));
             InboxKind::Backlog
         })
     }

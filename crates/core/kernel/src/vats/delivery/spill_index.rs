@@ -57,6 +57,11 @@ impl SpillIndex {
         self.positions.contains_key(&sender)
     }
 
+    /// Returns false only if `sender` has no spilled message.
+    pub fn may_contain_sender(&self, sender: u64) -> bool {
+        self.coverage != Coverage::Complete || self.contains_sender(sender)
+    }
+
     /// Removes the position of `sender`, and returns it or 0.
     pub fn take_position(&mut self, sender: u64) -> u64 {
         self.positions.remove(&sender).unwrap_or(0)

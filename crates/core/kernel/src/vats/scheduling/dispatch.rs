@@ -6,11 +6,11 @@ use std::time::Duration;
 use kenvat_protocol::abi::ATTEST_METHOD;
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference, ReplyTarget};
 use kenvat_protocol::state::StateError;
-use kenvat_protocol::{CodeHash, Role, Status, Timestamp};
+use kenvat_protocol::{CodeHash, Role, Status, Timestamp, VatId};
 use serde::Serialize;
 
 use crate::batch_limits::{INPUT_OVERHEAD_BYTES, MESSAGE_OVERHEAD_BYTES, SLICE_OUTPUT_BYTES};
-use crate::flow_control::{Flow, create_overload_refusal};
+use crate::flow_control::{Flow, LONG_SLICE_INPUT_COUNT, create_overload_refusal};
 use crate::vats::delivery::refusal::refuse_message;
 use crate::vats::execution::trigger::{Trigger, Turn};
 use crate::vats::execution::turn::TURN_OVERHEAD_FUEL;
@@ -37,8 +37,10 @@ impl Vats {
     pub fn run_turns(&mut self, context: &mut VatContext, sink: &mut dyn MessageSink) -> Result<(), StateError> {
         let now = context.clock.now;
         let initial_load_count = self.shared.counters.load_count;
+        let is_congested =
+            context.runtime.worker_load.is_saturated && self.shared.delivered_count > LONG_SLICE_INPUT_COUNT;
         let Shared { system_load, accounts, .. } = &mut self.shared;
-        system_load.update_rates(now, |account, rate| accounts.exceeds_fuel_rate(account, rate));
+        system_load.update_rates(now, is_congested, |account, rate| accounts.exceeds_fuel_rate(account, rate));
         self.wake_vats(context)?;
         self.wake_draining_vats(context)?;
         if now >= self.shared.next_retry {
@@ -90,11 +92,9 @@ impl Vats {
 
     /// A flow recovers by an acknowledgment or by the silence of its receiver, and a slice follows both.
     fn resume_postponed_calls(&mut self, sink: &dyn MessageSink) {
-        let postponed_calls = &mut self.shared.postponed_calls;
-        for flow in
-            Vec::from_iter(postponed_calls.extract_if(.., |flow| !sink.is_overdrawn(flow.account, Role::Escrow)))
-        {
-            if let Some(vat) = self.table.get_mut(&flow.target) {
+        let has_recovered = |(_, flow): &(_, Flow)| !sink.is_overdrawn(*flow);
+        for (id, _) in Vec::from_iter(self.shared.postponed_calls.extract_if(.., has_recovered)) {
+            if let Some(vat) = self.table.get_mut(&id) {
                 vat.inboxes.iter_mut().flatten().for_each(|inbox| inbox.unblock_senders());
                 self.shared.schedule_vat(vat);
             }
@@ -211,9 +211,9 @@ impl Dispatcher<'_, '_> {
             return Ok(false);
         };
         let account = message.account;
-        if self.is_postponed(&message) {
+        if let Some(flow) = self.find_postponing_flow(&message) {
             self.shared.block_message(self.vat, source, &message);
-            self.shared.postponed_calls.insert(Flow { target: self.vat.id, account });
+            self.shared.postponed_calls.insert((self.vat.id, flow));
             return Ok(true);
         }
         // The message can be written again, to the c-list or to another inbox.
@@ -238,12 +238,22 @@ impl Dispatcher<'_, '_> {
         Ok(true)
     }
 
-    /// A ledger's offers never wait on their way to an escrow, so the calls that make them do.
+    /// A ledger's offers never wait on their way to an escrow, so the calls that make them do. An offer goes to the shard of
+    /// one of its references, so a slow shard postpones no other offers. A cancel has no reference, and can go to any shard.
     #[inline]
-    fn is_postponed(&self, message: &Message) -> bool {
-        self.vat.id.role() == Some(Role::Ledger)
-            && matches!(message.kind, MessageKind::Call { is_pre_admitted: false, .. })
-            && self.sink.is_overdrawn(message.account, Role::Escrow)
+    fn find_postponing_flow(&self, message: &Message) -> Option<Flow> {
+        if self.vat.id.role() != Some(Role::Ledger)
+            || !matches!(message.kind, MessageKind::Call { is_pre_admitted: false, .. })
+        {
+            return None;
+        }
+        let any_flow = self.sink.find_overdrawn_flow(message.account, Role::Escrow)?;
+        if message.references.is_empty() {
+            return Some(any_flow);
+        }
+        let get_flow =
+            |reference: &Reference| Flow { target: VatId::new(reference.vat().shard(), Role::Escrow, 0), ..any_flow };
+        message.references.iter().map(get_flow).find(|&flow| self.sink.is_overdrawn(flow))
     }
 
     fn find_refusal(&mut self, message: &Message) -> Option<Refusal> {

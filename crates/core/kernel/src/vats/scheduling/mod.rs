@@ -8,3 +8,4 @@ pub mod prefetch;
 pub mod scheduler;
 pub mod system_load;
 pub mod wakeups;
+pub mod worker_load;

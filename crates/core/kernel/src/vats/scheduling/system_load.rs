@@ -1,7 +1,8 @@
 //! Finds the accounts that use more than their `fuel_per_second` in a shard's system contracts, beside other accounts.
 //!
 //! Pacing limits an account on each worker, but its contracts on all workers can call one ledger. Its windows bound the
-//! queue there, and shrinking them keeps it from lengthening every iteration of that worker.
+//! queue there, and shrinking them keeps it from lengthening every iteration of that worker. Several such accounts
+//! can saturate the worker within their rates, so all rates then fall in proportion until it has time to spare.
 
 use std::time::Duration;
 
@@ -17,11 +18,21 @@ const MIN_RECENT_FUEL: u64 = 2_000;
 /// No account is limited unless those within their quotas use this much fuel per second, which is a few hundred turns.
 const MIN_NEIGHBOR_RATE: u64 = 10_000_000;
 
+/// A congested worker multiplies each account's measured rate by up to this factor. Refunds and payouts are not measured,
+/// so a congestion that they cause would otherwise take ever more from the accounts that call.
+const MAX_CONGESTION_FACTOR: f64 = 4.0;
+/// What an update does to that factor after congestion, and otherwise.
+const CONGESTED_STEP: f64 = 1.25;
+const RECOVERY_STEP: f64 = 0.99;
+
 #[derive(Default)]
 pub struct SystemLoad {
     recent_fuel: HashMap<AccountId, u64>,
     updated_at: Timestamp,
     excessive_accounts: Vec<AccountId>,
+    /// Whether a slice since the last update was congested.
+    was_congested: bool,
+    congestion_factor: f64,
 }
 
 impl SystemLoad {
@@ -36,13 +47,17 @@ impl SystemLoad {
         self.excessive_accounts.contains(&account)
     }
 
-    /// Call it before each slice.
-    pub fn update_rates(&mut self, now: Timestamp, exceeds_quota: impl Fn(AccountId, u64) -> bool) {
+    /// Call it before each slice. `is_congested` means that the slice is long, and that its worker has no time to spare.
+    pub fn update_rates(&mut self, now: Timestamp, is_congested: bool, exceeds_quota: impl Fn(AccountId, u64) -> bool) {
+        self.was_congested |= is_congested;
         let interval_count = ((now - self.updated_at).as_micros() / UPDATE_INTERVAL.as_micros()) as u64;
         if interval_count == 0 {
             return;
         }
         self.updated_at.0 += interval_count * UPDATE_INTERVAL.as_micros() as u64;
+        let step = if std::mem::take(&mut self.was_congested) { CONGESTED_STEP } else { RECOVERY_STEP };
+        self.congestion_factor =
+            (self.congestion_factor.max(1.0) * step.powf(interval_count as f64)).clamp(1.0, MAX_CONGESTION_FACTOR);
         let (mut heavy_accounts, mut neighbor_rate) = (Vec::new(), 0);
         self.recent_fuel.retain(|&account, fuel| {
             for _ in 0..interval_count {
@@ -52,7 +67,7 @@ impl SystemLoad {
                 }
             }
             let rate = *fuel * RATE_FACTOR;
-            if exceeds_quota(account, rate) {
+            if exceeds_quota(account, (rate as f64 * self.congestion_factor) as u64) {
                 heavy_accounts.push(account);
             } else {
                 neighbor_rate += rate;

@@ -117,7 +117,7 @@ impl Host for EscrowHost<'_> {
     }
 
     fn should_postpone_expiries(&mut self, account: AccountId) -> bool {
-        self.sink.is_overdrawn(account, Role::Ledger)
+        self.sink.find_overdrawn_flow(account, Role::Ledger).is_some()
     }
 }
 

@@ -69,7 +69,7 @@ pub struct Vat {
     pub id: VatId,
     pub record: VatRecord,
     pub instance: Option<Instance>,
-    /// Empty while a backlog exists, which keeps each sender's order.
+    /// Each of them follows its sender's messages in the inboxes.
     pub arrivals: ArrivalList,
     /// Indexed by [`InboxKind`].
     pub inboxes: [Option<Box<Inbox>>; 2],
