@@ -131,7 +131,7 @@ define_tables! {
     SESSION_EVENTS = 45;
     /// `[session index, slot]`: a reference in a session's c-list.
     SESSION_SLOTS = 46;
-    /// `[session index]`: an ended session whose events and slots are not all deleted.
+    /// `[session index, confirmed event]`: an ended session whose events and slots are not all deleted.
     ENDED_SESSIONS = 47;
     /// `[session index]`: the newest sequence numbers that have no reply.
     SESSION_REPLYLESS = 49;

@@ -103,9 +103,9 @@ impl Sessions {
         let (overlay, record_key) = (&mut services.overlay, create_key(SESSIONS, index));
         let Some(record) = overlay.read_record::<SessionRecord>(context.state, record_key)? else { return Ok(()) };
         let progress_key = create_key(SESSION_PROGRESS, index);
-        let charged_usage = match self.resident.get(&index) {
-            Some(session) => session.progress.charged_usage,
-            None => overlay.read_record::<Progress>(context.state, progress_key)?.unwrap_or_default().charged_usage,
+        let Progress { charged_usage, confirmed_event, .. } = match self.resident.get(&index) {
+            Some(session) => session.progress,
+            None => overlay.read_record(context.state, progress_key)?.unwrap_or_default(),
         };
         for key in [record_key, record.index_key(), progress_key, create_key(SESSION_REPLYLESS, index)] {
             overlay.delete(key);
@@ -115,7 +115,8 @@ impl Sessions {
         record
             .token
             .update_usage(services, context, |usage| usage.session_count = usage.session_count.saturating_sub(1))?;
-        services.batch.put(create_key(ENDED_SESSIONS, index), &[]);
+        // The scan for the remaining events starts after the confirmed ones, whose deleted keys can number millions.
+        services.batch.put(StateKey::new(ENDED_SESSIONS, [index, confirmed_event, 0]), &[]);
         services.vats.refund_agent_offers(VatId::new(services.shard, Role::Session, index));
         self.schedule_cleanup(services);
         let Some(session) = self.resident.remove(&index) else { return Ok(()) };
@@ -181,8 +182,10 @@ impl Sessions {
         let mut key_budget = STEP_KEY_COUNT;
         for (marker, _) in list_keys(StateKey::get_prefix_range(ENDED_SESSIONS, &[]), STEP_KEY_COUNT, context)? {
             for table in [SESSION_EVENTS, SESSION_SLOTS, ENDED_SESSIONS] {
-                let range = get_remaining_range(table, marker.parts[0], self.maintenance.deletion_cursor);
-                for (key, weight) in list_keys(range, key_budget, context)? {
+                let (start, end) =
+                    get_remaining_range(table, marker.parts[0], self.maintenance.deletion_cursor).into_inner();
+                let start = if table == SESSION_EVENTS { start.max(StateKey { table, ..marker }) } else { start };
+                for (key, weight) in list_keys(start..=end, key_budget, context)? {
                     services.batch.delete(key);
                     self.maintenance.deletion_cursor = key;
                     key_budget = key_budget.saturating_sub(weight);

@@ -53,7 +53,7 @@ fn create_event_key(session: VatId, event_index: u64) -> StateKey {
 }
 
 /// An event needs no second write, so a load counts the few that are newer than the saved progress.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Progress {
     pub admitted_sequence: u64,
     pub confirmed_event: u64,
