@@ -21,6 +21,9 @@ const MAX_UNCONFIRMED_BYTES: usize = 256 << 10;
 const EVENT_OVERHEAD_BYTES: usize = 64;
 /// Limits the rate of resends, however often a caller asks for the position or repeats a command.
 const RESEND_TIME_PER_BYTE: Duration = Duration::from_nanos(16);
+/// A resend starts with this many commands, and doubles them each time all have been admitted. A shard that pauses a session
+/// would otherwise have to discard its whole backlog again and again.
+const MIN_RESEND_COUNT: usize = 4096;
 /// A repeat of a larger pending command leaves its resend to the timers.
 const MAX_IMMEDIATE_RESEND_BYTES: usize = 16 << 10;
 
@@ -133,6 +136,8 @@ pub struct SessionState<T> {
     next_resend_time: Timestamp,
     /// When the last resend has had its [`RESEND_TIME_PER_BYTE`]. A recovery does not reset it.
     resend_end_time: Timestamp,
+    /// The number of commands in the last resend, if that has left out later ones. Otherwise 0.
+    partial_resend_count: usize,
     /// Until this time, calls outside the admission window are refused.
     pub(super) advice: SessionAdvice,
     pub(super) timer: Timer,
@@ -171,6 +176,7 @@ impl<T> SessionState<T> {
             resend_delay: context.options.retry_interval,
             next_resend_time: Timestamp::ZERO,
             resend_end_time: Timestamp::ZERO,
+            partial_resend_count: 0,
             advice: SessionAdvice::default(),
             timer: Timer::default(),
         }
@@ -456,6 +462,9 @@ impl<T> SessionState<T> {
         {
             delay = options.reorder_delay;
         }
+        if self.partial_resend_count > 0 && self.sent_sequence < self.last_sequence && self.probe.is_none() {
+            delay = delay.min((self.next_resend_time - now).max(options.reorder_delay));
+        }
         self.timer.limit_deadline(now + delay);
     }
 
@@ -501,17 +510,20 @@ impl<T> SessionState<T> {
 
     /// Returns the size of the commands that it sent.
     fn send_pending_commands(&mut self, admitted_sequence: u64, context: &mut SessionContext<T>) -> usize {
-        let mut size_bytes = 0;
-        self.sent_sequence = self.last_sequence;
+        let is_admitted = admitted_sequence >= self.sent_sequence;
+        let max_count = MIN_RESEND_COUNT.max(if is_admitted { 2 * self.partial_resend_count } else { 0 });
         let (credential, confirmed_event) = (self.credential, self.take_confirmation());
-        let commands = self.pending_commands.range(admitted_sequence.saturating_add(1)..);
         let max_sequence = self.fence_sequence.unwrap_or(u64::MAX);
-        for (&sequence, pending) in commands.take_while(|&(&sequence, _)| sequence <= max_sequence) {
+        let commands = self.pending_commands.range(admitted_sequence.saturating_add(1)..);
+        let (mut commands, mut size_bytes) = (commands.take_while(|&(&sequence, _)| sequence <= max_sequence), 0);
+        for (&sequence, pending) in commands.by_ref().take(max_count) {
             let request =
                 SessionRequest::Submit { credential, sequence, confirmed_event, command: pending.command.clone() };
             context.requests.push_back((credential.session.shard(), request));
             size_bytes += pending.command.get_heap_bytes();
         }
+        (self.sent_sequence, self.partial_resend_count) =
+            commands.next().map_or((self.last_sequence, 0), |(&sequence, _)| (sequence - 1, max_count));
         size_bytes
     }
 
