@@ -92,6 +92,25 @@ fn each_call_runs_once_and_in_order_through_loss_and_failover() {
 }
 
 #[test]
+fn long_backlog_is_resent_in_growing_parts() {
+    const CALL_COUNT: u64 = 30_000;
+    let (mut model, session) = start_model(RoutingOptions::default());
+    (1..=CALL_COUNT).for_each(|number| model.submit_call(session, number));
+    assert_eq!(model.intercept_commands().len(), CALL_COUNT as usize);
+
+    let (mut part_sizes, mut executed_count) = (Vec::new(), 1);
+    while executed_count <= CALL_COUNT as usize {
+        model.run_until(|model| model.sessions[&session].executed.len() > executed_count);
+        model.run_for_ms(15);
+        let previous_count = std::mem::replace(&mut executed_count, model.sessions[&session].executed.len());
+        part_sizes.push(executed_count - previous_count);
+    }
+    assert_eq!(part_sizes, [4_096, 8_192, 16_384, 1_328]);
+    let expected_payloads = Vec::from_iter((0..=CALL_COUNT).map(|number| number.to_le_bytes().to_vec()));
+    assert_eq!(model.sessions[&session].executed, expected_payloads);
+}
+
+#[test]
 fn connects_to_the_leader_in_a_small_cluster() {
     let (mut model, session) = start_model(RoutingOptions::default());
     complete_call(&mut model, session, 1);

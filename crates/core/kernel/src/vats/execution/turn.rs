@@ -67,10 +67,9 @@ impl Dispatcher<'_, '_> {
         let limits =
             if input.is_guaranteed { GUARANTEED_LIMITS } else { TurnLimits { max_heap_bytes, ..SYSTEM_LIMITS } };
         let outcome = self.call_guest(input, input.account, limits, false)?;
-        // Decisions, payouts and approvals follow from other accounts' offers, so a popular agent or issuer does not pay.
-        let starts_work = if is_ledger { !input.is_guaranteed } else { input.is_guaranteed };
-        if starts_work && input.kind == InputKind::Call {
-            self.shared.system_load.record_turn(input.account, outcome.scheduling_fuel.min(SHORT_TURN_FUEL));
+        if is_ledger && input.kind == InputKind::Call {
+            let fuel = outcome.scheduling_fuel.min(SHORT_TURN_FUEL);
+            self.shared.system_load.record_call(input.account, fuel, input.is_guaranteed);
         }
         // The size of guaranteed work can be another party's choice.
         if !input.is_guaranteed {

@@ -18,9 +18,8 @@ const MIN_RECENT_FUEL: u64 = 2_000;
 /// No account is limited unless those within their quotas use this much fuel per second, which is a few hundred turns.
 const MIN_NEIGHBOR_RATE: u64 = 10_000_000;
 
-/// A congested worker multiplies each account's measured rate by up to this factor. Refunds and payouts are not measured,
-/// so a congestion that they cause would otherwise take ever more from the accounts that call.
-const MAX_CONGESTION_FACTOR: f64 = 4.0;
+/// A congested worker multiplies each account's measured rate by up to this factor.
+const MAX_CONGESTION_FACTOR: f64 = 16.0;
 /// What an update does to that factor after congestion, and otherwise.
 const CONGESTED_STEP: f64 = 1.25;
 const RECOVERY_STEP: f64 = 0.99;
@@ -36,10 +35,13 @@ pub struct SystemLoad {
 }
 
 impl SystemLoad {
-    /// Records a call of `account` to a ledger, or the arrival of its offer or cancel at the escrow.
+    /// Records a call of `account` to a ledger. Payouts, refunds and approvals follow from earlier calls, and are guaranteed.
+    /// They count only during congestion, where the accounts that call would otherwise pay for a mass expiry.
     #[inline]
-    pub fn record_turn(&mut self, account: AccountId, fuel: u64) {
-        *self.recent_fuel.entry(account).or_default() += fuel;
+    pub fn record_call(&mut self, account: AccountId, fuel: u64, is_guaranteed: bool) {
+        if !is_guaranteed || self.congestion_factor > 1.0 {
+            *self.recent_fuel.entry(account).or_default() += fuel;
+        }
     }
 
     /// Returns whether `account` is over its share, so that its windows should shrink.
