@@ -23,6 +23,24 @@ Excluding workers with a backlog as targets was rejected on paper: one account t
 Instead, waiting messages count as load, an imbalance must last five rounds, and a worker with a new leadership is left alone for
 ten. Controller tests cover the first two. Their separate gains at scale 1 were not measured.
 
+## Turns are not time
+
+At 407,000 swaps/s on 200 machines, one machine needed twice the median's time for ordinary work and refused most of the calls that
+waited too long. By turns it was average, so nothing moved. Each leader now times its shards' turns and batches on the monotonic
+clock, so a wait for a core counts too.
+
+| Option | Result |
+|---|---|
+| The whole loop's busy time | Not built. Most of it on a grid is relaying and following, which no move changes, and an unpaced loop is busier when it has less to do. |
+| A shard's time, the same on every worker | Not built. With two equal shards on a machine of half the speed, a move is predicted to make its target as busy as its source, and never happens. |
+| That, scaled by the two workers' times per turn | A worker with one expensive contract looks slow, so the shard would be expected to gain from every move. |
+| That, within a factor of two, and a shard remembers its time on each replica that has led it | Chosen. A wrong prediction costs one move. |
+
+The controller alone ran 20 clusters of 50 workers for 300 s. Machines differed by up to 2 times, shards' turns by 1.5 times, one shard's were 4 times
+as long, and all rates of turns were equal within ±30% of noise, so that counting turns would move nothing. The mean load was about 7.6. The busiest worker's
+fell from 9.6 to 15.2 to 9.1 to 11.1, with 0 to 7 moves in a cluster and none of a shard twice. What remains is the size of a shard: with two per worker, a
+move adds half to its target's load, so a worker within 1.8 times the mean is relieved only by a faster follower.
+
 ## Repair and membership under load
 
 Eight nodes ran 4,000 swaps/s at scale 0.04 and 25,000 transfers/s on one mint, before the changes of the previous section.

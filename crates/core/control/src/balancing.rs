@@ -24,7 +24,6 @@ const MIN_IMBALANCE_ROUND_COUNT: u32 = 5;
 const HOT_LOAD_RATIO: f64 = 2.0;
 
 /// What the controller has observed of one shard.
-#[derive(Clone, Copy)]
 pub(crate) struct ShardCondition {
     /// Whether a leader reported recently. Only a leader can carry out a change.
     pub has_leader: bool,
@@ -32,7 +31,15 @@ pub(crate) struct ShardCondition {
     pub is_settled: bool,
     /// Whether the leader has changed recently.
     pub is_cold: bool,
-    pub weight: f64,
+    /// The load that leading the shard puts on each of its replicas' workers.
+    pub weights: Vec<(WorkerId, f64)>,
+}
+
+impl ShardCondition {
+    /// A worker that has become a replica in this round gets the leader's weight.
+    fn get_weight(&self, leader: WorkerId) -> f64 {
+        self.weights.iter().find(|(worker, _)| *worker == leader).unwrap_or(&self.weights[0]).1
+    }
 }
 
 /// One round of changes to the placements of `map`.
@@ -56,7 +63,7 @@ impl<'a> Balancer<'a> {
     ) -> Self {
         let mut loads: BTreeMap<_, _> = occupancy.workers.keys().map(|&worker| (worker, 0.0)).collect();
         for (placement, condition) in map.placements.iter().zip(&conditions).skip(1) {
-            loads.entry(placement.replicas[0]).and_modify(|load| *load += condition.weight);
+            loads.entry(placement.replicas[0]).and_modify(|load| *load += condition.get_weight(placement.replicas[0]));
         }
         let mean_load = loads.values().sum::<f64>() / loads.len().max(1) as f64;
         Self { map, occupancy, conditions, loads, mean_load, spread }
@@ -158,7 +165,7 @@ impl<'a> Balancer<'a> {
         let (source_load, mut candidates) = (self.loads[&source], Vec::new());
         for &shard in &self.occupancy.workers[&source].shards {
             let (replicas, condition) =
-                (&self.map.placements[shard.0 as usize].replicas, self.conditions[shard.0 as usize]);
+                (&self.map.placements[shard.0 as usize].replicas, &self.conditions[shard.0 as usize]);
             if shard == ShardId::CONTROL || replicas[0] != source || !condition.is_settled {
                 continue;
             }
@@ -166,7 +173,7 @@ impl<'a> Balancer<'a> {
                 let Some(&load) = self.loads.get(follower) else { continue };
                 let is_imbalanced =
                     source_load > HIGH_LOAD_RATIO * self.mean_load || load < LOW_LOAD_RATIO * self.mean_load;
-                let target_load = load + condition.weight;
+                let target_load = load + condition.get_weight(*follower);
                 let [source_peer_count, target_peer_count] =
                     [source, *follower].map(|worker| self.spread.count_peers(self.map, shard, worker));
                 let evens_load = is_imbalanced && target_load <= MAX_TARGET_LOAD_RATIO * source_load;
@@ -194,8 +201,8 @@ impl<'a> Balancer<'a> {
         placement.replicas.rotate_left(1);
         placement.version += 1;
         condition.is_settled = false;
-        self.loads.entry(source).and_modify(|load| *load -= condition.weight);
-        self.loads.entry(target).and_modify(|load| *load += condition.weight);
+        self.loads.entry(source).and_modify(|load| *load -= condition.get_weight(source));
+        self.loads.entry(target).and_modify(|load| *load += condition.get_weight(target));
         target
     }
 
@@ -215,7 +222,7 @@ impl<'a> Balancer<'a> {
         tracing::info!(%shard, %source, %target, "moving replica");
         let placement = &mut self.map.placements[shard.0 as usize];
         if placement.replicas[0] == source && shard != ShardId::CONTROL {
-            let weight = self.conditions[shard.0 as usize].weight;
+            let weight = self.conditions[shard.0 as usize].get_weight(placement.replicas[1]);
             self.loads.entry(placement.replicas[1]).and_modify(|load| *load += weight);
         }
         placement.replicas.retain(|&worker| worker != source);

@@ -6,18 +6,15 @@ use std::time::Duration;
 use kenvat_protocol::cluster::{ClusterMap, ClusterSettings, NodeRecord, NodeState};
 use kenvat_protocol::operator::ControlRequest;
 use kenvat_protocol::replica_storage::DiskId;
-use kenvat_protocol::{NodeId, ShardId, Timestamp, VatId, WorkerId};
+use kenvat_protocol::{NodeId, ShardId, Timestamp, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use crate::balancing::{Balancer, ShardCondition};
+use crate::load::{AverageLoad, CostModel, ShardLoad};
 use crate::occupancy::Occupancy;
 use crate::partition_spread::PartitionSpread;
 use crate::{REPLICA_COUNT, membership, placement};
 
-/// The weight of an idle shard, in turns per second, so that leader counts are even when there is no load.
-const BASE_SHARD_WEIGHT: f64 = 500.0;
-/// The share of each new report in a shard's average load.
-const LOAD_SMOOTHING: f64 = 0.15;
 /// A node or leader counts as responsive for this many report intervals after its last report.
 const RESPONSIVE_INTERVAL_COUNT: u32 = 5;
 /// A new leader's caches count as cold for this many report intervals. Its shard's rate says little meanwhile.
@@ -62,11 +59,7 @@ pub struct WorkerReport {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LeaderReport {
     pub shard: ShardId,
-    pub turns_per_s: u64,
-    /// The messages that wait for a turn.
-    pub backlog_count: u64,
-    /// The ledgers that have a partition among the shard's busiest vats.
-    pub partitioned_ledgers: Vec<VatId>,
+    pub load: ShardLoad,
     /// The version of the reporter's placement, if the Raft group's members match it.
     pub reached_version: Option<u64>,
 }
@@ -76,11 +69,8 @@ struct ShardObservation {
     last_report: Option<(WorkerId, Timestamp)>,
     is_placement_reached: bool,
     cold_until: Timestamp,
-    /// The rate of turns that would also clear the backlog in one second. A worker that is too slow for its input runs
-    /// few turns, and must not look underloaded.
-    demand_per_s: u64,
-    average_demand_per_s: f64,
-    partitioned_ledgers: Vec<VatId>,
+    last_load: ShardLoad,
+    average_load: AverageLoad,
 }
 
 /// Edits the cluster map. The caller commits each map from [`Controller::take_changed_map`] before it reveals that
@@ -187,8 +177,7 @@ impl Controller {
             if shard.last_report.replace((worker, now)).is_some_and(|(previous_leader, _)| previous_leader != worker) {
                 shard.cold_until = now + self.options.report_interval * WARM_UP_INTERVAL_COUNT;
             }
-            shard.partitioned_ledgers.clone_from(&led_shard.partitioned_ledgers);
-            shard.demand_per_s = led_shard.turns_per_s.saturating_add(led_shard.backlog_count);
+            shard.last_load.clone_from(&led_shard.load);
             let placement = &mut self.map.placements[led_shard.shard.0 as usize];
             shard.is_placement_reached = led_shard.reached_version == Some(placement.version);
             placement.is_initialized = true;
@@ -216,7 +205,7 @@ impl Controller {
         let occupancy = self.build_occupancy(now);
         let conditions = self.list_shard_conditions(now);
         let spread = PartitionSpread::new(
-            self.shards.iter().map(|shard| &shard.partitioned_ledgers[..]),
+            self.shards.iter().map(|shard| &shard.last_load.partitioned_ledgers[..]),
             occupancy.workers.len(),
         );
         let mut balancer = Balancer::new(&mut self.map, occupancy, conditions, spread);
@@ -347,6 +336,7 @@ impl Controller {
 
     fn list_shard_conditions(&self, now: Timestamp) -> Vec<ShardCondition> {
         let shards = self.shards.iter().zip(&self.map.placements);
+        let costs = CostModel::new(self.shards.iter().map(|shard| &shard.average_load));
         shards
             .map(|(shard, placement)| {
                 let leader = self.get_leader(shard, now);
@@ -354,7 +344,11 @@ impl Controller {
                     has_leader: leader.is_some(),
                     is_settled: shard.is_placement_reached && leader == Some(placement.replicas[0]),
                     is_cold: now < shard.cold_until,
-                    weight: BASE_SHARD_WEIGHT + shard.average_demand_per_s,
+                    weights: placement
+                        .replicas
+                        .iter()
+                        .map(|&id| (id, costs.estimate_weight(&shard.average_load, id)))
+                        .collect(),
                 }
             })
             .collect()
@@ -364,12 +358,14 @@ impl Controller {
         let mut worker_loads: BTreeMap<WorkerId, u64> = BTreeMap::new();
         for shard in &self.shards {
             if let Some(leader) = self.get_leader(shard, now) {
-                *worker_loads.entry(leader).or_default() += shard.demand_per_s;
+                *worker_loads.entry(leader).or_default() += shard.last_load.get_demand_per_s();
             }
         }
         if worker_loads.values().any(|&load| load >= self.options.busy_turns_per_s) {
-            for shard in self.shards.iter_mut().filter(|shard| shard.cold_until <= now) {
-                shard.average_demand_per_s += LOAD_SMOOTHING * (shard.demand_per_s as f64 - shard.average_demand_per_s);
+            for (shard, placement) in self.shards.iter_mut().zip(&self.map.placements) {
+                if let Some((leader, _)) = shard.last_report.filter(|_| shard.cold_until <= now) {
+                    shard.average_load.add_sample(&shard.last_load, leader, &placement.replicas);
+                }
             }
         }
     }

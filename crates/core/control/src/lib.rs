@@ -5,12 +5,14 @@
 
 mod balancing;
 mod controller;
+mod load;
 mod membership;
 mod occupancy;
 mod partition_spread;
 mod placement;
 
 pub use controller::{ControlOptions, Controller, LeaderReport, WorkerReport};
+pub use load::ShardLoad;
 pub use membership::create_founding_map;
 
 /// The number of replicas of every shard.

@@ -1,7 +1,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kenvat_control::{ControlOptions, Controller, LeaderReport, WorkerReport, create_founding_map};
+use kenvat_control::{ControlOptions, Controller, LeaderReport, ShardLoad, WorkerReport, create_founding_map};
 use kenvat_protocol::cluster::{AdminToken, ClusterMap, ClusterSettings, NodeDescriptor, NodeState};
 use kenvat_protocol::operator::ControlRequest;
 use kenvat_protocol::{NodeId, ShardId, Timestamp, TokenHash, VatId, WorkerId};
@@ -17,6 +17,9 @@ struct TestCluster {
     silent_nodes: BTreeSet<NodeId>,
     loads: BTreeMap<ShardId, u64>,
     backlog_counts: BTreeMap<ShardId, u64>,
+    /// How many times longer than usual the turns of a shard, and those on a node, take.
+    shard_costs: BTreeMap<ShardId, f64>,
+    node_costs: BTreeMap<NodeId, f64>,
     /// The shards of one partitioned ledger.
     partition_shards: BTreeSet<ShardId>,
 }
@@ -37,8 +40,18 @@ impl TestCluster {
         let map = create_founding_map(describe_node(0, 0, worker_count), TokenHash::default());
         let now = Timestamp::ZERO;
         let controller = Controller::new(map.clone(), settings, ControlOptions::default(), now);
-        let (silent_nodes, loads, backlog_counts, partition_shards) = Default::default();
-        let mut cluster = Self { controller, map, now, silent_nodes, loads, backlog_counts, partition_shards };
+        let (silent_nodes, loads, backlog_counts, shard_costs, node_costs, partition_shards) = Default::default();
+        let mut cluster = Self {
+            controller,
+            map,
+            now,
+            silent_nodes,
+            loads,
+            backlog_counts,
+            shard_costs,
+            node_costs,
+            partition_shards,
+        };
         for index in 1..node_count {
             let descriptor = describe_node(index, index / nodes_per_machine, worker_count);
             cluster.send_request(ControlRequest::Join(descriptor)).unwrap();
@@ -77,11 +90,17 @@ impl TestCluster {
                 let running: Vec<_> = placement.replicas.iter().filter(|id| reports.contains_key(id)).collect();
                 if running.len() >= 2 {
                     let turns_per_s = self.loads.get(&shard).copied().unwrap_or(0);
-                    let report = LeaderReport {
-                        shard,
+                    let cost = self.shard_costs.get(&shard).unwrap_or(&1.0)
+                        * self.node_costs.get(&running[0].node()).unwrap_or(&1.0);
+                    let load = ShardLoad {
                         turns_per_s,
+                        busy_us_per_s: (turns_per_s as f64 * 8.0 * cost) as u64,
                         backlog_count: self.backlog_counts.get(&shard).copied().unwrap_or(0),
                         partitioned_ledgers: Vec::from_iter(self.partition_shards.contains(&shard).then_some(VatId(5))),
+                    };
+                    let report = LeaderReport {
+                        shard,
+                        load,
                         reached_version: (running.len() == 3).then_some(placement.version),
                     };
                     reports.get_mut(running[0]).unwrap().push(report);
@@ -365,6 +384,45 @@ fn worker_that_is_too_slow_for_its_input_gets_no_further_leadership() {
         cluster.backlog_counts.insert(shard, 5_000);
     }
     cluster.assert_stable();
+}
+
+#[test]
+fn relieves_a_slow_machine_and_the_worker_of_a_shard_with_long_turns() {
+    let mut cluster = create_busy_cluster();
+    cluster.node_costs.insert(NodeId(3), 2.0);
+    cluster.shard_costs.insert(ShardId(8), 5.0);
+    cluster.run_seconds(120);
+    assert_eq!([3, 8].map(|node| cluster.count_led_shards(NodeId(node))), [3, 2]);
+    assert_eq!(cluster.map.placements[8].replicas[0].node(), NodeId(8));
+    cluster.assert_stable();
+}
+
+#[test]
+fn uneven_machines_and_turns_end_balanced_without_repeated_moves() {
+    for seed in 0..20 {
+        let (mut random, mut cluster) = (ChaCha8Rng::seed_from_u64(seed), TestCluster::new(50, 1, 1));
+        cluster.node_costs = (1..=50).map(|node| (NodeId(node), random.random_range(1.0..2.0))).collect();
+        cluster.shard_costs = (1..=200).map(|shard| (ShardId(shard), random.random_range(1.0..1.5))).collect();
+        cluster.shard_costs.insert(ShardId(1), 4.0);
+        let get_max_cost = |cluster: &TestCluster| {
+            let mut costs = BTreeMap::<NodeId, f64>::new();
+            for (shard, cost) in &cluster.shard_costs {
+                let node = cluster.map.placements[shard.0 as usize].replicas[0].node();
+                *costs.entry(node).or_default() += cost * cluster.node_costs[&node];
+            }
+            costs.into_values().fold(0.0, f64::max)
+        };
+        let initial_cost = get_max_cost(&cluster);
+        for _ in 0..300 {
+            cluster.loads = (1..=200).map(|shard| (ShardId(shard), random.random_range(3_500..6_500))).collect();
+            cluster.run_seconds(1);
+        }
+        let max_move_count = cluster.map.placements.iter().map(|placement| placement.version).max();
+        assert!(max_move_count <= Some(1), "seed {seed}: a shard moved {max_move_count:?} times");
+        // The mean is about 7.6, and the initial maximum is up to twice that.
+        let cost = get_max_cost(&cluster);
+        assert!(cost <= initial_cost.min(11.5), "seed {seed}: cost {cost}, initial_cost {initial_cost}");
+    }
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use kenvat_control::ControlOptions;
 use kenvat_kernel::KernelOptions;
+use kenvat_protocol::Timestamp;
 use kenvat_replication::ReplicationOptions;
 use kenvat_storage::StorageOptions;
 use serde::Deserialize;
@@ -13,6 +14,9 @@ pub struct WorkerOptions {
     /// The number of batches that a shard may have in flight. Further turns join the next batch.
     pub max_uncommitted_batches: std::num::NonZeroUsize,
     pub routing: RoutingOptions,
+    /// Reads the monotonic clock, to time each shard's turns. Without it, all turns count as equally long.
+    #[serde(skip)]
+    pub read_time: Option<fn() -> Timestamp>,
     #[serde(skip)]
     pub control: ControlOptions,
     #[serde(skip)]
@@ -28,6 +32,7 @@ impl Default for WorkerOptions {
         Self {
             max_uncommitted_batches: const { std::num::NonZeroUsize::new(2).unwrap() },
             routing: RoutingOptions::default(),
+            read_time: None,
             control: ControlOptions::default(),
             kernel: KernelOptions::default(),
             replication: ReplicationOptions::default(),

@@ -10,7 +10,7 @@ use kenvat_node::WorkerOptions;
 use serde::Deserialize;
 
 use crate::Address;
-use crate::process::{count_cores, read_memory_limit, read_thread_cpu_time};
+use crate::process::{count_cores, read_memory_limit, read_monotonic_time, read_thread_cpu_time};
 
 /// Divided among the workers. The memory that a node gains under a burst of writes follows the size of its memtables.
 /// See `journal/recovery-latency.md`.
@@ -152,6 +152,7 @@ impl NodeConfig {
 
     pub(crate) fn build_worker_options(&self, worker_count: u8) -> Result<WorkerOptions> {
         let mut options = self.worker.clone();
+        options.read_time = Some(read_monotonic_time);
         options.kernel.vats.read_cpu_time = Some(read_thread_cpu_time);
         options.kernel.vats.memory_budget_bytes = match self.vat_memory_mib {
             Some(vat_memory_mib) => (vat_memory_mib.get() as usize) << 20,

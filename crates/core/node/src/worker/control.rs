@@ -90,20 +90,16 @@ impl Worker {
         let leads_control_group = self.control_leader.is_some() && self.router.map().is_formed();
         let control_group = leads_control_group.then_some((ShardId::CONTROL, Default::default()));
         let restoring_shards = self.restoring_shards.keys().map(|&shard| (shard, Default::default()));
-        let led_shards = loads.chain(control_group).chain(restoring_shards).map(
-            |(shard, (turns_per_s, backlog_count, partitioned_ledgers))| LeaderReport {
-                shard,
-                turns_per_s,
-                backlog_count,
-                partitioned_ledgers,
-                reached_version: self
-                    .router
-                    .map()
-                    .get_placement(shard)
-                    .filter(|_| self.replicator.is_placement_reached(shard))
-                    .map(|placement| placement.version),
-            },
-        );
+        let led_shards = loads.chain(control_group).chain(restoring_shards).map(|(shard, load)| LeaderReport {
+            shard,
+            load,
+            reached_version: self
+                .router
+                .map()
+                .get_placement(shard)
+                .filter(|_| self.replicator.is_placement_reached(shard))
+                .map(|placement| placement.version),
+        });
         let report = WorkerReport {
             incarnation: self.replicator.epoch().0,
             disk: self.storage.get_disk_id(),

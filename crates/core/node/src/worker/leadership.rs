@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use kenvat_control::ShardLoad;
 use kenvat_kernel::{Context, Output, Shard};
 use kenvat_protocol::client::{ClientAddress, ClientResponse};
 use kenvat_protocol::session::SessionResponse;
@@ -20,6 +21,8 @@ use crate::routing::PeerRouter;
 pub(super) struct LedShard {
     pub kernel: Box<Shard>,
     reported_turn_count: u64,
+    /// The time that turns and batches have taken since the last report.
+    busy_time: Duration,
     /// The rate in the last report.
     turns_per_s: u64,
     /// When the followers are next sent the working set. `None` while the shard is idle.
@@ -29,15 +32,19 @@ pub(super) struct LedShard {
 }
 
 impl LedShard {
-    /// Returns the rate of turns in the `elapsed` time since the last call, the number of messages that wait for a turn,
-    /// and the ledgers that have a partition among the busiest vats.
-    pub fn sample_load(&mut self, elapsed: Duration) -> (u64, u64, Vec<VatId>) {
+    /// Returns the load in the `elapsed` time since the last call.
+    pub fn sample_load(&mut self, elapsed: Duration) -> ShardLoad {
         let ShardStatus { metrics, hottest_vats, .. } = self.kernel.get_status();
         let turn_count = metrics.get_value(Metric::TurnsTotal)
             - std::mem::replace(&mut self.reported_turn_count, metrics.get_value(Metric::TurnsTotal));
         self.turns_per_s = (turn_count as f64 / elapsed.as_secs_f64()) as u64;
         let partitions = hottest_vats.iter().map(|activity| activity.vat).filter(|vat| vat.is_partition());
-        (self.turns_per_s, metrics.get_value(Metric::RunnableMessages), partitions.map(VatId::get_ledger_vat).collect())
+        ShardLoad {
+            turns_per_s: self.turns_per_s,
+            busy_us_per_s: (std::mem::take(&mut self.busy_time).as_micros() as f64 / elapsed.as_secs_f64()) as u64,
+            backlog_count: metrics.get_value(Metric::RunnableMessages),
+            partitioned_ledgers: partitions.map(VatId::get_ledger_vat).collect(),
+        }
     }
 }
 
@@ -129,7 +136,8 @@ impl Worker {
 
     /// Gives each kernel one slice of turns, and proposes what it changed.
     pub(super) fn run_shards(&mut self) {
-        let mut previous_shard = ShardId::CONTROL;
+        let read_time = self.options.read_time.unwrap_or(|| Timestamp::ZERO);
+        let (mut previous_shard, mut start) = (ShardId::CONTROL, read_time());
         while let Some((&shard, _)) = self.led_shards.range(ShardId(previous_shard.0 + 1)..).next() {
             previous_shard = shard;
             let can_propose = self.replicator.get_uncommitted(shard).0 < self.options.max_uncommitted_batches.get();
@@ -149,7 +157,10 @@ impl Worker {
                     None => Ok(()),
                 }
             });
-            if let Some(((batch, data), led_shard)) = proposal.zip(self.led_shards.get_mut(&shard)) {
+            let Some(led_shard) = self.led_shards.get_mut(&shard) else { continue };
+            let end = read_time();
+            led_shard.busy_time += end - std::mem::replace(&mut start, end);
+            if let Some((batch, data)) = proposal {
                 led_shard.proposal_times.push_back((batch, self.clock.now));
                 self.replicator.propose(shard, batch, data);
             }
@@ -245,6 +256,7 @@ impl Worker {
             LedShard {
                 kernel: Box::new(kernel),
                 reported_turn_count: 0,
+                busy_time: Duration::ZERO,
                 turns_per_s: 0,
                 working_set_deadline: None,
                 proposal_times: VecDeque::new(),
