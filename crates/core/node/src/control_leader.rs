@@ -8,6 +8,7 @@ use kenvat_protocol::cluster::ClusterMap;
 use kenvat_protocol::{BatchId, NodeId, Timestamp, WorkerId};
 
 use crate::frame::ControlMessage;
+use crate::rounds::RoundPlanner;
 
 /// Every worker fetches every version of the map, so changes are combined.
 const MIN_PROPOSAL_INTERVAL: Duration = Duration::from_millis(100);
@@ -38,6 +39,7 @@ pub(crate) struct ControlProposal {
 
 pub(crate) struct ControlLeader {
     controller: Controller,
+    pub round_planner: RoundPlanner,
     answers: Vec<ControlAnswer>,
     uncommitted: Option<ControlProposal>,
     last_batch: BatchId,
@@ -46,13 +48,21 @@ pub(crate) struct ControlLeader {
 
 impl ControlLeader {
     pub fn new(controller: Controller) -> Self {
-        let next_proposal_at = Timestamp::ZERO;
-        Self { controller, answers: Vec::new(), uncommitted: None, last_batch: BatchId(0), next_proposal_at }
+        let (round_planner, next_proposal_at) = (RoundPlanner::default(), Timestamp::ZERO);
+        Self {
+            controller,
+            round_planner,
+            answers: Vec::new(),
+            uncommitted: None,
+            last_batch: BatchId(0),
+            next_proposal_at,
+        }
     }
 
     pub fn handle_message(&mut self, origin: WorkerId, message: ControlMessage, now: Timestamp) {
         match message {
             ControlMessage::Report(report) => self.controller.handle_report(origin, &report, now),
+            ControlMessage::Delays(delays) => self.round_planner.record_delays(origin, delays),
             ControlMessage::Request { token_generation, ref request, .. }
                 if self.answers.len() >= MAX_PENDING_ANSWER_COUNT
                     || token_generation < self.controller.admin_token_generation()

@@ -16,6 +16,7 @@ use kenvat_protocol::{ConnectionId, ShardId, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster_clock::{ClockRequest, ClockResponse};
+use crate::rounds::{RoundDelays, RoundStamp};
 
 const REPLICATION: u8 = 0;
 const LINK: u8 = 1;
@@ -24,7 +25,7 @@ const SESSION: u8 = 3;
 const CONTROL: u8 = 4;
 const WORKER: u8 = 5;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct FrameHeader {
     /// The sender's map version. A receiver with an older map asks for the new one.
     pub map_version: u64,
@@ -32,18 +33,22 @@ pub(crate) struct FrameHeader {
     pub expects_answer: bool,
     /// Whether the sender has received a frame that expected an answer. Only that proves both directions.
     pub is_answer: bool,
+    pub round: RoundStamp,
 }
 
 impl FrameHeader {
-    pub const BYTES: usize = 8;
+    pub const BYTES: usize = 32;
 
-    pub fn to_bytes(self) -> [u8; Self::BYTES] {
-        (self.map_version << 2 | u64::from(self.is_answer) << 1 | u64::from(self.expects_answer)).to_le_bytes()
+    /// Overwrites the start of `frame`.
+    pub fn write(self, frame: &mut [u8]) {
+        let word = self.map_version << 2 | u64::from(self.is_answer) << 1 | u64::from(self.expects_answer);
+        postcard::to_slice(&(word.to_le_bytes(), self.round), &mut frame[..Self::BYTES])
+            .expect("a header has a fixed size");
     }
 
     pub fn read(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
-        let word = u64::from_le_bytes(reader.read_value()?);
-        Ok(Self { map_version: word >> 2, is_answer: word & 2 != 0, expects_answer: word & 1 != 0 })
+        let (word, round) = (u64::from_le_bytes(reader.read_value()?), reader.read_value()?);
+        Ok(Self { map_version: word >> 2, is_answer: word & 2 != 0, expects_answer: word & 1 != 0, round })
     }
 }
 
@@ -130,6 +135,7 @@ pub(crate) enum ControlMessage {
         request_id: u64,
         shard: ShardId,
     },
+    Delays(RoundDelays),
 }
 
 /// What the body of a routed record is.

@@ -11,6 +11,7 @@ mod elections;
 mod frame;
 mod options;
 mod recurrence;
+mod rounds;
 mod routing;
 mod worker;
 
@@ -19,6 +20,7 @@ pub use kenvat_control::{ControlOptions, create_founding_map};
 pub use kenvat_kernel::{JobLane, JobQueues};
 pub use options::{RoutingOptions, WorkerOptions};
 pub use recurrence::Recurrence;
+pub use rounds::Round;
 pub use worker::{Worker, WorkerConfig, WorkerError};
 
 use kenvat_protocol::{ConnectionId, WorkerId};

@@ -48,7 +48,7 @@ pub struct RoutingOptions {
     pub max_direct_workers: usize,
     /// The rate at which a worker sends frames for routed traffic alone. Above it, records wait and frames grow.
     pub max_frames_per_s: std::num::NonZeroU32,
-    /// Replaces `max_frames_per_s` on a grid, where every link is always busy. See `journal/grid-routing.md`.
+    /// Replaces `max_frames_per_s` on a grid. The rate falls to a quarter of this as delays grow. See `journal/rounds.md`.
     pub max_grid_frames_per_s: std::num::NonZeroU32,
 }
 
@@ -57,7 +57,7 @@ impl Default for RoutingOptions {
         Self {
             max_direct_workers: 40,
             max_frames_per_s: const { std::num::NonZeroU32::new(6_000).unwrap() },
-            max_grid_frames_per_s: const { std::num::NonZeroU32::new(2_200).unwrap() },
+            max_grid_frames_per_s: const { std::num::NonZeroU32::new(4_400).unwrap() },
         }
     }
 }

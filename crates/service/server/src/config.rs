@@ -58,7 +58,8 @@ pub struct NodeConfig {
     pub cores: Option<NonZeroUsize>,
     /// The shortest average iteration of a loaded worker. Zero turns pacing off.
     pub loop_period_us: u16,
-    /// Replaces `loop_period_us` on a grid, where a worker has many more links to serve.
+    /// Replaces `loop_period_us` on a grid, for a worker whose frames do not wait for bursts yet. A period of 1,000 µs saves a
+    /// sixth of that worker's CPU time, but adds a quarter to its latency. Set it where nodes share cores. See `journal/rounds.md`.
     pub grid_loop_period_us: u16,
     /// Per worker. Beyond it, the least recently used vats are evicted to disk. `None` divides half of the node's
     /// memory among its workers, and leaves the rest to storage, buffers and the page cache.
@@ -110,7 +111,7 @@ impl Default for NodeConfig {
             workers: None,
             cores: None,
             loop_period_us: 600,
-            grid_loop_period_us: 1000,
+            grid_loop_period_us: 0,
             vat_memory_mib: None,
             link_timeout_ms: const { NonZeroU32::new(3000).unwrap() },
             max_client_connections: const { NonZeroUsize::new(10_000).unwrap() },

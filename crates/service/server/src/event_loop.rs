@@ -14,7 +14,7 @@ use kenvat_sandbox::Engine;
 
 use self::rounds::Rounds;
 use crate::Faults;
-use crate::mailbox::Input;
+use crate::mailbox::{Input, Wakeup};
 use crate::network::{Network, NetworkEvent};
 use crate::pacer::LoopPacer;
 use crate::process::{collect_process_metrics, read_clock, read_monotonic_time};
@@ -56,9 +56,13 @@ impl EventLoop {
         let mut reported_busy_time = Duration::ZERO;
         let mut has_stopped = false;
         let mut rounds = Rounds::default();
+        let mut client_read_time = Timestamp::MAX;
         loop {
             let clock = read_clock(self.faults.as_deref());
-            // A grid's commits and hops do not fit into a round.
+            if client_read_time <= clock.now {
+                self.network.collect_client_events()?;
+            }
+            // On a grid only the frames follow the rounds, so that a late one need not wait for the next turns.
             let may_use_rounds = self.pacer.is_enabled() && !self.worker.uses_grid();
             rounds.record_load(if may_use_rounds { self.worker.turns_per_s() } else { 0 });
             self.read_inputs(&mut inputs, clock)?;
@@ -83,12 +87,12 @@ impl EventLoop {
             statistics.iteration_count += 1;
             statistics.busy_time += now - clock.now;
             self.worker.record_iteration(now - clock.now, now);
-            if rounds.is_active() {
-                self.wait_in_round(&rounds, estimate_unix_time_us(clock, now))?;
+            client_read_time = if rounds.is_active() {
+                self.wait_in_round(&rounds, now)?
             } else {
                 self.select_pacer().record_iteration(clock.now);
-                self.wait_for_work(now, self.get_next_deadline().min(next_report))?;
-            }
+                self.wait_for_work(now, self.get_next_deadline().min(next_report))?
+            };
         }
     }
 
@@ -112,9 +116,8 @@ impl EventLoop {
     fn run_iteration(&mut self, clock: Clock) -> Result<()> {
         // The sync of the received entries overlaps the turns, and is usually complete by the next iteration.
         self.submit_disk_jobs()?;
-        if self.worker.release_output_early(clock) {
-            self.send_frames();
-        }
+        self.worker.release_output_early(clock);
+        self.send_frames();
         self.worker.advance(clock);
         // The local sync starts first, so that it overlaps the sends.
         self.submit_disk_jobs()?;
@@ -123,8 +126,11 @@ impl EventLoop {
     }
 
     fn run_round_step(&mut self, rounds: &mut Rounds, clock: Clock) -> Result<()> {
-        let is_turn_due = rounds.poll_turns(clock.unix_time_us);
-        if rounds.is_sync_due(clock.unix_time_us) {
+        let is_turn_due = rounds.get_turn_time() <= clock.now;
+        if is_turn_due {
+            rounds.begin_turns(self.worker.get_round(clock.now));
+        }
+        if rounds.get_time_until_sync(clock.now).is_zero() {
             self.submit_disk_jobs()?;
         }
         self.worker.release_output_early(clock);
@@ -132,20 +138,22 @@ impl EventLoop {
         if is_turn_due {
             self.worker.advance(clock);
             self.send_frames();
-            rounds.record_turns(self.get_next_deadline() == Timestamp::ZERO);
+            rounds.end_turns(self.get_next_deadline() == Timestamp::ZERO);
         }
-        if rounds.is_sync_due(estimate_unix_time_us(clock, read_monotonic_time())) {
+        if rounds.get_time_until_sync(read_monotonic_time()).is_zero() {
             self.submit_disk_jobs()?;
         }
         Ok(())
     }
 
-    fn wait_in_round(&mut self, rounds: &Rounds, unix_time_us: u64) -> Result<()> {
-        let sleep_duration = rounds.get_sleep_duration(unix_time_us);
+    /// Returns when to read the clients' sockets, which the wait has left out.
+    fn wait_in_round(&mut self, rounds: &Rounds, now: Timestamp) -> Result<Timestamp> {
+        let sleep_duration = rounds.get_time_until_sync(now);
         thread::sleep(sleep_duration);
         let may_wait = sleep_duration.is_zero() && self.network.next_deadline() != Timestamp::ZERO;
-        let timeout = if may_wait { rounds.get_time_until_turns(unix_time_us) } else { Duration::ZERO };
-        Ok(self.network.wait_for_events_precisely(timeout)?)
+        let timeout = if may_wait { rounds.get_turn_time() - now } else { Duration::ZERO };
+        self.network.wait_for_events(timeout, Wakeup::ForCommits)?;
+        Ok(rounds.get_turn_time())
     }
 
     fn get_next_deadline(&self) -> Timestamp {
@@ -188,12 +196,19 @@ impl EventLoop {
         if self.worker.uses_grid() { &mut self.grid_pacer } else { &mut self.pacer }
     }
 
-    fn wait_for_work(&mut self, now: Timestamp, deadline: Timestamp) -> Result<()> {
-        // A plain sleep, unlike `epoll`, is not interrupted by packets or completions, so their senders wake nobody.
+    /// Returns when to read the clients' sockets, if the wait has left them out.
+    fn wait_for_work(&mut self, now: Timestamp, deadline: Timestamp) -> Result<Timestamp> {
         let has_leftover_work = deadline == Timestamp::ZERO;
+        if let Some(burst_time) = self.worker.get_next_burst().filter(|_| !has_leftover_work) {
+            // Timers need no wake-ups of their own, because peers' frames cause several iterations until then.
+            self.network.wait_for_events(burst_time - now, Wakeup::ForPeers)?;
+            return Ok(burst_time);
+        }
+        // A plain sleep, unlike `epoll`, is not interrupted by packets or completions, so their senders wake nobody.
         let delay = if has_leftover_work { Duration::ZERO } else { self.select_pacer().get_delay(now) };
         thread::sleep(delay);
-        Ok(self.network.wait_for_events(deadline - (now + delay))?)
+        self.network.wait_for_events(deadline - (now + delay), Wakeup::Always)?;
+        Ok(Timestamp::MAX)
     }
 
     fn publish_metrics(&mut self, statistics: &LoopStatistics) {
@@ -207,8 +222,4 @@ impl EventLoop {
         metrics.add(Metric::LoopBusyMicrosecondsTotal, statistics.busy_time.as_micros() as u64);
         self.worker.set_process_metrics(metrics);
     }
-}
-
-fn estimate_unix_time_us(earlier_clock: Clock, now: Timestamp) -> u64 {
-    earlier_clock.unix_time_us + (now - earlier_clock.now).as_micros() as u64
 }

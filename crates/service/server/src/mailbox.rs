@@ -35,11 +35,28 @@ impl From<NetworkInput> for Input {
     }
 }
 
+/// What ends a worker's wait. A wake-up costs as much as several turns, so input that can only wait causes none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Wakeup {
+    Always,
+    /// Anything but clients' sockets.
+    ForPeers,
+    /// Nor frames from the workers of this process, which hold no replica of the same shard.
+    ForCommits,
+}
+
+impl Wakeup {
+    fn is_caused_by(self, input: &Input) -> bool {
+        self != Self::ForCommits || !matches!(input, Input::LocalFrame { .. })
+    }
+}
+
 #[derive(Default)]
 struct Queue {
     inputs: Vec<Input>,
     local_frame_bytes: usize,
-    is_receiver_blocked: bool,
+    /// `None` while the worker is not blocked.
+    wakeup: Option<Wakeup>,
 }
 
 /// A sender makes a system call only if the worker is blocked in `epoll`, which a loaded worker rarely is.
@@ -68,27 +85,53 @@ impl Mailbox {
         has_capacity
     }
 
-    /// Returns whether the worker may block. If so, the next input wakes it.
-    pub fn prepare_to_block(&self) -> bool {
+    /// Returns whether the worker may block. If so, the next input that `wakeup` includes wakes it.
+    pub fn prepare_to_block(&self, wakeup: Wakeup) -> bool {
         let mut queue = self.queue.lock();
-        queue.is_receiver_blocked = queue.inputs.is_empty();
-        queue.is_receiver_blocked
+        queue.wakeup = (!queue.inputs.iter().any(|input| wakeup.is_caused_by(input))).then_some(wakeup);
+        queue.wakeup.is_some()
     }
 
     /// Moves all inputs into `inputs`, which must be empty.
     pub fn take_inputs(&self, inputs: &mut Vec<Input>) {
         let mut queue = self.queue.lock();
-        queue.is_receiver_blocked = false;
+        queue.wakeup = None;
         queue.local_frame_bytes = 0;
         mem::swap(&mut queue.inputs, inputs);
     }
 
     fn push_input(&self, mut queue: MutexGuard<Queue>, input: Input) {
+        let wakeup = queue.wakeup.take_if(|wakeup| wakeup.is_caused_by(&input));
         queue.inputs.push(input);
-        let is_receiver_blocked = mem::take(&mut queue.is_receiver_blocked);
         drop(queue);
-        if is_receiver_blocked {
+        if wakeup.is_some() {
             self.waker.wake().expect("writing to an open eventfd succeeds");
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use mio::Events;
+
+    use super::*;
+
+    #[test]
+    fn local_frame_wakes_a_worker_unless_it_waits_for_a_commit() {
+        for (wakeup, is_expected) in [(Wakeup::Always, true), (Wakeup::ForPeers, true), (Wakeup::ForCommits, false)] {
+            let (mut poll, mut events) = (Poll::new().unwrap(), Events::with_capacity(1));
+            let mailbox = Mailbox::new(&poll).unwrap();
+            let mut poll_wakeup = || poll.poll(&mut events, Some(Duration::ZERO)).map(|()| !events.is_empty()).unwrap();
+            assert!(mailbox.prepare_to_block(wakeup));
+            mailbox.send_local_frame(WorkerId(1), Bytes::new());
+            assert_eq!((poll_wakeup(), !mailbox.prepare_to_block(wakeup)), (is_expected, is_expected), "{wakeup:?}");
+            mailbox.send(Input::JobCompletion);
+            assert_eq!(poll_wakeup(), !is_expected, "{wakeup:?}");
+            let mut inputs = Vec::new();
+            mailbox.take_inputs(&mut inputs);
+            assert_eq!(inputs.len(), 2);
         }
     }
 }

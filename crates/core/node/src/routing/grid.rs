@@ -51,6 +51,10 @@ impl Grid {
         !self.column.is_empty()
     }
 
+    pub fn column(&self) -> &[WorkerId] {
+        &self.column
+    }
+
     pub fn neighbors(&self) -> impl Iterator<Item = WorkerId> + Clone {
         self.row.iter().chain(&self.column).copied()
     }

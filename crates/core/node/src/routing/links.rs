@@ -9,6 +9,7 @@ use kenvat_protocol::status::{Metric, Metrics};
 use kenvat_protocol::{HashMap, NodeId, Timestamp, WorkerId};
 use kenvat_replication::{Transport, Urgency};
 
+use super::frame_pacer::{Direction, FramePacer};
 use crate::frame::{self, FrameHeader, LinkMessage, RoutedRecord};
 use crate::{FrameSink, RoutingOptions};
 
@@ -22,9 +23,6 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// A link that has failed for this long is down. Overload makes links fail briefly, and detours would add to it.
 const DOWN_TIMEOUT: Duration = Duration::from_millis(750);
-/// The frame budget that may accumulate, so that a lightly loaded worker never delays a record, and one with
-/// long iterations still reaches the frame rate.
-const BURST_DURATION: Duration = Duration::from_millis(20);
 /// A frame takes no further records above this size. Senders retransmit what is dropped.
 const FULL_FRAME_BYTES: usize = 24 << 20;
 const RETAINED_BUFFER_BYTES: usize = 1 << 20;
@@ -33,6 +31,7 @@ const RETAINED_BUFFER_BYTES: usize = 1 << 20;
 struct PeerLink {
     /// Empty, or space for the header and then records.
     frame: Vec<u8>,
+    direction: Direction,
     /// Whether the frame is exempt from pacing.
     is_urgent: bool,
     expects_answer: bool,
@@ -52,11 +51,7 @@ pub(crate) struct Links {
     pending_peers: Vec<WorkerId>,
     /// The peers that failed, went down or recovered since the last `take_changed_peers`.
     changed_peers: Vec<WorkerId>,
-    options: RoutingOptions,
-    /// On a grid every link is always busy, and frames cost more than waiting does.
-    pub is_on_grid: bool,
-    /// When paced frames may be sent again.
-    next_flush_at: Timestamp,
+    pub pacer: FramePacer,
     next_check_at: Timestamp,
     sent_frame_count: u64,
     sent_bytes: u64,
@@ -71,15 +66,20 @@ impl Links {
             links: HashMap::default(),
             pending_peers: Vec::new(),
             changed_peers: Vec::new(),
-            options: options.clone(),
-            is_on_grid: false,
-            next_flush_at: Timestamp::ZERO,
+            pacer: FramePacer::new(options.clone()),
             next_check_at: Timestamp::MAX,
             sent_frame_count: 0,
             sent_bytes: 0,
             dropped_record_count: 0,
             failure_count: 0,
         }
+    }
+
+    /// `width` is `None` without a grid.
+    pub fn set_grid(&mut self, width: Option<usize>, column: &[WorkerId]) {
+        self.pacer.set_grid_width(width);
+        self.links.values_mut().for_each(|link| link.direction = Direction::Row);
+        column.iter().for_each(|&peer| self.links.entry(peer).or_default().direction = Direction::Column);
     }
 
     pub fn is_failed(&self, peer: WorkerId) -> bool {
@@ -113,6 +113,7 @@ impl Links {
     }
 
     pub fn handle_frame(&mut self, peer: WorkerId, header: FrameHeader, now: Timestamp) {
+        self.pacer.round_clock.handle_stamp(header.round, header.expects_answer && peer.node() != self.own_node, now);
         let link = self.links.entry(peer).or_default();
         if header.expects_answer {
             link.answer_owed_since.get_or_insert(now);
@@ -153,7 +154,7 @@ impl Links {
         if now < self.next_check_at {
             return;
         }
-        let extra_delay = (self.get_frame_interval() * FRAMES_PER_ANSWER_DELAY).saturating_sub(ANSWER_DELAY);
+        let extra_delay = (self.pacer.get_frame_interval() * FRAMES_PER_ANSWER_DELAY).saturating_sub(ANSWER_DELAY);
         let mut next_deadline = Timestamp::MAX;
         let mut is_due = |since: Option<Timestamp>, delay: Duration| {
             let deadline = since.map_or(Timestamp::MAX, |since| since + delay);
@@ -185,31 +186,31 @@ impl Links {
     }
 
     pub fn next_deadline(&self) -> Timestamp {
-        if self.pending_peers.is_empty() { self.next_check_at } else { self.next_check_at.min(self.next_flush_at) }
+        if self.pending_peers.is_empty() {
+            self.next_check_at
+        } else {
+            self.next_check_at.min(self.pacer.next_deadline())
+        }
     }
 
-    /// Sends the urgent frames, and of the others the oldest that the frame budget permits. A burst to all peers
-    /// would queue in the network, and delay the urgent frames behind it.
+    /// Sends the urgent frames, and of the others those that the pacer admits.
     pub fn drain_frames(&mut self, map_version: u64, now: Timestamp, sink: &mut dyn FrameSink) {
-        let earliest = Timestamp(now.0.saturating_sub(BURST_DURATION.as_micros() as u64));
-        self.next_flush_at = self.next_flush_at.max(earliest);
-        let frame_interval = self.get_frame_interval();
+        let round = self.pacer.round_clock.create_stamp(now);
+        self.pacer.begin_flush(now);
         self.pending_peers.retain(|peer| {
             let link = self.links.get_mut(peer).expect("a pending peer has a link");
-            if !std::mem::take(&mut link.is_urgent) && peer.node() != self.own_node {
-                if now < self.next_flush_at {
-                    return true;
-                }
-                self.next_flush_at = self.next_flush_at + frame_interval;
+            let is_paced = !std::mem::take(&mut link.is_urgent) && peer.node() != self.own_node;
+            if is_paced && !self.pacer.admit_frame(link.direction, now) {
+                return true;
             }
             let is_answer = link.answer_owed_since.take().is_some();
             let header =
-                FrameHeader { map_version, is_answer, expects_answer: std::mem::take(&mut link.expects_answer) };
+                FrameHeader { map_version, is_answer, expects_answer: std::mem::take(&mut link.expects_answer), round };
             if header.expects_answer {
                 link.unanswered_since.get_or_insert(now);
                 self.next_check_at = self.next_check_at.min(now + ANSWER_TIMEOUT);
             }
-            link.frame[..FrameHeader::BYTES].copy_from_slice(&header.to_bytes());
+            header.write(&mut link.frame);
             sink.send_peer_frame(*peer, &link.frame);
             self.sent_frame_count += 1;
             self.sent_bytes += link.frame.len() as u64;
@@ -217,20 +218,16 @@ impl Links {
             link.frame.shrink_to(RETAINED_BUFFER_BYTES);
             false
         });
+        self.pacer.end_flush(now);
     }
 
     pub fn collect_metrics(&self, metrics: &mut Metrics) {
         metrics.add(Metric::PeerFramesSentTotal, self.sent_frame_count);
         metrics.add(Metric::PeerBytesSentTotal, self.sent_bytes);
         metrics.add(Metric::PeerRecordsDroppedTotal, self.dropped_record_count);
+        metrics.add(Metric::RoundMicroseconds, self.pacer.round_clock.get_length().as_micros() as u64);
         metrics.add(Metric::LinkFailuresTotal, self.failure_count);
         metrics.add(Metric::FailedLinks, self.links.keys().filter(|&&peer| self.is_failed(peer)).count() as u64);
-    }
-
-    fn get_frame_interval(&self) -> Duration {
-        let frames_per_s =
-            if self.is_on_grid { self.options.max_grid_frames_per_s } else { self.options.max_frames_per_s };
-        Duration::from_secs(1) / frames_per_s.get()
     }
 
     fn open_frame(&mut self, peer: WorkerId) -> &mut PeerLink {
@@ -253,7 +250,7 @@ impl Links {
 
 impl Transport for Links {
     fn send_message(&mut self, to: WorkerId, parts: &[&[u8]], urgency: Urgency) {
-        let is_urgent = urgency == Urgency::Immediate || !self.is_on_grid;
+        let is_urgent = urgency == Urgency::Immediate || !self.pacer.is_on_grid();
         if let Some(link) = self.reserve_record(to) {
             link.is_urgent |= is_urgent;
             frame::write_replication_record(&mut link.frame, parts);
@@ -295,9 +292,9 @@ mod tests {
         count_sent_frames(&mut links, now + DOWN_TIMEOUT);
         assert!(links.is_down(PEER));
 
-        links.handle_frame(PEER, FrameHeader { map_version: 1, expects_answer: true, is_answer: false }, now);
+        links.handle_frame(PEER, FrameHeader { expects_answer: true, ..FrameHeader::default() }, now);
         assert!(links.is_failed(PEER), "a frame that is no answer proves one direction only");
-        links.handle_frame(PEER, FrameHeader { map_version: 1, expects_answer: false, is_answer: true }, now);
+        links.handle_frame(PEER, FrameHeader { is_answer: true, ..FrameHeader::default() }, now);
         assert!(!links.is_failed(PEER));
         assert_eq!(links.take_changed_peers(), [PEER; 3]);
     }
@@ -305,11 +302,7 @@ mod tests {
     #[test]
     fn answers_once_and_then_stays_idle() {
         let mut links = Links::new(NodeId::FOUNDER, &RoutingOptions::default());
-        links.handle_frame(
-            PEER,
-            FrameHeader { map_version: 1, expects_answer: true, is_answer: false },
-            Timestamp::ZERO,
-        );
+        links.handle_frame(PEER, FrameHeader { expects_answer: true, ..FrameHeader::default() }, Timestamp::ZERO);
         assert_eq!(count_sent_frames(&mut links, Timestamp::ZERO), 0);
         assert_eq!(count_sent_frames(&mut links, Timestamp::ZERO + ANSWER_DELAY), 1);
         assert_eq!(links.next_deadline(), Timestamp::MAX);

@@ -1,5 +1,6 @@
 //! Delivers records to workers and to the leaders of shards. Delivery is best effort: every sender retransmits.
 
+mod frame_pacer;
 mod grid;
 mod links;
 #[cfg(test)]
@@ -9,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use grid::Grid;
-use kenvat_protocol::cluster::{ClusterMap, NodeRecord, NodeState, Placement};
+use kenvat_protocol::cluster::{ClusterMap, NodeRecord, NodeState, Placement, get_grid_width};
 use kenvat_protocol::codec::write_value;
 use kenvat_protocol::{NodeId, ShardId, Timestamp, WorkerId};
 use links::Links;
@@ -79,8 +80,8 @@ impl PeerRouter {
         if !map.placements.is_empty() {
             let workers: Vec<_> = map.members().flat_map(|node| node.workers()).collect();
             self.grid = Grid::new(self.own_id, &workers, self.options.max_direct_workers);
-            self.links.is_on_grid = self.grid.has_several_rows();
-            if !self.links.is_on_grid {
+            self.links.set_grid(self.uses_grid().then(|| get_grid_width(workers.len())), self.grid.column());
+            if !self.uses_grid() {
                 let own_placements = map.placements.iter().filter(|shard| shard.replicas.contains(&self.own_id));
                 self.grid.add_node_relays(self.own_id, &own_placements.flat_map(Placement::members).collect());
             }

@@ -35,10 +35,10 @@ impl Worker {
     }
 
     pub(super) fn run_control_leader(&mut self) {
-        let Some(proposal) = self.control_leader.as_mut().and_then(|leader| leader.poll_proposal(self.clock.now))
-        else {
-            return;
-        };
+        let Some(leader) = &mut self.control_leader else { return };
+        let hop_count = if self.router.uses_grid() { 2 } else { 1 };
+        leader.round_planner.update_plan(&mut self.router.links.pacer.round_clock, hop_count, self.clock.now);
+        let Some(proposal) = leader.poll_proposal(self.clock.now) else { return };
         if !self.router.map().is_formed() {
             // There is no control group yet. The founder's own disk is the commit, behind the output barrier.
             return self.handle_control_commit();
@@ -107,5 +107,8 @@ impl Worker {
             lost_nodes: self.list_unremoved_lost_nodes().collect(),
         };
         self.router.send_to_leader(Content::Control, &ControlMessage::Report(report));
+        if let Some(delays) = self.router.links.pacer.round_clock.take_delays() {
+            self.router.send_to_leader(Content::Control, &ControlMessage::Delays(delays));
+        }
     }
 }

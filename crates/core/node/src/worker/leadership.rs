@@ -119,6 +119,7 @@ impl Worker {
         led_shard.working_set_deadline.get_or_insert(self.clock.now + WORKING_SET_INTERVAL);
         while let Some((_, proposed_at)) = led_shard.proposal_times.pop_front_if(|(proposed, _)| *proposed <= batch) {
             self.commit_latency.record_duration(self.clock.now - proposed_at);
+            self.router.links.pacer.round_clock.record_commit(self.clock.now - proposed_at);
         }
         self.confirm_snapshots(shard, batch);
         if !self.backups.withhold_commit(shard, batch) {

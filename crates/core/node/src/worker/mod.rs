@@ -45,7 +45,7 @@ use crate::cluster_clock::ClusterClock;
 use crate::control_leader::ControlLeader;
 use crate::elections::ElectionHistory;
 use crate::routing::PeerRouter;
-use crate::{FrameSink, WorkerOptions};
+use crate::{FrameSink, Round, WorkerOptions};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -212,6 +212,17 @@ impl Worker {
         self.router.uses_grid()
     }
 
+    /// Returns the cluster's round that contains `now`.
+    pub fn get_round(&self, now: Timestamp) -> Round {
+        self.router.links.pacer.round_clock.get_round(now)
+    }
+
+    /// Returns when this worker next sends routed records, if it is on a grid and so loaded that they wait for bursts.
+    /// Clients' requests can wait until then too.
+    pub fn get_next_burst(&self) -> Option<Timestamp> {
+        self.router.links.pacer.get_next_burst(self.clock.now)
+    }
+
     pub fn handle_link_opened(&mut self, peer: WorkerId) {
         if !self.fenced_nodes.contains(&peer.node()) {
             self.router.links.send_probe(peer);
@@ -251,15 +262,11 @@ impl Worker {
         }
     }
 
-    /// Prepares the acknowledgments and the committed output that need not wait for the turns of [`Self::advance`], and
-    /// returns whether to drain the frames now. A grid's workers decline, because their frames cost more than the wait.
-    pub fn release_output_early(&mut self, clock: Clock) -> bool {
-        if self.router.uses_grid() {
-            return false;
-        }
+    /// Prepares the acknowledgments and the committed output that need not wait for the turns of [`Self::advance`]. Then
+    /// drain the frames.
+    pub fn release_output_early(&mut self, clock: Clock) {
         self.set_clock(clock);
         self.advance_replication();
-        true
     }
 
     /// Does the work that the inputs since the last call have made possible. Then drain the disk jobs and frames.

@@ -33,7 +33,7 @@ use self::dialer::Dialer;
 use self::hello::PeerHello;
 use self::links::Links;
 use self::stream::FrameStream;
-use crate::mailbox::{Mailbox, WAKER_TOKEN};
+use crate::mailbox::{Mailbox, WAKER_TOKEN, Wakeup};
 use crate::{Faults, NodeConfig};
 
 const MAX_EVENTS_PER_POLL: usize = 1024;
@@ -88,7 +88,9 @@ impl From<Token> for Endpoint {
 /// An iteration calls `wait_for_events`, `handle_input`, `read_sockets`, the [`FrameSink`] methods and `flush`.
 pub(crate) struct Network {
     worker: WorkerId,
-    poll: Poll,
+    /// For the mailbox and the links.
+    peer_poll: Poll,
+    client_poll: Poll,
     poll_events: Events,
     mailboxes: Arc<[Mailbox]>,
     faults: Option<Arc<Faults>>,
@@ -117,7 +119,8 @@ impl Network {
             worker,
             links: Links::new(worker, poll.registry().try_clone()?, dialer, link_timeout),
             clients: Clients::new(config.max_client_connections.get()),
-            poll,
+            peer_poll: poll,
+            client_poll: Poll::new()?,
             poll_events: Events::with_capacity(MAX_EVENTS_PER_POLL),
             mailboxes,
             faults,
@@ -137,36 +140,49 @@ impl Network {
         if self.clients.has_pending_work() { Timestamp::ZERO } else { self.links.next_deadline() }
     }
 
-    /// Returns when a socket is ready, the mailbox has an input, or `timeout` has passed.
-    pub fn wait_for_events(&mut self, timeout: Duration) -> io::Result<()> {
-        let may_block = !timeout.is_zero() && self.mailbox().prepare_to_block();
-        poll_events(&mut self.poll, &mut self.poll_events, if may_block { timeout } else { Duration::ZERO })?;
-        for event in &self.poll_events {
-            match event.token().into() {
-                Endpoint::Mailbox => {}
-                Endpoint::Peer(peer) => self.links.handle_event(peer, event),
-                Endpoint::Client(connection) => self.clients.handle_event(connection, event),
+    /// Returns after an input that `wakeup` includes, or after `timeout`. The wait is in `ppoll`, because `epoll_wait` rounds
+    /// its timeout up to milliseconds.
+    pub fn wait_for_events(&mut self, timeout: Duration, wakeup: Wakeup) -> io::Result<()> {
+        let mut are_ready = [true, wakeup == Wakeup::Always];
+        if !timeout.is_zero() && self.mailbox().prepare_to_block(wakeup) {
+            let mut polls =
+                [&self.peer_poll, &self.client_poll].map(|poll| PollFd::new(poll.registry(), PollFlags::IN));
+            let (poll_count, timeout) = (1 + usize::from(are_ready[1]), timeout.try_into().map_err(io::Error::other)?);
+            match rustix::event::poll(&mut polls[..poll_count], Some(&timeout)) {
+                Ok(_) | Err(Errno::INTR) => are_ready = polls.map(|poll| !poll.revents().is_empty()),
+                Err(error) => return Err(error.into()),
+            }
+        }
+        self.collect_events(are_ready)
+    }
+
+    /// Notes the clients' sockets that are ready, which only a wait for [`Wakeup::Always`] does.
+    pub fn collect_client_events(&mut self) -> io::Result<()> {
+        self.collect_events([false, true])
+    }
+
+    /// `are_selected` is for `peer_poll` and `client_poll`.
+    fn collect_events(&mut self, are_selected: [bool; 2]) -> io::Result<()> {
+        let polls = [&mut self.peer_poll, &mut self.client_poll].into_iter().zip(are_selected);
+        for (poll, _) in polls.filter(|&(_, is_selected)| is_selected) {
+            poll_events(poll, &mut self.poll_events, Duration::ZERO)?;
+            for event in &self.poll_events {
+                match event.token().into() {
+                    Endpoint::Mailbox => {}
+                    Endpoint::Peer(peer) => self.links.handle_event(peer, event),
+                    Endpoint::Client(connection) => self.clients.handle_event(connection, event),
+                }
             }
         }
         Ok(())
     }
 
-    /// Like [`Self::wait_for_events`], whose `epoll_wait` rounds `timeout` up to milliseconds, for one more system call.
-    pub fn wait_for_events_precisely(&mut self, timeout: Duration) -> io::Result<()> {
-        if !timeout.is_zero() && self.mailbox().prepare_to_block() {
-            let (registry, timeout) = (self.poll.registry(), timeout.try_into().map_err(io::Error::other)?);
-            match rustix::event::poll(&mut [PollFd::new(registry, PollFlags::IN)], Some(&timeout)) {
-                Ok(_) | Err(Errno::INTR) => {}
-                Err(error) => return Err(error.into()),
-            }
-        }
-        self.wait_for_events(Duration::ZERO)
-    }
-
     pub fn handle_input(&mut self, input: NetworkInput, now: Timestamp) {
         let result = match input {
             NetworkInput::PeerConnection { hello, stream } => self.links.add_connection(hello, stream, now),
-            NetworkInput::ClientConnection(stream) => self.clients.add_connection(stream, self.poll.registry(), now),
+            NetworkInput::ClientConnection(stream) => {
+                self.clients.add_connection(stream, self.client_poll.registry(), now)
+            }
             NetworkInput::AnnouncedAddresses(addresses) => return self.links.dialer.record_addresses(addresses, now),
             NetworkInput::Lookup { address, result } => return self.links.dialer.handle_lookup(address, result, now),
         };

@@ -31,7 +31,7 @@ struct TestWorker {
 
 impl TestWorker {
     fn run_iteration(&mut self, map: &ClusterMap, now: Timestamp, authenticated: &[(ConnectionId, Party)]) {
-        self.network.wait_for_events(Duration::from_millis(1)).unwrap();
+        self.network.wait_for_events(Duration::from_millis(1), Wakeup::Always).unwrap();
         let mut inputs = Vec::new();
         self.network.mailbox().take_inputs(&mut inputs);
         for input in inputs {

@@ -134,9 +134,8 @@ impl WorkerThread {
         worker.check_identity()?;
         let mut jobs: Vec<_> = std::iter::from_fn(|| worker.poll_disk_job()).collect();
         let mut output = WorkerOutput::default();
-        if worker.release_output_early(clock) {
-            worker.drain_frames(&mut output);
-        }
+        worker.release_output_early(clock);
+        worker.drain_frames(&mut output);
         if runs_turns {
             worker.advance(clock);
         }
