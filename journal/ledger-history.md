@@ -44,7 +44,38 @@ has no compiler, and shares each module's path code among all runs, including th
 the compiled code that a node runs, gave a best time of 7.07 µs for the old module and 7.25 µs for the new one in 13 runs each,
 with the same two clusters of times (7 to 8 and 10 to 12 µs) in both.
 
+## Reading
+
+`kenvat statement` printed a million entries in 25 s on an otherwise idle shard. Beside one other account that made five calls
+per second, it failed with `Overloaded` after 12,033 rows. A page of 128 point reads took 3.3 million fuel, whose penalty is
+quadratic, and the stop then refused that account's payments too.
+
+| Change | Fuel for each entry of a busy purse |
+|---|---|
+| One read for each entry | About 26,000, estimated from the read's 20,000 |
+| One range scan for up to 32 records, if the purse's last gap was smaller than that | 7,610 |
+| The page is encoded on the stack, not collected in the heap | 6,790 |
+
+I expected the second change to halve the fuel. Most of the rest is decoding and encoding, for which fuel is an upper bound. It stayed,
+because a read now replicates no memory, and works when the reader's `max_shard_ledger_bytes` is used up.
+
+Pages of 256 entries would halve the round trips, but double each entry's penalty, and one sequential reader would again
+exceed its rate. A page of a rarely used purse ends after 32 reads for the same reason.
+
+Packing 16 entries into a record would also make appends cheaper, but replicates each entry twice, in the heap and in its record.
+It was not built.
+
+## The payee's offer key
+
+A ledger of 0.1.0 refuses an argument that it does not know, and a refused payout blocks its escrow. So the ledger asks for the
+key, by opening its holds with `add_journaled` in place of `add`. The payer's hold and the payee's purse are always in one ledger.
+Swaps of ledgers without a journal have the same messages as before.
+
+## Age
+
+Hiding old entries from readers would have needed no timer, but an age limit is usually set for privacy. One timer deletes up to
+256 records, which it finds by binary search, and then waits for the oldest that remains.
+
 ## Not built
 
-- A payout does not name the offer that it pays, because the escrow's message has only the key of the hold that it releases.
-- Retention by age, and resizing.
+Resizing, because an entry's key is its number modulo the size.

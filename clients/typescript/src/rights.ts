@@ -1,5 +1,6 @@
 // Typed wrappers for ledgers, purses and offers. `docs/rights.md` describes the methods.
 
+import { retryWhileOverloaded } from "./errors.js";
 import { type Reference, RemoteObject } from "./reference.js";
 import { type OwnObject, Tagged, type Value } from "./values.js";
 
@@ -128,7 +129,8 @@ export class SystemObject extends RemoteObject {
   protected async *listPages<Item>(method: string, ...callArguments: Value[]): AsyncGenerator<Item, void> {
     let cursor: Value;
     do {
-      const page = await this.call<{ entries?: Item[]; items?: Item[]; next: Value }>(method, ...callArguments, cursor);
+      type Page = { entries?: Item[]; items?: Item[]; next: Value };
+      const page = await retryWhileOverloaded(() => this.call<Page>(method, ...callArguments, cursor));
       yield* page.entries ?? page.items ?? [];
       cursor = page.next ?? undefined;
     } while (cursor !== undefined);
@@ -171,9 +173,12 @@ export class Mint<A extends Amount = bigint> extends SystemObject {
     return this.call("replace_policy", policy);
   }
 
-  /** Starts a journal that retains the newest `entryCount` entries of each partition. It cannot be changed later. */
-  enableJournal(entryCount: number): Promise<null> {
-    return this.call("enable_journal", entryCount);
+  /**
+   * Starts a journal that retains the newest `entryCount` entries of each partition, up to an age of `maxAgeUs`. A later
+   * call can change only that age.
+   */
+  enableJournal(entryCount: number, maxAgeUs?: number | bigint): Promise<null> {
+    return this.call("enable_journal", entryCount, maxAgeUs);
   }
 
   async getAuditor(): Promise<Auditor<A>> {
@@ -318,11 +323,23 @@ export class Purse<A extends Amount = bigint> extends SystemObject {
     return this.call("get_statement", cursor);
   }
 
+  /** Reads the statement, newest first, as far as the caller iterates. Returns whether older entries have expired. */
+  async *listEntries(): AsyncGenerator<JournalEntry<A>, { is_truncated: boolean }> {
+    let page: Statement<A> | undefined;
+    do {
+      page = await retryWhileOverloaded(() => this.getStatement(page?.next));
+      yield* page.entries;
+    } while (page.next !== undefined);
+    return { is_truncated: page.is_truncated };
+  }
+
   /** Searches the statement for the end of the newest offer with `key`, in as many calls as that takes. */
   async findOutcome(key: bigint): Promise<OutcomeSearch<A>> {
     let search: (OutcomeSearch<A> & { next?: bigint }) | undefined;
     do {
-      search = await this.call<OutcomeSearch<A> & { next?: bigint }>("find_outcome", key, search?.next);
+      search = await retryWhileOverloaded(() =>
+        this.call<NonNullable<typeof search>>("find_outcome", key, search?.next),
+      );
     } while (search.next !== undefined);
     return search;
   }

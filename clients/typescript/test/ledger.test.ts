@@ -33,7 +33,7 @@ test("the audit of 2^64 items has exact totals", TEST_OPTIONS, async (context) =
 test("a journal gives statements, outcomes and the auditor's gaps", TEST_OPTIONS, async (context) => {
   const home = await (await startCluster(context)).openHome();
   const mint = await home.createLedger({ name: "coin", supply: { units: 100n }, partition_count: 2 });
-  await mint.enableJournal(2);
+  await mint.enableJournal(2, 86_400_000_000);
   const [auditor, treasury] = await Promise.all([mint.getAuditor(), mint.getTreasury()]);
   const purse = await treasury.withdraw(30n, 1);
   await purse.transfer(treasury, 1n, "rent");
@@ -42,6 +42,12 @@ test("a journal gives statements, outcomes and the auditor's gaps", TEST_OPTIONS
   const { entries, is_truncated } = await purse.getStatement();
   assert.deepEqual([entries.length, is_truncated], [2, true]);
   assert.deepEqual([entries[1]?.kind, entries[1]?.balance, entries[1]?.memo], ["debit", 29n, "rent"]);
+  const iterator = purse.listEntries();
+  const results = [await iterator.next(), await iterator.next(), await iterator.next()];
+  assert.deepEqual(
+    results.map((result) => result.value),
+    [...entries, { is_truncated }],
+  );
   assert.deepEqual(await purse.findOutcome(1n), { is_open: false, is_truncated: true });
   assert.deepEqual(await auditor.readJournal(1), { entries: entries.reverse(), next: 4n, missed_count: 1n });
   const balances = [];

@@ -42,7 +42,7 @@ use crate::budget::{Budget, Caller, Pool};
 use crate::facets::{MINT_FLAG, PUBLIC_OBJECT, RECOVERY_OBJECT, REPAIR_OBJECT, SpendingLimit, is_purse_object};
 use crate::idempotency::{KEY_FLAG, KeyTable, KeyedMint, KeyedPurse};
 use crate::items::ItemTable;
-use crate::journal::Journal;
+use crate::journal::{EXPIRY_TIMER, Journal};
 use crate::mint::MetadataTable;
 use crate::partitions::{
     PartitionChoice, PartitionPeer, PartitionState, PartitionedAuditor, PartitionedLedger, PartitionedPurse,
@@ -177,6 +177,8 @@ impl Contract for LedgerState {
 
     fn handle_timer(&mut self, timer_id: u64) {
         match timer_id {
+            // The kernel retries a timer whose turn fails, and raises an alarm.
+            EXPIRY_TIMER => self.journal.erase_expired_entries().unwrap_or_else(|error| panic!("{error}")),
             KEY_FLAG.. => self.handle_key_timer(timer_id),
             operation_id => self.handle_policy_timer(operation_id),
         }

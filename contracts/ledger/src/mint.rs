@@ -140,8 +140,8 @@ impl Mint for LedgerState {
         self.change_freeze(Authority::Issuer, is_frozen, reply);
     }
 
-    fn enable_journal(&mut self, entry_count: u64, reply: &mut Reply) -> Result {
-        self.start_journal(self.purses.get_owner(TREASURY), entry_count, reply)
+    fn enable_journal(&mut self, entry_count: u64, max_age_us: Option<u64>, reply: &mut Reply) -> Result {
+        self.start_journal(self.purses.get_owner(TREASURY), entry_count, max_age_us, reply)
     }
 
     fn replace_policy(&mut self, policy: PolicyRef, reply: &mut Reply) -> Result {
@@ -210,6 +210,6 @@ impl Auditor for LedgerState {
         if self.partitions.choose_remote_partition(Some(partition))?.is_some() {
             return self.get_partition_auditor(partition).read_journal(partition, cursor).forward(reply);
         }
-        self.journal.read_page(cursor).map(|page| reply.send_value(page))
+        self.journal.send_journal_page(cursor, reply)
     }
 }

@@ -73,7 +73,11 @@ impl LedgerState {
         self.check_debit(source, &terms.give)?;
         self.budget.reserve_usage(caller, pool, weight)?;
         EscrowPeerRef::from_vat(escrow)
-            .add(offer_id, HoldKey(source.purse, offer_key), account, &agent, &destination, &terms)
+            .add(
+                (offer_id, HoldKey(source.purse, offer_key), account),
+                (&agent, &destination, &terms),
+                self.journal.capacity > 0,
+            )
             .admit_once()
             .forward(reply)
             .inspect_err(|_| self.budget.release_usage(account, pool, weight))?;

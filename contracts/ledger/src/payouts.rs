@@ -7,7 +7,7 @@ use alloc::vec::Vec;
 
 use kenvat::rights::{Amount, EntryKind, Outcome, PurseId, PurseRef, Receipt};
 use kenvat::system::run_as_account;
-use kenvat::{Reply, get_own_vat, get_sender_vat};
+use kenvat::{Decode, Encode, Reply, get_own_vat, get_sender_vat};
 
 use crate::LedgerState;
 use crate::budget::{Caller, Pool};
@@ -18,6 +18,16 @@ use crate::partitions::ChangeRoute;
 use crate::protocol::{Credit, EscrowPeerRef, HoldKey, LedgerPeer, SettlementPool, send_required};
 
 const OVERFLOW_REASON: &str = "the destination is unusable and the account is at its purse quota; use recover_purses";
+
+/// What the journal says about a payout.
+#[derive(Clone, Copy, Default, Encode, Decode)]
+#[value(positional)]
+pub struct PayoutOrigin {
+    /// The purse of the hold, if a single one is paid out.
+    pub payer: Option<PurseId>,
+    /// The key of the payee's offer, at the purse that funded it.
+    pub offer_key: Option<u64>,
+}
 
 pub fn create_refund_receipt(amount: Amount, reason: &str) -> Receipt {
     Receipt { outcome: Outcome::Refunded, amount, change: None, reason: Some(reason.into()), purse: None }
@@ -54,7 +64,7 @@ impl LedgerState {
         destination: Option<PurseId>,
         account: u64,
         amount: Amount,
-        payer: Option<PurseId>,
+        PayoutOrigin { payer, offer_key }: PayoutOrigin,
     ) -> Receipt {
         let mut receipt = Receipt { outcome: Outcome::Paid, amount, change: None, reason: None, purse: None };
         let purse = match destination.filter(|&purse| self.purses.contains_purse(purse)) {
@@ -63,7 +73,12 @@ impl LedgerState {
             None => self.create_fallback_purse(account, &mut receipt),
         };
         self.apply_credit(purse, &receipt.amount);
-        self.record_entry(EntryKind::Payout, purse, &receipt.amount, Details::from_transfer(payer, None));
+        self.record_entry(
+            EntryKind::Payout,
+            purse,
+            &receipt.amount,
+            Details { counterparty: payer, offer_key, memo: None },
+        );
         receipt
     }
 
@@ -89,16 +104,17 @@ impl LedgerState {
 
     /// Pays `credits` of `escrow` from `unpaid_count` units or items that have left their holds.
     pub fn pay_credits(&mut self, escrow: u64, mut unpaid_count: u64, credits: Vec<Credit>) {
-        for Credit { destination, account, amount, receipt: mut reply, change } in credits {
+        for Credit { destination, account, amount, receipt: mut reply, change, offer_key } in credits {
+            let origin = PayoutOrigin { payer: None, offer_key };
             unpaid_count -= amount.count();
             let destination = get_payee(&destination);
             if let Some(location) = self.locate_remote_purse(destination) {
                 let change = change.map(|(ledger, amount)| ChangeRoute { escrow, ledger, amount });
-                self.send_remote_payout(location, (account, amount, change), &mut reply);
+                self.send_remote_payout(location, (account, amount, change), origin, &mut reply);
                 continue;
             }
             let (change_ledger, change) = change.unzip();
-            let receipt = Receipt { change, ..self.credit_payout(destination, account, amount, None) };
+            let receipt = Receipt { change, ..self.credit_payout(destination, account, amount, origin) };
             run_as_account(account, || {
                 match change_ledger.filter(|&ledger| ledger != get_own_vat() && reply.is_expected()) {
                     Some(ledger) => {
@@ -114,14 +130,22 @@ impl LedgerState {
 
 impl LedgerPeer for LedgerState {
     #[inline]
-    fn pay(&mut self, hold: HoldKey, destination: PurseRef, account: u64, receipt: &mut Reply<Receipt>) {
+    fn pay(
+        &mut self,
+        hold: HoldKey,
+        destination: PurseRef,
+        account: u64,
+        offer_key: Option<u64>,
+        receipt: &mut Reply<Receipt>,
+    ) {
         let (_, _, amount) = self.release_hold(hold);
         let destination = get_payee(&destination);
         let details = Details { counterparty: destination, ..Details::from_offer(hold.1) };
         self.record_entry(EntryKind::Release, hold.0, &amount, details);
+        let origin = PayoutOrigin { payer: Some(hold.0), offer_key };
         match self.locate_remote_purse(destination) {
-            None => send_receipt(receipt, account, self.credit_payout(destination, account, amount, Some(hold.0))),
-            Some(location) => self.send_remote_payout(location, (account, amount, None), receipt),
+            None => send_receipt(receipt, account, self.credit_payout(destination, account, amount, origin)),
+            Some(location) => self.send_remote_payout(location, (account, amount, None), origin, receipt),
         }
     }
 

@@ -29,6 +29,8 @@ pub struct Credit {
     pub receipt: Reply<Receipt>,
     /// The ledger that returns the payee's change, and that change.
     pub change: Option<(u64, Amount)>,
+    /// As in [`LedgerPeer::pay`].
+    pub offer_key: Option<u64>,
 }
 
 /// Joins the parts of a settlement that has holds in several partitions of one ledger: a key that no other settlement
@@ -39,18 +41,6 @@ pub struct SettlementPool(pub u64, pub u64);
 /// An escrow as ledgers call it.
 #[kenvat::interface]
 pub trait EscrowPeer {
-    /// Opens a funded offer.
-    #[allow(clippy::too_many_arguments, reason = "a flat argument list is the cheapest to decode")]
-    fn add(
-        &mut self,
-        offer_id: OfferId,
-        hold: HoldKey,
-        account: u64,
-        agent: Reference,
-        destination: PurseRef,
-        terms: Terms,
-        receipt: &mut Reply<Receipt>,
-    );
     fn cancel(&mut self, offer_id: OfferId);
     /// Answers whether the offer was accepted and is still undecided.
     fn is_open(&self, offer_id: OfferId) -> bool;
@@ -63,8 +53,15 @@ pub trait EscrowPeer {
 /// A ledger as escrows call it. None of these methods can fail.
 #[kenvat::interface]
 pub trait LedgerPeer {
-    /// Pays a whole hold to one payee.
-    fn pay(&mut self, hold: HoldKey, destination: PurseRef, account: u64, receipt: &mut Reply<Receipt>);
+    /// Pays a whole hold to one payee. `offer_key` is that of the payee's offer, if the hold came with `add_journaled`.
+    fn pay(
+        &mut self,
+        hold: HoldKey,
+        destination: PurseRef,
+        account: u64,
+        offer_key: Option<u64>,
+        receipt: &mut Reply<Receipt>,
+    );
     fn refund(&mut self, hold: HoldKey, reason: &str, receipt: &mut Reply<Receipt>);
     /// Releases holds, each with the change for its source purse, and pays the rest as `credits`.
     fn distribute(&mut self, holds: Vec<(HoldKey, Option<Amount>)>, credits: Vec<Credit>, pool: Option<SettlementPool>);
@@ -72,6 +69,18 @@ pub trait LedgerPeer {
 }
 
 impl EscrowPeerRef {
+    /// Opens a funded offer. With `has_journal`, the escrow tells this ledger which offers its hold pays.
+    #[inline(always)]
+    pub fn add<'a>(
+        &'a self,
+        (offer_id, hold, account): (OfferId, HoldKey, u64),
+        (agent, destination, terms): (&'a Reference, &'a PurseRef, &'a Terms),
+        has_journal: bool,
+    ) -> Request<'a, impl Encode, Receipt> {
+        let method = if has_journal { "add_journaled" } else { "add" };
+        self.create_request(method, (offer_id, hold, account, agent, destination, terms))
+    }
+
     #[inline]
     pub fn from_vat(escrow: u64) -> Self {
         Self(create_direct_reference(escrow, PEER_OBJECT))

@@ -170,8 +170,8 @@ impl Purse for LedgerState {
         Ok(())
     }
 
-    fn get_statement(&self, cursor: Option<u64>) -> Result<Statement> {
-        self.journal.read_statement(self.resolve_target(Facet::ReadOnly)?.purse, cursor, &|_| false)
+    fn get_statement(&self, cursor: Option<u64>, reply: &mut Reply<Statement>) -> Result {
+        self.journal.send_statement(self.resolve_target(Facet::ReadOnly)?.purse, cursor, reply)
     }
 
     fn find_outcome(&self, offer_key: u64, cursor: Option<u64>) -> Result<OutcomeSearch> {

@@ -8,6 +8,7 @@ use kenvat::{Result, StateReader, StateWriter, Upgrade, ensure};
 use crate::LedgerState;
 use crate::budget::Pool;
 use crate::idempotency::KeyTable;
+use crate::journal::Journal;
 use crate::offers::OfferEntry;
 use crate::partitions::Partitions;
 use crate::policy::PendingOperation;
@@ -35,7 +36,8 @@ impl Upgrade for LedgerState {
         writer.write_sequence(self.partition.settlements.iter()).await;
         writer.write_record(&(self.revocations.mint_epoch, self.revocations.freeze_bits)).await;
         writer.write_sequence(self.revocations.by_purse.iter()).await;
-        writer.write_record(&(self.journal.capacity, self.journal.last_number)).await;
+        let Journal { capacity, last_number, max_age_us, last_erased_number, expiry_deadline_us, .. } = self.journal;
+        writer.write_record(&(capacity, last_number, max_age_us, last_erased_number, expiry_deadline_us)).await;
         writer.write_sequence(self.journal.last_number_by_purse.iter()).await;
         self.keys.export_state(writer).await;
     }
@@ -76,8 +78,18 @@ impl Upgrade for LedgerState {
             ledger.revocations.by_purse = reader.read_id_map().await?;
         }
         if version >= 3 {
-            (ledger.journal.capacity, ledger.journal.last_number) = reader.read_record().await?;
-            ledger.journal.last_number_by_purse = reader.read_id_map().await?;
+            let (capacity, last_number, max_age_us, last_erased_number, expiry_deadline_us) =
+                reader.read_record().await?;
+            let (last_erased_number, last_number_by_purse) =
+                (Option::unwrap_or(last_erased_number, 0), reader.read_id_map().await?);
+            ledger.journal = Journal {
+                capacity,
+                last_number,
+                max_age_us,
+                last_erased_number,
+                expiry_deadline_us,
+                last_number_by_purse,
+            };
         }
         if version >= 4 {
             ledger.keys = KeyTable::import_state(reader, &mut ledger.budget).await?;

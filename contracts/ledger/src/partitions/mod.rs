@@ -24,6 +24,7 @@ use crate::LedgerState;
 use crate::budget::Caller;
 use crate::facets::{Access, create_full_facet};
 use crate::journal::Details;
+use crate::payouts::PayoutOrigin;
 use crate::purse_table::get_generation;
 use crate::revocation::Authority;
 
@@ -119,6 +120,7 @@ pub trait PartitionPeer {
         account: u64,
         amount: Amount,
         change: Option<ChangeRoute>,
+        origin: Option<PayoutOrigin>,
         receipt: &mut Reply<Receipt>,
     );
     /// Adds what the sender's holds contribute to a settlement that this partition pays out.
@@ -155,7 +157,7 @@ pub trait PartitionPeer {
     fn confirm_flush(&mut self);
     /// Forgets the answers that this partition awaits, and passes the call on to the next.
     fn reset(&mut self, cut_number: u64, reply: &mut Reply);
-    fn enable_journal(&mut self, issuer: u64, entry_count: u64, reply: &mut Reply);
+    fn enable_journal(&mut self, issuer: u64, entry_count: u64, max_age_us: Option<u64>, reply: &mut Reply);
 }
 
 impl PartitionPeerRef {
@@ -174,10 +176,11 @@ impl PartitionPeer for LedgerState {
         account: u64,
         amount: Amount,
         change: Option<ChangeRoute>,
+        origin: Option<PayoutOrigin>,
         receipt: &mut Reply<Receipt>,
     ) {
         self.record_arrival(cut_number, amount.count());
-        self.credit_remote_payout(destination, account, amount, change, receipt);
+        self.credit_remote_payout(destination, (account, amount, change), origin.unwrap_or_default(), receipt);
     }
 
     fn contribute(&mut self, cut_number: u64, settlement_key: u64, unit_count: u64) {
@@ -209,7 +212,7 @@ impl PartitionPeer for LedgerState {
             self.record_entry(EntryKind::Reversal, source.purse, &amount, Details::default());
         } else {
             // Only a reset lets a purse close while its transfer is in flight.
-            self.credit_payout(None, Caller::from_sender().account, amount, None);
+            self.credit_payout(None, Caller::from_sender().account, amount, PayoutOrigin::default());
         }
         reply.send_error(transfers::decode_error(error));
         self.confirm(source.purse);
@@ -256,8 +259,8 @@ impl PartitionPeer for LedgerState {
         self.change_freeze(authority, is_frozen, reply);
     }
 
-    fn enable_journal(&mut self, issuer: u64, entry_count: u64, reply: &mut Reply) {
-        let result = self.start_journal(issuer, entry_count, reply);
+    fn enable_journal(&mut self, issuer: u64, entry_count: u64, max_age_us: Option<u64>, reply: &mut Reply) {
+        let result = self.start_journal(issuer, entry_count, max_age_us, reply);
         reply.send_if_error(result);
     }
 

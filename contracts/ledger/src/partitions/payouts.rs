@@ -8,6 +8,7 @@ use kenvat::{Decode, Encode, Reply, get_own_vat, get_sender_vat};
 
 use super::send_notice;
 use crate::LedgerState;
+use crate::payouts::PayoutOrigin;
 use crate::protocol::{Credit, EscrowPeerRef, SettlementPool, send_required};
 
 /// The way of a receipt that must arrive after its change: through `escrow` to the vat that returns that change.
@@ -35,12 +36,17 @@ impl LedgerState {
         &mut self,
         (partition, destination): (u32, PurseId),
         (account, amount, change): (u64, Amount, Option<ChangeRoute>),
+        origin: PayoutOrigin,
         receipt: &mut Reply<Receipt>,
     ) {
         let (peer, cut_number) = (self.partitions.get_peer(partition), self.record_departure(partition));
-        match change {
-            None => send_required(peer.create_request("pay", (cut_number, destination, account, amount)), receipt),
-            change => send_required(peer.pay(cut_number, destination, account, amount, change), receipt),
+        match (change, (self.journal.capacity > 0).then_some(origin)) {
+            (None, None) => {
+                send_required(peer.create_request("pay", (cut_number, destination, account, amount)), receipt)
+            }
+            (change, origin) => {
+                send_required(peer.pay(cut_number, destination, account, amount, change, origin), receipt)
+            }
         }
     }
 
@@ -48,12 +54,11 @@ impl LedgerState {
     pub(super) fn credit_remote_payout(
         &mut self,
         destination: PurseId,
-        account: u64,
-        amount: Amount,
-        change: Option<ChangeRoute>,
+        (account, amount, change): (u64, Amount, Option<ChangeRoute>),
+        origin: PayoutOrigin,
         reply: &mut Reply<Receipt>,
     ) {
-        let receipt = self.credit_payout(Some(destination), account, amount, None);
+        let receipt = self.credit_payout(Some(destination), account, amount, origin);
         match change.filter(|_| reply.is_expected()) {
             None => reply.send_value(receipt),
             // Even this partition may not have returned the change yet.

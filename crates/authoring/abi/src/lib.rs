@@ -242,6 +242,8 @@ pub const fn is_required_reply(vat_id: u64, call_id: u64) -> bool {
 
 /// The largest value of [`Syscall::WriteRecord`].
 pub const MAX_RECORD_BYTES: usize = 512;
+/// The most records of one [`Syscall::ReadRecords`].
+pub const MAX_READ_RECORD_COUNT: usize = 32;
 
 define_codes! {
     /// Operations, with their argument words. A handle takes two words, and so does a slice (pointer, element count).
@@ -292,11 +294,13 @@ define_codes! {
         /// `[account, record_count]`: charges `account` for that many records of [`MAX_RECORD_BYTES`], or returns
         /// [`Status::QuotaExceeded`]. For ledgers only, and once in a turn.
         ReserveRecords = 24,
-        /// `[index, value slice]`: replaces a record outside the heap. No quota refuses it. For ledgers only.
+        /// `[index, value slice]`: replaces a record outside the heap, or deletes it if the value is empty. No quota
+        /// refuses it. For ledgers only.
         WriteRecord = 25,
-        /// `[index, output pointer]`: copies a record as it was before this turn, and returns its length, which is 0 if it
-        /// is absent. For ledgers only.
-        ReadRecord = 26,
+        /// `[first_index, count, length pointer, output pointer]`: copies consecutive records as they were before this turn,
+        /// each to its own [`MAX_RECORD_BYTES`] of the output, and writes their lengths as `u16`. An absent record has
+        /// length 0. For ledgers only.
+        ReadRecords = 26,
         /// `[handle, result pointer]`: writes the object id of any reference. For system contracts only.
         GetObjectId = 27,
     }

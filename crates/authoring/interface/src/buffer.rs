@@ -31,6 +31,11 @@ impl<'a, T: Copy> Buffer<'a, T> {
         unsafe { core::slice::from_raw_parts(self.pointer.cast(), self.length) }
     }
 
+    pub fn as_mut_slice(&mut self) -> &mut [T] {
+        // SAFETY: the first `length` elements are initialized, and the storage is exclusively borrowed.
+        unsafe { core::slice::from_raw_parts_mut(self.pointer.cast(), self.length) }
+    }
+
     /// Appends the first `count` of `elements`. It copies all of them, which is one store for a short array.
     #[inline(always)]
     pub fn append_prefix(&mut self, elements: &[T], count: usize) {

@@ -135,6 +135,22 @@ impl Encoder<'_> {
         self.write_short_head(cbor::MAP, entry_count);
     }
 
+    /// Starts an array whose length is not known yet. Returns the position for [`Self::set_open_length`].
+    pub fn begin_open_array(&mut self) -> usize {
+        self.write_head(cbor::ARRAY, u16::MAX.into());
+        self.bytes().len() - size_of::<u16>()
+    }
+
+    /// Starts a map whose length is not known yet. Returns the position for [`Self::set_open_length`].
+    pub fn begin_open_map(&mut self) -> usize {
+        self.write_head(cbor::MAP, u16::MAX.into());
+        self.bytes().len() - size_of::<u16>()
+    }
+
+    pub fn set_open_length(&mut self, position: usize, length: u16) {
+        self.bytes.as_mut_slice()[position..][..size_of::<u16>()].copy_from_slice(&length.to_be_bytes());
+    }
+
     /// Adds `handle` to the table and writes a reference to it.
     #[inline(never)]
     pub fn write_handle(&mut self, handle: Handle) {

@@ -29,7 +29,7 @@ pub enum EntryKind {
 /// One change of a purse's balance or holds.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 #[value(crate = crate, extensible)]
-pub struct JournalEntry {
+pub struct JournalEntry<Text = String> {
     /// Counts the entries of the purse's partition from 1, without gaps.
     pub number: u64,
     /// Microseconds since the Unix epoch.
@@ -42,10 +42,19 @@ pub struct JournalEntry {
     pub balance: Option<u64>,
     /// The purse on the other side, if the ledger knows a single one.
     pub counterparty: Option<PurseId>,
-    /// The offer of `purse` to which a hold, release, refund or change belongs.
+    /// The offer of `purse` to which a hold, release, refund or change belongs. For a payout, it is the offer that was
+    /// paid, which belongs to the purse that funded it.
     pub offer_key: Option<u64>,
     /// The memo of a transfer, or the reason of a refund.
-    pub memo: Option<String>,
+    pub memo: Option<Text>,
+}
+
+impl JournalEntry<&str> {
+    pub fn into_owned(self) -> JournalEntry {
+        let Self { number, time_us, kind, purse, amount, balance, counterparty, offer_key, memo } = self;
+        let memo = memo.map(String::from);
+        JournalEntry { number, time_us, kind, purse, amount, balance, counterparty, offer_key, memo }
+    }
 }
 
 /// One page of a purse's entries, newest first.

@@ -16,8 +16,10 @@ pub const MAX_SETTLEMENT_ENTRY_COUNT: usize = 64;
 pub const MAX_PAGE_ENTRY_COUNT: usize = 256;
 /// Items in one [`crate::JournalEntry`].
 pub const MAX_ENTRY_ITEM_COUNT: usize = 16;
-/// The journal entries that one call reads.
+/// The most journal entries that one call returns.
 pub const MAX_JOURNAL_PAGE_ENTRY_COUNT: usize = 128;
+/// The least `max_age_us` of a journal: 1 minute.
+pub const MIN_JOURNAL_AGE_US: u64 = 60 * 1_000_000;
 pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 255;
 /// How long the outcome of a keyed operation is retained: from 1 minute to 31 days, and 24 hours by default.
 pub const MIN_KEY_RETENTION_US: u64 = 60 * 1_000_000;

@@ -59,6 +59,13 @@ impl<T> Reply<T> {
         }
     }
 
+    /// Answers with the content of `encoder`, which must be one `T`.
+    pub fn send_encoded(&mut self, encoder: &Encoder<'_>) {
+        if self.is_expected() {
+            send_encoded(&mut self.handle, encoder);
+        }
+    }
+
     /// Answers with `error`, or logs it if no caller waits. Every status but `Application` tells the caller that the
     /// call had no effect.
     #[inline]

@@ -64,7 +64,7 @@ pub trait Purse {
     /// Retires an empty purse without open offers, or revokes a spending facet.
     fn close(&mut self) -> Result;
     /// Lists the purse's journal entries, newest first.
-    fn get_statement(&self, cursor: Option<u64>) -> Result<Statement>;
+    fn get_statement(&self, cursor: Option<u64>, reply: &mut Reply<Statement>) -> Result;
     /// Searches the statement for the end of an offer. Repeat the call while the result has a `next`.
     fn find_outcome(&self, offer_key: u64, cursor: Option<u64>) -> Result<OutcomeSearch>;
     /// Makes an offer once for each `idempotency_key`, and answers as soon as it is open at `agent` or has ended.
@@ -169,8 +169,9 @@ pub trait Mint {
     fn replace_policy(&mut self, policy: PolicyRef, reply: &mut Reply) -> Result;
     /// Stops or resumes all new debits. Open offers still end as usual.
     fn set_frozen(&mut self, is_frozen: bool, reply: &mut Reply);
-    /// Starts a journal that retains the newest `entry_count` entries of each partition. It cannot be changed later.
-    fn enable_journal(&mut self, entry_count: u64, reply: &mut Reply) -> Result;
+    /// Starts a journal that retains the newest `entry_count` entries of each partition, up to an age of `max_age_us`.
+    /// A later call can change only that age.
+    fn enable_journal(&mut self, entry_count: u64, max_age_us: Option<u64>, reply: &mut Reply) -> Result;
 }
 
 /// The read-only facet of a whole ledger.

@@ -1,7 +1,9 @@
 //! The one import of a contract.
 #![allow(unsafe_code)]
 
-use kenvat_abi::{Handle, MAX_RECORD_BYTES, OverloadCause, Status, Syscall};
+use core::mem::MaybeUninit;
+
+use kenvat_abi::{Handle, MAX_READ_RECORD_COUNT, MAX_RECORD_BYTES, OverloadCause, Status, Syscall};
 
 use crate::{Error, Result};
 
@@ -28,7 +30,7 @@ pub fn get_address<T>(slice: &[T]) -> u64 {
 pub fn invoke_syscall(operation: Syscall, arguments: &[u64]) -> i64 {
     assert!(!matches!(
         operation,
-        Syscall::ReadInput | Syscall::ResolveOwn | Syscall::GetRandom | Syscall::ReadRecord | Syscall::GetObjectId
+        Syscall::ReadInput | Syscall::ResolveOwn | Syscall::GetRandom | Syscall::ReadRecords | Syscall::GetObjectId
     ));
     // SAFETY: the remaining operations only read, and the kernel fails the turn on an address out of bounds.
     unsafe { syscall(operation as u32, arguments.as_ptr()) }
@@ -106,10 +108,35 @@ pub fn drop_handle(handle: Handle) {
     }
 }
 
-/// Returns the part of `output` that holds the ledger's record at `index`. It is empty if the record is absent.
-pub fn read_record(index: u64, output: &mut [u8; MAX_RECORD_BYTES]) -> Result<&[u8]> {
-    let arguments = [index, output.as_mut_ptr().expose_provenance() as u64];
-    // SAFETY: the kernel writes at most `MAX_RECORD_BYTES` to `output`.
-    let length = check_result(unsafe { syscall(Syscall::ReadRecord as u32, arguments.as_ptr()) }, "read_record")?;
-    Ok(&output[..length as usize])
+/// Consecutive records of a ledger.
+pub struct RecordBuffer {
+    lengths: [u16; MAX_READ_RECORD_COUNT],
+    /// The first `lengths[index]` bytes of each are initialized. Clearing the rest would cost more than a read.
+    records: [[MaybeUninit<u8>; MAX_RECORD_BYTES]; MAX_READ_RECORD_COUNT],
+}
+
+impl Default for RecordBuffer {
+    #[inline(always)]
+    fn default() -> Self {
+        let records = [const { [MaybeUninit::uninit(); MAX_RECORD_BYTES] }; MAX_READ_RECORD_COUNT];
+        Self { lengths: [0; MAX_READ_RECORD_COUNT], records }
+    }
+}
+
+impl RecordBuffer {
+    /// Reads `count` records from `first_index`, which is at most [`MAX_READ_RECORD_COUNT`].
+    pub fn read_records(&mut self, first_index: u64, count: usize) -> Result {
+        let (lengths, records) = (self.lengths.as_mut_ptr(), self.records.as_mut_ptr());
+        let arguments =
+            [first_index, count as u64, lengths.expose_provenance() as u64, records.expose_provenance() as u64];
+        // SAFETY: the kernel refuses a larger `count`, and writes within the first `count` elements of both arrays.
+        check_result(unsafe { syscall(Syscall::ReadRecords as u32, arguments.as_ptr()) }, "read_records").map(drop)
+    }
+
+    /// Returns the record at `offset` in the last read. It is empty if the record is absent.
+    pub fn get_record(&self, offset: usize) -> &[u8] {
+        let record = &self.records[offset][..self.lengths[offset].into()];
+        // SAFETY: the kernel has initialized as many bytes as it wrote to `lengths`.
+        unsafe { core::slice::from_raw_parts(record.as_ptr().cast(), record.len()) }
+    }
 }

@@ -2,13 +2,14 @@
 
 use kenvat_abi::{Handle, SEND_ADMIT_NOW, SEND_PRE_ADMITTED, Syscall};
 pub use kenvat_abi::{
-    MAX_RECORD_BYTES, PEER_OBJECT, Quota, get_escrow_vat_id, get_ledger_vat_id, is_delegated_session_id,
+    MAX_READ_RECORD_COUNT, MAX_RECORD_BYTES, PEER_OBJECT, Quota, get_escrow_vat_id, get_ledger_vat_id,
+    is_delegated_session_id,
 };
 pub use kenvat_interface::{decode_payload, encode_payload};
 
 use crate::call_id::{Route, decode_id, encode_explicit_id};
 use crate::input::get_header;
-pub use crate::syscall::read_record;
+pub use crate::syscall::RecordBuffer;
 use crate::syscall::{check_result, get_address, get_object_id, invoke_syscall};
 use crate::{Reference, Reply, Request, Result, get_own_vat};
 
@@ -77,7 +78,7 @@ pub fn reserve_records(account: u64, record_count: u64) -> Result {
     check_result(invoke_syscall(Syscall::ReserveRecords, &[account, record_count]), "reserve_records").map(drop)
 }
 
-/// Replaces a reserved record. [`read_record`] returns it from the next turn on.
+/// Replaces a reserved record, or deletes it if `value` is empty. A [`RecordBuffer`] sees that from the next turn on.
 pub fn write_record(index: u64, value: &[u8]) -> Result {
     let arguments = [index, get_address(value), value.len() as u64];
     check_result(invoke_syscall(Syscall::WriteRecord, &arguments), "write_record").map(drop)

@@ -11,6 +11,7 @@ mod demo;
 mod deploy;
 mod describe;
 mod dev;
+mod history;
 mod ledger;
 mod ledger_upgrade;
 mod logs;
@@ -18,7 +19,6 @@ mod new;
 mod node;
 mod offer;
 mod reference;
-mod statement;
 mod status;
 mod top;
 mod vat;
@@ -60,7 +60,9 @@ pub enum Command {
     /// Upgrade or freeze ledgers, or revoke or recover a mint or a purse
     Ledger(ledger::Arguments),
     /// Print the history of a purse as CSV or JSON Lines
-    Statement(statement::Arguments),
+    Statement(history::StatementArguments),
+    /// Print or follow the journal of a whole ledger as CSV or JSON Lines
+    Journal(history::JournalArguments),
     /// List the open offers, or refund one
     Offer(offer::Arguments),
     /// Manage accounts, their tokens and their quotas
@@ -98,7 +100,8 @@ impl Command {
             Self::Top(arguments) => block_on(top::run(arguments, output)),
             Self::Audit(arguments) => block_on(audit::run(arguments, output)),
             Self::Ledger(arguments) => block_on(ledger::run(arguments, output)),
-            Self::Statement(arguments) => block_on(statement::run(arguments, output)),
+            Self::Statement(arguments) => block_on(history::print_statement(arguments, output)),
+            Self::Journal(arguments) => block_on(history::print_journal(arguments, output)),
             Self::Offer(arguments) => block_on(offer::run(arguments, output)),
             Self::Account(arguments) => block_on(account::run(arguments, output)),
             Self::Cluster(command) => block_on(cluster::run(command, output)),

@@ -1,10 +1,13 @@
-//! A purse's history, through the command line.
+//! The history of a purse and of a ledger, through the command line.
 
-use anyhow::Result;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+
+use anyhow::{Context, Result};
 use kenvat_client::interface::{Amount, LedgerOptions, Supply};
 use serde_json::{Value, json};
 
-use crate::fixture::Fixture;
+use crate::fixture::{Fixture, ProcessGuard, RunCommand};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn statement_survives_a_failover_and_keeps_memos_as_text() -> Result<()> {
@@ -12,7 +15,7 @@ async fn statement_survives_a_failover_and_keeps_memos_as_text() -> Result<()> {
     let fixture = Fixture::start(3).await?;
     let shards = fixture.wait_until_healthy()?;
     let mint = fixture.home.create_ledger(&LedgerOptions::new("coin", Supply::Units(1000))).await?.root;
-    mint.enable_journal(400).await?;
+    mint.enable_journal(400, None).await?;
     let treasury = mint.get_treasury().await?;
     let purse = treasury.withdraw(&Amount::Units(5)).await?;
     fixture.home.0.call_typed::<()>("set_reference", &("wallet", &purse.0)).await?;
@@ -35,5 +38,17 @@ async fn statement_survives_a_failover_and_keeps_memos_as_text() -> Result<()> {
     let rows = Vec::from_iter(text.lines());
     assert_eq!((rows.len(), rows[0]), (201, "number,time,kind,purse,amount,balance,counterparty,offer_key,memo"));
     assert!(rows[1].starts_with("502,") && rows[1].ends_with(r#"Z,credit,1,1,255,0,,"'=1+1,""x""\u{1b}""#), "{text}");
+
+    fixture.home.set_reference("auditor", &mint.get_auditor().await?.0).await?;
+    let text = fixture.build_account_command("journal auditor --format jsonl").capture_output(true)?;
+    let entries = text.lines().map(serde_json::from_str).collect::<Result<Vec<Value>, _>>()?;
+    assert!(entries.iter().map(|entry| entry["number"].as_u64()).eq((103..=502).map(Some)), "{text}");
+    fixture.build_account_command("journal auditor --cursor 100").assert_fails_with("3 entries expired");
+    let mut command = fixture.build_account_command("journal auditor --cursor 503 --follow");
+    let mut process = ProcessGuard(command.stdout(Stdio::piped()).spawn()?);
+    let mut lines = BufReader::new(process.0.stdout.take().context("no pipe")?).lines();
+    assert_eq!(lines.next().context("no header")??, rows[0]);
+    purse.transfer(&treasury, &amount, None).await?;
+    assert!(lines.next().context("no entry")??.starts_with("503,"));
     Ok(())
 }

@@ -111,5 +111,6 @@ fn convert_offer(id: OfferId, exported: ExportedOffer, take_slot: &mut SlotTaker
         deadline_us,
         is_refusal_sent,
         is_agent_deleted,
+        has_journal: false,
     })
 }

@@ -36,7 +36,7 @@ pub fn create_failure_report(message: &Message, cause: &str) -> Option<Message> 
 
 impl Operation<'_> {
     #[inline]
-    pub fn add_offer(&mut self, message: &Message) -> MethodResult {
+    pub fn add_offer(&mut self, message: &Message, has_journal: bool) -> MethodResult {
         decode_arguments!(message, "add", id: OfferId, hold: HoldKey, account: u64, agent: Handle, destination: Handle, terms: Terms);
         let Terms { give, want, data, deadline_us, timeout_us, is_cancellable } = terms;
         let timeout_deadline_us = self.time_us.saturating_add(timeout_us.unwrap_or(u64::MAX));
@@ -54,6 +54,7 @@ impl Operation<'_> {
             deadline_us: deadline_us.unwrap_or(u64::MAX).min(timeout_deadline_us),
             is_refusal_sent: false,
             is_agent_deleted: false,
+            has_journal,
         };
         if let Some(reason) = self.prepare_offer(&offer)? {
             self.send_refund(&offer, &reason);

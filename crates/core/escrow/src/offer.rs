@@ -13,6 +13,7 @@ const FLAG_GIVES_ITEMS: u8 = 1 << 1;
 const FLAG_WANTS_ITEMS: u8 = 1 << 2;
 const FLAG_IS_REFUSAL_SENT: u8 = 1 << 3;
 const FLAG_IS_AGENT_DELETED: u8 = 1 << 4;
+const FLAG_HAS_JOURNAL: u8 = 1 << 5;
 
 /// A purse id and an offer key, which name a hold within its vat.
 pub type HoldKey = (u64, u64);
@@ -36,6 +37,8 @@ pub struct Offer {
     pub is_refusal_sent: bool,
     /// Such an offer is past its deadline, unless the operator has set the shard's time back.
     pub is_agent_deleted: bool,
+    /// Whether the ledger of the hold wants the keys of the offers that it pays. A ledger of 0.1.0 would refuse them.
+    pub has_journal: bool,
 }
 
 pub fn get_weight(record: &[u8]) -> u64 {
@@ -61,6 +64,7 @@ impl Offer {
             (FLAG_WANTS_ITEMS, matches!(self.want, Amount::Items(_))),
             (FLAG_IS_REFUSAL_SENT, self.is_refusal_sent),
             (FLAG_IS_AGENT_DELETED, self.is_agent_deleted),
+            (FLAG_HAS_JOURNAL, self.has_journal),
         ];
         output.push(flags.into_iter().map(|(flag, is_set)| flag * u8::from(is_set)).sum());
         output.extend_from_slice(&self.id.to_le_bytes());
@@ -97,6 +101,7 @@ impl Offer {
             data: decode_payload(reader.remaining(), &mut []).map_err(create_data_error)?,
             is_refusal_sent: has_flag(FLAG_IS_REFUSAL_SENT),
             is_agent_deleted: has_flag(FLAG_IS_AGENT_DELETED),
+            has_journal: has_flag(FLAG_HAS_JOURNAL),
         })
     }
 }

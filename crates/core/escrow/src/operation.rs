@@ -101,7 +101,8 @@ impl Operation<'_> {
         require!(!has_reply_right, InvalidArgument, "the escrow takes no right to reply as an argument");
         let is_from_ledger = message.sender.role() == Some(Role::Ledger);
         match (target.object_id, &method[..]) {
-            (PEER_OBJECT, b"add") if is_from_ledger => self.add_offer(message),
+            (PEER_OBJECT, b"add") if is_from_ledger => self.add_offer(message, false),
+            (PEER_OBJECT, b"add_journaled") if is_from_ledger => self.add_offer(message, true),
             (ROOT_OBJECT, b"swap") => self.swap_offers(message),
             (ROOT_OBJECT, b"settle") => self.settle_offers(message),
             (ROOT_OBJECT, b"reject") => self.reject_offer(message),

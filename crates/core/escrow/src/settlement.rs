@@ -47,6 +47,8 @@ struct Credit {
     receipt: NullableHandle,
     /// The vat that returns the payee's change, and that change.
     change: Option<(u64, Amount)>,
+    /// The key of the payee's offer. Only a ledger with a journal gets it.
+    offer_key: Option<u64>,
 }
 
 /// Unlike an `Option`, it is never omitted from the end of an array.
@@ -70,11 +72,13 @@ struct Distribution {
     references: SmallVec<[Reference; 2]>,
     /// The agent's if it has added a fee, and otherwise that of the first offer.
     account: Option<AccountId>,
+    has_journal: bool,
 }
 
 impl Distribution {
     fn add_hold(&mut self, offer: &Offer, change: Option<&Amount>) {
         self.account.get_or_insert(offer.account);
+        self.has_journal |= offer.has_journal;
         self.given.add_amount(&offer.give);
         change.into_iter().for_each(|change| self.allocated.add_amount(change));
         let hold = (offer.hold, change.cloned());
@@ -162,7 +166,10 @@ impl Operation<'_> {
     /// The payee is charged, because it chose the destination and gets the receipt.
     #[inline]
     fn send_payout(&mut self, payer: &Offer, payee: &Offer) {
-        let call = Call::to_peer(payer.hold_vat, "pay", &(payer.hold, NEXT_REFERENCE, payee.account.0));
+        let call = match payer.has_journal {
+            false => Call::to_peer(payer.hold_vat, "pay", &(payer.hold, NEXT_REFERENCE, payee.account.0)),
+            true => Call::to_peer(payer.hold_vat, "pay", &(payer.hold, NEXT_REFERENCE, payee.account.0, payee.hold.1)),
+        };
         self.send_call(payee.account, call.with_object(payee.destination.clone()).with_reply(payee.receipt));
     }
 
@@ -219,7 +226,7 @@ impl Operation<'_> {
             distribution.add_credit(
                 destination,
                 None,
-                Credit { destination: NEXT_REFERENCE, account, amount, receipt, change: None },
+                Credit { destination: NEXT_REFERENCE, account, amount, receipt, change: None, offer_key: None },
             );
         }
         for (ledger, distribution) in &mut settlement.distributions {
@@ -230,7 +237,10 @@ impl Operation<'_> {
 
     /// Sends one `distribute` to each vat with holds. If there are several, all name a pool in the first.
     fn send_distribution(&mut self, distribution: Distribution, pool_key: OfferId) {
-        let Distribution { mut holds, mut credits, mut references, account, .. } = distribution;
+        let Distribution { mut holds, mut credits, mut references, account, has_journal, .. } = distribution;
+        if !has_journal {
+            credits.iter_mut().for_each(|credit| credit.offer_key = None);
+        }
         if holds.is_empty() {
             holds.extend(references.first().map(|destination| (destination.vat(), Vec::new())));
         }
@@ -290,6 +300,7 @@ impl Settlement {
             amount: payout.clone(),
             receipt: NullableHandle(offer.receipt.map(|_| NEXT_REFERENCE)),
             change: change.map(|change| (offer.hold_vat.0, change.clone())),
+            offer_key: Some(offer.hold.1),
         };
         let distribution = self.distributions.entry(offer.get_want_ledger()).or_default();
         distribution.account.get_or_insert(offer.account);

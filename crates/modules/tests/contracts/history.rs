@@ -1,6 +1,7 @@
 //! A ledger's journal, and the statements and outcomes that are read from it.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use kenvat_harness::{Faults, HarnessOptions};
 use kenvat_interface::{
@@ -91,7 +92,7 @@ fn statement_lists_every_kind_of_change_and_the_end_of_each_offer() -> Result {
             (EntryKind::Hold, 20, None, Some(paid_key), None),
             (EntryKind::Release, 20, None, Some(paid_key), None),
             (EntryKind::Change, 3, None, Some(paid_key), None),
-            (EntryKind::Payout, 7, None, None, None),
+            (EntryKind::Payout, 7, None, Some(paid_key), None),
         ];
         assert_eq!((&summaries[..], is_truncated), (&expected_summaries[..], false));
         for (key, expected) in [(cancelled.key, Some(Outcome::Refunded)), (paid_key, Some(Outcome::Paid)), (99, None)] {
@@ -203,6 +204,102 @@ fn full_quota_blocks_no_refund_and_a_failed_turn_leaves_no_entry() -> Result {
     let refunds = &entries[entries.len() - 256..];
     assert!(refunds.iter().all(|entry| entry.kind == EntryKind::Refund && entry.memo == receipt.reason));
     assert_eq!(Amount::from_items(refunds.iter().flat_map(|entry| entry.amount.items().to_vec())), items);
+    Ok(())
+}
+
+#[test]
+fn payout_names_its_offer_if_only_the_paying_ledger_has_a_journal() -> Result {
+    for partition_count in [1, 3] {
+        let mut market = Market::default();
+        let [money, goods] = [(); 2].map(|()| market.open_partitioned_ledger(partition_count, None));
+        market.call::<()>(goods.mint, "enable_journal", &(100,))?;
+        let purse: Handle = market.call(goods.public_facet, "create_purse", &(partition_count - 1,))?;
+        let bid = market.open_offer(money.treasury, purse, create_terms(5, 2));
+        let ask = market.open_offer(goods.treasury, money.treasury, create_terms(2, 5));
+        market.call::<()>(bid.escrow, "swap", &(bid.view.id, ask.view.id))?;
+        market.wait_for_receipt(bid.made)?;
+        let entries = read_statement(&mut market, purse).0;
+        let summaries = Vec::from_iter(entries.iter().map(|entry| (entry.kind, entry.counterparty, entry.offer_key)));
+        assert_eq!(summaries, [(EntryKind::Payout, Some(0), Some(bid.made.key))]);
+    }
+    Ok(())
+}
+
+#[test]
+fn entries_are_erased_at_their_maximum_age() -> Result {
+    const HOUR: Duration = Duration::from_secs(3600);
+    for partition_count in [1, 2] {
+        let mut market = Market::default();
+        let (ledger, partition) = (market.open_partitioned_ledger(partition_count, None), partition_count - 1);
+        let set_max_age = |market: &mut Market, age: Option<Duration>| {
+            market.call::<()>(ledger.mint, "enable_journal", &(700, age.map(|age| age.as_micros() as u64)))
+        };
+        assert_error(set_max_age(&mut market, Some(Duration::from_secs(59))), Status::InvalidArgument, "1 minute");
+        set_max_age(&mut market, Some(HOUR))?;
+        let purse: Handle = market.call(ledger.public_facet, "create_purse", &(partition,))?;
+        let transfer_repeatedly = |market: &mut Market, count: usize, memo: &str| {
+            let calls = Vec::from_iter((0..count).map(|_| market.start_call(purse, "transfer", &(purse, 0, memo))));
+            calls.into_iter().try_for_each(|call| market.wait_for_reply::<()>(call))
+        };
+        let is_stored = |market: &mut Market, memo: &str| {
+            let shards = Vec::from_iter(market.cluster().shard_ids());
+            let has_memo = |value: &Vec<u8>| value.len() < 100 && value.ends_with(memo.as_bytes());
+            shards.into_iter().any(|shard| market.cluster().get_state(shard).values.values().any(has_memo))
+        };
+        transfer_repeatedly(&mut market, 400, "first memo")?;
+        market.advance_time(HOUR / 2);
+        transfer_repeatedly(&mut market, 10, "second memo")?;
+        upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
+        market.advance_time(HOUR / 2 - Duration::from_secs(60));
+        assert_eq!((read_statement(&mut market, purse).0.len(), is_stored(&mut market, "first memo")), (700, true));
+
+        market.advance_time(Duration::from_secs(70));
+        let (entries, is_truncated) = read_statement(&mut market, purse);
+        assert_eq!((entries.len(), is_truncated, is_stored(&mut market, "first memo")), (20, true, false));
+        let auditor = market.query(ledger.mint, "get_auditor");
+        assert_eq!(market.call::<JournalPage>(auditor, "read_journal", &(partition,))?.missed_count, 800);
+
+        set_max_age(&mut market, None)?;
+        market.advance_time(2 * HOUR);
+        assert_eq!(read_statement(&mut market, purse).0.len(), 20);
+        set_max_age(&mut market, Some(HOUR))?;
+        market.advance_time(Duration::from_secs(1));
+        // An entry in an empty journal starts the timer again.
+        for expected_number in [821, 823] {
+            assert_eq!(read_statement(&mut market, purse), (vec![], true));
+            transfer_repeatedly(&mut market, 1, "third memo")?;
+            assert_eq!(read_statement(&mut market, purse).0[0].number, expected_number);
+            market.advance_time(HOUR + Duration::from_secs(2));
+        }
+        market.assert_no_turn_failed();
+    }
+    Ok(())
+}
+
+#[test]
+fn statement_is_complete_at_any_density_and_cheap_when_dense() -> Result {
+    let mut market = Market::default();
+    let ledger = market.open_ledger(UNITS);
+    let [purse, other_purse] = [(); 2].map(|()| market.open_purse(ledger, 0));
+    market.call::<()>(ledger.mint, "enable_journal", &(9001,))?;
+    // The retained entries include a wrap of the ring.
+    let (mut expected_numbers, mut last_number) = (Vec::new(), 0);
+    for (gap_count, run_length) in [(0, 1000), (40, 70), (15, 20), (16, 20), (3, 50), (0, 200)] {
+        for _ in 0..run_length {
+            (0..gap_count).for_each(|_| _ = market.start_call(other_purse, "transfer", &(other_purse, 0)));
+            market.transfer(purse, purse, 0)?;
+            last_number += 2 * gap_count + 2;
+            expected_numbers.extend([last_number - 1, last_number]);
+        }
+    }
+    expected_numbers.retain(|number| number + 9001 > last_number);
+    let entries = read_statement(&mut market, purse).0;
+    assert_eq!(Vec::from_iter(entries.iter().map(|entry| entry.number)), expected_numbers);
+
+    let initial_fuel = market.cluster().sum_metric("fuel_total");
+    let entry_count = market.query::<Statement>(purse, "get_statement").entries.len() as u64;
+    let fuel = (market.cluster().sum_metric("fuel_total") - initial_fuel) / entry_count;
+    assert!(entry_count == 128 && fuel < 10_000, "{entry_count} entries took {fuel} fuel each");
     Ok(())
 }
 

@@ -13,6 +13,7 @@ pub mod objects;
 mod operator;
 mod private_file;
 mod profile;
+mod retry;
 pub mod sans_io;
 mod typed;
 
@@ -23,6 +24,7 @@ pub use kenvat_protocol::{self as protocol, OverloadCause, Status, Token};
 pub use operator::Operator;
 pub use private_file::write_private_file;
 pub use profile::{Profile, ProfileError};
+pub use retry::retry_while_overloaded;
 pub use typed::OwnObject;
 
 /// Compiles the examples of the manual.

@@ -87,3 +87,44 @@ async fn one_key_has_one_effect_through_every_interface_and_a_failover() -> Resu
     assert_eq!(wallet.get_balance().await?, Amount::Units(32));
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn history_explains_a_swap_through_http() -> Result<()> {
+    let api = Api::start().await?;
+    let (mut session, home) = (NumberedSession::open(&api)?, json!(0));
+    let options = json!({ "name": "coin", "supply": { "units": u64::MAX }, "partition_count": 2 });
+    let mint = session.call_method(&home, "create_ledger", json!([options]))?["root"].take();
+    let treasury = session.call_method(&mint, "get_treasury", json!([]))?;
+    let error = session.call_for_error(&treasury, "get_statement", json!([]))?;
+    assert_eq!(error["code"], "Forbidden");
+    session.call_method(&mint, "enable_journal", json!([4, 86_400_000_000_u64]))?;
+    let agent = api.fixture.spawn_vat(kenvat_modules::SWAP_AGENT, None).await?;
+    api.fixture.home.set_reference("agent", &agent).await?;
+    let agent = session.get_reference("agent")?;
+    let wallet = session.call_method(&treasury, "withdraw", json!([50, 1]))?;
+    session.call_method(&wallet, "transfer", json!([treasury, 1, "<b>\"rent\"\n"]))?;
+    let create_terms = |give, want| json!({ "give": give, "want": want, "data": 1, "timeout_us": 3_600_000_000_u64 });
+    let offer = session.call_method(&wallet, "submit_offer", json!(["order", agent, wallet, create_terms(9, 4)]))?;
+    session.call_method(&treasury, "make_offer", json!([7, agent, treasury, create_terms(4, 9)]))?;
+    session.call_method(&wallet, "wait_for_receipt", json!(["order"]))?;
+
+    let (key, reader) = (&offer["offer_key"], session.call_method(&wallet, "get_read_only_facet", json!([]))?);
+    let statement = session.call_method(&reader, "get_statement", json!([]))?;
+    let fields = ["kind", "amount", "counterparty", "offer_key", "memo"];
+    let summarize_entry = |entry: &Value| Value::from_iter(fields.map(|field| entry[field].clone()));
+    let entries = Vec::from_iter(statement["entries"].as_array().into_iter().flatten().map(summarize_entry));
+    // The two partitions' messages can arrive in either order.
+    for expected_entry in [json!(["payout", 4, 0, key, null]), json!(["release", 9, 0, key, null])] {
+        assert!(entries[..2].contains(&expected_entry), "{statement}");
+    }
+    assert_eq!(entries[2..], [json!(["hold", 9, null, key, null]), json!(["debit", 1, 0, null, "<b>\"rent\"\n"])]);
+    assert_eq!(statement["is_truncated"], true);
+    assert_eq!(session.call_method(&reader, "find_outcome", json!([key]))?["outcome"], "paid");
+
+    let auditor = session.call_method(&mint, "get_auditor", json!([]))?;
+    let page = session.call_method(&auditor, "read_journal", json!([1, 1]))?;
+    assert_eq!([&page["missed_count"], &page["entries"][0]["number"], &page["next"]], [1, 2, 6]);
+    let purses = session.call_method(&auditor, "list_purses", json!([0]))?;
+    assert_eq!(purses["entries"][0]["balance"], json!({ "$int": (u64::MAX - 44).to_string() }));
+    Ok(())
+}

@@ -69,7 +69,9 @@ fn create_programs(syscall: Syscall) -> Vec<Program> {
         Syscall::SetAccount => vec![call(&[&[Literal(ALICE.0)]]).repeat(10_000)],
         Syscall::ReserveRecords => vec![call(&[&[Literal(ALICE.0), Literal(1)]]).repeat(10_000)],
         Syscall::WriteRecord => vec![call(&[&[REPETITION], &create_slice([1; 512])]).repeat(1000)],
-        Syscall::ReadRecord => vec![call(&[&[REPETITION, Literal(BUFFER_ADDRESS)]]).repeat(1000)],
+        Syscall::ReadRecords => {
+            vec![call(&[&[REPETITION, Literal(32), Literal(HEAP_ADDRESS), Literal(BUFFER_ADDRESS)]]).repeat(1000)]
+        }
         Syscall::GetOverloadCause => vec![call(&[]).repeat(10_000)],
     }
 }
@@ -80,7 +82,7 @@ fn measure_program(syscall: Syscall, program: &Program) -> Cost {
     harness.set_quotas(ALICE, Quotas { max_turn_fuel: u64::MAX, ..Quotas::default() });
     let vat = match syscall {
         Syscall::GetQuota | Syscall::SetAccount | Syscall::GetObjectId => harness.spawn_ledger(),
-        Syscall::ReserveRecords | Syscall::WriteRecord | Syscall::ReadRecord => harness.spawn_ledger(),
+        Syscall::ReserveRecords | Syscall::WriteRecord | Syscall::ReadRecords => harness.spawn_ledger(),
         _ => harness.spawn_contract(&Vec::from_iter(is_export.then(|| (InputKind::Export, program.clone())))),
     };
     harness.run_program(vat, Program::new().grow_memory(20).fill_memory(BUFFER_ADDRESS, 1, MAX_PAYLOAD_BYTES as u64));

@@ -22,8 +22,9 @@ define_object! {
         fn set_frozen(is_frozen: bool) -> ();
         /// Fails unless the ledger has a policy whose vat is deleted.
         fn replace_policy(policy: &Reference) -> ();
-        /// Starts a journal that retains the newest `entry_count` entries of each partition. It cannot be changed later.
-        fn enable_journal(entry_count: u64) -> ();
+        /// Starts a journal that retains the newest `entry_count` entries of each partition, up to an age of `max_age_us`.
+        /// A later call can change only that age.
+        fn enable_journal(entry_count: u64, max_age_us: Option<u64>) -> ();
     }
 
     /// The public facet of a ledger.

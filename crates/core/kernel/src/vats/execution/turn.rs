@@ -265,7 +265,13 @@ impl Dispatcher<'_, '_> {
             self.shared.accounts.modify_allocation(account).ledger_bytes += size_bytes;
         }
         if !effects.records.is_empty() {
-            effects.records.drain(..).for_each(|(key, value)| self.shared.overlay.put_bytes(key, value));
+            for (key, value) in effects.records.drain(..) {
+                if value.is_empty() {
+                    self.shared.overlay.delete(key)
+                } else {
+                    self.shared.overlay.put_bytes(key, value)
+                }
+            }
         }
         for (level, text) in effects.log_entries.drain(..) {
             self.shared.append_log(self.vat, level, text);

@@ -236,7 +236,7 @@ impl TurnHost<'_> {
             Syscall::ReportTasks => self.report_tasks(guest.read_words(arguments)?),
             Syscall::ReserveRecords => self.reserve_records(guest.read_words(arguments)?),
             Syscall::WriteRecord => self.write_record(guest.read_words(arguments)?, guest),
-            Syscall::ReadRecord => self.read_record(guest.read_words(arguments)?, guest),
+            Syscall::ReadRecords => self.read_records(guest.read_words(arguments)?, guest),
             Syscall::Reject => self.reject_call(guest.read_words(arguments)?, guest),
         }
     }

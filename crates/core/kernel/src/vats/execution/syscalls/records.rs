@@ -4,7 +4,7 @@
 //! use only as many indexes as it has reserved.
 
 use bytes::Bytes;
-use kenvat_protocol::abi::MAX_RECORD_BYTES;
+use kenvat_protocol::abi::{MAX_READ_RECORD_COUNT, MAX_RECORD_BYTES};
 use kenvat_protocol::state::{StateError, StateKey};
 use kenvat_protocol::{AccountId, Role, Status, tables};
 use kenvat_sandbox::{Guest, TurnFailure};
@@ -15,6 +15,8 @@ use crate::vats::state::keys::encode_vat;
 const WRITE_FUEL: u64 = 4000;
 /// A read can miss the store's cache.
 const READ_FUEL: u64 = 20_000;
+/// Each further record of a read is usually in the same block.
+const NEIGHBOR_READ_FUEL: u64 = 600;
 
 impl TurnHost<'_> {
     fn check_ledger_role(&self) -> Result<(), Status> {
@@ -52,13 +54,22 @@ impl TurnHost<'_> {
     }
 
     #[inline(never)]
-    pub(super) fn read_record(&mut self, [index, pointer]: [u64; 2], guest: &mut Guest) -> SyscallResult {
+    pub(super) fn read_records(&mut self, words: [u64; 4], guest: &mut Guest) -> SyscallResult {
+        let [first_index, count, length_pointer, output_pointer] = words;
         self.check_ledger_role()?;
-        let (overlay, key) = (self.overlay.ok_or(Status::Forbidden)?, self.get_record_key(index));
-        guest.charge_fuel(READ_FUEL)?;
-        let value = overlay.read_bytes(self.state, key).map_err(|error| self.save_state_error(error))?;
-        let Some(value) = value else { return Ok(0) };
-        guest.prepare_write(pointer, value.len() as u64)?.copy_from_slice(&value);
-        Ok(value.len() as u64)
+        check_condition((1..=MAX_READ_RECORD_COUNT as u64).contains(&count), Status::LimitExceeded)?;
+        let overlay = self.overlay.ok_or(Status::Forbidden)?;
+        let range = self.get_record_key(first_index)..=self.get_record_key(first_index.saturating_add(count - 1));
+        guest.charge_fuel(READ_FUEL + (count - 1) * NEIGHBOR_READ_FUEL)?;
+        let records =
+            overlay.scan_bytes(self.state, range, usize::MAX).map_err(|error| self.save_state_error(error))?;
+        let mut lengths = [[0; 2]; MAX_READ_RECORD_COUNT];
+        for (key, value) in records {
+            let offset = key.parts[1] - first_index;
+            guest.write(output_pointer.saturating_add(offset * MAX_RECORD_BYTES as u64), &value)?;
+            lengths[offset as usize] = (value.len() as u16).to_le_bytes();
+        }
+        guest.write(length_pointer, lengths[..count as usize].as_flattened())?;
+        Ok(0)
     }
 }

@@ -1,0 +1,188 @@
+//! `kenvat statement` and `kenvat journal`: print the journal entries of a purse, or of a whole ledger.
+
+use std::io::{self, Write};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Result, ensure};
+use kenvat_client::interface::{JournalEntry, encode_payload};
+use kenvat_client::json::decode_json;
+use kenvat_client::objects::{Auditor, Purse};
+use kenvat_client::{Reference, retry_while_overloaded};
+
+use crate::connection::{Authority, ConnectionArguments};
+use crate::objects::resolve_name;
+use crate::output::{Output, escape_control_characters};
+
+const COLUMNS: [&str; 9] =
+    ["number", "time", "kind", "purse", "amount", "balance", "counterparty", "offer_key", "memo"];
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(clap::Args)]
+pub struct StatementArguments {
+    /// The name of a purse or of its read-only facet, or `.` for the token's target
+    purse: String,
+    /// Print only the entries of this period before now, such as 1h
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    since: Option<Duration>,
+    /// [default: csv, or jsonl with --json]
+    #[arg(long)]
+    format: Option<Format>,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+#[derive(clap::Args)]
+pub struct JournalArguments {
+    /// The name of a ledger's auditor facet, which its mint's `get_auditor` returns, or `.` for the token's target
+    auditor: String,
+    /// Required for a partitioned ledger, whose partitions each have a journal
+    #[arg(long)]
+    partition: Option<u32>,
+    /// The number of the first entry. The command fails if that entry has expired [default: the oldest that is retained]
+    #[arg(long, value_name = "NUMBER")]
+    cursor: Option<u64>,
+    /// Keep printing new entries
+    #[arg(long)]
+    follow: bool,
+    /// [default: csv, or jsonl with --json]
+    #[arg(long)]
+    format: Option<Format>,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Format {
+    Csv,
+    Jsonl,
+}
+
+struct EntryPrinter {
+    format: Format,
+    needs_header: bool,
+}
+
+impl EntryPrinter {
+    fn new(format: Option<Format>, output: Output) -> Self {
+        Self {
+            format: format.unwrap_or(if output.is_json() { Format::Jsonl } else { Format::Csv }),
+            needs_header: true,
+        }
+    }
+
+    fn print_entries(&mut self, entries: &[JournalEntry]) -> Result<()> {
+        Ok(io::stdout().write_all(&match self.format {
+            Format::Csv => format_csv(entries, std::mem::take(&mut self.needs_header))?,
+            Format::Jsonl => format_json_lines(entries)?,
+        })?)
+    }
+}
+
+/// Prints the newest entry first.
+pub async fn print_statement(arguments: StatementArguments, output: Output) -> Result<()> {
+    let StatementArguments { purse, since, format, connection } = arguments;
+    let (mut printer, now) = (EntryPrinter::new(format, output), SystemTime::now().duration_since(UNIX_EPOCH)?);
+    let start_us = since.map_or(0, |since| now.saturating_sub(since).as_micros() as u64);
+    let print_pages = async |root: &Reference| {
+        let purse = Purse(resolve_name(root, &purse).await?);
+        let fetch_page = |cursor| {
+            let purse = purse.clone();
+            tokio::spawn(retry_while_overloaded(move || purse.get_statement(cursor)))
+        };
+        let mut next_page = fetch_page(None);
+        loop {
+            let page = next_page.await??;
+            let entries = &page.entries[..page.entries.partition_point(|entry| entry.time_us >= start_us)];
+            let is_period_complete = entries.len() < page.entries.len();
+            if is_period_complete || page.next.is_none() {
+                printer.print_entries(entries)?;
+                return Ok(page.is_truncated && !is_period_complete);
+            }
+            // The ledger reads that page while this one is formatted.
+            next_page = fetch_page(page.next);
+            printer.print_entries(entries)?;
+        }
+    };
+    if connection.run_in_session(Authority::Account, print_pages).await? {
+        eprintln!("warning: the purse had older entries, which the journal no longer retains");
+    }
+    Ok(())
+}
+
+/// Prints the oldest entry first, and never skips one after the first.
+pub async fn print_journal(arguments: JournalArguments, output: Output) -> Result<()> {
+    let JournalArguments { auditor, partition, mut cursor, follow, format, connection } = arguments;
+    let mut printer = EntryPrinter::new(format, output);
+    let print_pages = async |root: &Reference| {
+        let auditor = Auditor(resolve_name(root, &auditor).await?);
+        let partition_count = retry_while_overloaded(|| auditor.get_info()).await?.partition_count.unwrap_or(1);
+        ensure!(
+            partition.is_some() || partition_count == 1,
+            "each of the ledger's {partition_count} partitions has a journal; choose one with --partition, from 0"
+        );
+        let fetch_page = |cursor| {
+            let auditor = auditor.clone();
+            tokio::spawn(retry_while_overloaded(move || auditor.read_journal(partition.unwrap_or(0), cursor)))
+        };
+        let mut next_page = fetch_page(cursor);
+        loop {
+            let page = next_page.await??;
+            let (missed_count, first_number) = (page.missed_count, page.next - page.entries.len() as u64);
+            ensure!(
+                missed_count == 0 || cursor.is_none(),
+                "{missed_count} entries expired before they were read; to continue after them, pass --cursor {first_number}"
+            );
+            if missed_count > 0 {
+                eprintln!("warning: the journal no longer retains its first {missed_count} entries");
+            }
+            if page.entries.is_empty() {
+                printer.print_entries(&[])?;
+                if !follow {
+                    return Ok(());
+                }
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+            cursor = Some(page.next);
+            next_page = fetch_page(cursor);
+            printer.print_entries(&page.entries)?;
+        }
+    };
+    connection.run_in_session(Authority::Account, print_pages).await
+}
+
+fn format_json_lines(entries: &[JournalEntry]) -> Result<Vec<u8>> {
+    let lines = entries.iter().map(|entry| Ok(format!("{}\n", decode_json(&encode_payload(entry).0, &[])?)));
+    Ok(lines.collect::<Result<String>>()?.into_bytes())
+}
+
+fn format_csv(entries: &[JournalEntry], has_header: bool) -> Result<Vec<u8>> {
+    let mut writer = csv::Writer::from_writer(Vec::new());
+    if has_header {
+        writer.write_record(COLUMNS)?;
+    }
+    let format_integer = |integer: Option<u64>| integer.map_or_else(String::new, |integer| integer.to_string());
+    for entry in entries {
+        let amount = match entry.amount.items() {
+            [] => entry.amount.count().to_string(),
+            items => format!("{items:?}"),
+        };
+        writer.write_record([
+            entry.number.to_string(),
+            humantime::format_rfc3339_micros(UNIX_EPOCH + Duration::from_micros(entry.time_us)).to_string(),
+            format!("{:?}", entry.kind).to_lowercase(),
+            entry.purse.to_string(),
+            amount,
+            format_integer(entry.balance),
+            format_integer(entry.counterparty),
+            format_integer(entry.offer_key),
+            escape_memo(entry.memo.as_deref().unwrap_or_default()),
+        ])?;
+    }
+    Ok(writer.into_inner()?)
+}
+
+/// The payer chooses `memo`, so neither a terminal nor a spreadsheet may interpret it.
+fn escape_memo(memo: &str) -> String {
+    let is_formula = memo.trim_start().starts_with(['=', '+', '-', '@']);
+    format!("{}{}", if is_formula { "'" } else { "" }, escape_control_characters(memo))
+}
