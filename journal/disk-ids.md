@@ -17,7 +17,7 @@ Two empty disks beside a third replica with only the first entry were a known ga
 
 | Option | Outcome |
 |---|---|
-| The simulator saves the current map, as a real node does | It hides the seeds and leaves the window. The simulator keeps the older map, which is the harder case. |
+| The simulator saves the current map, as a real node does | Alone, it hides the seeds and leaves the window. Half of the runs now do so, and the others keep the map of the join, which is harder. |
 | A shard serves only once identity files show it as initialized | Rejected on paper. It could still form twice before that, and two logs would have different entries under one term. The third replica may also be dead. |
 | No group forms beside a damaged replica | Safe, but one bad sector during a formation would need an operator. |
 | A replica writes a marker file before its first entry | A third replica that has reported and is then cut off has no marker. |
@@ -39,6 +39,10 @@ leave no safe answer. If the directory cannot be listed, the process does not st
 The own id is written synchronously at the start. An earlier attempt announced it only after the first ordinary sync, and let the replica take part
 meanwhile; a peer that was cut off then took the second disk for the first (seed 14239). The id is dropped if the log has no frame, so deleting only the
 segments still counts as a lost disk. That is why the start writes one frame first.
+
+The first version named the disk of each worker's last report. In 13 of about 40,000 seeds, a shard was added just as two nodes ran on unmounted
+volumes, so the placement named those. When the real disks returned, they counted as lost, and rightly: the founders might have committed. A worker now
+reports its disk only once a replica has rejoined on it, and `add-shards` waits for that.
 
 ## Evidence
 

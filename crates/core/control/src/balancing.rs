@@ -90,10 +90,12 @@ impl<'a> Balancer<'a> {
             let target = candidates
                 .filter(|(id, _)| !self.occupancy.shares_machine(**id, &remaining) && (is_moving || !is_saturated(id)))
                 .min_by_key(|(id, worker)| {
-                    // The source's machine is the last resort, for a node that is replaced in a cluster of three machines.
-                    let is_on_source_machine = self.occupancy.shares_machine(**id, &[source]);
+                    // A second voter on one machine is the last resort, for a node that is replaced in a cluster of
+                    // three machines. The source and the outgoing replicas vote until the move ends.
+                    let other_members = Vec::from_iter(placement.members().filter(|member| member != *id));
+                    let shares_machine = self.occupancy.shares_machine(**id, &other_members);
                     let cost = worker.shards.len() + self.count_new_partners(**id, &remaining);
-                    (is_on_source_machine, self.is_hot(**id), cost)
+                    (shares_machine, self.is_hot(**id), cost)
                 });
             if let Some((&target, _)) = target {
                 self.move_replica(shard, source, target);

@@ -49,7 +49,8 @@ impl Default for ControlOptions {
 pub struct WorkerReport {
     /// Changes on every start of the worker.
     pub incarnation: u64,
-    pub disk: DiskId,
+    /// `None` until a replica has rejoined, because the worker may run on an empty directory while its volume is not mounted.
+    pub disk: Option<DiskId>,
     pub led_shards: Vec<LeaderReport>,
     /// Nodes that an operator declared lost and that the map does not show as removed yet, each with the generation of
     /// the administrator token that authorized it. A worker with an old map accepts a replaced token.
@@ -89,7 +90,7 @@ pub struct Controller {
     /// When each node last sent a report or a join request.
     last_contact_times: BTreeMap<NodeId, Timestamp>,
     /// The workers that have reported to this controller, each with its disk.
-    incarnations: BTreeMap<WorkerId, (u64, DiskId)>,
+    incarnations: BTreeMap<WorkerId, (u64, Option<DiskId>)>,
     shards: Vec<ShardObservation>,
     /// For how many consecutive rounds each worker has had a leadership that should move.
     imbalance_round_counts: BTreeMap<WorkerId, u32>,
@@ -123,10 +124,10 @@ impl Controller {
         self.map.shard_count()
     }
 
-    /// Returns whether `request` must wait, because it would leave out nodes that have had no time to report yet. The
+    /// Returns whether `request` must wait, because it would leave out nodes that have not reported their disks yet. The
     /// caller drops such a request, and its client repeats it.
     pub fn is_premature(&self, request: &ControlRequest, now: Timestamp) -> bool {
-        let is_awaited = |node: &NodeRecord| self.is_responsive(node, now) && !self.has_reported(node);
+        let is_awaited = |node: &NodeRecord| self.is_responsive(node, now) && !self.has_reported_disks(node);
         matches!(request, ControlRequest::GrowShards { .. })
             && self.map.is_formed()
             && self.map.members().any(is_awaited)
@@ -283,9 +284,13 @@ impl Controller {
 
     fn add_shards(&mut self, shard_count: u32, now: Timestamp) -> Result<(), String> {
         let first_index = self.map.placements.len();
-        self.grow_shards(&self.build_occupancy(now), shard_count)?;
+        let occupancy =
+            Occupancy::new(&self.map, |node| self.is_responsive(node, now) && self.has_reported_disks(node));
+        self.grow_shards(&occupancy, shard_count)?;
         for placement in &mut self.map.placements[first_index..] {
-            placement.set_founders(&Vec::from_iter(placement.replicas.iter().map(|id| self.incarnations[id])));
+            let founders = placement.replicas.iter().map(|id| self.incarnations[id]);
+            let founders = founders.map(|(incarnation, disk)| (incarnation, disk.expect("the worker has reported it")));
+            placement.set_founders(&Vec::from_iter(founders));
         }
         Ok(())
     }
@@ -311,6 +316,10 @@ impl Controller {
 
     fn has_reported(&self, node: &NodeRecord) -> bool {
         node.workers().all(|worker| self.incarnations.contains_key(&worker))
+    }
+
+    fn has_reported_disks(&self, node: &NodeRecord) -> bool {
+        node.workers().all(|worker| self.incarnations.get(&worker).is_some_and(|(_, disk)| disk.is_some()))
     }
 
     fn get_leader(&self, shard: &ShardObservation, now: Timestamp) -> Option<WorkerId> {

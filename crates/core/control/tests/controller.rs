@@ -15,6 +15,8 @@ struct TestCluster {
     map: ClusterMap,
     now: Timestamp,
     silent_nodes: BTreeSet<NodeId>,
+    /// Their replicas have not rejoined yet.
+    starting_nodes: BTreeSet<NodeId>,
     loads: BTreeMap<ShardId, u64>,
     backlog_counts: BTreeMap<ShardId, u64>,
     /// How many times longer than usual the turns of a shard, and those on a node, take.
@@ -40,12 +42,14 @@ impl TestCluster {
         let map = create_founding_map(describe_node(0, 0, worker_count), TokenHash::default());
         let now = Timestamp::ZERO;
         let controller = Controller::new(map.clone(), settings, ControlOptions::default(), now);
-        let (silent_nodes, loads, backlog_counts, shard_costs, node_costs, partition_shards) = Default::default();
+        let (silent_nodes, starting_nodes, loads, backlog_counts, shard_costs, node_costs, partition_shards) =
+            Default::default();
         let mut cluster = Self {
             controller,
             map,
             now,
             silent_nodes,
+            starting_nodes,
             loads,
             backlog_counts,
             shard_costs,
@@ -109,7 +113,7 @@ impl TestCluster {
             for (worker, led_shards) in reports {
                 let report = WorkerReport {
                     incarnation: worker.0.into(),
-                    disk: Default::default(),
+                    disk: (!self.starting_nodes.contains(&worker.node())).then(Default::default),
                     led_shards,
                     lost_nodes: Vec::new(),
                 };
@@ -334,6 +338,43 @@ fn added_shards_wait_briefly_for_a_joined_node_and_then_avoid_it() {
     assert!(!cluster.controller.is_premature(&request, cluster.now));
     cluster.send_request(request).unwrap();
     assert_eq!(cluster.count_replicas(NodeId(4)), 0);
+}
+
+#[test]
+fn adds_no_shard_while_a_node_may_run_on_an_unmounted_volume() {
+    let (mut cluster, request) = (TestCluster::new(3, 1, 1), ControlRequest::GrowShards { shard_count: 13 });
+    cluster.run_seconds(1);
+    cluster.starting_nodes.insert(NodeId(2));
+    cluster.run_seconds(10);
+    assert!(cluster.controller.is_premature(&request, cluster.now));
+    cluster.starting_nodes.clear();
+    cluster.run_seconds(1);
+    assert!(!cluster.controller.is_premature(&request, cluster.now));
+}
+
+#[test]
+fn replica_returns_to_its_outgoing_worker_and_not_to_another_on_that_machine() {
+    for first_node in 1..=4 {
+        for second_node in (1..=4).filter(|&node| node != first_node) {
+            let mut cluster = TestCluster::new(4, 1, 3);
+            cluster.run_seconds(10);
+            cluster.set_draining(NodeId(first_node), true).unwrap();
+            for round in 0..2 {
+                // No report arrives, so no move ends.
+                cluster.now = cluster.now + Duration::from_secs(1);
+                cluster.controller.handle_tick(cluster.now);
+                cluster.commit_map();
+                if round == 0 {
+                    cluster.set_draining(NodeId(first_node), false).unwrap();
+                    cluster.set_draining(NodeId(second_node), true).unwrap();
+                }
+            }
+            for placement in &cluster.map.placements {
+                let nodes = BTreeSet::from_iter(placement.members().map(|worker| worker.node()));
+                assert_eq!(nodes.len(), placement.members().count(), "{placement:?}");
+            }
+        }
+    }
 }
 
 #[test]

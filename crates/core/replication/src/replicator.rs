@@ -29,6 +29,7 @@ pub struct Replicator {
     /// The replicas that the next tick runs: those that have advanced since they were last found idle.
     active_shards: ShardQueue,
     next_tick: Timestamp,
+    has_started: bool,
     is_shutting_down: bool,
     has_new_lost_node: bool,
     header_buffer: Vec<u8>,
@@ -68,6 +69,7 @@ impl Replicator {
             replicas: HashMap::default(),
             ready_shards: ShardQueue::default(),
             active_shards: ShardQueue::default(),
+            has_started: false,
             is_shutting_down: false,
             has_new_lost_node: false,
             header_buffer: Vec::new(),
@@ -77,6 +79,11 @@ impl Replicator {
     /// Identifies this process in [`Placement::founding_incarnations`].
     pub fn epoch(&self) -> Epoch {
         self.worker.fencing.own_epoch()
+    }
+
+    /// Returns whether a replica has rejoined, or none had to. Until then, the process may run on a disk that is not its own.
+    pub fn has_started(&self) -> bool {
+        self.has_started
     }
 
     pub fn fencing_error(&self) -> Option<FencingError> {
@@ -256,6 +263,7 @@ impl Replicator {
             self.run_replica(shard, now, storage, Replica::advance);
             self.active_shards.push(shard);
         }
+        self.has_started |= self.replicas.is_empty() || self.worker.counters.rejoins > 0;
         self.send_messages(now, transport);
     }
 

@@ -102,7 +102,7 @@ impl Worker {
         });
         let report = WorkerReport {
             incarnation: self.replicator.epoch().0,
-            disk: self.storage.get_disk_id(),
+            disk: self.replicator.has_started().then(|| self.storage.get_disk_id()),
             led_shards: led_shards.collect(),
             lost_nodes: self.list_unremoved_lost_nodes().collect(),
         };
