@@ -157,4 +157,13 @@ Two stalls at 2d9d902 are not fixed:
 ## The seeds that fail at 98cc0fe
 
 Seeds 8,334 to 100,007 ran, and some of those below. 173 and 43141 lose data ([damaged-files](damaged-files.md#two-damaged-replicas-of-a-new-shard)). 77309, 86093 and 88720 stall, as described above. 34469 and 66145
-stall in the load phase, and have not been examined.
+stall in the load phase.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 173, 43141, 77309, 86093, 88720 | The rejoin rule guessed whether an empty replica of a new shard had lost data. | [Disk ids](disk-ids.md) that outlast the log. |
+| 34469 | A drain was undone and another began, so a replica moved from worker 3.0 to 4.1, and a second one to 3.1. Worker 3.0 still voted. Node 3 then held two of four voters, and was destroyed. | A move avoids the machines of outgoing replicas, or returns to the outgoing worker itself. |
+| 66145 | A node was rebuilding an outgoing replica that was still a voter, and reported itself ready. The simulator, like an operator, then took it for safe to lose another disk. Readiness also releases the kept files. | A rejoining replica makes its worker unready even if it is outgoing. |
+| 98190 at 2d9d902 | Not reproduced. The client asked for the node list only on a session's response, at least a second after a sign of change. A directed test confirms that it then strands if its known nodes stop. | It asks at once, also after the announcement of an unknown leader. |
+
+To reproduce an old seed, build the old commit in a target directory of its own. With a shared one, Cargo kept newer artifacts, and the seeds passed.

@@ -130,25 +130,39 @@ impl Worker {
 mod tests {
     use std::sync::Arc;
 
-    use kenvat_protocol::cluster::NodeDescriptor;
-    use kenvat_protocol::{Clock, Timestamp, TokenHash};
+    use kenvat_protocol::cluster::{NodeDescriptor, Placement};
+    use kenvat_protocol::{Clock, Timestamp, TokenHash, WorkerId};
     use kenvat_sandbox::{Engine, EngineOptions};
     use kenvat_storage::SimulatedFileSystem;
 
     use super::*;
     use crate::{WorkerConfig, WorkerError, create_founding_map};
 
-    #[test]
-    fn stops_when_a_newer_map_gives_its_id_to_another_address() {
-        let create_map = |address: &str| {
-            let descriptor = NodeDescriptor { address: address.into(), machine: address.into(), worker_count: 1 };
-            create_founding_map(descriptor, TokenHash::default())
-        };
+    fn create_map(address: &str) -> ClusterMap {
+        let descriptor = NodeDescriptor { address: address.into(), machine: address.into(), worker_count: 1 };
+        create_founding_map(descriptor, TokenHash::default())
+    }
+
+    fn start_worker(initial_map: ClusterMap) -> Worker {
         let (settings, join_token_hashes, seed, options) = Default::default();
-        let initial_map = create_map("own");
         let config = WorkerConfig { id: FOUNDING_WORKER, settings, join_token_hashes, initial_map, seed, options };
         let (engine, clock) = (Engine::new(EngineOptions::default()), Clock { now: Timestamp::ZERO, unix_time_us: 0 });
-        let mut worker = Worker::new(config, Arc::new(SimulatedFileSystem::new(0)), engine, clock).unwrap();
+        Worker::new(config, Arc::new(SimulatedFileSystem::new(0)), engine, clock).unwrap()
+    }
+
+    #[test]
+    fn is_not_ready_while_an_outgoing_replica_rejoins() {
+        let replicas = Vec::from_iter((2..5).map(|node| WorkerId::new(NodeId(node), 0)));
+        for (outgoing, is_expected_ready) in [(vec![], true), (vec![FOUNDING_WORKER], false)] {
+            let placement = Placement { replicas: replicas.clone(), outgoing, ..Placement::default() };
+            let worker = start_worker(ClusterMap { placements: vec![placement], ..create_map("own") });
+            assert_eq!(worker.is_ready(), is_expected_ready);
+        }
+    }
+
+    #[test]
+    fn stops_when_a_newer_map_gives_its_id_to_another_address() {
+        let mut worker = start_worker(create_map("own"));
         assert!(worker.check_identity().is_ok());
         worker.install_map(ClusterMap { version: 2, ..create_map("other") });
         assert!(matches!(worker.check_identity(), Err(WorkerError::ConflictingNodeId(NodeId::FOUNDER))));

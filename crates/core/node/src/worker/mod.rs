@@ -338,9 +338,13 @@ impl Worker {
     /// Returns whether the cluster is formed, and each of this worker's replicas is a voter that has caught up with its leader.
     pub fn is_ready(&self) -> bool {
         let mut replicas = self.replicator.get_status();
-        // An outgoing replica may already have been dropped by its group.
+        // An outgoing replica may already have been dropped by its group. Until it has rejoined, it may be a missing voter.
         replicas.retain(|replica| {
-            self.cluster_map().get_placement(replica.shard).is_some_and(|shard| shard.replicas.contains(&self.id))
+            replica.role == ReplicaRole::Rejoining
+                || self
+                    .cluster_map()
+                    .get_placement(replica.shard)
+                    .is_some_and(|shard| shard.replicas.contains(&self.id))
         });
         self.cluster_map().is_formed()
             && !self.fenced_nodes.contains(&self.id.node())
