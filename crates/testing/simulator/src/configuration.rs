@@ -28,6 +28,8 @@ pub struct Configuration {
     pub max_worker_count: u8,
     /// Whether each process starts with an empty module cache, and so reads its contracts from disk.
     pub has_cold_engines: bool,
+    /// Whether a node starts from its last map, as from an identity file, or as if every write of that file had failed.
+    pub saves_maps: bool,
     pub max_network_delay_us: u64,
     pub max_disk_delay_us: u64,
     /// The number of independent sets of accounts, ledgers, traders and message streams.
@@ -73,6 +75,7 @@ impl Configuration {
             worker_options,
             max_worker_count: if is_small && random.random_ratio(1, 5) { 2 } else { 1 },
             has_cold_engines: is_small && random.random_ratio(1, 20),
+            saves_maps: is_small && random.random(),
             max_network_delay_us: random.choose_value(&[300, 2000, 10_000]),
             max_disk_delay_us: random.choose_value(&[300, 2000, 10_000]),
             market_count: node_count.div_ceil(8),

@@ -16,8 +16,11 @@ const MAX_FLIP_COUNT: usize = 4;
 /// Applies `kind` to some files under `data_directory`, and returns what it did.
 pub fn damage_files(data_directory: &Path, kind: FaultKind, random: &mut impl Rng) -> Result<String> {
     // The directory is missing if the node was wiped in the same round.
-    let files: Vec<_> =
-        WalkDir::new(data_directory).into_iter().flatten().filter(|entry| entry.file_type().is_file()).collect();
+    let files = WalkDir::new(data_directory).into_iter().flatten().filter(|entry| entry.file_type().is_file());
+    // The empty files that name disks would otherwise take most of the damage.
+    let (empty_files, mut files): (Vec<_>, Vec<_>) =
+        files.partition(|entry| entry.metadata().is_ok_and(|metadata| metadata.len() == 0));
+    files.extend(empty_files.choose(random).filter(|_| kind == FaultKind::DeleteFile).cloned());
     let file_count = random.random_range(1..=MAX_FILE_COUNT);
     let mut description = String::new();
     for file in files.choose_multiple(random, file_count) {

@@ -166,6 +166,10 @@ impl Cluster {
     pub fn stop_node(&mut self, node_index: usize, is_power_loss: bool) {
         let node = &mut self.nodes[node_index];
         tracing::info!(node = ?node.id, is_power_loss, "stopping");
+        let map = node.threads.first().map(|thread| thread.worker.cluster_map());
+        if let Some(map) = map.filter(|map| self.configuration.saves_maps && map.is_formed()) {
+            node.initial_map.iter_mut().for_each(|initial_map| initial_map.clone_from(map));
+        }
         for (thread, disk) in node.threads.drain(..).zip(&node.disks) {
             for (_, job) in thread.disk_jobs.into_iter().flatten() {
                 disk.set_crash_point(Some(self.random.random_range(0..5)));
