@@ -137,11 +137,13 @@ impl Worker {
 
     /// Gives each kernel one slice of turns, and proposes what it changed.
     pub(super) fn run_shards(&mut self) {
+        // A loaded grid is short of CPU time for packets, and each batch takes several. See `journal/rounds.md`.
+        let max_batch_count = self.get_next_burst().map_or(self.options.max_uncommitted_batches.get(), |_| 1);
         let read_time = self.options.read_time.unwrap_or(|| Timestamp::ZERO);
         let (mut previous_shard, mut start) = (ShardId::CONTROL, read_time());
         while let Some((&shard, _)) = self.led_shards.range(ShardId(previous_shard.0 + 1)..).next() {
             previous_shard = shard;
-            let can_propose = self.replicator.get_uncommitted(shard).0 < self.options.max_uncommitted_batches.get();
+            let can_propose = self.replicator.get_uncommitted(shard).0 < max_batch_count;
             let mut proposal = None;
             self.call_kernel(shard, |kernel, context, output| {
                 kernel.run(context)?;
