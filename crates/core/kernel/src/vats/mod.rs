@@ -12,53 +12,36 @@ mod residency;
 mod runtime;
 mod scheduling;
 mod settlement;
+mod shared;
 mod state;
 mod status;
 
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use kenvat_protocol::message::{Message, MessageKind, ReplyTarget};
 use kenvat_protocol::state::{StateError, StateKey, WriteBatch};
 use kenvat_protocol::{AccountId, BatchId, Clock, HashMap, OverloadCause, Role, ShardId, Timestamp, VatId};
 
-use self::code::module_loading::ModuleLoads;
 pub use self::code::module_loading::Validation;
-use self::delivery::arrivals::Arrivals;
 use self::delivery::refusal;
 pub use self::delivery::refusal::{Refusal, refuse_message};
-use self::delivery::waiting_calls::WaitingCalls;
-use self::execution::crash_defense::CrashSuspensions;
 pub use self::execution::crash_defense::{Activity, ActivityRecorder, CrashSuspects};
 pub use self::management::drain::DrainPolicy;
 pub use self::management::lifecycle::{SpawnRequest, VatCode, VatDescription};
-use self::management::reclamation::Reclamation;
-use self::residency::eviction::ResidentSet;
 pub use self::residency::standby::Standby;
 pub use self::residency::working_set::{StandbyRole, WorkingSet};
 pub use self::runtime::{SystemModules, VatContext, VatOptions, VatRuntime};
 pub use self::scheduling::job_queues::{Job, JobLane, JobQueues};
-use self::scheduling::jobs::Jobs;
-use self::scheduling::pacer::Pacer;
-use self::scheduling::scheduler::Scheduler;
-use self::scheduling::system_load::SystemLoad;
-use self::scheduling::wakeups::Wakeups;
-use self::settlement::escrow::EscrowRunner;
-use self::settlement::orphaned_payouts::OrphanedPayouts;
-use self::state::accounts::Accounts;
+use self::shared::Shared;
 pub(crate) use self::state::accounts::SYSTEM_ACCOUNT;
 pub use self::state::accounts::{Quotas, Usage};
 pub(crate) use self::state::clist::{BYTES_PER_WEIGHT, get_content_bytes, get_weight};
-use self::state::clock::ShardClock;
-use self::state::epochs::{Epoch, Epochs};
 pub(crate) use self::state::keys::LAST_VAT_INDEX_KEY;
-use self::state::keys::{TABLE_VALIDATION, VAT_COUNT_KEY};
+use self::state::keys::TABLE_VALIDATION;
 use self::state::logs;
 pub use self::state::logs::LogEntry;
 use self::state::vat::{Vat, VatState, Wait};
-use self::status::Counters;
 use crate::flow_control::Flow;
-use crate::overlay::StateOverlay;
 use crate::storage_allowance::StorageAllowance;
 
 /// Takes the output of turns, including messages to vats of the same shard.
@@ -99,125 +82,11 @@ pub struct Vats {
     shared: Shared,
 }
 
-/// Everything but the table, so that it can be borrowed beside one vat.
-struct Shared {
-    shard: ShardId,
-    clock: ShardClock,
-    epochs: Epochs,
-    /// The tables that ordinary turns do not change.
-    overlay: StateOverlay,
-    accounts: Accounts,
-    escrow: EscrowRunner,
-    scheduler: Scheduler,
-    /// Measures the long turns that each account causes in the shard's system contracts.
-    system_pacer: Pacer,
-    system_load: SystemLoad,
-    wakeups: Wakeups,
-    /// The timeouts of upgrades that wait for tasks.
-    drain_deadlines: BTreeSet<(Timestamp, VatId)>,
-    arrivals: Arrivals,
-    resident_set: ResidentSet,
-    reclamation: Reclamation,
-    jobs: Jobs,
-    module_loads: ModuleLoads,
-    /// The start of the next batch: the changes of the instances that jobs have taken, and of those that were written early.
-    detached_changes: WriteBatch,
-    /// An estimate of what the turns since the last batch add to the next.
-    unwritten_bytes: u64,
-    counters: Counters,
-    last_vat_index: u64,
-    vat_count: u64,
-    /// The messages delivered since the last slice.
-    delivered_count: u64,
-    /// The messages in all inboxes, by [`InboxKind`].
-    inbox_message_counts: [u64; 2],
-    waiting_calls: WaitingCalls,
-    inbox_memory_bytes: u64,
-    inbox_budget_bytes: u64,
-    /// `None` stands for a vat whose changes were written right after its turns.
-    dirty_vats: Vec<Option<VatId>>,
-    /// Vats that can free memory or continue once an epoch commits, in the order of the epochs.
-    commit_waiters: VecDeque<(Epoch, VatId)>,
-    /// The vats with blocked inputs, and the latest failure of each.
-    retry_causes: BTreeMap<VatId, String>,
-    next_retry: Timestamp,
-    /// The ledgers at which calls wait because their account has overdrawn a flow to an escrow.
-    postponed_calls: BTreeSet<(VatId, Flow)>,
-    crash_suspensions: CrashSuspensions,
-    orphaned_payouts: OrphanedPayouts,
-    /// Empty between uses, and kept for its capacity.
-    buffer: Vec<u8>,
-}
-
-impl Shared {
-    fn is_local_vat(&self, vat: VatId) -> bool {
-        vat.shard() == self.shard && matches!(vat.role(), Some(Role::Contract | Role::Ledger | Role::Escrow))
-    }
-
-    fn schedule_vat(&mut self, vat: &mut Vat) {
-        if !std::mem::replace(&mut vat.is_scheduled, true) {
-            self.scheduler.push_vat(vat.record.account, vat.id);
-        }
-    }
-
-    fn mark_dirty(&mut self, vat: &mut Vat) {
-        if !std::mem::replace(&mut vat.is_dirty, true) {
-            vat.dirty_index = self.dirty_vats.len() as u32;
-            self.dirty_vats.push(Some(vat.id));
-        }
-    }
-
-    /// Stops `vat` until all of its changes so far can be read from the state.
-    fn wait_for_commit(&mut self, vat: &mut Vat) {
-        self.mark_dirty(vat);
-        self.commit_waiters.push_back((self.epochs.get_current(), vat.id));
-        vat.wait = Some(Wait::Commit(self.epochs.get_current()));
-    }
-}
-
 impl Vats {
     /// Opens the committed state. It reads one record per vat with pending work, and no heap, timer or message.
     /// `standby` must have followed every batch of that state.
     pub fn open(shard: ShardId, standby: Option<Standby>, context: &mut VatContext) -> Result<Self, StateError> {
-        let escrow = EscrowRunner::open(shard, context)?;
-        let (state, options, overlay) = (&mut *context.state, &context.runtime.options, StateOverlay::default());
-        let shared = Shared {
-            shard,
-            clock: ShardClock::open(state, context.clock)?,
-            epochs: Epochs::default(),
-            accounts: Accounts::open(options.default_quotas, state)?,
-            escrow,
-            scheduler: Scheduler::default(),
-            system_pacer: Pacer::default(),
-            system_load: SystemLoad::default(),
-            wakeups: Wakeups::open(shard, state)?,
-            drain_deadlines: BTreeSet::new(),
-            arrivals: Arrivals::default(),
-            resident_set: ResidentSet::new(context.runtime.memory_budget.clone()),
-            reclamation: Reclamation::open(state)?,
-            jobs: Jobs::new(context.runtime.job_queues.clone()),
-            module_loads: ModuleLoads::default(),
-            detached_changes: WriteBatch::default(),
-            unwritten_bytes: 0,
-            counters: Counters::default(),
-            last_vat_index: overlay.read_record(state, LAST_VAT_INDEX_KEY)?.unwrap_or(0),
-            vat_count: overlay.read_record(state, VAT_COUNT_KEY)?.unwrap_or(0),
-            overlay,
-            delivered_count: 0,
-            inbox_message_counts: [0; 2],
-            waiting_calls: WaitingCalls::open(state)?,
-            inbox_memory_bytes: 0,
-            inbox_budget_bytes: options.inbox_memory_bytes,
-            dirty_vats: Vec::new(),
-            commit_waiters: VecDeque::new(),
-            retry_causes: BTreeMap::new(),
-            next_retry: Timestamp::MAX,
-            postponed_calls: BTreeSet::new(),
-            crash_suspensions: CrashSuspensions::open(shard, state)?,
-            orphaned_payouts: OrphanedPayouts::open(state)?,
-            buffer: Vec::new(),
-        };
-        let mut vats = Self { table: HashMap::default(), shared };
+        let mut vats = Self { table: HashMap::default(), shared: Shared::open(shard, context)? };
         standby.map_or(Ok(()), |standby| vats.adopt_standby(standby, context.clock.now))?;
         vats.open_inboxes(context)?;
         vats.open_upgrades(context)?;
@@ -245,7 +114,7 @@ impl Vats {
     /// message itself.
     pub fn deliver(&mut self, message: Message, context: &mut VatContext) -> Result<(), StateError> {
         let (vat, shared) = self.load_vat(message.receiver(), context)?;
-        shared.delivered_count += 1;
+        shared.delivery.delivered_count += 1;
         if refusal::is_refusal_report(&message) {
             if vat.record.state != VatState::Deleted {
                 shared.append_log(vat, logs::LEVEL_ERROR, String::from_utf8_lossy(&message.payload).into_owned());
@@ -256,35 +125,34 @@ impl Vats {
         if vat.get_pending_call_count() > 0 && matches!(message.kind, MessageKind::Reply { .. }) {
             shared.update_pending_call_count(vat, vat.get_pending_call_count() - 1);
         }
-        shared.arrivals.push_message(&mut vat.arrivals, message);
-        shared.mark_dirty(vat);
+        shared.delivery.arrivals.push_message(&mut vat.arrivals, message);
+        shared.open_batch.mark_dirty(vat);
         shared.schedule_vat(vat);
         Ok(())
     }
 
     /// Returns whether the shard has no vat.
     pub fn is_empty(&self) -> bool {
-        self.shared.vat_count == 0
+        self.shared.vat_counter.vat_count() == 0
     }
 
     /// Estimates what [`Self::write_changes`] would add. The owner bounds it, because a batch must fit into one frame.
     pub fn estimate_unwritten_bytes(&self) -> usize {
-        let Shared { unwritten_bytes, overlay, escrow, .. } = &self.shared;
-        *unwritten_bytes as usize + overlay.dirty_bytes() + escrow.escrow.estimate_unwritten_bytes()
+        let Shared { open_batch, overlay, escrow, .. } = &self.shared;
+        open_batch.unwritten_bytes as usize + overlay.dirty_bytes() + escrow.escrow.estimate_unwritten_bytes()
     }
 
     /// Returns whether a batch is needed.
     pub fn has_changes(&self) -> bool {
         let shared = &self.shared;
-        !shared.dirty_vats.is_empty() || self.estimate_unwritten_bytes() > 0 || shared.accounts.has_changes()
+        shared.open_batch.has_marked_vats() || self.estimate_unwritten_bytes() > 0 || shared.accounts.has_changes()
     }
 
     /// Adds everything that changed since the last call to `batch`.
     pub fn write_changes(&mut self, batch: &mut WriteBatch, batch_id: BatchId, context: &mut VatContext) {
         let shared = &mut self.shared;
-        batch.append(&mut shared.detached_changes);
-        while let Some(entry) = shared.dirty_vats.pop() {
-            let Some(id) = entry else { continue };
+        batch.append(&mut shared.open_batch.detached_changes);
+        while let Some(id) = shared.open_batch.pop_dirty_vat() {
             let vat = self.table.get_mut(&id).expect("a dirty vat is in the table");
             shared.write_inboxes(vat, batch);
             shared.write_instance(vat, batch, &mut context.runtime.executor);
@@ -293,9 +161,9 @@ impl Vats {
                 self.table.remove(&id);
             }
         }
-        shared.unwritten_bytes = 0;
-        shared.arrivals.reset_entries();
-        shared.waiting_calls.write_changes(batch);
+        shared.open_batch.unwritten_bytes = 0;
+        shared.delivery.arrivals.reset_entries();
+        shared.delivery.waiting_calls.write_changes(batch);
         shared.escrow.escrow.write_changes(batch, batch_id);
         shared.clock.write_changes(batch);
         shared.accounts.write_changes(batch, context.clock.now);
@@ -309,7 +177,7 @@ impl Vats {
         shared.epochs.handle_commit(batch_id);
         shared.overlay.handle_commit(batch_id);
         shared.escrow.escrow.handle_commit(batch_id);
-        while let Some((_, id)) = shared.commit_waiters.pop_front_if(|waiter| shared.epochs.is_committed(waiter.0)) {
+        while let Some(id) = shared.epochs.pop_waiter() {
             if let Some(vat) = self.table.get_mut(&id) {
                 vat.inboxes.iter_mut().flatten().for_each(|inbox| inbox.handle_commit(&shared.epochs));
                 vat.wait.take_if(|wait| matches!(*wait, Wait::Commit(epoch) if shared.epochs.is_committed(epoch)));
@@ -324,13 +192,10 @@ impl Vats {
         if shared.jobs.has_outcome() || shared.module_loads.has_validations() {
             return Timestamp::ZERO;
         }
-        let wakeup_us = shared.wakeups.get_next_deadline_us();
-        let wakeup = wakeup_us.map_or(Timestamp::MAX, |deadline_us| shared.clock.estimate_timestamp(deadline_us));
-        wakeup
-            .min(shared.scheduler.next_deadline())
-            .min(shared.next_retry)
+        shared
+            .scheduling
+            .next_deadline(&shared.clock)
             .min(shared.get_escrow_deadline())
-            .min(shared.drain_deadlines.first().map_or(Timestamp::MAX, |&(deadline, _)| deadline))
             .min(shared.reclamation.next_deadline(&shared.epochs))
             .min(shared.resident_set.next_deadline())
     }

@@ -15,8 +15,8 @@ use rand_chacha::ChaCha12Rng;
 use super::execution::crash_defense::{ActivityRecorder, CrashSuspects};
 use super::execution::syscalls::TurnEffects;
 use super::residency::eviction::MemoryBudget;
+use super::scheduling::fuel_limiter::FuelLimiter;
 use super::scheduling::job_queues::{JobLane, JobQueues};
-use super::scheduling::pacer::Pacer;
 use super::scheduling::worker_load::WorkerLoad;
 use super::state::accounts::{Quotas, SYSTEM_ACCOUNT};
 
@@ -100,7 +100,7 @@ pub struct VatRuntime {
     pub(super) rng: ChaCha12Rng,
     pub(super) memory_budget: Arc<MemoryBudget>,
     pub(super) standby_budget: Arc<MemoryBudget>,
-    pub(super) pacer: Pacer,
+    pub(super) fuel_limiter: FuelLimiter,
     pub(super) worker_load: WorkerLoad,
     pub(crate) job_queues: JobQueues,
     /// Empty between turns, and kept for its capacity.
@@ -121,7 +121,7 @@ impl VatRuntime {
             rng: ChaCha12Rng::from_seed(seed),
             memory_budget: Arc::new(MemoryBudget::new(options.memory_budget_bytes)),
             standby_budget: Arc::new(MemoryBudget::new(options.standby_budget_bytes)),
-            pacer: Pacer::default(),
+            fuel_limiter: FuelLimiter::default(),
             worker_load: WorkerLoad::default(),
             job_queues: JobQueues::default(),
             effects: TurnEffects::default(),

@@ -6,7 +6,7 @@ use std::cmp::Reverse;
 
 use kenvat_protocol::problem::{Alarm, ProblemKind};
 use kenvat_protocol::status::{Metric, RecentLoad, ShardStatus, VatActivity};
-use kenvat_protocol::{AccountId, Role, Timestamp, VatId};
+use kenvat_protocol::{AccountId, Timestamp, VatId};
 
 use self::load_tracker::LoadTracker;
 use super::Vats;
@@ -84,14 +84,14 @@ impl Vats {
             (Metric::VatEvictionsTotal, counters.eviction_count),
             (Metric::AdoptedVatsTotal, counters.adopted_vat_count),
             (Metric::AdoptedVatBytesTotal, counters.adopted_bytes),
-            (Metric::Vats, shared.vat_count),
+            (Metric::Vats, shared.vat_counter.vat_count()),
             (Metric::ResidentVats, shared.resident_set.get_vat_count() as u64),
             (Metric::ResidentVatBytes, shared.resident_set.resident_bytes() as u64),
             (Metric::GrantedDiskBytes, shared.accounts.granted_bytes()),
-            (Metric::BlockedVats, shared.retry_causes.len() as u64),
+            (Metric::BlockedVats, shared.scheduling.blocked_inputs.get_vat_count() as u64),
             (Metric::InboxMessages, self.get_backlog()),
-            (Metric::DeferredMessages, shared.inbox_message_counts[InboxKind::Deferred as usize]),
-            (Metric::InboxMemoryBytes, shared.inbox_memory_bytes),
+            (Metric::DeferredMessages, shared.delivery.inbox_message_counts[InboxKind::Deferred as usize]),
+            (Metric::InboxMemoryBytes, shared.delivery.inbox_memory_bytes),
             (Metric::ReclamationJobs, shared.reclamation.get_job_count() as u64),
         ] {
             status.metrics.add(metric, value);
@@ -119,14 +119,6 @@ impl Vats {
         shared.orphaned_payouts.collect_status(status);
         shared.escrow.collect_status(status);
         status.alarms.extend(shared.crash_suspensions.list_alarms().take(MAX_ALARM_COUNT));
-        status.alarms.extend(shared.retry_causes.iter().take(MAX_ALARM_COUNT).map(|(vat, cause)| {
-            let (kind, name) = match vat.role() {
-                Some(Role::Ledger) => (ProblemKind::BlockedLedger, "Ledger"),
-                _ => (ProblemKind::BlockedVat, "Vat"),
-            };
-            let cause = format!("it cannot run an input, which is kept and retried every second: {cause}");
-            let remedy = "remove that cause; the vat then continues by itself";
-            Alarm::new(kind, format!("{name} {vat} is blocked"), cause, remedy)
-        }));
+        status.alarms.extend(shared.scheduling.blocked_inputs.list_alarms().take(MAX_ALARM_COUNT));
     }
 }

@@ -34,7 +34,7 @@ impl Vats {
     /// Returns whether the last slice has left work that no single vat or account is to blame for, so that the shard
     /// should take less input.
     pub fn is_behind(&self) -> bool {
-        self.shared.scheduler.runnable_group_count() > MAX_WAITING_GROUP_COUNT
+        self.shared.scheduling.scheduler.runnable_group_count() > MAX_WAITING_GROUP_COUNT
     }
 
     /// Returns the owner of `vat` if that is loaded on this shard.
@@ -44,7 +44,7 @@ impl Vats {
 
     /// Returns whether `flow` goes to system contracts, of which its account uses more than its `fuel_per_second`.
     pub fn exceeds_rate(&self, flow: Flow) -> bool {
-        self.shared.system_load.is_excessive(flow.account) && is_system_contract(flow.target)
+        self.shared.scheduling.system_load.is_excessive(flow.account) && is_system_contract(flow.target)
     }
 
     /// Returns `flow`, or the flow to all of the shard's vats with its target's role, if that must stop.
@@ -55,10 +55,13 @@ impl Vats {
         state: &mut dyn StateReader,
     ) -> Result<Option<(Flow, OverloadCause)>, StateError> {
         let (shared, is_system) = (&self.shared, is_system_contract(flow.target));
-        if is_system && shared.system_pacer.get_resume_time(flow.account) - shared.clock.updated_at() > SYSTEM_BURST {
+        if is_system
+            && shared.scheduling.system_fuel_limiter.get_resume_time(flow.account) - shared.clock.updated_at()
+                > SYSTEM_BURST
+        {
             return Ok(Some((flow.widen_to_shard(), OverloadCause::WorkRate)));
         }
-        if shared.inbox_message_counts == [0, 0] {
+        if shared.delivery.inbox_message_counts == [0, 0] {
             return Ok(None);
         }
         self.shared.accounts.load_account(flow.account, state)?;
@@ -101,7 +104,7 @@ impl Vats {
 
     /// Returns whether the waiting calls exceed the account's quota divided by `divisor`.
     fn exceeds_queue_quota(&self, flow: Flow, divisor: u64) -> bool {
-        let call_count = self.shared.waiting_calls.get_count(flow);
+        let call_count = self.shared.delivery.waiting_calls.get_count(flow);
         call_count > 0 && call_count > self.shared.accounts.get_quotas(flow.account).max_queued_messages / divisor
     }
 

@@ -26,7 +26,8 @@ impl Vats {
 
     /// Returns the number of messages that wait for the shard's vats, except those that a suspension set aside.
     pub fn get_backlog(&self) -> u64 {
-        self.shared.inbox_message_counts[InboxKind::Backlog as usize] + self.shared.arrivals.message_count()
+        self.shared.delivery.inbox_message_counts[InboxKind::Backlog as usize]
+            + self.shared.delivery.arrivals.message_count()
     }
 
     /// Schedules the vats that have stored messages, without reading any of those.
@@ -47,7 +48,7 @@ impl Vats {
 
 impl Shared {
     fn update_queued_count(&mut self, vat: &Vat, kind: InboxKind, previous_count: u64, message_count: u64) {
-        let total_count = &mut self.inbox_message_counts[kind as usize];
+        let total_count = &mut self.delivery.inbox_message_counts[kind as usize];
         *total_count = *total_count + message_count - previous_count;
         if kind == InboxKind::Backlog {
             self.accounts.update_queued_count(vat.get_charged_account(), message_count as i64 - previous_count as i64);
@@ -62,13 +63,13 @@ impl Shared {
         let (previous_count, previous_bytes) = (inbox.counters().message_count, inbox.get_memory_bytes());
         let previous_reply_bytes = inbox.counters().get_reply_bytes();
         let result = update(inbox, &self.epochs);
-        self.inbox_memory_bytes = self.inbox_memory_bytes + inbox.get_memory_bytes() - previous_bytes;
+        self.delivery.inbox_memory_bytes = self.delivery.inbox_memory_bytes + inbox.get_memory_bytes() - previous_bytes;
         let message_count = inbox.counters().message_count;
         if message_count != previous_count {
             let reply_difference = inbox.counters().get_reply_bytes() - previous_reply_bytes;
             self.accounts.update_queued_reply_bytes(vat.get_charged_account(), reply_difference);
             self.update_queued_count(vat, kind, previous_count, message_count);
-            self.mark_dirty(vat);
+            self.open_batch.mark_dirty(vat);
         }
         result
     }
@@ -87,12 +88,12 @@ impl Shared {
             inbox.counters().call_bytes as i64 - previous_bytes as i64
         });
         if size_change_bytes != 0 {
-            self.waiting_calls.count_call(Flow { target: vat.id, account }, size_change_bytes);
+            self.delivery.waiting_calls.count_call(Flow { target: vat.id, account }, size_change_bytes);
         }
     }
 
     pub fn enqueue_message(&mut self, vat: &mut Vat, kind: InboxKind, message: &Message) {
-        let (used_bytes, budget_bytes) = (self.inbox_memory_bytes, self.inbox_budget_bytes);
+        let (used_bytes, budget_bytes) = (self.delivery.inbox_memory_bytes, self.delivery.inbox_budget_bytes);
         self.update_messages(vat, kind, message.account, |inbox, epochs| {
             let is_full = used_bytes >= budget_bytes || inbox.get_memory_bytes() >= budget_bytes / INBOX_BUDGET_DIVISOR;
             inbox.push_message(message, is_full, epochs);
@@ -114,7 +115,7 @@ impl Shared {
         } else if has_messages(InboxKind::Backlog) {
             self.find_message_beside_backlog(vat, state)
         } else {
-            Ok(self.arrivals.pop_message(&mut vat.arrivals).map(|message| (message, None)))
+            Ok(self.delivery.arrivals.pop_message(&mut vat.arrivals).map(|message| (message, None)))
         }
     }
 
@@ -132,7 +133,7 @@ impl Shared {
         if !is_arrival_next && let Some(found) = self.peek_message(vat, InboxKind::Backlog, state)? {
             return Ok(Some(found));
         }
-        while let Some(message) = self.arrivals.pop_message(&mut vat.arrivals) {
+        while let Some(message) = self.delivery.arrivals.pop_message(&mut vat.arrivals) {
             if !vat.inboxes[InboxKind::Backlog as usize]
                 .as_ref()
                 .is_some_and(|inbox| inbox.holds_sender(message.sender))
@@ -150,7 +151,11 @@ impl Shared {
         kind: InboxKind,
         state: &mut dyn StateReader,
     ) -> Result<Option<(Message, Option<InboxKind>)>, StateError> {
-        let read_bytes = if self.inbox_memory_bytes < self.inbox_budget_bytes { READ_BYTES } else { MIN_READ_BYTES };
+        let read_bytes = if self.delivery.inbox_memory_bytes < self.delivery.inbox_budget_bytes {
+            READ_BYTES
+        } else {
+            MIN_READ_BYTES
+        };
         let message = self.update_inbox(vat, kind, |inbox, _| inbox.peek_message(state, read_bytes))?;
         Ok(message.map(|message| (message, Some(kind))))
     }
@@ -176,7 +181,7 @@ impl Shared {
     }
 
     fn enqueue_arrivals(&mut self, vat: &mut Vat) {
-        while let Some(message) = self.arrivals.pop_message(&mut vat.arrivals) {
+        while let Some(message) = self.delivery.arrivals.pop_message(&mut vat.arrivals) {
             self.enqueue_message(vat, InboxKind::Backlog, &message);
         }
     }
@@ -188,7 +193,7 @@ impl Shared {
             let Some(inbox) = entry else { continue };
             inbox.write_changes(batch, &self.epochs);
             if inbox.has_tail() {
-                self.commit_waiters.push_back((self.epochs.get_current(), vat.id));
+                self.epochs.add_waiter(vat.id);
             } else if inbox.counters().message_count == 0 {
                 *entry = None;
             }

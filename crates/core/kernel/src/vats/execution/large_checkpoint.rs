@@ -9,7 +9,7 @@ use kenvat_sandbox::{Executor, Heap, HeapChange};
 
 use super::long_turn::OUTPUT_BYTE_FUEL;
 use crate::vats::scheduling::dispatch::Dispatcher;
-use crate::vats::scheduling::pacer::TurnCost;
+use crate::vats::scheduling::fuel_limiter::TurnCost;
 use crate::vats::state::keys::{HEAP_HEADER_INDEX, get_data_key};
 
 /// A turn that changes more than this is saved in steps.
@@ -59,8 +59,10 @@ impl Dispatcher<'_, '_> {
         while written_bytes < STEP_BYTES
             && let Some((index, value)) = checkpoint.entries.pop()
         {
-            let (key, batch) =
-                (get_data_key(id, self.vat.record.last_heap_section, index), &mut self.shared.detached_changes);
+            let (key, batch) = (
+                get_data_key(id, self.vat.record.last_heap_section, index),
+                &mut self.shared.open_batch.detached_changes,
+            );
             if index == HEAP_HEADER_INDEX {
                 batch.put(key, &value)
             } else {
@@ -69,7 +71,7 @@ impl Dispatcher<'_, '_> {
             written_bytes += value.len();
         }
         let written_bytes = written_bytes as u64;
-        self.shared.unwritten_bytes += written_bytes;
+        self.shared.open_batch.unwritten_bytes += written_bytes;
         self.fuel_used += written_bytes * OUTPUT_BYTE_FUEL;
         self.pace_account(self.vat.record.account, TurnCost { written_bytes, ..TurnCost::default() });
         self.shared.wait_for_commit(self.vat);

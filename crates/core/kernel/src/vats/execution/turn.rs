@@ -14,7 +14,7 @@ use super::trigger::Turn;
 use crate::batch_limits::MAX_TURN_WRITTEN_BYTES;
 use crate::vats::runtime::VatRuntime;
 use crate::vats::scheduling::dispatch::Dispatcher;
-use crate::vats::scheduling::pacer::{
+use crate::vats::scheduling::fuel_limiter::{
     FAILURE_PENALTY_FUEL, SHORT_TURN_FUEL, TurnCost, get_effect_penalty, get_long_turn_penalty,
 };
 use crate::vats::state::accounts::SYSTEM_ACCOUNT;
@@ -69,7 +69,7 @@ impl Dispatcher<'_, '_> {
         let outcome = self.call_guest(input, input.account, limits, false)?;
         if is_ledger && input.kind == InputKind::Call {
             let fuel = outcome.scheduling_fuel.min(SHORT_TURN_FUEL);
-            self.shared.system_load.record_call(input.account, fuel, input.is_guaranteed);
+            self.shared.scheduling.system_load.record_call(input.account, fuel, input.is_guaranteed);
         }
         // The size of guaranteed work can be another party's choice.
         if !input.is_guaranteed {
@@ -152,7 +152,7 @@ impl Dispatcher<'_, '_> {
         let fuel = outcome.scheduling_fuel + outcome.interpreter_fuel + system_turn_count as u64 * TURN_OVERHEAD_FUEL;
         let failure_penalty =
             if outcome.turn.result.is_err() && !effects.is_undone_on_purpose() { FAILURE_PENALTY_FUEL } else { 0 };
-        // A failure ends the quantum, since the pacer is consulted only between quanta.
+        // A failure ends the quantum, since the fuel_limiter is consulted only between quanta.
         self.fuel_used += failure_penalty;
         let penalty = penalty + get_effect_penalty(effects.get_count()) + failure_penalty;
         let (sent_bytes, written_bytes) = (effects.get_output_bytes(), outcome.turn.written_bytes);
@@ -180,14 +180,14 @@ impl Dispatcher<'_, '_> {
         if outcome.result.is_ok() {
             // A patch can have a header for every changed word.
             let effect_bytes = self.context.runtime.effects.estimate_batch_bytes();
-            self.shared.unwritten_bytes += 2 * outcome.written_bytes + effect_bytes;
+            self.shared.open_batch.unwritten_bytes += 2 * outcome.written_bytes + effect_bytes;
             self.vat.get_instance().transfer.iter_mut().for_each(|transfer| transfer.effect_bytes += effect_bytes);
             self.apply_effects(account);
         } else {
             self.undo_effects();
             self.shared.counters.failed_turn_count += u64::from(!self.context.runtime.effects.is_undone_on_purpose());
         }
-        self.shared.mark_dirty(self.vat);
+        self.shared.open_batch.mark_dirty(self.vat);
         outcome.result.map_err(|failure| self.attribute_failure(account, failure))
     }
 
@@ -221,8 +221,12 @@ impl Dispatcher<'_, '_> {
         if account != SYSTEM_ACCOUNT {
             let fuel_per_second = self.shared.accounts.get_quotas(account).fuel_per_second;
             let is_system = is_system_contract(self.vat.id);
-            let pacer = if is_system { &mut self.shared.system_pacer } else { &mut self.context.runtime.pacer };
-            pacer.charge_turn(account, cost, fuel_per_second, self.context.clock.now);
+            let fuel_limiter = if is_system {
+                &mut self.shared.scheduling.system_fuel_limiter
+            } else {
+                &mut self.context.runtime.fuel_limiter
+            };
+            fuel_limiter.charge_turn(account, cost, fuel_per_second, self.context.clock.now);
         }
     }
 

@@ -91,7 +91,7 @@ impl Shared {
     pub fn begin_drain(&mut self, vat: &mut Vat, policy: DrainPolicy, now: Timestamp) {
         if policy != DrainPolicy::DROP_AT_ONCE && !is_system_contract(vat.id) {
             let deadline = now + Duration::from_millis(policy.timeout_ms);
-            self.drain_deadlines.insert((deadline, vat.id));
+            self.scheduling.drain_deadlines.insert((deadline, vat.id));
             let drain = Drain { policy, deadline, busy_turn_count: None, deferred_senders: None, awaited_call_id: 0 };
             vat.drain = Some(Box::new(drain));
         }
@@ -99,7 +99,7 @@ impl Shared {
 
     pub fn end_drain(&mut self, vat: &mut Vat) {
         if let Some(drain) = vat.drain.take() {
-            self.drain_deadlines.remove(&(drain.deadline, vat.id));
+            self.scheduling.drain_deadlines.remove(&(drain.deadline, vat.id));
         }
     }
 }
@@ -107,10 +107,10 @@ impl Shared {
 impl Vats {
     /// Schedules the vats whose drains have timed out.
     pub(in crate::vats) fn wake_draining_vats(&mut self, context: &mut VatContext) -> Result<(), StateError> {
-        while let Some(&(deadline, id)) = self.shared.drain_deadlines.first()
+        while let Some(&(deadline, id)) = self.shared.scheduling.drain_deadlines.first()
             && deadline <= context.clock.now
         {
-            self.shared.drain_deadlines.pop_first();
+            self.shared.scheduling.drain_deadlines.pop_first();
             let (vat, shared) = self.load_vat(id, context)?;
             shared.schedule_vat(vat);
         }

@@ -13,7 +13,7 @@ use crate::flow_control::{Flow, create_overload_refusal};
 use crate::vats::execution::input::Input;
 use crate::vats::execution::trigger::{Trigger, Turn};
 use crate::vats::scheduling::dispatch::Dispatcher;
-use crate::vats::state::keys::{LAST_VAT_INDEX_KEY, SECTION_FIRST_HEAP, VAT_COUNT_KEY, decode_vat, get_vat_key};
+use crate::vats::state::keys::{SECTION_FIRST_HEAP, decode_vat, get_vat_key};
 use crate::vats::state::vat::{InboxKind, Vat, VatRecord, VatState, is_system_contract};
 use crate::vats::{Refusal, Shared, VatContext, Vats};
 
@@ -107,9 +107,7 @@ impl Vats {
         let id = if let VatCode::Partition(id) = code {
             id
         } else {
-            shared.last_vat_index += 1;
-            shared.overlay.put_record(LAST_VAT_INDEX_KEY, &shared.last_vat_index);
-            VatId::new(shared.shard, role, shared.last_vat_index)
+            VatId::new(shared.shard, role, shared.vat_counter.allocate_index(&mut shared.overlay))
         };
         shared.create_record(id, account, code_hash, is_upgradable && role == Role::Contract, context)?;
 
@@ -285,19 +283,18 @@ impl Shared {
         self.update_vat_count(vat.record.account, -1);
         self.remove_crash_suspension(vat.id);
         self.overlay.delete(get_vat_key(tables::VAT_RECORDS, vat.id));
-        self.wakeups.remove_vat(vat.id, &mut self.overlay);
+        self.scheduling.wakeups.remove_vat(vat.id, &mut self.overlay);
         vat.record.state = VatState::Deleted;
         vat.record.is_suspended = false;
         vat.has_due_timers = false;
-        self.mark_dirty(vat);
+        self.open_batch.mark_dirty(vat);
         self.release_module(vat.record.code_hash, context)
     }
 
     fn update_vat_count(&mut self, account: AccountId, difference: i64) {
-        for count in [&mut self.vat_count, &mut self.accounts.modify_allocation(account).vat_count] {
-            *count = count.strict_add_signed(difference);
-        }
-        self.overlay.put_record(VAT_COUNT_KEY, &self.vat_count);
+        let usage = self.accounts.modify_allocation(account);
+        usage.vat_count = usage.vat_count.strict_add_signed(difference);
+        self.vat_counter.update_count(difference, &mut self.overlay);
     }
 
     /// Sets the number of unanswered calls. A resident vat saves only a large change, which spares each swap four writes.

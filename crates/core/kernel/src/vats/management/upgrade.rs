@@ -203,7 +203,7 @@ impl Dispatcher<'_, '_> {
         let instance = self.vat.get_instance();
         let transfer = instance.transfer.take().expect("the transfer has begun");
         let heap_bytes = transfer.heap.size_bytes();
-        self.shared.unwritten_bytes += transfer.effect_bytes;
+        self.shared.open_batch.unwritten_bytes += transfer.effect_bytes;
         instance.heap = transfer.heap;
         self.shared.charge_module_memory(self.vat.get_memory_owner(), self.vat.get_instance());
         transfer.messages.into_iter().for_each(|message| self.sink.send(message));

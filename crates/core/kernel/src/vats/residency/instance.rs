@@ -121,7 +121,7 @@ impl Shared {
     /// stays in the resident set.
     pub fn detach_instance(&mut self, vat: &mut Vat, executor: &mut Executor) -> Instance {
         self.write_instance_early(vat, executor);
-        self.mark_dirty(vat);
+        self.open_batch.mark_dirty(vat);
         vat.instance.take().expect("the vat is resident")
     }
 
@@ -140,16 +140,15 @@ impl Shared {
             && vat.instance.as_ref().is_some_and(is_small)
         {
             self.write_instance_early(vat, executor);
-            self.dirty_vats[vat.dirty_index as usize] = None;
-            vat.is_dirty = false;
+            self.open_batch.mark_written(vat);
         }
     }
 
     #[inline]
     fn write_instance_early(&mut self, vat: &mut Vat, executor: &mut Executor) {
-        let mut batch = std::mem::take(&mut self.detached_changes);
+        let mut batch = std::mem::take(&mut self.open_batch.detached_changes);
         self.write_instance(vat, &mut batch, executor);
-        self.detached_changes = batch;
+        self.open_batch.detached_changes = batch;
     }
 
     /// Adds what the turns of `vat` changed since the last batch to `batch`.
@@ -159,7 +158,7 @@ impl Shared {
         if vat.record.state == VatState::Deleted {
             // Reclamation answers the rights to reply that it finds in the stored c-list.
             if instance.transfer.is_none() {
-                instance.clist.write_changes(vat.id, batch, &mut self.buffer);
+                instance.clist.write_changes(vat.id, batch, &mut self.open_batch.buffer);
             }
             return self.unload_instance(vat);
         }
@@ -167,10 +166,10 @@ impl Shared {
             write_heap(vat.id, vat.record.last_heap_section, &mut transfer.heap, batch, executor);
         } else {
             write_heap(vat.id, vat.record.heap_section, &mut instance.heap, batch, executor);
-            instance.clist.write_changes(vat.id, batch, &mut self.buffer);
+            instance.clist.write_changes(vat.id, batch, &mut self.open_batch.buffer);
             if let Some(timers) = &mut instance.timers {
-                timers.write_changes(batch, &self.epochs, &mut self.buffer);
-                self.wakeups.lower_deadline(vat.id, timers, &mut self.overlay);
+                timers.write_changes(batch, &self.epochs, &mut self.open_batch.buffer);
+                self.scheduling.wakeups.lower_deadline(vat.id, timers, &mut self.overlay);
             }
         }
         self.update_memory_charge(owner, instance);

@@ -11,9 +11,9 @@ use rand::RngCore;
 use super::instance::Instance;
 use crate::vats::execution::crash_defense::Activity;
 use crate::vats::scheduling::dispatch::Dispatcher;
+use crate::vats::scheduling::fuel_limiter::{TurnCost, get_long_turn_penalty};
 use crate::vats::scheduling::job_queues::JobLane;
 use crate::vats::scheduling::jobs::{JobCost, JobOutcome, Waiter};
-use crate::vats::scheduling::pacer::{TurnCost, get_long_turn_penalty};
 use crate::vats::state::clist::CList;
 use crate::vats::state::keys::{
     HEAP_HEADER_INDEX, SECTION_CLIST, SECTION_RESTRICTION, encode_vat, get_data_key, get_section_range,
@@ -75,7 +75,7 @@ impl Dispatcher<'_, '_> {
             self.shared.schedule_vat(self.vat);
             // A partial instance cannot be evicted, so an account finishes one load before it starts the next.
             if self.shared.resident_set.is_half_full() {
-                self.shared.scheduler.prioritize_vat(self.vat.record.account, self.vat.id);
+                self.shared.scheduling.scheduler.prioritize_vat(self.vat.record.account, self.vat.id);
             }
         } else {
             self.finish_load()?;
@@ -124,7 +124,7 @@ impl Dispatcher<'_, '_> {
     fn list_key_ranges(&self) -> impl Iterator<Item = RangeInclusive<StateKey>> + use<> {
         let id = self.vat.id;
         let clist_range = get_data_key(id, SECTION_CLIST, 0)..=get_data_key(id, SECTION_RESTRICTION, u64::MAX);
-        let timer_range = (self.shared.wakeups.contains_vat(id) && !is_system_contract(id))
+        let timer_range = (self.shared.scheduling.wakeups.contains_vat(id) && !is_system_contract(id))
             .then(|| StateKey::get_prefix_range(tables::TIMERS, &[encode_vat(id)]));
         [clist_range, get_section_range(id, self.vat.record.heap_section)].into_iter().chain(timer_range)
     }
@@ -163,7 +163,7 @@ impl Dispatcher<'_, '_> {
         let instance = self.vat.get_instance();
         instance.load_cursor = None;
         instance.clist.finish_load();
-        if is_system_contract(id) && self.shared.wakeups.contains_vat(id) {
+        if is_system_contract(id) && self.shared.scheduling.wakeups.contains_vat(id) {
             instance.get_timers(id).load_window(self.context.state)?;
         }
         // The instance may come from a standby.

@@ -1,12 +1,11 @@
 //! Takes a vat's inputs one at a time, and decides what becomes of each: a turn, a refusal or a retry.
 
 use std::fmt::Display;
-use std::time::Duration;
 
 use kenvat_protocol::abi::ATTEST_METHOD;
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference, ReplyTarget};
 use kenvat_protocol::state::StateError;
-use kenvat_protocol::{CodeHash, Role, Status, Timestamp, VatId};
+use kenvat_protocol::{CodeHash, Role, Status, VatId};
 use serde::Serialize;
 
 use crate::batch_limits::{INPUT_OVERHEAD_BYTES, MESSAGE_OVERHEAD_BYTES, SLICE_OUTPUT_BYTES};
@@ -27,7 +26,6 @@ const QUANTUM_FUEL: u64 = 250_000;
 const DELIVERY_FUEL: u64 = 50_000;
 const MAX_SLICE_FACTOR: u64 = 8;
 
-const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// The most vats that one slice wakes for their timers.
 const SLICE_WAKEUP_COUNT: usize = 1024;
 
@@ -38,12 +36,14 @@ impl Vats {
         let now = context.clock.now;
         let initial_load_count = self.shared.counters.load_count;
         let is_congested =
-            context.runtime.worker_load.is_saturated && self.shared.delivered_count > LONG_SLICE_INPUT_COUNT;
-        let Shared { system_load, accounts, .. } = &mut self.shared;
-        system_load.update_rates(now, is_congested, |account, rate| accounts.exceeds_fuel_rate(account, rate));
+            context.runtime.worker_load.is_saturated && self.shared.delivery.delivered_count > LONG_SLICE_INPUT_COUNT;
+        let Shared { scheduling, accounts, .. } = &mut self.shared;
+        scheduling
+            .system_load
+            .update_rates(now, is_congested, |account, rate| accounts.exceeds_fuel_rate(account, rate));
         self.wake_vats(context)?;
         self.wake_draining_vats(context)?;
-        if now >= self.shared.next_retry {
+        if now >= self.shared.scheduling.blocked_inputs.next_deadline() {
             self.retry_blocked_inputs(context)?;
         }
         self.resume_postponed_calls(sink);
@@ -51,21 +51,21 @@ impl Vats {
         self.apply_job_outcomes(context, sink)?;
         self.run_validations(context, sink)?;
         let base_fuel = context.runtime.options.slice_fuel;
-        let delivered_fuel = std::mem::take(&mut self.shared.delivered_count) * DELIVERY_FUEL;
+        let delivered_fuel = std::mem::take(&mut self.shared.delivery.delivered_count) * DELIVERY_FUEL;
         let mut remaining_fuel = delivered_fuel.clamp(base_fuel, base_fuel.saturating_mul(MAX_SLICE_FACTOR));
 
         while remaining_fuel > 0
             && self.estimate_unwritten_bytes() < max_unwritten_bytes
-            && let Some((group, id)) = self.shared.scheduler.pop_vat(&context.runtime.pacer, now)
+            && let Some((group, id)) = self.shared.scheduling.scheduler.pop_vat(&context.runtime.fuel_limiter, now)
         {
-            self.shared.scheduler.predict_next_vat(group).inspect(|&next_id| self.prefetch_turn(next_id));
+            self.shared.scheduling.scheduler.predict_next_vat(group).inspect(|&next_id| self.prefetch_turn(next_id));
             let vat = self.table.get_mut(&id).expect("a scheduled vat is in the table");
             vat.is_scheduled = false;
             let mut dispatcher = Dispatcher { vat, shared: &mut self.shared, context, sink, fuel_used: 0 };
             dispatcher.run_quantum()?;
             let fuel_used = dispatcher.fuel_used;
             remaining_fuel = remaining_fuel.saturating_sub(fuel_used);
-            self.shared.scheduler.charge_group(group, fuel_used);
+            self.shared.scheduling.scheduler.charge_group(group, fuel_used);
             self.shared.write_idle_vat(vat, &mut context.runtime.executor);
             if vat.is_removable() {
                 self.table.remove(&id);
@@ -82,7 +82,7 @@ impl Vats {
     fn wake_vats(&mut self, context: &mut VatContext) -> Result<(), StateError> {
         let time_us = self.get_time_us(context.clock);
         for _ in 0..SLICE_WAKEUP_COUNT {
-            let Some(id) = self.shared.wakeups.pop_due_vat(time_us) else { break };
+            let Some(id) = self.shared.scheduling.wakeups.pop_due_vat(time_us) else { break };
             let (vat, shared) = self.load_vat(id, context)?;
             vat.has_due_timers = true;
             shared.schedule_vat(vat);
@@ -93,7 +93,9 @@ impl Vats {
     /// A flow recovers by an acknowledgment or by the silence of its receiver, and a slice follows both.
     fn resume_postponed_calls(&mut self, sink: &dyn MessageSink) {
         let has_recovered = |(_, flow): &(_, Flow)| !sink.is_overdrawn(*flow);
-        for (id, _) in Vec::from_iter(self.shared.postponed_calls.extract_if(.., has_recovered)) {
+        for (id, _) in
+            Vec::from_iter(self.shared.scheduling.blocked_inputs.postponed_calls.extract_if(.., has_recovered))
+        {
             if let Some(vat) = self.table.get_mut(&id) {
                 vat.inboxes.iter_mut().flatten().for_each(|inbox| inbox.unblock_senders());
                 self.shared.schedule_vat(vat);
@@ -102,14 +104,13 @@ impl Vats {
     }
 
     fn retry_blocked_inputs(&mut self, context: &mut VatContext) -> Result<(), StateError> {
-        self.shared.next_retry = Timestamp::MAX;
         self.shared.orphaned_payouts.handle_retry();
-        for id in std::mem::take(&mut self.shared.retry_causes).into_keys() {
+        for id in self.shared.scheduling.blocked_inputs.take_blocked_vats() {
             let (vat, shared) = self.load_vat(id, context)?;
             vat.inboxes.iter_mut().flatten().for_each(|inbox| inbox.unblock_senders());
             vat.instance.iter_mut().for_each(Instance::unblock_timers);
             vat.wait.take_if(|wait| *wait == Wait::Retry);
-            vat.has_due_timers = shared.wakeups.contains_vat(id);
+            vat.has_due_timers = shared.scheduling.wakeups.contains_vat(id);
             shared.schedule_vat(vat);
         }
         Ok(())
@@ -148,7 +149,7 @@ impl Dispatcher<'_, '_> {
                 return Ok(());
             }
             self.fuel_used = self.fuel_used.max(initial_fuel + TURN_OVERHEAD_FUEL);
-            self.shared.unwritten_bytes += INPUT_OVERHEAD_BYTES;
+            self.shared.open_batch.unwritten_bytes += INPUT_OVERHEAD_BYTES;
             if self.fuel_used >= QUANTUM_FUEL {
                 self.shared.schedule_vat(self.vat);
                 return Ok(());
@@ -197,7 +198,7 @@ impl Dispatcher<'_, '_> {
         let id = self.vat.id;
         let timers = self.vat.get_instance().get_timers(id);
         let Some((timer, account)) = timers.find_due_timer(self.shared.clock.time_us(), self.context.state)? else {
-            self.shared.wakeups.reset_deadline(id, timers, &mut self.shared.overlay);
+            self.shared.scheduling.wakeups.reset_deadline(id, timers, &mut self.shared.overlay);
             self.vat.has_due_timers = false;
             return Ok(false);
         };
@@ -213,12 +214,12 @@ impl Dispatcher<'_, '_> {
         let account = message.account;
         if let Some(flow) = self.find_postponing_flow(&message) {
             self.shared.block_message(self.vat, source, &message);
-            self.shared.postponed_calls.insert((self.vat.id, flow));
+            self.shared.scheduling.blocked_inputs.postponed_calls.insert((self.vat.id, flow));
             return Ok(true);
         }
         // The message can be written again, to the c-list or to another inbox.
         let content_bytes = get_content_bytes(&message);
-        self.shared.unwritten_bytes += content_bytes;
+        self.shared.open_batch.unwritten_bytes += content_bytes;
         self.fuel_used += content_bytes;
         if self.vat.defers_message(&message) {
             self.shared.enqueue_message(self.vat, InboxKind::Deferred, &message);
@@ -277,16 +278,15 @@ impl Dispatcher<'_, '_> {
         // A message can hold a thousand rights to reply, each of which gets the reason.
         refuse_message(message, refusal, |reply| {
             let size_bytes = MESSAGE_OVERHEAD_BYTES + reply.payload.len() as u64;
-            self.shared.unwritten_bytes += size_bytes;
+            self.shared.open_batch.unwritten_bytes += size_bytes;
             self.fuel_used += size_bytes;
             self.sink.send(reply);
         });
     }
 
-    /// Raises an alarm for the vat, and runs its blocked inputs again within [`RETRY_INTERVAL`].
+    /// Raises an alarm for the vat, and runs its blocked inputs again within a second.
     pub fn schedule_retry(&mut self, cause: &dyn Display) {
-        self.shared.retry_causes.insert(self.vat.id, cause.to_string());
-        self.shared.next_retry = self.shared.next_retry.min(self.context.clock.now + RETRY_INTERVAL);
+        self.shared.scheduling.blocked_inputs.schedule_retry(self.vat.id, cause.to_string(), self.context.clock.now);
     }
 
     /// Like [`Self::schedule_retry`], for a cause that blocks all of the vat's inputs.

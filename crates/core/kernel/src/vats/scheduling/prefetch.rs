@@ -21,7 +21,7 @@ impl Vats {
         if let Some(vat) = self.table.get(&id)
             && let Some(instance) = &vat.instance
         {
-            self.shared.arrivals.prefetch_message(&vat.arrivals);
+            self.shared.delivery.arrivals.prefetch_message(&vat.arrivals);
             instance.clist.prefetch_slots();
             instance.heap.prefetch_memory();
         }

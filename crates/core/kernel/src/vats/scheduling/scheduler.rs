@@ -7,7 +7,7 @@ use std::collections::{BinaryHeap, VecDeque};
 
 use kenvat_protocol::{AccountId, HashMap, Timestamp, VatId};
 
-use super::pacer::Pacer;
+use super::fuel_limiter::FuelLimiter;
 use crate::vats::state::vat::is_system_contract;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -58,7 +58,7 @@ impl Scheduler {
     }
 
     /// Removes the next vat. [`Self::charge_group`] must follow for the returned group.
-    pub fn pop_vat(&mut self, pacer: &Pacer, now: Timestamp) -> Option<(GroupId, VatId)> {
+    pub fn pop_vat(&mut self, fuel_limiter: &FuelLimiter, now: Timestamp) -> Option<(GroupId, VatId)> {
         while let Some(&Reverse((_, id))) = self.paced_groups.peek().filter(|entry| entry.0.0 <= now) {
             self.paced_groups.pop();
             let group = self.groups.get_mut(&id).expect("a paced group exists");
@@ -69,7 +69,7 @@ impl Scheduler {
             let Reverse((virtual_fuel, id)) = self.runnable_groups.pop()?;
             let group = self.groups.get_mut(&id).expect("a runnable group exists");
             let is_due = std::mem::take(&mut group.has_waited) || id.is_system;
-            let resume_time = if is_due { now } else { pacer.get_resume_time(id.owner) };
+            let resume_time = if is_due { now } else { fuel_limiter.get_resume_time(id.owner) };
             if resume_time > now {
                 self.paced_groups.push(Reverse((resume_time, id)));
                 continue;
@@ -113,18 +113,19 @@ mod tests {
     use kenvat_protocol::{Role, ShardId};
 
     use super::*;
-    use crate::vats::scheduling::pacer::TurnCost;
+    use crate::vats::scheduling::fuel_limiter::TurnCost;
 
     #[test]
     fn shards_of_one_worker_share_the_rate_of_a_paced_account() {
         let (account, neighbor, vat) = (AccountId(2), AccountId(3), VatId::new(ShardId(1), Role::Contract, 1));
-        let (mut pacer, mut schedulers, mut turn_counts) = (Pacer::default(), <[Scheduler; 2]>::default(), [0; 2]);
+        let (mut fuel_limiter, mut schedulers, mut turn_counts) =
+            (FuelLimiter::default(), <[Scheduler; 2]>::default(), [0; 2]);
         schedulers.iter_mut().for_each(|scheduler| scheduler.push_vat(account, vat));
         for now in (1..=10_000).map(|time_ms| Timestamp(time_ms * 1000)) {
-            pacer.charge_turn(neighbor, TurnCost::default(), 1_000, now);
+            fuel_limiter.charge_turn(neighbor, TurnCost::default(), 1_000, now);
             for (scheduler, turn_count) in schedulers.iter_mut().zip(&mut turn_counts) {
-                while let Some((group, vat)) = scheduler.pop_vat(&pacer, now) {
-                    pacer.charge_turn(account, TurnCost::from_fuel(10), 1_000, now);
+                while let Some((group, vat)) = scheduler.pop_vat(&fuel_limiter, now) {
+                    fuel_limiter.charge_turn(account, TurnCost::from_fuel(10), 1_000, now);
                     scheduler.push_vat(account, vat);
                     scheduler.charge_group(group, 10);
                     *turn_count += 1;

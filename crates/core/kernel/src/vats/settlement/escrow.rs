@@ -16,7 +16,7 @@ use kenvat_protocol::{AccountId, CodeHash, Role, ShardId, Status, Timestamp, Vat
 use crate::flow_control::{Flow, create_overload_refusal};
 use crate::overlay::StateOverlay;
 use crate::vats::scheduling::dispatch::{check_restriction, send_attestation};
-use crate::vats::scheduling::pacer::{SHORT_TURN_FUEL, TurnCost};
+use crate::vats::scheduling::fuel_limiter::{SHORT_TURN_FUEL, TurnCost};
 use crate::vats::state::accounts::Accounts;
 use crate::vats::state::keys::get_vat_key;
 use crate::vats::state::vat::VatRecord;
@@ -167,7 +167,12 @@ impl Shared {
         if fuel > SHORT_TURN_FUEL && sender.role() == Some(Role::Contract) {
             self.accounts.load_account(account, context.state)?;
             let fuel_per_second = self.accounts.get_quotas(account).fuel_per_second;
-            context.runtime.pacer.charge_turn(account, TurnCost::from_fuel(fuel), fuel_per_second, context.clock.now);
+            context.runtime.fuel_limiter.charge_turn(
+                account,
+                TurnCost::from_fuel(fuel),
+                fuel_per_second,
+                context.clock.now,
+            );
         }
         Ok(())
     }

@@ -69,7 +69,7 @@ impl Vats {
         let (committed_lead, clock) = (get_lead(read_limit_us(context.state)?), &mut self.shared.clock);
         if get_lead(clock.time_us.max(clock.stored_limit_us)) > max_lead {
             *clock = ShardClock { time_us: unix_time_us, updated_at: now, stored_limit_us: 0 };
-            self.shared.unwritten_bytes += size_of::<u64>() as u64;
+            self.shared.open_batch.unwritten_bytes += size_of::<u64>() as u64;
         }
         Ok(committed_lead)
     }

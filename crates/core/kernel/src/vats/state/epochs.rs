@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use kenvat_protocol::BatchId;
+use kenvat_protocol::{BatchId, VatId};
 
 /// The default epoch precedes all changes, and is always committed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -12,6 +12,8 @@ pub struct Epoch(u64);
 pub struct Epochs {
     committed_count: u64,
     uncommitted_batches: VecDeque<BatchId>,
+    /// Vats that can free memory or continue once an epoch commits, in the order of the epochs.
+    waiters: VecDeque<(Epoch, VatId)>,
 }
 
 impl Epochs {
@@ -22,6 +24,19 @@ impl Epochs {
 
     pub fn is_committed(&self, epoch: Epoch) -> bool {
         epoch.0 <= self.committed_count
+    }
+
+    /// Makes [`Self::pop_waiter`] return `vat` once the current epoch has committed. Returns that epoch.
+    pub fn add_waiter(&mut self, vat: VatId) -> Epoch {
+        let epoch = self.get_current();
+        self.waiters.push_back((epoch, vat));
+        epoch
+    }
+
+    /// Returns a vat whose epoch has committed.
+    pub fn pop_waiter(&mut self) -> Option<VatId> {
+        let &(epoch, _) = self.waiters.front()?;
+        self.is_committed(epoch).then(|| self.waiters.pop_front()).flatten().map(|(_, vat)| vat)
     }
 
     pub fn handle_batch(&mut self, batch_id: BatchId) {

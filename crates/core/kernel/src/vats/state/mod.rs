@@ -6,5 +6,7 @@ pub mod clock;
 pub mod epochs;
 pub mod keys;
 pub mod logs;
+pub mod open_batch;
 pub mod timers;
 pub mod vat;
+pub mod vat_counter;

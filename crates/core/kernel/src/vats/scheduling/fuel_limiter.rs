@@ -35,7 +35,7 @@ const MAX_PAUSE_NS: u64 = 10_000_000_000;
 const CONTENTION_WINDOW: Duration = Duration::from_secs(1);
 /// Bounds the ordinary work that an account needs to become light again.
 const MAX_EXCESS_PENALTY_FUEL: u64 = 50_000_000;
-/// Above this [`Pacer::unpenalized_fuel`], which is a rate of about 200,000,000 per second, all penalties are shared.
+/// Above this [`FuelLimiter::unpenalized_fuel`], which is a rate of about 200,000,000 per second, all penalties are shared.
 const BUSY_UNPENALIZED_FUEL: u64 = 16_000_000;
 /// A throttled account keeps at least one part in this many of its rate and its burst for ordinary turns.
 const MAX_FUEL_FACTOR: u64 = 4;
@@ -94,7 +94,7 @@ struct RateState {
 }
 
 #[derive(Default)]
-pub struct Pacer {
+pub struct FuelLimiter {
     rate_states: HashMap<AccountId, RateState>,
     /// The accounts that have not saved up a whole burst since their last penalty.
     penalized_accounts: HashSet<AccountId>,
@@ -106,7 +106,7 @@ pub struct Pacer {
     other_turn_at: Option<Timestamp>,
 }
 
-impl Pacer {
+impl FuelLimiter {
     /// Returns the earliest time at which `account` is within its rate.
     pub fn get_resume_time(&self, account: AccountId) -> Timestamp {
         Timestamp(

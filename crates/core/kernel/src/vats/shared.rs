@@ -1,0 +1,88 @@
+//! The parts of [`Vats`](super::Vats) other than its table, so that they can be borrowed beside one vat.
+//!
+//! Each part has one job, and is defined in the module that does that job.
+
+use kenvat_protocol::state::StateError;
+use kenvat_protocol::{Role, ShardId, VatId};
+
+use super::VatContext;
+use super::code::module_loading::ModuleLoads;
+use super::delivery::Delivery;
+use super::execution::crash_defense::CrashSuspensions;
+use super::management::reclamation::Reclamation;
+use super::residency::eviction::ResidentSet;
+use super::scheduling::Scheduling;
+use super::scheduling::jobs::Jobs;
+use super::settlement::escrow::EscrowRunner;
+use super::settlement::orphaned_payouts::OrphanedPayouts;
+use super::state::accounts::Accounts;
+use super::state::clock::ShardClock;
+use super::state::epochs::Epochs;
+use super::state::open_batch::OpenBatch;
+use super::state::vat::{Vat, Wait};
+use super::state::vat_counter::VatCounter;
+use super::status::Counters;
+use crate::overlay::StateOverlay;
+
+pub struct Shared {
+    pub shard: ShardId,
+    pub clock: ShardClock,
+    pub epochs: Epochs,
+    /// The tables that ordinary turns do not change.
+    pub overlay: StateOverlay,
+    pub open_batch: OpenBatch,
+    pub accounts: Accounts,
+    pub vat_counter: VatCounter,
+    pub delivery: Delivery,
+    pub scheduling: Scheduling,
+    pub jobs: Jobs,
+    pub module_loads: ModuleLoads,
+    pub resident_set: ResidentSet,
+    pub reclamation: Reclamation,
+    pub crash_suspensions: CrashSuspensions,
+    pub escrow: EscrowRunner,
+    pub orphaned_payouts: OrphanedPayouts,
+    pub counters: Counters,
+}
+
+impl Shared {
+    pub fn open(shard: ShardId, context: &mut VatContext) -> Result<Self, StateError> {
+        let escrow = EscrowRunner::open(shard, context)?;
+        let (state, options, overlay) = (&mut *context.state, &context.runtime.options, StateOverlay::default());
+        Ok(Self {
+            shard,
+            clock: ShardClock::open(state, context.clock)?,
+            epochs: Epochs::default(),
+            open_batch: OpenBatch::default(),
+            accounts: Accounts::open(options.default_quotas, state)?,
+            vat_counter: VatCounter::open(&overlay, state)?,
+            overlay,
+            delivery: Delivery::open(options.inbox_memory_bytes, state)?,
+            scheduling: Scheduling::open(shard, state)?,
+            jobs: Jobs::new(context.runtime.job_queues.clone()),
+            module_loads: ModuleLoads::default(),
+            resident_set: ResidentSet::new(context.runtime.memory_budget.clone()),
+            reclamation: Reclamation::open(state)?,
+            crash_suspensions: CrashSuspensions::open(shard, state)?,
+            escrow,
+            orphaned_payouts: OrphanedPayouts::open(state)?,
+            counters: Counters::default(),
+        })
+    }
+
+    pub fn is_local_vat(&self, vat: VatId) -> bool {
+        vat.shard() == self.shard && matches!(vat.role(), Some(Role::Contract | Role::Ledger | Role::Escrow))
+    }
+
+    pub fn schedule_vat(&mut self, vat: &mut Vat) {
+        if !std::mem::replace(&mut vat.is_scheduled, true) {
+            self.scheduling.scheduler.push_vat(vat.record.account, vat.id);
+        }
+    }
+
+    /// Stops `vat` until all of its changes so far can be read from the state.
+    pub fn wait_for_commit(&mut self, vat: &mut Vat) {
+        self.open_batch.mark_dirty(vat);
+        vat.wait = Some(Wait::Commit(self.epochs.add_waiter(vat.id)));
+    }
+}
