@@ -10,7 +10,7 @@ use kenvat_protocol::message::{Message, MessageKind};
 use kenvat_protocol::operator::{ChannelPosition, ChannelRequest, PayoutReport, PayoutRequest};
 use kenvat_protocol::session::{SessionRequest, SessionResponse};
 use kenvat_protocol::state::{StateError, WriteBatch};
-use kenvat_protocol::status::{ShardStatus, add_metric};
+use kenvat_protocol::status::{Metric, ShardStatus};
 use kenvat_protocol::{BatchId, Role, ShardId, Timestamp};
 
 use crate::batch_limits::{DELIVERY_LIMIT_FACTOR, MAX_INPUT_BYTES, MAX_UNCOMMITTED_BYTES, TURN_LIMIT_FACTOR};
@@ -543,20 +543,20 @@ impl Shard {
         self.services.vats.collect_status(&mut status);
         self.services.router.flow_control.collect_status(&mut status);
         self.services.router.transport.channels.collect_status(&mut status);
-        for (name, value) in [
-            ("batches_total", self.services.gate.open_batch().0 - 1),
-            ("batch_bytes_total", self.written_bytes),
-            ("largest_batch_bytes", self.largest_batch_bytes as u64),
-            ("built_in_work_ns_total", self.services.work_budget.total_cost.as_nanos() as u64),
-            ("uncommitted_bytes", self.uncommitted_bytes as u64),
-            ("runnable_messages", self.services.vats.get_backlog() + self.undelivered.len() as u64),
-            ("resident_sessions", self.sessions.resident_count() as u64),
-            ("dropped_packets_total", self.queued_packets.dropped_count()),
-            ("pressure_percent", self.mean_pressure),
-            ("dropped_requests_total", self.queued_requests.dropped_count()),
-            ("malformed_packets_total", self.malformed_packet_count),
+        for (metric, value) in [
+            (Metric::BatchesTotal, self.services.gate.open_batch().0 - 1),
+            (Metric::BatchBytesTotal, self.written_bytes),
+            (Metric::LargestBatchBytes, self.largest_batch_bytes as u64),
+            (Metric::BuiltInWorkNsTotal, self.services.work_budget.total_cost.as_nanos() as u64),
+            (Metric::UncommittedBytes, self.uncommitted_bytes as u64),
+            (Metric::RunnableMessages, self.services.vats.get_backlog() + self.undelivered.len() as u64),
+            (Metric::ResidentSessions, self.sessions.resident_count() as u64),
+            (Metric::DroppedPacketsTotal, self.queued_packets.dropped_count()),
+            (Metric::PressurePercent, self.mean_pressure),
+            (Metric::DroppedRequestsTotal, self.queued_requests.dropped_count()),
+            (Metric::MalformedPacketsTotal, self.malformed_packet_count),
         ] {
-            add_metric(&mut status.metrics, name, value);
+            status.metrics.add(metric, value);
         }
         status
     }

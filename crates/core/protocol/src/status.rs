@@ -8,11 +8,6 @@ pub use crate::metrics::{Metric, Metrics};
 use crate::problem::Alarm;
 use crate::{AccountId, ShardId, VatId, WorkerId};
 
-/// Adds `value` to the metric `name`.
-pub fn add_metric(metrics: &mut Metrics, name: &str, value: u64) {
-    metrics.add_by_name(name, value);
-}
-
 /// Counts durations in buckets whose bounds double.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LatencyHistogram {

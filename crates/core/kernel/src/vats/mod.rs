@@ -20,7 +20,7 @@ use std::collections::hash_map::Entry;
 
 use kenvat_protocol::message::{Message, MessageKind, ReplyTarget};
 use kenvat_protocol::state::{StateError, StateKey, WriteBatch};
-use kenvat_protocol::{AccountId, BatchId, Clock, HashMap, OverloadCause, Role, ShardId, Timestamp, VatId};
+use kenvat_protocol::{AccountId, BatchId, Clock, HashMap, OverloadCause, Role, ShardId, Timestamp, VatId, tables};
 
 pub use self::code::module_loading::Validation;
 use self::delivery::refusal;
@@ -37,7 +37,6 @@ pub(crate) use self::state::accounts::SYSTEM_ACCOUNT;
 pub use self::state::accounts::{Quotas, Usage};
 pub(crate) use self::state::clist::{BYTES_PER_WEIGHT, get_content_bytes, get_weight};
 pub(crate) use self::state::keys::LAST_VAT_INDEX_KEY;
-use self::state::keys::TABLE_VALIDATION;
 use self::state::logs;
 pub use self::state::logs::LogEntry;
 use self::state::vat::{Vat, VatState, Wait};
@@ -91,7 +90,7 @@ impl Vats {
         vats.open_inboxes(context)?;
         vats.open_upgrades(context)?;
         vats.resume_escrow(context)?;
-        vats.read_validations(*StateKey::get_prefix_range(TABLE_VALIDATION, &[]).start(), context)?;
+        vats.read_validations(*StateKey::get_prefix_range(tables::VALIDATIONS, &[]).start(), context)?;
         Ok(vats)
     }
 

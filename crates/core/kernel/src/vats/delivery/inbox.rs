@@ -15,12 +15,11 @@ use bytes::Bytes;
 use kenvat_protocol::codec::encode_value;
 use kenvat_protocol::message::Message;
 use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
-use kenvat_protocol::{AccountId, HashMap, VatId};
+use kenvat_protocol::{AccountId, HashMap, VatId, tables};
 use serde::{Deserialize, Serialize};
 
 use super::spill_index::SpillIndex;
 use crate::vats::state::epochs::{Epoch, Epochs};
-use crate::vats::state::keys::{TABLE_INBOX, TABLE_INBOX_COUNTERS};
 
 /// The memory that a queued message needs beyond its encoding.
 const MESSAGE_OVERHEAD_BYTES: u64 = 96;
@@ -193,7 +192,7 @@ impl Inbox {
     }
 
     fn get_key(&self, sender: u64, sequence: u64) -> StateKey {
-        StateKey::new(TABLE_INBOX, [self.id, sender, sequence])
+        StateKey::new(tables::INBOX_MESSAGES, [self.id, sender, sequence])
     }
 
     /// Numbers and counts `message`, and adds it to the next batch.
@@ -365,7 +364,7 @@ impl Inbox {
         if batch.len() == initial_length {
             return;
         }
-        let counters_key = StateKey::new(TABLE_INBOX_COUNTERS, [self.id, 0, 0]);
+        let counters_key = StateKey::new(tables::INBOX_COUNTERS, [self.id, 0, 0]);
         if self.counters.message_count > 0 {
             batch.put(counters_key, &encode_value(&self.counters));
         } else {

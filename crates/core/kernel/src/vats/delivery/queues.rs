@@ -2,12 +2,12 @@
 
 use kenvat_protocol::message::Message;
 use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
-use kenvat_protocol::{AccountId, VatId};
+use kenvat_protocol::{AccountId, VatId, tables};
 
 use super::inbox::{Inbox, InboxCounters};
 use crate::flow_control::Flow;
 use crate::vats::state::epochs::Epochs;
-use crate::vats::state::keys::{TABLE_INBOX_COUNTERS, decode_vat, encode_vat};
+use crate::vats::state::keys::{decode_vat, encode_vat};
 use crate::vats::state::vat::{InboxKind, Vat};
 use crate::vats::{Shared, VatContext, Vats};
 
@@ -32,7 +32,7 @@ impl Vats {
 
     /// Schedules the vats that have stored messages, without reading any of those.
     pub(in crate::vats) fn open_inboxes(&mut self, context: &mut VatContext) -> Result<(), StateError> {
-        let range = StateKey::get_prefix_range(TABLE_INBOX_COUNTERS, &[]);
+        let range = StateKey::get_prefix_range(tables::INBOX_COUNTERS, &[]);
         for (key, counters) in self.shared.overlay.scan_records::<InboxCounters>(context.state, range, usize::MAX)? {
             let inbox_id = key.parts[0];
             let (vat, shared) = self.load_vat(decode_vat(self.shared.shard, inbox_id >> 1), context)?;

@@ -3,9 +3,6 @@
 use std::ops::{ControlFlow, RangeInclusive};
 
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
-pub use kenvat_protocol::tables::{
-    INBOX_COUNTERS as TABLE_INBOX_COUNTERS, INBOX_MESSAGES as TABLE_INBOX, VALIDATIONS as TABLE_VALIDATION,
-};
 use kenvat_protocol::{CodeHash, Role, ShardId, VatId, tables};
 
 pub const PAYOUT_COUNTERS_KEY: StateKey = StateKey::new(tables::PAYOUT_COUNTERS, [0; 3]);
