@@ -17,6 +17,10 @@ The saved event still follows, so a lost copy needs no retransmission, and a res
 reference waits, because its slot is not committed. So does a reply from a ledger on the session's own shard, which arrives before
 its turn has committed. Replies of built-in objects are left out, because some follow messages that change the session's shard.
 
+A review against the output gate found one hole. The rule first looked at the sender's shard, but a shard also creates refusals in the name of
+a remote receiver: a large reply to a ledger is shortened, and the rights to reply inside it are answered with `Abandoned` at once. A client could
+see that answer, and its call could run again after a failover. The rule now looks at the shard from which the message arrived.
+
 ## Result
 
 One executable with a temporary switch, alternating, on a loaded machine. Three local nodes with two workers each.

@@ -406,7 +406,7 @@ impl Shard {
         let Charge { flow, class, .. } = Charge::from_message(&message);
         let is_call = matches!(message.kind, MessageKind::Call { .. });
         match message.receiver().role() {
-            Some(Role::Session) => sessions.deliver_message(message, services, context),
+            Some(Role::Session) => sessions.deliver_message(from, message, services, context),
             Some(Role::Kernel | Role::Account) => {
                 BuiltInObjects { services, sessions, context }.deliver_message(message)
             }

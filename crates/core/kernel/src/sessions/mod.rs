@@ -22,7 +22,7 @@ use kenvat_protocol::session::{
     SessionResponse,
 };
 use kenvat_protocol::state::{StateError, StateKey, WriteBatch};
-use kenvat_protocol::{AccountId, BatchId, HashMap, OverloadCause, Role, Status, Timestamp, TokenHash, VatId};
+use kenvat_protocol::{AccountId, BatchId, HashMap, OverloadCause, Role, ShardId, Status, Timestamp, TokenHash, VatId};
 
 use self::commands::ActiveSession;
 use self::maintenance::{Maintenance, get_current_day};
@@ -241,15 +241,20 @@ impl Sessions {
         Ok((id, root_vat, party))
     }
 
+    /// `from` is the shard that has created `message`.
     pub fn deliver_message(
         &mut self,
+        from: ShardId,
         message: Message,
         services: &mut Services,
         context: &mut Context<'_>,
     ) -> Result<(), StateError> {
         match self.find_session(message.receiver(), services, context)? {
             Some(mut active) => {
-                active.send_early_reply(&message);
+                // What this shard has created is uncommitted, even a refusal in the name of a remote ledger.
+                if from != active.services.shard {
+                    active.send_early_reply(&message);
+                }
                 active.receive_message(message)?;
             }
             None => services.router.refuse_message(message, &Refusal::new(Status::VatDeleted, UNKNOWN_SESSION_REASON)),

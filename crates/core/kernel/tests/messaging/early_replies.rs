@@ -3,8 +3,11 @@
 use std::time::Duration;
 
 use kenvat_harness::interface::{LedgerOptions, Supply};
-use kenvat_harness::{Cluster, Handle, Harness, NoArguments};
+use kenvat_harness::{Cluster, Handle, Harness, NoArguments, SpawnOptions};
 use kenvat_protocol::session::SessionResponse;
+use kenvat_protocol::{ShardId, Status};
+
+const SDK_FIXTURE: &[u8] = include_bytes!("../../../../modules/wasm/sdk-fixture.wasm");
 
 /// Runs the shards without the harness's client, and returns the sequence numbers of the early replies.
 fn collect_early_replies(cluster: &mut Cluster) -> Vec<u64> {
@@ -44,4 +47,30 @@ fn only_a_committed_reply_is_early_and_it_overtakes_none_of_its_sender() {
         harness.cluster().set_commits_paused(home_shard, false);
         assert_eq!(harness.wait_for_reply(calls[1]), Ok(0));
     }
+}
+
+/// The sender's shard refuses a right to reply inside a large reply to a ledger, in that ledger's name.
+#[test]
+fn refusal_in_the_name_of_a_remote_ledger_waits_for_its_commit() {
+    let mut harness = Harness::default();
+    let (home, module) = (harness.create_account("alice"), wat::parse_str(include_str!("right_passer.wat")).unwrap());
+    let home_shard = harness.get_vat_id(home).shard();
+    // A ledger runs on the shard of its policy, which here forwards each request to the client's shard.
+    let shards = [(&module[..], home_shard), (SDK_FIXTURE, ShardId(home_shard.0 % 2 + 1))];
+    let [passer, fixture] = shards.map(|(module, shard)| {
+        let options = SpawnOptions { shard: Some(shard), ..SpawnOptions::default() };
+        harness.spawn_with_options(home, module, &(0,), options).unwrap().root
+    });
+    let policy: Handle = harness.call(fixture, "create_forwarder", &(passer,)).unwrap();
+    let options = LedgerOptions { policy: Some(policy), ..LedgerOptions::new("test", Supply::Units(1)) };
+    let mint = harness.create_ledger(home, &options).unwrap();
+    let purse = harness.call(mint, "get_treasury", &NoArguments).unwrap();
+    harness.start_call(purse, "withdraw", &(1,));
+    harness.advance_time(Duration::from_millis(50));
+
+    harness.cluster().set_commits_paused(home_shard, true);
+    let call = harness.start_call(passer, "pass_right", &NoArguments);
+    assert_eq!(collect_early_replies(harness.cluster()), [0; 0], "the refusing turn has not committed");
+    harness.cluster().set_commits_paused(home_shard, false);
+    assert_eq!(harness.wait_for_reply::<()>(call).unwrap_err().status(), Status::Abandoned);
 }
