@@ -165,5 +165,6 @@ stall in the load phase.
 | 34469 | A drain was undone and another began, so a replica moved from worker 3.0 to 4.1, and a second one to 3.1. Worker 3.0 still voted. Node 3 then held two of four voters, and was destroyed. | A move avoids the machines of outgoing replicas, or returns to the outgoing worker itself. |
 | 66145 | A node was rebuilding an outgoing replica that was still a voter, and reported itself ready. The simulator, like an operator, then took it for safe to lose another disk. Readiness also releases the kept files. | A rejoining replica makes its worker unready even if it is outgoing. |
 | 98190 at 2d9d902 | Not reproduced. The client asked for the node list only on a session's response, at least a second after a sign of change. A directed test confirms that it then strands if its known nodes stop. | It asks at once, also after the announcement of an unknown leader. |
+| 102550, 104991, 105535 at df4f596 | A new leader parks every saved queue until its receiver answers. A spawn behind such a queue was refused for unconsumed replies, although a kernel consumes them all. | That refusal applies only to calls to contracts and sessions. Making the workload retry would have hidden it. |
 
 To reproduce an old seed, build the old commit in a target directory of its own. With a shared one, Cargo kept newer artifacts, and the seeds passed.

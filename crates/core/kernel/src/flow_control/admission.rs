@@ -101,7 +101,12 @@ impl FlowControl {
             return Some(OverloadCause::QueueSize);
         }
         let is_behind = self.queues.get_length((sender, flow.target)) > 0;
-        if is_behind && !can_wait && !self.scheduled_pairs.contains_key(&(sender, flow.target)) {
+        // A trusted target consumes every reply, and its queue is parked only until it has answered a new leader.
+        if is_behind
+            && !can_wait
+            && !is_trusted(flow.target)
+            && !self.scheduled_pairs.contains_key(&(sender, flow.target))
+        {
             // It would take the caller's space behind replies that the receiver does not consume.
             return Some(OverloadCause::UnconsumedReplies);
         }

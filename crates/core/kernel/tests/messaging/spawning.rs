@@ -230,3 +230,31 @@ fn only_the_owner_lists_its_vats_and_recovers_their_control() {
         assert_eq!(Vec::from_iter(page.items.iter().map(|item| item.vat)), expected_vats);
     }
 }
+
+/// A new leader parks every saved queue until its receiver has answered, although a kernel never stops one.
+#[test]
+fn spawn_behind_requests_that_waited_before_a_failover_is_admitted() {
+    let mut options = HarnessOptions::default();
+    (options.kernel.receive_credit_bytes, options.kernel.min_window_bytes) = (8 << 10, 1);
+    let mut harness = Harness::new(options);
+    let home = harness.create_account("alice");
+    let home_shard = harness.get_vat_id(home).shard();
+    let remote_shard = harness.cluster().shard_ids().find(|&shard| shard != home_shard).unwrap();
+    let code = ByteString(SEQUENCE_CHECKER.into());
+    let start_spawns = |harness: &mut Harness| {
+        let arguments = (create_map([("code", &code)]),);
+        let calls = [(); 12].map(|()| harness.start_call(home, "spawn", &arguments));
+        harness.advance_time(Duration::from_millis(50));
+        calls
+    };
+    harness.cluster().stop_shard(remote_shard);
+    let first_calls = start_spawns(&mut harness);
+    assert!(harness.cluster().sum_metric("waiting_messages") > 0);
+    harness.crash_shard_of(home);
+    let second_calls = start_spawns(&mut harness);
+    harness.advance_time(Duration::from_secs(1));
+    harness.cluster().start_shard(remote_shard);
+    for call in first_calls.into_iter().chain(second_calls) {
+        harness.wait_for_reply::<SpawnedVat>(call).unwrap();
+    }
+}
