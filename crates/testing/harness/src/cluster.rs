@@ -156,7 +156,13 @@ impl Cluster {
     }
 
     pub fn send_request(&mut self, to: ShardId, request: SessionRequest) {
-        self.network.send_delivery(Delivery::Request { to, request }, self.now);
+        self.send_requests(to, vec![request]);
+    }
+
+    pub(crate) fn send_requests(&mut self, to: ShardId, requests: Vec<SessionRequest>) {
+        if !requests.is_empty() {
+            self.network.send_delivery(Delivery::Requests { to, requests }, self.now);
+        }
     }
 
     pub fn poll_response(&mut self) -> Option<SessionResponse> {
@@ -178,7 +184,7 @@ impl Cluster {
         self.now = deadline.max(self.now + self.network.timing.iteration_time).min(time_limit).max(self.now);
         while let Some(delivery) = self.network.poll_delivery(self.now) {
             match delivery {
-                Delivery::Packet { to, .. } | Delivery::Request { to, .. } => {
+                Delivery::Packet { to, .. } | Delivery::Requests { to, .. } => {
                     self.get_host(to).pending_deliveries.push(delivery)
                 }
                 _ => self.handle_delivery(delivery),
@@ -209,10 +215,11 @@ impl Cluster {
             Delivery::LeaderChange { peer, to } => {
                 self.get_host(to).shard.iter_mut().for_each(|shard| shard.handle_leader_change(peer, clock.now));
             }
-            Delivery::Request { to, request } => {
-                let from = ClientAddress::default();
-                self.get_host(to)
-                    .call_shard(clock, |shard, context| shard.handle_session_request(from, request, context));
+            Delivery::Requests { to, requests } => {
+                let (from, host) = (ClientAddress::default(), self.get_host(to));
+                for request in requests {
+                    host.call_shard(clock, |shard, context| shard.handle_session_request(from, request, context));
+                }
             }
             Delivery::Response(response) => self.responses.push_back(response),
         }

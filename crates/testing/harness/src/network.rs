@@ -13,9 +13,20 @@ use crate::{Faults, Timing};
 
 #[derive(Clone)]
 pub enum Delivery {
-    Packet { from: ShardId, to: ShardId, packet: Bytes },
-    LeaderChange { peer: ShardId, to: ShardId },
-    Request { to: ShardId, request: SessionRequest },
+    Packet {
+        from: ShardId,
+        to: ShardId,
+        packet: Bytes,
+    },
+    LeaderChange {
+        peer: ShardId,
+        to: ShardId,
+    },
+    /// One frame of a client. Its requests stay in order, and are lost together.
+    Requests {
+        to: ShardId,
+        requests: Vec<SessionRequest>,
+    },
     Response(SessionResponse),
 }
 

@@ -73,15 +73,14 @@ impl Session {
     /// Returns the sequence number of `command`.
     pub fn submit_command(&mut self, command: Command, cluster: &mut Cluster) -> u64 {
         self.last_sequence += 1;
-        self.send_command(self.last_sequence, command.clone(), cluster);
+        cluster.send_request(self.credential.session.shard(), self.create_request(self.last_sequence, &command));
         self.unadmitted_commands.push_back(command);
         self.last_sequence
     }
 
-    fn send_command(&self, sequence: u64, command: Command, cluster: &mut Cluster) {
+    fn create_request(&self, sequence: u64, command: &Command) -> SessionRequest {
         let (credential, confirmed_event) = (self.credential, self.received_event);
-        let request = SessionRequest::Submit { credential, sequence, confirmed_event, command };
-        cluster.send_request(credential.session.shard(), request);
+        SessionRequest::Submit { credential, sequence, confirmed_event, command: command.clone() }
     }
 
     pub fn send_resume(&self, cluster: &mut Cluster) {
@@ -96,12 +95,14 @@ impl Session {
         self.unadmitted_commands.drain(..self.unadmitted_commands.len().saturating_sub(remaining_count));
     }
 
+    /// Sends the unadmitted commands in one frame, as a real client does. A shard admits only the next number, so if each were delayed
+    /// separately, about two would be admitted per round trip.
     pub fn resend_commands(&mut self, admitted_sequence: u64, cluster: &mut Cluster) {
         self.discard_admitted_commands(admitted_sequence);
         let first_sequence = self.last_sequence + 1 - self.unadmitted_commands.len() as u64;
-        for (sequence, command) in (first_sequence..).zip(&self.unadmitted_commands) {
-            self.send_command(sequence, command.clone(), cluster);
-        }
+        let commands = (first_sequence..).zip(&self.unadmitted_commands);
+        let requests = commands.map(|(sequence, command)| self.create_request(sequence, command));
+        cluster.send_requests(self.credential.session.shard(), requests.collect());
     }
 
     pub fn handle_event(&mut self, event: Event) {
