@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use kenvat_client::{ClientError, Reference, Reply};
 use kenvat_interface::{Amount, Encode, Receipt, Terms};
-use kenvat_protocol::{HashMap, ShardId};
+use kenvat_protocol::{HashMap, OverloadCause, ShardId};
 use slab::Slab;
 use smallvec::SmallVec;
 
@@ -421,6 +421,9 @@ impl<S: OperationSource> Load for Executor<'_, S> {
         };
         let reason = reason.as_deref();
         self.unanswered_call_count += u64::from(outcome == Outcome::Unfinished);
+        if let Some(cause) = reason.filter(|_| outcome == Outcome::Rejected).and_then(OverloadCause::from_message) {
+            self.recorder.measurements.add_count(&format!("refused_{}_count", cause.name()), 1);
+        }
         if outcome >= Outcome::Rejected && !std::mem::replace(&mut self.has_printed_failure, true) {
             self.generator
                 .run
