@@ -5,6 +5,7 @@
 
 mod channel_check;
 mod create;
+mod directory_writer;
 mod manifest;
 mod progress;
 mod restore;

@@ -15,6 +15,7 @@ use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use sha2::{Digest, Sha256};
 
+use crate::directory_writer::DirectoryWriter;
 use crate::manifest::{Manifest, Part};
 
 const MANIFEST_NAME: &str = "manifest.json";
@@ -23,6 +24,8 @@ pub struct BackupStore {
     objects: Arc<dyn ObjectStore>,
     prefix: Path,
     location: String,
+    /// Writes the parts if the location is a directory.
+    directory_writer: Option<DirectoryWriter>,
 }
 
 impl BackupStore {
@@ -45,7 +48,8 @@ impl BackupStore {
             }
         };
         let (objects, prefix) = open_objects().with_context(|| format!("cannot open {location}"))?;
-        Ok(Self { objects, prefix, location: location.to_owned() })
+        let directory_writer = (!location.contains("://")).then(|| DirectoryWriter::new(location.into()));
+        Ok(Self { objects, prefix, location: location.to_owned(), directory_writer })
     }
 
     /// Like [`Self::open`], but creates a missing directory, which only its owner can read.
@@ -58,7 +62,8 @@ impl BackupStore {
     }
 
     pub fn new_in_memory() -> Self {
-        Self { objects: Arc::new(InMemory::new()), prefix: Path::default(), location: "memory".to_owned() }
+        let (objects, location) = (Arc::new(InMemory::new()), "memory".to_owned());
+        Self { objects, prefix: Path::default(), location, directory_writer: None }
     }
 
     pub async fn read_manifest(&self) -> Result<Manifest> {
@@ -87,8 +92,12 @@ impl BackupStore {
         index: usize,
         contents: Vec<u8>,
     ) -> Result<Part> {
-        let part = describe_part(&contents);
-        self.write_object(&get_part_name(id, shard, index), contents).await.map(|()| part)
+        let (part, name) = (describe_part(&contents), get_part_name(id, shard, index));
+        let Some(writer) = &self.directory_writer else {
+            return self.write_object(&name, contents).await.map(|()| part);
+        };
+        let result = writer.write_file(&name, contents).await;
+        result.map(|()| part).with_context(|| format!("cannot write {}", self.describe_object(&name)))
     }
 
     pub(crate) async fn read_part(&self, id: [u8; 8], shard: ShardId, index: usize, expected: &Part) -> Result<Bytes> {

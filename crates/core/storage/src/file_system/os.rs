@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use super::{AlignedBuffer, Caching, DIRECT_ALIGNMENT_BYTES, DiskSpace, File, FileSystem};
 
-/// A directory that this value holds an exclusive lock on.
+/// A directory, on which [`Self::new`] takes an exclusive lock.
 pub struct OsFileSystem {
     path: PathBuf,
     directory: fs::File,
@@ -17,16 +17,22 @@ pub struct OsFileSystem {
 impl OsFileSystem {
     /// Creates the directory durably if it is absent. Fails if another `OsFileSystem` uses it.
     pub fn new(path: impl AsRef<Path>) -> io::Result<Self> {
-        let path = std::path::absolute(path)?;
-        let describe = |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", path.display()));
-        create_directory(&path).map_err(describe)?;
-        let directory = fs::File::open(&path).map_err(describe)?;
-        directory.try_lock().map_err(|error| match error {
+        let this = Self::new_unlocked(path)?;
+        let result = this.directory.try_lock().map_err(|error| match error {
             fs::TryLockError::WouldBlock => {
-                describe(io::Error::new(io::ErrorKind::ResourceBusy, "directory is in use by another process"))
+                io::Error::new(io::ErrorKind::ResourceBusy, "directory is in use by another process")
             }
-            fs::TryLockError::Error(error) => describe(error),
-        })?;
+            fs::TryLockError::Error(error) => error,
+        });
+        result.map_err(|error| describe_error(&this.path, error))?;
+        Ok(this)
+    }
+
+    /// Like [`Self::new`] without the lock, which a network file system may not support.
+    pub fn new_unlocked(path: impl AsRef<Path>) -> io::Result<Self> {
+        let path = std::path::absolute(path)?;
+        let result = create_directory(&path).and_then(|()| fs::File::open(&path));
+        let directory = result.map_err(|error| describe_error(&path, error))?;
         Ok(Self { path, directory })
     }
 
@@ -35,6 +41,10 @@ impl OsFileSystem {
         let is_direct = caching == Caching::Direct && enable_direct_io(&file);
         Ok(Arc::new(OsFile { file, is_direct }))
     }
+}
+
+fn describe_error(path: &Path, error: io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("{}: {error}", path.display()))
 }
 
 /// Creates `path` and its missing ancestors, and syncs each new name into its parent.
