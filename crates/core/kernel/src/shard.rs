@@ -15,10 +15,11 @@ use kenvat_protocol::{BatchId, Role, ShardId, Timestamp};
 
 use crate::batch_limits::{DELIVERY_LIMIT_FACTOR, MAX_INPUT_BYTES, MAX_UNCOMMITTED_BYTES, TURN_LIMIT_FACTOR};
 use crate::built_in::BuiltInObjects;
-use crate::channels::RECOVERY_PERIOD;
+use crate::channels::{InputState, PacketPart};
 use crate::delivery_queue::DeliveryQueue;
 use crate::flow_control::{
-    Charge, Class, FlowReceiver, LONG_SLICE_INPUT_COUNT, RequestQueue, RequestWait, decode_feedback, is_feedback,
+    Charge, Class, FlowReceiver, LONG_SLICE_INPUT_COUNT, Recovery, RequestQueue, RequestWait, decode_feedback,
+    is_feedback,
 };
 use crate::gate::GatedOutput;
 use crate::input_queue::InputQueue;
@@ -36,9 +37,6 @@ const BATCH_OVERHEAD_BYTES: usize = 1 << 10;
 /// The messages after which input waits for the next slice. That slice could not run more, and the rest would cost a write
 /// to an inbox and a read. Input that waits is not acknowledged, which slows its senders.
 const MAX_SLICE_INPUT_COUNT: i64 = 2048;
-/// Replaces [`MAX_SLICE_INPUT_COUNT`] during [`RECOVERY_PERIOD`]. The backlog that awaits a new leader then gets the time that the worker's
-/// other shards leave, without lengthening their iterations. See `journal/recovery-latency.md`.
-const RECOVERY_SLICE_INPUT_COUNT: i64 = 96;
 /// A shard that is behind takes one message for this much fuel of a slice. That is a fraction of what the slice runs, so its
 /// backlog shrinks, but busy vats cannot stop its input.
 const BEHIND_INPUT_FUEL: u64 = 80_000;
@@ -59,17 +57,18 @@ pub struct Shard {
     sessions: Sessions,
     undelivered: DeliveryQueue,
     /// Input that arrived while the shard was saturated, and the shard's packets to itself.
-    queued_packets: InputQueue<(ShardId, Bytes)>,
+    queued_packets: InputQueue<(ShardId, Bytes, PacketPart)>,
     queued_requests: RequestQueue<(ClientAddress, SessionRequest)>,
     /// The size of the queued requests that are due before the next queued packet.
     packet_lead_bytes: usize,
     /// The messages that may still be delivered before the next slice. The rest of a packet makes it negative.
     remaining_input_count: i64,
-    recovery_end: Timestamp,
+    recovery: Recovery,
     /// While a stored escrow awaits its conversion, the last message in the shard's channel to itself.
     conversion_sequence: Option<u64>,
     received_messages: Vec<Message>,
-    uncommitted_sizes: VecDeque<(BatchId, usize)>,
+    /// Each with its size, and the time at which it was taken.
+    uncommitted_batches: VecDeque<(BatchId, usize, Timestamp)>,
     uncommitted_bytes: usize,
     max_batch_bytes: usize,
     max_uncommitted_bytes: usize,
@@ -97,12 +96,12 @@ impl Shard {
         )?;
         let conversion_sequence = services.vats.is_converting_escrow().then_some(position.last_sequence);
         let sessions = Sessions::open(&services, context)?;
-        let recovery_end = if is_hand_over || services.vats.is_empty() {
-            Timestamp::ZERO
+        let (now, options) = (context.clock.now, &context.runtime.options);
+        let recovery = if services.vats.is_empty() {
+            Recovery::default()
         } else {
-            context.clock.now + RECOVERY_PERIOD
+            Recovery::from_failover(!is_hand_over, context.runtime.load_shedder.is_overloaded(), now)
         };
-        let options = &context.runtime.options;
         Ok(Self {
             services,
             sessions,
@@ -110,11 +109,11 @@ impl Shard {
             queued_packets: InputQueue::new(options.max_queued_input_bytes),
             queued_requests: RequestQueue::new(options.max_queued_input_bytes),
             packet_lead_bytes: 0,
-            remaining_input_count: RECOVERY_SLICE_INPUT_COUNT,
-            recovery_end,
+            remaining_input_count: MAX_SLICE_INPUT_COUNT.min(recovery.get_input_limit(now)),
+            recovery,
             conversion_sequence,
             received_messages: Vec::new(),
-            uncommitted_sizes: VecDeque::new(),
+            uncommitted_batches: VecDeque::new(),
             uncommitted_bytes: 0,
             max_batch_bytes: options.max_batch_bytes.min(MAX_INPUT_BYTES),
             max_uncommitted_bytes: options.max_uncommitted_bytes.min(MAX_UNCOMMITTED_BYTES),
@@ -140,9 +139,16 @@ impl Shard {
     pub fn handle_packet(&mut self, from: ShardId, packet: Bytes, context: &mut Context<'_>) -> Result<(), StateError> {
         // Feedback does not wait, because it is what shortens the queue.
         if is_feedback(&packet) || (!self.has_queued_input() && self.can_take_input()) {
-            return self.process_packet(from, &packet, context);
+            return self.process_packet(from, &packet, PacketPart::Whole, context);
         }
-        self.queued_packets.push_input(packet.len(), (from, packet), context.clock.now);
+        // Behind the input, acknowledgments would close the windows of the shard's output, which would then need saving too.
+        let remaining_part = if self.is_saturated() {
+            PacketPart::Whole
+        } else {
+            self.process_packet(from, &packet, PacketPart::Acknowledgment, context)?;
+            PacketPart::Segment
+        };
+        self.queued_packets.push_input(packet.len(), (from, packet, remaining_part), context.clock.now);
         Ok(())
     }
 
@@ -196,11 +202,6 @@ impl Shard {
         self.services.vats.granted_bytes()
     }
 
-    /// Attributes the coming backlog of `peer` to its new leader's cold start, and not to overload.
-    pub fn handle_new_term(&mut self, peer: ShardId, now: Timestamp) {
-        self.services.router.transport.channels.handle_new_term(peer, now);
-    }
-
     /// Probes `peer` at once, because it has a new leader or route.
     pub fn handle_leader_change(&mut self, peer: ShardId, now: Timestamp) {
         self.services.router.transport.channels.handle_leader_change(peer, now);
@@ -218,15 +219,16 @@ impl Shard {
             &context.runtime.credit,
             now,
             |to, _, packet| {
-                self.queued_packets.push_input(packet.len(), (to, Bytes::copy_from_slice(packet)), now);
+                self.queued_packets.push_input(
+                    packet.len(),
+                    (to, Bytes::copy_from_slice(packet), PacketPart::Whole),
+                    now,
+                );
             },
         )?;
         self.resume_deliveries(context)?;
         self.process_queued_input(context)?;
-        let is_recovering = now < self.recovery_end;
-        if !is_recovering {
-            self.services.router.transport.channels.input_pressure = self.queued_packets.get_pressure(now);
-        }
+        self.update_input_state(now);
         if self.can_run_turns() {
             let remaining_input_count = self.remaining_input_count;
             self.run_turns(context)?;
@@ -235,7 +237,7 @@ impl Shard {
             self.deliver_immediate_messages(context)?;
             // What turns send to sessions is no input, or timers could keep the count negative.
             self.remaining_input_count = remaining_input_count;
-            self.renew_input_count(is_recovering, context.runtime);
+            self.renew_input_count(context.runtime, now);
             self.sessions.run_maintenance(&mut self.services, context)?;
             let is_congested = !self.queued_packets.is_empty()
                 || MAX_SLICE_INPUT_COUNT - remaining_input_count > LONG_SLICE_INPUT_COUNT as i64;
@@ -267,16 +269,24 @@ impl Shard {
         self.services.vats.run_turns(&mut context.as_vat_context(), &mut self.services.router)
     }
 
+    /// Sets what the next packets say about the input that the slice has left waiting.
+    fn update_input_state(&mut self, now: Timestamp) {
+        if self.has_queued_input() || self.services.vats.get_backlog() > LONG_SLICE_INPUT_COUNT {
+            self.recovery.record_backlog(now);
+        }
+        let is_recovering = self.recovery.is_active(now);
+        let pressure = if is_recovering { 0 } else { self.queued_packets.get_pressure(now) };
+        self.services.router.transport.channels.input_state = InputState { pressure, is_recovering };
+    }
+
     /// Decides after a slice how many messages the next one gets.
-    fn renew_input_count(&mut self, is_recovering: bool, runtime: &mut Runtime) {
+    fn renew_input_count(&mut self, runtime: &mut Runtime, now: Timestamp) {
         runtime.credit.record_slice((MAX_SLICE_INPUT_COUNT - self.remaining_input_count) as u64);
         self.remaining_input_count = if self.services.vats.is_behind() {
             let added_count = runtime.options.vats.slice_fuel.div_ceil(BEHIND_INPUT_FUEL) as i64;
             self.remaining_input_count.min(0) + added_count.min(MAX_SLICE_INPUT_COUNT)
-        } else if is_recovering {
-            RECOVERY_SLICE_INPUT_COUNT
         } else {
-            MAX_SLICE_INPUT_COUNT
+            MAX_SLICE_INPUT_COUNT.min(self.recovery.get_input_limit(now))
         };
     }
 
@@ -296,12 +306,12 @@ impl Shard {
         let now = context.clock.now;
         while self.has_queued_input() && self.can_take_input() {
             let is_packet_next = self.packet_lead_bytes == 0 || self.queued_requests.is_empty();
-            if is_packet_next && let Some((size_bytes, (from, packet))) = self.queued_packets.poll_input() {
+            if is_packet_next && let Some((size_bytes, (from, packet, part))) = self.queued_packets.poll_input() {
                 self.packet_lead_bytes = size_bytes;
-                self.process_packet(from, &packet, context)?;
+                self.process_packet(from, &packet, part, context)?;
             } else if let Some((size_bytes, wait, (from, request))) = self.queued_requests.poll_request(now) {
                 self.packet_lead_bytes = self.packet_lead_bytes.saturating_sub(size_bytes);
-                let wait = if now < self.recovery_end { RequestWait::default() } else { wait };
+                let wait = if self.recovery.is_active(now) { RequestWait::default() } else { wait };
                 self.process_request(from, request, wait, context)?;
             }
         }
@@ -329,7 +339,13 @@ impl Shard {
         self.deliver_immediate_messages(context)
     }
 
-    fn process_packet(&mut self, from: ShardId, packet: &Bytes, context: &mut Context<'_>) -> Result<(), StateError> {
+    fn process_packet(
+        &mut self,
+        from: ShardId,
+        packet: &Bytes,
+        part: PacketPart,
+        context: &mut Context<'_>,
+    ) -> Result<(), StateError> {
         let (Router { flow_control, transport }, now) = (&mut self.services.router, context.clock.now);
         flow_control.now = now;
         if is_feedback(packet) {
@@ -339,9 +355,13 @@ impl Shard {
                 .handle_feedback(from, items);
         }
         let mut messages = std::mem::take(&mut self.received_messages);
-        if transport.channels.handle_packet(from, packet, &mut context.runtime.credit, now, &mut messages).is_err() {
+        if transport
+            .channels
+            .handle_packet(from, (packet, part), &mut context.runtime.credit, now, &mut messages)
+            .is_err()
+        {
             messages.clear();
-            self.malformed_packet_count += 1;
+            self.malformed_packet_count += u64::from(part != PacketPart::Acknowledgment);
         }
         flow_control.handle_acknowledgment(from, &transport.channels);
         messages.iter().for_each(|message| self.services.vats.prefetch_entry(message.receiver()));
@@ -445,7 +465,7 @@ impl Shard {
         overlay.write_changes(batch, batch_id);
 
         let size_bytes = BATCH_OVERHEAD_BYTES + batch.len().max(std::mem::take(retained_bytes));
-        self.uncommitted_sizes.push_back((batch_id, size_bytes));
+        self.uncommitted_batches.push_back((batch_id, size_bytes, context.clock.now));
         self.uncommitted_bytes += size_bytes;
         self.written_bytes += batch.len() as u64;
         self.largest_batch_bytes = self.largest_batch_bytes.max(batch.len());
@@ -463,8 +483,14 @@ impl Shard {
     }
 
     /// Records that the batches through `batch` have committed, and are visible through `context.state`.
-    pub fn handle_commit(&mut self, batch: BatchId, _context: &mut Context<'_>) {
-        while let Some((_, size_bytes)) = self.uncommitted_sizes.pop_front_if(|(batch_id, _)| *batch_id <= batch) {
+    pub fn handle_commit(&mut self, batch: BatchId, context: &mut Context<'_>) {
+        let now = context.clock.now;
+        if let Some(&(.., start)) = self.uncommitted_batches.front() {
+            self.recovery.record_commit(now - start, context.runtime.load_shedder.is_overloaded(), now);
+            self.update_input_state(now);
+        }
+        while let Some((_, size_bytes, _)) = self.uncommitted_batches.pop_front_if(|(batch_id, ..)| *batch_id <= batch)
+        {
             self.uncommitted_bytes -= size_bytes;
         }
         self.services.vats.handle_commit(batch);
@@ -481,7 +507,11 @@ impl Shard {
         let (credit, now) = (&context.runtime.credit, context.clock.now);
         let send_packet = |to, is_retry, packet: &[u8]| {
             if to == *shard {
-                self.queued_packets.push_input(packet.len(), (to, Bytes::copy_from_slice(packet)), now);
+                self.queued_packets.push_input(
+                    packet.len(),
+                    (to, Bytes::copy_from_slice(packet), PacketPart::Whole),
+                    now,
+                );
             } else {
                 output.send_packet(to, is_retry, packet);
             }
@@ -499,7 +529,9 @@ impl Shard {
             }
         }
         let shard = *shard;
-        local_feedback.into_iter().try_for_each(|packet| self.process_packet(shard, &packet.into(), context))
+        local_feedback
+            .into_iter()
+            .try_for_each(|packet| self.process_packet(shard, &packet.into(), PacketPart::Whole, context))
     }
 
     /// Returns when [`Self::run`] or [`Self::drain_output`] next has work, or [`Timestamp::ZERO`] if one has now. A batch
@@ -519,7 +551,7 @@ impl Shard {
             return Timestamp::ZERO;
         }
         let write_deadline =
-            Some(router.transport.channels.next_write_deadline()).filter(|_| self.uncommitted_sizes.is_empty());
+            Some(router.transport.channels.next_write_deadline()).filter(|_| self.uncommitted_batches.is_empty());
         let work_deadline =
             vats.next_deadline().min(self.sessions.next_deadline()).min(router.flow_control.next_deadline());
         output_deadline.min(work_deadline).min(write_deadline.unwrap_or(Timestamp::MAX))

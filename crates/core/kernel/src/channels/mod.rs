@@ -26,9 +26,9 @@ use serde::{Deserialize, Serialize};
 pub use self::credit::{CreditBudget, IMPLICIT_CREDIT_BYTES};
 use self::journal::{Entry, Journal};
 use self::outbox::{Outbox, SavedOutbox};
+pub use self::packet::InputState;
 use self::packet::PacketHeader;
 use self::receiver::{Feedback, Receiver};
-pub use self::sender::RECOVERY_PERIOD;
 use self::sender::{ProbeCause, Sender};
 use crate::flow_control::Pressure;
 use crate::overlay::StateOverlay;
@@ -40,6 +40,16 @@ const TICK_US: u64 = 50_000;
 /// A longer journal retires its acknowledged records at once, so that flushes do not write them to tables. Each channel's
 /// counters are saved once per journal length, and this keeps them below 1% of it.
 const MIN_JOURNAL_BYTES_PER_CHANNEL: usize = 2 << 10;
+
+/// The directions of a packet that [`Channels::handle_packet`] applies. They are independent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PacketPart {
+    Whole,
+    /// What it says about this shard's messages.
+    Acknowledgment,
+    /// The peer's messages.
+    Segment,
+}
 
 #[derive(Serialize, Deserialize)]
 struct SavedChannel {
@@ -98,9 +108,9 @@ struct Counters {
 
 #[derive(Default)]
 pub struct Channels {
-    /// The pressure of this shard's queued input. Every packet reports it, because a large cluster's many channels can overload a
+    /// The state of this shard's queued input. Every packet reports it, because a large cluster's many channels can overload a
     /// shard without any of them exceeding its implicit credit.
-    pub input_pressure: Pressure,
+    pub input_state: InputState,
     /// Indexed by the peer's shard id.
     channels: Vec<Channel>,
     journal: Journal,
@@ -158,7 +168,7 @@ impl Channels {
             }
         })?;
         for (peer, channel) in (0..).map(ShardId).zip(&mut this.channels) {
-            channel.sender.finish_restore(now);
+            channel.sender.finish_restore();
             if channel.has_output() {
                 insert_peer(&mut this.ready_peers, &mut channel.is_ready, peer);
             }
@@ -184,7 +194,7 @@ impl Channels {
 
     /// Returns whether `peer` or this shard has just had an outage, whose backlog is no sign of overload.
     pub fn is_recovering(&self, peer: ShardId, now: Timestamp) -> bool {
-        self.find_sender(peer).is_some_and(|sender| sender.is_recovering(now))
+        self.input_state.is_recovering || self.find_sender(peer).is_some_and(|sender| sender.is_recovering(now))
     }
 
     pub fn is_live(&self, peer: ShardId, now: Timestamp) -> bool {
@@ -225,7 +235,7 @@ impl Channels {
     pub fn handle_packet(
         &mut self,
         peer: ShardId,
-        packet: &Bytes,
+        (packet, part): (&Bytes, PacketPart),
         credit: &mut CreditBudget,
         now: Timestamp,
         messages: &mut Vec<Message>,
@@ -244,25 +254,26 @@ impl Channels {
             insert_peer(&mut self.dirty_peers, &mut channel.is_dirty, peer);
             return Ok(());
         }
-        if let Some(segment) = header.segment {
+        let segment = header.segment.filter(|_| part != PacketPart::Acknowledgment);
+        if let Some(segment) = segment {
             channel.receiver.handle_segment(segment, packet, reader, messages)?;
             if let Some(requested_bytes) = segment.requested_bytes {
                 credit.record_request(&mut channel.receiver.demand, requested_bytes, now);
             }
         }
-        channel.needs_save |= channel.sender.handle_acknowledgment(&header, peer, &mut self.chunks, now);
-        if header.segment.is_some() || channel.needs_save {
+        if part != PacketPart::Segment {
+            channel.needs_save |= channel.sender.handle_acknowledgment(&header, peer, &mut self.chunks, now);
+        }
+        if self.input_state.is_recovering {
+            channel.sender.start_recovery(now);
+        }
+        if segment.is_some() || channel.needs_save {
             insert_peer(&mut self.dirty_peers, &mut channel.is_dirty, peer);
         }
         if channel.has_output() {
             insert_peer(&mut self.ready_peers, &mut channel.is_ready, peer);
         }
         Ok(())
-    }
-
-    /// A failover can be quicker than any timeout, and its new leader is slow nevertheless.
-    pub fn handle_new_term(&mut self, peer: ShardId, now: Timestamp) {
-        self.channels.get_mut(peer.0 as usize).into_iter().for_each(|channel| channel.sender.start_recovery(now));
     }
 
     pub fn handle_leader_change(&mut self, peer: ShardId, now: Timestamp) {
@@ -409,7 +420,7 @@ impl Channels {
             return Ok(());
         }
         let credit_bytes = credit.get_share_bytes(&channel.receiver.demand);
-        channel.receiver.take_header(segment, credit_bytes, self.input_pressure).encode(&mut self.buffer);
+        channel.receiver.take_header(segment, credit_bytes, self.input_state).encode(&mut self.buffer);
         if let Some(segment) = segment {
             self.counters.transmitted_messages +=
                 channel.sender.write_messages(segment, &self.journal, &mut self.buffer);

@@ -9,6 +9,15 @@ const FLAG_HAS_GAP: u8 = 1 << 1;
 const FLAG_HAS_SEGMENT: u8 = 1 << 2;
 const FLAG_REQUESTS_CREDIT: u8 = 1 << 3;
 const FLAG_HAS_PRESSURE: u8 = 1 << 4;
+const FLAG_IS_RECOVERING: u8 = 1 << 5;
+
+/// What every packet says about the input that waits at its sender.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct InputState {
+    pub pressure: Pressure,
+    /// Whether that input is the backlog of an [outage](crate::flow_control::Recovery).
+    pub is_recovering: bool,
+}
 
 /// The start of a packet. If it has a segment, messages follow, each after its length.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -18,8 +27,7 @@ pub struct PacketHeader {
     pub credit_bytes: Option<u32>,
     /// The round of a segment that arrived after a gap. It asks for everything after `acknowledged_sequence`.
     pub gap_round: Option<u8>,
-    /// The pressure of the input that waits at the packet's sender.
-    pub input_pressure: Pressure,
+    pub input_state: InputState,
     pub segment: Option<Segment>,
 }
 
@@ -50,9 +58,12 @@ impl PacketHeader {
             output[flags_offset] |= FLAG_HAS_GAP;
             output.push(gap_round);
         }
-        if self.input_pressure > 0 {
+        if self.input_state.is_recovering {
+            output[flags_offset] |= FLAG_IS_RECOVERING;
+        }
+        if self.input_state.pressure > 0 {
             output[flags_offset] |= FLAG_HAS_PRESSURE;
-            write_varint(output, self.input_pressure.into());
+            write_varint(output, self.input_state.pressure.into());
         }
         if let Some(segment) = self.segment {
             output[flags_offset] |= FLAG_HAS_SEGMENT;
@@ -68,14 +79,17 @@ impl PacketHeader {
 
     pub fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
         let flags = reader.read_u8()?;
-        if flags >= FLAG_HAS_PRESSURE << 1 {
+        if flags >= FLAG_IS_RECOVERING << 1 {
             return Err(DecodeError::InvalidValue { field: "packet flags", value: flags.into() });
         }
         Ok(Self {
             acknowledged_sequence: reader.read_varint()?,
             credit_bytes: (flags & FLAG_HAS_CREDIT != 0).then(|| reader.read_varint_u32()).transpose()?,
             gap_round: (flags & FLAG_HAS_GAP != 0).then(|| reader.read_u8()).transpose()?,
-            input_pressure: if flags & FLAG_HAS_PRESSURE != 0 { reader.read_varint_u32()? } else { 0 },
+            input_state: InputState {
+                pressure: if flags & FLAG_HAS_PRESSURE != 0 { reader.read_varint_u32()? } else { 0 },
+                is_recovering: flags & FLAG_IS_RECOVERING != 0,
+            },
             segment: (flags & FLAG_HAS_SEGMENT != 0).then(|| Segment::decode(reader, flags)).transpose()?,
         })
     }

@@ -6,8 +6,7 @@ use kenvat_protocol::defect::{Defect, is_injected};
 use kenvat_protocol::message::Message;
 
 use super::credit::Demand;
-use super::packet::{PacketHeader, Segment};
-use crate::flow_control::Pressure;
+use super::packet::{InputState, PacketHeader, Segment};
 
 /// What a receiver tells the sender. It is collected in the open batch and sent after that batch has committed.
 #[derive(Clone, Copy, Debug, Default)]
@@ -99,12 +98,12 @@ impl Receiver {
         &mut self,
         segment: Option<Segment>,
         credit_bytes: u32,
-        input_pressure: Pressure,
+        input_state: InputState,
     ) -> PacketHeader {
         self.owes_acknowledgment = false;
         let Feedback { accepted_sequence, gap_round, grants_credit } = take_requests(&mut self.committed);
         let credit_bytes = grants_credit.then_some(credit_bytes);
-        PacketHeader { acknowledged_sequence: accepted_sequence, credit_bytes, gap_round, input_pressure, segment }
+        PacketHeader { acknowledged_sequence: accepted_sequence, credit_bytes, gap_round, input_state, segment }
     }
 }
 

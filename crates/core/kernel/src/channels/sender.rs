@@ -23,7 +23,8 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(400);
 const MAX_SEGMENT_MESSAGE_COUNT: u64 = 512;
 /// The most messages in a segment while the receiver recovers, because its slices are then short.
 const RECOVERY_SEGMENT_MESSAGE_COUNT: u64 = 64;
-/// How long a new leader may take for the backlog of a failover before that counts as overload.
+/// A backlog is attributed to an outage for this long after the last sign of it, while the messages that it has delayed
+/// pass through other shards.
 pub const RECOVERY_PERIOD: Duration = Duration::from_millis(1_500);
 const GRANT_LIFETIME: Duration = Duration::from_secs(1);
 
@@ -75,8 +76,7 @@ pub struct Sender {
 impl Sender {
     /// Resumes after a failover. A previous leader may have sent the whole outbox, so this one sends a single message
     /// and waits for the receiver's position and credit.
-    pub fn finish_restore(&mut self, now: Timestamp) {
-        self.recovery_end = now + RECOVERY_PERIOD;
+    pub fn finish_restore(&mut self) {
         self.outbox.finish_restore();
         self.committed_sequence = self.outbox.last_sequence();
         self.sent_sequence = self.outbox.acknowledged_sequence();
@@ -203,7 +203,10 @@ impl Sender {
                 self.last_round_trip = now - sample.sent_at;
             }
         }
-        self.input_pressure = header.input_pressure;
+        self.input_pressure = header.input_state.pressure;
+        if header.input_state.is_recovering {
+            self.start_recovery(now);
+        }
         if let Some(credit_bytes) = header.credit_bytes {
             (self.granted_bytes, self.grant_expiry) = (credit_bytes, now + GRANT_LIFETIME);
             self.is_credit_requested = false;

@@ -9,6 +9,7 @@ use kenvat_protocol::{AccountId, HashMap, Role, Status, VatId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use super::sender::RECOVERY_PERIOD;
 use super::*;
 
 const CREDIT_BYTES: u32 = 256 << 10;
@@ -57,7 +58,9 @@ impl Endpoint {
 
     fn handle_packet(&mut self, packet: &Packet, now: Timestamp) {
         let (peer, mut messages) = (ShardId(packet.from as u32), Vec::new());
-        self.channels.handle_packet(peer, &packet.encoded, &mut self.credit, now, &mut messages).unwrap();
+        self.channels
+            .handle_packet(peer, (&packet.encoded, PacketPart::Whole), &mut self.credit, now, &mut messages)
+            .unwrap();
         for message in messages {
             let received_count = self.counts.received.entry(packet.from).or_default();
             let MessageKind::Reply { target, .. } = message.kind else { panic!("only replies are sent") };
@@ -305,7 +308,7 @@ fn busy_channel_with_a_long_round_trip_is_not_refused_below_the_budget() {
 fn pressure_includes_the_receivers_queued_input_and_ends_when_that_is_unavailable() {
     let mut mesh = Mesh::new(2);
     let get_pressure = |mesh: &Mesh| mesh.endpoints[0].channels.channels[1].sender.get_pressure(mesh.now);
-    mesh.endpoints[1].channels.input_pressure = 70;
+    mesh.endpoints[1].channels.input_state.pressure = 70;
     mesh.send_messages(0, 1, 1);
     mesh.run_steps(60);
     assert_eq!(get_pressure(&mesh), 70);
@@ -437,7 +440,10 @@ fn random_packets_cause_no_panic() {
         let packet: Bytes =
             (0..rng.random_range(0..24)).map(|_| rng.random::<u8>() >> rng.random_range(0..8)).collect();
         let Endpoint { channels, credit, .. } = &mut endpoint;
-        if channels.handle_packet(ShardId(1), &packet, credit, Timestamp::ZERO, &mut Vec::new()).is_err() {
+        if channels
+            .handle_packet(ShardId(1), (&packet, PacketPart::Whole), credit, Timestamp::ZERO, &mut Vec::new())
+            .is_err()
+        {
             assert!(!channels.has_changes(Timestamp::ZERO), "a malformed packet has no effect");
         }
     }
@@ -510,20 +516,37 @@ fn backlog_of_a_failover_is_no_overload_until_the_recovery_period_ends() {
 }
 
 #[test]
-fn backlog_of_a_failover_without_a_timeout_is_no_overload() {
-    for is_new_term in [false, true] {
+fn backlog_is_no_overload_while_either_end_is_recovering() {
+    for recovering_index in [None, Some(0), Some(1)] {
         let (mut mesh, peer) = (Mesh::new(2), ShardId(1));
         mesh.send_messages(0, 1, 100_000);
         mesh.run_steps(5);
-        if is_new_term {
-            mesh.endpoints[0].channels.handle_new_term(peer, mesh.now);
+        if let Some(index) = recovering_index {
+            mesh.endpoints[index].channels.input_state.is_recovering = true;
         }
         mesh.endpoints[0].channels.handle_leader_change(peer, mesh.now);
-        for _ in 0..10 {
+        for _ in 0..40 {
             mesh.now = mesh.now + Duration::from_millis(50);
             mesh.run_step();
         }
-        assert_eq!(mesh.endpoints[0].channels.list_pressures(mesh.now).any(|pressure| pressure > 0), !is_new_term);
+        let has_pressure = mesh.endpoints[0].channels.list_pressures(mesh.now).any(|pressure| pressure > 0);
+        assert_eq!(has_pressure, recovering_index.is_none());
+    }
+}
+
+#[test]
+fn acknowledgment_of_a_packet_applies_before_its_messages() {
+    let (mut mesh, peer) = (Mesh::new(2), ShardId(1));
+    mesh.send_messages(0, 1, 3);
+    mesh.run_step();
+    mesh.send_messages(1, 0, 2);
+    let batch = mesh.endpoints[1].take_batch(mesh.now).unwrap();
+    mesh.endpoints[1].commit_batch(batch);
+    let packet = mesh.endpoints[1].drain_packets(mesh.now).remove(0).encoded;
+    let (Endpoint { channels, credit, .. }, mut messages) = (&mut mesh.endpoints[0], Vec::new());
+    for (part, expected_message_count) in [(PacketPart::Acknowledgment, 0), (PacketPart::Segment, 2)] {
+        channels.handle_packet(peer, (&packet, part), credit, mesh.now, &mut messages).unwrap();
+        assert_eq!((channels.get_acknowledged_sequence(peer), messages.len()), (3, expected_message_count));
     }
 }
 

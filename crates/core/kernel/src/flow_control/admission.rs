@@ -86,8 +86,11 @@ impl FlowControl {
     fn find_overload(&mut self, sender: VatId, flow: Flow, factor: u32, channels: &Channels) -> Option<OverloadCause> {
         let (can_wait, peer, now) = (!is_trusted(sender), flow.target.shard(), self.now);
         for (_, stop) in self.stops.find_stops(flow) {
-            // A vat that is only slow lifts its stop soon, so an urgent call waits for that.
-            if stop.cause.is_some() && (!can_wait || factor == 1 || stop.start + MAX_WAIT * factor <= now) {
+            // A vat that is only slow lifts its stop soon, so an urgent call waits for that, and any call after an outage.
+            let is_outage =
+                stop.cause == Some(OverloadCause::InboxShare) && can_wait && channels.is_recovering(peer, now);
+            if stop.cause.is_some() && !is_outage && (!can_wait || factor == 1 || stop.start + MAX_WAIT * factor <= now)
+            {
                 return stop.cause;
             }
         }

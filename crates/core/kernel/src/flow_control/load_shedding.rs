@@ -107,6 +107,11 @@ impl LoadShedder {
         self.meters.get(&None).map_or(0, |meter| meter.mean_pressure)
     }
 
+    /// Returns whether clients are being asked to refuse calls, or are about to be.
+    pub fn is_overloaded(&self) -> bool {
+        self.get_mean_pressure() > ADVISED_PRESSURE
+    }
+
     /// Returns the meters that apply to the calls whose messages `account` sends, each after its scope.
     #[inline]
     fn list_meters(

@@ -13,6 +13,7 @@ mod load_shedding;
 mod migration;
 mod queues;
 mod receiver;
+mod recovery;
 mod request_queue;
 mod stops;
 mod window_controller;
@@ -36,6 +37,7 @@ pub use self::load_shedding::{LoadShedder, Pressure, UPDATE_INTERVAL, compute_pr
 use self::migration::Migration;
 use self::queues::{Pair, WaitingQueues};
 pub use self::receiver::FlowReceiver;
+pub use self::recovery::Recovery;
 pub use self::request_queue::{RequestQueue, RequestWait};
 use self::stops::Stops;
 use self::windows::Windows;

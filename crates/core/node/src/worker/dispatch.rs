@@ -94,9 +94,6 @@ impl Worker {
             LinkMessage::ClockResponse(response) => self.handle_clock_response(from, response),
             LinkMessage::ProcessAlarm { alarm, duration } => self.record_process_alarm(from.node(), alarm, duration),
             LinkMessage::LeaderAnnouncement(hint) => {
-                for led_shard in self.led_shards.values_mut() {
-                    led_shard.kernel.handle_new_term(hint.shard, self.clock.now);
-                }
                 self.handle_leader_hint(hint);
                 if hint.leader == from {
                     self.router.broadcast_leader(hint);

@@ -3,4 +3,5 @@
 //! `cargo test -p kenvat-harness --test fleet -- --nocapture` prints each scenario by second of virtual time.
 
 mod model;
+mod outages;
 mod scenarios;

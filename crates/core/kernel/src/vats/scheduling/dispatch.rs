@@ -35,8 +35,9 @@ impl Vats {
     pub fn run_turns(&mut self, context: &mut VatContext, sink: &mut dyn MessageSink) -> Result<(), StateError> {
         let now = context.clock.now;
         let initial_load_count = self.shared.counters.load_count;
-        let is_congested =
-            context.runtime.worker_load.is_saturated && self.shared.delivery.delivered_count > LONG_SLICE_INPUT_COUNT;
+        let is_congested = context.runtime.worker_load.is_saturated
+            && self.shared.delivery.delivered_count > LONG_SLICE_INPUT_COUNT
+            && !sink.is_recovering();
         let Shared { scheduling, accounts, .. } = &mut self.shared;
         scheduling
             .system_load
