@@ -23,6 +23,9 @@ const MAX_CONGESTION_FACTOR: f64 = 16.0;
 /// What an update does to that factor after congestion, and otherwise.
 const CONGESTED_STEP: f64 = 1.25;
 const RECOVERY_STEP: f64 = 0.99;
+/// The factor applies only while the accounts that it can limit use more than one part in this many of all fuel. Otherwise
+/// they have not caused the congestion, and the busiest of many ordinary accounts would be limited after every short stall.
+const CULPRIT_FUEL_DIVISOR: u64 = 3;
 
 #[derive(Default)]
 pub struct SystemLoad {
@@ -57,9 +60,15 @@ impl SystemLoad {
             return;
         }
         self.updated_at.0 += interval_count * UPDATE_INTERVAL.as_micros() as u64;
-        let step = if std::mem::take(&mut self.was_congested) { CONGESTED_STEP } else { RECOVERY_STEP };
+        let is_limitable = |account, fuel| exceeds_quota(account, fuel * RATE_FACTOR * MAX_CONGESTION_FACTOR as u64);
+        let limitable_accounts = self.recent_fuel.iter().filter(|&(&account, &fuel)| is_limitable(account, fuel));
+        let has_culprits = (self.was_congested || self.congestion_factor > 1.0)
+            && CULPRIT_FUEL_DIVISOR * limitable_accounts.map(|(_, fuel)| fuel).sum::<u64>()
+                > self.recent_fuel.values().sum();
+        let step = if std::mem::take(&mut self.was_congested) && has_culprits { CONGESTED_STEP } else { RECOVERY_STEP };
         self.congestion_factor =
             (self.congestion_factor.max(1.0) * step.powf(interval_count as f64)).clamp(1.0, MAX_CONGESTION_FACTOR);
+        let rate_factor = if has_culprits { self.congestion_factor } else { 1.0 };
         let (mut heavy_accounts, mut neighbor_rate) = (Vec::new(), 0);
         self.recent_fuel.retain(|&account, fuel| {
             for _ in 0..interval_count {
@@ -69,7 +78,7 @@ impl SystemLoad {
                 }
             }
             let rate = *fuel * RATE_FACTOR;
-            if exceeds_quota(account, (rate as f64 * self.congestion_factor) as u64) {
+            if exceeds_quota(account, (rate as f64 * rate_factor) as u64) {
                 heavy_accounts.push(account);
             } else {
                 neighbor_rate += rate;
@@ -77,5 +86,30 @@ impl SystemLoad {
             true
         });
         self.excessive_accounts = if neighbor_rate >= MIN_NEIGHBOR_RATE { heavy_accounts } else { Vec::new() };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns whether account 0 is limited after a second of congestion. It uses a quarter of its quota, as do
+    /// `heavy_count - 1` others, beside 100 light accounts that together use as much as one quota.
+    fn is_limited_by_congestion(heavy_count: u64) -> bool {
+        const STEP_QUOTA_FUEL: u64 = 4_000_000;
+        let mut load = SystemLoad::default();
+        for step in 1..=100 {
+            for index in 0..heavy_count + 100 {
+                let divisor = if index < heavy_count { 4 } else { 100 };
+                load.record_call(AccountId(index), STEP_QUOTA_FUEL / divisor, false);
+            }
+            load.update_rates(Timestamp(step * 10_000), true, |_, rate| rate > 100 * STEP_QUOTA_FUEL);
+        }
+        load.is_excessive(AccountId(0))
+    }
+
+    #[test]
+    fn congestion_limits_accounts_only_if_they_cause_much_of_it() {
+        assert_eq!([1, 4].map(is_limited_by_congestion), [false, true]);
     }
 }
