@@ -88,18 +88,26 @@ impl<'a> FaultInjector<'a> {
         let inject_sequence = async |_| {
             while self.simulation.is_load_running() {
                 self.simulation.sleep_randomly(2000..self.simulation.configuration.max_fault_interval_us).await;
-                self.inject_random_fault().await?;
+                let fault = self.simulation.random().choose_value(&self.enabled_faults);
+                self.inject_fault(fault).await?;
             }
             Ok(())
         };
-        run_concurrently((0..self.simulation.configuration.concurrent_fault_count).map(&inject_sequence)).await?;
+        // It needs three intact nodes, which the other faults soon rule out, so it also gets an attempt before most of them.
+        let unmount_early = async {
+            let is_enabled = self.enabled_faults.iter().any(|fault| matches!(fault, Fault::TwoUnmountedDisks));
+            let is_chosen =
+                is_enabled && self.simulation.is_load_running() && self.simulation.random().random_ratio(2, 3);
+            if is_chosen { self.inject_fault(Fault::TwoUnmountedDisks).await } else { Ok(()) }
+        };
+        let sequences = (0..self.simulation.configuration.concurrent_fault_count).map(&inject_sequence);
+        futures::future::try_join(run_concurrently(sequences), unmount_early).await?;
         self.simulation.cluster.borrow_mut().nodes.iter_mut().for_each(|node| node.clock_offset_us = 0);
         Ok(())
     }
 
-    async fn inject_random_fault(&self) -> Result {
+    async fn inject_fault(&self, fault: Fault) -> Result {
         let simulation = self.simulation;
-        let fault = simulation.random().choose_value(&self.enabled_faults);
         let duration_us = 30_000..simulation.configuration.max_fault_duration_us;
         let duration =
             (simulation.load_end.get() - simulation.now()).min(simulation.random().draw_duration(duration_us));
