@@ -20,6 +20,17 @@ cores and a load average of 60 to 100 from other builds, so the CPU times are mo
 The run of 0.1.0 ended early, on a full disk, while it was still compiling Cranelift. About 11 s of each new run is the contract's
 own Wasm build, which starts only inside the test.
 
+The SDK's macros used `serde_json` for one line per method, and a project builds the macros twice: for its tests and for its module.
+`write-json` has no dependencies, and gives the same modules. Three alternating runs, at a load average of 33 to 52:
+
+| Macros with | Wall time | CPU time |
+|---|---|---|
+| `serde_json` | 39, 32, 33 s | 109, 113, 109 s |
+| `write-json` (chosen) | 35, 36, 37 s | 100, 106, 103 s |
+
+That saves 7% of the CPU time, and no wall time that this load can show. The aim of 30 s was not reached on the loaded machine. The
+longest chain is `serde_derive`, the protocol, the sandbox, the kernel, and then the module's own build.
+
 ## Decision
 
 Wasmtime is behind the feature `compiler` of the sandbox and the harness, which a new project omits. Both engines give a turn the
