@@ -1,8 +1,10 @@
 //! The global allocator. `journal/allocator.md` has the measurements behind its setting.
 #![allow(unsafe_code)]
 
+mod block_cache;
+
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: block_cache::CachingAllocator = block_cache::CachingAllocator;
 
 /// `mi_option_minimal_purge_size` in `mimalloc.h`. The bindings omit it, which is why their version is pinned.
 const MINIMAL_PURGE_SIZE_OPTION: libmimalloc_sys::mi_option_t = 44;
