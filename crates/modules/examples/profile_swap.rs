@@ -157,6 +157,7 @@ impl Profiler {
         self.kernel.prepare_input(kind, message);
         let (name, heap) = self.vats.get_mut(&self.kernel.current_vat).expect("the vat was spawned");
         let (start, mut patch_bytes) = (Instant::now(), 0);
+        heap.prefetch_memory();
         let outcome = self.executor.run_turn(heap, self.kernel.input.len() as u32, LIMITS, &mut self.kernel);
         self.executor.drain_changes(heap, |(HeapChange::Header(patch) | HeapChange::Page { patch, .. })| {
             patch_bytes += patch.len() as u64;

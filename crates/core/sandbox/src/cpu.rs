@@ -21,8 +21,9 @@ pub fn prefetch_line<T>(pointer: *const T) {
 /// Prefetches the first 8 KiB of `value`.
 #[inline(always)]
 pub fn prefetch_value<T: ?Sized>(value: &T) {
-    for offset in (0..size_of_val(value).min(8 << 10)).step_by(64) {
-        prefetch_line(std::ptr::from_ref(value).cast::<u8>().wrapping_add(offset));
+    let (start, misalignment) = (std::ptr::from_ref(value).cast::<u8>(), std::ptr::from_ref(value).addr() % 64);
+    for offset in (0..misalignment + size_of_val(value).min(8 << 10)).step_by(64) {
+        prefetch_line(start.wrapping_sub(misalignment).wrapping_add(offset));
     }
 }
 

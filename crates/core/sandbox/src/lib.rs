@@ -27,7 +27,7 @@ mod undo_log;
 mod workspace;
 
 pub use compile_queue::CompileLane;
-pub use cpu::prefetch_value;
+pub use cpu::{prefetch_line, prefetch_value};
 pub use engine::{CompileJob, Engine, EngineOptions, ExecutionMode};
 pub use error::{ModuleError, Trap, TurnFailure};
 pub use executor::Executor;

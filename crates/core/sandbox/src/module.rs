@@ -101,6 +101,11 @@ impl Module {
         self.0.instance_bytes
     }
 
+    #[inline]
+    pub(crate) fn prefetch_fields(&self) {
+        crate::cpu::prefetch_value(&*self.0);
+    }
+
     pub(crate) fn has_stack_pointer(&self) -> bool {
         self.0.has_stack_pointer
     }

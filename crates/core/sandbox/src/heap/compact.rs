@@ -1,7 +1,7 @@
 //! A small heap, stored as the blocks that have differed from the module's image. They are copied into a workspace for
 //! each turn: one sequential read, instead of a cache miss and a TLB miss for each pointer that the guest follows.
 
-use crate::cpu::{compare_words, prefetch_value};
+use crate::cpu::{compare_words, prefetch_line, prefetch_value};
 use crate::instrument::Image;
 use crate::layout::Block;
 use crate::undo_log::iterate_bits;
@@ -29,6 +29,11 @@ impl CompactHeap {
     #[inline]
     pub fn prefetch_memory(&self) {
         prefetch_value(self.blocks.as_slice());
+    }
+
+    #[inline]
+    pub fn prefetch_first_block(&self) {
+        prefetch_line(self.blocks.as_ptr());
     }
 
     pub fn resident_bytes(&self) -> usize {

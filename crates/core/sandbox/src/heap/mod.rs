@@ -12,7 +12,7 @@ pub(crate) use self::header::HeapHeader;
 use self::mapped::MappedHeap;
 use crate::cpu::prefetch_value;
 use crate::interpreter::CallStack;
-use crate::layout::Block;
+use crate::layout::{Block, SCRATCH_BLOCK_COUNT};
 use crate::memory::{ControlMemory, MAX_MAPPING_COUNT, TurnMemory, get_mapping_count};
 use crate::runner::Runner;
 use crate::turn::{Turn, TurnRequest};
@@ -104,7 +104,26 @@ impl Heap {
         }
     }
 
-    /// Starts to load what the next turn needs into the processor's caches. It helps most if other work follows first.
+    /// Starts to load what [`Self::prefetch_memory`] reads.
+    #[inline]
+    pub fn prefetch_metadata(&self) {
+        self.module.prefetch_fields();
+        if let Storage::Mapped(heap) = &self.storage {
+            prefetch_value(&**heap);
+        }
+    }
+
+    /// Starts the address translation of the heap, which takes several misses. It follows [`Self::prefetch_metadata`].
+    #[inline]
+    pub fn prefetch_page_tables(&self) {
+        match &self.storage {
+            Storage::Mapped(heap) => heap.memory.prefetch_block(SCRATCH_BLOCK_COUNT - 1),
+            Storage::Compact(heap) => heap.prefetch_first_block(),
+        }
+    }
+
+    /// Starts to load what the next turn needs into the processor's caches. It helps most if other work follows first,
+    /// but should precede even a turn that starts at once.
     #[inline]
     pub fn prefetch_memory(&self) {
         match &self.storage {
@@ -127,7 +146,6 @@ impl Heap {
         undo_log: &mut UndoLog,
         call_stack: &mut CallStack,
     ) -> Result<TurnOutcome, TurnFailure> {
-        self.prefetch_memory();
         let (module, page_count) = (&self.module, self.header.page_count);
         let outcome = match &mut self.storage {
             Storage::Compact(heap) => {

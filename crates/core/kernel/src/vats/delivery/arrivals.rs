@@ -52,12 +52,19 @@ impl Arrivals {
         self.entries.get(list.first_index as usize).inspect(|entry| kenvat_sandbox::prefetch_value(*entry));
     }
 
+    #[inline]
+    pub fn peek_message(&self, list: &ArrivalList) -> Option<&Message> {
+        self.entries.get(list.first_index as usize).filter(|_| list.message_count > 0)?.message.as_ref()
+    }
+
+    #[inline]
     pub fn pop_message(&mut self, list: &mut ArrivalList) -> Option<Message> {
         list.message_count = list.message_count.checked_sub(1)?;
         self.message_count -= 1;
-        let entry = &mut self.entries[list.first_index as usize];
-        list.first_index = entry.next_index;
-        entry.message.take()
+        let index = list.first_index as usize;
+        list.first_index = self.entries[index].next_index;
+        self.prefetch_message(list);
+        self.entries[index].message.take()
     }
 
     /// Reuses the array, once every list is empty.

@@ -33,8 +33,8 @@ const MAX_WAITING_GROUP_COUNT: usize = 32;
 impl Vats {
     /// Returns whether the last slice has left work that no single vat or account is to blame for, so that the shard
     /// should take less input.
-    pub fn is_behind(&self) -> bool {
-        self.shared.scheduling.scheduler.runnable_group_count() > MAX_WAITING_GROUP_COUNT
+    pub fn is_behind(&mut self) -> bool {
+        self.shared.scheduling.scheduler.count_runnable_groups() > MAX_WAITING_GROUP_COUNT
     }
 
     /// Returns the owner of `vat` if that is loaded on this shard.

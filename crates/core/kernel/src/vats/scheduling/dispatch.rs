@@ -54,12 +54,19 @@ impl Vats {
         let base_fuel = context.runtime.options.slice_fuel;
         let delivered_fuel = std::mem::take(&mut self.shared.delivery.delivered_count) * DELIVERY_FUEL;
         let mut remaining_fuel = delivered_fuel.clamp(base_fuel, base_fuel.saturating_mul(MAX_SLICE_FACTOR));
+        let mut prefetched_id = None;
 
         while remaining_fuel > 0
             && self.estimate_unwritten_bytes() < max_unwritten_bytes
             && let Some((group, id)) = self.shared.scheduling.scheduler.pop_vat(&context.runtime.fuel_limiter, now)
         {
-            self.shared.scheduling.scheduler.predict_next_vat(group).inspect(|&next_id| self.prefetch_turn(next_id));
+            if prefetched_id != Some(id) {
+                self.prefetch_turn(id);
+            }
+            let predicted_ids = self.shared.scheduling.scheduler.predict_vats();
+            self.prefetch_metadata(&predicted_ids, &context.runtime.fuel_limiter);
+            prefetched_id =
+                self.shared.scheduling.scheduler.predict_next_vat(group).inspect(|&id| self.prefetch_turn(id));
             let vat = self.table.get_mut(&id).expect("a scheduled vat is in the table");
             vat.is_scheduled = false;
             let mut dispatcher = Dispatcher { vat, shared: &mut self.shared, context, sink, fuel_used: 0 };

@@ -167,6 +167,11 @@ impl Accounts {
         Ok(())
     }
 
+    #[inline]
+    pub fn prefetch_account(&self, account: AccountId) {
+        self.accounts.get(&account).inspect(|account| kenvat_sandbox::prefetch_value(*account));
+    }
+
     /// Returns a copy that holds only `account`, for a job.
     pub fn copy_account(&self, account: AccountId) -> Self {
         let accounts = HashMap::from_iter([(account, self.accounts[&account].clone())]);
