@@ -140,7 +140,7 @@ impl Operation<'_> {
 
     #[cold]
     fn resume_deferred_message(&mut self, wrapper: &Message) -> MethodResult {
-        let message = Message::decode(&wrapper.payload).map_err(StateError::from)?;
+        let message = Message::decode(&wrapper.payload.to_bytes()).map_err(StateError::from)?;
         let MessageKind::Call { method, .. } = &message.kind else {
             self.host.send_message(message);
             return Ok(());
@@ -186,7 +186,7 @@ impl Operation<'_> {
         if let Some(target) = get_reply_target(call) {
             self.send_reply(
                 call,
-                Message::new_reply(self.escrow.id, call.account, target, Status::Ok, encode_payload(value)),
+                Message::new_reply(self.escrow.id, call.account, target, Status::Ok, encode_payload(value).to_bytes()),
             );
         }
     }

@@ -1,9 +1,8 @@
 //! Builds the payload and the reference table of a message.
 
-use bytes::Bytes;
 use kenvat_interface::{Encode, Encoder, Handle};
 use kenvat_protocol::abi::PEER_OBJECT;
-use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference, ReplyTarget};
+use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Payload, Reference, ReplyTarget};
 use kenvat_protocol::{AccountId, VatId};
 use smallvec::SmallVec;
 
@@ -11,10 +10,10 @@ use smallvec::SmallVec;
 pub const NEXT_REFERENCE: Handle = Handle { kind: Handle::SLOT, value: 0 };
 
 #[inline]
-pub fn encode_payload(value: &impl Encode) -> Bytes {
+pub fn encode_payload(value: &impl Encode) -> Payload {
     Encoder::run_on_stack(|encoder| {
         value.encode(encoder);
-        Bytes::copy_from_slice(encoder.bytes())
+        Payload::copy_from_slice(encoder.bytes())
     })
 }
 
@@ -22,7 +21,7 @@ pub fn encode_payload(value: &impl Encode) -> Bytes {
 pub struct Call {
     pub target: ObjectReference,
     pub method: &'static str,
-    pub payload: Bytes,
+    pub payload: Payload,
     /// One for each [`NEXT_REFERENCE`] in the payload, in order.
     pub references: SmallVec<[Reference; 2]>,
     pub reply: Option<ReplyTarget>,
@@ -57,13 +56,7 @@ impl Call {
     #[inline]
     pub fn into_message(self, sender: VatId, account: AccountId) -> Message {
         let Self { target, method, payload, references, reply, is_pre_admitted } = self;
-        let kind = MessageKind::Call {
-            target,
-            method: Bytes::from_static(method.as_bytes()),
-            reply,
-            is_pre_admitted,
-            is_urgent: false,
-        };
+        let kind = MessageKind::Call { target, method: method.into(), reply, is_pre_admitted, is_urgent: false };
         Message { sender, account, kind, references, payload }
     }
 }

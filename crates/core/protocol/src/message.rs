@@ -1,5 +1,7 @@
 //! References and the messages between vats. Only kernels see these; contracts and clients see c-list slots.
 
+mod inline_bytes;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -10,6 +12,7 @@ pub use kenvat_abi::{
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+pub use self::inline_bytes::InlineBytes;
 use crate::codec::{DecodeError, Reader, write_bytes, write_value, write_varint};
 use crate::{AccountId, Status, VatId};
 
@@ -26,6 +29,11 @@ const FLAG_HAS_REFERENCES: u8 = 1 << 4;
 /// The account of the reply target is not that of the message.
 const FLAG_HAS_REPLY_ACCOUNT: u8 = 1 << 5;
 const FLAG_IS_URGENT: u8 = 1 << 6;
+
+/// The capacity leaves it as small as [`Bytes`].
+pub type MethodName = InlineBytes<23>;
+/// The capacity covers the messages of a swap of fungible units.
+pub type Payload = InlineBytes<70>;
 
 /// A limit on the use of a reference. It only ever narrows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,8 +67,17 @@ pub enum Reference {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum MessageKind {
-    Call { target: ObjectReference, method: Bytes, reply: Option<ReplyTarget>, is_pre_admitted: bool, is_urgent: bool },
-    Reply { target: ReplyTarget, status: Status },
+    Call {
+        target: ObjectReference,
+        method: MethodName,
+        reply: Option<ReplyTarget>,
+        is_pre_admitted: bool,
+        is_urgent: bool,
+    },
+    Reply {
+        target: ReplyTarget,
+        status: Status,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -71,7 +88,7 @@ pub struct Message {
     pub kind: MessageKind,
     pub references: SmallVec<[Reference; 2]>,
     /// A CBOR array of arguments, a CBOR result, or the UTF-8 text of an error.
-    pub payload: Bytes,
+    pub payload: Payload,
 }
 
 impl ObjectReference {
@@ -170,7 +187,8 @@ impl Reference {
 impl Message {
     /// Returns a reply without references.
     pub fn new_reply(sender: VatId, account: AccountId, target: ReplyTarget, status: Status, payload: Bytes) -> Self {
-        Self { sender, account, kind: MessageKind::Reply { target, status }, references: SmallVec::new(), payload }
+        let kind = MessageKind::Reply { target, status };
+        Self { sender, account, kind, references: SmallVec::new(), payload: payload.into() }
     }
 
     pub fn new_error_reply(
@@ -250,7 +268,7 @@ impl Message {
         encoded.first().is_some_and(|flags| flags & FLAG_IS_REPLY == 0)
     }
 
-    /// Decodes all of `encoded`. The method and the payload share its buffer.
+    /// Decodes all of `encoded`. A long method or payload shares its buffer.
     pub fn decode(encoded: &Bytes) -> Result<Self, DecodeError> {
         Self::decode_slice(encoded, encoded)
     }
@@ -264,7 +282,7 @@ impl Message {
             if flags & FLAG_HAS_REPLY_ACCOUNT == 0 { account } else { AccountId(reader.read_varint()?) };
         let kind = if flags & FLAG_IS_REPLY == 0 {
             let target = ObjectReference::decode(&mut reader)?;
-            let method = buffer.slice_ref(reader.read_bytes()?);
+            let method = MethodName::from_subslice(buffer, reader.read_bytes()?);
             let mut reply = None;
             if flags & FLAG_HAS_REPLY_TARGET != 0 {
                 let call_id = reader.read_varint()?;
@@ -287,6 +305,6 @@ impl Message {
                 references.push(Reference::decode(&mut reader)?);
             }
         }
-        Ok(Self { sender, account, kind, references, payload: buffer.slice_ref(reader.remaining()) })
+        Ok(Self { sender, account, kind, references, payload: Payload::from_subslice(buffer, reader.remaining()) })
     }
 }

@@ -1,6 +1,5 @@
 //! Calls the two facets of a ledger that only the kernel can name: one that trusts the calling account, and the operator's.
 
-use bytes::Bytes;
 use kenvat_protocol::message::{MAX_PAYLOAD_BYTES, Message, MessageKind, ObjectReference};
 use kenvat_protocol::{Role, VatId};
 use minicbor::data::Type;
@@ -37,12 +36,18 @@ impl BuiltInObjects<'_, '_> {
             return Err(Failure::new_invalid_argument(format!("vat {} is not a ledger", target.vat)));
         }
         check_size("payload size", call.payload.len(), MAX_PAYLOAD_BYTES)?;
-        let (account, method) = (call.owner_account(), Bytes::from_static(call.signature.0.as_bytes()));
+        let (account, method) = (call.owner_account(), call.signature.0.into());
         self.services.router.admit_call(account.home_vat(), Flow { target: target.vat, account }, false)?;
         let (payload, references) = Value::Array(arguments).encode();
         let kind =
             MessageKind::Call { target, method, reply: call.caller.reply, is_pre_admitted: false, is_urgent: false };
-        self.services.router.send(Message { sender: account.home_vat(), account, kind, references, payload });
+        self.services.router.send(Message {
+            sender: account.home_vat(),
+            account,
+            kind,
+            references,
+            payload: payload.into(),
+        });
         Ok(Outcome::Deferred)
     }
 }

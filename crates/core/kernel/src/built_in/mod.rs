@@ -126,7 +126,7 @@ impl BuiltInObjects<'_, '_> {
         let call = Call {
             target,
             caller: Caller { account: message.account, reply },
-            payload: &message.payload,
+            payload: &message.payload.to_bytes(),
             references: &message.references,
             signature: ("", ""),
             shard_count: self.context.shard_count,

@@ -1,6 +1,5 @@
 //! Requests between the kernels of two shards. They are ordinary messages, so each runs once and in order.
 
-use bytes::Bytes;
 use kenvat_protocol::codec::{decode_value, encode_value};
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, ReplyTarget};
 use kenvat_protocol::state::StateError;
@@ -114,7 +113,7 @@ impl BuiltInObjects<'_, '_> {
             account: caller.account,
             kind: MessageKind::Call {
                 target,
-                method: Bytes::new(),
+                method: Default::default(),
                 reply: caller.reply,
                 is_pre_admitted: true,
                 is_urgent: false,
@@ -160,7 +159,7 @@ impl BuiltInObjects<'_, '_> {
                 caller.account,
                 target,
                 status,
-                reply.payload.clone(),
+                reply.payload.to_bytes(),
             ));
         }
     }

@@ -151,7 +151,7 @@ impl ActiveSession<'_, '_> {
         self.services.router.admit_call(sender, flow, is_urgent)?;
         let reply = Some(ReplyTarget { vat: sender, call_id: sequence, account });
         let kind = MessageKind::Call { target, method: method.into(), reply, is_pre_admitted: false, is_urgent };
-        let message = Message { sender, account, kind, references, payload };
+        let message = Message { sender, account, kind, references, payload: payload.into() };
         // A slot can stand for a reference that is a thousand times larger.
         self.services.retained_bytes += get_content_bytes(&message) as usize - message.payload.len();
         self.services.router.send(message);
@@ -198,7 +198,7 @@ impl ActiveSession<'_, '_> {
         match &message.kind {
             MessageKind::Reply { target, status } => {
                 let kind = EventKind::Reply { sequence: target.call_id, status: *status as u32 };
-                self.emit_expected_event(kind, message.payload, &message.references);
+                self.emit_expected_event(kind, message.payload.to_bytes(), &message.references);
             }
             MessageKind::Call { target, method, reply, is_pre_admitted, .. } => {
                 let mut result =
@@ -217,7 +217,11 @@ impl ActiveSession<'_, '_> {
                     self.services.router.send(Value::Null.to_reply(self.session.id, message.account, reply));
                 }
                 let (object_id, method) = (target.object_id, String::from_utf8_lossy(method).into_owned());
-                self.emit_event(EventKind::Message { object_id, method }, message.payload, &message.references);
+                self.emit_event(
+                    EventKind::Message { object_id, method },
+                    message.payload.to_bytes(),
+                    &message.references,
+                );
             }
         }
         self.charge_usage()

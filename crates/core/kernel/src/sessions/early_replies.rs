@@ -52,7 +52,7 @@ impl ActiveSession<'_, '_> {
             && message.payload.len() as u64 <= MAX_SMALL_REPLY_BYTES
         {
             let (session, sequence, status) = (self.session.id, target.call_id, *status as u32);
-            let payload = message.payload.clone();
+            let payload = message.payload.to_bytes();
             gate.push_hint(address, SessionResponse::EarlyReply { session, sequence, status, payload, after_event });
         }
     }

@@ -310,7 +310,7 @@ pub fn create_remote_object(object_id: u64) -> Reference {
 pub fn create_object_call(target: ObjectReference, program: &Program) -> Message {
     let reply = Some(create_reply_target(1));
     let kind = MessageKind::Call { target, method: "run".into(), reply, is_pre_admitted: false, is_urgent: false };
-    Message { sender: CALLER, account: ALICE, kind, references: Default::default(), payload: program.encode() }
+    Message { sender: CALLER, account: ALICE, kind, references: Default::default(), payload: program.encode().into() }
 }
 
 pub fn create_call(vat: VatId, program: &Program) -> Message {

@@ -29,7 +29,7 @@ impl Shared {
                 && reply.vat == vat.id
                 && is_task_id(reply.call_id)
             {
-                let call = AwaitedCall { target: target.vat, method: method.clone() };
+                let call = AwaitedCall { target: target.vat, method: method.to_bytes() };
                 self.overlay.put_record(create_key(vat, reply.call_id), &call);
             }
         }

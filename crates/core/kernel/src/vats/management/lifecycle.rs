@@ -112,9 +112,10 @@ impl Vats {
         shared.create_record(id, account, code_hash, is_upgradable && role == Role::Contract, context)?;
 
         let target = ObjectReference::new(id, ROOT_OBJECT);
-        let kind = MessageKind::Call { target, method: Bytes::new(), reply, is_pre_admitted: false, is_urgent: false };
+        let kind =
+            MessageKind::Call { target, method: Default::default(), reply, is_pre_admitted: false, is_urgent: false };
         let sender = VatId::new(shared.shard, Role::Kernel, 0);
-        self.deliver(Message { sender, account, kind, references, payload }, context)?;
+        self.deliver(Message { sender, account, kind, references, payload: payload.into() }, context)?;
         Ok(Ok(id))
     }
 

@@ -4,7 +4,7 @@ use kenvat_protocol::abi::{
     Handle, MAX_MESSAGE_REFERENCES, MAX_METHOD_BYTES, MAX_PAYLOAD_BYTES, SEND_ADMIT_NOW, SEND_PRE_ADMITTED,
     SEND_URGENT, SYSTEM_LIMIT_FACTOR,
 };
-use kenvat_protocol::message::{Message, MessageKind, Reference, ReplyTarget};
+use kenvat_protocol::message::{Message, MessageKind, MethodName, Payload, Reference, ReplyTarget};
 use kenvat_protocol::{OverloadCause, Role, Status};
 use kenvat_sandbox::{Guest, TurnFailure};
 use smallvec::SmallVec;
@@ -39,7 +39,7 @@ impl TurnHost<'_> {
         check_condition(str::from_utf8(method).is_ok(), Status::InvalidArgument)?;
         let kind = MessageKind::Call {
             target,
-            method: self.effects.arena.copy_bytes(method),
+            method: MethodName::copy_from_slice(method),
             reply,
             is_pre_admitted,
             is_urgent,
@@ -127,7 +127,7 @@ impl TurnHost<'_> {
             references.push(reference);
         }
         check_condition(sent_bytes <= MAX_TURN_SENT_BYTES || self.input.is_guaranteed, Status::LimitExceeded)?;
-        let payload = self.effects.arena.copy_bytes(guest.read(payload_pointer, payload_length)?);
+        let payload = Payload::copy_from_slice(guest.read(payload_pointer, payload_length)?);
         self.effects.content_bytes = sent_bytes;
         Ok(Message { sender: self.vat, account: self.account, kind, references, payload })
     }

@@ -1,6 +1,5 @@
 //! The kernel's side of the contract ABI. A syscall changes only the c-list, under an undo log, and [`TurnEffects`].
 
-mod arena;
 mod handles;
 mod messages;
 mod records;
@@ -16,7 +15,6 @@ use kenvat_sandbox::{Guest, Host, TurnFailure};
 use rand::RngCore;
 use rand_chacha::ChaCha12Rng;
 
-use self::arena::MessageArena;
 use super::input::Input;
 use crate::batch_limits::{MAX_TURN_EFFECT_BYTES, MESSAGE_OVERHEAD_BYTES};
 use crate::overlay::StateOverlay;
@@ -66,7 +64,6 @@ pub struct TurnEffects {
     pub undo_log: UndoLog,
     /// The input's right to reply, followed by its references.
     input_handles: Vec<Handle>,
-    arena: MessageArena,
 }
 
 impl TurnEffects {
