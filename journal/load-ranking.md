@@ -20,8 +20,8 @@ None of these was built or measured.
 ## Decision
 
 Each shard has a set-associative Space-Saving table for vats and one for accounts: 32 sets of 4 entries, for the current 2 s
-window and for the one before it, 18 KiB in all. A turn hashes two keys and searches two sets. It allocates nothing. Its cost
-was not measured separately.
+window and for the one before it, 18 KiB in all. A turn hashes two keys and searches two sets. It allocates nothing. It takes
+[under 1%](cache-misses.md) of a saturated node.
 
 A new key replaces the lightest entry of its set and inherits its weight, but not its turns and fuel. The weight decides who
 stays, and the reported rates are never too high, except for rounding. A key with over a quarter of its set's work is never
