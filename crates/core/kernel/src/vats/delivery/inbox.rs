@@ -18,7 +18,9 @@ use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
 use kenvat_protocol::{AccountId, HashMap, VatId, tables};
 use serde::{Deserialize, Serialize};
 
+use super::postponed_senders::PostponedSenders;
 use super::spill_index::SpillIndex;
+use crate::flow_control::Flow;
 use crate::vats::state::epochs::{Epoch, Epochs};
 
 /// The memory that a queued message needs beyond its encoding.
@@ -141,6 +143,7 @@ pub struct Inbox {
     counters: InboxCounters,
     ready: SenderQueues,
     blocked_senders: Vec<VatId>,
+    postponed_senders: PostponedSenders,
     spilled_count: u64,
     /// The sender at which the next read of spilled messages starts.
     read_cursor: u64,
@@ -235,6 +238,10 @@ impl Inbox {
         state: &mut dyn StateReader,
         read_bytes: u64,
     ) -> Result<Option<Message>, StateError> {
+        if let Some(sender) = self.postponed_senders.poll_sender() {
+            self.ready.rotation.push_back(sender);
+            self.has_only_blocked_spills = false;
+        }
         if self.ready.rotation.is_empty() {
             self.refill_queues(state, read_bytes)?;
         }
@@ -269,6 +276,16 @@ impl Inbox {
         self.blocked_senders.extend(self.ready.rotation.pop_front());
     }
 
+    /// Skips the sender of the next message until [`Self::resume_flow`].
+    pub fn postpone_next_sender(&mut self, flow: Flow) {
+        let sender = self.ready.rotation.pop_front().expect("a message was peeked");
+        self.postponed_senders.push_sender(flow, sender);
+    }
+
+    pub fn resume_flow(&mut self, flow: Flow) {
+        self.postponed_senders.resume_flow(flow);
+    }
+
     pub fn unblock_senders(&mut self) {
         self.ready.rotation.extend(self.blocked_senders.drain(..));
         self.has_only_blocked_spills = false;
@@ -294,7 +311,7 @@ impl Inbox {
                 return Ok(());
             }
         }
-        if self.blocked_senders.is_empty() {
+        if self.blocked_senders.is_empty() && self.postponed_senders.is_empty() {
             return Err(StateError(format!("inbox {} lacks {} stored messages", self.id, self.spilled_count)));
         }
         self.has_only_blocked_spills = true;
@@ -450,6 +467,37 @@ mod tests {
             }
             assert!(store.scanned_key_count < 2 * MESSAGE_COUNT, "{} keys were scanned", store.scanned_key_count);
         }
+    }
+
+    #[test]
+    fn recovering_flows_cost_a_bounded_number_of_peeks_for_each_message() {
+        const SENDER_COUNT: u64 = 2_000;
+        let (mut inbox, epochs, state) = (Inbox::default(), Epochs::default(), &mut MemoryState::default());
+        let get_flow = |account| Flow { target: VatId(0), account };
+        for call_id in 0..2 * SENDER_COUNT {
+            let (sender, account) = (VatId(call_id % SENDER_COUNT), AccountId(call_id % 2));
+            let target = ReplyTarget { vat: VatId(0), call_id, account };
+            inbox.push_message(&Message::new_reply(sender, account, target, Status::Ok, Bytes::new()), false, &epochs);
+        }
+        let mut peek_count = 0;
+        // Each recovery admits five calls of each account.
+        for _ in 0..SENDER_COUNT / 5 {
+            let mut remaining_counts = [5, 5];
+            (0..2).for_each(|account| inbox.resume_flow(get_flow(AccountId(account))));
+            while let Some(Message { account, .. }) = inbox.peek_message(state, 0).unwrap() {
+                peek_count += 1;
+                match &mut remaining_counts[account.0 as usize] {
+                    0 => inbox.postpone_next_sender(get_flow(account)),
+                    remaining_count => {
+                        *remaining_count -= 1;
+                        inbox.consume_message(account, &epochs);
+                    }
+                }
+            }
+            assert_eq!(remaining_counts, [0, 0], "a flow left a part of its window unused");
+        }
+        assert_eq!(inbox.counters().message_count, 0);
+        assert!(peek_count < 4 * 2 * SENDER_COUNT, "{peek_count} messages were peeked");
     }
 
     /// A blocked sender keeps the inbox spilled, so every other message passes through the store.

@@ -3,6 +3,7 @@
 pub mod arrivals;
 pub mod congestion;
 pub mod inbox;
+mod postponed_senders;
 pub mod queues;
 pub mod refusal;
 pub mod spill_index;

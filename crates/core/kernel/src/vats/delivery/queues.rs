@@ -180,6 +180,13 @@ impl Shared {
         self.update_inbox(vat, kind, |inbox, _| inbox.block_next_sender());
     }
 
+    /// Keeps `message` queued, and skips its sender until `flow` has recovered.
+    pub fn postpone_message(&mut self, vat: &mut Vat, source: Option<InboxKind>, message: &Message, flow: Flow) {
+        let kind = self.retain_message(vat, source, message);
+        self.update_inbox(vat, kind, |inbox, _| inbox.postpone_next_sender(flow));
+        self.scheduling.blocked_inputs.postponed_calls.insert((vat.id, flow));
+    }
+
     fn enqueue_arrivals(&mut self, vat: &mut Vat) {
         while let Some(message) = self.delivery.arrivals.pop_message(&mut vat.arrivals) {
             self.enqueue_message(vat, InboxKind::Backlog, &message);

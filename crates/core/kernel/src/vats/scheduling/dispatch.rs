@@ -101,11 +101,11 @@ impl Vats {
     /// A flow recovers by an acknowledgment or by the silence of its receiver, and a slice follows both.
     fn resume_postponed_calls(&mut self, sink: &dyn MessageSink) {
         let has_recovered = |(_, flow): &(_, Flow)| !sink.is_overdrawn(*flow);
-        for (id, _) in
+        for (id, flow) in
             Vec::from_iter(self.shared.scheduling.blocked_inputs.postponed_calls.extract_if(.., has_recovered))
         {
             if let Some(vat) = self.table.get_mut(&id) {
-                vat.inboxes.iter_mut().flatten().for_each(|inbox| inbox.unblock_senders());
+                vat.inboxes.iter_mut().flatten().for_each(|inbox| inbox.resume_flow(flow));
                 self.shared.schedule_vat(vat);
             }
         }
@@ -221,8 +221,7 @@ impl Dispatcher<'_, '_> {
         };
         let account = message.account;
         if let Some(flow) = self.find_postponing_flow(&message) {
-            self.shared.block_message(self.vat, source, &message);
-            self.shared.scheduling.blocked_inputs.postponed_calls.insert((self.vat.id, flow));
+            self.shared.postpone_message(self.vat, source, &message, flow);
             return Ok(true);
         }
         // The message can be written again, to the c-list or to another inbox.
