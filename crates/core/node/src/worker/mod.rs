@@ -99,7 +99,7 @@ pub struct Worker {
     options: WorkerOptions,
     /// The monotonic time and the cluster's time.
     clock: Clock,
-    /// The same moment on this machine's wall clock, which may be wrong.
+    /// The moment of `clock` on this machine's wall clock, which may be wrong.
     own_clock: Clock,
     cluster_clock: ClusterClock,
     storage: Storage,
