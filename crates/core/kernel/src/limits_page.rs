@@ -1,5 +1,6 @@
 //! Generates the tables of `docs/limits.md` from the constants that enforce the limits.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 use std::{env, fs};
 
@@ -7,8 +8,8 @@ use kenvat_interface::limits as rights;
 use kenvat_protocol::{abi, session};
 use kenvat_sandbox::limits as sandbox;
 
-use crate::quotas::QuotaOverrides;
-use crate::{KernelOptions, batch_limits};
+use crate::batch_limits;
+use crate::quotas::Quotas;
 
 const PAGE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../docs/limits.md");
 const START_MARKER: &str = "<!-- generated: start -->\n";
@@ -35,36 +36,12 @@ fn format_days(duration: Duration) -> String {
     format!("{} days", duration.as_secs_f64() / 86_400.0)
 }
 
-fn describe_quota(name: &str) -> &'static str {
-    match name {
-        "fuel_per_second" => "The account's rate on a worker that other accounts use too",
-        "max_heap_bytes" => "The heap of one contract",
-        "max_names" => "Named references and directory entries",
-        "max_open_offers" => "The weight of open offers in one ledger or escrow. An ordinary offer weighs 1.",
-        "max_pending_calls" => "Unanswered calls on one shard",
-        "max_purses" => "Purses in one ledger",
-        "max_queued_messages" => "Messages that wait in the inboxes of one shard",
-        "max_references" => "References that one contract holds",
-        "max_session_event_bytes" => "Unconfirmed events of the account's sessions on one shard",
-        "max_sessions" => "Sessions on one shard",
-        "max_shard_heap_bytes" => "The heaps of the account's contracts on one shard",
-        "max_shard_ledger_bytes" => "The growth that the account causes in the ledgers of one shard",
-        "max_shard_module_bytes" => "Modules that the account's vats use on one shard",
-        "max_timers" => "Timers of one contract",
-        "max_tokens" => "Exported tokens",
-        "max_turn_fuel" => "The fuel of one turn. A [small heap](vats.md#long-turns) gets less.",
-        "max_turn_written_bytes" => "Heap bytes that one turn writes",
-        "max_uploaded_bytes" => "Uploaded modules",
-        "max_vats" => "Contracts and ledgers in the cluster",
-        _ => panic!("quota {name} has no description; add one to describe_quota"),
-    }
-}
-
 fn format_quota_table() -> String {
     let mut table = String::from("## Default quotas\n\n| Quota | Default | Applies to |\n|---|---|---|\n");
-    for (name, limit) in QuotaOverrides::default().to_limits(&KernelOptions::default()) {
+    let descriptions = BTreeMap::from_iter(Quotas::DESCRIPTIONS.iter().copied());
+    for (name, limit) in Quotas::default().list_limits() {
         let value = if name.ends_with("_bytes") { format_size(limit as usize) } else { format_count(limit) };
-        table += &format!("| `{name}` | {value} | {} |\n", describe_quota(&name));
+        table += &format!("| `{name}` | {value} | {} |\n", descriptions[&*name]);
     }
     table
 }

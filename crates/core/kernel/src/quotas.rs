@@ -1,71 +1,98 @@
-//! An account's quotas, stored as the values that differ from the defaults.
+//! Every quota of an account, with its default.
+//!
+//! A shard stores only the [`QuotaOverrides`] that the operator has set, and derives the [`Quotas`] from them when it
+//! loads the account. The other quotas therefore follow the defaults of the running version. While a disk is nearly full,
+//! the [storage allowance](crate::storage_allowance) lowers them further.
 
 use std::collections::BTreeMap;
 
-use kenvat_protocol::state::{StateError, StateReader};
-use kenvat_protocol::{AccountId, Status};
-use serde::de::DeserializeOwned;
+use kenvat_protocol::Status;
 use serde::{Deserialize, Serialize};
 
-use crate::KernelOptions;
-use crate::overlay::StateOverlay;
-use crate::storage_allowance::StorageAllowance;
-use crate::tables::{QUOTA_OVERRIDES, create_key};
-use crate::vats::{Quotas, Refusal};
+use crate::vats::Refusal;
+
+/// The default of `max_turn_fuel`. It suffices to rehash or sort a heap of the default maximum size.
+pub const DEFAULT_TURN_FUEL: u64 = 64_000_000_000;
 
 /// Quotas or usage counters by name.
 pub type NamedValues = BTreeMap<String, u64>;
 
-/// A quota that homes and sessions enforce. [`Quotas`] lists those that every turn or call checks.
-#[derive(Clone, Copy)]
-pub struct AccountQuota {
-    name: &'static str,
-    default_limit: u64,
-    /// The disk space that one unit of the quota is assumed to need.
-    item_bytes: u64,
+macro_rules! define_quotas {
+    ($($(#[$note:meta])* $name:ident = $default:expr, $description:literal;)*) => {
+        /// The limits of one account.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub struct Quotas {
+            $(#[doc = $description] #[doc = ""] $(#[$note])* pub $name: u64,)*
+        }
+
+        impl Default for Quotas {
+            fn default() -> Self {
+                Self { $($name: $default,)* }
+            }
+        }
+
+        impl Quotas {
+            /// Each quota's name, and what it applies to.
+            #[cfg(test)]
+            pub(crate) const DESCRIPTIONS: &[(&str, &str)] = &[$((stringify!($name), $description),)*];
+
+            pub fn list_limits(&self) -> NamedValues {
+                NamedValues::from([$((stringify!($name).to_owned(), self.$name),)*])
+            }
+
+            pub(crate) fn apply_overrides(&self, overrides: &QuotaOverrides) -> Self {
+                Self { $($name: overrides.0.get(stringify!($name)).copied().unwrap_or(self.$name),)* }
+            }
+        }
+    };
 }
 
-/// Applies on each shard.
-pub const MAX_SESSIONS: AccountQuota =
-    AccountQuota { name: "max_sessions", default_limit: 200_000, item_bytes: 64 << 10 };
-pub const MAX_TOKENS: AccountQuota = AccountQuota { name: "max_tokens", default_limit: 1_000_000, item_bytes: 1024 };
-/// Named references and directory entries together.
-pub const MAX_NAMES: AccountQuota = AccountQuota { name: "max_names", default_limit: 1_000_000, item_bytes: 1024 };
-pub const MAX_UPLOADED_BYTES: AccountQuota =
-    AccountQuota { name: "max_uploaded_bytes", default_limit: 4 << 30, item_bytes: 1 };
-/// The modules that the account's vats have brought to one shard, inline or from an upload.
-pub const MAX_SHARD_MODULE_BYTES: AccountQuota =
-    AccountQuota { name: "max_shard_module_bytes", default_limit: 8 << 30, item_bytes: 1 };
+define_quotas! {
+    max_turn_fuel = DEFAULT_TURN_FUEL, "The fuel of one turn. A [small heap](vats.md#long-turns) gets less.";
+    /// Long turns count more than their fuel.
+    fuel_per_second = 1_000_000_000, "The account's rate on a worker that other accounts use too";
+    max_turn_written_bytes = 4 << 30, "Heap bytes that one turn writes";
+    max_heap_bytes = 256 << 20, "The heap of one contract";
+    max_shard_heap_bytes = 32 << 30, "The heaps of the account's contracts on one shard";
+    max_shard_ledger_bytes = 8 << 30, "The growth that the account causes in the ledgers of one shard";
+    max_references = 1_000_000, "References that one contract holds";
+    max_timers = 100_000, "Timers of one contract";
+    max_vats = 1_000_000, "Contracts and ledgers in the cluster";
+    /// It bounds, separately, those for the account's contracts, the account's calls to any contracts, and its calls to
+    /// any ledgers.
+    max_queued_messages = 50_000, "Messages that wait in the inboxes of one shard";
+    /// It bounds those of the account's sessions, and of one contract. Its contracts share twice that.
+    max_pending_calls = 3_000_000, "Unanswered calls on one shard";
+    /// It bounds their references separately.
+    max_session_event_bytes = 4 << 30, "Unconfirmed events of the account's sessions on one shard";
+    max_purses = 5_000_000, "Purses in one ledger";
+    max_open_offers = 2_500_000, "The weight of open offers in one ledger or escrow. An ordinary offer weighs 1.";
+    max_sessions = 200_000, "Sessions on one shard";
+    max_tokens = 1_000_000, "Exported tokens";
+    max_names = 1_000_000, "Named references and directory entries";
+    max_uploaded_bytes = 4 << 30, "Uploaded modules";
+    max_shard_module_bytes = 8 << 30, "Modules that the account's vats use on one shard";
+}
 
+/// The quotas that the operator has set for one account.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct QuotaOverrides(pub NamedValues);
 
-impl QuotaOverrides {
-    pub fn read(account: AccountId, overlay: &StateOverlay, state: &mut dyn StateReader) -> Result<Self, StateError> {
-        Ok(overlay.read_record(state, create_key(QUOTA_OVERRIDES, account.0))?.unwrap_or_default())
-    }
-
-    /// Fails if `usage` exceeds `quota`, as lowered by `allowance`.
-    pub fn check_usage(&self, quota: AccountQuota, allowance: StorageAllowance, usage: u64) -> Result<(), Refusal> {
-        let limit = self.0.get(quota.name).copied().unwrap_or(quota.default_limit);
-        check_lowered_limit(quota.name, limit, allowance.lower_limit(limit, quota.item_bytes), usage)
-    }
-
-    /// Returns every quota with its effective limit.
-    pub fn to_limits(&self, options: &KernelOptions) -> NamedValues {
-        let mut limits: NamedValues = convert_fields(&options.vats.default_quotas);
-        let account_quotas = [MAX_SESSIONS, MAX_TOKENS, MAX_NAMES, MAX_UPLOADED_BYTES, MAX_SHARD_MODULE_BYTES];
-        limits.extend(account_quotas.map(|quota| (quota.name.to_owned(), quota.default_limit)));
-        limits.extend(self.0.clone());
-        limits
-    }
-
-    pub fn to_vat_quotas(&self, options: &KernelOptions) -> Quotas {
-        if self.0.is_empty() { options.vats.default_quotas } else { convert_fields(&self.to_limits(options)) }
-    }
+/// An account's quotas as the operator has configured them, and as the storage allowance has lowered them.
+pub struct AccountQuotas {
+    pub configured: Quotas,
+    pub lowered: Quotas,
 }
 
-pub fn check_limit(quota_name: &str, limit: u64, usage: u64) -> Result<(), Refusal> {
+/// Fails with the quota's name if `usage` exceeds it, as in `check_quota!(quotas.max_names, name_count)`.
+macro_rules! check_quota {
+    ($quotas:ident.$name:ident, $usage:expr) => {
+        $crate::quotas::check_lowered_limit(stringify!($name), $quotas.configured.$name, $quotas.lowered.$name, $usage)
+    };
+}
+pub(crate) use check_quota;
+
+fn check_limit(quota_name: &str, limit: u64, usage: u64) -> Result<(), Refusal> {
     if usage <= limit {
         return Ok(());
     }
@@ -84,10 +111,4 @@ pub fn check_lowered_limit(quota_name: &str, limit: u64, lowered_limit: u64, usa
             format!("{reason}, which is lowered from {limit} because a disk of the shard is nearly full"),
         )
     })
-}
-
-/// Converts between a struct of `u64` fields and [`NamedValues`] that cover them.
-pub fn convert_fields<T: DeserializeOwned>(value: &impl Serialize) -> T {
-    let encoded = minicbor_serde::to_vec(value).expect("named integers serialize into a Vec");
-    minicbor_serde::from_slice(&encoded).expect("both types are maps from the same names to integers")
 }

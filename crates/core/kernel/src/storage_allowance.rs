@@ -7,7 +7,8 @@
 use std::ops::RangeInclusive;
 
 use crate::flow_control::MAX_SMALL_REPLY_BYTES;
-use crate::vats::{Quotas, Usage};
+use crate::quotas::Quotas;
+use crate::vats::Usage;
 
 /// The part of a disk's reserve that each shard of the cluster should have, for the smallest windows and allowances.
 pub const MIN_SHARD_RESERVE_BYTES: u64 = 32 << 20;
@@ -18,6 +19,9 @@ const MIN_ALLOWANCE_BYTES: RangeInclusive<u64> = 1 << 20..=8 << 20;
 const ENTRY_BYTES: u64 = 64;
 /// A vat can always hold this many of each. They fit into its stack, which counts as heap but is never stored.
 const MIN_ENTRY_COUNT: u64 = 400;
+const SESSION_BYTES: u64 = 64 << 10;
+/// The estimated size of a named reference or a token.
+const NAME_BYTES: u64 = 1024;
 const OFFER_BYTES: u64 = 1024;
 /// A larger message counts as several.
 pub const QUEUED_MESSAGE_BYTES: u64 = 4096;
@@ -66,6 +70,11 @@ impl StorageAllowance {
             max_timers: quotas.max_timers.min(max_entry_count),
             max_queued_messages: quotas.max_queued_messages.min(bytes / QUEUED_MESSAGE_BYTES),
             max_open_offers: quotas.max_open_offers.min(bytes / OFFER_BYTES),
+            max_sessions: quotas.max_sessions.min(bytes / SESSION_BYTES),
+            max_tokens: quotas.max_tokens.min(bytes / NAME_BYTES),
+            max_names: quotas.max_names.min(bytes / NAME_BYTES),
+            max_uploaded_bytes: quotas.max_uploaded_bytes.min(bytes),
+            max_shard_module_bytes: quotas.max_shard_module_bytes.min(bytes),
             ..*quotas
         }
     }

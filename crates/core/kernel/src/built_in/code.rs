@@ -15,7 +15,7 @@ use super::spawn::VatParameters;
 use super::{BuiltInObjects, Call, MethodResult, Outcome, PeerRequest, REPLY_NULL, data_map};
 use crate::failure::{Failure, check_size};
 use crate::object_ids::OPERATOR_ACCOUNT;
-use crate::quotas::{MAX_SHARD_MODULE_BYTES, MAX_UPLOADED_BYTES};
+use crate::quotas::check_quota;
 use crate::tables::{UPLOAD_COPIES, UPLOADS, create_hash_key};
 use crate::value::Value;
 use crate::vats::{DrainPolicy, Refusal, Validation, VatCode};
@@ -276,11 +276,8 @@ impl BuiltInObjects<'_, '_> {
             CodeUse::Upgrade(_) | CodeUse::UpgradeWithPolicy(..) => OPERATOR_ACCOUNT,
         };
         let used_bytes = self.services.vats.read_module_bytes(account, &mut self.context.as_vat_context())?;
-        self.read_quotas(account)?.check_usage(
-            MAX_SHARD_MODULE_BYTES,
-            self.services.vats.storage_allowance(),
-            used_bytes + size_bytes,
-        )?;
+        let quotas = self.get_quotas(account)?;
+        check_quota!(quotas.max_shard_module_bytes, used_bytes + size_bytes)?;
         Ok(Some((account, size_bytes)))
     }
 
@@ -363,11 +360,8 @@ pub fn upload_module(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> M
     record.unvalidated_bytes += unvalidated_bytes;
     if !objects.has_record(key)? {
         record.uploaded_bytes += size_bytes + UPLOAD_OVERHEAD_BYTES;
-        objects.read_quotas(account)?.check_usage(
-            MAX_UPLOADED_BYTES,
-            objects.services.vats.storage_allowance(),
-            record.uploaded_bytes,
-        )?;
+        let quotas = objects.get_quotas(account)?;
+        check_quota!(quotas.max_uploaded_bytes, record.uploaded_bytes)?;
         objects.store_upload(account, hash, code)?;
         let mut upload = UploadRecord { hash, size_bytes, shard_bitmap: Vec::new() };
         upload.insert_shard(objects.services.shard);

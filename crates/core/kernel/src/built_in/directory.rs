@@ -9,7 +9,7 @@ use super::arguments::Name;
 use super::paging::Cursor;
 use super::{BuiltInObjects, Call, MethodResult, Outcome, PeerRequest, REPLY_NULL, data_map};
 use crate::failure::Failure;
-use crate::quotas::MAX_NAMES;
+use crate::quotas::check_quota;
 use crate::tables::{DIRECTORY, NAMED_REFERENCES, PUBLISHED_REFERENCES, create_name_key};
 use crate::value::Value;
 
@@ -41,11 +41,8 @@ impl BuiltInObjects<'_, '_> {
         if !self.has_record(key)? {
             let mut record = self.read_account(account)?;
             record.name_count += 1;
-            self.read_quotas(account)?.check_usage(
-                MAX_NAMES,
-                self.services.vats.storage_allowance(),
-                record.name_count,
-            )?;
+            let quotas = self.get_quotas(account)?;
+            check_quota!(quotas.max_names, record.name_count)?;
             self.save_account(account, &record);
         } else if may_replace != Some(true) {
             let reason = format!("the name {name:?} is taken; choose another, or pass true for `replace`");

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::accounts::AccountRecord;
 use super::{BuiltInObjects, Call, MethodResult, Outcome, PeerRequest, REPLY_NULL, data_map};
 use crate::failure::{Failure, check_size};
-use crate::quotas::MAX_TOKENS;
+use crate::quotas::check_quota;
 use crate::sessions::{find_token, insert_token};
 use crate::tables::{EXPORTED_TOKENS, HOME_TOKENS, create_hash_key};
 use crate::work_budget::SCAN_COST;
@@ -141,11 +141,8 @@ pub fn export_token(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> Me
     let (target, hash, label): (ObjectReference, TokenHash, Option<String>) = call.decode_arguments()?;
     let account = call.owner_account();
     let mut record = objects.read_account(account)?;
-    objects.read_quotas(account)?.check_usage(
-        MAX_TOKENS,
-        objects.services.vats.storage_allowance(),
-        record.token_count + 1,
-    )?;
+    let quotas = objects.get_quotas(account)?;
+    check_quota!(quotas.max_tokens, record.token_count + 1)?;
     objects.check_token_hash_unused(account, hash)?;
     if target.vat == account.home_vat() {
         objects.charge_work(call, SCAN_COST);

@@ -17,7 +17,7 @@ use super::peer::{Caller, Continuation, PendingCall};
 use super::{BuiltInObjects, Call, MethodResult, PeerRequest, REPLY_NULL, data_map};
 use crate::failure::{Failure, check_size};
 use crate::object_ids::get_control_facet;
-use crate::quotas::check_limit;
+use crate::quotas::check_quota;
 use crate::value::Value;
 use crate::vats::{Refusal, SpawnRequest, VatCode};
 
@@ -66,11 +66,8 @@ impl BuiltInObjects<'_, '_> {
     pub(super) fn reserve_vats(&mut self, account: AccountId, vat_count: u64) -> Result<AccountRecord, Failure> {
         let mut record = self.read_account(account)?;
         record.vat_count += vat_count;
-        check_limit(
-            "max_vats",
-            self.read_quotas(account)?.to_vat_quotas(&self.context.runtime.options).max_vats,
-            record.vat_count,
-        )?;
+        let quotas = self.get_quotas(account)?;
+        check_quota!(quotas.max_vats, record.vat_count)?;
         Ok(record)
     }
 

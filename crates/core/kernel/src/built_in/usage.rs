@@ -7,8 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::peer::{Caller, Continuation, PendingCall};
 use super::{BuiltInObjects, Call, MethodResult, Outcome, PeerRequest, data_map};
 use crate::failure::Failure;
-use crate::quotas::{NamedValues, QuotaOverrides, convert_fields};
-use crate::tables::{QUOTA_OVERRIDES, create_key};
+use crate::quotas::{AccountQuotas, NamedValues, QuotaOverrides};
 use crate::value::Value;
 use crate::work_budget::MESSAGE_COST;
 
@@ -22,36 +21,37 @@ pub struct UsageQuery {
 }
 
 impl BuiltInObjects<'_, '_> {
-    pub(super) fn read_quotas(&mut self, account: AccountId) -> Result<QuotaOverrides, StateError> {
-        QuotaOverrides::read(account, &self.services.overlay, self.context.state)
+    pub(super) fn get_quotas(&mut self, account: AccountId) -> Result<AccountQuotas, StateError> {
+        self.services.vats.get_account_quotas(account, &mut self.context.as_vat_context())
+    }
+
+    fn get_overrides(&mut self, account: AccountId) -> Result<QuotaOverrides, StateError> {
+        self.services.vats.get_quota_overrides(account, &mut self.context.as_vat_context())
+    }
+
+    /// Returns every quota with the limit that the operator's settings give it.
+    fn list_limits(&self, overrides: &QuotaOverrides) -> NamedValues {
+        self.context.runtime.options.vats.default_quotas.apply_overrides(overrides).list_limits()
     }
 
     /// Precedes a home's request to `shard`, which may have been added after the quotas were last changed.
     pub(super) fn share_quotas(&mut self, account: AccountId, shard: ShardId) -> Result<(), StateError> {
-        let quotas = self.read_quotas(account)?;
+        let quotas = self.get_overrides(account)?;
         if !quotas.0.is_empty() {
             self.send_request(account, shard, &PeerRequest::ExchangeQuotas { account, quotas }, None);
         }
         Ok(())
     }
 
-    fn save_quotas(&mut self, account: AccountId, quotas: &QuotaOverrides) -> Result<(), StateError> {
-        if self.read_quotas(account)? != *quotas {
-            self.services.overlay.put_record(create_key(QUOTA_OVERRIDES, account.0), quotas);
-            self.services.vats.set_quotas(
-                account,
-                quotas.to_vat_quotas(&self.context.runtime.options),
-                &mut self.context.as_vat_context(),
-            )?;
-        }
-        Ok(())
+    fn set_overrides(&mut self, account: AccountId, quotas: &QuotaOverrides) -> Result<(), StateError> {
+        self.services.vats.set_quota_overrides(account, quotas, &mut self.context.as_vat_context())
     }
 
     /// Adopts the home's quotas, and answers with this shard's usage.
     pub(super) fn exchange_quotas(&mut self, account: AccountId, quotas: &QuotaOverrides) -> MethodResult {
-        self.save_quotas(account, quotas)?;
+        self.set_overrides(account, quotas)?;
         let vat_usage = self.services.vats.get_usage(account, &mut self.context.as_vat_context())?;
-        let mut usage: NamedValues = convert_fields(&vat_usage);
+        let mut usage = vat_usage.list_values();
         let module_bytes = self.services.vats.read_module_bytes(account, &mut self.context.as_vat_context())?;
         usage.insert("module_bytes".into(), module_bytes);
         Ok(Outcome::Reply(Value::from_data(usage)))
@@ -69,20 +69,20 @@ impl BuiltInObjects<'_, '_> {
 
     pub(super) fn change_quotas(&mut self, call: &Call<'_>, account: AccountId, changes: NamedValues) -> MethodResult {
         self.read_account(account)?;
-        let mut quotas = self.read_quotas(account)?;
-        let limits = quotas.to_limits(&self.context.runtime.options);
+        let mut quotas = self.get_overrides(account)?;
+        let limits = self.list_limits(&quotas);
         if let Some(name) = changes.keys().find(|name| !limits.contains_key(*name)) {
             let names = limits.into_keys().collect::<Vec<_>>().join(", ");
             return Err(Failure::new_invalid_argument(format!("unknown quota {name:?}; expected one of {names}")));
         }
         quotas.0.extend(changes);
-        self.save_quotas(account, &quotas)?;
+        self.set_overrides(account, &quotas)?;
         self.start_usage_query(call, account, None)
     }
 
     fn start_usage_query(&mut self, call: &Call<'_>, account: AccountId, usage: Option<NamedValues>) -> MethodResult {
         self.charge_work(call, MESSAGE_COST * call.shard_count);
-        let (quotas, target) = (self.read_quotas(account)?, self.allocate_reply_target());
+        let (quotas, target) = (self.get_overrides(account)?, self.allocate_reply_target());
         let request = PeerRequest::ExchangeQuotas { account, quotas: quotas.clone() };
         for shard in (1..=call.shard_count).map(ShardId) {
             self.send_request(call.caller.account, shard, &request, Some(target));
@@ -104,7 +104,7 @@ impl BuiltInObjects<'_, '_> {
         if query.missing_reply_count > 0 {
             return false;
         }
-        let quotas = query.quotas.to_limits(&self.context.runtime.options);
+        let quotas = self.list_limits(&query.quotas);
         let result = match &query.usage {
             Some(usage) => data_map!(usage: usage, quotas: quotas),
             None => Value::from_data(quotas),

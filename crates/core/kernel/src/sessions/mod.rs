@@ -35,7 +35,7 @@ use crate::Context;
 use crate::failure::Failure;
 use crate::flow_control::Flow;
 use crate::gate::GatedOutput;
-use crate::quotas::{MAX_SESSIONS, QuotaOverrides};
+use crate::quotas::check_quota;
 use crate::services::Services;
 use crate::tables::{REVOKED_TOKENS, SESSION_PROGRESS, SESSION_REPLYLESS, SESSIONS, create_key};
 use crate::vats::{Refusal, SYSTEM_ACCOUNT};
@@ -218,11 +218,9 @@ impl Sessions {
             None => {}
         }
         let session_count = services.vats.get_usage(token.account, &mut context.as_vat_context())?.session_count + 1;
-        QuotaOverrides::read(token.account, &services.overlay, context.state)?.check_usage(
-            MAX_SESSIONS,
-            services.vats.storage_allowance(),
-            token.weigh_session_count(session_count, token.read_usage(services, context.state)?),
-        )?;
+        let quotas = services.vats.get_account_quotas(token.account, &mut context.as_vat_context())?;
+        let token_usage = token.read_usage(services, context.state)?;
+        check_quota!(quotas.max_sessions, token.weigh_session_count(session_count, token_usage))?;
         token.update_usage(services, context, |usage| usage.session_count += 1)?;
 
         let flag = if token.is_delegated() { DELEGATED_SESSION_FLAG } else { 0 };

@@ -34,13 +34,14 @@ pub use self::runtime::{SystemModules, VatContext, VatOptions, VatRuntime};
 pub use self::scheduling::job_queues::{Job, JobLane, JobQueues};
 use self::shared::Shared;
 pub(crate) use self::state::accounts::SYSTEM_ACCOUNT;
-pub use self::state::accounts::{Quotas, Usage};
+pub use self::state::accounts::Usage;
 pub(crate) use self::state::clist::{BYTES_PER_WEIGHT, get_content_bytes, get_weight};
 pub(crate) use self::state::keys::LAST_VAT_INDEX_KEY;
 use self::state::logs;
 pub use self::state::logs::LogEntry;
 use self::state::vat::{Vat, VatState, Wait};
 use crate::flow_control::Flow;
+pub use crate::quotas::{QuotaOverrides, Quotas};
 use crate::storage_allowance::StorageAllowance;
 
 /// Takes the output of turns, including messages to vats of the same shard.
@@ -209,18 +210,7 @@ impl Vats {
         self.shared.clock.update_time(clock)
     }
 
-    /// Replaces the quotas of `account` on this shard, from its next turn on.
-    pub fn set_quotas(
-        &mut self,
-        account: AccountId,
-        quotas: Quotas,
-        context: &mut VatContext,
-    ) -> Result<(), StateError> {
-        self.shared.accounts.load_account(account, context.state)?;
-        self.shared.accounts.set_quotas(account, quotas);
-        Ok(())
-    }
-
+    /// Returns the quotas of `account`, as lowered by the storage allowance.
     pub fn get_quotas(&mut self, account: AccountId, context: &mut VatContext) -> Result<Quotas, StateError> {
         self.shared.accounts.load_account(account, context.state)?;
         Ok(self.shared.accounts.get_quotas(account))

@@ -18,7 +18,8 @@ use super::residency::eviction::MemoryBudget;
 use super::scheduling::fuel_limiter::FuelLimiter;
 use super::scheduling::job_queues::{JobLane, JobQueues};
 use super::scheduling::worker_load::WorkerLoad;
-use super::state::accounts::{Quotas, SYSTEM_ACCOUNT};
+use super::state::accounts::SYSTEM_ACCOUNT;
+use crate::quotas::Quotas;
 
 /// The budgets of one worker's vats.
 #[derive(Clone, Debug)]

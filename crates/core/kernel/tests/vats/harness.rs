@@ -6,8 +6,8 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use kenvat_kernel::Flow;
 use kenvat_kernel::vats::{
-    MessageSink, Quotas, SpawnRequest, Standby, StandbyRole, SystemModules, VatCode, VatContext, VatOptions,
-    VatRuntime, Vats,
+    MessageSink, QuotaOverrides, Quotas, SpawnRequest, Standby, StandbyRole, SystemModules, VatCode, VatContext,
+    VatOptions, VatRuntime, Vats,
 };
 use kenvat_protocol::abi::InputKind;
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference, ReplyTarget};
@@ -275,7 +275,7 @@ impl Harness {
     }
 
     pub fn set_quotas(&mut self, account: AccountId, quotas: Quotas) {
-        self.apply(|vats, context| vats.set_quotas(account, quotas, context));
+        self.apply(|vats, context| vats.set_quota_overrides(account, &QuotaOverrides(quotas.list_limits()), context));
     }
 
     pub fn find_stop(&mut self, target: VatId, account: AccountId) -> Option<OverloadCause> {

@@ -1,6 +1,6 @@
 //! With default quotas, a turn can compute and write in proportion to its heap, and no batch grows with it.
 
-use kenvat_kernel::vats::Quotas;
+use kenvat_kernel::vats::Usage;
 use kenvat_protocol::abi::{InputKind, Syscall};
 use kenvat_protocol::codec::encode_value;
 use kenvat_protocol::state::StateKey;
@@ -113,7 +113,9 @@ fn timer_runs_once_when_its_turn_moves_to_the_extended_lane() {
 fn stored_default_of_the_first_release_is_raised_unless_the_operator_chose_it() {
     for (changed_quota, expected_status) in [("max_timers", Status::Ok), ("max_turn_fuel", Status::TurnFailed)] {
         let mut harness = Harness::new();
-        harness.set_quotas(ALICE, Quotas { max_turn_fuel: 10_000_000, ..Quotas::default() });
+        // That release stored all quotas in the account's record too. The first is `max_turn_fuel`.
+        let account = encode_value(&(Some([10_000_000_u64; 14]), Usage::default(), 0_u64));
+        harness.state.stored.values.insert(StateKey::new(9, [ALICE.0, 0, 0]), account);
         let overrides = encode_value(&std::collections::BTreeMap::from([(changed_quota, 10_000_000_u64)]));
         harness.state.stored.values.insert(StateKey::new(51, [ALICE.0, 0, 0]), overrides);
         let vat = harness.spawn_contract(&[]);

@@ -148,7 +148,7 @@ impl Dispatcher<'_, '_> {
         if !self.shared.jobs.check_capacity(account, Waiter::Vat(id)) {
             self.vat.wait = Some(Wait::Job);
         } else if self.ensure_resident()? {
-            let budget = self.read_turn_budget()?;
+            let budget = self.get_turn_budget();
             self.vat.wait = Some(Wait::Job);
             let long_turn = self.vat.long_turn.take().expect("the vat has a long turn");
             let mut instance = self.shared.detach_instance(self.vat, &mut self.context.runtime.executor);

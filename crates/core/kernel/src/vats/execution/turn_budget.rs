@@ -1,23 +1,17 @@
 //! How much a contract's turn may compute, and how much of that it may spend on syscalls (journal/long-turns.md).
 
 use kenvat_protocol::AccountId;
-use kenvat_protocol::state::StateError;
 use kenvat_sandbox::{Guest, Host, TurnFailure, TurnLimits};
 
-use crate::quotas::QuotaOverrides;
+use crate::quotas::DEFAULT_TURN_FUEL;
 use crate::vats::scheduling::dispatch::Dispatcher;
 
-/// The default of `max_turn_fuel`. It suffices to rehash or sort a heap of the default maximum size.
-pub const DEFAULT_TURN_FUEL: u64 = 64_000_000_000;
 /// A turn gets no more than this per MiB of its heap, so that an endless loop in a small vat ends within seconds.
 const FUEL_PER_HEAP_MIB: u64 = 250_000_000;
 /// What the smallest heap gets.
 const MIN_HEAP_FUEL: u64 = 1_000_000_000;
 /// Fuel is what bounds a turn's messages, timers, log entries and references, which must fit into one batch.
 const DEFAULT_SYSCALL_FUEL: u64 = 10_000_000;
-/// Version 0.1.0 stored these defaults with any quota that the operator changed.
-const FORMER_DEFAULT_TURN_FUEL: u64 = 10_000_000;
-const FORMER_DEFAULT_WRITTEN_BYTES: u64 = 8 << 20;
 
 #[derive(Clone, Copy)]
 pub struct TurnBudget {
@@ -27,18 +21,8 @@ pub struct TurnBudget {
 
 impl Dispatcher<'_, '_> {
     /// Returns the limits of a turn that runs as a job.
-    pub fn read_turn_budget(&mut self) -> Result<TurnBudget, StateError> {
-        let (mut limits, defaults) = (self.get_contract_limits(), self.context.runtime.options.default_quotas);
-        if limits.max_fuel == FORMER_DEFAULT_TURN_FUEL || limits.max_written_bytes == FORMER_DEFAULT_WRITTEN_BYTES {
-            let overrides = QuotaOverrides::read(self.vat.record.account, &self.shared.overlay, self.context.state)?.0;
-            let is_former_default = |name| !overrides.is_empty() && !overrides.contains_key(name);
-            if limits.max_fuel == FORMER_DEFAULT_TURN_FUEL && is_former_default("max_turn_fuel") {
-                limits.max_fuel = defaults.max_turn_fuel;
-            }
-            if limits.max_written_bytes == FORMER_DEFAULT_WRITTEN_BYTES && is_former_default("max_turn_written_bytes") {
-                limits.max_written_bytes = defaults.max_turn_written_bytes;
-            }
-        }
+    pub fn get_turn_budget(&mut self) -> TurnBudget {
+        let mut limits = self.get_contract_limits();
         let max_syscall_fuel = if limits.max_fuel == DEFAULT_TURN_FUEL {
             DEFAULT_SYSCALL_FUEL
         } else {
@@ -48,7 +32,7 @@ impl Dispatcher<'_, '_> {
         let heap_bytes = instance.transfer.as_ref().map_or(0, |transfer| transfer.heap.size_bytes());
         let heap_mib = heap_bytes.max(instance.heap.size_bytes()) >> 20;
         limits.max_fuel = limits.max_fuel.min(MIN_HEAP_FUEL.max(heap_mib * FUEL_PER_HEAP_MIB));
-        Ok(TurnBudget { limits, max_syscall_fuel })
+        TurnBudget { limits, max_syscall_fuel }
     }
 }
 

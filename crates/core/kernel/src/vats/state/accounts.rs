@@ -1,7 +1,7 @@
 //! Each account's quotas and usage on one shard.
 
-use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use kenvat_protocol::codec::{decode_value, encode_value};
@@ -10,7 +10,9 @@ use kenvat_protocol::{AccountId, HashMap, Timestamp, tables};
 use serde::{Deserialize, Serialize};
 
 use super::keys::GRANTED_BYTES_KEY;
+use crate::quotas::{AccountQuotas, NamedValues, QuotaOverrides, Quotas};
 use crate::storage_allowance::{StorageAllowance, get_granted_bytes};
+use crate::vats::{VatContext, Vats};
 
 /// Owns the escrows, and is charged for the memory of all system contracts. No real account has this id.
 pub const SYSTEM_ACCOUNT: AccountId = AccountId(0);
@@ -18,60 +20,6 @@ pub const SYSTEM_ACCOUNT: AccountId = AccountId(0);
 const COUNTER_WRITE_DELAY: Duration = Duration::from_secs(10);
 /// The most accounts that one batch writes for their counters.
 const MAX_COUNTER_WRITE_COUNT: usize = 1024;
-
-/// The limits of one account.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Quotas {
-    pub max_turn_fuel: u64,
-    /// The account's share of one worker while another account also uses it. Long turns count more than their fuel.
-    pub fuel_per_second: u64,
-    /// The heap bytes that one turn can write.
-    pub max_turn_written_bytes: u64,
-    /// The heap size of one vat.
-    pub max_heap_bytes: u64,
-    /// The heap size of all of the account's contracts on one shard.
-    pub max_shard_heap_bytes: u64,
-    /// How much the turns that the account causes can grow the heaps of the ledgers on one shard.
-    pub max_shard_ledger_bytes: u64,
-    /// The c-list size of one vat.
-    pub max_references: u64,
-    /// The pending timers of one vat.
-    pub max_timers: u64,
-    /// The vats of the account in the whole cluster.
-    pub max_vats: u64,
-    /// The messages that wait for the account's contracts on one shard, and the calls of the account that wait for any
-    /// contracts there, and for any ledgers.
-    pub max_queued_messages: u64,
-    /// The unanswered calls of the account's sessions on one shard, and of one contract. Its contracts share twice that.
-    pub max_pending_calls: u64,
-    /// The unconfirmed events of the account's sessions on one shard, and separately their references.
-    pub max_session_event_bytes: u64,
-    /// The account's purses in one ledger.
-    pub max_purses: u64,
-    /// The account's open offers in one ledger or one escrow.
-    pub max_open_offers: u64,
-}
-
-impl Default for Quotas {
-    fn default() -> Self {
-        Self {
-            max_turn_fuel: crate::vats::execution::turn_budget::DEFAULT_TURN_FUEL,
-            fuel_per_second: 1_000_000_000,
-            max_turn_written_bytes: 4 << 30,
-            max_heap_bytes: 256 << 20,
-            max_shard_heap_bytes: 32 << 30,
-            max_shard_ledger_bytes: 8 << 30,
-            max_references: 1_000_000,
-            max_timers: 100_000,
-            max_vats: 1_000_000,
-            max_queued_messages: 50_000,
-            max_pending_calls: 3_000_000,
-            max_session_event_bytes: 4 << 30,
-            max_purses: 5_000_000,
-            max_open_offers: 2_500_000,
-        }
-    }
-}
 
 /// What one account uses. Turns of system contracts count for the account that caused them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,10 +45,23 @@ pub struct Usage {
     pub written_bytes: u64,
 }
 
+impl Usage {
+    pub(crate) fn list_values(&self) -> NamedValues {
+        let encoded = minicbor_serde::to_vec(self).expect("named integers serialize into a Vec");
+        minicbor_serde::from_slice(&encoded).expect("the struct is a map from names to integers")
+    }
+}
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Account {
-    /// `None` follows the default quotas.
-    quotas: Option<Box<Quotas>>,
+    /// Present if the account has overrides, so that loading the others takes one read. Its values are unused: version
+    /// 0.1.0 stored the quotas that turns check here, and omitted it if all of those were the defaults.
+    override_marker: Option<Box<[u64; 14]>>,
+    #[serde(skip)]
+    has_read_overrides: bool,
+    /// The operator's overrides and their result. `None` follows the default quotas.
+    #[serde(skip)]
+    quotas: Option<Arc<(QuotaOverrides, Quotas)>>,
     usage: Usage,
     /// The result of [`get_granted_bytes`] when the account was last written.
     granted_bytes: u64,
@@ -127,6 +88,51 @@ pub struct Accounts {
 
 pub fn get_account_key(account: AccountId) -> StateKey {
     StateKey::new(tables::ACCOUNT_USAGE, [account.0, 0, 0])
+}
+
+fn get_overrides_key(account: AccountId) -> StateKey {
+    tables::create_key(tables::QUOTA_OVERRIDES, account.0)
+}
+
+impl Vats {
+    /// Replaces the overrides of `account` on this shard, from its next turn on.
+    pub fn set_quota_overrides(
+        &mut self,
+        account: AccountId,
+        overrides: &QuotaOverrides,
+        context: &mut VatContext,
+    ) -> Result<(), StateError> {
+        if self.get_quota_overrides(account, context)? != *overrides {
+            self.shared.overlay.put_record(get_overrides_key(account), overrides);
+            let quotas = self.shared.accounts.derive_quotas(overrides.clone());
+            let record = self.shared.accounts.modify_account(account);
+            (record.quotas, record.override_marker) = (Some(quotas), Some(Box::default()));
+        }
+        Ok(())
+    }
+
+    /// Returns all quotas of `account`, for [`check_quota`](crate::quotas::check_quota).
+    pub(crate) fn get_account_quotas(
+        &mut self,
+        account: AccountId,
+        context: &mut VatContext,
+    ) -> Result<AccountQuotas, StateError> {
+        let accounts = &mut self.shared.accounts;
+        accounts.load_overrides(account, context.state)?;
+        Ok(AccountQuotas {
+            configured: *accounts.get_configured_quotas(account),
+            lowered: accounts.get_quotas(account),
+        })
+    }
+
+    pub fn get_quota_overrides(
+        &mut self,
+        account: AccountId,
+        context: &mut VatContext,
+    ) -> Result<QuotaOverrides, StateError> {
+        self.shared.accounts.load_overrides(account, context.state)?;
+        Ok(self.shared.accounts.accounts[&account].quotas.as_ref().map(|custom| custom.0.clone()).unwrap_or_default())
+    }
 }
 
 impl Accounts {
@@ -157,12 +163,28 @@ impl Accounts {
 
     /// Must precede every other use of `account`.
     pub fn load_account(&mut self, account: AccountId, state: &mut dyn StateReader) -> Result<(), StateError> {
-        if let Entry::Vacant(entry) = self.accounts.entry(account) {
-            let stored = state.read_value(get_account_key(account))?.map(|value| decode_value(&value)).transpose()?;
-            let Account { usage, quotas, .. } = entry.insert(stored.unwrap_or_default());
-            self.min_fuel_per_second =
-                quotas.iter().map(|quotas| quotas.fuel_per_second).fold(self.min_fuel_per_second, u64::min);
-            (usage.queued_message_count, usage.queued_reply_bytes) = (0, 0);
+        if self.accounts.contains_key(&account) { Ok(()) } else { self.read_account(account, state) }
+    }
+
+    #[cold]
+    fn read_account(&mut self, id: AccountId, state: &mut dyn StateReader) -> Result<(), StateError> {
+        let stored = state.read_value(get_account_key(id))?.map(|value| decode_value(&value)).transpose()?;
+        let mut account: Account = stored.unwrap_or_default();
+        (account.usage.queued_message_count, account.usage.queued_reply_bytes) = (0, 0);
+        if account.override_marker.is_some() {
+            self.read_overrides(id, &mut account, state)?;
+        }
+        self.accounts.insert(id, account);
+        Ok(())
+    }
+
+    /// Loads `id` with all of its overrides, including those that version 0.1.0 stored without a marker.
+    fn load_overrides(&mut self, id: AccountId, state: &mut dyn StateReader) -> Result<(), StateError> {
+        self.load_account(id, state)?;
+        if !self.accounts[&id].has_read_overrides {
+            let mut account = self.accounts[&id].clone();
+            self.read_overrides(id, &mut account, state)?;
+            self.accounts.insert(id, account);
         }
         Ok(())
     }
@@ -170,6 +192,24 @@ impl Accounts {
     #[inline]
     pub fn prefetch_account(&self, account: AccountId) {
         self.accounts.get(&account).inspect(|account| kenvat_sandbox::prefetch_value(*account));
+    }
+
+    fn read_overrides(
+        &mut self,
+        id: AccountId,
+        account: &mut Account,
+        state: &mut dyn StateReader,
+    ) -> Result<(), StateError> {
+        let overrides = state.read_value(get_overrides_key(id))?.map(|value| decode_value(&value)).transpose()?;
+        account.quotas = overrides.map(|overrides| self.derive_quotas(overrides));
+        account.has_read_overrides = true;
+        Ok(())
+    }
+
+    fn derive_quotas(&mut self, overrides: QuotaOverrides) -> Arc<(QuotaOverrides, Quotas)> {
+        let quotas = self.default_quotas.apply_overrides(&overrides);
+        self.min_fuel_per_second = self.min_fuel_per_second.min(quotas.fuel_per_second);
+        Arc::new((overrides, quotas))
     }
 
     /// Returns a copy that holds only `account`, for a job.
@@ -182,13 +222,13 @@ impl Accounts {
     #[inline]
     pub fn get_quotas(&self, account: AccountId) -> Quotas {
         let Account { quotas, usage, .. } = &self.accounts[&account];
-        self.allowance.lower_quotas(quotas.as_deref().unwrap_or(&self.default_quotas), usage)
+        self.allowance.lower_quotas(quotas.as_ref().map_or(&self.default_quotas, |custom| &custom.1), usage)
     }
 
     /// Returns the quotas that the operator has set. Only exceeding one of these is a contract's own fault.
     #[inline]
     pub fn get_configured_quotas(&self, account: AccountId) -> &Quotas {
-        self.accounts[&account].quotas.as_deref().unwrap_or(&self.default_quotas)
+        self.accounts[&account].quotas.as_ref().map_or(&self.default_quotas, |custom| &custom.1)
     }
 
     /// Returns the loaded accounts whose heaps, ledger growth or session events have reached the storage allowance.
@@ -211,13 +251,6 @@ impl Accounts {
 
     pub fn get_unused_ledger_bytes(&self, account: AccountId) -> u64 {
         self.get_quotas(account).max_shard_ledger_bytes.saturating_sub(self.get_usage(account).ledger_bytes)
-    }
-
-    pub fn set_quotas(&mut self, account: AccountId, quotas: Quotas) {
-        if *self.accounts[&account].quotas.as_deref().unwrap_or(&self.default_quotas) != quotas {
-            self.modify_account(account).quotas = Some(Box::new(quotas));
-            self.min_fuel_per_second = self.min_fuel_per_second.min(quotas.fuel_per_second);
-        }
     }
 
     /// Returns the usage for a change that goes into the next batch.
@@ -275,7 +308,7 @@ impl Accounts {
             let granted_bytes = if id == SYSTEM_ACCOUNT { 0 } else { get_granted_bytes(&account.usage) };
             self.granted_bytes += granted_bytes;
             self.granted_bytes -= std::mem::replace(&mut account.granted_bytes, granted_bytes);
-            if account.quotas.is_none() && account.usage == Usage::default() {
+            if account.override_marker.is_none() && account.usage == Usage::default() {
                 batch.delete(get_account_key(id));
             } else {
                 batch.put(get_account_key(id), &encode_value(account));
