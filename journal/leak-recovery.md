@@ -19,7 +19,11 @@ they cannot be found and deleted.
   stopping payouts would leave swaps half paid.
 - **Routine rotation.** Sessions belong to a token's serial number, so moving the token to a new hash keeps them, and the next
   ordinary rotation still ends them. Leaving the old sessions without a token would have made them irrevocable.
+- **The auditor facet** was first left alone, because it only read totals and the operator used the same object. With a journal, a thief
+  who had once called `get_auditor` could follow every holder's payments for good. A mint now returns a facet of its own epoch.
+- **`revoke_purse` accepts a revoked reference.** The storefront revokes a wallet and then stores the new reference. After a crash
+  between the two, the repeat failed with `Retired`, and the wallet could be found only by listing all purses of the account.
 
 ## Left out
 
-The auditor facet is not revoked, because the operator uses the same object. A thief's binding offers need the operator's refund.
+A thief's binding offers need the operator's refund.

@@ -47,7 +47,7 @@ with the same two clusters of times (7 to 8 and 10 to 12 µs) in both.
 ## Reading
 
 `kenvat statement` printed a million entries in 25 s on an otherwise idle shard. Beside one other account that made five calls
-per second, it failed with `Overloaded` after 12,033 rows. A page of 128 point reads took 3.3 million fuel, whose penalty is
+per second, it failed with `Overloaded` after 12,033 rows. A page of 128 point reads took an estimated 3.3 million fuel, whose penalty is
 quadratic, and the stop then refused that account's payments too.
 
 | Change | Fuel for each entry of a busy purse |

@@ -112,7 +112,7 @@ export class Home extends SystemObject {
     return new Mint(await this.call("recover_mint", ledger));
   }
 
-  /** Invalidates every reference to that mint and to its treasury, and returns a new mint. */
+  /** Invalidates every reference to that mint, its treasury and its auditor facet, and returns a new mint. */
   async revokeMint<A extends Amount = bigint>(ledger: Target | bigint): Promise<Mint<A>> {
     return new Mint(await this.call("revoke_mint", ledger));
   }

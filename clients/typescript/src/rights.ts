@@ -200,7 +200,7 @@ export class Auditor<A extends Amount = bigint> extends SystemObject {
 
 /** The public facet of a ledger. */
 export class Ledger<A extends Amount = bigint> extends SystemObject {
-  getInfo(): Promise<{ name: string; supply: Supply; policy?: bigint; partition_count?: bigint }> {
+  getInfo(): Promise<{ name: string; supply: Supply; policy?: bigint; partition_count?: bigint; is_frozen?: true }> {
     return this.call("get_info");
   }
 

@@ -16,6 +16,8 @@ pub const REPAIR_OBJECT: u64 = 5;
 pub const FIRST_PURSE_OBJECT: u64 = 8;
 /// Marks the object id of a mint that replaces a revoked one. It is above the id of every purse's facet.
 pub const MINT_FLAG: u64 = 1 << 62;
+/// Marks the object id of an auditor facet that a mint has returned. Its low bits are that mint's epoch.
+pub const AUDITOR_FLAGS: u64 = MINT_FLAG | 1 << 61;
 /// Marks the object id of a purse's facet that has an [`Epoch`] from [`EPOCH_SHIFT`] up.
 const EPOCH_FLAG: u64 = 1 << 63;
 const EPOCH_SHIFT: u32 = 48;
@@ -52,7 +54,7 @@ impl Facet {
 
 /// Returns the id of the record in the purse table that a purse object names.
 #[inline(always)]
-fn get_record_id(object_id: u64) -> PurseId {
+pub fn get_record_id(object_id: u64) -> PurseId {
     let base_id = if object_id & EPOCH_FLAG == 0 { object_id } else { object_id % (1 << EPOCH_SHIFT) };
     (base_id - FIRST_PURSE_OBJECT) / FACETS.len() as u64
 }

@@ -39,7 +39,9 @@ use kenvat::{
 
 use crate::audit::AuditState;
 use crate::budget::{Budget, Caller, Pool};
-use crate::facets::{MINT_FLAG, PUBLIC_OBJECT, RECOVERY_OBJECT, REPAIR_OBJECT, SpendingLimit, is_purse_object};
+use crate::facets::{
+    AUDITOR_FLAGS, MINT_FLAG, PUBLIC_OBJECT, RECOVERY_OBJECT, REPAIR_OBJECT, SpendingLimit, is_purse_object,
+};
 use crate::idempotency::{KEY_FLAG, KeyTable, KeyedMint, KeyedPurse};
 use crate::items::ItemTable;
 use crate::journal::{EXPIRY_TIMER, Journal};
@@ -204,7 +206,12 @@ impl Contract for LedgerState {
             }
             PUBLIC_OBJECT if call.has_method("create_purse") => dispatch_interface!(PartitionChoice, this, call),
             PUBLIC_OBJECT => dispatch_partitioned!(PartitionedLedger; Ledger, this, call),
-            OPERATOR_OBJECT => dispatch_partitioned!(PartitionedLedger, PartitionedAuditor; Auditor, this, call),
+            AUDITOR_FLAGS.. if object_id != this.borrow().revocations.get_auditor_object() => {
+                Err(create_revoked_error())
+            }
+            OPERATOR_OBJECT | AUDITOR_FLAGS.. => {
+                dispatch_partitioned!(PartitionedLedger, PartitionedAuditor; Auditor, this, call)
+            }
             MINT_FLAG.. => Self::dispatch_call(this, call).map(drop),
             REPAIR_OBJECT => dispatch_interface!(Repair, this, call),
             RECOVERY_OBJECT => dispatch_interface!(Recovery, this, call),

@@ -13,7 +13,6 @@ use kenvat::{IdMap, Page, Reference, Reply, Result, ensure};
 use crate::facets::{Access, Facet, create_public_reference, get_source_object};
 use crate::operations::{Operation, Transfer};
 use crate::partitions::{DepositRequest, PartitionChoice};
-use crate::protocol::OPERATOR_OBJECT;
 use crate::revocation::Authority;
 use crate::{LedgerState, TREASURY, check_text_size};
 
@@ -108,7 +107,7 @@ impl Mint for LedgerState {
     }
 
     fn get_auditor(&self) -> AuditorRef {
-        AuditorRef(Reference::from_own_object(OPERATOR_OBJECT))
+        AuditorRef(Reference::from_own_object(self.revocations.get_auditor_object()))
     }
 
     fn issue(&mut self, destination: PurseRef, amount: Amount, metadata: Option<&str>) -> Result {
@@ -154,7 +153,8 @@ impl Ledger for LedgerState {
     fn get_info(&self) -> LedgerInfo {
         let LedgerOptions { ref name, supply, partition_count, .. } = self.options;
         let partition_count = partition_count.filter(|&count| count > 1);
-        LedgerInfo { name: name.clone(), supply, policy: self.get_policy_vat(), partition_count }
+        let is_frozen = (self.revocations.freeze_bits != 0).then_some(true);
+        LedgerInfo { name: name.clone(), supply, policy: self.get_policy_vat(), partition_count, is_frozen }
     }
 
     fn create_purse(&mut self, reply: &mut Reply<PurseRef>) {

@@ -7,7 +7,10 @@ use kenvat::rights::{MintRef, PurseId, PurseRef};
 use kenvat::system::get_sender_account;
 use kenvat::{Decode, Encode, Error, IdMap, Page, Reference, Reply, Result, ensure, format_error};
 
-use crate::facets::{Epoch, Facet, MAX_EPOCH, MAX_REVOCABLE_PURSE, MINT_FLAG, get_full_object};
+use crate::facets::{
+    AUDITOR_FLAGS, Epoch, Facet, MAX_EPOCH, MAX_REVOCABLE_PURSE, MINT_FLAG, create_closed_error, get_full_object,
+    get_record_id,
+};
 use crate::protocol::send_required;
 use crate::{LedgerState, TREASURY};
 
@@ -57,6 +60,11 @@ impl Revocations {
         if self.mint_epoch == 0 { 0 } else { MINT_FLAG | self.mint_epoch }
     }
 
+    /// The operator has another auditor facet, which is never revoked.
+    pub fn get_auditor_object(&self) -> u64 {
+        AUDITOR_FLAGS | self.mint_epoch
+    }
+
     #[cold]
     pub fn create_freeze_error(&self) -> Error {
         let authority = if self.freeze_bits & 1 << Authority::Operator as u8 != 0 { "operator" } else { "issuer" };
@@ -89,7 +97,7 @@ impl Recovery for LedgerState {
         Ok(MintRef(Reference::from_own_object(self.revocations.get_mint_object())))
     }
 
-    /// The mint hands out the treasury, so that is revoked with it.
+    /// The mint hands out the treasury and an auditor facet, so those are revoked with it.
     fn revoke_mint(&mut self) -> Result<MintRef> {
         self.check_owner(TREASURY, "ledger")?;
         self.start_epoch(TREASURY)?;
@@ -97,8 +105,12 @@ impl Recovery for LedgerState {
         self.recover_mint()
     }
 
+    /// A revoked reference names the purse too, so that an owner who has lost the result can repeat the call.
     fn revoke_purse(&mut self, purse: PurseRef) -> Result<PurseRef> {
-        let purse = self.resolve_object(get_full_object(&purse)?, Facet::Full)?.purse;
+        let purse = get_record_id(get_full_object(&purse)?);
+        if !self.purses.contains_purse(purse) {
+            return Err(create_closed_error());
+        }
         self.check_owner(purse, "purse")?;
         self.start_epoch(purse)?;
         Ok(self.create_facet(Facet::Full, purse))

@@ -7,7 +7,7 @@ use alloc::string::String;
 use alloc::vec::Vec;
 use core::time::Duration;
 
-use kenvat::rights::{MintRef, PolicyRequest, PurseRef, Receipt, Terms};
+use kenvat::rights::{MintRef, PolicyRequest, PurseRef, Receipt, RecoveryHomeRef, Terms};
 use kenvat::{Attestation, CallSet, Contract, Decode, Encode, Exported, Forwarder, NoArguments, Reference, Reply};
 use kenvat::{Response, Result, Shared, StateReader, StateWriter, Upgrade, ensure, format_error};
 
@@ -145,6 +145,16 @@ impl Fixture {
         purse.submit_offer("offer".into(), &agent, &purse, &terms).await?;
         let receipt = purse.wait_for_receipt("offer".into()).await?;
         Ok((purse, receipt))
+    }
+
+    /// Revokes `purse` and the mint of its ledger, and returns their replacements.
+    pub async fn replace_references(
+        _this: Shared<Self>,
+        home: RecoveryHomeRef,
+        purse: PurseRef,
+    ) -> Result<(MintRef, PurseRef)> {
+        home.revoke_mint(purse.get_vat()).await?;
+        Ok((home.recover_mint(purse.get_vat()).await?, home.revoke_purse(&purse).await?))
     }
 
     /// Adds `amount` to `target`, and answers with twice the result. It panics if the result is zero.

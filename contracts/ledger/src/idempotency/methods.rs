@@ -93,6 +93,29 @@ impl LedgerState {
         Ok(())
     }
 
+    /// A function pays fuel for its costliest path, so unkeyed transfers would pay for this one if it were inlined.
+    #[inline(never)]
+    fn transfer_once(
+        &mut self,
+        key: IdempotencyKey<'_>,
+        (destination, amount, memo): (PurseRef, Amount, Option<&str>),
+        reply: &mut Reply,
+    ) -> Result {
+        let (key, arguments) = (self.scope_purse_key(key)?, ("transfer", identify_purse(&destination), &amount, memo));
+        self.run_once((key, &arguments), (ResultKind::Transfer, 0), reply, |ledger, reply| {
+            let (source, destination) =
+                (ledger.resolve_target(Facet::Spending)?, ledger.resolve_destination(&destination)?);
+            check_text_size("memo", memo, MAX_MEMO_BYTES)?;
+            let transfer = Transfer::new(source, destination, amount.clone(), memo.map(Into::into));
+            if ledger.has_nothing_to_await() && ledger.partitions.find_remote_partition(transfer.destination).is_none()
+            {
+                return Ok(Completion::Immediate(ledger.execute_local_transfer(&transfer)));
+            }
+            ledger.submit_operation(Operation::Transfer(transfer, reply.take()));
+            Ok(Completion::Pending)
+        })
+    }
+
     pub fn submit_keyed_offer(
         &mut self,
         key: IdempotencyKey<'_>,
@@ -134,19 +157,7 @@ impl KeyedPurse for LedgerState {
         reply: &mut Reply,
     ) -> Result {
         let Some(key) = idempotency_key else { return Purse::transfer(self, destination, amount, memo, reply) };
-        let (key, arguments) = (self.scope_purse_key(key)?, ("transfer", identify_purse(&destination), &amount, memo));
-        self.run_once((key, &arguments), (ResultKind::Transfer, 0), reply, |ledger, reply| {
-            let (source, destination) =
-                (ledger.resolve_target(Facet::Spending)?, ledger.resolve_destination(&destination)?);
-            check_text_size("memo", memo, MAX_MEMO_BYTES)?;
-            let transfer = Transfer::new(source, destination, amount.clone(), memo.map(Into::into));
-            if ledger.has_nothing_to_await() && ledger.partitions.find_remote_partition(transfer.destination).is_none()
-            {
-                return Ok(Completion::Immediate(ledger.execute_local_transfer(&transfer)));
-            }
-            ledger.submit_operation(Operation::Transfer(transfer, reply.take()));
-            Ok(Completion::Pending)
-        })
+        self.transfer_once(key, (destination, amount, memo), reply)
     }
 
     fn withdraw(

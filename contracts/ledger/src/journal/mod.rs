@@ -149,7 +149,7 @@ impl LedgerState {
         if capacity == 0 && reserve_records(issuer, entry_count).is_err() {
             return Err(format_error!(
                 QuotaExceeded,
-                "{entry_count} entries of {MAX_RECORD_BYTES} bytes exceed the issuer's unused max_shard_ledger_bytes in partition {partition}"
+                "{entry_count} entries of {MAX_RECORD_BYTES} bytes exceed the issuer's unused max_shard_ledger_bytes in partition {partition}, which a nearly full disk also lowers"
             ));
         }
         (self.journal.capacity, self.journal.max_age_us) = (entry_count, max_age_us);

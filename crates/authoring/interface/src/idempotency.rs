@@ -47,6 +47,8 @@ impl Encode for IdempotencyKey<'_> {
 }
 
 impl<'a> Decode<'a> for IdempotencyKey<'a> {
+    /// A method's optional key must cost the calls without one no fuel.
+    #[inline(never)]
     fn decode(decoder: &mut Decoder<'a>) -> Result<Self> {
         let KeyWithRetention { key: text, retention_us } = match decoder.is_at_map() {
             true => decoder.read()?,

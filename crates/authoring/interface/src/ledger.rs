@@ -90,6 +90,8 @@ pub struct LedgerInfo {
     pub policy: Option<u64>,
     /// Absent for a ledger that is not partitioned.
     pub partition_count: Option<u32>,
+    /// Present while the issuer or the operator has stopped new debits.
+    pub is_frozen: Option<bool>,
 }
 
 /// Returns the partition of the purses that vat `caller` creates without naming one.

@@ -189,6 +189,17 @@ pub trait Auditor {
     fn read_journal(&self, partition: u32, cursor: Option<u64>, reply: &mut Reply<JournalPage>) -> Result;
 }
 
+/// The methods of an account's home that recover from a leak. Restrict a home to them before giving it to a contract.
+#[kenvat::interface]
+pub trait RecoveryHome {
+    /// Returns the mint of a ledger that the account has created. `ledger` is its vat id.
+    fn recover_mint(&self, ledger: u64) -> Result<MintRef>;
+    /// Invalidates every reference to that mint, its treasury and its auditor facet, and returns a new mint.
+    fn revoke_mint(&mut self, ledger: u64) -> Result<MintRef>;
+    /// Invalidates every reference to a purse that the account has created, and returns a new one.
+    fn revoke_purse(&mut self, purse: PurseRef) -> Result<PurseRef>;
+}
+
 /// An issuer's veto over new purses, transfers and offers. `kenvat::get_sender_vat()` identifies the calling ledger.
 #[kenvat::interface]
 pub trait Policy {

@@ -103,7 +103,7 @@ pub async fn print_statement(arguments: StatementArguments, output: Output) -> R
             printer.print_entries(entries)?;
         }
     };
-    if connection.run_in_session(Authority::Account, print_pages).await? {
+    if ignore_closed_output(connection.run_in_session(Authority::Account, print_pages).await)? {
         eprintln!("warning: the purse had older entries, which the journal no longer retains");
     }
     Ok(())
@@ -147,7 +147,14 @@ pub async fn print_journal(arguments: JournalArguments, output: Output) -> Resul
             printer.print_entries(&page.entries)?;
         }
     };
-    connection.run_in_session(Authority::Account, print_pages).await
+    ignore_closed_output(connection.run_in_session(Authority::Account, print_pages).await)
+}
+
+/// A reader such as `head` closes the pipe once it has enough.
+fn ignore_closed_output<T: Default>(result: Result<T>) -> Result<T> {
+    let is_closed =
+        |error: &anyhow::Error| error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe);
+    result.or_else(|error| if is_closed(&error) { Ok(T::default()) } else { Err(error) })
 }
 
 fn format_json_lines(entries: &[JournalEntry]) -> Result<Vec<u8>> {

@@ -38,7 +38,7 @@ enum RecoveryCommand {
     Freeze(FreezeArguments),
     /// Lift your own freeze
     Unfreeze(FreezeArguments),
-    /// Invalidate every reference to the mint NAME and to its treasury, and save a new mint under that name
+    /// Invalidate every reference to the mint NAME, its treasury and its auditor facet, and save a new mint under that name
     RevokeMint { name: String },
     /// Invalidate every reference to the purse NAME, and save a new one under that name
     RevokePurse { name: String },

@@ -1,7 +1,7 @@
 //! Recovery from leaked references to a mint or a purse.
 
 use kenvat_harness::create_own_handle;
-use kenvat_interface::{Handle, NoArguments, Page, Result, Status};
+use kenvat_interface::{Decode, Handle, LedgerInfo, NoArguments, Page, PurseInfo, Result, Status};
 use kenvat_modules::{LEDGER, SWAP_AGENT};
 
 use crate::market::{
@@ -66,8 +66,15 @@ fn revocation_ends_every_facet_of_a_purse_and_keeps_its_offers() -> Result {
         );
         assert_error(market.call::<Handle>(home, "revoke_purse", &(deposit_facet,)), Status::Forbidden, "full purse");
 
+        // An owner that has lost the result repeats the call with its revoked reference.
+        let lost_purse: Handle = market.call(home, "revoke_purse", &(purse,))?;
+        assert_error(
+            market.call::<Handle>(thief, "revoke_purse", &(leaked_purse,)),
+            Status::Forbidden,
+            "did not create",
+        );
         let new_purse: Handle = market.call(home, "revoke_purse", &(purse,))?;
-        for facet in [purse, leaked_purse, deposit_facet, read_only_facet, spending_facet] {
+        for facet in [purse, lost_purse, leaked_purse, deposit_facet, read_only_facet, spending_facet] {
             assert_error(market.call::<u64>(facet, "get_id", &NoArguments), Status::Retired, "revoked");
         }
         for source in [purse, spending_facet] {
@@ -180,6 +187,49 @@ fn token_of_one_purse_leaves_its_owner_half_of_each_quota() -> Result {
             assert_error(market.wait_for_receipt(offer), Status::QuotaExceeded, "open offers");
         }
         assert_eq!(market.audit_ledger(ledger).hold_count, 10);
+    }
+    Ok(())
+}
+
+#[test]
+fn contract_revokes_a_mint_together_with_its_auditor_but_not_the_operators() -> Result {
+    #[derive(Decode)]
+    #[value(crate = kenvat_interface, extensible)]
+    struct LedgerEntry {
+        audit: Handle,
+    }
+    #[derive(Decode)]
+    #[value(crate = kenvat_interface, extensible)]
+    struct LedgerPage {
+        items: Vec<LedgerEntry>,
+    }
+
+    for partition_count in [1, 3] {
+        let mut market = Market::default();
+        let (ledger, home) = (market.open_partitioned_ledger(partition_count, None), market.home);
+        let (purse, leaked_auditor) = (market.open_purse(ledger, 5), market.query(ledger.mint, "get_auditor"));
+        let list_purses = |market: &mut Market, auditor| {
+            market.call::<Page<PurseInfo>>(auditor, "list_purses", &(partition_count - 1,))
+        };
+        list_purses(&mut market, leaked_auditor)?;
+        let recovery_home = market.attenuate(home, Some(&["recover_mint", "revoke_mint", "revoke_purse"]), None)?;
+        let contract = market.spawn_fixture().root;
+        let (mint, new_purse): (Handle, Handle) =
+            market.call(contract, "replace_references", &(recovery_home, purse))?;
+        market.assert_balance(new_purse, 5);
+        assert_error(list_purses(&mut market, leaked_auditor), Status::Retired, "revoked");
+        let administration = market.administration();
+        let operators_auditor = market.query::<LedgerPage>(administration, "list_ledgers").items[0].audit;
+        for auditor in [market.query(mint, "get_auditor"), operators_auditor] {
+            list_purses(&mut market, auditor)?;
+        }
+        for is_frozen in [true, false] {
+            market.call::<()>(mint, "set_frozen", &(is_frozen,))?;
+            assert_eq!(
+                market.query::<LedgerInfo>(ledger.public_facet, "get_info").is_frozen,
+                is_frozen.then_some(true)
+            );
+        }
     }
     Ok(())
 }
