@@ -1,4 +1,4 @@
-// ESLint runs from the repository's root, so that it also covers the web console.
+// ESLint runs from the repository's root, so that it also covers the web console and the storefront.
 
 import javascript from "@eslint/js";
 import { defineConfig, globalIgnores } from "eslint/config";

@@ -1,3 +1,4 @@
+export * from "./administration.js";
 export { type BackupSummary, Client, type ClientOptions, type ResumeOptions } from "./client.js";
 export { KenvatError, type Outcome, retryWhileOverloaded, withTimeout } from "./errors.js";
 export * from "./escrow.js";

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { Client, Escrow } from "../src/node.js";
+import { Administration, Client, Escrow, Home } from "../src/node.js";
 import { TEST_OPTIONS, createMarket, startCluster } from "./cluster.js";
 
 test("the operator finds and refunds a binding offer", TEST_OPTIONS, async (context) => {
@@ -18,4 +18,24 @@ test("the operator finds and refunds a binding offer", TEST_OPTIONS, async (cont
   assert.deepEqual([await escrow.refundOffer(offer.id), await escrow.refundOffer(offer.id)], [true, false]);
   assert.equal((await receipt).reason, "declined: the operator refunded the offer");
   await session.close();
+});
+
+test("the operator creates an account, rotates its token and deletes its agent", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context);
+  const client = new Client(cluster.options);
+  const administration = new Administration((await client.openSession(cluster.adminToken)).root);
+  const home = new Home((await client.openSession(await administration.createAccount("shop"))).root);
+  const { agent, alice } = await createMarket(home);
+  await alice.gold.submitOffer("bid", agent, alice.tickets, {
+    give: 5n,
+    want: [1n],
+    data: 1,
+    timeout_us: 3_600_000_000,
+  });
+  await administration.deleteVat(agent.vat);
+  assert.equal((await alice.gold.waitForReceipt("bid")).reason, `declined: agent ${agent.vat} was deleted`);
+
+  const token = await administration.rotateToken("shop");
+  await assert.rejects(home.getAccount(), { code: "SessionEnded" });
+  assert.equal((await new Home((await client.openSession(token)).root).getAccount()).name, "shop");
 });

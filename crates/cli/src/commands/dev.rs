@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use kenvat_backup::{BackupStore, Progress, restore_backup, verify_backup};
 use kenvat_client::Client;
 use kenvat_client::objects::Administration;
 use kenvat_local_cluster::{LocalCluster, LocalClusterOptions};
@@ -12,10 +13,12 @@ use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::account::issue_token;
-use crate::connection::{DEVELOPER_PROFILE_PATH, get_development_directory};
+use crate::connection::{DEVELOPER_PROFILE_PATH, create_operator, get_development_directory};
 use crate::output::{Output, format_records};
 
 const ACCOUNT_NAME: &str = "developer";
+/// The path is relative to the cluster's directory. It leaves that directory, which `--reset` erases.
+const NODE_CONFIGURATION: &str = "http.backup_location = '../backups'";
 const RESTART_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
@@ -29,6 +32,9 @@ pub struct Arguments {
     /// Erase the existing development cluster first
     #[arg(long)]
     reset: bool,
+    /// Fill a new cluster from this backup: a directory, or s3://BUCKET/PREFIX
+    #[arg(long, value_name = "LOCATION")]
+    restore_from: Option<String>,
 }
 
 pub async fn run(arguments: Arguments, output: Output) -> Result<()> {
@@ -36,6 +42,13 @@ pub async fn run(arguments: Arguments, output: Output) -> Result<()> {
     fs::create_dir_all(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
     let lock_file = File::create(directory.with_extension("lock"))?;
     ensure!(lock_file.try_lock().is_ok(), "another `kenvat dev` is using {}", directory.display());
+    let backup = arguments.restore_from.as_deref().map(BackupStore::open).transpose()?;
+    if let Some(store) = &backup {
+        let is_new = arguments.reset || fs::read_dir(&directory)?.next().is_none();
+        ensure!(is_new, "{} holds a cluster already; add --reset to replace it by the backup", directory.display());
+        // Nothing is erased for a backup that cannot be restored.
+        verify_backup(store, &Progress::default()).await?;
+    }
     if arguments.reset {
         fs::remove_dir_all(&directory)?;
     }
@@ -45,8 +58,15 @@ pub async fn run(arguments: Arguments, output: Output) -> Result<()> {
         directory: Some(directory),
         first_port: Some(arguments.port).filter(|&port| port != 0),
         workers_per_node: Some(1),
+        restore_location: arguments.restore_from,
+        node_configuration: NODE_CONFIGURATION.to_owned(),
         ..LocalClusterOptions::new(std::env::current_exe()?, arguments.nodes.into())
     })?;
+    if let Some(store) = &backup {
+        let profile = cluster.admin_profile();
+        let operator = create_operator(&profile, profile.token.context("the administrator's profile has no token")?)?;
+        restore_backup(&operator, store, &Progress::default()).await?;
+    }
     create_developer_profile(&cluster).await?;
     drop(progress);
 

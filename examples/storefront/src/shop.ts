@@ -1,0 +1,97 @@
+// What the shop does for its users. Every payment has an idempotency key, so each function can be repeated by any process.
+
+import { createHash } from "node:crypto";
+
+import type { Amount, JournalEntry, Purse, Receipt } from "kenvat-client";
+
+import { CREDIT_MINT, type RequestScope, SALE, TICKET_MINT, getTicketPurseName, getWalletName } from "./names.js";
+
+/** Each partition of the credits can use one thread of the cluster. */
+export const PARTITION_COUNT = 4;
+/** An order that the sale has not decided by then is refunded. */
+const ORDER_TIMEOUT_US = 15 * 60_000_000;
+/** A payment provider repeats its notifications for longer than the default of 24 hours. */
+const TOP_UP_RETENTION_US = 7 * 86_400_000_000;
+const MAX_STATEMENT_LENGTH = 1000;
+
+export type Order =
+  | { state: "open"; offer_key: bigint }
+  | { state: "paid"; seats: bigint[]; change: bigint }
+  | { state: "refunded"; reason: string };
+
+function convertReceipt(receipt: Receipt<bigint, bigint[]>): Order {
+  if (receipt.outcome === "refunded") return { state: "refunded", reason: receipt.reason };
+  return { state: "paid", seats: receipt.amount, change: receipt.change ?? 0n };
+}
+
+/** After a crash between the withdrawal and the naming, the repeat gets the same purse, so none is orphaned. */
+export async function createUser(scope: RequestScope, user: string): Promise<void> {
+  const createPurse = async <A extends Amount>(name: string, mintName: string, emptyAmount: A, partition?: number) => {
+    await scope.createIfAbsent(name, async () => {
+      const treasury = scope.addObject(await (await scope.getMint<A>(mintName)).getTreasury());
+      return treasury.withdrawOnce(name, emptyAmount, partition);
+    });
+  };
+  const partition = createHash("sha256").update(user).digest().readUInt32BE() % PARTITION_COUNT;
+  await createPurse(getWalletName(user), CREDIT_MINT, 0n, partition);
+  await createPurse<bigint[]>(getTicketPurseName(user), TICKET_MINT, []);
+}
+
+export async function describeUser(scope: RequestScope, user: string): Promise<{ credits: bigint; seats: bigint[] }> {
+  const wallet = await scope.getPurse(getWalletName(user));
+  const tickets = await scope.getPurse<bigint[]>(getTicketPurseName(user));
+  const [credits, seats] = await Promise.all([wallet.getBalance(), tickets.getBalance()]);
+  return { credits, seats };
+}
+
+/** Issues credits from the treasury, once for each payment that the user has made elsewhere. */
+export async function topUpWallet(scope: RequestScope, user: string, paymentId: string, amount: bigint): Promise<void> {
+  const [mint, wallet] = [await scope.getMint(CREDIT_MINT), await scope.getPurse(getWalletName(user))];
+  await mint.issueOnce({ key: `payment/${paymentId}`, retention_us: TOP_UP_RETENTION_US }, wallet, amount);
+}
+
+/** Keys belong to the paying wallet, so two users can choose the same `giftId`. */
+export async function sendGift(
+  scope: RequestScope,
+  user: string,
+  giftId: string,
+  { recipient, amount, memo }: { recipient: string; amount: bigint; memo?: string },
+): Promise<void> {
+  const [source, destination] = [
+    await scope.getPurse(getWalletName(user)),
+    await scope.getPurse(getWalletName(recipient)),
+  ];
+  await source.transferOnce(`gift/${giftId}`, destination, amount, memo);
+}
+
+/** Offers up to `maxPrice` for `seats`, and returns as soon as the offer is open. The user gets both or neither. */
+export async function placeOrder(
+  scope: RequestScope,
+  user: string,
+  orderId: string,
+  { seats, maxPrice }: { seats: bigint[]; maxPrice: bigint },
+): Promise<Order> {
+  const [wallet, sale] = [await scope.getPurse(getWalletName(user)), await scope.getReference(SALE)];
+  const tickets = await scope.getPurse<bigint[]>(getTicketPurseName(user));
+  const terms = { give: maxPrice, want: seats, timeout_us: ORDER_TIMEOUT_US };
+  const { offer_key, receipt } = await wallet.submitOffer(`order/${orderId}`, sale, tickets, terms);
+  return receipt ? convertReceipt(receipt) : { state: "open", offer_key };
+}
+
+export async function waitForOrder(scope: RequestScope, user: string, orderId: string): Promise<Order> {
+  const wallet = await scope.getPurse(getWalletName(user));
+  return convertReceipt(await wallet.waitForReceipt<bigint[]>(`order/${orderId}`));
+}
+
+/** Returns the newest entries of the user's wallet and tickets. Those of one order share an `offer_key`. */
+export async function readStatement(scope: RequestScope, user: string) {
+  const readEntries = async <A extends Amount>(purse: Purse<A>) => {
+    const entries: JournalEntry<A>[] = [];
+    for await (const entry of purse.listEntries()) {
+      if (entries.push(entry) === MAX_STATEMENT_LENGTH) break;
+    }
+    return entries;
+  };
+  const credits = await readEntries(await scope.getPurse(getWalletName(user)));
+  return { credits, tickets: await readEntries(await scope.getPurse<bigint[]>(getTicketPurseName(user))) };
+}

@@ -1,0 +1,91 @@
+// The tasks of the shop's staff: opening and closing the sale, bookkeeping, and recovery from a leak.
+
+import { readFile, rename, writeFile } from "node:fs/promises";
+
+import { Mint, Purse, VatControl } from "kenvat-client";
+
+import { CREDIT_MINT, type RequestScope, SALE, SALE_CONTROL, TICKET_MINT, TILL, getWalletName } from "./names.js";
+import { PARTITION_COUNT } from "./shop.js";
+
+/** A supply never changes, so it is chosen far larger than the shop will ever issue. The treasury holds the rest. */
+const CREDIT_SUPPLY = 10n ** 15n;
+const TREASURY_ID = 0n;
+const SEAT_COUNT = 1000n;
+const SEAT_PRICE = 25n;
+const JOURNAL_ENTRY_COUNT = 100_000;
+const JOURNAL_MAX_AGE_US = 90 * 86_400_000_000;
+const SALE_MODULE_URL = new URL("../../../../crates/modules/wasm/ticket-issuer.wasm", import.meta.url);
+
+/** Creates whatever is missing, so it can be repeated after a crash. */
+export async function openShop(scope: RequestScope): Promise<void> {
+  const { home } = scope;
+  const creditOptions = { name: "credits", supply: { units: CREDIT_SUPPLY }, partition_count: PARTITION_COUNT };
+  const credits = new Mint(await scope.createIfAbsent(CREDIT_MINT, () => home.createLedger(creditOptions)));
+  const ticketOptions = { name: "tickets", supply: { items: { first: 1n, last: SEAT_COUNT } } };
+  const tickets = new Mint(await scope.createIfAbsent(TICKET_MINT, () => home.createLedger(ticketOptions)));
+  for (const mint of [credits, tickets]) await mint.enableJournal(JOURNAL_ENTRY_COUNT, JOURNAL_MAX_AGE_US);
+  const till = new Purse(await scope.createIfAbsent(TILL, async () => (await credits.getLedger()).createPurse()));
+  await scope.createIfAbsent(SALE, async () => {
+    // All orders come from the shop's account, so the contract's limit for one account is the whole hall.
+    const saleArguments = [await tickets.getTreasury(), await till.getDepositFacet(), SEAT_PRICE, SEAT_COUNT];
+    const { root, control } = await home.spawn({ code: await readFile(SALE_MODULE_URL), arguments: saleArguments });
+    await home.setReference(SALE_CONTROL, control, { replace: true });
+    return { reference: root };
+  });
+}
+
+/** Deleting the contract refunds its open orders, and every later one. */
+export async function closeSale(scope: RequestScope): Promise<void> {
+  await new VatControl(await scope.getReference(SALE_CONTROL)).delete();
+}
+
+/** Invalidates all references to the mint and the treasury of the credits. No debit can run meanwhile. */
+export async function replaceMint(scope: RequestScope): Promise<void> {
+  // The till identifies the ledger even if an interrupted run has left a revoked mint under its name.
+  const ledger = await scope.getReference(TILL);
+  await (await scope.home.recoverMint(ledger)).setFrozen(true);
+  const mint = await scope.home.revokeMint(ledger);
+  await scope.home.setReference(CREDIT_MINT, mint, { replace: true });
+  await mint.setFrozen(false);
+}
+
+/** Invalidates all references to a user's wallet. Its balance, open orders and keys stay. */
+export async function replaceWallet(scope: RequestScope, user: string): Promise<void> {
+  const wallet = await scope.home.revokePurse(await scope.getPurse(getWalletName(user)));
+  await scope.home.setReference(getWalletName(user), wallet, { replace: true });
+}
+
+interface Books {
+  /** The next entry of each partition's journal. */
+  cursors: number[];
+  issued_credits: number;
+  revenue: number;
+}
+
+/** Adds the new journal entries to the totals in `path`. It saves them with their cursors, so each entry counts once. */
+export async function updateBooks(scope: RequestScope, path: string): Promise<Books> {
+  const books = await readFile(path, "utf8").then(
+    (text) => JSON.parse(text) as Books,
+    (error: NodeJS.ErrnoException): Books => {
+      if (error.code !== "ENOENT") throw error;
+      return { cursors: Array<number>(PARTITION_COUNT).fill(1), issued_credits: 0, revenue: 0 };
+    },
+  );
+  const auditor = await (await scope.getMint(CREDIT_MINT)).getAuditor();
+  const tillId = await (await scope.getPurse(TILL)).getId();
+  for (const partition of books.cursors.keys()) {
+    let page;
+    do {
+      page = await auditor.readJournal(partition, BigInt(books.cursors[partition]!));
+      if (page.missed_count > 0) throw new Error(`${page.missed_count} entries of partition ${partition} have expired`);
+      for (const { kind, purse, counterparty, amount } of page.entries) {
+        if (kind === "credit" && counterparty === TREASURY_ID) books.issued_credits += Number(amount);
+        if (kind === "payout" && purse === tillId) books.revenue += Number(amount);
+      }
+      books.cursors[partition] = Number(page.next);
+    } while (page.entries.length > 0);
+  }
+  await writeFile(`${path}.new`, JSON.stringify(books), { flush: true });
+  await rename(`${path}.new`, path);
+  return books;
+}

@@ -1,0 +1,169 @@
+import assert from "node:assert/strict";
+import path from "node:path";
+import { type TestContext, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+
+import { Mint, Purse } from "kenvat-client";
+
+import { type Backend, Deployment, killProcess } from "./deployment.js";
+
+const TEST_OPTIONS = { timeout: 300_000 };
+const ORDER = { seats: [7, 8], max_price: 60 };
+const PAID_ORDER = { state: "paid", seats: [7, 8], change: 10 };
+
+type Entry = { kind: string; amount: unknown; offer_key?: number; memo?: string };
+
+/** Alice has 100 credits, and Bob has none. */
+async function startShop(context: TestContext) {
+  const deployment = await Deployment.start(context);
+  const backend = await deployment.startBackend();
+  const [, { token }] = await backend.sendRequest<{ token: string }>("PUT /alice");
+  await backend.sendRequest("PUT /bob");
+  assert.deepEqual(await backend.sendRequest("PUT /alice/top-ups/p1", { amount: 100 }), [200, {}]);
+  const { home, administration } = await deployment.openSessions();
+  return { deployment, backend, token, home, administration, sale: (await home.getReference("sale")).vat };
+}
+
+async function assertHoldings(backend: Backend, user: string, credits: number, seats: number[] = []) {
+  assert.deepEqual(await backend.sendRequest(`GET /${user}`), [200, { credits, seats }]);
+}
+
+async function assertFailure(response: Promise<[number, { error?: unknown }]>, status: number, pattern: RegExp) {
+  const [actualStatus, { error }] = await response;
+  assert.match(String(error), pattern);
+  assert.equal(actualStatus, status);
+}
+
+async function readTotals(deployment: Deployment): Promise<[number, number]> {
+  const books = JSON.parse(await deployment.runCommand("books", "books.json")) as Record<string, number>;
+  return [books.issued_credits!, books.revenue!];
+}
+
+test("requests that reach two backends at once take effect once", TEST_OPTIONS, async (context) => {
+  const { deployment, backend, token } = await startShop(context);
+  await deployment.runCommand("open");
+  const backends = [backend, await deployment.startBackend()];
+  const sendToAll = async (route: string, body?: object) => {
+    const responses = await Promise.all([...backends, ...backends].map((backend) => backend.sendRequest(route, body)));
+    assert.deepEqual(
+      responses.map(([status]) => status),
+      [200, 200, 200, 200],
+      JSON.stringify(responses),
+    );
+  };
+  await sendToAll("PUT /carol");
+  await sendToAll("PUT /carol/top-ups/p2", { amount: 70 });
+  await sendToAll("PUT /alice/gifts/1", { recipient: "bob", amount: 5, memo: "<b>thanks</b>" });
+  await sendToAll("PUT /alice/orders/1", ORDER);
+  assert.deepEqual(await backend.sendRequest("GET /alice/orders/1", undefined, token), [200, PAID_ORDER]);
+  // The buyer's receipt does not wait for the seller's payout.
+  while ((await readTotals(deployment))[1] === 0) await setTimeout(100);
+
+  // Another user's order can have the same id, but not the same seats.
+  await sendToAll("PUT /carol/orders/1", ORDER);
+  const expectedRefund = { state: "refunded", reason: "rejected: seat 7 is sold" };
+  assert.deepEqual(await backend.sendRequest("GET /carol/orders/1"), [200, expectedRefund]);
+  await assertFailure(backend.sendRequest("PUT /alice/orders/1", { ...ORDER, seats: [9] }), 409, /different/);
+  await assertFailure(backend.sendRequest("PUT /bob/top-ups/p1", { amount: 100 }), 409, /different/);
+  await assertFailure(backend.sendRequest("PUT /bob/orders/1", ORDER), 422, /insufficient funds/);
+  await assertFailure(backend.sendRequest("PUT /bob/top-ups/p3", { amount: 0.5 }), 400, /amount/);
+  await assertFailure(backend.sendRequest("PUT /bob/gifts/1", { recipient: "eve", amount: 1 }), 404, /eve/);
+  await assertFailure(backend.sendRequest("PUT /alice/top-ups/p4", { amount: 1 }, token), 401, /token/);
+  await assertFailure(backend.sendRequest("GET /bob", undefined, token), 401, /token/);
+  await assertHoldings(backend, "alice", 45, [7, 8]);
+  await assertHoldings(backend, "bob", 5);
+  await assertHoldings(backend, "carol", 70);
+  assert.deepEqual(await readTotals(deployment), [170, 50]);
+
+  const [, { credits, tickets }] = await backend.sendRequest<Record<string, Entry[]>>("GET /alice/statement");
+  const offerKey = tickets![0]!.offer_key;
+  assert.ok(offerKey !== undefined);
+  assert.deepEqual(
+    credits!.map((entry) => [entry.kind, entry.amount, entry.offer_key ?? entry.memo]),
+    [
+      ["change", 10, offerKey],
+      ["release", 60, offerKey],
+      ["hold", 60, offerKey],
+      ["debit", 5, "<b>thanks</b>"],
+      ["credit", 100, undefined],
+      ["credit", 0, undefined],
+    ],
+  );
+});
+
+test("a backend and a node crash in the middle of a purchase", TEST_OPTIONS, async (context) => {
+  const { deployment, backend, administration, sale } = await startShop(context);
+  // The order stays open for as long as the sale is suspended.
+  await administration.suspendVat(sale);
+  const openOrder = await backend.sendRequest("PUT /alice/orders/1", ORDER);
+  assert.equal(openOrder[1].state, "open");
+  const lostRequest = assert.rejects(backend.sendRequest("GET /alice/orders/1"));
+  await assertHoldings(backend, "alice", 40);
+  // These may or may not reach the cluster.
+  const giftRoutes = Array.from({ length: 20 }, (_, index) => `PUT /alice/gifts/${index}`);
+  const sendGifts = (backend: Backend) =>
+    giftRoutes.map((route) => backend.sendRequest(route, { recipient: "bob", amount: 1 }));
+  await Promise.any(sendGifts(backend));
+  await killProcess(backend.process, "SIGKILL");
+  process.kill(deployment.nodeProcessIds[0]!, "SIGKILL");
+  await lostRequest;
+
+  const nextBackend = await deployment.startBackend();
+  assert.deepEqual(await nextBackend.sendRequest("PUT /alice/orders/1", ORDER), openOrder);
+  for (const response of await Promise.all(sendGifts(nextBackend))) assert.deepEqual(response, [200, {}]);
+  await administration.resumeVat(sale);
+  assert.deepEqual(await nextBackend.sendRequest("GET /alice/orders/1"), [200, PAID_ORDER]);
+  await assertHoldings(nextBackend, "alice", 30, [7, 8]);
+  await assertHoldings(nextBackend, "bob", 20);
+});
+
+test("leaked references are revoked, and no order stays locked", TEST_OPTIONS, async (context) => {
+  const { deployment, backend, home, administration, sale } = await startShop(context);
+  const leakedMint = new Mint(await home.getReference("credits.mint"));
+  const leakedWallet = new Purse(await home.getReference("user.alice.wallet"));
+  const [leakedTreasury, loot] = await Promise.all([leakedMint.getTreasury(), leakedWallet.withdraw(0n)]);
+  await administration.suspendVat(sale);
+  for (const seat of [1, 2]) await backend.sendRequest(`PUT /alice/orders/${seat}`, { seats: [seat], max_price: 25 });
+
+  await administration.setLedgerFrozen(leakedMint.reference.vat, true);
+  await assertFailure(backend.sendRequest("PUT /alice/gifts/1", { recipient: "bob", amount: 1 }), 403, /frozen/);
+  await deployment.runCommand("replace-mint");
+  await deployment.runCommand("replace-wallet", "alice");
+  await administration.setLedgerFrozen(leakedMint.reference.vat, false);
+  const thefts = [leakedMint.issue(loot, 1n), leakedTreasury.transfer(loot, 1n), leakedWallet.transfer(loot, 1n)];
+  await Promise.all(thefts.map((theft) => assert.rejects(theft, { code: "Retired" })));
+  for (const paymentId of ["p1", "p2"]) await backend.sendRequest(`PUT /alice/top-ups/${paymentId}`, { amount: 100 });
+  await assertHoldings(backend, "alice", 150);
+
+  // A routine rotation keeps the backend's session, and with it the receipts that it waits for.
+  const orders = [1, 2].map((id) => backend.sendRequest<{ reason: string }>(`GET /alice/orders/${id}`));
+  deployment.token = await administration.rotateToken("developer", { keepSessions: true });
+  const escrow = await administration.getAgentEscrow(sale);
+  for await (const offer of escrow.listOffers({ agent: sale })) {
+    if ((offer.want as bigint[])[0] === 1n) await escrow.refundOffer(offer.id);
+  }
+  await deployment.runCommand("close-sale");
+  const reasons = (await Promise.all(orders)).map(([, order]) => order.reason);
+  assert.deepEqual(reasons, ["declined: the operator refunded the offer", `declined: agent ${sale} was deleted`]);
+  await assertHoldings(backend, "alice", 200);
+});
+
+test("a backup restores the wallets, an open order and the keys", TEST_OPTIONS, async (context) => {
+  const { deployment, backend, administration, sale } = await startShop(context);
+  await administration.suspendVat(sale);
+  const openOrder = await backend.sendRequest("PUT /alice/orders/1", ORDER);
+  await deployment.runCommand("backup", "nightly");
+  await backend.sendRequest("PUT /alice/top-ups/p2", { amount: 7 });
+  await killProcess(backend.process, "SIGTERM");
+
+  await deployment.startCluster("--reset", `--restore-from=${path.join(deployment.directory, "backups", "nightly")}`);
+  const nextBackend = await deployment.startBackend();
+  await assertHoldings(nextBackend, "alice", 40);
+  // The payment provider sends its notifications again, and only the one after the backup has an effect.
+  await nextBackend.sendRequest("PUT /alice/top-ups/p1", { amount: 100 });
+  await nextBackend.sendRequest("PUT /alice/top-ups/p2", { amount: 7 });
+  assert.deepEqual(await nextBackend.sendRequest("PUT /alice/orders/1", ORDER), openOrder);
+  await (await deployment.openSessions()).administration.resumeVat(sale);
+  assert.deepEqual(await nextBackend.sendRequest("GET /alice/orders/1"), [200, PAID_ORDER]);
+  await assertHoldings(nextBackend, "alice", 57, [7, 8]);
+});
