@@ -52,6 +52,9 @@ A closed purse still answers repeats. `Retired` would tell a backend that a tran
 Failures are stored too. Otherwise two concurrent requests could get "insufficient funds" and success. Overload and full
 quotas are not stored, because the advice for them is to retry.
 
+At first a freeze was stored as well, and so was a revoked destination in another partition. The storefront showed why that is wrong: a
+payment provider's notification that arrives while the staff replace a leaked reference could never be credited under its id.
+
 ## Memory
 
 The key's text is not stored, only 124 bits of a SipHash with a secret of the ledger, and 63 bits for the arguments. A record
@@ -63,3 +66,21 @@ agent's choice. Without a check, a million cheap offers that are each paid the s
 is reserved on arrival, and replaced by a short error if the account has no space.
 
 Keys expire in buckets of 10 s with one timer each, not with a timer per key, which would add a turn to each operation.
+
+## Cost
+
+In the harness (`measure_key_cost`; fuel and bytes are exact, times are from a loaded host without the compiler):
+
+| Each | Fuel | Bytes in batches |
+|---|---|---|
+| Transfer without a key | 14,630 | 85 |
+| With a key, among 10,000 | 33,044 | 149 |
+| With a key, among 2 million | 34,128 | 161 |
+| `make_offer`, with half of its swap | 36,513 | 316 |
+| `submit_offer` | 86,717 | 676 |
+
+With 2 million keys, an upgrade of the ledger took 9.9 s, and expiring all of them 7.2 s, in turns of 512.
+
+The first version inlined the keyed path into `transfer`. A function pays for its costliest path, so a transfer *without* a key rose
+from 14,475 to 17,346 fuel. What remains for calls without a key is 1% of a transfer's fuel and 0.5% of a swap's (71,089 to 71,449, which
+includes the journal's payee key). They send and store no further byte.

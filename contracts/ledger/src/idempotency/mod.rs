@@ -129,6 +129,10 @@ impl LedgerState {
         reply: &mut Reply,
         start: impl FnOnce(&mut Self, Reply) -> Result<Completion>,
     ) -> Result {
+        // A freeze says nothing about the operation, whose repeat must run once the freeze is lifted.
+        if self.revocations.freeze_bits != 0 {
+            return Err(self.revocations.create_freeze_error());
+        }
         let (caller, reserved_weight) = (Caller::from_sender(), BASE_RESERVED_WEIGHT + item_weight);
         // The record and its first waiter weigh 1 each.
         let weight = reserved_weight + 2;

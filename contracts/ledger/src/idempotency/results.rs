@@ -79,9 +79,13 @@ impl KeyedResult {
     }
 
     /// Returns whether the operation had no effect for a reason that passes, so that a repeat must run it again.
+    /// A revoked reference is such a reason, because the repeat can name the same purse by its new one.
     pub fn is_transient(&self) -> bool {
         let Self::Error(code, _) = self else { return false };
-        matches!(Status::from_code(*code), Some(Status::Overloaded | Status::QuotaExceeded | Status::TurnFailed))
+        matches!(
+            Status::from_code(*code),
+            Some(Status::Overloaded | Status::QuotaExceeded | Status::TurnFailed | Status::Retired)
+        )
     }
 
     /// Returns what is stored instead of a receipt that is too large. Its status does not deny the offer's effect.

@@ -188,6 +188,29 @@ fn key_outlasts_revocation_and_closing() -> Result {
 }
 
 #[test]
+fn payment_that_meets_a_freeze_or_a_revocation_runs_when_it_is_repeated() -> Result {
+    for partition_count in [1, 3] {
+        let mut market = Market::default();
+        let (ledger, home) = (market.open_partitioned_ledger(partition_count, None), market.home);
+        let revoked_purse: Handle = market.call(ledger.public_facet, "create_purse", &(partition_count - 1,))?;
+        let issue_units =
+            |market: &mut Market, purse, key| market.call::<()>(ledger.mint, "issue", &(purse, 1, NO_MEMO, key));
+        issue_units(&mut market, revoked_purse, "before")?;
+        market.call::<()>(ledger.mint, "set_frozen", &(true,))?;
+        issue_units(&mut market, revoked_purse, "before")?;
+        assert_error(issue_units(&mut market, revoked_purse, "frozen"), Status::Forbidden, "frozen");
+        let purse: Handle = market.call(home, "revoke_purse", &(revoked_purse,))?;
+        market.call::<()>(ledger.mint, "set_frozen", &(false,))?;
+        assert_error(issue_units(&mut market, revoked_purse, "revoked"), Status::Retired, "revoked");
+        for key in ["before", "frozen", "revoked"].repeat(2) {
+            issue_units(&mut market, purse, key)?;
+        }
+        market.assert_balance(purse, 3);
+    }
+    Ok(())
+}
+
+#[test]
 fn repeats_wait_for_the_first_call_also_through_an_upgrade() -> Result {
     let mut market = Market::default();
     let ((ledger, policy), home) = (open_governed_ledger(&mut market), market.home);
