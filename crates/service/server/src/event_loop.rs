@@ -199,10 +199,10 @@ impl EventLoop {
     /// Returns when to read the clients' sockets, if the wait has left them out.
     fn wait_for_work(&mut self, now: Timestamp, deadline: Timestamp) -> Result<Timestamp> {
         let has_leftover_work = deadline == Timestamp::ZERO;
-        if let Some(burst_time) = self.worker.get_next_burst().filter(|_| !has_leftover_work) {
+        if let Some(step_time) = self.worker.get_next_step().filter(|_| !has_leftover_work) {
             // Timers need no wake-ups of their own, because peers' frames cause several iterations until then.
-            self.network.wait_for_events(burst_time - now, Wakeup::ForPeers)?;
-            return Ok(burst_time);
+            self.network.wait_for_events(step_time - now, Wakeup::ForPeers)?;
+            return Ok(step_time);
         }
         // A plain sleep, unlike `epoll`, is not interrupted by packets or completions, so their senders wake nobody.
         let delay = if has_leftover_work { Duration::ZERO } else { self.select_pacer().get_delay(now) };

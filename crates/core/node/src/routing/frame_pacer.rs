@@ -2,7 +2,7 @@
 //!
 //! A token bucket lets a lightly loaded worker send at once. On a grid, the frames that wait also leave in two bursts per
 //! [round](crate::rounds): along the rows one hop's time before its end, and along the columns at its end. A record then
-//! waits at its relay only briefly, and the rest of the round is left for the turns and their commit.
+//! waits at its relay only briefly, and the rest of the round is left for the batches and their commits.
 
 use std::time::Duration;
 
@@ -36,14 +36,16 @@ pub(crate) struct FramePacer {
     next_frame_at: Timestamp,
     /// The next burst in each [`Direction`], or `None` while its frames are being sent.
     burst_times: [Option<Timestamp>; 2],
+    /// When most of the columns' frames have arrived, or `None` from then until the rows' burst.
+    proposal_time: Option<Timestamp>,
     /// A round after a frame last had to wait.
     loaded_until: Timestamp,
 }
 
 impl FramePacer {
     pub fn new(options: RoutingOptions) -> Self {
-        let (round_clock, next_frame_at, burst_times, loaded_until) = Default::default();
-        Self { round_clock, options, grid_link_count: 0, next_frame_at, burst_times, loaded_until }
+        let (round_clock, next_frame_at, burst_times, proposal_time, loaded_until) = Default::default();
+        Self { round_clock, options, grid_link_count: 0, next_frame_at, burst_times, proposal_time, loaded_until }
     }
 
     /// `grid_width` is `None` without a grid.
@@ -69,7 +71,12 @@ impl FramePacer {
     pub fn begin_flush(&mut self, now: Timestamp) {
         let earliest = Timestamp(now.0.saturating_sub(BURST_DURATION.as_micros() as u64));
         self.next_frame_at = self.next_frame_at.max(earliest);
-        self.burst_times.iter_mut().for_each(|time| _ = time.take_if(|time| *time <= now));
+        let [row_time, _] = self.burst_times.each_mut().map(|time| time.take_if(|time| *time <= now));
+        if let Some(row_time) = row_time {
+            let round = self.round_clock.get_round(row_time);
+            self.proposal_time = Some(round.end + round.hop_time);
+        }
+        self.proposal_time.take_if(|time| *time <= now);
     }
 
     /// Returns whether a frame in `direction` may leave. A burst takes from the budget, but does not depend on it.
@@ -95,9 +102,17 @@ impl FramePacer {
         }
     }
 
-    /// Returns the time of the next burst, if this worker is on a grid and its frames have recently had to wait.
-    pub fn get_next_burst(&self, now: Timestamp) -> Option<Timestamp> {
-        self.burst_times.into_iter().flatten().min().filter(|_| self.is_on_grid() && now < self.loaded_until)
+    /// Returns the time of the next burst or of the next batches, if this worker is on a grid and its frames have recently
+    /// had to wait.
+    pub fn get_next_step(&self, now: Timestamp) -> Option<Timestamp> {
+        let times = self.burst_times.into_iter().chain([self.proposal_time]);
+        times.flatten().min().filter(|_| self.is_on_grid() && now < self.loaded_until)
+    }
+
+    /// Returns how many batches a shard may have in flight, if that is fewer than usual. Each takes several packets, and one
+    /// that starts after the rows' burst would only delay the batch with the columns' messages.
+    pub fn get_batch_limit(&self, now: Timestamp) -> Option<usize> {
+        self.get_next_step(now).map(|_| usize::from(self.proposal_time.is_none()))
     }
 
     /// Returns when a frame that waits may leave, at the earliest.
@@ -135,7 +150,26 @@ mod tests {
         let bursts = Vec::from_iter(flushes.filter(|&(time_us, counts)| time_us > 1_175_000 && counts != [0, 0]));
         assert_eq!(bursts, [(1_176_000, [0, 3]), (1_186_500, [3, 0]), (1_188_000, [0, 3]), (1_198_500, [3, 0])]);
         assert_eq!(pacer.next_deadline(), Timestamp(1_200_000));
-        assert_eq!(pacer.get_next_burst(Timestamp(1_199_900)), Some(Timestamp(1_200_000)));
+        assert_eq!(pacer.get_next_step(Timestamp(1_199_900)), Some(Timestamp(1_200_000)));
+    }
+
+    #[test]
+    fn loaded_worker_holds_its_batches_from_the_rows_until_the_columns_have_arrived() {
+        let mut pacer = create_pacer();
+        (0..1_190_000).step_by(100).for_each(|time_us| _ = flush_frames(&mut pacer, Timestamp(time_us)));
+        for (time_us, expected_limit, expected_step_us) in [
+            (1_198_400, 1, 1_198_500),
+            (1_198_500, 0, 1_200_000),
+            (1_200_000, 0, 1_201_500),
+            (1_201_500, 1, 1_210_500),
+            // An iteration that spans both bursts must not make the batches wait for a further one.
+            (1_214_000, 1, 1_222_500),
+        ] {
+            let now = Timestamp(time_us);
+            flush_frames(&mut pacer, now);
+            assert_eq!(pacer.get_batch_limit(now), Some(expected_limit), "time_us {time_us}");
+            assert_eq!(pacer.get_next_step(now), Some(Timestamp(expected_step_us)));
+        }
     }
 
     #[test]
@@ -143,7 +177,7 @@ mod tests {
         let mut pacer = create_pacer();
         for now in (1..100).map(|index| Timestamp(index * 25_001)) {
             assert_eq!(flush_frames(&mut pacer, now), [3, 3]);
-            assert_eq!(pacer.get_next_burst(now), None);
+            assert_eq!((pacer.get_next_step(now), pacer.get_batch_limit(now)), (None, None));
         }
     }
 }

@@ -137,8 +137,8 @@ impl Worker {
 
     /// Gives each kernel one slice of turns, and proposes what it changed.
     pub(super) fn run_shards(&mut self) {
-        // A loaded grid is short of CPU time for packets, and each batch takes several. See `journal/rounds.md`.
-        let max_batch_count = self.get_next_burst().map_or(self.options.max_uncommitted_batches.get(), |_| 1);
+        let batch_limit = self.router.links.pacer.get_batch_limit(self.clock.now);
+        let max_batch_count = batch_limit.unwrap_or(self.options.max_uncommitted_batches.get());
         let read_time = self.options.read_time.unwrap_or(|| Timestamp::ZERO);
         let (mut previous_shard, mut start) = (ShardId::CONTROL, read_time());
         while let Some((&shard, _)) = self.led_shards.range(ShardId(previous_shard.0 + 1)..).next() {

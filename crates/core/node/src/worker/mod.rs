@@ -217,10 +217,10 @@ impl Worker {
         self.router.links.pacer.round_clock.get_round(now)
     }
 
-    /// Returns when this worker next sends routed records, if it is on a grid and so loaded that they wait for bursts.
-    /// Clients' requests can wait until then too.
-    pub fn get_next_burst(&self) -> Option<Timestamp> {
-        self.router.links.pacer.get_next_burst(self.clock.now)
+    /// Returns when this worker next sends a burst of frames or proposes batches, if it is on a grid and so loaded that
+    /// those follow the rounds. Clients' requests can wait until then too.
+    pub fn get_next_step(&self) -> Option<Timestamp> {
+        self.router.links.pacer.get_next_step(self.clock.now)
     }
 
     pub fn handle_link_opened(&mut self, peer: WorkerId) {
@@ -320,6 +320,7 @@ impl Worker {
         } else {
             self.router.links.next_deadline().min(self.clients.next_deadline())
         };
+        let link_deadline = link_deadline.min(self.get_next_step().unwrap_or(Timestamp::MAX));
         let deadline =
             self.next_tick_at.min(self.replicator.next_deadline()).min(link_deadline).min(self.backups.next_deadline());
         let standby_deadlines = self.standby_shards.values().map(|shard| shard.standby.next_deadline(self.clock.now));
