@@ -119,3 +119,41 @@ rejected 3 to 17, each starting with `shard_backlog`. The refusing channels held
 to 0.9 s. Refusing a call does not shorten a round trip, so a backlog of at most two grants now refuses nothing. A bound of one grant would have
 covered four of the seven sampled refusals. Afterwards 0 of 12 such runs rejected a swap, and the model's scenarios passed unchanged. A host that is starved further
 still refuses calls.
+
+## A cheaper fleet for the attack
+
+40 two-core machines at 60,000 swaps/s and scale 0.25 load the popular ledger as 200 do, and reproduce the failure for a fifth of the cost. They are harsher
+for every other worker: the hostile vats double its turns. Metrics by second and a profile of the popular ledger's machine showed four separate causes.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The stall after the attack was the flooding *client*, not the deleted vats. Its session lives on the ledger's shard, and it resent up to a million commands after each gap. Once the session was closed, each got a lookup and an answer. | 770,000 storage reads and 55 MB of responses per second at 5,000 turns/s | A resend starts with 4,096 commands. A discarded or refused request counts towards the slice, and a refusal towards its account's work. |
+| The deletion of that session scanned the deleted key of every confirmed event. | `Cursor::advance` led the profile for 3 s, at 20 iterations/s | The marker of an ended session holds its confirmed index. |
+| One overdrawn flow postponed *all* of an account's calls at a ledger. The slow shard's escrow thereby filled the inboxes of the next three ledgers. | 10,000 honest calls waited at each, and `inbox_share` refused the rest | Only the calls that name an agent on that shard wait, and cancels. |
+| One backlog of 2 MiB made an inbox spill, and every later message of any sender then took a write, a commit and a scan. | The earlier 16,000 turns/s | A sender without a queued message passes the inbox. |
+
+The popular ledger then recovered within 3 s of the deletion. Honest swaps were **still rejected** during the attack: 48,266, against 68,186 before, of 2.1 and 2.7 million. The ledger's
+worker was saturated. Half of its samples were the kernel's handling of page faults, beside a compiler process that took a quarter of the machine; I did not find which allocation causes them.
+
+I also took a few messages that stayed in inboxes for 25 s for a lost wake-up. They were 33 bytes each: the self-calls of paced hostile vats.
+
+### A rate that falls with congestion: removed
+
+Four accounts that each stay within `fuel_per_second` can saturate one ledger together. I multiplied every measured rate by a factor of up to 16, which rose while the worker was over 85% busy with slices of over 256
+messages (c2733cd, b0b29a6, 02b8e63).
+
+| Variant | In the model, four floods at once: p99 by second, normal 55 ms | On 40 machines without any attack |
+|---|---|---|
+| Factor up to 16 | 139, 68, 73 | Not run |
+| Up to 4 | 206, 81, 119 | Not run |
+| Up to 16, with refunds counted | 209, 67, 84 | 4,000 to 6,000 swaps/s rejected |
+| The same, only while the limited accounts use a third of the fuel | Not recorded | About 400/s rejected; none with the factor at 1 |
+
+On a small machine a busy worker with long slices is normal, and the busiest honest account of a Zipf workload makes a fifth of a ledger's calls. With equal quotas, nothing but its demand
+tells it from a flood. Halving its windows also hit its flows to that shard's escrow, which did not lower the measured rate, so they stayed at one message. The model missed this because its workers are busy only
+in proportion to their load. Windows already give each heavy account an equal share; what the factor bought was a shorter queue.
+
+### Requests between kernels
+
+The disk exhaustion test failed once with an honest `add` refused as `queue_size`, after only 43 honest swaps in 30 s. A kernel's requests never waited, so one account's spawns of 4 MB modules filled the channel, and the bound on a channel's size
+refused whoever came next. They now wait for their account's window, and that bound refuses only an account that has used its own.

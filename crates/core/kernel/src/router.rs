@@ -79,10 +79,6 @@ impl MessageSink for Router {
         self.flow_control.find_overdrawn_flow(account, role, &self.transport.channels)
     }
 
-    fn is_recovering(&self) -> bool {
-        self.transport.channels.input_state.is_recovering
-    }
-
     fn count_refusal(&mut self, cause: OverloadCause) {
         self.flow_control.count_refusal(cause);
     }

@@ -90,11 +90,6 @@ impl Runtime {
         &self.vats
     }
 
-    /// See [`VatRuntime::record_iteration`].
-    pub fn record_iteration(&mut self, busy_time: std::time::Duration, now: kenvat_protocol::Timestamp) {
-        self.vats.record_iteration(busy_time, now);
-    }
-
     /// The shards depend on these jobs. Run them on other threads, or with [`Self::run_next_job`].
     pub fn job_queues(&self) -> &JobQueues {
         &self.vats.job_queues

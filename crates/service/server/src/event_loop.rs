@@ -86,7 +86,6 @@ impl EventLoop {
             let now = read_monotonic_time();
             statistics.iteration_count += 1;
             statistics.busy_time += now - clock.now;
-            self.worker.record_iteration(now - clock.now, now);
             client_read_time = if rounds.is_active() {
                 self.wait_in_round(&rounds, now)?
             } else {

@@ -130,7 +130,6 @@ impl ShardHost {
         self.busy_until = clock.now
             + timing.message_time * (work.0 - message_count) as u32
             + timing.time_per_million_fuel.mul_f64((work.1 - fuel) as f64 / 1e6);
-        self.runtime.record_iteration(self.busy_until - clock.now, self.busy_until);
         if let Some((id, encoded)) = batch.flatten() {
             self.uncommitted_batches.push_back(UncommittedBatch {
                 id,

@@ -69,11 +69,6 @@ pub trait MessageSink {
         None
     }
 
-    /// Returns whether the shard is running the backlog of an outage, for which no account is to blame.
-    fn is_recovering(&self) -> bool {
-        false
-    }
-
     /// Counts a refusal that the vats have decided by a quota.
     fn count_refusal(&mut self, _cause: OverloadCause) {}
 

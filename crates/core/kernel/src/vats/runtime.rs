@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kenvat_protocol::Timestamp;
 use kenvat_protocol::state::StateReader;
 use kenvat_protocol::{Clock, CodeHash};
 use kenvat_sandbox::{Engine, Executor};
@@ -17,7 +16,6 @@ use super::execution::syscalls::TurnEffects;
 use super::residency::eviction::MemoryBudget;
 use super::scheduling::fuel_limiter::FuelLimiter;
 use super::scheduling::job_queues::{JobLane, JobQueues};
-use super::scheduling::worker_load::WorkerLoad;
 use super::state::accounts::SYSTEM_ACCOUNT;
 use crate::quotas::Quotas;
 
@@ -102,18 +100,12 @@ pub struct VatRuntime {
     pub(super) memory_budget: Arc<MemoryBudget>,
     pub(super) standby_budget: Arc<MemoryBudget>,
     pub(super) fuel_limiter: FuelLimiter,
-    pub(super) worker_load: WorkerLoad,
     pub(crate) job_queues: JobQueues,
     /// Empty between turns, and kept for its capacity.
     pub(super) effects: TurnEffects,
 }
 
 impl VatRuntime {
-    /// Records that an iteration of the worker has taken `busy_time` until `now`.
-    pub fn record_iteration(&mut self, busy_time: Duration, now: Timestamp) {
-        self.worker_load.record_iteration(busy_time, now);
-    }
-
     /// `seed` must be secret and used for nothing else, because contracts draw random bytes from it.
     pub fn new(engine: Engine, options: VatOptions, system_modules: SystemModules, seed: [u8; 32]) -> Self {
         Self {
@@ -123,7 +115,6 @@ impl VatRuntime {
             memory_budget: Arc::new(MemoryBudget::new(options.memory_budget_bytes)),
             standby_budget: Arc::new(MemoryBudget::new(options.standby_budget_bytes)),
             fuel_limiter: FuelLimiter::default(),
-            worker_load: WorkerLoad::default(),
             job_queues: JobQueues::default(),
             effects: TurnEffects::default(),
             options,

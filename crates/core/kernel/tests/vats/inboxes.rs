@@ -151,7 +151,8 @@ fn overdrawn_flow_postpones_only_the_calls_that_can_add_to_it() {
     for (index, agent_shard) in (0..).zip([Some(SLOW_SHARD), Some(ShardId(8)), None]) {
         let mut message = create_report_message(ledger, index).with_sender(create_sender(index));
         let create_agent = |shard| Reference::Object(ObjectReference::new(VatId::new(shard, Role::Contract, 1), 0));
-        message.references.extend(agent_shard.map(create_agent));
+        let purse = Reference::Object(ObjectReference::new(VatId::new(SLOW_SHARD, Role::Ledger, 1), 0));
+        message.references.extend(agent_shard.into_iter().flat_map(|shard| [create_agent(shard), purse.clone()]));
         harness.deliver(Message { account: BOB, ..message });
     }
     assert_eq!(harness.collect_reports_after(0), [1]);

@@ -13,11 +13,6 @@ use crate::frame::{self, Content, ControlMessage, FrameHeader, LinkMessage, Reco
 const MAX_CLIENT_REQUEST_BYTES: usize = 16 << 20;
 
 impl Worker {
-    /// Records that an iteration of the event loop has taken `busy_time` until `now`.
-    pub fn record_iteration(&mut self, busy_time: std::time::Duration, now: kenvat_protocol::Timestamp) {
-        self.runtime.record_iteration(busy_time, now);
-    }
-
     /// Returns who `connection` is charged to.
     pub fn get_client_party(&self, connection: ConnectionId) -> Party {
         self.clients.get_party(connection)

@@ -67,9 +67,10 @@ impl Dispatcher<'_, '_> {
         let limits =
             if input.is_guaranteed { GUARANTEED_LIMITS } else { TurnLimits { max_heap_bytes, ..SYSTEM_LIMITS } };
         let outcome = self.call_guest(input, input.account, limits, false)?;
-        if is_ledger && input.kind == InputKind::Call {
+        // Payouts and approvals follow from other accounts' offers, so a popular agent or issuer does not pay.
+        if is_ledger && !input.is_guaranteed && input.kind == InputKind::Call {
             let fuel = outcome.scheduling_fuel.min(SHORT_TURN_FUEL);
-            self.shared.scheduling.system_load.record_call(input.account, fuel, input.is_guaranteed);
+            self.shared.scheduling.system_load.record_turn(input.account, fuel);
         }
         // The size of guaranteed work can be another party's choice.
         if !input.is_guaranteed {

@@ -9,7 +9,7 @@ use kenvat_protocol::{CodeHash, Role, Status, VatId};
 use serde::Serialize;
 
 use crate::batch_limits::{INPUT_OVERHEAD_BYTES, MESSAGE_OVERHEAD_BYTES, SLICE_OUTPUT_BYTES};
-use crate::flow_control::{Flow, LONG_SLICE_INPUT_COUNT, create_overload_refusal};
+use crate::flow_control::{Flow, create_overload_refusal};
 use crate::vats::delivery::refusal::refuse_message;
 use crate::vats::execution::trigger::{Trigger, Turn};
 use crate::vats::execution::turn::TURN_OVERHEAD_FUEL;
@@ -35,13 +35,8 @@ impl Vats {
     pub fn run_turns(&mut self, context: &mut VatContext, sink: &mut dyn MessageSink) -> Result<(), StateError> {
         let now = context.clock.now;
         let initial_load_count = self.shared.counters.load_count;
-        let is_congested = context.runtime.worker_load.is_saturated
-            && self.shared.delivery.delivered_count > LONG_SLICE_INPUT_COUNT
-            && !sink.is_recovering();
         let Shared { scheduling, accounts, .. } = &mut self.shared;
-        scheduling
-            .system_load
-            .update_rates(now, is_congested, |account, rate| accounts.exceeds_fuel_rate(account, rate));
+        scheduling.system_load.update_rates(now, |account, rate| accounts.exceeds_fuel_rate(account, rate));
         self.wake_vats(context)?;
         self.wake_draining_vats(context)?;
         if now >= self.shared.scheduling.blocked_inputs.next_deadline() {
@@ -247,7 +242,8 @@ impl Dispatcher<'_, '_> {
     }
 
     /// A ledger's offers never wait on their way to an escrow, so the calls that make them do. An offer goes to the shard of
-    /// one of its references, so a slow shard postpones no other offers. A cancel has no reference, and can go to any shard.
+    /// its agent, which is among its references, so a slow shard postpones no other offers. A cancel has no reference, and
+    /// can go to any shard.
     #[inline]
     fn find_postponing_flow(&self, message: &Message) -> Option<Flow> {
         if self.vat.id.role() != Some(Role::Ledger)
@@ -261,7 +257,15 @@ impl Dispatcher<'_, '_> {
         }
         let get_flow =
             |reference: &Reference| Flow { target: VatId::new(reference.vat().shard(), Role::Escrow, 0), ..any_flow };
-        message.references.iter().map(get_flow).find(|&flow| self.sink.is_overdrawn(flow))
+        // The destination purse is often on the busiest shard, but no offer goes there for its sake.
+        let is_purse = |reference: &Reference| reference.vat().role() == Some(Role::Ledger);
+        let has_only_purses = message.references.iter().all(is_purse);
+        message
+            .references
+            .iter()
+            .filter(|reference| has_only_purses || !is_purse(reference))
+            .map(get_flow)
+            .find(|&flow| self.sink.is_overdrawn(flow))
     }
 
     fn find_refusal(&mut self, message: &Message) -> Option<Refusal> {

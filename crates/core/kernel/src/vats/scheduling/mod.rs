@@ -9,7 +9,6 @@ pub mod prefetch;
 pub mod scheduler;
 pub mod system_load;
 pub mod wakeups;
-pub mod worker_load;
 
 use std::collections::BTreeSet;
 
