@@ -88,6 +88,7 @@ current figures.
 | [links](links.md) | Connections and TLS between workers |
 | [node-relays](node-relays.md) | Routing in a small cluster |
 | [grid-routing](grid-routing.md) | Routing and pacing on many machines |
+| [grid-rounds](grid-rounds.md) | Aligned bursts, their adaptive length, direct links and output from a follower |
 | [column-gateway-fallback](column-gateway-fallback.md) | When a client leaves its entry worker |
 | [client-failure-detection](client-failure-detection.md) | How a client notices a failover |
 | [http-gateway](http-gateway.md) | Exactly-once calls over HTTP, and its shared pools |

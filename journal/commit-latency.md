@@ -101,7 +101,7 @@ kernel threads, so it would save about what syncs on the worker's thread did.
 ## Output from the follower with the second copy
 
 The idea is that a follower sends a batch's messages as soon as its own copy is durable, instead of acknowledging and letting the leader
-send them. It was analyzed and not built, and nothing below was measured on a fleet.
+send them. This is the analysis; [grid-rounds.md](grid-rounds.md#output-from-the-follower-with-the-second-copy) has a later prototype's figures.
 
 - A follower does not know that its copy is the second, because the leader sends an entry before its own sync. Either the leader syncs first,
   which costs a sync and an iteration, or it sends a second frame per batch, at 125 to 225 µs of CPU time on a small machine.

@@ -142,7 +142,7 @@ Shorter paths by less pacing made it worse. With `--hot-share 1 --partitions 128
 | 4,400 | 188 to 240 by second | 467 | 2,225 |
 
 Fewer frames trade the other way. With 48 partitions, 1,300 gave 408,000 swaps/s for 30 s with a p99 of 348 ms and 8 rejections, against 377 ms in the median second of five minutes at 2,200. At
-122,000 its p50 was 159 ms, against 137 without partitions. So the best rate falls as the load rises, and should follow the worker's idle time. The default is unchanged. Direct links and output from a follower were not tried.
+122,000 its p50 was 159 ms, against 137 without partitions. So the best rate falls as the load rises, and should follow the worker's idle time. [grid-rounds.md](grid-rounds.md) continues from here.
 
 At 407,000 swaps/s with 32 partitions, the median machine is at 98% of its CPU time, and two stand out. One leads the busiest agent and runs 65% more turns than the median; it
-accounts for three quarters of the declines for a full inbox. The other needs twice the median's time for ordinary work, and refuses most of the calls that wait too long. The balancer moved neither.
+accounts for three quarters of the declines for a full inbox. The other needs twice the median's time for ordinary work, and refuses most of the calls that wait too long. The balancer moved neither ([balancing.md](balancing.md#turns-are-not-time)).

@@ -48,7 +48,7 @@ pub struct RoutingOptions {
     pub max_direct_workers: usize,
     /// The rate at which a worker sends frames for routed traffic alone. Above it, records wait and frames grow.
     pub max_frames_per_s: std::num::NonZeroU32,
-    /// Replaces `max_frames_per_s` on a grid. The rate falls to a quarter of this as delays grow. See `journal/rounds.md`.
+    /// Replaces `max_frames_per_s` on a grid. The rate falls to a quarter of this as delays grow. See `journal/grid-rounds.md`.
     pub max_grid_frames_per_s: std::num::NonZeroU32,
 }
 

@@ -59,7 +59,7 @@ pub struct NodeConfig {
     /// The shortest average iteration of a loaded worker. Zero turns pacing off.
     pub loop_period_us: u16,
     /// Replaces `loop_period_us` on a grid, for a worker whose frames do not wait for bursts yet. A period of 1,000 µs saves a
-    /// sixth of that worker's CPU time, but adds a quarter to its latency. Set it where nodes share cores. See `journal/rounds.md`.
+    /// sixth of that worker's CPU time, but adds a quarter to its latency. Set it where nodes share cores. See `journal/grid-rounds.md`.
     pub grid_loop_period_us: u16,
     /// Per worker. Beyond it, the least recently used vats are evicted to disk. `None` divides half of the node's
     /// memory among its workers, and leaves the rest to storage, buffers and the page cache.

@@ -2,7 +2,8 @@
 //!
 //! A token bucket lets a lightly loaded worker send at once. On a grid, the frames that wait also leave in two bursts per
 //! [round](crate::rounds): along the rows one hop's time before its end, and along the columns at its end. A record then
-//! waits at its relay only briefly, and the rest of the round is left for the batches and their commits.
+//! waits at its relay only briefly, and the rest of the round is left for the batches and their commits. See
+//! `journal/grid-rounds.md`.
 
 use std::time::Duration;
 
