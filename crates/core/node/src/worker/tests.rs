@@ -209,3 +209,19 @@ fn follower_reports_repeated_elections_until_they_end() {
     cluster.run_for_ms(10_000);
     assert_eq!(cluster.count_alarms(), [0, 0, 0]);
 }
+
+#[test]
+fn every_worker_adopts_a_round_length_that_follows_the_commits() {
+    let mut cluster = Cluster::start_workers();
+    for (step_us, expected_ms) in [(5_000, 8), (500, 4)] {
+        for _ in 0..8_000_000 / step_us {
+            cluster.clock.now.0 += step_us;
+            cluster.clock.unix_time_us += step_us;
+            cluster.workers[0].led_shards.get_mut(&SHARD).unwrap().kernel.request_batch();
+            (0..3).for_each(|index| cluster.run_worker(index));
+        }
+        let rounds = Vec::from_iter(cluster.workers.iter().map(|worker| worker.get_round(cluster.clock.now)));
+        assert_eq!(rounds, [rounds[0]; 3]);
+        assert_eq!(rounds[0].length, Duration::from_millis(expected_ms));
+    }
+}

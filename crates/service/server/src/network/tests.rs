@@ -317,3 +317,25 @@ fn account_that_holds_every_connection_loses_its_newest_to_another() {
     let is_open = |&(_, id): &(_, ConnectionId)| cluster.workers[0].network.clients.send_frame(id, b"");
     assert_eq!(connections.each_ref().map(is_open), [true, true, false, false, true, true]);
 }
+
+#[test]
+fn wait_for_peers_leaves_a_request_until_client_events_are_collected() {
+    let mut cluster = TestCluster::start(NodeConfig::default());
+    let (mut stream, connection) = cluster.connect_client();
+    let (network, start) = (&mut cluster.workers[0].network, Instant::now());
+    // This takes the event of the connection's registration, if it is still queued.
+    network.collect_client_events().unwrap();
+    assert_eq!(network.read_sockets(cluster.now).count(), 0);
+    stream.write_record(&"second").unwrap();
+    let events = loop {
+        assert!(start.elapsed() < TEST_TIMEOUT, "the request was not read");
+        network.wait_for_events(Duration::from_millis(5), Wakeup::ForPeers).unwrap();
+        assert_eq!(network.read_sockets(cluster.now).count(), 0);
+        network.collect_client_events().unwrap();
+        let events = Vec::from_iter(network.read_sockets(cluster.now));
+        if !events.is_empty() {
+            break events;
+        }
+    };
+    assert_eq!(events, [NetworkEvent::ClientFrame(connection, encode_value(&"second").into())]);
+}
