@@ -109,6 +109,7 @@ current figures.
 | [one-host-speed](one-host-speed.md) | The roofline and the profile of one host |
 | [kernel-turn-cost](kernel-turn-cost.md) | What the kernel's side of a turn costs |
 | [earlier-fleet-figures](earlier-fleet-figures.md) | 200 and 1,000 nodes, and their faults, in version 0.1.0 |
+| [cache-misses](cache-misses.md) | What a turn loses to cache misses |
 | [allocator](allocator.md) | The allocator and huge pages |
 | [first-test-build](first-test-build.md) | How long a new project's first `cargo test` takes |
 | [load-generator](load-generator.md) | How the benchmark creates load |

@@ -45,3 +45,20 @@ reading, in code whose tests passed, and are fixed.
 | Yielding memory | An issuer's contracts could make its ledger yield, which delays other accounts' refunds. |
 | Shares of system contracts | A popular agent paid for deciding the offers of others. |
 | Advice that bypasses the output gate | A reply caused advice at once, which told the client of an uncommitted turn. |
+
+## The review of version 0.2.0
+
+A model repeated the scripted checks after the [restructuring](code-structure.md), and used a local cluster as an author and an
+operator would. It did not read every file.
+
+| Check | Result |
+|---|---|
+| Dependencies between crates | All follow the order of the layers. One had become unused, and is removed. |
+| Sizes | The longest file has 595 lines. |
+| Unused items | Five public items have no caller in the repository. All are API for authors and clients. |
+| Repeated code | 17 pairs share six identical lines. They are a trait's signatures beside their implementations, flags, imports and patterns. |
+| Documents | Every link and anchor resolves. One paragraph had a sentence twice. |
+| Data of 0.1.0 | Overridden quotas keep their values, and the others take the new defaults. A project of that version deploys unchanged, and builds with a new `vendor/`. |
+
+Use found two obstacles. `kenvat audit NAME` failed for the name that `create_ledger` saves, which is the mint's. AssemblyScript
+modules were accepted only with two flags that no page gave.
