@@ -79,8 +79,15 @@ In the harness (`measure_key_cost`; fuel and bytes are exact, times are from a l
 | `make_offer`, with half of its swap | 36,513 | 316 |
 | `submit_offer` | 86,717 | 676 |
 
+On three local nodes, [measured as the journal was](ledger-history.md#cost), a swap of two keyed offers took 176, 175 and 174 µs of CPU time
+against 83, 83 and 67. Each side then also calls `wait_for_receipt`.
+
 With 2 million keys, an upgrade of the ledger took 9.9 s, and expiring all of them 7.2 s, in turns of 512.
 
 The first version inlined the keyed path into `transfer`. A function pays for its costliest path, so a transfer *without* a key rose
 from 14,475 to 17,346 fuel. What remains for calls without a key is 1% of a transfer's fuel and 0.5% of a swap's (71,089 to 71,449, which
 includes the journal's payee key). They send and store no further byte.
+
+## Checking the simulator's workload
+
+A ledger that was changed to run a repeat again while the first call is in progress failed all of 20 seeds.

@@ -37,7 +37,11 @@ development profile, without a disk. The host was loaded, so the times are rough
 | Bytes in batches | 655 | 656 | 880 |
 | CPU time in four alternating runs, µs | | 53, 47, 30, 28 | 84, 64, 50, 48 |
 
-That is far above 5% of a swap, so the journal is off by default. It was not measured on a cluster, and not optimized.
+That is far above 5% of a swap, so the journal is off by default.
+
+On `kenvat dev` (three nodes, the development profile, a 32-core host with a load average of 45), a TypeScript client then made 60,000
+swaps between two ledgers, 1,000 at a time, in three alternating rounds. The nodes' CPU time per swap was 83, 83 and 67 µs without journals,
+and 117, 106 and 109 µs with them.
 
 In the same runs the old module took 35, 35, 19 and 20 µs, which looked like a regression without a journal. But the harness
 has no compiler, and shares each module's path code among all runs, including those with a journal. `profile_swap`, with
@@ -55,6 +59,10 @@ quadratic, and the stop then refused that account's payments too.
 | One read for each entry | About 26,000, estimated from the read's 20,000 |
 | One range scan for up to 32 records, if the purse's last gap was smaller than that | 7,610 |
 | The page is encoded on the stack, not collected in the heap | 6,790 |
+
+The statement beside another account now completes. Alone it is no faster, since it still takes 7,813 commits in sequence: 37 s at a load
+average of 46, against the earlier 25 s at 16. The command's own CPU time fell from 7 s to 2 s. A statement of 1,000 entries takes 0.15 s. Requesting pages in
+parallel would help only on a shard without neighbors, and elsewhere would again stop the reader's own payments.
 
 I expected the second change to halve the fuel. Most of the rest is decoding and encoding, for which fuel is an upper bound. It stayed,
 because a read now replicates no memory, and works when the reader's `max_shard_ledger_bytes` is used up.
