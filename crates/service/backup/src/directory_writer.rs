@@ -1,32 +1,71 @@
 //! Writes a backup's parts to a directory without delaying the logs of nodes on the same disk.
 //!
 //! A sync of a log waits for whatever the disk has queued. Whole parts from 16 workers at once would queue 128 MiB, so
-//! one piece of one part is in flight at a time. See `journal/online-backup.md`.
+//! one piece of one part is in flight at a time. A virtual disk may also be fast only for a burst, and then limit all its
+//! users together, so the writer pauses when its writes slow down. See `journal/online-backup.md`.
 
 use std::io;
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use kenvat_storage::{Caching, FileSystem, OsFileSystem};
 use tokio::sync::Mutex;
 
 /// A log write that reaches the disk behind a part's waits for at most this much.
 const WRITE_BYTES: usize = 256 << 10;
+/// The time of a smaller file is mostly that of its syncs, and says little about the disk's throughput.
+const MIN_TIMED_BYTES: usize = 4 << 20;
+/// The disk counts as congested once a file takes this multiple of the best time per byte.
+const CONGESTED_TIME_FACTOR: f64 = 3.0;
+/// The pause is this multiple of the time beyond that.
+const PAUSE_FACTOR: f64 = 16.0;
+/// However congested the disk is, the backup continues.
+const MAX_PAUSE: Duration = Duration::from_secs(5);
 
-/// Its lock is held while a part is written.
-pub(crate) struct DirectoryWriter(Mutex<PathBuf>);
+pub(crate) struct DirectoryWriter {
+    root_directory: PathBuf,
+    /// Is held while a file is written, and during the pause after it.
+    backoff: Mutex<Backoff>,
+}
+
+struct Backoff {
+    min_seconds_per_byte: f64,
+}
+
+impl Backoff {
+    fn new() -> Self {
+        Self { min_seconds_per_byte: f64::INFINITY }
+    }
+
+    /// Returns how long to leave the disk to others after `size_bytes` have taken `write_time`.
+    fn record_write(&mut self, size_bytes: usize, write_time: Duration) -> Duration {
+        if size_bytes < MIN_TIMED_BYTES {
+            return Duration::ZERO;
+        }
+        self.min_seconds_per_byte = self.min_seconds_per_byte.min(write_time.as_secs_f64() / size_bytes as f64);
+        let allowed_time =
+            Duration::from_secs_f64(CONGESTED_TIME_FACTOR * self.min_seconds_per_byte * size_bytes as f64);
+        write_time.saturating_sub(allowed_time).mul_f64(PAUSE_FACTOR).min(MAX_PAUSE)
+    }
+}
 
 impl DirectoryWriter {
     pub fn new(root_directory: PathBuf) -> Self {
-        Self(Mutex::new(root_directory))
+        Self { root_directory, backoff: Mutex::new(Backoff::new()) }
     }
 
     /// Makes the file `relative_path` durable. A failure may leave a part of it, which no manifest names.
     pub async fn write_file(&self, relative_path: &str, contents: Vec<u8>) -> io::Result<()> {
-        let root_directory = self.0.lock().await;
         let (directory, name) = relative_path.rsplit_once('/').unwrap_or(("", relative_path));
-        let (directory, name) = (root_directory.join(directory), name.to_owned());
-        tokio::task::spawn_blocking(move || write_in_pieces(&OsFileSystem::new_unlocked(directory)?, &name, &contents))
-            .await?
+        let (directory, name, size_bytes) = (self.root_directory.join(directory), name.to_owned(), contents.len());
+        let write_timed = move || {
+            let (directory, start) = (OsFileSystem::new_unlocked(directory)?, Instant::now());
+            write_in_pieces(&directory, &name, &contents).map(|()| start.elapsed())
+        };
+        let mut backoff = self.backoff.lock().await;
+        let write_time = tokio::task::spawn_blocking(write_timed).await??;
+        tokio::time::sleep(backoff.record_write(size_bytes, write_time)).await;
+        Ok(())
     }
 }
 
@@ -45,6 +84,18 @@ mod tests {
     use kenvat_storage::SimulatedFileSystem;
 
     use super::*;
+
+    #[test]
+    fn pauses_only_while_the_disk_is_much_slower_than_it_has_been() {
+        for (write_times_ms, expected_pauses_ms) in
+            [([50, 140, 200, 900, 60], [0, 0, 800, 5_000, 0]), ([900, 900, 1_000, 2_000, 900], [0; 5])]
+        {
+            let mut backoff = Backoff::new();
+            let pauses = write_times_ms.map(|time_ms| backoff.record_write(8 << 20, Duration::from_millis(time_ms)));
+            assert_eq!(pauses.map(|pause| (pause.as_secs_f64() * 1e3).round() as u64), expected_pauses_ms);
+            assert_eq!(backoff.record_write(1_000, Duration::from_secs(1)), Duration::ZERO);
+        }
+    }
 
     #[test]
     fn file_of_several_pieces_survives_a_power_loss() {
