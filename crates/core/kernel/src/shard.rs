@@ -161,8 +161,14 @@ impl Shard {
         if !self.has_queued_input() && self.can_take_input() {
             return self.process_request(from, request, RequestWait::default(), context);
         }
-        let account = self.sessions.find_account(&request, &mut self.services, context)?;
-        self.queued_requests.push_request(account, get_request_bytes(&request), (from, request), context.clock.now);
+        let (account, session) = self.sessions.identify_sender(&request, &mut self.services, context)?;
+        self.queued_requests.push_request(
+            account,
+            session,
+            get_request_bytes(&request),
+            (from, request),
+            context.clock.now,
+        );
         Ok(())
     }
 

@@ -1,26 +1,28 @@
 //! A queue that gives each account an equal share of its consumer's work.
 
 use std::collections::BTreeMap;
+use std::hash::Hash;
 
 use crate::{AccountId, HashMap};
 
 /// Self-clocked fair queueing: items leave in the order in which they would end if all accounts were served at once.
 /// One account's items keep their order, and a cheap item passes the costly ones of other accounts.
-pub struct FairQueue<T> {
+/// `Key` can name another kind of party than accounts.
+pub struct FairQueue<T, Key = AccountId> {
     /// By virtual end time.
-    items: BTreeMap<(u64, AccountId), T>,
+    items: BTreeMap<(u64, Key), T>,
     /// The virtual end time of the last item of each account that has one queued.
-    end_times: HashMap<AccountId, u64>,
+    end_times: HashMap<Key, u64>,
     virtual_time: u64,
 }
 
-impl<T> Default for FairQueue<T> {
+impl<T, Key> Default for FairQueue<T, Key> {
     fn default() -> Self {
         Self { items: BTreeMap::new(), end_times: HashMap::default(), virtual_time: 0 }
     }
 }
 
-impl<T> FairQueue<T> {
+impl<T, Key: Copy + Hash + Ord> FairQueue<T, Key> {
     pub fn len(&self) -> usize {
         self.items.len()
     }
@@ -30,7 +32,7 @@ impl<T> FairQueue<T> {
     }
 
     /// `cost` estimates the item's work, in any unit that all items share.
-    pub fn push_item(&mut self, account: AccountId, cost: u64, item: T) {
+    pub fn push_item(&mut self, account: Key, cost: u64, item: T) {
         let end_time = self.end_times.entry(account).or_insert(self.virtual_time);
         *end_time += cost.max(1);
         self.items.insert((*end_time, account), item);

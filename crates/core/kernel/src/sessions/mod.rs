@@ -261,22 +261,22 @@ impl Sessions {
     }
 
     /// Returns the account in whose share `request` waits. A request that proves no session counts for no account.
-    pub fn find_account(
+    pub fn identify_sender(
         &mut self,
         request: &SessionRequest,
         services: &mut Services,
         context: &mut Context<'_>,
-    ) -> Result<AccountId, StateError> {
+    ) -> Result<(AccountId, Option<VatId>), StateError> {
         let (SessionRequest::Submit { credential, .. }
         | SessionRequest::Resume { credential, .. }
         | SessionRequest::Close { credential }) = request
         else {
-            return Ok(SYSTEM_ACCOUNT);
+            return Ok((SYSTEM_ACCOUNT, None));
         };
         let session = self.find_session(credential.session, services, context)?.map(|active| active.session);
         let account =
             session.and_then(|session| session.verify_key(credential.key).then_some(session.record.token.account));
-        Ok(account.unwrap_or(SYSTEM_ACCOUNT))
+        Ok(account.map_or((SYSTEM_ACCOUNT, None), |account| (account, Some(credential.session))))
     }
 
     /// Returns `flow`, or the flow to all of the shard's sessions, if that must stop.

@@ -59,9 +59,12 @@ fn token_holder_cannot_keep_the_owner_from_built_in_calls() {
     let read_only_home = harness.attenuate(home, Some(&["list_references"]), None).unwrap();
     let token = harness.export_token(home, read_only_home).unwrap();
     let holder = harness.open_session(token).unwrap();
-    let calls = Vec::from_iter((0..10_000).map(|_| harness.start_call(holder, "list_references", &NoArguments)));
+    (0..10_000).for_each(|_| _ = harness.start_call(holder, "list_references", &NoArguments));
+    assert_error(harness.call::<()>(holder, "list_references", &NoArguments), Status::Overloaded, "work_rate");
+    // These fit into one slice, so the owner's call does not pass them.
+    let calls = Vec::from_iter((0..500).map(|_| harness.start_call(holder, "list_references", &NoArguments)));
     let owner_call = harness.start_call(home, "revoke_token", &(ByteString(token.to_hash().0.into()),));
-    assert_error(harness.wait_for_reply::<()>(calls[9_000]), Status::Overloaded, "work_rate");
+    assert_error(harness.wait_for_reply::<()>(calls[499]), Status::Overloaded, "work_rate");
     assert_eq!(harness.wait_for_reply(owner_call), Ok(()));
 }
 
