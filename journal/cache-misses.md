@@ -77,3 +77,22 @@ freed at once is thus a new, cold one each time.
 
 **That ledgers could run as path code,** as [path-code.md](path-code.md#what-remains) suggests. Their turns left it for the
 interpreter, for a reason that was not examined.
+
+## Result
+
+`kenvat bench swap --local-nodes 6 --scale 0.1 --warmup-s 15 --duration-s 8` on a quiet 32-core host, with seeds 2, 3 and 4, alternating:
+
+| | Swaps per CPU-second |
+|---|---|
+| `8eb3f89` | 5,482 (disturbed by the host); 6,567; 6,326 |
+| `1bdab67`: these changes, a [committed profile](profile-guided-build.md#a-committed-profile) and [cheaper postponement](native-escrow.md#one-busy-agent) | 7,930; 7,803; 7,940 |
+
+Neither commit saturated its workers. Both rejected 22,000 to 54,000 swaps and left the workers idle half of the time, probably because
+of a rule of flow control that `55541e6` removed.
+
+## Open
+
+- Copying a small heap into its workspace, finding its changed blocks and erasing it take 2.9%. Separate arrays of indexes and blocks
+  would copy in runs, and search fewer lines.
+- The pages of a small ledger miss the TLB, because each has its own mapping. The table above prices that at 190 ns per page.
+- Flushes take 4%, on all three replicas, for about 20 operations per swap.

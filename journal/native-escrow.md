@@ -91,8 +91,26 @@ These runs shared a machine with a load average of 50 to 140, so they bound litt
 
 The mass offers belong to the accounts of the ordinary swaps, so the first two rows do not show the effect on other accounts. One
 suspect is that a quantum of 64 refunds overdraws a flow far enough to postpone the account's own calls. In the last row the escrow
-declined 61,387 times for the agent's inbox, and each decline leaves the other side open. What slowed the agent is unknown.
+declined 61,387 times for the agent's inbox, and each decline leaves the other side open. [The next section](#one-busy-agent) has the cause.
 
 The busiest agent remains a limit: all of its offers pass one thread. With 20,000 agents and a Zipf exponent of 0.8 it gets 3% of
 the swaps, or 31,000 per second at a million. Dividing its escrow among shards would put a commit back between offer and decision,
 and the agent's own turns would still be serial. An author can spawn one agent for each market instead.
+
+## One busy agent
+
+The guess was the agent's fuel rate. A profile of the same trace had 17% of its samples in `Inbox::peek_message` at the ledgers. The
+account had overdrawn its flow to the escrow, so its calls were postponed. Each acknowledgment then woke all 5,000 senders, of which a few
+ran and the rest were decoded and postponed again. That cost grew with the backlog, and lengthened the backlog in turn.
+
+An inbox now keeps its postponed senders by flow, and returns one for each message that it serves. The first call that is postponed again
+stops the others. The trace offers 30,000 swaps per second for 10 s, to three nodes of two workers on 8 cores of a loaded host:
+
+| | Settled in seconds 1 to 3, per second | In seconds 7 to 9 | Settled of 300,000 | Rejected |
+|---|---|---|---|---|
+| 0.1.0, two runs | 14,800; 13,300 | 13,600; 18,500 | 153,479; 173,914 | 58,228; 108,078 |
+| `dad74bb`, one run | 17,300 | 4,300 | 125,355 | 2,128 |
+| `1bdab67`, two runs | 21,900; 21,900 | 16,100; 15,500 | 198,406; 194,106 | 0 |
+
+The last row also has a profile-guided build, and senders that pass a spilled inbox. The agent still does not reach the offered rate, so
+its inbox fills and the escrow declines the rest.

@@ -76,6 +76,6 @@ saves a memory area and 8 KiB per mapped heap.
 - Ledgers could share huge pages only without guard regions, so Cranelift would need a bounds check on every access. By the last row,
   that gains at most 1.3 µs, and the checks would cost some of it.
 - A cluster that ran everything as path code, with no Cranelift at all, settled as many swaps per CPU-second in one noisy pair of
-  runs (7,240 against 6,900). If a quiet host confirms that, ledgers could drop their guard regions and share huge pages.
+  runs (7,240 against 6,900). A [later experiment](cache-misses.md#wrong-guesses) did not confirm that.
 - Mapping a large heap no longer touches its pages, so the job that does it could go. It also bounds how many large heaps an
   account loads at once, which would need another mechanism.

@@ -45,3 +45,7 @@ profiles in the same way. The wrapper `scripts/rustc-with-profile` removes most 
 
 Two limits remain. The compiler's version is part of every symbol, so another version gains nothing until `scripts/train-profile`
 has run with it. `cargo install --git` reads no configuration of the repository. Both give the same executable as before.
+
+With the same source, two builds ran at the same time on three nodes of one worker, at `--scale 0.015`. The one with the profile settled
+11,931, 12,887 and 13,376 swaps per CPU-second, against 10,160, 10,274 and 11,793. That one had frame pointers and a few temporary
+switches, which cost perhaps 2%. A clean release build took 171 s on 32 cores, with and without the profile. The profile has 1.1 MB.
