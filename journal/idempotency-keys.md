@@ -47,7 +47,9 @@ A key belongs to (account, purse or spending facet).
 - Not to the token: a backend that changes from its home's token to an exported one would pay twice. The price is that a customer's
   token for a *full* purse shares its keys with the shop. A conflict is the smaller harm, and that customer can empty the purse anyway.
 
-A closed purse still answers repeats. `Retired` would tell a backend that a transfer had failed which had succeeded.
+A closed purse still answers repeats. `Retired` would tell a backend that a transfer had failed which had succeeded. The first
+version thereby let a *revoked* reference fetch the purse of a keyed withdrawal, because closing frees the epoch; a review found that. Closing a
+revoked purse now leaves its epoch in the key table for 62 days.
 
 Failures are stored too. Otherwise two concurrent requests could get "insufficient funds" and success. Overload and full
 quotas are not stored, because the advice for them is to retry.
@@ -85,7 +87,7 @@ against 83, 83 and 67. Each side then also calls `wait_for_receipt`.
 With 2 million keys, an upgrade of the ledger took 9.9 s, and expiring all of them 7.2 s, in turns of 512.
 
 The first version inlined the keyed path into `transfer`. A function pays for its costliest path, so a transfer *without* a key rose
-from 14,475 to 17,346 fuel. What remains for calls without a key is 1% of a transfer's fuel and 0.5% of a swap's (71,089 to 71,449, which
+from 14,475 to 17,346 fuel. What remains for calls without a key is 1% of a transfer's fuel and 0.7% of a swap's (71,089 to 71,579, which
 includes the journal's payee key). They send and store no further byte.
 
 ## Checking the simulator's workload

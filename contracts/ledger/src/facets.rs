@@ -7,6 +7,7 @@ use kenvat::system::{
 use kenvat::{Decode, Encode, Error, Page, Reference, Result, format_error, get_own_vat, get_target_object};
 
 use crate::LedgerState;
+use crate::revocation::create_revoked_error;
 
 /// The object through which an account's home recovers that account's purses. Only the kernel can name it.
 pub const RECOVERY_OBJECT: u64 = 2;
@@ -161,32 +162,41 @@ pub fn get_source_object(source: &PurseRef) -> Result<u64> {
 }
 
 impl LedgerState {
+    /// Returns the purse that an object names, which may be closed, and the epoch of the reference.
+    #[inline(always)]
+    fn identify_access(&self, object_id: u64) -> Result<(Access, Epoch)> {
+        let record_id = get_record_id(object_id);
+        let (mut access, mut epoch) = (Access { purse: record_id, spending_facet: None }, get_epoch(object_id));
+        if Facet::from_object(object_id) == Facet::Spending {
+            let limit = self.spending_limits.get(record_id).ok_or_else(create_closed_error)?;
+            (access, epoch) =
+                (Access { purse: limit.purse, spending_facet: Some(record_id) }, limit.epoch.unwrap_or(0));
+        }
+        Ok((access, epoch))
+    }
+
     /// Returns the purse behind an object that is either the full purse or its facet `facet`.
     #[inline(always)]
     pub fn resolve_object(&self, object_id: u64, facet: Facet) -> Result<Access> {
         check_facet(object_id, facet)?;
-        let mut access = Access { purse: get_record_id(object_id), spending_facet: None };
-        let mut epoch = get_epoch(object_id);
-        if Facet::from_object(object_id) == Facet::Spending {
-            let limit = self.spending_limits.get(access.purse).ok_or_else(create_closed_error)?;
-            access = Access { purse: limit.purse, spending_facet: Some(access.purse) };
-            epoch = limit.epoch.unwrap_or(0);
-        }
+        let (access, epoch) = self.identify_access(object_id)?;
         if !self.purses.contains_purse(access.purse) {
             return Err(create_closed_error());
         }
         self.revocations.check_epoch(access.purse, epoch).map(|()| access)
     }
 
-    /// Returns the id of the full purse or of the spending facet that `object_id` is. It may be closed, but not revoked.
+    /// Returns the id of the full purse or of the spending facet that `object_id` is. The purse may be closed, but the
+    /// reference must not be revoked.
     pub fn resolve_spender(&self, object_id: u64) -> Result<PurseId> {
         check_facet(object_id, Facet::Spending)?;
-        let record_id = get_record_id(object_id);
-        let purse = self.spending_limits.get(record_id).map_or(record_id, |limit| limit.purse);
-        if self.purses.contains_purse(purse) {
-            self.resolve_object(object_id, Facet::Spending)?;
+        let (access, epoch) = self.identify_access(object_id)?;
+        if self.purses.contains_purse(access.purse) {
+            self.revocations.check_epoch(access.purse, epoch)?;
+        } else if self.find_final_epoch(access.purse).is_some_and(|final_epoch| final_epoch != epoch) {
+            return Err(create_revoked_error());
         }
-        Ok(record_id)
+        Ok(get_record_id(object_id))
     }
 
     /// Returns the purse that was called, if the call came through the full purse or `facet`.

@@ -43,6 +43,7 @@ impl LedgerState {
         // Refunds and queued operations rely on their purse.
         let is_idle = self.purses[purse].offers.is_empty() && self.pending.find_oldest(purse).is_none();
         ensure!(is_idle, Forbidden, "the purse has open offers or pending operations");
+        self.keep_final_epoch(purse)?;
         self.listeners.remove(purse);
         self.revocations.by_purse.remove(purse);
         self.journal.last_number_by_purse.remove(purse);

@@ -66,7 +66,7 @@ pub fn is_offer_fingerprint(fingerprint: u64) -> bool {
 }
 
 impl LedgerState {
-    /// Scopes `key` to the purse or the spending facet that was called. One that is closed can still repeat its calls.
+    /// Scopes `key` to the purse or the spending facet that was called. The calls of a closed purse can still be repeated.
     fn scope_purse_key<'a>(&mut self, key: IdempotencyKey<'a>) -> Result<ScopedKey<'a>> {
         let scope = self.resolve_spender(get_target_object())?;
         self.scope_key(scope, key)

@@ -4,6 +4,7 @@
 //! veto, another partition or another ledger, its result therefore arrives here, is stored, and answers every call
 //! with the key. No message or record of an unkeyed operation has a field for keys.
 
+mod closed_purses;
 mod methods;
 mod results;
 mod table;
@@ -149,7 +150,9 @@ impl LedgerState {
             waiters: LinkedList::from([reply.take()]),
             receipt_waiters: LinkedList::new(),
         };
-        self.keys.records.insert(key.record_id, KeyRecord::new(key.checksum, fingerprint, caller.account, progress));
+        self.keys
+            .records
+            .insert(key.record_id, KeyRecord::new(key.checksum, fingerprint, caller.account, Some(progress)));
         if let Completion::Immediate(result) = completion {
             self.store_result(key.record_id, result.map(|()| KeyedResult::Transfer));
         }
@@ -244,9 +247,15 @@ impl LedgerState {
             self.budget.release_usage(account, Pool::Keys, unused_weight);
             if result.is_transient() {
                 self.remove_key(record_id);
-            } else if let Some((bucket, deadline_us)) = self.keys.schedule_expiry(record_id, expiry_us) {
-                set_required_timer(KEY_FLAG | EXPIRY_FLAG | bucket, deadline_us);
+            } else {
+                self.schedule_key_expiry(record_id, expiry_us);
             }
+        }
+    }
+
+    fn schedule_key_expiry(&mut self, record_id: u64, expiry_us: u64) {
+        if let Some((bucket, deadline_us)) = self.keys.schedule_expiry(record_id, expiry_us) {
+            set_required_timer(KEY_FLAG | EXPIRY_FLAG | bucket, deadline_us);
         }
     }
 

@@ -32,8 +32,8 @@ pub struct KeyRecord {
 }
 
 impl KeyRecord {
-    pub(super) fn new(checksum: u64, fingerprint: u64, account: u64, progress: Progress) -> Self {
-        let progress = Some(Box::new(progress));
+    pub(super) fn new(checksum: u64, fingerprint: u64, account: u64, progress: Option<Progress>) -> Self {
+        let progress = progress.map(Box::new);
         Self { checksum, fingerprint, account, next_id: NO_RECORD, result: Chunks::new(), progress }
     }
 
@@ -54,6 +54,11 @@ pub struct KeyTable {
 }
 
 impl KeyTable {
+    /// Returns whether any key has ever been used.
+    pub fn has_secret(&self) -> bool {
+        self.secret.is_some()
+    }
+
     pub fn prepare_secret(&mut self) -> Result {
         if self.secret.is_none() {
             let mut words = [[0; 8]; 2];

@@ -188,6 +188,37 @@ fn key_outlasts_revocation_and_closing() -> Result {
 }
 
 #[test]
+fn closing_does_not_give_the_keys_back_to_a_revoked_reference() -> Result {
+    for partition_count in [1, 3] {
+        let mut market = Market::default();
+        let (ledger, home) = (market.open_partitioned_ledger(partition_count, None), market.home);
+        let leaked_purse = market.open_purse(ledger, 10);
+        let [leaked_facet, closed_facet] =
+            [(); 2].map(|()| market.call(leaked_purse, "create_spending_facet", &(5,)).unwrap());
+        let withdraw_once = |market: &mut Market, source, amount: u64| {
+            market.call::<Handle>(source, "withdraw", &(amount, NO_PARTITION, "rescue"))
+        };
+        withdraw_once(&mut market, leaked_facet, 1)?;
+        withdraw_once(&mut market, closed_facet, 1)?;
+        market.call::<()>(closed_facet, "close", &NoArguments)?;
+        assert_error(withdraw_once(&mut market, closed_facet, 1), Status::Retired, "closed");
+        let purse: Handle = market.call(home, "revoke_purse", &(leaked_purse,))?;
+        withdraw_once(&mut market, purse, 8)?;
+        market.call::<()>(purse, "close", &NoArguments)?;
+        upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
+        market.advance_time(DAY / 2);
+        for (source, amount) in [(leaked_purse, 8), (leaked_facet, 1)] {
+            assert_error(withdraw_once(&mut market, source, amount), Status::Retired, "revoked");
+        }
+        let rescue_purse = withdraw_once(&mut market, purse, 8)?;
+        market.assert_balance(rescue_purse, 8);
+        market.advance_time(62 * DAY);
+        assert_eq!(get_key_weight(&mut market, ledger, home), 0);
+    }
+    Ok(())
+}
+
+#[test]
 fn payment_that_meets_a_freeze_or_a_revocation_runs_when_it_is_repeated() -> Result {
     for partition_count in [1, 3] {
         let mut market = Market::default();
