@@ -15,7 +15,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
-AGENT_MODULE = Path(__file__).parents[2] / "modules/wasm/swap-agent.wasm"
+AGENT_MODULE = Path(__file__).parents[3] / "modules/wasm/swap-agent.wasm"
 
 
 def read_token(profile_path):
