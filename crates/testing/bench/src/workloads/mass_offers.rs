@@ -64,6 +64,8 @@ type OfferResult = (usize, Result<Receipt<Reference>, ClientError>);
 struct OfferBook {
     traders: HashMap<u32, LocalVat>,
     offers: Vec<MassOffer>,
+    /// Several generators can use one purse, so each has its own range of keys.
+    first_offer_key: u64,
     /// Swap ids count down from here, so that they differ from the measured swaps' and still take four bytes.
     first_swap_id: u64,
     swap_id_step: u64,
@@ -105,6 +107,7 @@ impl MassOffers {
         let mut book = OfferBook {
             traders: traders.into_iter().zip(local_vats).collect(),
             offers,
+            first_offer_key: FIRST_OFFER_KEY + ((generator.index as u64) << 32),
             first_swap_id: u64::from(u32::MAX) - generator.index as u64,
             swap_id_step: generator.count as u64,
             deadline_us: start_us + load.get_disturbed_period_us().start + u64::from(cancel_margin_s) * SECOND_US,
@@ -138,7 +141,7 @@ impl OfferBook {
         let (trader, swap_id) = (&self.traders[&trader], self.first_swap_id - index as u64 * self.swap_id_step);
         let terms = Terms::new(1, 1).with_data(&swap_id).with_deadline_us(self.deadline_us);
         let agent = &trader.shared_references[agent as usize];
-        let arguments = (FIRST_OFFER_KEY + index as u64, agent, issuers[0], issuers[1], terms);
+        let arguments = (self.first_offer_key + index as u64, agent, issuers[0], issuers[1], terms);
         self.receipts.push(trader.reference.call_typed("trade", &arguments).map(move |result| (index, result)).boxed());
     }
 
@@ -198,7 +201,9 @@ impl OfferBook {
             }
         };
         let cancelled_offers = if end == MassEnd::Cancel { &self.offers[..] } else { &[] };
-        let finish_offers = async { tokio::join!(cancel_offers(&self.traders, cancelled_offers), collect_receipts).0 };
+        let finish_offers = async {
+            tokio::join!(cancel_offers(&self.traders, cancelled_offers, self.first_offer_key), collect_receipts).0
+        };
         if let Ok(refused_count) = timeout(drain_timeout, finish_offers).await {
             self.measurements.add_count("mass_refused_cancel_count", refused_count?);
         }
@@ -212,14 +217,14 @@ impl OfferBook {
 }
 
 /// Sends all cancels without waiting for replies, and repeats the refused ones. Returns the number of refusals.
-async fn cancel_offers(traders: &HashMap<u32, LocalVat>, offers: &[MassOffer]) -> Result<u64> {
+async fn cancel_offers(traders: &HashMap<u32, LocalVat>, offers: &[MassOffer], first_offer_key: u64) -> Result<u64> {
     let (mut indexes, mut refused_count) = (Vec::from_iter(0..offers.len()), 0);
     while !indexes.is_empty() {
         let mut replies = Vec::with_capacity(indexes.len());
         for round_indexes in std::mem::take(&mut indexes).chunks(CALLS_PER_ROUND) {
             replies.extend(round_indexes.iter().map(|&index| {
                 let MassOffer { trader, issuers, .. } = offers[index];
-                let arguments = (issuers[0], FIRST_OFFER_KEY + index as u64);
+                let arguments = (issuers[0], first_offer_key + index as u64);
                 (index, traders[&trader].reference.call_typed::<()>("cancel_offer", &arguments))
             }));
             tokio::task::yield_now().await;
