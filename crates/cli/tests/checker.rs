@@ -38,6 +38,7 @@ fn assert_no_violation(node_count: usize, kinds: Vec<FaultKind>) -> anyhow::Resu
         "counter adds",
         "messages between vats",
         "offers",
+        "keyed repeats",
         "refusals",
         "audits",
         "heap verifications",

@@ -89,6 +89,13 @@ pub enum Operation {
         destination: PurseName,
         amount: Amount,
     },
+    /// A transfer under an idempotency key. Only the first with each key has an effect.
+    KeyedTransfer {
+        key: u64,
+        source: PurseName,
+        destination: PurseName,
+        amount: Amount,
+    },
     Offer(Offer),
     Cancel {
         swap: u64,

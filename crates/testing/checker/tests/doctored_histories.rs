@@ -115,11 +115,21 @@ fn create_market_script() -> Script {
         destination: bid.source,
         amount: Amount::Units(unit_count),
     };
+    let create_keyed_transfer = |unit_count| Operation::KeyedTransfer {
+        key: 1,
+        source: ask.destination,
+        destination: bid.source,
+        amount: Amount::Units(unit_count),
+    };
     let null = create_result(());
     vec![
         ("money", Operation::CreateLedger { treasury: ask.destination, supply: Amount::Units(100) }, null.clone()),
         ("tickets", Operation::CreateLedger { treasury: ask.source, supply: Amount::Items(vec![7, 8]) }, null.clone()),
-        ("funding", create_transfer(30), null.clone()),
+        ("funding", create_transfer(25), null.clone()),
+        ("refused key", create_keyed_transfer(5), create_rejection("Overloaded")),
+        ("first use of key", create_keyed_transfer(5), null.clone()),
+        ("repeat", create_keyed_transfer(5), null.clone()),
+        ("conflict", create_keyed_transfer(6), create_rejection("Conflict")),
         ("overdraft", create_transfer(71), create_rejection("InvalidArgument")),
         ("cancel", Operation::Cancel { swap: 2, source: bid.source }, null),
         ("cancelled bid", Operation::Offer(create_offer(2, BUYER)), create_refund(json!(10), "cancelled")),
@@ -230,6 +240,14 @@ fn detects_a_lost_confirmed_effect() {
     assert_detected("count", create_result(1), Guarantee::Durability, "count 2 was reported before");
     assert_detected("second add", create_result(1), Guarantee::Durability, "the same count");
     assert_detected("sender", create_counts(4, 0, 0), Guarantee::Durability, "5 messages were reported before");
+}
+
+#[test]
+fn detects_a_key_with_two_outcomes_or_two_effects() {
+    assert_detected("repeat", create_rejection("InvalidArgument"), Guarantee::ExactlyOnce, "another outcome");
+    assert_detected("conflict", create_result(()), Guarantee::ExactlyOnce, "other arguments");
+    assert_detected("repeat", create_rejection("QuotaExceeded"), Guarantee::Liveness, "a valid call failed");
+    assert_detected("buyer money", create_result(25), Guarantee::Conservation, "receipts give");
 }
 
 #[test]

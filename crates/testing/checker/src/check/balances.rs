@@ -1,10 +1,11 @@
 //! Replays confirmed transfers and receipts, and compares the result with the purses and the audits.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Deserialize;
 
 use super::calls::Call;
+use super::repeats::has_outcome;
 use super::swaps::{Receipt, parse_receipt};
 use super::{Guarantee, Report};
 use crate::history::{Amount, Operation, PurseName};
@@ -39,6 +40,7 @@ struct Replay<'a> {
     last_balances: BTreeMap<PurseName, Amount>,
     supplies: BTreeMap<usize, (&'a Call<'a>, &'a Amount)>,
     last_audits: BTreeMap<usize, &'a Call<'a>>,
+    used_keys: BTreeSet<u64>,
 }
 
 /// The workload pipelines only calls that must keep their order, so the order of the responses is that of the effects.
@@ -74,7 +76,9 @@ impl<'a> Replay<'a> {
                 self.supplies.insert(treasury.ledger, (call, supply));
                 self.get_balance(*treasury).add_amount(supply, 1);
             }
-            Operation::Transfer { source, destination, amount } => {
+            Operation::KeyedTransfer { key, .. } if !has_outcome(call) || !self.used_keys.insert(*key) => {}
+            Operation::Transfer { source, destination, amount }
+            | Operation::KeyedTransfer { source, destination, amount, .. } => {
                 self.check_debit(call, *source, amount, report);
                 if call.get_result().is_some() {
                     self.get_balance(*source).add_amount(amount, -1);

@@ -5,6 +5,7 @@ mod calls;
 mod counters;
 mod lifecycle;
 mod monotonic;
+mod repeats;
 mod report;
 mod responses;
 mod streams;
@@ -21,6 +22,7 @@ pub fn check_history(lines: &[Line]) -> Report {
     counters::check_counters(&calls, &mut report);
     streams::check_streams(&calls, &mut report);
     balances::check_balances(&calls, &mut report);
+    repeats::check_repeats(&calls, &mut report);
     swaps::check_swaps(&calls, &mut report);
     lifecycle::check_upgrades(&calls, &mut report);
     report.violations.sort_by_key(|violation| violation.line_number);

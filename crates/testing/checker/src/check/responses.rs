@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use super::calls::Call;
 use super::lifecycle::Interruptions;
+use super::repeats::has_outcome;
 use super::{Guarantee, Report};
 use crate::history::{DenialReason, Operation, Response};
 
@@ -82,17 +83,20 @@ pub fn check_responses(calls: &[Call<'_>], may_disks_fill: bool, report: &mut Re
                 Operation::Offer(_) | Operation::Settle { .. } | Operation::Transfer { .. },
                 Some(Response::Rejected { .. } | Response::Failed(_)),
             ) => {}
+            (Operation::KeyedTransfer { .. }, Some(Response::Rejected { .. })) if has_outcome(call) => {}
             (_, Some(Response::Ok(_))) => {}
             _ => report.add_violation(Guarantee::Liveness, call, "a valid call failed"),
         }
     }
 }
 
-/// Only new sessions, vats and the like may be refused, and upgrades may fail. Saved inputs must wait instead.
+/// Only new sessions, vats, keys and the like may be refused, and upgrades may fail. Saved inputs must wait instead.
 fn is_explained_by_full_disk(call: &Call<'_>) -> bool {
     match (call.operation, call.response) {
         (Operation::Upgrade { .. }, Some(Response::Failed(message))) => message.contains("a disk is nearly full"),
-        (Operation::Prepare { .. } | Operation::Upgrade { .. }, _) => call.is_rejected_with("QuotaExceeded"),
+        (Operation::Prepare { .. } | Operation::Upgrade { .. } | Operation::KeyedTransfer { .. }, _) => {
+            call.is_rejected_with("QuotaExceeded")
+        }
         _ => false,
     }
 }

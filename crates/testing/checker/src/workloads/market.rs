@@ -14,6 +14,7 @@ use serde_json::{Value, json};
 
 use super::agents::{Agents, ClientAgent};
 use super::context::{Context, encode_reference};
+use super::repeats::RepeatedTransfers;
 use super::rings::{RING_SIZE, TraderRing};
 use super::swaps::TraderPair;
 use crate::history::{Amount, Operation, PurseName};
@@ -31,6 +32,7 @@ pub struct Market {
     ledgers: Vec<Ledger>,
     pairs: Vec<TraderPair>,
     ring: TraderRing,
+    repeats: RepeatedTransfers,
 }
 
 pub struct Ledger {
@@ -108,7 +110,8 @@ impl MarketClient for LedgerOwner<'_> {
 
 impl Market {
     pub async fn deploy(context: &Context, pair_count: usize) -> Result<Self> {
-        let trader_count = (2 * pair_count + RING_SIZE) as u64;
+        let ring_indexes = 2 * pair_count as u64..(2 * pair_count + RING_SIZE) as u64;
+        let trader_count = ring_indexes.end + 2;
         let ledgers = try_join_all((0..LEDGER_COUNT).map(|index| Ledger::deploy(context, index, trader_count))).await?;
         let deploy_pair = async |pair_index: u64| {
             let home = context.create_home().await?;
@@ -125,8 +128,12 @@ impl Market {
             anyhow::Ok(TraderPair { traders: [first, second], agents })
         };
         let pairs = try_join_all((0..pair_count as u64).map(deploy_pair)).await?;
-        let ring = deploy_ring(context, &ledgers, 2 * pair_count as u64..trader_count).await?;
-        Ok(Self { ledgers, pairs, ring })
+        let ring = deploy_ring(context, &ledgers, ring_indexes).await?;
+        let home = context.create_home().await?;
+        let deploy_trader = |offset| Trader::deploy(context, &home, &ledgers, trader_count - offset);
+        let traders = tokio::try_join!(deploy_trader(2), deploy_trader(1))?;
+        let repeats = RepeatedTransfers::deploy(context, &home, traders.into()).await?;
+        Ok(Self { ledgers, pairs, ring, repeats })
     }
 
     pub fn list_ledgers(&self) -> impl Iterator<Item = VatId> {
@@ -161,9 +168,16 @@ impl Market {
             Ok(())
         };
         let run_pairs = try_join_all(self.pairs.iter().map(|pair| pair.run_until_stopped(context)));
-        tokio::try_join!(run_pairs, self.ring.run_until_stopped(context), repeat_audits, self.grow_ledger(context))?;
+        tokio::try_join!(
+            run_pairs,
+            self.ring.run_until_stopped(context),
+            self.repeats.run_until_stopped(context),
+            repeat_audits,
+            self.grow_ledger(context)
+        )?;
 
-        let traders = self.pairs.iter().flat_map(|pair| &pair.traders).chain(&self.ring.traders);
+        let traders =
+            self.pairs.iter().flat_map(|pair| &pair.traders).chain(&self.ring.traders).chain(&self.repeats.traders);
         let trader_purses = traders.flat_map(|trader| &trader.purses).chain(&self.ring.fee_purses);
         let purses = trader_purses.chain(self.ledgers.iter().map(|ledger| &ledger.treasury));
         try_join_all(purses.map(|purse| purse.read_balance(context))).await?;

@@ -14,6 +14,7 @@ mod large_replies;
 mod market;
 mod overload;
 mod probes;
+mod repeats;
 mod rings;
 mod streams;
 mod swaps;
