@@ -10,6 +10,8 @@ pub enum Defect {
     UncheckedClock,
     FencingDisabled,
     RejoinOfTwoEmptyDisks,
+    /// Both defects. Storage notices most skipped syncs, and the wait for two lost disks then turns the loss into a stall.
+    SkippedSyncAndRejoinOfTwoEmptyDisks,
 }
 
 #[cfg(feature = "defect-injection")]
@@ -25,7 +27,12 @@ pub fn inject_defect(defect: Option<Defect>) {
 
 #[cfg(feature = "defect-injection")]
 pub fn is_injected(defect: Defect) -> bool {
-    INJECTED_DEFECT.get() == Some(defect)
+    match INJECTED_DEFECT.get() {
+        Some(Defect::SkippedSyncAndRejoinOfTwoEmptyDisks) => {
+            matches!(defect, Defect::SkippedSync | Defect::RejoinOfTwoEmptyDisks)
+        }
+        injected_defect => injected_defect == Some(defect),
+    }
 }
 
 #[cfg(not(feature = "defect-injection"))]

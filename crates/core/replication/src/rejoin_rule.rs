@@ -118,9 +118,7 @@ pub fn decide_rejoin_step(
     let has_lost_quorum = (is_empty || !is_outdated)
         && !empty_electors.is_empty()
         && empty_electors.len() + lost_count >= MIN_VOTER_COUNT
-        && !is_injected(Defect::RejoinOfTwoEmptyDisks)
-        // Storage notices most skipped syncs, and this wait would then hide the loss from the check of durability.
-        && !is_injected(Defect::SkippedSync);
+        && !is_injected(Defect::RejoinOfTwoEmptyDisks);
 
     if !awaited.is_empty() || is_outdated && !has_lost_quorum {
         RejoinStep::Await(awaited)

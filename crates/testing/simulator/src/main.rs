@@ -16,8 +16,9 @@ use kenvat_simulator::{Report, RunOptions, Simulator};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const DEFECTS: [(&str, Defect); 7] = [
+const DEFECTS: [(&str, Defect); 8] = [
     ("skipped-sync", Defect::SkippedSync),
+    ("skipped-sync-and-rejoin", Defect::SkippedSyncAndRejoinOfTwoEmptyDisks),
     ("output-before-commit", Defect::OutputBeforeCommit),
     ("dedup-disabled", Defect::DedupDisabled),
     ("vote-from-rolled-back-disk", Defect::VoteFromRolledBackDisk),

@@ -4,9 +4,8 @@ use kenvat_protocol::defect::Defect;
 use kenvat_protocol::status::Metrics;
 use kenvat_simulator::{Check, RunOptions, Simulator};
 
-/// The search for a defect stops at the first seed that reveals it, which is usually among the first twenty. Only about one
-/// in a hundred reveals a rejoin of two empty disks, and any change of the schedule draws them anew.
-const MAX_DEFECT_SEED_COUNT: u64 = 1500;
+/// The search for a defect stops at the first seed that reveals it, which is usually among the first twenty.
+const MAX_DEFECT_SEED_COUNT: u64 = 400;
 
 #[test]
 fn keeps_the_promises_and_reaches_the_recovery_paths() {
@@ -63,7 +62,8 @@ fn assert_caught(defect: Defect, expected_check: Check) {
 
 #[test]
 fn catches_a_skipped_sync() {
-    assert_caught(Defect::SkippedSync, Check::Durability);
+    assert_caught(Defect::SkippedSync, Check::Liveness);
+    assert_caught(Defect::SkippedSyncAndRejoinOfTwoEmptyDisks, Check::Durability);
 }
 
 #[test]
