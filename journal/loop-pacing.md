@@ -47,4 +47,4 @@ An idle node with 13 replicas used 0.8% of a core, with 36 wake-ups of its worke
 The growing period (commit `1ceb581`) was removed in `5e82137`; see `one-host-speed.md`. `commit-latency.md` compares pacing
 only the turns (commit `f8464a5`). No pacing, and one batch in flight, remain available as settings. Saturated, on a shared
 machine, periods of 1, 500 and 1,000 µs gave 6,610 to 6,750, 6,400 to 6,730 and 5,900 to 6,940 swaps per CPU-second.
-The default is now 600 µs, and 1,000 µs on a grid ([commit-latency.md](commit-latency.md#the-tail-was-the-load-generator)).
+The default is now 600 µs ([commit-latency.md](commit-latency.md#the-tail-was-the-load-generator)), and none on a grid ([grid-rounds.md](grid-rounds.md)).
