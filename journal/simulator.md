@@ -167,4 +167,7 @@ stall in the load phase.
 | 98190 at 2d9d902 | Not reproduced. The client asked for the node list only on a session's response, at least a second after a sign of change. A directed test confirms that it then strands if its known nodes stop. | It asks at once, also after the announcement of an unknown leader. |
 | 102550, 104991, 105535 at df4f596 | A new leader parks every saved queue until its receiver answers. A spawn behind such a queue was refused for unconsumed replies, although a kernel consumes them all. | That refusal applies only to calls to contracts and sessions. Making the workload retry would have hidden it. |
 
+After these fixes, seeds 400,000 to 419,999 passed at bc529d0, and 420,000 to 459,999 at 2e4a081. Only 2% of the seeds had reached two unmounted
+disks; with an extra attempt at the start of the faults, 22 of 400 do. About 1% reveal the defect that this fault is meant to catch.
+
 To reproduce an old seed, build the old commit in a target directory of its own. With a shared one, Cargo kept newer artifacts, and the seeds passed.
