@@ -152,3 +152,29 @@ Three failures were the checker's own:
 | The simulator destroys no disk while another node has unreadable replicas, ends read faults on swapped disks, and repeats refused reads. `CAN_RECOVER` permits a wait after two wipes. | As strict: each concerns only a new fault, or a refusal without effect. |
 | `disk_space`, `queue_quotas`, `sessions`, the other overload tests, and the pipelined calls of partitions | As strict. The last no longer audits during crashes, which the checker and the simulator do. |
 | The audit test of partitions pays from the higher balance. | As strict: every transfer must still succeed, and none can now lack funds. |
+
+## A third reading, for version 0.2.0
+
+| Change | Verdict |
+|---|---|
+| The search for a defect got 1,500 seeds instead of 400. | Weaker, and restored: 9 of the first 400 seeds reveal a rejoin of two empty disks. |
+| `skipped-sync` also disabled the wait for two lost disks. | Weaker, and replaced. Alone, it violates some check in 414 of 500 seeds, but `Durability` in only one, because the shards wait. The test now requires the stall from the defect alone, and the loss from both. |
+| The fourfold burst compares with its own peak. | Still weaker. Its seconds complete 100,775 and 105,489 transfers, and the original required 103,500 of each. |
+| The scheduling model counts at most 25,000,000 fuel per iteration. | Weaker, with a cause: it has one thread, and an extended turn has its own. Only the endless turn needs the cap (a p99 of 210 ms without it, against 8 ms). The model no longer shows that such a turn leaves the worker's thread. |
+| Four floods together no longer bound the p99 at their ledger. | Weaker. The assertion left with the mechanism that met it; no honest call may be refused. |
+| The harness resends a session's commands in one frame. | Weaker, with a cause: a real client does that. First transmissions are still lost and reordered one by one. |
+| `crash_before_the_first_sync_does_not_count_as_a_lost_disk` | Expects the recovery again. It uses an added shard, because a formation now waits for every first sync, which has its own test. |
+| The recovery of channels, the random schedules of inboxes, the models, the simulator's saved maps, the choice of damaged files, and a token holder's flood | As strict, or stricter |
+| The benchmark's repeated offers, `oversized_native_code_is_refused`, and the test without a control quorum | As strict: only the order or the set-up changed. |
+
+Reading the ledger's idempotency keys found one fault. Closing a purse forgot its revocation, so a revoked reference could repeat a keyed
+withdrawal and get the new purse. The checker now repeats keyed transfers from two sessions, but it revokes no purse, and would not have found that.
+
+Local runs then raised three alarms, none of them a broken guarantee:
+
+- **A purse lacked one fee**, once in six runs. The read followed the offers' receipts, but a fee has none, and was still between two partitions.
+  The workload now waits for the fees before that read, which must still be exact.
+- **A replacement exited as superseded**, twice. The replaced node had joined less than 2 s before, and had finished no rejoin, so it also counted as a
+  process on an empty directory. It had never voted. The fault now waits until the node has a replica.
+- **A contract answered nothing for 59 s.** The first guess was a stuck upgrade. It was a slow one: a large heap is transferred at its account's
+  rate, and each new leader starts again. In a debug build with a fault every few seconds, one took 117 s, and then succeeded.
