@@ -59,16 +59,30 @@ delay the start.
 
 ## Under load
 
-The target was a backup under 60,000 swaps/s at scale 1 that rejects no swap and stalls none for over 500 ms. It is **not met**:
-three runs on one host rejected 17,762, 11 and 9,802 swaps, and their longest stalls were 702, 190 and 1,457 ms
-([figures](../docs/backup.md#under-load)). At scale 0.01 and 1,500 swaps/s, with a debug build, none was rejected and the longest
-stall was 74 ms.
+The target is a backup under 60,000 swaps/s at scale 1 that rejects no swap and stalls none for over 500 ms. The first three runs on one host
+rejected 17,762, 11 and 9,802 swaps, and their longest stalls were 702, 190 and 1,457 ms. The suspects were the hold, reads of cold tables on
+the workers' threads, and the disk, which the backup shares with all logs.
 
-The cause is not measured. The script kept no timeline, and there was no run without a backup, so the figures do not even show
-that the backup caused the rejections. The next steps, in order:
+A temporary patch saved every worker's status each 200 ms. It was the disk: the refusals began seconds after the hold, and the workers' busy time fell
+while commits slowed. The mean commit takes 5 ms without a backup. One run each, none of which finished its backup within the load:
 
-1. `RUN_BACKUP=0`, alternating with backups, and the timeline of rejections beside the start of the backup.
-2. If they fall at the hold: a held receiver acknowledges nothing, which flow control may take for congestion.
-3. If they are spread over the copy: the backup wrote and synced 110 to 170 MiB/s in parts of 8 MiB on the disk of all the logs.
-   Storage writes its own tables 256 KiB at a time for that reason. Workers also read cold tables on their own threads. Separate
-   the two with a backup to another disk, and with a lower `--max-worker-mib-per-s`.
+| Writer | Mean commit, ms | Longest stall, ms | Rejected |
+|---|---|---|---|
+| Parts of 8 MiB from 16 workers at once¹ | 18 to 79, from the second second | 401 | 14,687 |
+| One piece of 256 KiB at a time¹ | 9 to 19, and 57 around one stall | 432 | 931, all after that stall |
+| The same, with the excuse of a stalled commit | 5 to 6 for 12 s, then 35 to 74 | 252 | 4,559 |
+| The same, with the pauses below | 5 to 6 for all 49 s | 116 | 0 |
+
+¹ Ledgers were interpreted, through an unrelated fault, so the hot worker was near its limit.
+
+The third run shows a second cause. The backup wrote 2 GB at 150 MB/s without any effect. Then the virtual disk slowed for all writers, and stayed
+slow for 16 s although the backup got only 15 MB/s. Whether that is a burst allowance or the host's cache is not visible from inside.
+
+| Option | Outcome |
+|---|---|
+| A lower default rate | Not tried. It would slow every backup to another disk, and the right rate depends on the disk. |
+| Workers report their commit latency with each fragment | Not built. It would cover every shared resource, but slow a backup for causes that it has no part in. |
+| **Pause when a part takes three times as long as the fastest** | Kept. A disk that is always slow causes no pause. |
+
+With the pauses, the backup copied 60 MB/s on average, and had 2.9 GiB when its timeout ended it. That run was on another host of the same kind and a later
+commit, so it does not prove that the pauses made the difference.

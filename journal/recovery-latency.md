@@ -218,3 +218,54 @@ The kill at scale 1 rejected thousands of swaps at a71bb71. To find the cause, 9
 | 98cc0fe | 124, 316, 362, 372 | 46, 220, 107, 175 | 0 |
 
 That did not reproduce it. Either it needs scale 1, or the inbox's index of spilled messages or the spared short backlogs have removed it.
+
+## The backlog is the shard's own to excuse
+
+The kill does reproduce at scale 0.25 with `--rate 16600 --hot-share 0.8 --workers-per-node 1`, which gives the hot ledger its load of
+scale 1: 38,000 turns/s. The earlier attempt had scaled that load down too. A temporary patch saved every worker's status each 200 ms. On
+a loaded host, with 6,916 swaps rejected:
+
+| Seconds after the kill | Hot shard, thousand turns/s | Its inbox | Unacknowledged in the cluster | Refusals |
+|---|---|---|---|---|
+| 0.5 to 1.6 | 14 to 25 | Up to 600 | 10,000, rising to 19,000 | `flow_queue` |
+| 2 to 5 | 29 to 42, in iterations of 10 to 40 ms | 3,000, rising to 11,000 | 10,000 to 23,000 | `inbox_share` |
+
+1. The limit of 96 messages per slice, at 210 iterations per second, was less than the shard receives. The recovery period made the backlog
+   that it was meant to drain, and after 1.5 s all of it counted as overload.
+2. The shards on the new leader's own worker never heard of the new term, so they did not excuse even the first 1.5 s.
+3. Acknowledgments waited in the same queue as input, which closes the windows of the shard's own output. This is from reading the code.
+4. The last swaps ended 60 s later because that is the deadline of an offer whose counterpart and cancel were both refused. That is inferred too.
+
+| Option | Outcome |
+|---|---|
+| No limit on the slices | At scale 1, 23,632 rejected against 32,105. Both runs had a starved host, and interpreted ledgers through an unrelated fault. |
+| A longer fixed period | Not tried. Its right length is the outage times load / (1 − load), which only the receiver can know. |
+| Senders take a sudden silence for an outage | Not built. They cannot see their own stalled commits, and a burst looks alike. |
+| **The shard flags its packets while it has a backlog, and its slices double every 400 ms** | Kept. It replaces the notice of a new term, and also covers a stalled disk and a backup's hold. |
+
+The flag, the growing slices and the early acknowledgments were measured only together. In the model of 200 shards at 80% of the hot ledger's capacity,
+400 ms without a leader or without commits now refuse nothing. The backlogs drain in about 5 and 3 s.
+
+The first runs with them rejected 24,947 and 45,344 swaps, most of them before any fault. A new rule, which lowered all accounts' rates by up to 16
+times while a worker was congested, had taken the busiest honest account for a flood. Without that rule the same kill rejected none, and drained in 1 s.
+
+Wrong guesses: that the set-up's turns fill the followers' working sets with idle issuers (issuers hardly run), and that reading cold vats dominates
+(no function of it reached 3% of the successors' samples).
+
+At scale 1 on a quiet host, without link-time optimization, one run each:
+
+| First slice, doubling time | Rejected | Longest stalls of the shards, ms | Unaffected p99 in the 3 s before; in the 2 s after, ms |
+|---|---|---|---|
+| **96, 400 ms** | 0 | 613, 365, 345, 327, 302 | 120 to 143; 262, 180 |
+| 192, 1.5 s | 0 | 689, 672, 485, 446, 395 | 204 to 293; 205, 117 |
+
+In the first, the p99 rose to 618 ms when the node restarted, while the mean commit took 27 ms instead of 7. All nodes share that disk.
+
+The stall is measured by a session of the same account as the load, so I expected that its call waits behind the account's whole backlog of requests.
+Waiting requests are now served fairly by session within an account. At scale 0.25 on a loaded host, two kills then stalled for under 50 and for 837 ms.
+**At scale 1 it did not help:** two kills stalled for 826 and 686 ms, and seven shards in each for over 350 ms. Neither rejected a swap
+([figures](../docs/performance.md#a-kill-at-scale-1)).
+
+The stall's cause is not measured. The hot shard ran turns within 250 to 500 ms of each kill, and twelve kills at scales 0.05 and 0.1 showed no late
+election. The next step is to time each step of one probe: its `Resume`, the client's resend and its backoff, the fair queue, the load of its vat, and
+the commit. In the first second, the successors are saturated, and each new leader loads 1,500 to 2,700 vats per second.
