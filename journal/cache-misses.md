@@ -90,6 +90,10 @@ interpreter, for a reason that was not examined.
 Neither commit saturated its workers. Both rejected 22,000 to 54,000 swaps and left the workers idle half of the time, probably because
 of a rule of flow control that `55541e6` removed.
 
+After that removal, `230574f` alternated with 0.1.0 on 8 cores of a loaded host, with three nodes of two workers at `--scale 0.025`.
+It settled 12,752, 12,986 and 13,236 swaps per CPU-second, against 7,896, 6,838 and 6,799. Its p99 was 110 to 172 ms, against 141 to 373,
+and neither rejected a swap.
+
 ## Open
 
 - Copying a small heap into its workspace, finding its changed blocks and erasing it take 2.9%. Separate arrays of indexes and blocks
