@@ -105,7 +105,8 @@ current figures.
 | [early-replies](early-replies.md) | A ledger's reply ahead of the session's commit |
 | [commit-latency](commit-latency.md) | Where a commit waits |
 | [rounds](rounds.md) | Why loaded workers run their turns at the same instants |
-| [profile-guided-build](profile-guided-build.md) | How the release archive is optimized, and why `cargo install` is not |
+| [profile-guided-build](profile-guided-build.md) | How a release build is optimized with a committed profile |
+| [cache-misses](cache-misses.md) | Why a swap waits for memory, and how its misses overlap |
 | [one-host-speed](one-host-speed.md) | The roofline and the profile of one host |
 | [kernel-turn-cost](kernel-turn-cost.md) | What the kernel's side of a turn costs |
 | [earlier-fleet-figures](earlier-fleet-figures.md) | 200 and 1,000 nodes, and their faults, in version 0.1.0 |
