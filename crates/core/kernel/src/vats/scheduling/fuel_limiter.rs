@@ -35,6 +35,8 @@ const MAX_PAUSE_NS: u64 = 10_000_000_000;
 const CONTENTION_WINDOW: Duration = Duration::from_secs(1);
 /// Bounds the ordinary work that an account needs to become light again.
 const MAX_EXCESS_PENALTY_FUEL: u64 = 50_000_000;
+/// The most credit that an account saves from its ordinary turns.
+const MAX_CREDIT_FUEL: u64 = 1_000_000_000;
 /// Above this [`FuelLimiter::unpenalized_fuel`], which is a rate of about 200,000,000 per second, all penalties are shared.
 const BUSY_UNPENALIZED_FUEL: u64 = 16_000_000;
 /// A throttled account keeps at least one part in this many of its rate and its burst for ordinary turns.
@@ -89,6 +91,9 @@ struct RateState {
     penalties_paid_ns: u64,
     /// The account's recent penalties beyond half of its fuel. It is light if there are none.
     excess_penalty_fuel: u64,
+    /// Half the fuel of the account's turns without a penalty. A penalty that this covers is not shared, so an occasional
+    /// long turn, such as the growth of a table, costs no more beside hostile accounts than alone.
+    credit_fuel: u64,
     /// Whether the account has exceeded its rate since it last had a whole burst.
     is_throttled: bool,
 }
@@ -155,10 +160,43 @@ impl FuelLimiter {
                 add_cost(&mut state.penalties_paid_ns, fuel.saturating_mul(factor));
             }
         }
-        if penalty > 0 && (state.is_throttled || is_busy) {
+        if penalty == 0 {
+            state.credit_fuel = state.credit_fuel.saturating_add(fuel / 2).min(MAX_CREDIT_FUEL);
+        } else if penalty <= state.credit_fuel {
+            state.credit_fuel -= penalty;
+        } else if state.is_throttled || is_busy {
             self.penalized_accounts.insert(account);
             let factor = (2 * self.penalized_accounts.len() as u64 - 1).min(MAX_PENALTY_FACTOR);
             add_cost(&mut state.penalties_paid_ns, cost.scale_penalties(factor, is_busy));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RATE: u64 = 1_000_000_000;
+
+    /// Returns the pause after a long turn that follows `ordinary_turn_count` others, beside 15 penalized accounts.
+    fn measure_pause(ordinary_turn_count: u64) -> Duration {
+        let (mut limiter, account) = (FuelLimiter::default(), AccountId(0));
+        let long_turn = TurnCost { penalty: get_long_turn_penalty(10_000_000), ..TurnCost::from_fuel(10_000_000) };
+        let now = Timestamp(1_000_000 + ordinary_turn_count * 400);
+        for index in 0..ordinary_turn_count {
+            for account in [AccountId(100), account] {
+                limiter.charge_turn(account, TurnCost::from_fuel(10_000), RATE, Timestamp(index * 400));
+            }
+        }
+        for account in (1..=16).map(AccountId).chain([account]) {
+            limiter.charge_turn(account, long_turn, RATE, now);
+        }
+        limiter.get_resume_time(account) - now
+    }
+
+    #[test]
+    fn occasional_long_turn_pays_no_shared_penalty() {
+        assert_eq!(measure_pause(50_000), Duration::from_millis(160));
+        assert!(measure_pause(1_000) > Duration::from_secs(5));
     }
 }
