@@ -153,6 +153,26 @@ On a small machine a busy worker with long slices is normal, and the busiest hon
 tells it from a flood. Halving its windows also hit its flows to that shard's escrow, which did not lower the measured rate, so they stayed at one message. The model missed this because its workers are busy only
 in proportion to their load. Windows already give each heavy account an equal share; what the factor bought was a shorter queue.
 
+### 200 machines again
+
+Three runs at 60,000 swaps/s with every behavior for ten seconds, each with the popular ledger on another machine. No worker stalled afterwards.
+
+| Commit | Rejected | p99, normal and disturbed, ms | Remark |
+|---|---|---|---|
+| 55541e6 | 1,346 | 164, 668 | Its check of the purses is void: the offers of an aborted earlier run were refunded during it. |
+| fe9a9cd | 4,672 | 187, 959 | No violation |
+| 2aa6163 | 12,121 | 142, over 1% rejected | No violation |
+
+In the first two, about 1% of the swaps waited until one instant, for up to 10 s, which is the longest pause for one turn. On the shards of two busy agents, the inbox grew at the agent's rate of offers for 6 s while the
+worker had time to spare. My explanation is a long turn, such as the growth of the agent's table, whose penalty was multiplied by 29 beside fifteen penalized accounts; I did not observe that turn. A penalty that an account's ordinary turns
+cover is no longer shared (2aa6163). The third run had no such wait, but rejected more, nearly all as `flow_queue`. One run on other machines does not tell whether the change or the machines caused that.
+
+What remains: the hostile vats run about 5.5 million turns per second, eight times the honest ones, because every account has its own rate on each of 400 workers. Four of them saturate the popular ledger, where the busiest
+honest account then gets only an equal share, which is less than it needs. Nothing limits an account across the cluster.
+
+A million expiries at one instant were refunded within 2 s, so fast that they raised the p99 to 844 ms for a second and got 200 swaps rejected. They belong to a thousand accounts, each with windows of its own. The limit of 15 s
+would allow a far slower pace, but nothing paces the sum of all accounts' expiries.
+
 ### Requests between kernels
 
 The disk exhaustion test failed once with an honest `add` refused as `queue_size`, after only 43 honest swaps in 30 s. A kernel's requests never waited, so one account's spawns of 4 MB modules filled the channel, and the bound on a channel's size

@@ -46,3 +46,19 @@ were rejected.
 
 **Memory and disk are flat.** Three nodes on one eight-core machine settled 9,900 swaps/s at scale 0.02 for 30 minutes (commit
 `089a612`). From the midpoint to the end, their memory went from 1,374 to 1,402 MiB and their disk use from 1,085 to 1,113 MiB.
+
+## With partitions, before aligned rounds
+
+These are of a plain release build, with twenty load machines.
+
+| Options | Commit | Duration | Settled/s | p50, ms | p99, ms | Rejected | Per CPU-second |
+|---|---|---|---|---|---|---|---|
+| `--rate 133000`, no partitions | `c00e5b3` | 20 s | 122,300 | 137 | 228 | 0 | 1,459 |
+| `--rate 222000 --hot-share 1 --partitions 128` | `c00e5b3` | 25 s | 204,035 | 172 | 371 | 287 | 2,205 |
+| `--rate 445000 --partitions 32` | `c00e5b3` | 30 s | 407,194 | 222 | 2,900 | 98,415 | 3,440 |
+| `--rate 445000 --partitions 48` | `6caf6ff`¹ | 330 s | 408,084 | 202 | 418 | 14,664 of 156 million | 3,523 |
+
+¹ With the change of `1bde053`.
+
+In the last run, the machine that led the first partition at the start lost its power for 12 s. The longest stall was 1.5 s, and the p99 was normal again 3 s later. The benchmark does not say how many
+of the rejections belong to that fault. The set-up took 2 minutes.

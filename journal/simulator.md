@@ -171,3 +171,7 @@ After these fixes, seeds 400,000 to 419,999 passed at bc529d0, and 420,000 to 45
 disks; with an extra attempt at the start of the faults, 22 of 400 do. About 1% reveal the defect that this fault is meant to catch.
 
 To reproduce an old seed, build the old commit in a target directory of its own. With a shared one, Cargo kept newer artifacts, and the seeds passed.
+
+## The run of 100,000 seeds
+
+Seeds 0 to 99,999 had no violation with the code of 2aa6163. They took about 11 core-hours.
