@@ -178,3 +178,31 @@ Local runs then raised three alarms, none of them a broken guarantee:
   process on an empty directory. It had never voted. The fault now waits until the node has a replica.
 - **A contract answered nothing for 59 s.** The first guess was a stuck upgrade. It was a slow one: a large heap is transferred at its account's
   rate, and each new leader starts again. In a debug build with a fault every few seconds, one took 117 s, and then succeeded.
+
+## Version 0.2.0 on real machines
+
+A debug build of 2aa6163 ran on five two-core machines, with a spare machine and a client, for 190 s at the default scale. The checker had
+`--rotate-admin-token`, `--change-membership` and `--permit-full-disks`. Replacements used host names, as above. It was the only run, and had no violation.
+
+| Second | Fault |
+|---|---|
+| 5 to 35 | Power loss on one node, a pause of 6 s, and a partition of two nodes from three for 8 s |
+| 40 to 78 | A disk is filled to 91% (88% by its node's power loss). Meanwhile the founder's clock is a day ahead for 32 s, with a kill. |
+| 86 to 104 | A paused node is replaced, and resumes 12 s later while a third is paused. |
+| 112 to 131 | A one-way partition for 6 s, then power loss on all nodes |
+| 146 to 162 | A node that only the client reaches is replaced, and the partition heals. |
+
+| Promise | Evidence among 1,354,708 calls |
+|---|---|
+| P1 | 595,741 adds, 3,341 heap verifications and 3,155 trapped turns |
+| P2 | 864,135 messages between vats, and 4,886 calls that a client's crash interrupted |
+| P3 | 43,571 balances and 516 audits |
+| P4 | 10,601 paid offers, 3,930 cancelled and 4,953 expired, none of them early; 230 settlements of three offers |
+| P5 | 42,823 refusals of 21 kinds, and 44 rotations of the administrator token |
+| Idempotency keys | 2,121 repeats of a successful transfer, 582 of a failed one, and 189 conflicts |
+| Upgrades and membership | 412 upgrades and 158 that had to fail, 9 added shards and 9 drains |
+| Fencing | Both replaced processes exited as superseded within a second of their return. The one that was started again refused its directory. |
+| Liveness | Every call was answered, the slowest after 45 s. |
+
+`kenvat status` named the wrong clock and the full disk. The last of its three runs was refused, probably because the token was rotated just after it
+had read the profile. The run did not cover backups, damaged files, evictions, the grid, or keys of anything but transfers.
