@@ -12,6 +12,7 @@ import re
 import subprocess
 import sys
 import tempfile
+import time
 import unittest
 from pathlib import Path
 
@@ -102,8 +103,12 @@ class GeneratedClientTest(unittest.TestCase):
         send_in_session("close_session", expected_status=204)
         self.assertEqual(send_in_session("get_position", expected_status=410).error.code, "SessionEnded")
 
-        for operation in ("start_backup", "get_backup"):
-            self.send_request(operation, admin_token, "daily", expected_status=404)
+        self.send_request("get_backup", admin_token, "daily", expected_status=404)
+        backup = self.send_request("start_backup", admin_token, "daily").to_dict()
+        while backup["state"] == "running":
+            time.sleep(0.1)
+            backup = self.send_request("get_backup", admin_token, "daily").to_dict()
+        self.assertEqual(backup["state"], "complete", backup)
         self.assertIn("kenvat_ready", self.send_request("get_metrics", "unused"))
         self.assertEqual(self.send_request("check_liveness", "unused"), "alive\n")
         self.assertEqual(self.send_request("check_readiness", "unused"), "ready\n")
