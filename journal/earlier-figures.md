@@ -130,3 +130,49 @@ With `swap --scale 0.1 --local-nodes 6 --warmup-s 15 --duration-s 30 --hostile`,
 | 68,100 | 74 | 249 | 360, 168 | 72-95 |
 | 73,700 | 113 | 651 | 708, 823 | 84-132 |
 | 80,600 | 261 | 461 | 634, 203 | 132-393 |
+
+## With the native escrow, before the committed profile
+
+These are of `a71bb71`, beside 0.1.0, with the seeds 2, 3 and 4. A cell gives the median and the range.
+
+### Swaps at a71bb71
+
+```sh
+kenvat bench swap --local-nodes 6 --scale 0.1 --warmup-s 15 --duration-s 8 --seed 2
+```
+
+| Load | Build | Settled per second | Per CPU-second | p50, ms | p99, ms | Rejected |
+|---|---|---|---|---|---|---|
+| Saturated | Plain | 149,000 (114,000-179,000) | 6,750 (5,400-7,700) | 80 (65-97) | 795 (241-1,196) | 77 (0-80) |
+| | Profile-guided | 192,000, 209,000 | 8,550, 8,990 | 75, 78 | 198, 136 | 0 |
+| | 0.1.0 | 147,000 (142,000-147,000) | 5,700 (5,530-5,720) | 107 (102-111) | 257 (232-281) | 0 |
+| `--rate 66500` | Plain | 60,700 (60,400-60,700) | 3,510 (3,490-3,860) | 31 (25-31) | 49 (42-50) | 0 |
+| | Profile-guided | 60,600 | 3,730 | 28 | 49 | 0 |
+| | 0.1.0 | 59,900 | 2,910 (2,890-2,930) | 31 (30-31) | 43 (42-140) | 0 |
+| `--rate 66500 --realistic`¹ | Plain | 60,500 (60,300-60,600) | 3,030 (3,020-3,170) | 43 (42-44) | 66 (66-70) | 0 |
+| Idle¹ ² | Plain | 46 (45-47) | | 5.2 (4.3-5.3) | 13 (13-16) | 0 |
+| | 0.1.0 | 45 (44-46) | | 6.1 (5.8-6.5) | 13 (13-18) | 0 |
+
+¹ The third run of `a71bb71` was on another host of the same kind. ² `--rate 50 --scale 0.01 --warmup-s 2 --duration-s 6`.
+
+By the medians, the plain build settles 1.2 times as many swaps per CPU-second as 0.1.0, both saturated and at 60,000 per second.
+Its saturated runs vary widely: two of the three rejected swaps, and had a far higher p99 than 0.1.0.
+
+At 60,000 per second, a swap writes 1.5 kB of log on each replica, against 2.1 kB in 0.1.0. All nodes together take 5.8 GiB
+of memory, against 6.2. With `--realistic`, these figures are 2.5 kB and 8.0 GiB.
+
+### Hostile contracts at a71bb71
+
+```sh
+kenvat bench swap --local-nodes 6 --scale 0.1 --rate 66500 --warmup-s 15 --duration-s 15 --seed 2 --hostile "$BEHAVIORS"
+```
+
+`BEHAVIORS` lists the 13 [behaviors](../docs/benchmark.md#overload-and-hostile-contracts) that 0.1.0 has, which are all but `cancel_flood` and `shared_deadline`.
+
+| Version | Normal p99, ms | p99 with hostile contracts, ms | In the worst second | Rejected |
+|---|---|---|---|---|
+| `a71bb71`, with seed 3 | 43 | 90 | 104 | 0 |
+| 0.1.0 | 41 (39-41) | 99 (88-119) | | 0 |
+
+With all 15 behaviors, two runs exceeded a timeout of 85 s and left no report. A third, beside other work that had raised the
+normal p99 to 688 ms, rejected 122,800 of 2.0 million swaps. Its last swaps ended a minute after the load, and it had no violation.
