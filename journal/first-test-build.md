@@ -39,3 +39,5 @@ contract's own code ten times faster. A comment in the project's manifest says h
 
 A prebuilt harness, driven through the `kenvat` executable, would leave only the Wasm build. It was not tried: the harness's
 closures and direct access to shards would all need a protocol.
+
+On an otherwise idle host with 32 cores, at 2aa6163, one run took 27.4 s and 98 CPU-seconds.

@@ -86,3 +86,8 @@ slow for 16 s although the backup got only 15 MB/s. Whether that is a burst allo
 
 With the pauses, the backup copied 60 MB/s on average, and had 2.9 GiB when its timeout ended it. That run was on another host of the same kind and a later
 commit, so it does not prove that the pauses made the difference.
+
+## Complete runs
+
+The run without a rejection had ended before its backup. Three complete runs at a235e22 rejected 1, 3,030 and 9,660 swaps ([figures](../docs/backup.md)); the slower the
+backup, the more. The script does not print when they were rejected, so the hold and the copy are both still suspects. A backup to another disk would tell them apart.
