@@ -203,9 +203,11 @@ impl ActiveSession<'_, '_> {
             MessageKind::Call { target, method, reply, is_pre_admitted, .. } => {
                 let mut result =
                     self.services.check_restriction(target, method, self.context.clock).map_err(Failure::from);
+                // Only a caller that awaits a reply can repeat its call. The senders of one-way calls are stopped instead.
                 if result.is_ok()
                     && !is_pre_admitted
-                    && !self.has_space(get_content_bytes(&message), reply.is_some())?
+                    && reply.is_some()
+                    && !self.can_receive(get_content_bytes(&message))?
                 {
                     result = Err(self.services.router.flow_control.count_refusal(OverloadCause::SessionFull).into());
                 }
@@ -225,12 +227,6 @@ impl ActiveSession<'_, '_> {
             }
         }
         self.charge_usage()
-    }
-
-    /// Returns whether a call of `size_bytes` to the client's objects is saved. A caller that awaits a reply can repeat its
-    /// call. The senders of one-way calls are stopped instead, so only a flood over many sessions meets the second limit.
-    fn has_space(&mut self, size_bytes: u64, has_reply: bool) -> Result<bool, StateError> {
-        Ok(if has_reply { self.can_receive(size_bytes)? } else { !self.exceeds_hard_limit()? })
     }
 
     /// Emits an event that ends no pending call.

@@ -3,6 +3,7 @@
 mod commands;
 mod early_replies;
 mod maintenance;
+mod overflow;
 mod session;
 mod slots;
 mod token_usage;
@@ -16,7 +17,7 @@ use std::time::Duration;
 use kenvat_protocol::abi::DELEGATED_SESSION_FLAG;
 use kenvat_protocol::client::{ClientAddress, Party};
 use kenvat_protocol::codec::{encode_value, write_value};
-use kenvat_protocol::message::Message;
+use kenvat_protocol::message::{Message, MessageKind};
 use kenvat_protocol::session::{
     Command, MAX_FENCED_SEQUENCE_COUNT, MAX_RESUME_BYTES, SessionCredential, SessionKey, SessionRequest,
     SessionResponse,
@@ -26,8 +27,9 @@ use kenvat_protocol::{AccountId, BatchId, HashMap, OverloadCause, Role, ShardId,
 
 use self::commands::ActiveSession;
 use self::maintenance::{Maintenance, get_current_day};
+use self::overflow::Overflows;
 pub use self::session::send_saved_events;
-use self::session::{Progress, Session, SessionRecord, create_index_key};
+use self::session::{EVENT_OVERHEAD_BYTES, Progress, Session, SessionRecord, create_index_key};
 use self::slots::Slots;
 pub use self::token_usage::TokenUsages;
 pub use self::tokens::{find_token, insert_token};
@@ -38,7 +40,7 @@ use crate::gate::GatedOutput;
 use crate::quotas::check_quota;
 use crate::services::Services;
 use crate::tables::{REVOKED_TOKENS, SESSION_PROGRESS, SESSION_REPLYLESS, SESSIONS, create_key};
-use crate::vats::{Refusal, SYSTEM_ACCOUNT};
+use crate::vats::{Refusal, SYSTEM_ACCOUNT, get_content_bytes};
 use crate::work_budget::{PAYLOAD_BYTE_COST, WorkBudget};
 
 const GAP_REPORT_INTERVAL: Duration = Duration::from_millis(100);
@@ -59,6 +61,7 @@ pub struct Sessions {
     last_ended_index: u64,
     committed_batch: BatchId,
     maintenance: Maintenance,
+    overflows: Overflows,
     /// Slot lookups, refused commands and reads of saved events. An account that exceeds it waits, and is not refused.
     work_budget: WorkBudget,
     buffer: Vec<u8>,
@@ -95,6 +98,7 @@ impl Sessions {
             revoked_tokens: revoked_tokens.iter().map(|(key, _)| key.parts[0]).collect(),
             committed_batch: BatchId(0),
             maintenance: Maintenance::new(context.clock.now, is_sweep_due),
+            overflows: Overflows::default(),
             work_budget: WorkBudget::default(),
             buffer: Vec::new(),
         })
@@ -253,7 +257,13 @@ impl Sessions {
                 if from != active.services.shard {
                     active.send_early_reply(&message);
                 }
+                let accounts = [message.account, active.session.record.token.account];
+                let one_way_bytes = matches!(message.kind, MessageKind::Call { reply: None, .. })
+                    .then(|| EVENT_OVERHEAD_BYTES as u64 + get_content_bytes(&message));
                 active.receive_message(message)?;
+                if let Some(size_bytes) = one_way_bytes {
+                    self.overflows.record_call(accounts, size_bytes, services, context)?;
+                }
             }
             None => services.router.refuse_message(message, &Refusal::new(Status::VatDeleted, UNKNOWN_SESSION_REASON)),
         }
@@ -293,6 +303,9 @@ impl Sessions {
             > quotas.max_session_event_bytes.max(MIN_STOP_BYTES)
         {
             return Ok(Some((flow.widen_to_shard(), OverloadCause::UnconsumedReplies)));
+        }
+        if self.overflows.must_stop(flow.account, services, context)? {
+            return Ok(Some((flow.widen_to_shard(), OverloadCause::SessionFull)));
         }
         let Some(mut active) = self.find_session(flow.target, services, context)? else { return Ok(None) };
         Ok((!active.can_receive(0)?).then_some((flow, OverloadCause::SessionFull)))

@@ -20,7 +20,7 @@ use crate::tables::{
 use crate::vats::{BYTES_PER_WEIGHT, get_weight};
 
 /// What an event counts besides its encoding. It also bounds the number of events, and so the memory for their sizes.
-const EVENT_OVERHEAD_BYTES: usize = 128;
+pub const EVENT_OVERHEAD_BYTES: usize = 128;
 /// The newest events whose sizes stay in memory, and the most that one request confirms.
 const MAX_RECENT_EVENT_COUNT: usize = 1 << 16;
 /// One request confirms this much of the older events, which must be read. The client repeats it for the rest.

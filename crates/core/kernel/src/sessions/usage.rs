@@ -112,13 +112,6 @@ impl ActiveSession<'_, '_> {
         Ok(has_slot && !self.is_full(size_bytes)?)
     }
 
-    /// Returns whether the account's sessions hold far more than the stops of their senders should have let arrive.
-    pub fn exceeds_hard_limit(&mut self) -> Result<bool, StateError> {
-        let (usage, quotas) = self.read_account()?;
-        let limit_bytes = quotas.max_session_event_bytes.saturating_mul(2).saturating_add(MAX_SAVED_EVENT_BYTES);
-        Ok(usage.session_event_bytes.max(usage.session_slot_bytes) > limit_bytes)
-    }
-
     /// Fails unless the session can hold one more reference. An urgent call has twice the limits.
     pub fn check_slot_count(&mut self, is_urgent: bool) -> Result<(), Failure> {
         if self.session.get_usage().slot_bytes < self.get_guaranteed_usage()?.slot_bytes {

@@ -5,6 +5,7 @@ mod batch_sizes;
 mod built_in_objects;
 mod delivery;
 mod early_replies;
+mod full_sessions;
 mod large_replies;
 mod overload;
 mod queue_quotas;

@@ -1,0 +1,99 @@
+//! One-way calls to sessions whose clients confirm no events.
+
+use std::time::Duration;
+
+use kenvat_harness::interface::encode_payload;
+use kenvat_harness::{Handle, Harness, create_own_handle};
+use kenvat_protocol::session::{
+    ClientHandle, Command, ROOT_SLOT, SessionCredential, SessionKey, SessionRequest, SessionResponse,
+};
+
+use crate::support::{get_usage, set_quota, spawn_checker};
+
+const PADDING_BYTES: u64 = 1_000_000;
+
+fn exchange_request(harness: &mut Harness, home: Handle, request: SessionRequest) -> Vec<SessionResponse> {
+    let shard = harness.get_vat_id(home).shard();
+    let cluster = harness.cluster();
+    let deadline = cluster.clock().now + Duration::from_millis(200);
+    cluster.send_request(shard, request);
+    while cluster.clock().now < deadline {
+        cluster.run_step(deadline);
+    }
+    std::iter::from_fn(|| cluster.poll_response()).collect()
+}
+
+/// Opens a session of `home` that `harness` does not serve, and publishes one of its objects as `listener-{index}`.
+fn open_idle_session(harness: &mut Harness, home: Handle, index: u8) -> SessionCredential {
+    let (token, key) = (harness.export_token(home, home).unwrap(), SessionKey([index; 16]));
+    let request = SessionRequest::Open { request_id: 1, token_secret: token.secret, key };
+    let session = exchange_request(harness, home, request).into_iter().find_map(|response| match response {
+        SessionResponse::Opened { session, .. } => Some(session),
+        _ => None,
+    });
+    let credential = SessionCredential { session: session.expect("the session opens"), key };
+    let command = Command::Call {
+        target_slot: ROOT_SLOT,
+        method: "publish".into(),
+        payload: encode_payload(&(format!("listener-{index}"), create_own_handle(1))).0.into(),
+        handles: [ClientHandle::Own(1)].into_iter().collect(),
+        is_urgent: false,
+    };
+    exchange_request(harness, home, SessionRequest::Submit { credential, sequence: 1, confirmed_event: 0, command });
+    credential
+}
+
+/// Confirms all events of the session, and returns the number of calls among them.
+fn confirm_calls(harness: &mut Harness, home: Handle, credential: SessionCredential) -> u64 {
+    let mut confirmed_event = 0;
+    loop {
+        let request = SessionRequest::Resume { credential, probe_id: 1, confirmed_event, received_event: u64::MAX };
+        let last_event = exchange_request(harness, home, request).into_iter().find_map(|response| match response {
+            SessionResponse::Resumed { session, last_event, .. } if session == credential.session => Some(last_event),
+            _ => None,
+        });
+        let last_event = last_event.expect("the session exists");
+        if std::mem::replace(&mut confirmed_event, last_event) == last_event {
+            // The first event is the reply to `publish`.
+            return last_event - 1;
+        }
+    }
+}
+
+/// Returns 1 if the call was accepted.
+fn send_large_call(harness: &mut Harness, home: Handle, sender: Handle, listener_index: u8) -> u64 {
+    let listener: Handle = harness.call(home, "lookup", &(format!("alice/listener-{listener_index}"),)).unwrap();
+    let sent_count = harness.call(sender, "send_messages", &(listener, 0, 1, PADDING_BYTES)).unwrap();
+    harness.advance_time(Duration::from_millis(200));
+    sent_count
+}
+
+#[test]
+fn accepted_one_way_calls_of_many_accounts_reach_a_full_session() {
+    let mut harness = Harness::default();
+    let receiver_home = harness.create_account("alice");
+    set_quota(&mut harness, "max_session_event_bytes", 1 << 20);
+    let credential = open_idle_session(&mut harness, receiver_home, 0);
+    for index in 0..80 {
+        let home = harness.create_account(&format!("sender-{index}"));
+        let sender = spawn_checker(&mut harness, home, 1).root;
+        assert_eq!(send_large_call(&mut harness, home, sender, 0), 1);
+    }
+    assert_eq!(confirm_calls(&mut harness, receiver_home, credential), 80);
+}
+
+#[test]
+fn flood_of_many_full_sessions_is_stopped_at_its_sender_and_loses_no_call() {
+    let mut harness = Harness::default();
+    let [receiver_home, home] = ["alice", "bob"].map(|name| harness.create_account(name));
+    set_quota(&mut harness, "max_session_event_bytes", 1 << 20);
+    let credentials = Vec::from_iter((0..100).map(|index| open_idle_session(&mut harness, receiver_home, index)));
+    let sender = spawn_checker(&mut harness, home, 1).root;
+    let sent_count: u64 = (0..100).map(|index| send_large_call(&mut harness, home, sender, index)).sum();
+    let event_bytes = get_usage(&mut harness, receiver_home)["session_event_bytes"];
+    assert!(event_bytes < 73 << 20, "{event_bytes} bytes are saved");
+
+    let confirm_session = |&credential| confirm_calls(&mut harness, receiver_home, credential);
+    assert_eq!(credentials.iter().map(confirm_session).sum::<u64>(), sent_count);
+    assert_eq!(send_large_call(&mut harness, home, sender, 99), 1);
+}
