@@ -4,6 +4,7 @@
 //! lot. The root object is safe to publish.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 
 use kenvat::rights::{Agent, Allocation, Amount, CloseReason, Offer, OfferId, propose_settlement, reject_offer};
 use kenvat::{Contract, Decode, Encode, Result, ensure, format_error, get_time_us};
@@ -103,8 +104,21 @@ impl Agent for Auctioneer {
         result.unwrap_or_else(|error| reject_offer(offer_id, error.message()));
     }
 
-    /// An accepted offer expires only after an outage. The escrow then refuses the settlement, and the other is rejected.
-    fn handle_offer_closed(&mut self, _: OfferId, _: CloseReason, _: Request) {}
+    /// A binding offer ends early if the operator refunds it, and expires after an outage.
+    fn handle_offer_closed(&mut self, offer_id: OfferId, _: CloseReason, request: Request) {
+        let (Request::Sell { auction_id, .. } | Request::Bid { auction_id }) = request;
+        let Entry::Occupied(mut entry) = self.auctions.entry(auction_id.into()) else { return };
+        let auction = entry.get_mut();
+        if auction.highest_bid.take_if(|bid| bid.id == offer_id).is_some() {
+            // All lower bids have been refunded already.
+            auction.price = auction.seller.want.count();
+        } else if auction.seller.id == offer_id {
+            kenvat::cancel_timer(auction_id.into(), auction.closing_time_us);
+            if let Some(bid) = entry.remove().highest_bid {
+                bid.reject("the seller's offer was refunded");
+            }
+        }
+    }
 }
 
 impl Contract for Auctioneer {

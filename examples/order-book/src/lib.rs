@@ -3,16 +3,22 @@
 //! An order is an offer whose `data` is its limit price for one base unit. An offer is decided once, so an order fills
 //! completely or not at all: a new order trades with the best resting orders whose quantities add up to its own, at their
 //! prices. Buyers pay the fee, and get back what they did not spend.
+//!
+//! Orders are matched one at a time. A new one waits for the settlement before it, which a cancel can still beat.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use kenvat::rights::limits::MAX_SETTLEMENT_ENTRY_COUNT;
 use kenvat::rights::{Agent, Allocation, Amount, CloseReason, Fee, Offer, OfferId, PurseRef};
 use kenvat::rights::{reject_offer, settle_offers};
-use kenvat::{Contract, Decode, Reference, Result, Role, Shared, ensure, get_time_us};
+use kenvat::{Contract, Decode, Reference, Result, Role, Shared, Status, ensure, get_time_us};
 
 /// Bounds the fuel of one turn, whatever the size of the book.
 const MAX_SCANNED_ORDER_COUNT: usize = 256;
+/// Bounds the search for a combination of orders. A single order of the required quantity is found regardless.
+const MAX_COMBINATION_COUNT: usize = 2048;
+const OVERLOAD_DELAY: Duration = Duration::from_millis(10);
 const BASIS_POINTS_PER_UNIT: u64 = 10_000;
 /// Keeps all sums and fees within 64 bits.
 const MAX_ORDER_VALUE: u64 = 1 << 44;
@@ -46,15 +52,50 @@ impl Order {
     }
 }
 
+/// Finds orders whose quantities add up to a total. It prefers an earlier order to all later ones.
+#[derive(Default)]
+struct CombinationSearch {
+    combination_count: usize,
+    /// For each total that was not reached, how many orders were available, and how many could be used.
+    failed_totals: BTreeMap<u64, (usize, usize)>,
+}
+
+impl CombinationSearch {
+    fn find_orders(&mut self, orders: &[Order], total: u64, max_count: usize) -> Option<Vec<Order>> {
+        let max_count = max_count.min(orders.len());
+        if self.failed_totals.get(&total).is_some_and(|&limits| orders.len() <= limits.0 && max_count <= limits.1) {
+            return None;
+        }
+        self.combination_count += 1;
+        for (index, order) in orders.iter().enumerate() {
+            if order.quantity == total {
+                return Some(vec![*order]);
+            }
+            if order.quantity < total
+                && max_count > 1
+                && self.combination_count < MAX_COMBINATION_COUNT
+                && let Some(mut found) = self.find_orders(&orders[index + 1..], total - order.quantity, max_count - 1)
+            {
+                found.push(*order);
+                return Some(found);
+            }
+        }
+        self.failed_totals.insert(total, (orders.len(), max_count));
+        None
+    }
+}
+
 struct Book {
     base_ledger: u64,
     /// A purse of the quote currency.
     fee_purse: PurseRef,
     fee_basis_points: u64,
-    /// The resting orders, and those in a settlement that the escrow has not answered.
+    /// The resting and the new orders.
     open_orders: BTreeMap<OfferId, Order>,
     /// By side and priority.
     resting_orders: [BTreeMap<(u64, u64), Order>; 2],
+    /// The orders that have not been matched yet, oldest first. A task matches them while there are any.
+    new_orders: VecDeque<Order>,
     last_sequence: u64,
 }
 
@@ -88,26 +129,18 @@ impl Book {
         get_time_us() < order.deadline_us && self.open_orders.contains_key(&order.offer_id)
     }
 
-    /// Removes and returns the resting orders that fill `taker`, if there are any.
-    fn take_makers(&mut self, taker: &Order) -> Option<Vec<Order>> {
-        let resting_orders = &mut self.resting_orders[1 - taker.side as usize];
-        let (mut makers, mut unfilled_quantity) = (Vec::new(), taker.quantity);
-        for maker in resting_orders.values().take(MAX_SCANNED_ORDER_COUNT) {
-            if unfilled_quantity == 0 || !taker.accepts_price(maker.price) {
-                break;
-            }
-            if maker.quantity <= unfilled_quantity && makers.len() + 1 < MAX_SETTLEMENT_ENTRY_COUNT {
-                unfilled_quantity -= maker.quantity;
-                makers.push(*maker);
-            }
+    /// Returns the resting orders that fill `taker`, if there are any.
+    fn find_makers(&self, taker: &Order) -> Option<Vec<Order>> {
+        let resting_orders = self.resting_orders[1 - taker.side as usize].values().take(MAX_SCANNED_ORDER_COUNT);
+        let candidates = resting_orders.take_while(|maker| taker.accepts_price(maker.price));
+        let candidates = Vec::from_iter(candidates.filter(|maker| self.is_open(maker)).copied());
+        CombinationSearch::default().find_orders(&candidates, taker.quantity, MAX_SETTLEMENT_ENTRY_COUNT - 1)
+    }
+
+    fn remove_order(&mut self, offer_id: OfferId) {
+        if let Some(order) = self.open_orders.remove(&offer_id) {
+            self.resting_orders[order.side as usize].remove(&order.get_priority());
         }
-        if unfilled_quantity > 0 {
-            return None;
-        }
-        for maker in &makers {
-            resting_orders.remove(&maker.get_priority());
-        }
-        Some(makers)
     }
 
     /// Returns each order's share of a trade, and the fee.
@@ -132,30 +165,38 @@ impl Book {
     }
 }
 
-/// Starts to settle `taker` against resting orders, or else makes it a resting order.
-fn match_order(book: &Shared<Book>, taker: Order) {
-    let makers = book.borrow_mut().take_makers(&taker);
-    match makers {
-        Some(makers) => kenvat::spawn(settle_trade(book.clone(), taker, makers)),
-        None => _ = book.borrow_mut().resting_orders[taker.side as usize].insert(taker.get_priority(), taker),
+async fn match_new_orders(book: Shared<Book>) {
+    let get_next_order = || book.borrow().new_orders.front().copied();
+    while let Some(taker) = get_next_order() {
+        match_order(&book, taker).await;
+        book.borrow_mut().new_orders.pop_front();
+        // One turn has the fuel for one search.
+        if get_next_order().is_some() {
+            _ = kenvat::sleep(Duration::ZERO).await;
+        }
     }
 }
 
-async fn settle_trade(book: Shared<Book>, taker: Order, makers: Vec<Order>) {
-    let (allocations, fee) = book.borrow().allocate_trade(&taker, &makers);
-    let result = async { settle_offers(&allocations, &[fee])?.await }.await;
-    let orders = Vec::from_iter(makers.into_iter().chain([taker]));
-    // The escrow reports a cancel before it answers the settlement that the cancel has beaten.
-    let is_retried = result.is_err() && !orders.iter().all(|order| book.borrow().is_open(order));
-    for order in orders {
-        if is_retried && book.borrow().is_open(&order) {
-            match_order(&book, order);
-            continue;
-        }
-        book.borrow_mut().open_orders.remove(&order.offer_id);
+/// Settles `taker` against resting orders, or else makes it a resting order.
+async fn match_order(book: &Shared<Book>, taker: Order) {
+    while book.borrow().is_open(&taker) {
+        let Some(mut orders) = book.borrow().find_makers(&taker) else {
+            book.borrow_mut().resting_orders[taker.side as usize].insert(taker.get_priority(), taker);
+            return;
+        };
+        let (allocations, fee) = book.borrow().allocate_trade(&taker, &orders);
+        orders.push(taker);
+        let result = async { settle_offers(&allocations, &[fee])?.await }.await;
         if let Err(error) = &result {
-            reject_offer(order.offer_id, error.message());
+            // The escrow reports a cancel before it answers the settlement that the cancel has beaten.
+            let has_closed_order = !orders.iter().all(|order| book.borrow().is_open(order));
+            if has_closed_order || (error.status() == Status::Overloaded && kenvat::sleep(OVERLOAD_DELAY).await.is_ok())
+            {
+                continue;
+            }
+            orders.iter().for_each(|order| reject_offer(order.offer_id, error.message()));
         }
+        orders.iter().for_each(|order| book.borrow_mut().remove_order(order.offer_id));
     }
 }
 
@@ -175,18 +216,19 @@ impl Agent for OrderBook {
     type Data = u64;
 
     fn handle_offer(&mut self, offer: Offer, price: u64) {
-        let order = self.0.borrow_mut().register_order(&offer, price);
-        match order {
-            Ok(order) => match_order(&self.0, order),
-            Err(error) => offer.reject(error.message()),
+        let mut book = self.0.borrow_mut();
+        match book.register_order(&offer, price) {
+            Ok(order) => book.new_orders.push_back(order),
+            Err(error) => return offer.reject(error.message()),
+        }
+        if book.new_orders.len() == 1 {
+            drop(book);
+            kenvat::spawn(match_new_orders(self.0.clone()));
         }
     }
 
     fn handle_offer_closed(&mut self, offer_id: OfferId, _: CloseReason, _price: u64) {
-        let mut book = self.0.borrow_mut();
-        if let Some(order) = book.open_orders.remove(&offer_id) {
-            book.resting_orders[order.side as usize].remove(&order.get_priority());
-        }
+        self.0.borrow_mut().remove_order(offer_id);
     }
 }
 
@@ -198,8 +240,9 @@ impl Contract for OrderBook {
         let base_ledger = base.get_vat();
         ensure!(base_ledger != fee_purse.get_vat(), "`base` and `fee_purse` are both in ledger {base_ledger}");
         ensure!(fee_basis_points <= BASIS_POINTS_PER_UNIT, "fee_basis_points {fee_basis_points} exceeds 100%");
-        let (open_orders, resting_orders, last_sequence) = Default::default();
-        let book = Book { base_ledger, fee_purse, fee_basis_points, open_orders, resting_orders, last_sequence };
+        let (open_orders, resting_orders, new_orders, last_sequence) = Default::default();
+        let book =
+            Book { base_ledger, fee_purse, fee_basis_points, open_orders, resting_orders, new_orders, last_sequence };
         Ok(Self(Shared::new(book.into())))
     }
 }

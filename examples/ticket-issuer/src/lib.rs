@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use kenvat::rights::{Agent, Amount, CloseReason, Offer, OfferId, PurseRef, fill_offer};
-use kenvat::{Contract, Encode, Result, Role, Shared, ensure};
+use kenvat::{Contract, Encode, Reply, Result, Role, Shared, ensure};
 
 #[derive(Clone, Copy, PartialEq, Encode)]
 enum SeatState {
@@ -18,6 +18,8 @@ enum SeatState {
 struct Sales {
     seats: BTreeMap<u64, SeatState>,
     seat_count_by_account: BTreeMap<u64, u64>,
+    /// The seats whose purchase can still fail, and the queries that wait for its outcome.
+    pending_seats: BTreeMap<u64, Vec<Reply<Option<SeatState>>>>,
 }
 
 impl Sales {
@@ -30,6 +32,7 @@ impl Sales {
         }
         self.seat_count_by_account.insert(account, seat_count);
         self.seats.extend(seats.iter().map(|&seat| (seat, SeatState::Sold)));
+        self.pending_seats.extend(seats.iter().map(|&seat| (seat, Vec::new())));
         Ok(())
     }
 
@@ -37,6 +40,14 @@ impl Sales {
         self.seat_count_by_account.entry(account).and_modify(|seat_count| *seat_count -= seats.len() as u64);
         for seat in seats {
             self.seats.remove(seat);
+        }
+    }
+
+    fn finish_purchase(&mut self, seats: &[u64]) {
+        for seat in seats {
+            for mut reply in self.pending_seats.remove(seat).into_iter().flatten() {
+                reply.send_value(self.seats.get(seat).copied());
+            }
         }
     }
 }
@@ -51,14 +62,18 @@ struct TicketIssuer {
 
 #[kenvat::object(Agent)]
 impl TicketIssuer {
-    /// Returns `sold`, `redeemed`, or null for an unsold seat.
-    pub fn get_seat_state(&self, seat: u64) -> Option<SeatState> {
-        self.sales.borrow().seats.get(&seat).copied()
+    /// Returns `sold`, `redeemed`, or null for an unsold seat. During a purchase of the seat, it waits for the outcome.
+    pub fn get_seat_state(&self, seat: u64, reply: &mut Reply<Option<SeatState>>) {
+        let mut sales = self.sales.borrow_mut();
+        match sales.pending_seats.get_mut(&seat) {
+            Some(replies) => replies.push(reply.take()),
+            None => reply.send_value(sales.seats.get(&seat).copied()),
+        }
     }
 
     /// Takes the ticket for `seat` out of `purse`. The door admits the visitor only if its own call succeeds.
     pub async fn redeem_ticket(this: Shared<Self>, purse: PurseRef, seat: u64) -> Result {
-        let state = this.borrow().get_seat_state(seat);
+        let state = this.borrow().sales.borrow().seats.get(&seat).copied();
         ensure!(state != Some(SeatState::Redeemed), "the ticket for seat {seat} was already used");
         ensure!(state.is_some(), "seat {seat} was not sold");
         // The visitor's purse may be a fake, so the call goes to the treasury. Of two concurrent calls, the ledger
@@ -84,6 +99,7 @@ impl Agent for TicketIssuer {
             if fill_offer(offer, &treasury, &proceeds, price).await.is_err() {
                 sales.borrow_mut().release_seats(account, &seats);
             }
+            sales.borrow_mut().finish_purchase(&seats);
         });
     }
 

@@ -1,0 +1,177 @@
+//! The order book, the auction and the ticket issuer, in races and after an operator's refund.
+
+use std::time::Duration;
+
+use kenvat_harness::{HarnessOptions, SpawnOptions};
+use kenvat_interface::{Amount, Encode, Handle, OfferFilter, OfferInfo, Outcome, Page, Result, Status, Supply};
+use kenvat_modules::{AUCTION, ORDER_BOOK, TICKET_ISSUER};
+
+use crate::market::{ITEMS, MadeOffer, Market, UNITS, assert_error, create_payout_receipt, create_terms};
+
+struct Exchange {
+    market: Market,
+    book: Handle,
+    base: Handle,
+    quote: Handle,
+}
+
+impl Exchange {
+    fn new(seed: u64) -> Self {
+        let mut market = Market::new(HarnessOptions { seed, ..HarnessOptions::default() });
+        let [base, quote] = [(); 2].map(|()| market.open_ledger(Supply::Units(1_000_000)).treasury);
+        let (home, shards) = (market.home, Vec::from_iter(market.cluster().shard_ids()));
+        let options = SpawnOptions { shard: Some(shards[seed as usize % shards.len()]), ..SpawnOptions::default() };
+        let book = market.spawn_with_options(home, ORDER_BOOK, &(base, quote, 0), options).unwrap().root;
+        Self { market, book, base, quote }
+    }
+
+    fn place_sell_order(&mut self, quantity: u64, price: u64) -> MadeOffer {
+        let terms = create_terms(quantity, quantity * price).with_data(&price);
+        let offer = self.market.make_offer(self.base, self.book, self.quote, terms);
+        self.market.run_until_idle();
+        offer
+    }
+
+    fn start_buy_order(&mut self, quantity: u64, price: u64) -> MadeOffer {
+        let terms = create_terms(quantity * price, quantity).with_data(&price);
+        self.market.make_offer(self.quote, self.book, self.base, terms)
+    }
+
+    fn list_orders(&mut self, side: &str) -> Vec<(u64, u64)> {
+        self.market.run_until_idle();
+        self.market.call(self.book, "list_orders", &(side,)).unwrap()
+    }
+}
+
+#[test]
+fn order_book_trades_at_the_resting_price_after_a_cancel_beats_a_match() -> Result {
+    let mut trade_count = 0;
+    for seed in 0..24 {
+        let mut exchange = Exchange::new(seed);
+        let [_, cancelled] = [(); 2].map(|()| exchange.place_sell_order(5, 10));
+        exchange.start_buy_order(10, 10);
+        exchange.market.start_call(cancelled.purse, "cancel_offer", &(cancelled.key,));
+        let late_order = exchange.start_buy_order(5, 1000);
+        if exchange.list_orders("buy") != [(1000, 5)] {
+            assert_eq!(exchange.market.wait_for_receipt(late_order)?.change, Some(4950.into()), "seed {seed}");
+            trade_count += 1;
+        }
+    }
+    assert!(trade_count > 0, "no cancel preceded the settlement");
+    Ok(())
+}
+
+#[test]
+fn order_book_finds_the_best_orders_that_add_up() {
+    let many_small_orders = [[1; 20].as_slice(), &[160, 140]].concat();
+    let cases: [(&[u64], u64, &[u64]); 4] = [
+        (&[1, 100], 100, &[1]),
+        (&[7, 60, 40], 100, &[7]),
+        (&[60, 50, 50, 40], 100, &[50, 50]),
+        (&many_small_orders, 300, &[1; 20]),
+    ];
+    for (quantities, buy_quantity, expected_quantities) in cases {
+        let mut exchange = Exchange::new(0);
+        quantities.iter().for_each(|&quantity| _ = exchange.place_sell_order(quantity, 10));
+        exchange.start_buy_order(buy_quantity, 10);
+        let expected_orders = Vec::from_iter(expected_quantities.iter().map(|&quantity| (10, quantity)));
+        assert_eq!((exchange.list_orders("buy"), exchange.list_orders("sell")), (vec![], expected_orders));
+    }
+}
+
+#[derive(Encode)]
+#[value(crate = kenvat_interface)]
+enum AuctionRequest {
+    Sell { auction_id: u32, closing_time_us: u64 },
+    Bid { auction_id: u32 },
+}
+
+struct Auction {
+    market: Market,
+    agent: Handle,
+    money: Handle,
+    lots: Handle,
+}
+
+impl Auction {
+    /// Offers the item 1 with the reserve price 10.
+    fn open() -> Self {
+        let mut market = Market::default();
+        let [money, lots] = [UNITS, ITEMS].map(|supply| market.open_ledger(supply).treasury);
+        let (agent, closing_time_us) = (market.spawn_example(AUCTION).root, market.get_time_us() + 10_000_000);
+        let mut auction = Self { market, agent, money, lots };
+        let request = AuctionRequest::Sell { auction_id: 1, closing_time_us };
+        auction.make_binding_offer((lots, [1].into()), (money, 10.into()), request);
+        auction
+    }
+
+    fn make_binding_offer(
+        &mut self,
+        give: (Handle, Amount),
+        want: (Handle, Amount),
+        data: AuctionRequest,
+    ) -> MadeOffer {
+        let mut terms = create_terms(give.1, want.1).with_data(&data);
+        terms.is_cancellable = Some(false);
+        let offer = self.market.make_offer(give.0, self.agent, want.0, terms);
+        self.market.run_until_idle();
+        offer
+    }
+
+    fn place_bid(&mut self, units: u64) -> MadeOffer {
+        let request = AuctionRequest::Bid { auction_id: 1 };
+        self.make_binding_offer((self.money, units.into()), (self.lots, [1].into()), request)
+    }
+
+    fn refund_offer(&mut self, give: Amount) {
+        let inspection = self.market.get_escrow_inspection(self.agent);
+        let page: Page<OfferInfo> = self.market.call(inspection, "list_offers", &(0, OfferFilter::default())).unwrap();
+        let offer = page.entries.iter().find(|offer| offer.give == give).unwrap();
+        assert_eq!(self.market.call(inspection, "refund_offer", &(offer.id,)), Ok(true));
+    }
+}
+
+#[test]
+fn refunded_bid_decides_neither_the_winner_nor_the_price() -> Result {
+    for units in [100, 600] {
+        let mut auction = Auction::open();
+        auction.place_bid(500);
+        auction.refund_offer(500.into());
+        let bid = auction.place_bid(units);
+        let receipt = auction.market.wait_for_receipt(bid)?;
+        assert_eq!((receipt.outcome, receipt.change), (Outcome::Paid, Some((units - 10).into())));
+    }
+    Ok(())
+}
+
+#[test]
+fn refund_of_the_lot_ends_its_auction() -> Result {
+    let mut auction = Auction::open();
+    let bid = auction.place_bid(100);
+    auction.refund_offer([1].into());
+    auction.market.run_until_idle();
+    assert_error(auction.market.call::<()>(auction.agent, "get_auction", &(1,)), Status::Application, "is not open");
+    assert_eq!(auction.market.wait_for_receipt(bid)?.reason.unwrap(), "rejected: the seller's offer was refunded");
+    Ok(())
+}
+
+#[test]
+fn seat_is_sold_only_if_its_purchase_succeeds() -> Result {
+    let mut market = Market::default();
+    let money = market.open_ledger(UNITS);
+    let policy = market.spawn_fixture().root;
+    // The policy holds the seller's offer, and with it the purchase, until the test answers.
+    let seats = market.open_ledger_with_policy(ITEMS, Some(policy)).treasury;
+    let home = market.home;
+    let issuer = market.spawn(home, TICKET_ISSUER, &(seats, money.treasury, 50, 3))?.root;
+    for (index, (veto_reason, expected_state)) in [(Some("no"), None), (None, Some("sold"))].into_iter().enumerate() {
+        let purchase = market.make_offer(money.treasury, issuer, seats, create_terms(50, [7]));
+        market.advance_time(Duration::from_millis(100));
+        let query = market.start_call(issuer, "get_seat_state", &(7,));
+        market.advance_time(Duration::from_millis(100));
+        market.call::<()>(policy, "answer_policy_request", &(index, veto_reason))?;
+        assert_eq!(market.wait_for_reply::<Option<String>>(query)?.as_deref(), expected_state);
+        assert_eq!(market.wait_for_receipt(purchase)? == create_payout_receipt([7]), veto_reason.is_none());
+    }
+    Ok(())
+}
