@@ -8,7 +8,9 @@ use alloc::vec::Vec;
 use core::time::Duration;
 
 use kenvat::rights::{MintRef, PolicyRequest, PurseRef, Receipt, RecoveryHomeRef, Terms};
-use kenvat::{Attestation, CallSet, Contract, Decode, Encode, Exported, Forwarder, NoArguments, Reference, Reply};
+use kenvat::{
+    Attestation, CallSet, Contract, Data, Decode, Encode, Exported, Forwarder, NoArguments, Reference, Reply,
+};
 use kenvat::{Response, Result, Shared, StateReader, StateWriter, Upgrade, ensure, format_error};
 
 #[kenvat::interface]
@@ -28,8 +30,27 @@ impl Account for Cell {
 }
 
 #[derive(Encode, Decode)]
+struct Link {
+    index: u64,
+    next: Option<Exported<Link>>,
+}
+
+#[kenvat::object]
+impl Link {
+    /// Returns the next link of the ring, after its index.
+    pub fn get_next(&self) -> Option<(u64, Exported<Link>)> {
+        self.next.clone().map(|next| (next.clone().borrow().index, next))
+    }
+
+    pub fn retire(&self) {
+        kenvat::retire_object(kenvat::get_target_object());
+    }
+}
+
+#[derive(Encode, Decode)]
 struct Fixture {
     total: u64,
+    ring: Option<Exported<Link>>,
     policy_requests: Vec<(PolicyRequest, Reply)>,
 }
 
@@ -105,6 +126,14 @@ impl Fixture {
         cell.borrow().0
     }
 
+    /// Creates links that each hold the one with the previous index, in a cycle. Returns the last.
+    pub fn create_ring(&mut self, link_count: u64) -> Exported<Link> {
+        let first = Exported::new(Link { index: 0, next: None });
+        let last = (1..link_count).fold(first.clone(), |next, index| Exported::new(Link { index, next: Some(next) }));
+        first.borrow_mut().next = Some(last.clone());
+        self.ring.insert(last).clone()
+    }
+
     pub fn create_forwarder(&self, target: Reference) -> Exported<Forwarder> {
         Forwarder::export(target)
     }
@@ -122,10 +151,18 @@ impl Fixture {
         Ok((target.get_vat(), code_hash, is_upgradable))
     }
 
+    /// Makes this an agent that decides nothing.
+    pub fn handle_offer(&self, _escrow: Reference, _offer: Data, _data: Data) {}
+
     pub fn abandon_call(&self, _reply: &mut Reply) {}
 
     pub fn send_one_way(&self, target: Reference, method: &str, count: u32) -> Result {
         (0..count).try_for_each(|_| target.create_request::<_, ()>(method, NoArguments).send())
+    }
+
+    /// Adds 1 to `target` in up to `count` one-way calls, and returns how many were accepted.
+    pub fn send_increments(&self, target: AccountRef, count: usize) -> usize {
+        (0..count).map_while(|_| target.add(1).send().ok()).count()
     }
 
     /// Makes `count` offers of one unit, and ignores their receipts.
@@ -185,7 +222,7 @@ impl Contract for Fixture {
 
     fn start((total,): (u64,)) -> Result<Self> {
         ensure!(total < 1000, "total {total} is too large");
-        Ok(Self { total, policy_requests: Vec::new() })
+        Ok(Self { total, ring: None, policy_requests: Vec::new() })
     }
 
     fn handle_relayed_reply(&mut self, response: Response<'_>, reply: Reply) {
@@ -199,12 +236,18 @@ impl Upgrade for Fixture {
     async fn export_state(&self, writer: &mut StateWriter) {
         writer.write_objects::<Cell>().await;
         writer.write_record(self).await;
+        if self.ring.is_some() {
+            writer.write_objects::<Link>().await;
+        }
     }
 
     async fn import_state(reader: &mut StateReader) -> Result<Self> {
         reader.read_objects::<Cell>().await?;
         let fixture: Self = reader.read_record().await?;
         ensure!(fixture.total != UNIMPORTABLE_TOTAL, "cannot import total {UNIMPORTABLE_TOTAL}");
+        if fixture.ring.is_some() {
+            reader.read_objects::<Link>().await?;
+        }
         Ok(fixture)
     }
 }

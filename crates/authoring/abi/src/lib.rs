@@ -229,6 +229,9 @@ pub const SEND_ADMIT_NOW: u64 = 2;
 /// A flag of [`Syscall::Send`] for a call that frees resources, such as a cancel. It has twice the limits of an ordinary
 /// call on its own account's queues. The calls of a turn inherit it from the turn's input.
 pub const SEND_URGENT: u64 = 4;
+/// A flag of [`Syscall::Send`] for a call that passes on the turn's input. If that is a one-way call, whose sender cannot
+/// repeat it, overload does not refuse the turn's first call with this flag. In any other turn it has no effect.
+pub const SEND_FORWARDED: u64 = 8;
 
 /// In the id of a ledger's call, marks a reply that arrives whole, and is kept and retried if its turn fails. Only system
 /// contracts ever hold the right to send it.
@@ -303,6 +306,8 @@ define_codes! {
         ReadRecords = 26,
         /// `[handle, result pointer]`: writes the object id of any reference. For system contracts only.
         GetObjectId = 27,
+        /// `[status, text slice]`: reports to the sender of the turn's one-way call that it has failed. The turn commits.
+        ReportError = 28,
     }
 }
 

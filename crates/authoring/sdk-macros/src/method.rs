@@ -131,13 +131,19 @@ impl Method {
         match (self.is_async, self.has_reply_parameter) {
             // The result may borrow from the receiver, so it is sent within the same statement.
             (false, false) => quote!(::kenvat::__private::answer_call(#result, call);),
-            (is_async, has_reply_parameter) => {
-                let send = if has_reply_parameter { quote!(send_if_error) } else { quote!(send_result) };
-                let mut body = quote!(let result = #result; reply.#send(result););
-                if is_async {
-                    body = quote!(let this = this.clone(); ::kenvat::spawn(async move { #body }););
+            (false, true) => quote! {
+                let mut reply = call.take_reply();
+                let result: ::kenvat::Result = #result;
+                if let ::core::result::Result::Err(error) = result {
+                    ::kenvat::__private::fail_call(&mut reply, error);
                 }
-                quote!(let mut reply = call.take_reply(); #body)
+            },
+            (true, has_reply_parameter) => {
+                let send = if has_reply_parameter { quote!(send_if_error) } else { quote!(send_result) };
+                quote! {
+                    let (this, mut reply) = (this.clone(), call.take_reply());
+                    ::kenvat::spawn(async move { let result = #result; reply.#send(result); });
+                }
             }
         }
     }

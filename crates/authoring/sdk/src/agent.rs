@@ -29,6 +29,12 @@ pub trait Agent: Sized + 'static {
     /// Learns that an offer was refunded without this agent's decision.
     fn handle_offer_closed(&mut self, offer_id: OfferId, reason: CloseReason, data: Self::Data);
 
+    /// Replaces [`Self::handle_offer_closed`] for an offer whose data is no [`Self::Data`]. Either the agent never saw that
+    /// offer, or it did before an upgrade that changed the type. The default writes a warning to the log.
+    fn handle_unreadable_offer_closed(&mut self, offer_id: OfferId, _reason: CloseReason) {
+        crate::log!(Warn, "offer {offer_id} was refunded, and its data is not of the agent's type");
+    }
+
     /// Learns that a settlement was refused, and which of its offers are still open. The default rejects them.
     fn handle_settlement_refused(&mut self, open_offer_ids: Vec<OfferId>, reason: &str) {
         for offer_id in open_offer_ids {
@@ -82,9 +88,9 @@ fn accept_offer<T: Agent>(this: &Shared<T>, call: &mut Call<'_>) -> Result {
 fn accept_closure<T: Agent>(this: &Shared<T>, call: &mut Call<'_>) -> Result {
     begin_escrow_call(call)?;
     let (offer_id, reason) = (call.arguments.read()?, call.arguments.read()?);
-    // The agent never saw an offer whose data has another type.
-    if let Ok(data) = call.arguments.read() {
-        this.borrow_mut().handle_offer_closed(offer_id, reason, data);
+    match call.arguments.read() {
+        Ok(data) => this.borrow_mut().handle_offer_closed(offer_id, reason, data),
+        Err(_) => this.borrow_mut().handle_unreadable_offer_closed(offer_id, reason),
     }
     Ok(())
 }

@@ -10,6 +10,7 @@ use crate::input::{self, Input};
 use crate::local::VatLocal;
 use crate::log::{abort_turn, install_panic_hook};
 use crate::object::{call_exported_object, call_object};
+use crate::reply::fail_call;
 use crate::syscall::{get_address, invoke_syscall};
 use crate::waiter;
 use crate::{Call, DecodeOwned, Error, Object, Reply, Response, Result, Shared, Status, task};
@@ -163,7 +164,7 @@ fn reject_call(call: &mut Call<'_>, error: Error) {
         let text = error.message().as_bytes();
         invoke_syscall(Syscall::Reject, &[error.status() as u64, get_address(text), text.len() as u64]);
     }
-    call.take_reply::<()>().send_error(error);
+    fail_call(&mut call.take_reply::<()>(), error);
 }
 
 #[inline(never)]

@@ -1,9 +1,9 @@
 //! Revocable references.
 
-use kenvat_abi::Handle;
+use kenvat_abi::{Handle, SEND_FORWARDED};
 
 use crate::request::Envelope;
-use crate::{Call, Decode, Encode, Exported, Object, Reference, Result, Shared};
+use crate::{Call, Decode, Encode, Exported, Object, Reference, Result, Role, Shared, ensure, is_sent_by};
 
 /// Passes every call on to a target, until it is retired. References inside arguments and results are not wrapped.
 #[derive(Encode, Decode)]
@@ -21,7 +21,14 @@ impl Object for Forwarder {
 
     fn dispatch_call(this: &Shared<Self>, call: &mut Call<'_>) -> Result<bool> {
         let Ok(method) = str::from_utf8(call.method) else { return Ok(false) };
-        let envelope = Envelope { target: &this.borrow().0, method, call_id: 0, reply: call.reply, flags: 0 };
+        // Only the vat to which an offer was made can decide it, and the target would not get the call from an escrow.
+        ensure!(
+            method != "handle_offer" || !is_sent_by(Role::Escrow),
+            InvalidArgument,
+            "a forwarder cannot be an agent"
+        );
+        let envelope =
+            Envelope { target: &this.borrow().0, method, call_id: 0, reply: call.reply, flags: SEND_FORWARDED };
         envelope.send_payload(call.arguments.remaining_bytes(), call.arguments.handles())?;
         call.reply = Handle::NONE;
         Ok(true)

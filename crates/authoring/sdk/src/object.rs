@@ -3,20 +3,23 @@
 use alloc::rc::Rc;
 use alloc::string::String;
 use core::any::Any;
-use core::cell::{Cell, RefCell};
+use core::cell::{Cell, OnceCell, RefCell};
 use core::mem;
 use core::ops::Deref;
 
-use kenvat_abi::Handle;
+use kenvat_abi::{Handle, InputKind};
 
-use crate::input::Input;
+use crate::input::{self, Input};
 use crate::local::VatLocal;
+use crate::reply::fail_call;
 use crate::{Decode, Decoder, Encode, EncodeAs, Encoder, Error, IdMap, Reference, Reply, Result, format_error};
 
 /// The objects other than the root.
 static OBJECTS: VatLocal<RefCell<IdMap<Rc<dyn ErasedObject>>>> = VatLocal::new(RefCell::new(IdMap::new()));
 /// Ids are never reused, so a reference to a retired object stays retired.
 pub(crate) static LAST_OBJECT_ID: VatLocal<Cell<u64>> = VatLocal::new(Cell::new(0));
+/// During an import, the [`PendingState`] of each object that a record has named before the object was read.
+static PENDING_OBJECTS: VatLocal<RefCell<IdMap<Rc<dyn Any>>>> = VatLocal::new(RefCell::new(IdMap::new()));
 
 /// A value that references can call. [`macro@crate::object`] implements it.
 pub trait Object: Sized + 'static {
@@ -85,7 +88,10 @@ pub fn run_method<'a, T>(
 
 #[inline(always)]
 pub fn answer_call(result: Result<impl Encode>, call: &mut Call<'_>) {
-    call.take_reply().send_result(result);
+    match result {
+        Ok(value) => call.take_reply().send_result(Ok(value)),
+        Err(error) => fail_call(&mut call.take_reply::<()>(), error),
+    }
 }
 
 #[inline(always)]
@@ -128,7 +134,25 @@ pub fn retire_object(object_id: u64) {
 /// As a parameter type it accepts only an unrestricted reference to a live `T` of this vat, which cannot be forged.
 pub struct Exported<T> {
     object_id: u64,
-    state: Shared<T>,
+    state: ObjectState<T>,
+}
+
+type PendingState<T> = OnceCell<Shared<T>>;
+
+enum ObjectState<T> {
+    Known(Shared<T>),
+    /// The reference was imported before its object, which fills the cell.
+    Pending(Rc<PendingState<T>>),
+}
+
+/// Fails if an import has read a reference to an object, but not that object.
+pub(crate) fn check_pending_objects() -> Result {
+    match PENDING_OBJECTS.borrow().iter().next() {
+        Some((object_id, _)) => Err(format_error!(
+            "a record holds object {object_id}, which is retired, has a different type or was not read by read_objects"
+        )),
+        None => Ok(()),
+    }
 }
 
 impl<T: Object> Exported<T> {
@@ -137,16 +161,36 @@ impl<T: Object> Exported<T> {
         Self::with_id(LAST_OBJECT_ID.get(), value)
     }
 
-    pub(crate) fn with_id(object_id: u64, value: T) -> Self {
+    /// Restores an object, and completes the references to it that were imported earlier.
+    pub(crate) fn import_object(object_id: u64, value: T) {
+        let object = Self::with_id(object_id, value);
+        let mut pending_objects = PENDING_OBJECTS.borrow_mut();
+        if let Some(state) = pending_objects.get(object_id).and_then(|state| state.downcast_ref::<PendingState<T>>()) {
+            _ = state.set(Shared::clone(&object));
+            pending_objects.remove(object_id);
+        }
+    }
+
+    /// Returns a reference to an object that the import has yet to read, unless a record gave it a different type.
+    #[cold]
+    fn create_pending(object_id: u64) -> Option<Self> {
+        let mut pending_objects = PENDING_OBJECTS.borrow_mut();
+        if pending_objects.get(object_id).is_none() {
+            pending_objects.insert(object_id, Rc::new(PendingState::<T>::new()));
+        }
+        Some(Self { object_id, state: ObjectState::Pending(pending_objects.get(object_id)?.clone().downcast().ok()?) })
+    }
+
+    fn with_id(object_id: u64, value: T) -> Self {
         let state = Rc::new(RefCell::new(value));
         OBJECTS.borrow_mut().insert(object_id, state.clone());
-        Self { object_id, state }
+        Self { object_id, state: ObjectState::Known(state) }
     }
 
     /// Returns the live object `object_id`, if it is a `T`.
     pub fn find_by_id(object_id: u64) -> Option<Self> {
         let object: Rc<dyn Any> = OBJECTS.borrow().get(object_id)?.clone();
-        Some(Self { object_id, state: object.downcast().ok()? })
+        Some(Self { object_id, state: ObjectState::Known(object.downcast().ok()?) })
     }
 
     /// Returns the live `T` of this vat that `reference` points to, if the reference permits `method` now.
@@ -173,7 +217,11 @@ impl<T> Exported<T> {
 
 impl<T> Clone for Exported<T> {
     fn clone(&self) -> Self {
-        Self { object_id: self.object_id, state: self.state.clone() }
+        let state = match &self.state {
+            ObjectState::Known(state) => ObjectState::Known(state.clone()),
+            ObjectState::Pending(state) => ObjectState::Pending(state.clone()),
+        };
+        Self { object_id: self.object_id, state }
     }
 }
 
@@ -181,7 +229,12 @@ impl<T> Deref for Exported<T> {
     type Target = Shared<T>;
 
     fn deref(&self) -> &Shared<T> {
-        &self.state
+        match &self.state {
+            ObjectState::Known(state) => state,
+            ObjectState::Pending(state) => {
+                state.get().expect("import_state used an object before read_objects read it")
+            }
+        }
     }
 }
 
@@ -198,6 +251,9 @@ impl<T: Object> Decode<'_> for Exported<T> {
         let reference: Reference = decoder.read()?;
         let is_unrestricted = reference.0.kind == Handle::OWN;
         crate::ensure!(is_unrestricted, InvalidArgument, "expected an unrestricted reference into this vat");
-        Self::resolve_reference(&reference, "")
+        Self::resolve_reference(&reference, "").or_else(|error| {
+            let is_importing = input::get_header().kind == InputKind::Import as u32;
+            is_importing.then(|| Self::create_pending(reference.0.value)).flatten().ok_or(error)
+        })
     }
 }

@@ -92,6 +92,17 @@ impl<T: Encode> Reply<T> {
     }
 }
 
+/// Ends the turn's own call with `error`. If that is a one-way call, the kernel tells its sender.
+#[cold]
+#[inline(never)]
+pub fn fail_call<T>(reply: &mut Reply<T>, error: Error) {
+    if input::get_header().reply.kind == Handle::NONE.kind {
+        let text = error.message().as_bytes();
+        invoke_syscall(Syscall::ReportError, &[error.status() as u64, get_address(text), text.len() as u64]);
+    }
+    reply.send_error(error);
+}
+
 #[inline(always)]
 fn invoke_reply(handle: Handle, status: Status, payload: &[u8], handles: &[Handle]) -> i64 {
     let (payload_length, handle_count) = (payload.len() as u64, handles.len() as u64);

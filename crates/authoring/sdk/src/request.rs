@@ -3,7 +3,7 @@
 use core::future::IntoFuture;
 use core::marker::PhantomData;
 
-use kenvat_abi::{Handle, SEND_URGENT, Syscall};
+use kenvat_abi::{Handle, SEND_FORWARDED, SEND_URGENT, Syscall};
 
 use crate::call_id::{encode_explicit_id, encode_relay_id};
 use crate::syscall::{check_result, get_address, invoke_syscall};
@@ -80,8 +80,11 @@ impl<'a, A: Encode, T> Request<'a, A, T> {
     }
 
     /// Sends the call together with `reply`, so that the target answers this vat's caller directly.
+    ///
+    /// The sender of a one-way call cannot repeat it, so overload does not refuse the first call that its turn forwards.
     #[inline(always)]
-    pub fn forward(self, reply: &mut Reply<T>) -> Result {
+    pub fn forward(mut self, reply: &mut Reply<T>) -> Result {
+        self.flags |= SEND_FORWARDED;
         self.submit(0, reply.handle)?;
         reply.handle = Handle::NONE;
         Ok(())
@@ -92,7 +95,8 @@ impl<'a, A: Encode, T> Request<'a, A, T> {
     /// Unlike `.await` it leaves nothing in the heap, because the slot of `reply` serves as the call id. It is not for
     /// ledgers and escrows, whose rights to reply have no slot.
     #[inline(always)]
-    pub fn relay(self, reply: &mut Reply<T>) -> Result {
+    pub fn relay(mut self, reply: &mut Reply<T>) -> Result {
+        self.flags |= SEND_FORWARDED;
         self.submit(encode_relay_id(reply.handle), Handle::NONE)?;
         reply.handle = Handle::NONE;
         Ok(())

@@ -19,7 +19,7 @@ use crate::contract::{Root, set_root};
 use crate::input::Input;
 use crate::local::VatLocal;
 use crate::log::{abort_turn, install_panic_hook};
-use crate::object::{LAST_OBJECT_ID, find_object_from};
+use crate::object::{LAST_OBJECT_ID, check_pending_objects, find_object_from};
 use crate::syscall::{check_result, get_address, invoke_syscall};
 use crate::waiter::LAST_ID;
 use crate::{
@@ -152,12 +152,12 @@ impl StateReader {
         Ok(map)
     }
 
-    /// Restores what [`StateWriter::write_objects`] wrote, under the same object ids. Call it before reading a record
-    /// that contains an `Exported<T>`.
+    /// Restores what [`StateWriter::write_objects`] wrote, under the same object ids. Objects and records can hold
+    /// each other in any order, but an `Exported<T>` cannot be dereferenced before its object is read.
     pub async fn read_objects<T: Object + DecodeOwned>(&mut self) -> Result {
         while let Some((object_id, object)) = self.read_element::<(u64, Option<(T,)>)>().await? {
             if let Some((state,)) = object {
-                Exported::with_id(object_id, state);
+                Exported::import_object(object_id, state);
             }
         }
         Ok(())
@@ -193,7 +193,8 @@ async fn import_vat<T: Upgrade>() -> Result<T> {
         ESCROW.get_or_init(|| crate::rights::EscrowRef(escrow));
     }
     reader.read_objects::<Forwarder>().await?;
-    T::import_state(reader).await
+    let contract = T::import_state(reader).await?;
+    check_pending_objects().map(|()| contract)
 }
 
 /// Polls the future of this side, which `create_future` supplies in the first turn, and returns whether it finished.

@@ -13,6 +13,8 @@ mod idempotency;
 mod large_upgrade;
 mod ledger;
 mod market;
+mod marketplace_examples;
+mod one_way_calls;
 mod partitions;
 mod policy;
 mod properties;

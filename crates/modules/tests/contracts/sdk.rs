@@ -144,6 +144,23 @@ fn exported_objects_are_unforgeable_and_stay_retired() -> Result {
 }
 
 #[test]
+fn upgrade_keeps_objects_that_hold_each_other() -> Result {
+    let mut market = Market::default();
+    let vat = market.spawn_fixture();
+    let mut link: Handle = market.call(vat.root, "create_ring", &(1000,))?;
+    market.upgrade_vat(vat.control, FIXTURE)?;
+    for expected_index in (0..1000).rev().chain([999]) {
+        let index: u64;
+        (index, link) = market.query(link, "get_next");
+        assert_eq!(index, (expected_index + 999) % 1000);
+    }
+    market.call::<()>(link, "retire", &NoArguments)?;
+    let error = market.upgrade_vat(vat.control, FIXTURE).unwrap_err();
+    assert!(error.message().contains("which is retired"), "{error}");
+    Ok(())
+}
+
+#[test]
 fn forwarder_passes_references_until_revoked() -> Result {
     let mut market = Market::default();
     let (owner, target) = (market.spawn_fixture().root, market.spawn_fixture().root);

@@ -151,6 +151,11 @@ impl FlowControl {
         self.queues.has_space(SpaceOwner::from_reply(vat, account, target), self.get_waiting_limit(), 1)
     }
 
+    /// Returns whether a forwarded one-way call can wait in `flow`. If not, its turn is undone and runs later.
+    pub fn has_call_space(&self, flow: Flow) -> bool {
+        self.queues.has_space(SpaceOwner::from_call(flow), self.get_waiting_limit(), 2)
+    }
+
     /// Returns whether system contracts have overdrawn `flow`, to a shard that answers. The inputs that would add to it are
     /// then postponed.
     pub fn is_overdrawn(&self, flow: Flow, channels: &Channels) -> bool {

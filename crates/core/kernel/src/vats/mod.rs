@@ -54,6 +54,11 @@ pub trait MessageSink {
         Ok(())
     }
 
+    /// Returns whether a forwarded one-way call, which overload does not refuse, can be saved.
+    fn has_call_space(&self, _flow: Flow) -> bool {
+        true
+    }
+
     /// Returns whether a large reply of the contract `vat`, which `account` owns, can be saved.
     fn has_reply_space(&self, _vat: VatId, _account: AccountId, _target: ReplyTarget) -> bool {
         true

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use kenvat_kernel::vats::{Quotas, VatOptions};
 use kenvat_protocol::abi::{Handle, InputKind, MAX_PAYLOAD_BYTES, Syscall};
-use kenvat_protocol::message::{Message, ObjectReference, Reference};
+use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference};
 
 use crate::harness::*;
 use crate::program::*;
@@ -53,6 +53,7 @@ fn create_programs(syscall: Syscall) -> Vec<Program> {
         Syscall::Log => vec![call(&[&[Literal(1)], &text]).repeat(1000)],
         Syscall::Abort => vec![call(&[&text])],
         Syscall::Reject => vec![call(&[&[Literal(9)], &text])],
+        Syscall::ReportError => vec![call(&[&[Literal(9)], &text]).repeat(1000)],
         Syscall::GetVatId => vec![call(&[&restricted]).repeat(10_000)],
         Syscall::GetObjectId => vec![call(&[&restricted, &[Literal(HEAP_ADDRESS)]]).repeat(10_000)],
         Syscall::Attenuate => ["", &list_longest_methods().join(",")]
@@ -94,7 +95,11 @@ fn measure_program(syscall: Syscall, program: &Program) -> Cost {
         let has_many_handles = matches!(syscall, Syscall::Send | Syscall::Reply | Syscall::ReadInput);
         let reference_count = if has_many_handles { REFERENCE_COUNT as usize } else { 1 };
         let references = vec![Reference::Object(reference); reference_count].into();
-        harness.deliver(Message { references, ..create_call(vat, program) });
+        let mut message = Message { references, ..create_call(vat, program) };
+        if let (Syscall::ReportError, MessageKind::Call { reply, .. }) = (syscall, &mut message.kind) {
+            *reply = None;
+        }
+        harness.deliver(message);
         // The scheduler charges 96 for each reference, and for each method that it lists.
         input_fuel = reference_count as u64 * 34 * 96 + size_of::<Handle>() as u64;
     }
@@ -124,7 +129,7 @@ fn measure_program(syscall: Syscall, program: &Program) -> Cost {
 }
 
 fn measure_syscalls() -> impl Iterator<Item = (Syscall, Cost)> {
-    (1..).map_while(Syscall::from_code).flat_map(|syscall| {
+    (1..256).filter_map(Syscall::from_code).flat_map(|syscall| {
         create_programs(syscall).into_iter().map(move |program| (syscall, measure_program(syscall, &program)))
     })
 }

@@ -113,7 +113,7 @@ fn refused_syscall_has_no_effect() {
     let cases = [
         (start().send_call(Send { flags: SEND_PRE_ADMITTED, ..send() }), Status::Forbidden),
         (start().send_call(Send { flags: SEND_ADMIT_NOW, ..send() }), Status::Forbidden),
-        (start().send_call(Send { flags: 8, ..send() }), Status::InvalidArgument),
+        (start().send_call(Send { flags: 16, ..send() }), Status::InvalidArgument),
         (start().send_call(Send { method: create_slice([b'a'; 65]), ..send() }), Status::LimitExceeded),
         (start().send_call(Send { method: create_slice([0xff]), ..send() }), Status::InvalidArgument),
         (start().send_call(Send { payload: large_payload, ..send() }), Status::LimitExceeded),

@@ -27,13 +27,10 @@ pub fn is_refusal_report(message: &Message) -> bool {
     matches!(message.kind, MessageKind::Reply { target, .. } if target.call_id == REPORT_CALL_ID)
 }
 
-/// Consumes `message` and answers every right to reply in it, so that no caller waits for ever. A contract that has
-/// requested no reply finds the refusal in its log.
-pub fn refuse_message(message: Message, refusal: &Refusal, mut send: impl FnMut(Message)) {
-    // An offer stays open if its maker has restricted the agent's reference, as it does if the agent ignores it.
-    if refusal.status != Status::Forbidden
-        && let Some(report) = kenvat_escrow::create_failure_report(&message, &refusal.reason)
-    {
+/// Tells the sender of `message` about `error`, if it is a one-way call: an escrow refunds the offer that it has announced,
+/// and a contract gets an entry in its log.
+pub fn report_one_way_error(message: &Message, error: &Refusal, mut send: impl FnMut(Message)) {
+    if let Some(report) = kenvat_escrow::create_failure_report(message, &error.reason) {
         send(report);
     }
     if let MessageKind::Call { method, reply: None, .. } = &message.kind
@@ -42,9 +39,19 @@ pub fn refuse_message(message: Message, refusal: &Refusal, mut send: impl FnMut(
     {
         let target = ReplyTarget { vat: message.sender, call_id: REPORT_CALL_ID, account: message.account };
         let (receiver, method) = (message.receiver(), String::from_utf8_lossy(method));
-        let mut text = format!("one-way call of {method} to vat {receiver} had no effect: {}", refusal.reason);
+        let outcome = if error.status == Status::Application { "failed" } else { "had no effect" };
+        let mut text = format!("one-way call of {method} to vat {receiver} {outcome}: {}", error.reason);
         text.truncate(text.floor_char_boundary(MAX_SMALL_REPLY_BYTES as usize));
-        send(Message::new_error_reply(receiver, message.account, target, refusal.status, text));
+        send(Message::new_error_reply(receiver, message.account, target, error.status, text));
+    }
+}
+
+/// Consumes `message` and answers every right to reply in it, so that no caller waits for ever. A contract that has
+/// requested no reply finds the refusal in its log.
+pub fn refuse_message(message: Message, refusal: &Refusal, mut send: impl FnMut(Message)) {
+    // An offer stays open if its maker has restricted the agent's reference, as it does if the agent ignores it.
+    if refusal.status != Status::Forbidden || message.sender.role() != Some(Role::Escrow) {
+        report_one_way_error(&message, refusal, &mut send);
     }
     let mut send_error = |target, status| {
         send(Message::new_error_reply(message.receiver(), message.account, target, status, refusal.reason.as_str()));

@@ -65,6 +65,10 @@ impl<'a> Input<'a> {
         self.kind == InputKind::Export && self.status == EXPORT_TRIAL
     }
 
+    pub fn is_one_way_call(&self) -> bool {
+        self.kind == InputKind::Call && self.reply.is_none()
+    }
+
     pub fn get_encoded_length(&self) -> usize {
         size_of::<InputHeader>() + self.references.len() * size_of::<Handle>() + self.method.len() + self.payload.len()
     }

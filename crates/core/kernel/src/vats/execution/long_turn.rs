@@ -74,6 +74,8 @@ struct PresumedAdmission {
     refused_calls: BTreeMap<(VatId, bool), OverloadCause>,
     /// The accounts that have no space for another large reply.
     full_accounts: BTreeSet<AccountId>,
+    /// The targets that have no space for a forwarded call.
+    full_targets: BTreeSet<VatId>,
     discarded_run_count: u32,
 }
 
@@ -82,6 +84,10 @@ impl MessageSink for PresumedAdmission {
         let any_cause =
             self.refused_calls.values().next().filter(|_| self.discarded_run_count >= MAX_DISCARDED_RUN_COUNT);
         self.refused_calls.get(&(flow.target, is_urgent)).or(any_cause).map_or(Ok(()), |&cause| Err(cause))
+    }
+
+    fn has_call_space(&self, flow: Flow) -> bool {
+        !self.full_targets.contains(&flow.target)
     }
 
     fn has_reply_space(&self, _vat: VatId, _account: AccountId, target: ReplyTarget) -> bool {
@@ -94,14 +100,19 @@ impl MessageSink for PresumedAdmission {
 }
 
 impl PresumedAdmission {
-    /// Returns whether `sink` admits all of `messages`, and records those that it does not.
-    fn verify_messages(&mut self, messages: &[Message], sink: &mut dyn MessageSink) -> bool {
+    /// Returns whether `sink` admits all messages of `effects`, and records those that it does not.
+    fn verify_messages(&mut self, effects: &TurnEffects, sink: &mut dyn MessageSink) -> bool {
         let mut is_admitted = true;
-        for message in messages {
+        for (index, message) in effects.messages.iter().enumerate() {
             let Charge { flow, class, .. } = Charge::from_message(message);
             if let MessageKind::Reply { target, .. } = message.kind {
                 if class == Class::Stoppable && !sink.has_reply_space(message.sender, message.account, target) {
                     self.full_accounts.insert(target.account);
+                    is_admitted = false;
+                }
+            } else if effects.forwarded_call_index == Some(index) {
+                if !sink.has_call_space(flow) {
+                    self.full_targets.insert(flow.target);
                     is_admitted = false;
                 }
             } else if let Err(cause) = sink.admit_call(message.sender, flow, message.is_urgent()) {
@@ -237,8 +248,7 @@ impl Dispatcher<'_, '_> {
         self.vat.instance.insert(instance).unblock_timers();
         self.fuel_used += effects.get_count() * EFFECT_FUEL
             + (effects.get_output_bytes() + outcome.turn.written_bytes) * OUTPUT_BYTE_FUEL;
-        let is_admitted =
-            outcome.turn.result.is_err() || long_turn.admission.verify_messages(&effects.messages, self.sink);
+        let is_admitted = outcome.turn.result.is_err() || long_turn.admission.verify_messages(&effects, self.sink);
         self.context.runtime.effects = effects;
         self.charge_contract_turn(&outcome, outcome.scheduling_fuel);
         if is_limited_by_lane && matches!(outcome.turn.result, Err(TurnFailure::OutOfFuel { .. })) {

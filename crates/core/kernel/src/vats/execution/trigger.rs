@@ -9,6 +9,7 @@ use kenvat_sandbox::TurnFailure;
 
 use super::input::Input;
 use crate::vats::Refusal;
+use crate::vats::delivery::refusal::report_one_way_error;
 use crate::vats::scheduling::dispatch::Dispatcher;
 use crate::vats::state::logs::LEVEL_ERROR;
 use crate::vats::state::timers::Timer;
@@ -99,6 +100,8 @@ impl Dispatcher<'_, '_> {
                 self.shared.remove_awaited_call(self.vat, message);
                 if let Err(reason) = result {
                     self.refuse_message(message.clone(), &create_refusal(reason));
+                } else if let Some(error) = self.context.runtime.effects.reported_error.take() {
+                    report_one_way_error(message, &error, |report| self.sink.send(report));
                 }
             }
             Trigger::Start(message, source) => {

@@ -20,6 +20,7 @@ impl TurnHost<'_> {
     /// Gives the vat the references of the input.
     pub fn import_references(&mut self) {
         self.effects.input_handles.clear();
+        (self.effects.forwarded_call_index, self.effects.reported_error) = (None, None);
         let reply = self.input.reply.map_or(Handle::NONE, |target| self.create_handle(&Reference::Reply(target)));
         self.effects.input_handles.push(reply);
         for reference in self.input.references {

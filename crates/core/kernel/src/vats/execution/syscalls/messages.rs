@@ -1,8 +1,8 @@
 //! The syscalls that send calls and replies.
 
 use kenvat_protocol::abi::{
-    Handle, MAX_MESSAGE_REFERENCES, MAX_METHOD_BYTES, MAX_PAYLOAD_BYTES, SEND_ADMIT_NOW, SEND_PRE_ADMITTED,
-    SEND_URGENT, SYSTEM_LIMIT_FACTOR,
+    Handle, MAX_MESSAGE_REFERENCES, MAX_METHOD_BYTES, MAX_PAYLOAD_BYTES, SEND_ADMIT_NOW, SEND_FORWARDED,
+    SEND_PRE_ADMITTED, SEND_URGENT, SYSTEM_LIMIT_FACTOR,
 };
 use kenvat_protocol::message::{Message, MessageKind, MethodName, Payload, Reference, ReplyTarget};
 use kenvat_protocol::{OverloadCause, Role, Status};
@@ -23,7 +23,12 @@ const MAX_TURN_SENT_BYTES: u64 = 16 << 20;
 impl TurnHost<'_> {
     pub(super) fn send_call(&mut self, words: [u64; 12], guest: &mut Guest) -> SyscallResult {
         let [kind, value, method_pointer, method_length, body @ .., call_id, reply_kind, reply_value, flags] = words;
-        let (is_urgent, flags) = (self.input.is_urgent || flags & SEND_URGENT != 0, flags & !SEND_URGENT);
+        let is_urgent = self.input.is_urgent || flags & SEND_URGENT != 0;
+        let is_forwarded = flags & SEND_FORWARDED != 0
+            && self.input.is_one_way_call()
+            && self.effects.forwarded_call_index.is_none()
+            && !is_system_contract(self.vat);
+        let flags = flags & !(SEND_URGENT | SEND_FORWARDED);
         let is_pre_admitted = flags != 0;
         check_condition(flags & !(SEND_PRE_ADMITTED | SEND_ADMIT_NOW) == 0, Status::InvalidArgument)?;
         check_condition(!is_pre_admitted || is_system_contract(self.vat), Status::Forbidden)?;
@@ -45,12 +50,19 @@ impl TurnHost<'_> {
             is_urgent,
         };
         let message = self.read_message(kind, body, guest)?;
-        if flags != SEND_PRE_ADMITTED {
-            let flow = Flow { target: message.receiver(), account: self.account };
+        let flow = Flow { target: message.receiver(), account: self.account };
+        if is_forwarded && !self.sink.has_call_space(flow) {
+            let reason = format!("too many of the calls that it has forwarded wait for vat {}", flow.target);
+            return Err(TurnFailure::Postponed(reason).into());
+        }
+        if !is_forwarded && flags != SEND_PRE_ADMITTED {
             self.sink.admit_call(self.vat, flow, is_urgent).map_err(|cause| self.record_overload(cause))?;
         }
         if call_id != 0 && !is_system_contract(self.vat) {
             self.reserve_reply(is_urgent, message.receiver().role() == Some(Role::Ledger))?;
+        }
+        if is_forwarded {
+            self.effects.forwarded_call_index = Some(self.effects.messages.len());
         }
         self.effects.messages.push(message);
         Ok(0)

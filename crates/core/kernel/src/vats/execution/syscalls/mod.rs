@@ -18,13 +18,13 @@ use rand_chacha::ChaCha12Rng;
 use super::input::Input;
 use crate::batch_limits::{MAX_TURN_EFFECT_BYTES, MESSAGE_OVERHEAD_BYTES};
 use crate::overlay::StateOverlay;
-use crate::vats::MessageSink;
 use crate::vats::management::drain::TrialOutcome;
 use crate::vats::state::accounts::Accounts;
 use crate::vats::state::clist::{BYTES_PER_WEIGHT, CList, UndoLog, get_weight};
 use crate::vats::state::logs::{LEVEL_DEBUG, LEVEL_ERROR};
 use crate::vats::state::timers::{Timer, Timers};
 use crate::vats::state::vat::is_system_contract;
+use crate::vats::{MessageSink, Refusal};
 
 // The fuel for host work includes what follows the turn: encoding, logging and replicating its effects.
 const SYSCALL_FUEL: u64 = 200;
@@ -61,6 +61,10 @@ pub struct TurnEffects {
     pub trial_outcome: Option<TrialOutcome>,
     /// The status with which the contract has rejected its call. It outlasts the failure too.
     pub rejection_status: Option<Status>,
+    /// The error with which the turn's one-way call has ended.
+    pub reported_error: Option<Refusal>,
+    /// The element of `messages` that passes on the turn's one-way call.
+    pub forwarded_call_index: Option<usize>,
     pub undo_log: UndoLog,
     /// The input's right to reply, followed by its references.
     input_handles: Vec<Handle>,
@@ -235,6 +239,7 @@ impl TurnHost<'_> {
             Syscall::WriteRecord => self.write_record(guest.read_words(arguments)?, guest),
             Syscall::ReadRecords => self.read_records(guest.read_words(arguments)?, guest),
             Syscall::Reject => self.reject_call(guest.read_words(arguments)?, guest),
+            Syscall::ReportError => self.report_error(guest.read_words(arguments)?, guest),
         }
     }
 
@@ -284,12 +289,18 @@ impl TurnHost<'_> {
         Ok(0)
     }
 
-    fn reject_call(&mut self, [status, text @ ..]: [u64; 3], guest: &Guest) -> SyscallResult {
+    fn reject_call(&mut self, words: [u64; 3], guest: &Guest) -> SyscallResult {
         check_condition(self.input.kind == InputKind::Call && !self.input.is_guaranteed, Status::Forbidden)?;
-        let status = u32::try_from(status).ok().and_then(Status::from_code).filter(|&status| status != Status::Ok);
-        let (status, text) = (status.ok_or(Status::InvalidArgument)?, read_text(text, guest)?);
+        let Refusal { status, reason } = read_error(words, guest)?;
         self.effects.rejection_status = Some(status);
-        Err(TurnFailure::Aborted(text).into())
+        Err(TurnFailure::Aborted(reason).into())
+    }
+
+    fn report_error(&mut self, words: [u64; 3], guest: &mut Guest) -> SyscallResult {
+        check_condition(self.input.is_one_way_call(), Status::Forbidden)?;
+        guest.charge_fuel(LOG_FUEL)?;
+        self.effects.reported_error = Some(read_error(words, guest)?);
+        Ok(0)
     }
 
     fn report_tasks(&mut self, [has_tasks]: [u64; 1]) -> SyscallResult {
@@ -340,6 +351,11 @@ fn charge_reference(object: Option<&ObjectReference>, guest: &mut Guest) -> Resu
     let weight = get_weight(object.and_then(|object| object.restriction.as_deref()));
     guest.charge_fuel(weight * REFERENCE_FUEL)?;
     Ok(weight * BYTES_PER_WEIGHT)
+}
+
+fn read_error([status, text @ ..]: [u64; 3], guest: &Guest) -> SyscallResult<Refusal> {
+    let status = u32::try_from(status).ok().and_then(Status::from_code).filter(|&status| status != Status::Ok);
+    Ok(Refusal::new(status.ok_or(Status::InvalidArgument)?, read_text(text, guest)?))
 }
 
 fn read_text([pointer, length]: [u64; 2], guest: &Guest) -> Result<String, TurnFailure> {

@@ -1,0 +1,111 @@
+//! A one-way call either runs or is reported to its sender, also if a contract refuses it or passes it on.
+
+use std::time::Duration;
+
+use kenvat_harness::{HarnessOptions, SpawnOptions};
+use kenvat_interface::{Decode, Handle, NoArguments, Result};
+use kenvat_modules::{COUNTER, SEQUENCE_CHECKER, SWAP_AGENT};
+use kenvat_protocol::ShardId;
+
+use crate::market::{FIXTURE, Market, UNITS, create_terms};
+
+#[derive(Debug, PartialEq, Decode)]
+#[value(crate = kenvat_interface, extensible)]
+struct Counts {
+    received_count: u64,
+    violation_count: u64,
+}
+
+#[test]
+fn sender_finds_each_failed_call_in_its_log() -> Result {
+    let mut market = Market::default();
+    let (sender, root, home) = (market.spawn_fixture(), market.spawn_fixture().root, market.home);
+    let (cell, forwarder): (Handle, Handle) =
+        (market.call(root, "create_cell", &(0,))?, market.call(root, "create_forwarder", &(root,))?);
+    market.call::<u64>(root, "retire_cell", &(cell,))?;
+    market.call::<()>(root, "revoke_forwarder", &(forwarder,))?;
+    let treasury = market.open_ledger(UNITS).treasury;
+    let calls = [
+        (root, "subtract", "had no effect: unknown method"),
+        (root, "add", "a value is required"),
+        (cell, "add", "is retired"),
+        (forwarder, "add", "is retired"),
+        (treasury, "close", "one-way call of close"),
+        (home, "subtract", "one-way call of subtract"),
+    ];
+    for (index, (target, method, expected_text)) in calls.into_iter().enumerate() {
+        market.call::<()>(sender.root, "send_one_way", &(target, method, 1))?;
+        market.run_until_idle();
+        let entries = market.read_logs(sender.control)?;
+        assert!(entries.len() == index + 1 && entries[index].contains(expected_text), "{method}: {entries:?}");
+    }
+    market.assert_no_turn_failed();
+    Ok(())
+}
+
+#[test]
+fn binding_offer_is_refunded_if_its_agent_refuses_handle_offer() -> Result {
+    let mut market = Market::default();
+    let (ledger, owner) = (market.open_ledger(UNITS), market.spawn_fixture().root);
+    let [counter, swap_agent] = [COUNTER, SWAP_AGENT].map(|module| market.spawn_example(module).root);
+    let [forwarder, revoked_forwarder] =
+        [(); 2].map(|()| market.call::<Handle>(owner, "create_forwarder", &(swap_agent,)).unwrap());
+    market.call::<()>(owner, "revoke_forwarder", &(revoked_forwarder,))?;
+    for agent in [counter, forwarder, revoked_forwarder] {
+        let mut terms = create_terms(100, 1).with_data(&1);
+        terms.is_cancellable = Some(false);
+        let offer = market.make_offer(ledger.treasury, agent, ledger.treasury, terms);
+        let reason = market.wait_for_receipt(offer)?.reason.unwrap();
+        assert!(reason.starts_with("declined: the agent's handle_offer failed"), "{reason}");
+    }
+    market.assert_balance(ledger.treasury, 1000);
+    Ok(())
+}
+
+/// The forwarder's space is exhausted while its target's shard is stopped, so later calls wait in its inbox.
+#[test]
+fn forwarder_passes_on_every_accepted_call_in_order() -> Result {
+    let mut options = HarnessOptions::default();
+    options.kernel.max_waiting_bytes = 1 << 20;
+    let mut market = Market::new(options);
+    let (home, home_shard) = (market.home, market.get_vat_id(market.home).shard());
+    let on_shard = |shard: ShardId| SpawnOptions { shard: Some(shard), ..SpawnOptions::default() };
+    let target_shard = market.cluster().shard_ids().find(|&shard| shard != home_shard).unwrap();
+    let [sender, receiver] = [home_shard, target_shard]
+        .map(|shard| market.spawn_with_options(home, SEQUENCE_CHECKER, &NoArguments, on_shard(shard)).unwrap().root);
+    let owner = market.spawn_with_options(home, FIXTURE, &(0,), on_shard(home_shard))?.root;
+    let forwarder: Handle = market.call(owner, "create_forwarder", &(receiver,))?;
+
+    market.cluster().stop_shard(target_shard);
+    let mut sent_count = 0;
+    for _ in 0..40 {
+        sent_count += market.call::<u64>(sender, "send_messages", &(forwarder, 0, 100, 1000))?;
+        market.advance_time(Duration::from_millis(100));
+    }
+    assert!(sent_count >= 2000, "only {sent_count} calls were accepted");
+    market.crash_shard_of(owner);
+    market.cluster().start_shard(target_shard);
+    market.advance_time(Duration::from_secs(60));
+    let expected_counts = Counts { received_count: sent_count, violation_count: 0 };
+    assert_eq!(market.query::<Counts>(receiver, "get_counts"), expected_counts);
+    Ok(())
+}
+
+/// The vat's own inbox is full of the calls that it forwards, so waiting for space there would never end.
+#[test]
+fn forwarder_to_its_own_vat_passes_on_a_backlog() -> Result {
+    let mut market = Market::default();
+    let (sender, owner) = (market.spawn_fixture().root, market.spawn_fixture());
+    let forwarder: Handle = market.call(owner.root, "create_forwarder", &(owner.root,))?;
+    let mut sent_count = 0;
+    let (administration, vat) = (market.administration(), market.get_vat_id(owner.root).0);
+    market.call::<()>(administration, "suspend_vat", &(vat,))?;
+    for _ in 0..20 {
+        sent_count += market.call::<u64>(sender, "send_increments", &(forwarder, 1000))?;
+    }
+    market.call::<()>(administration, "resume_vat", &(vat,))?;
+    market.advance_time(Duration::from_secs(60));
+    assert!(sent_count >= 5000, "only {sent_count} calls were accepted");
+    assert_eq!(market.call(owner.root, "add", &(0,)), Ok(sent_count));
+    Ok(())
+}

@@ -1,0 +1,26 @@
+# A forwarder dropped accepted one-way calls
+
+**Found by** an independent test of the SDK. Of 3,000 one-way calls that `Send` had accepted, about 1,000 reached a slow
+target through a `Forwarder`. The sender's log was empty.
+
+**Cause.** The forwarder's own `Send` returned `Overloaded`. A caller with a right to reply hears that and repeats its call,
+but a one-way call was consumed with a warning in the forwarder's log. Every method that ends in `.forward(reply)?` or
+`.relay(reply)?` did the same.
+
+**Options.**
+
+- Report the refusal to the sender. The call is still lost.
+- Undo the turn until the target admits calls. That deadlocks a forwarder to its own vat: the waiting calls are what fills
+  the inbox, and the full inbox is why the target admits none.
+- Save the forwarded call regardless of overload. One input causes at most one such call, so nothing is amplified, and the
+  call waits in its account's own flow like any other.
+
+**Fix.** The third, with the flag `SEND_FORWARDED`. Only at the limit of the flow's space is the turn undone and retried,
+which fills the inbox and stops the original sender. A cycle of forwarders that reaches that limit (256 MiB for one
+target) can still block itself; `kenvat status` then shows the vat as blocked.
+
+**Tests.** `forwarder_passes_on_every_accepted_call_in_order` (527 of 4,000 calls arrived without the fix) and
+`forwarder_to_its_own_vat_passes_on_a_backlog`, in `crates/modules/tests/contracts/one_way_calls.rs`.
+
+**Cost.** A new flag in the ABI. A contract gets the fix when it is rebuilt, and then needs nodes that know the flag.
+`refused_syscall_has_no_effect` now uses 16 as its unknown flag, instead of 8.
