@@ -1,12 +1,13 @@
 //! Opens offers, and refunds them.
 
 use kenvat_interface::limits::MAX_REASON_BYTES;
-use kenvat_interface::{CloseReason, Decoder, Handle, OfferId, Receipt, Terms};
-use kenvat_protocol::abi::ROOT_OBJECT;
+use kenvat_interface::{CloseReason, Decoder, Error, Handle, OfferId, Receipt, Terms};
+use kenvat_protocol::abi::{PEER_OBJECT, ROOT_OBJECT};
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{AccountId, Role, VatId};
 
+use crate::AgentState;
 use crate::arguments::{decode_arguments, resolve_object};
 use crate::offer::{HoldKey, Offer};
 use crate::operation::{ARCHIVE_FUEL, MethodResult, Operation, get_reply_target};
@@ -68,6 +69,46 @@ impl Operation<'_> {
         let call = Call::new(offer.agent.clone(), OFFER_METHOD, &(NEXT_REFERENCE, view, &offer.data));
         let call = call.with_object(ObjectReference::new(self.escrow.id, ROOT_OBJECT));
         self.send_call(offer.account, Call { is_pre_admitted: false, ..call });
+        Ok(())
+    }
+
+    /// Refunds the hold of `message`, if that is a ledger's `add`. Returns `message` without the right to reply that the
+    /// refund has taken.
+    #[cold]
+    pub fn refund_refused_add(&mut self, mut message: Message, error: &Error) -> Message {
+        let mut decoder = Decoder::new(&message.payload, &mut []);
+        if let MessageKind::Call { target, method, reply, .. } = &mut message.kind
+            && message.sender.role() == Some(Role::Ledger)
+            && target.object_id == PEER_OBJECT
+            && method.starts_with(b"add")
+            && let Ok(hold) =
+                decoder.begin_array().and_then(|_| decoder.read_u64()).and_then(|_| decoder.read::<HoldKey>())
+        {
+            let reason = format!("declined: {}", truncate_reason(error.message()));
+            let call = Call::to_peer(message.sender, "refund", &(hold, reason));
+            self.send_call(message.account, call.with_reply(reply.take()));
+        }
+        message
+    }
+
+    /// Tells a ledger which of its holds have no open offer, and ends the offers whose agent no longer exists. The answer
+    /// follows the payouts of the offers that have been decided, so a hold that it still finds has been lost.
+    #[cold]
+    pub fn check_holds(&mut self, message: &Message) -> MethodResult {
+        decode_arguments!(message, "check_holds", holds: Vec<(OfferId, HoldKey)>);
+        let mut unknown_holds = Vec::new();
+        for (id, hold) in holds {
+            match self.find_offer(id)?.filter(|stored| stored.offer.hold_vat == message.sender) {
+                None => unknown_holds.push((id, hold)),
+                Some(stored) if self.host.get_agent_state(stored.offer.agent.vat)? == AgentState::Deleted => {
+                    self.escrow.offers.modify_offer(stored, |offer| offer.mark_agent_deleted(self.time_us), self.host);
+                }
+                Some(_) => {}
+            }
+        }
+        if !unknown_holds.is_empty() {
+            self.send_call(message.account, Call::to_peer(message.sender, "refund_unknown_holds", &(unknown_holds,)));
+        }
         Ok(())
     }
 

@@ -85,6 +85,7 @@ impl Operation<'_> {
         match self.call_method(&message) {
             Ok(()) => Ok(()),
             Err(Failure::Refused(error)) => {
+                let message = self.refund_refused_add(message, &error);
                 self.refuse_message(&message, &error);
                 Ok(())
             }
@@ -110,6 +111,7 @@ impl Operation<'_> {
             (PEER_OBJECT, b"cancel") if is_from_ledger => self.cancel_offer(message),
             (PEER_OBJECT, b"describe_offer") if is_from_ledger => self.describe_offer(message),
             (PEER_OBJECT, b"is_open") if is_from_ledger => self.confirm_open_offer(message),
+            (PEER_OBJECT, b"check_holds") if is_from_ledger => self.check_holds(message),
             (PEER_OBJECT, b"relay_receipt") if is_from_ledger => self.relay_receipt(message),
             (PEER_OBJECT, b"decline") if !is_from_ledger => self.decline_failed_offer(message),
             (PEER_OBJECT, b"defer") if message.sender == self.escrow.id => self.resume_deferred_message(message),

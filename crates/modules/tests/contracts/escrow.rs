@@ -1,3 +1,5 @@
+pub mod stranded_holds;
+
 use std::time::Duration;
 
 use kenvat_interface::limits::MAX_TIMEOUT_US;

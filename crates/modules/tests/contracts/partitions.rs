@@ -51,7 +51,7 @@ fn open_purse(market: &mut Market, ledger: Ledger, amount: u64, partition: u32) 
 }
 
 /// Returns the partitions of the oldest ledger.
-fn list_partitions(market: &mut Market) -> Vec<VatId> {
+pub fn list_partitions(market: &mut Market) -> Vec<VatId> {
     let administration = market.administration();
     let entry = market.query::<LedgerList>(administration, "list_ledgers").items.remove(0);
     entry.partitions.unwrap().into_iter().map(VatId).collect()

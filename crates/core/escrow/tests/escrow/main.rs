@@ -3,13 +3,13 @@ mod model;
 use std::collections::BTreeSet;
 
 use kenvat_escrow::OPERATOR_OBJECT;
-use kenvat_interface::{Encode, Terms, encode_payload};
+use kenvat_interface::{Encode, Handle, Terms, decode_payload, encode_payload};
 use kenvat_protocol::abi::{PEER_OBJECT, ROOT_OBJECT};
-use kenvat_protocol::message::{Message, MessageKind, ObjectReference, ReplyTarget};
+use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference, ReplyTarget};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
-use crate::model::{ACTION_BYTES, DELETE_AGENT, Driver, OpenOffer, get_account, get_ledger};
+use crate::model::{ACTION_BYTES, DELETE_AGENT, Driver, OpenOffer, get_account, get_ledger, get_method};
 
 const DEADLINE_US: u64 = 2000;
 
@@ -132,4 +132,32 @@ fn refunds_for_a_deleted_agent_pass_each_deleted_key_a_bounded_number_of_times()
     driver.run_until_idle(2_000_000);
     let passed_count = driver.current.host.passed_deletion_count;
     assert!(driver.current.offers.is_empty() && passed_count < 2 * OFFER_COUNT as usize, "{passed_count} keys");
+}
+
+#[test]
+fn every_refused_add_is_refunded() {
+    let mut driver = Driver::new(16);
+    let (escrow, ledger, account) = (driver.escrow.id(), get_ledger(0), get_account(0));
+    let reply = ReplyTarget { vat: driver.get_agent(0), call_id: 1, account };
+    let (handle, object) =
+        (Handle { kind: Handle::SLOT, value: 0 }, Reference::Object(ObjectReference::new(ledger, 9)));
+    let terms = Terms::new(1, 1).with_deadline_us(DEADLINE_US);
+    for (agent, terms) in [(Reference::Reply(reply), &terms as &dyn Encode), (object.clone(), &"no terms")] {
+        let target = ObjectReference::new(escrow, PEER_OBJECT);
+        let kind = MessageKind::Call {
+            target,
+            method: "add".into(),
+            reply: Some(reply),
+            is_pre_admitted: true,
+            is_urgent: false,
+        };
+        let payload = encode_payload(&(7, (3, 4), account.0, handle, handle, terms)).0.into();
+        let message = Message { sender: ledger, account, kind, references: [agent, object.clone()].into(), payload };
+        driver.escrow.handle_message(message, &mut driver.current.host).unwrap();
+        let [refund] = &std::mem::take(&mut driver.current.host.messages)[..] else { panic!("expected one message") };
+        assert_eq!((refund.receiver(), get_method(refund)), (ledger, &b"refund"[..]));
+        assert!(matches!(refund.kind, MessageKind::Call { reply: Some(target), .. } if target == reply));
+        let (hold, reason): ((u64, u64), &str) = decode_payload(&refund.payload, &mut []).unwrap();
+        assert!(hold == (3, 4) && reason.starts_with("declined: "), "{hold:?}: {reason}");
+    }
 }

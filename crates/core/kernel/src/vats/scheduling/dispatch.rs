@@ -15,6 +15,7 @@ use crate::vats::execution::trigger::{Trigger, Turn};
 use crate::vats::execution::turn::TURN_OVERHEAD_FUEL;
 use crate::vats::management::lifecycle::{create_deleted_refusal, create_suspended_refusal};
 use crate::vats::residency::instance::Instance;
+use crate::vats::settlement::ledger_messages::{check_ledger_arguments, create_transfer_reversal};
 use crate::vats::state::clist::get_content_bytes;
 use crate::vats::state::vat::{InboxKind, Vat, VatState, Wait, is_system_contract};
 use crate::vats::{MessageSink, Refusal, Shared, VatContext, Vats};
@@ -226,7 +227,10 @@ impl Dispatcher<'_, '_> {
         if self.vat.defers_message(&message) {
             self.shared.enqueue_message(self.vat, InboxKind::Deferred, &message);
         } else if let Some(refusal) = self.find_refusal(&message) {
-            self.refuse_message(message, &refusal);
+            match create_transfer_reversal(&message, &refusal) {
+                Some(reversal) => self.sink.send(reversal),
+                None => self.refuse_message(message, &refusal),
+            }
         } else if matches!(&message.kind, MessageKind::Call { method, .. } if method == ATTEST_METHOD) {
             send_attestation(message, self.vat.record.code_hash, self.vat.record.is_upgradable, self.sink);
         } else if self.vat.record.is_suspended {
@@ -273,7 +277,8 @@ impl Dispatcher<'_, '_> {
             return Some(create_deleted_refusal(self.vat.id));
         }
         let MessageKind::Call { target, method, reply, is_pre_admitted, .. } = &message.kind else { return None };
-        if let Err(refusal) = check_restriction(target, method, self.shared.clock.time_us()) {
+        let result = check_restriction(target, method, self.shared.clock.time_us());
+        if let Err(refusal) = result.and_then(|()| check_ledger_arguments(message)) {
             return Some(refusal);
         }
         // Only a caller that hears of the refusal can repeat its message. The others wait until the vat resumes.

@@ -92,8 +92,10 @@ impl Host for EscrowHost<'_> {
     }
 
     fn get_agent_state(&mut self, agent: VatId) -> Result<AgentState, StateError> {
-        if agent.role() != Some(Role::Contract) {
-            return Ok(AgentState::Running);
+        if agent.role() == Some(Role::Session) {
+            // A session is committed before its objects reach a ledger, and one that is ending starts its own refunds.
+            let record = self.state.read_value(tables::create_key(tables::SESSIONS, agent.index()))?;
+            return Ok(if record.is_some() { AgentState::Running } else { AgentState::Deleted });
         }
         Ok(match self.overlay.read_record::<VatRecord>(self.state, get_vat_key(tables::VAT_RECORDS, agent))? {
             Some(record) if record.is_suspended => AgentState::Suspended,

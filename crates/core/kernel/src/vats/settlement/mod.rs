@@ -2,4 +2,5 @@
 
 pub mod escrow;
 pub mod escrow_conversion;
+pub mod ledger_messages;
 pub mod orphaned_payouts;

@@ -1,0 +1,39 @@
+//! Keeps a ledger's units from being lost with a message that cannot be served.
+
+use kenvat_interface::{Amount, Data, decode_payload, encode_payload};
+use kenvat_protocol::abi::PEER_OBJECT;
+use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference};
+use kenvat_protocol::{Role, Status};
+
+use crate::vats::Refusal;
+use crate::vats::state::vat::is_system_contract;
+
+/// Refuses a call of a ledger that has a right to reply among its arguments, unless a system contract has sent it. The
+/// ledger could not tell that handle from an object, and would pass it on as an offer's agent or destination.
+#[inline]
+pub fn check_ledger_arguments(message: &Message) -> Result<(), Refusal> {
+    if message.references.iter().any(|reference| matches!(reference, Reference::Reply(_)))
+        && message.receiver().role() == Some(Role::Ledger)
+        && !is_system_contract(message.sender)
+    {
+        return Err(Refusal::new(Status::InvalidArgument, "a ledger takes no right to reply as an argument"));
+    }
+    Ok(())
+}
+
+/// If `message` carries the units of a transfer to another partition, returns the call that gives them back to their
+/// purse and answers the transfer with `refusal`.
+#[cold]
+pub fn create_transfer_reversal(message: &Message, refusal: &Refusal) -> Option<Message> {
+    let MessageKind::Call { target, method, reply, .. } = &message.kind else { return None };
+    if message.sender.role() != Some(Role::Ledger) || target.object_id != PEER_OBJECT || method != "receive" {
+        return None;
+    }
+    let (cut_number, source, _destination, amount, _memo): (u64, Data, Data, Amount, Option<&str>) =
+        decode_payload(&message.payload, &mut []).ok()?;
+    let payload = encode_payload(&(cut_number, source, amount, (refusal.status as u32, &refusal.reason))).0;
+    let (sender, target) = (target.vat, ObjectReference::new(message.sender, PEER_OBJECT));
+    let kind =
+        MessageKind::Call { target, method: "reverse".into(), reply: *reply, is_pre_admitted: true, is_urgent: false };
+    Some(Message { sender, account: message.account, kind, references: Default::default(), payload: payload.into() })
+}

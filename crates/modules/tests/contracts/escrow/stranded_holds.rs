@@ -1,0 +1,111 @@
+//! Units must not stay in a hold, or in transit, that nothing will end.
+
+use kenvat_harness::HarnessOptions;
+use kenvat_interface::{Data, Handle, NoArguments, Result, Status, encode_payload};
+use kenvat_protocol::{ShardId, tables};
+
+use crate::market::{Market, UNITS, assert_error, create_terms};
+use crate::partitions::list_partitions;
+
+const REFERENCE: Handle = Handle { kind: Handle::SLOT, value: 0 };
+
+/// Returns a market whose new ledgers run the code of 0.2.0.
+pub fn open_released_market() -> Market {
+    let mut options = HarnessOptions::default();
+    options.system_modules.ledger = include_bytes!("../../released/ledger-0.2.0.wasm").as_slice().into();
+    Market::new(options)
+}
+
+/// Returns a contract that calls `method` of its first argument with `payload`. Its right to reply to its own caller is the
+/// reference at `reply_index`, and its second argument is the other one, if `reference_count` is 2.
+fn build_contract(method: &str, payload: &[u8], reference_count: usize, reply_index: usize) -> Vec<u8> {
+    let copy_handle =
+        |to: usize, from: usize| format!("(memory.copy (i32.const {to}) (i32.const {from}) (i32.const 16))");
+    let handles = String::from_iter(
+        (0..reference_count)
+            .map(|index| copy_handle(8192 + 16 * index, if index == reply_index { 1040 } else { 1120 })),
+    );
+    let words = [65536, method.len(), 65600, payload.len(), 8192, reference_count, 0, 0, 0, 0];
+    let stores = String::from_iter(
+        (2..).zip(words).map(|(index, word)| format!("(i64.store (i32.const {}) (i64.const {word}))", 8 * index)),
+    );
+    let (target, payload) =
+        (copy_handle(0, 1104), String::from_iter(payload.iter().map(|byte| format!("\\{byte:02x}"))));
+    let text = format!(
+        r#"(module
+            (import "kenvat_v1" "syscall" (func $syscall (param i32 i32) (result i64)))
+            (memory (export "memory") 2)
+            (data (i32.const 65536) "{method}")
+            (data (i32.const 65600) "{payload}")
+            (func (export "kenvat_turn") (param i32)
+                (i64.store (i32.const 0) (i64.const 1024))
+                (drop (call $syscall (i32.const 1) (i32.const 0)))
+                (if (i32.eq (i32.load (i32.const 1024)) (i32.const 2))
+                    (then {handles} {target} {stores} (drop (call $syscall (i32.const 2) (i32.const 0)))))))"#
+    );
+    wat::parse_str(text).unwrap()
+}
+
+/// Has another account's contract call `target`, and checks that its right to reply is refused as an argument.
+fn check_reply_is_refused(market: &mut Market, module: &[u8], target: Handle, argument: Handle) -> Result {
+    let developer = market.create_account("developer");
+    let (contract, home) = (market.spawn(developer, module, &NoArguments)?.root, market.home);
+    let contract = market.share_reference(contract, home)?;
+    let call = market.start_call(contract, "run", &(target, argument));
+    market.run_until_idle();
+    let result = market.poll_reply::<Data>(call).expect("the ledger has kept the right to reply");
+    assert_error(result, Status::Abandoned, "a ledger takes no right to reply");
+    Ok(())
+}
+
+#[test]
+fn right_to_reply_as_agent_leaves_no_hold() -> Result {
+    for mut market in [Market::default(), open_released_market()] {
+        let ledger = market.open_ledger(UNITS);
+        let payload = encode_payload(&(1, REFERENCE, REFERENCE, create_terms(100, 1))).0;
+        let result = check_reply_is_refused(
+            &mut market,
+            &build_contract("make_offer", &payload, 2, 0),
+            ledger.treasury,
+            ledger.treasury,
+        );
+        market.assert_balance(ledger.treasury, 1000);
+        result?;
+    }
+    Ok(())
+}
+
+#[test]
+fn right_to_reply_is_refused_as_listener_and_as_policy() -> Result {
+    for method in ["set_listener", "replace_policy"] {
+        let mut market = Market::default();
+        let policy = market.spawn_fixture().root;
+        let ledger = market.open_ledger_with_policy(UNITS, Some(policy));
+        let target = if method == "set_listener" { ledger.treasury } else { ledger.mint };
+        let module = build_contract(method, &encode_payload(&(REFERENCE,)).0, 1, 0);
+        check_reply_is_refused(&mut market, &module, target, target)?;
+    }
+    Ok(())
+}
+
+/// Removes the records of `table` for which `is_selected` holds from the state of `shard`.
+fn remove_records(market: &mut Market, shard: ShardId, table: u8, is_selected: impl Fn([u64; 3]) -> bool) {
+    market.run_until_idle();
+    market.cluster().stop_shard(shard);
+    let values = &mut market.cluster().get_state(shard).values;
+    let initial_count = values.len();
+    values.retain(|key, _| key.table != table || !is_selected(key.parts));
+    assert!(values.len() < initial_count, "table {table} has no such record");
+    market.cluster().start_shard(shard);
+}
+
+#[test]
+fn transfer_to_a_partition_that_does_not_exist_returns() -> Result {
+    let mut market = Market::default();
+    let ledger = market.open_partitioned_ledger(2, None);
+    let partition = list_partitions(&mut market)[1];
+    remove_records(&mut market, partition.shard(), tables::VAT_RECORDS, |[vat, ..]| vat >> 2 == partition.index());
+    assert_error(market.call::<Handle>(ledger.treasury, "withdraw", &(100, 1)), Status::VatDeleted, "");
+    market.assert_balance(ledger.treasury, 1000);
+    Ok(())
+}
