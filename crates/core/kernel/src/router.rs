@@ -37,7 +37,7 @@ impl Router {
 }
 
 /// A vat sees another vat's turn only after it has committed, so such messages take a channel even within a shard.
-/// A client's call comes from no turn, and a session or the kernel shows what it receives only to gated output.
+/// A session's calls and replies carry nothing of a turn, and a session or the kernel shows what it receives only to gated output.
 /// An agent and its escrow call each other within one batch, and the escrow shows a contract only committed turns and
 /// that contract's own decisions. The kind of pair decides, never the message, or messages would overtake each other.
 #[inline]
@@ -51,7 +51,7 @@ pub fn is_immediate(message: &Message, shard: ShardId) -> bool {
                 (Some(Role::Escrow), Some(Role::Contract)) | (Some(Role::Contract), Some(Role::Escrow))
             )
             || (receiver.role() == Some(Role::Kernel) && (is_reply || message.sender == receiver))
-            || (!is_reply && message.sender.role() == Some(Role::Session)))
+            || message.sender.role() == Some(Role::Session))
 }
 
 impl MessageSink for Router {

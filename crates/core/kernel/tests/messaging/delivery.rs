@@ -157,3 +157,19 @@ fn one_way_message_without_effect_is_reported_in_the_log_of_its_sender() {
         assert!(text.contains("one-way call of receive_message") && text.contains(expected_text), "{text}");
     }
 }
+
+#[test]
+fn call_of_a_session_follows_its_replies_to_a_contract_of_its_shard() {
+    const CALL_COUNT: usize = 2000;
+    let mut harness = Harness::default();
+    let home = harness.create_account("alice");
+    let shard = harness.get_vat_id(home).shard();
+    let checker = spawn_checker(&mut harness, home, shard.0).root;
+    // Each of these is answered in the turn that handles the session's reply to its last call.
+    let arguments = (create_own_handle(1), 0, 1, 0);
+    let requests = Vec::from_iter((0..CALL_COUNT).map(|_| harness.start_call(checker, "request_messages", &arguments)));
+    (0..CALL_COUNT).for_each(|_| _ = harness.wait_for_message(home));
+    get_counts(&mut harness, checker);
+    let answered_count = requests.into_iter().filter_map(|call| harness.poll_reply::<u64>(call)).count();
+    assert_eq!(answered_count, CALL_COUNT);
+}

@@ -1,5 +1,6 @@
 //! Upgrades of code that does not report its tasks, while it awaits a call.
 
+use kenvat_kernel::StorageAllowance;
 use kenvat_kernel::vats::DrainPolicy;
 use kenvat_protocol::abi::{InputKind, Syscall};
 use kenvat_protocol::message::{Message, ReplyTarget};
@@ -81,4 +82,89 @@ fn deletion_ends_the_drain_and_leaves_no_record() {
     harness.apply(|vats, context| vats.delete(vat, context)).unwrap();
     assert_eq!(get_replies(&harness.run_until_idle()), [(2, Status::VatDeleted)]);
     assert!(harness.get_stored_keys().iter().all(|key| ![10, 13, 14].contains(&key.table)));
+}
+
+#[test]
+fn deferred_calls_wait_for_the_new_code_across_a_failover() {
+    let (mut harness, vat) = start_upgrade(4);
+    for value in 1..=3 {
+        assert!(harness.run_message(create_report_message(vat, value)).is_empty());
+        harness.fail_over();
+        assert_eq!(harness.run_until_idle(), []);
+    }
+    let output = harness.run_message(create_reply(CALLEE, vat, 4));
+    assert_eq!(get_reports(&output), [OLD_REPLY_REPORT, 1, 2, 3]);
+    assert_eq!(get_replies(&output[1..2]), [(2, Status::Ok)]);
+}
+
+#[test]
+fn reply_releases_only_the_earlier_calls_of_its_own_sender() {
+    for has_failover in [false, true] {
+        let (mut harness, vat) = start_upgrade(4);
+        harness.deliver(create_report_message(vat, 1000));
+        (0..99).for_each(|value| harness.deliver(create_report_message(vat, value).with_sender(CALLEE)));
+        assert_eq!(harness.run_until_idle(), []);
+        if has_failover {
+            harness.fail_over();
+        }
+        harness.deliver(create_report_message(vat, 99).with_sender(CALLEE));
+        harness.deliver(create_reply(CALLEE, vat, 6));
+        harness.deliver(create_report_message(vat, 1001).with_sender(CALLEE));
+        assert_eq!(get_reports(&harness.run_until_idle()), Vec::from_iter(0..=OLD_REPLY_REPORT));
+
+        let output = harness.run_message(create_reply(VatId::new(ShardId(9), Role::Contract, 2), vat, 4));
+        assert_eq!(get_replies(&output[1..2]), [(2, Status::Ok)]);
+        let mut reports = get_reports(&output);
+        reports.sort();
+        assert_eq!(reports, [OLD_REPLY_REPORT, 1000, 1001]);
+    }
+}
+
+#[test]
+fn suspension_fails_the_deferred_calls_and_keeps_the_one_way_messages_in_order() {
+    const CALL_COUNT: u64 = 1000;
+    for iteration_count in 0..6 {
+        let (mut harness, vat) = start_upgrade(4);
+        for value in 0..CALL_COUNT {
+            harness.deliver(create_report_message(vat, value));
+            harness.deliver(create_call(vat, &Program::new()));
+        }
+        assert_eq!(harness.run_until_idle(), []);
+        harness.apply(|vats, context| vats.set_suspended(vat, true, context)).unwrap();
+        (0..=iteration_count).for_each(|_| _ = harness.run_iteration());
+        if iteration_count > 0 {
+            harness.fail_over();
+        }
+        let replies = get_replies(&harness.run_until_idle());
+        assert_eq!(replies.len() as u64, 1 + CALL_COUNT);
+        assert!(replies.iter().all(|&(_, status)| status == Status::VatSuspended));
+
+        harness.apply(|vats, context| vats.set_suspended(vat, false, context)).unwrap();
+        let output = harness.run_until_idle();
+        assert_eq!((get_reports(&output), output.len() as u64), (Vec::from_iter(0..CALL_COUNT), CALL_COUNT));
+        assert_eq!(harness.get_metric("deferred_messages"), 0);
+    }
+}
+
+#[test]
+fn blocked_sender_of_a_deferred_message_delays_no_other_sender() {
+    let mut harness = Harness::new();
+    let vat = harness.spawn_contract(&[]);
+    harness.apply(|vats, context| vats.set_suspended(vat, true, context)).unwrap();
+    harness.run_message(create_call(vat, &Program::new().grow_memory(100).report_word(Literal(1))).without_reply());
+    harness.vats.set_storage_allowance(StorageAllowance { spare_bytes: Some(0), shard_reserve_bytes: 0 });
+    harness.apply(|vats, context| vats.set_suspended(vat, false, context)).unwrap();
+    harness.deliver(create_report_message(vat, 2));
+    harness.deliver(create_report_message(vat, 3).with_sender(CALLEE));
+    assert_eq!(harness.collect_reports_after(0), [3]);
+    harness.vats.set_storage_allowance(StorageAllowance::default());
+    assert_eq!(harness.collect_reports_after(SECOND_US), [1, 2]);
+}
+
+#[test]
+fn deferred_calls_of_the_owner_do_not_stop_the_large_replies_that_its_tasks_await() {
+    let (mut harness, vat) = start_upgrade(4);
+    let call = Message { payload: vec![0; 1 << 20].into(), ..create_report_message(vat, 1) };
+    (0..40).for_each(|_| _ = harness.run_message(call.clone()));
+    assert_eq!(harness.find_stop(vat, ALICE), None);
 }

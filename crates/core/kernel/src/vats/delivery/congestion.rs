@@ -86,6 +86,9 @@ impl Vats {
                 Some(OverloadCause::QueueQuota)
             } else if !is_system && inbox.counters().get_reply_bytes() > 0 && self.exceeds_reply_quota(owner, 1) {
                 Some(OverloadCause::UnconsumedReplies)
+            } else if vat.drain.is_some() && flow.account == owner {
+                // The large replies that the drain awaits belong to the owner's flow, and deferred calls leave only after it.
+                None
             } else {
                 is_share_full(inbox, vat.mean_turn_fuel, flow.account).then_some(OverloadCause::InboxShare)
             }

@@ -13,7 +13,7 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use kenvat_protocol::codec::encode_value;
-use kenvat_protocol::message::Message;
+use kenvat_protocol::message::{Message, MessageKind};
 use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
 use kenvat_protocol::{AccountId, HashMap, VatId, tables};
 use serde::{Deserialize, Serialize};
@@ -27,6 +27,8 @@ use crate::vats::state::epochs::{Epoch, Epochs};
 const MESSAGE_OVERHEAD_BYTES: u64 = 96;
 /// The most messages of one sender that a read takes before it moves on to the next sender.
 const READ_MESSAGES_PER_SENDER: usize = 64;
+/// Spilled messages are read after at least this many postponed senders have resumed, even if the rotation is not empty.
+const MIN_RESUMPTIONS_PER_READ: usize = 64;
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct InboxCounters {
@@ -56,6 +58,32 @@ fn get_memory_bytes(encoded: &[u8]) -> u64 {
 
 fn get_call_bytes(encoded: &[u8]) -> u64 {
     if Message::is_encoded_call(encoded) { encoded.len() as u64 } else { 0 }
+}
+
+/// Returns whether the caller of `message` would hear of a refusal, and could repeat it.
+fn is_refusable(message: &Message) -> bool {
+    matches!(message.kind, MessageKind::Call { reply: Some(_), is_pre_admitted: false, .. })
+}
+
+/// The progress of [`Inbox::remove_refusable_calls`].
+#[derive(Clone, Copy, Default)]
+enum Sweep {
+    /// The inbox has no such call.
+    #[default]
+    Complete,
+    Required,
+    /// None is stored before this key, and nothing else has changed the inbox since the last step.
+    Running(StateKey),
+}
+
+/// The result of [`Inbox::peek_sender`].
+#[expect(clippy::large_enum_variant, reason = "it is only returned, never stored")]
+pub enum SenderHead {
+    Absent,
+    Ready(Message),
+    Blocked,
+    /// The message can be read after the next commit.
+    Uncommitted,
 }
 
 #[derive(Default)]
@@ -144,6 +172,8 @@ pub struct Inbox {
     ready: SenderQueues,
     blocked_senders: Vec<VatId>,
     postponed_senders: PostponedSenders,
+    /// The postponed senders that have returned to the rotation since the last read.
+    resumption_count: usize,
     spilled_count: u64,
     /// The sender at which the next read of spilled messages starts.
     read_cursor: u64,
@@ -159,13 +189,15 @@ pub struct Inbox {
     /// Queued messages by the account that caused them. A new leader counts only those that it receives.
     account_counts: HashMap<AccountId, u64>,
     account_count_sum: u64,
+    sweep: Sweep,
 }
 
 impl Inbox {
     /// Returns inbox `id`, whose stored messages `counters` describes.
     pub fn new(id: u64, counters: InboxCounters) -> Self {
         let spilled_count = counters.message_count;
-        Self { id, counters, spilled_count, spill_index: SpillIndex::new(spilled_count == 0), ..Self::default() }
+        let sweep = if counters.call_bytes > 0 { Sweep::Required } else { Sweep::Complete };
+        Self { id, counters, spilled_count, spill_index: SpillIndex::new(spilled_count == 0), sweep, ..Self::default() }
     }
 
     pub fn counters(&self) -> InboxCounters {
@@ -209,6 +241,9 @@ impl Inbox {
         self.counters.call_bytes += get_call_bytes(&encoded);
         *self.account_counts.entry(message.account).or_default() += 1;
         self.account_count_sum += 1;
+        if is_refusable(message) || self.needs_sweep() {
+            self.sweep = Sweep::Required;
+        }
 
         let queued = QueuedMessage { sender: message.sender, sequence, encoded: encoded.into() };
         self.unwritten.push(Some(queued.clone()));
@@ -241,12 +276,109 @@ impl Inbox {
         if let Some(sender) = self.postponed_senders.poll_sender() {
             self.ready.rotation.push_back(sender);
             self.has_only_blocked_spills = false;
+            self.resumption_count += 1;
         }
-        if self.ready.rotation.is_empty() {
+        // A read can visit every queue, so its cost is spread over as many resumptions.
+        if self.ready.rotation.is_empty()
+            || self.resumption_count >= MIN_RESUMPTIONS_PER_READ.max(self.ready.queues.len())
+        {
+            self.resumption_count = 0;
+            let mut rotation = std::mem::take(&mut self.ready.rotation);
             self.refill_queues(state, read_bytes)?;
+            rotation.append(&mut self.ready.rotation);
+            self.ready.rotation = rotation;
+        }
+        self.decode_next_message()
+    }
+
+    fn decode_next_message(&mut self) -> Result<Option<Message>, StateError> {
+        if self.needs_sweep() {
+            self.sweep = Sweep::Required;
         }
         let queued = self.ready.rotation.front().and_then(|sender| self.ready.queues[sender].messages.front());
         Ok(queued.map(|queued| Message::decode(&queued.encoded)).transpose()?)
+    }
+
+    /// Like [`Self::peek_message`], for the oldest message of `sender`. It reads no other.
+    pub fn peek_sender(&mut self, sender: VatId, state: &mut dyn StateReader) -> Result<SenderHead, StateError> {
+        let has_ready = |inbox: &Self| inbox.ready.queues.get(&sender).is_some_and(|queue| !queue.messages.is_empty());
+        if !has_ready(self) && self.spilled_count > 0 && self.spill_index.may_contain_sender(sender.0) {
+            let first_sequence = self.ready.get_first_unread_sequence(sender.0);
+            let first_tail_sequence = self.get_first_tail_sequence();
+            let range = self.get_key(sender.0, first_sequence)..=self.get_key(sender.0, u64::MAX);
+            state.scan_range(range, &mut |StateKey { parts: [.., sequence], .. }, encoded| {
+                if sequence < first_tail_sequence {
+                    self.ready.push_message(QueuedMessage {
+                        sender,
+                        sequence,
+                        encoded: Bytes::copy_from_slice(encoded),
+                    });
+                    self.spilled_count -= 1;
+                }
+                ControlFlow::Break(())
+            })?;
+        }
+        if !has_ready(self) {
+            let is_in_tail = self.tail.sender_counts.contains_key(&sender);
+            return Ok(if is_in_tail { SenderHead::Uncommitted } else { SenderHead::Absent });
+        }
+        let Some(index) = self.ready.rotation.iter().rposition(|&other| other == sender) else {
+            return Ok(SenderHead::Blocked);
+        };
+        self.ready.rotation.rotate_left(index);
+        Ok(self.decode_next_message()?.map_or(SenderHead::Absent, SenderHead::Ready))
+    }
+
+    /// Returns whether the inbox may hold a call that expects a reply.
+    pub fn needs_sweep(&self) -> bool {
+        !matches!(self.sweep, Sweep::Complete)
+    }
+
+    /// Examines about `read_bytes` of messages, and removes the calls that expect a reply. Returns each with its encoded
+    /// size. Everything must have committed between two calls.
+    pub fn remove_refusable_calls(
+        &mut self,
+        state: &mut dyn StateReader,
+        read_bytes: u64,
+    ) -> Result<Vec<(Message, u64)>, StateError> {
+        let Sweep::Running(first_key) = self.sweep else {
+            self.sweep = Sweep::Running(self.get_key(0, 0));
+            return Ok(Vec::new());
+        };
+        let (mut entries, mut total_bytes, mut sweep) = (Vec::new(), 0, Sweep::Complete);
+        state.scan_range(first_key..=self.get_key(u64::MAX, u64::MAX), &mut |key, encoded| {
+            if total_bytes >= read_bytes {
+                sweep = Sweep::Running(key);
+                return ControlFlow::Break(());
+            }
+            total_bytes += get_memory_bytes(encoded);
+            entries.push((key, Bytes::copy_from_slice(encoded)));
+            ControlFlow::Continue(())
+        })?;
+        let mut calls = Vec::new();
+        for (key, encoded) in entries {
+            let message = Message::decode(&encoded)?;
+            if is_refusable(&message) {
+                self.uncount_message(&encoded, message.account);
+                self.deleted_keys.push(key);
+                calls.push((message, encoded.len() as u64));
+            }
+        }
+        // The copies in memory may be those of removed calls, so all messages count as spilled again.
+        let Self { id, counters, deleted_keys, account_counts, account_count_sum, .. } = std::mem::take(self);
+        *self = Self { deleted_keys, account_counts, account_count_sum, sweep, ..Self::new(id, counters) };
+        Ok(calls)
+    }
+
+    fn uncount_message(&mut self, encoded: &[u8], account: AccountId) {
+        self.counters.message_count -= 1;
+        self.counters.encoded_bytes -= encoded.len() as u64;
+        self.counters.call_bytes -= get_call_bytes(encoded);
+        self.account_count_sum -= u64::from(decrement_count(&mut self.account_counts, account));
+    }
+
+    fn get_first_tail_sequence(&self) -> u64 {
+        self.tail.messages.front().map_or(u64::MAX, |(_, message)| message.sequence)
     }
 
     /// Removes the message that [`Self::peek_message`] returned, which `account` caused.
@@ -261,14 +393,11 @@ impl Inbox {
             self.ready.rotation.push_back(sender);
         }
         self.ready.memory_bytes -= get_memory_bytes(&message.encoded);
-        self.counters.message_count -= 1;
-        self.counters.encoded_bytes -= message.encoded.len() as u64;
-        self.counters.call_bytes -= get_call_bytes(&message.encoded);
+        self.uncount_message(&message.encoded, account);
         match message.sequence.checked_sub(self.counters.next_sequence - self.unwritten.len() as u64) {
             Some(index) => self.unwritten[index as usize] = None,
             None => self.deleted_keys.push(self.get_key(sender.0, message.sequence)),
         }
-        self.account_count_sum -= u64::from(decrement_count(&mut self.account_counts, account));
     }
 
     /// Skips the sender of the next message until [`Self::unblock_senders`].
@@ -311,7 +440,7 @@ impl Inbox {
                 return Ok(());
             }
         }
-        if self.blocked_senders.is_empty() && self.postponed_senders.is_empty() {
+        if self.ready.memory_bytes == 0 {
             return Err(StateError(format!("inbox {} lacks {} stored messages", self.id, self.spilled_count)));
         }
         self.has_only_blocked_spills = true;
@@ -320,7 +449,7 @@ impl Inbox {
 
     /// Reads from `read_cursor` until the queues hold `limit_bytes` or the last sender is passed.
     fn read_spilled_messages(&mut self, state: &mut dyn StateReader, limit_bytes: u64) -> Result<(), StateError> {
-        let first_tail_sequence = self.tail.messages.front().map_or(u64::MAX, |(_, message)| message.sequence);
+        let first_tail_sequence = self.get_first_tail_sequence();
         if self.read_cursor == 0 {
             self.spill_index.start_pass();
         }
@@ -498,6 +627,31 @@ mod tests {
         }
         assert_eq!(inbox.counters().message_count, 0);
         assert!(peek_count < 4 * 2 * SENDER_COUNT, "{peek_count} messages were peeked");
+    }
+
+    #[test]
+    fn spilled_message_is_read_while_resumed_senders_keep_the_rotation_busy() {
+        const SPILLED_SENDER: u64 = 1 << 20;
+        let (mut inbox, mut epochs, mut state) = (Inbox::default(), Epochs::default(), MemoryState::default());
+        let (account, mut batch) = (AccountId(0), WriteBatch::default());
+        let target = ReplyTarget { vat: VatId(0), call_id: 0, account };
+        let create_message = |sender| Message::new_reply(VatId(sender), account, target, Status::Ok, Bytes::new());
+        inbox.push_message(&create_message(SPILLED_SENDER), true, &epochs);
+        inbox.write_changes(&mut batch, &epochs);
+        state.apply_batch(&batch.into_bytes()).unwrap();
+        epochs.handle_batch(BatchId(1));
+        epochs.handle_commit(BatchId(1));
+        inbox.handle_commit(&epochs);
+        let flow = Flow { target: VatId(0), account };
+        let is_served = (0..1_000).any(|sender| {
+            inbox.push_next_message(&create_message(sender));
+            inbox.postpone_next_sender(flow);
+            inbox.resume_flow(flow);
+            let message = inbox.peek_message(&mut state, 0).unwrap().unwrap();
+            inbox.consume_message(account, &epochs);
+            message.sender.0 == SPILLED_SENDER
+        });
+        assert!(is_served);
     }
 
     /// A blocked sender keeps the inbox spilled, so every other message passes through the store.

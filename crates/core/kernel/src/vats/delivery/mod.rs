@@ -2,6 +2,7 @@
 
 pub mod arrivals;
 pub mod congestion;
+mod deferral;
 pub mod inbox;
 mod postponed_senders;
 pub mod queues;

@@ -19,10 +19,6 @@ pub struct PostponedSenders {
 }
 
 impl PostponedSenders {
-    pub fn is_empty(&self) -> bool {
-        self.overdrawn_flows.is_empty() && self.resumed_flows.is_empty()
-    }
-
     /// Holds `sender`, and all others of `flow`, until [`Self::resume_flow`].
     pub fn push_sender(&mut self, flow: Flow, sender: VatId) {
         let take_resumed = || self.resumed_flows.remove(&flow).unwrap_or_default();

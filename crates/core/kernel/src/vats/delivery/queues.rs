@@ -4,7 +4,7 @@ use kenvat_protocol::message::Message;
 use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
 use kenvat_protocol::{AccountId, VatId, tables};
 
-use super::inbox::{Inbox, InboxCounters};
+use super::inbox::{Inbox, InboxCounters, SenderHead};
 use crate::flow_control::Flow;
 use crate::vats::state::epochs::Epochs;
 use crate::vats::state::keys::{decode_vat, encode_vat};
@@ -12,11 +12,19 @@ use crate::vats::state::vat::{InboxKind, Vat};
 use crate::vats::{Shared, VatContext, Vats};
 
 /// How much of an inbox one read brings into memory.
-const READ_BYTES: u64 = 128 << 10;
+pub const READ_BYTES: u64 = 128 << 10;
 /// The size of an inbox read while the shard is over its budget.
 const MIN_READ_BYTES: u64 = 4 << 10;
 /// One inbox can use this fraction of the shard's budget.
 const INBOX_BUDGET_DIVISOR: u64 = 4;
+
+impl Vat {
+    /// Returns an inbox unless it is empty.
+    #[inline]
+    pub fn find_inbox(&self, kind: InboxKind) -> Option<&Inbox> {
+        self.inboxes[kind as usize].as_deref().filter(|inbox| inbox.counters().message_count > 0)
+    }
+}
 
 impl Vats {
     /// Returns the number of messages that wait for `vat`.
@@ -108,11 +116,14 @@ impl Shared {
         vat: &mut Vat,
         state: &mut dyn StateReader,
     ) -> Result<Option<(Message, Option<InboxKind>)>, StateError> {
-        let has_messages =
-            |kind| vat.inboxes[kind as usize].as_ref().is_some_and(|inbox| inbox.counters().message_count > 0);
-        if has_messages(InboxKind::Deferred) && !vat.is_deferring() {
-            self.peek_message(vat, InboxKind::Deferred, state)
-        } else if has_messages(InboxKind::Backlog) {
+        if vat.find_inbox(InboxKind::Deferred).is_some() && !vat.is_deferring() {
+            let found = self.peek_message(vat, InboxKind::Deferred, state)?;
+            // Other senders pass a blocked one, except during a drain, when their calls would reach the old code.
+            if found.is_some() || vat.drain.is_some() {
+                return Ok(found);
+            }
+        }
+        if vat.find_inbox(InboxKind::Backlog).is_some() {
             self.find_message_beside_backlog(vat, state)
         } else {
             Ok(self.delivery.arrivals.pop_message(&mut vat.arrivals).map(|message| (message, None)))
@@ -158,6 +169,33 @@ impl Shared {
         };
         let message = self.update_inbox(vat, kind, |inbox, _| inbox.peek_message(state, read_bytes))?;
         Ok(message.map(|message| (message, Some(kind))))
+    }
+
+    /// Makes the oldest deferred message of `sender` the next one of that inbox.
+    pub fn peek_deferred_sender(
+        &mut self,
+        vat: &mut Vat,
+        sender: VatId,
+        state: &mut dyn StateReader,
+    ) -> Result<SenderHead, StateError> {
+        self.update_inbox(vat, InboxKind::Deferred, |inbox, _| inbox.peek_sender(sender, state))
+    }
+
+    /// Returns some of the deferred calls that expect a reply, and stops `vat` until their removal has committed.
+    pub fn remove_deferred_calls(
+        &mut self,
+        vat: &mut Vat,
+        state: &mut dyn StateReader,
+    ) -> Result<Vec<Message>, StateError> {
+        let calls =
+            self.update_inbox(vat, InboxKind::Deferred, |inbox, _| inbox.remove_refusable_calls(state, READ_BYTES))?;
+        self.wait_for_commit(vat);
+        Ok(Vec::from_iter(calls.into_iter().map(|(call, size_bytes)| {
+            self.delivery
+                .waiting_calls
+                .count_call(Flow { target: vat.id, account: call.account }, -(size_bytes as i64));
+            call
+        })))
     }
 
     pub fn consume_message(&mut self, vat: &mut Vat, source: Option<InboxKind>, account: AccountId) {

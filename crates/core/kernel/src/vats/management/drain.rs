@@ -6,9 +6,8 @@
 use std::time::Duration;
 
 use kenvat_protocol::abi::is_task_id;
-use kenvat_protocol::message::{Message, MessageKind};
 use kenvat_protocol::state::StateError;
-use kenvat_protocol::{HashSet, Status, Timestamp, VatId};
+use kenvat_protocol::{Status, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::vats::execution::trigger::{Trigger, Turn};
@@ -54,8 +53,8 @@ pub struct Drain {
     deadline: Timestamp,
     /// The vat's turn count when a trial last found a task.
     busy_turn_count: Option<u64>,
-    /// The senders of the calls in the deferred inbox. `None` while that inbox is being emptied.
-    deferred_senders: Option<HashSet<VatId>>,
+    /// False while the messages that were deferred before the upgrade still run.
+    is_deferring: bool,
     /// The awaited call that the last trial found. A scan from it passes few deleted keys.
     awaited_call_id: u64,
 }
@@ -64,35 +63,25 @@ impl Vat {
     /// Returns whether the messages in the deferred inbox must keep waiting.
     #[inline]
     pub fn is_deferring(&self) -> bool {
-        self.record.is_suspended || self.drain.as_ref().is_some_and(|drain| drain.deferred_senders.is_some())
-    }
-
-    /// Returns whether the next `message` of a draining vat goes to the deferred inbox.
-    pub fn defers_message(&mut self, message: &Message) -> bool {
-        let Some(drain) = &mut self.drain else { return false };
-        let Some(senders) = &mut drain.deferred_senders else { return false };
-        // Tasks depend on the calls of escrows, ledgers and their own vat, as a seller does on its counteroffer.
-        let is_new_work = matches!(message.kind, MessageKind::Call { .. })
-            && !is_system_contract(message.sender)
-            && message.sender != self.id;
-        if is_new_work {
-            senders.insert(message.sender);
-        } else if senders.contains(&message.sender) {
-            // A reply must not overtake its sender's calls, so all deferred messages run.
-            drain.deferred_senders = None;
-        } else {
-            return false;
-        }
-        true
+        self.record.is_suspended || self.drain.as_ref().is_some_and(|drain| drain.is_deferring)
     }
 }
 
 impl Shared {
+    /// Continues the drain of an earlier leader.
+    pub fn resume_drain(&mut self, vat: &mut Vat, policy: DrainPolicy, now: Timestamp) {
+        self.begin_drain(vat, policy, now);
+        // A drain defers no reply, so an inbox with one is older, and tasks may await it.
+        let has_replies =
+            vat.find_inbox(InboxKind::Deferred).is_some_and(|inbox| inbox.counters().get_reply_bytes() > 0);
+        vat.drain.iter_mut().for_each(|drain| drain.is_deferring = !has_replies);
+    }
+
     pub fn begin_drain(&mut self, vat: &mut Vat, policy: DrainPolicy, now: Timestamp) {
         if policy != DrainPolicy::DROP_AT_ONCE && !is_system_contract(vat.id) {
             let deadline = now + Duration::from_millis(policy.timeout_ms);
             self.scheduling.drain_deadlines.insert((deadline, vat.id));
-            let drain = Drain { policy, deadline, busy_turn_count: None, deferred_senders: None, awaited_call_id: 0 };
+            let drain = Drain { policy, deadline, busy_turn_count: None, is_deferring: false, awaited_call_id: 0 };
             vat.drain = Some(Box::new(drain));
         }
     }
@@ -121,12 +110,9 @@ impl Vats {
 impl Dispatcher<'_, '_> {
     /// Returns whether the vat's upgrade lets it run an ordinary input.
     pub fn is_waiting_for_tasks(&mut self) -> bool {
-        let is_stopped = self.is_stopped();
+        let (is_stopped, is_empty) = (self.is_stopped(), self.vat.find_inbox(InboxKind::Deferred).is_none());
         let Some(drain) = &mut self.vat.drain else { return false };
-        let deferred_inbox = &self.vat.inboxes[InboxKind::Deferred as usize];
-        if deferred_inbox.as_ref().is_none_or(|inbox| inbox.counters().message_count == 0) {
-            drain.deferred_senders.get_or_insert_default();
-        }
+        drain.is_deferring |= is_empty;
         !is_stopped && drain.busy_turn_count == Some(self.vat.turn_count) && self.context.clock.now < drain.deadline
     }
 

@@ -76,7 +76,7 @@ impl Vats {
             let (vat, shared) = self.load_vat(decode_vat(self.shared.shard, key.parts[0]), context)?;
             vat.upgrade = Some(upgrade);
             let policy = shared.overlay.read_record(context.state, get_vat_key(tables::DRAIN_POLICIES, vat.id))?;
-            shared.begin_drain(vat, policy.unwrap_or_default(), context.clock.now);
+            shared.resume_drain(vat, policy.unwrap_or_default(), context.clock.now);
             shared.schedule_vat(vat);
         }
         Ok(())

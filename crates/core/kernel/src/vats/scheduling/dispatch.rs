@@ -185,7 +185,10 @@ impl Dispatcher<'_, '_> {
         if self.vat.upgrade.is_some() && !self.is_waiting_for_tasks() {
             return self.run_upgrade_step();
         }
-        if !self.vat.has_due_timers || self.vat.record.is_suspended {
+        if self.vat.record.is_suspended {
+            return Ok(self.refuse_deferred_calls()? || self.run_next_message()?);
+        }
+        if !self.vat.has_due_timers {
             return self.run_next_message();
         }
         self.vat.is_timer_next ^= true;
@@ -215,18 +218,14 @@ impl Dispatcher<'_, '_> {
         let Some((message, source)) = self.shared.find_next_message(self.vat, self.context.state)? else {
             return Ok(false);
         };
+        let Some((message, source)) = self.apply_deferral(message, source)? else { return Ok(true) };
         let account = message.account;
         if let Some(flow) = self.find_postponing_flow(&message) {
             self.shared.postpone_message(self.vat, source, &message, flow);
             return Ok(true);
         }
-        // The message can be written again, to the c-list or to another inbox.
-        let content_bytes = get_content_bytes(&message);
-        self.shared.open_batch.unwritten_bytes += content_bytes;
-        self.fuel_used += content_bytes;
-        if self.vat.defers_message(&message) {
-            self.shared.enqueue_message(self.vat, InboxKind::Deferred, &message);
-        } else if let Some(refusal) = self.find_refusal(&message) {
+        self.charge_message_copy(&message);
+        if let Some(refusal) = self.find_refusal(&message) {
             match create_transfer_reversal(&message, &refusal) {
                 Some(reversal) => self.sink.send(reversal),
                 None => self.refuse_message(message, &refusal),
@@ -243,6 +242,14 @@ impl Dispatcher<'_, '_> {
         }
         self.shared.consume_message(self.vat, source, account);
         Ok(true)
+    }
+
+    /// The message can be written again, to the c-list or to another inbox.
+    #[inline]
+    pub fn charge_message_copy(&mut self, message: &Message) {
+        let content_bytes = get_content_bytes(message);
+        self.shared.open_batch.unwritten_bytes += content_bytes;
+        self.fuel_used += content_bytes;
     }
 
     /// A ledger's offers never wait on their way to an escrow, so the calls that make them do. An offer goes to the shard of
