@@ -9,6 +9,7 @@ mod audit;
 mod balances;
 mod budget;
 mod facets;
+mod hold_check;
 mod id_table;
 mod idempotency;
 mod item_leaf;
@@ -42,6 +43,7 @@ use crate::budget::{Budget, Caller, Pool};
 use crate::facets::{
     AUDITOR_FLAGS, MINT_FLAG, PUBLIC_OBJECT, RECOVERY_OBJECT, REPAIR_OBJECT, SpendingLimit, is_purse_object,
 };
+use crate::hold_check::{HOLD_CHECK_TIMER, HoldCursor};
 use crate::idempotency::{KEY_FLAG, KeyTable, KeyedMint, KeyedPurse};
 use crate::items::ItemTable;
 use crate::journal::{EXPIRY_TIMER, Journal};
@@ -76,6 +78,7 @@ struct LedgerState {
     revocations: Revocations,
     journal: Journal,
     keys: KeyTable,
+    hold_cursor: HoldCursor,
 }
 
 impl LedgerState {
@@ -97,6 +100,7 @@ impl LedgerState {
             revocations: Revocations::default(),
             journal: Journal::default(),
             keys: KeyTable::default(),
+            hold_cursor: HoldCursor::default(),
         }
     }
 
@@ -124,6 +128,12 @@ fn check_text_size(parameter: &str, text: Option<&str>, limit: usize) -> Result 
     let size = text.map_or(0, str::len);
     ensure!(size <= limit, LimitExceeded, "`{parameter}` of {size} bytes exceeds the limit of {limit}");
     Ok(())
+}
+
+/// Fails the turn of a peer's message that reached no method. The kernel then keeps the message, with any units in it.
+#[inline(always)]
+fn require_dispatch(result: Result) -> Result {
+    result.inspect_err(|error| panic!("a peer's message cannot be served: {error}"))
 }
 
 /// Serves a call with the first of `$interface`s that has its method, of which all but the last need a partitioned ledger.
@@ -181,6 +191,7 @@ impl Contract for LedgerState {
         match timer_id {
             // The kernel retries a timer whose turn fails, and raises an alarm.
             EXPIRY_TIMER => self.journal.erase_expired_entries().unwrap_or_else(|error| panic!("{error}")),
+            HOLD_CHECK_TIMER => self.advance_hold_check(),
             KEY_FLAG.. => self.handle_key_timer(timer_id),
             operation_id => self.handle_policy_timer(operation_id),
         }
@@ -200,9 +211,11 @@ impl Contract for LedgerState {
                 dispatch_interface!(KeyedPurse, this, call)
             }
             _ if is_purse_object(object_id) => dispatch_partitioned!(PartitionedPurse; Purse, this, call),
-            PEER_OBJECT if kenvat::is_sent_by(Role::Escrow) => dispatch_interface!(LedgerPeer, this, call),
+            PEER_OBJECT if kenvat::is_sent_by(Role::Escrow) => {
+                require_dispatch(dispatch_interface!(LedgerPeer, this, call))
+            }
             PEER_OBJECT if get_ledger_vat_id(get_sender_vat()) == get_ledger_vat_id(get_own_vat()) => {
-                dispatch_interface!(PartitionPeer, this, call)
+                require_dispatch(dispatch_interface!(PartitionPeer, this, call))
             }
             PUBLIC_OBJECT if call.has_method("create_purse") => dispatch_interface!(PartitionChoice, this, call),
             PUBLIC_OBJECT => dispatch_partitioned!(PartitionedLedger; Ledger, this, call),

@@ -5,7 +5,7 @@
 
 use alloc::vec::Vec;
 
-use kenvat::rights::{Amount, EntryKind, Outcome, PurseId, PurseRef, Receipt};
+use kenvat::rights::{Amount, EntryKind, OfferId, Outcome, PurseId, PurseRef, Receipt};
 use kenvat::system::run_as_account;
 use kenvat::{Decode, Encode, Reply, get_own_vat, get_sender_vat};
 
@@ -182,5 +182,9 @@ impl LedgerPeer for LedgerState {
 
     fn deliver_receipt(&self, receipt: Receipt) -> Receipt {
         receipt
+    }
+
+    fn refund_unknown_holds(&mut self, holds: Vec<(OfferId, HoldKey)>) {
+        holds.into_iter().for_each(|(offer_id, hold)| self.refund_unknown_hold(offer_id, hold));
     }
 }

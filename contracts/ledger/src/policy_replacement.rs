@@ -36,10 +36,16 @@ impl LedgerState {
         let (account, operation_id, old_policy_vat) =
             (get_sender_account(), self.pending.last_id + 1, old_policy.get_vat());
         self.budget.reserve_usage(Caller::from_sender(), Pool::PendingOperations, 1)?;
-        let result = old_policy.0.attest_code().send_with_id(operation_id);
-        result.inspect_err(|_| self.budget.release_usage(account, Pool::PendingOperations, 1))?;
-
         trim_restriction(&mut new_policy.0, &["approve"]);
+        if let Err(error) = old_policy.0.attest_code().send_with_id(operation_id) {
+            self.budget.release_usage(account, Pool::PendingOperations, 1);
+            // Version 0.2.0 accepted a right to reply as the policy, which can never be called.
+            if error.status() != Status::InvalidReference {
+                return Err(error);
+            }
+            self.install_policy(new_policy, reply);
+            return Ok(());
+        }
         let deadline_us = get_time_us().saturating_add(self.get_policy_timeout_us());
         set_required_timer(operation_id, deadline_us);
         let operation = Operation::ReplacePolicy(PolicyReplacement { old_policy_vat, new_policy }, reply.take());

@@ -46,6 +46,8 @@ pub trait EscrowPeer {
     fn is_open(&self, offer_id: OfferId) -> bool;
     /// Answers with the offer, or with `fallback` if it is already decided.
     fn describe_offer(&self, offer_id: OfferId, fallback: OfferInfo) -> Option<OfferInfo>;
+    /// Is answered by [`LedgerPeer::refund_unknown_holds`], if some of `holds` have no open offer.
+    fn check_holds(&mut self, holds: Vec<(OfferId, HoldKey)>);
     /// Passes a receipt to the ledger that returns its change, behind the message that credits that change.
     fn relay_receipt(&self, ledger: u64, receipt: Receipt, reply: &mut Reply<Receipt>);
 }
@@ -66,6 +68,7 @@ pub trait LedgerPeer {
     /// Releases holds, each with the change for its source purse, and pays the rest as `credits`.
     fn distribute(&mut self, holds: Vec<(HoldKey, Option<Amount>)>, credits: Vec<Credit>, pool: Option<SettlementPool>);
     fn deliver_receipt(&self, receipt: Receipt) -> Receipt;
+    fn refund_unknown_holds(&mut self, holds: Vec<(OfferId, HoldKey)>);
 }
 
 impl EscrowPeerRef {

@@ -126,7 +126,7 @@ impl PurseTable {
         self.blocks.get(index as usize / RECORDS_PER_BLOCK)?.get(index as usize % RECORDS_PER_BLOCK)
     }
 
-    fn get_id(&self, index: u32) -> Option<PurseId> {
+    pub fn get_id(&self, index: u32) -> Option<PurseId> {
         Some(u64::from(self.get_record(index)?.generation) << INDEX_BITS | u64::from(index))
     }
 

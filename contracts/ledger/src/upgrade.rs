@@ -3,15 +3,16 @@
 use alloc::string::String;
 
 use kenvat::rights::ItemRange;
-use kenvat::{Result, StateReader, StateWriter, Upgrade, ensure};
+use kenvat::{Result, StateReader, StateWriter, Upgrade, ensure, get_time_us};
 
 use crate::LedgerState;
 use crate::budget::Pool;
+use crate::hold_check::HOLD_CHECK_TIMER;
 use crate::idempotency::KeyTable;
 use crate::journal::Journal;
 use crate::offers::OfferEntry;
 use crate::partitions::Partitions;
-use crate::policy::PendingOperation;
+use crate::policy::{PendingOperation, set_required_timer};
 
 /// Version 1 lacks the partitions and the records at the end. Version 2 lacks the journal, and version 3 the
 /// idempotency keys.
@@ -46,7 +47,10 @@ impl Upgrade for LedgerState {
         let version: u64 = reader.read_record().await?;
         ensure!((1..=STATE_VERSION).contains(&version), "state format {version} is unknown; expected {STATE_VERSION}");
         let (options, last_offer_id, partitions): (_, _, Option<Partitions>) = reader.read_record().await?;
-        let mut ledger = Self::new(options, last_offer_id, partitions.map_or_else(|| Partitions::new(None), Ok)?);
+        // Version 0.2.0 could create a ledger that lists itself as each of its partitions. It has all of the purses.
+        let has_duplicate_partitions = partitions.as_ref().is_some_and(Partitions::has_duplicates);
+        let partitions = partitions.filter(|_| !has_duplicate_partitions).map_or_else(|| Partitions::new(None), Ok)?;
+        let mut ledger = Self::new(options, last_offer_id, partitions);
         (ledger.pending.last_id, ledger.items.issued_count, ledger.audit.completed_run_count) =
             reader.read_record().await?;
         let prepare_entry = |entry: &mut OfferEntry, budget: &mut crate::budget::Budget| {
@@ -94,6 +98,10 @@ impl Upgrade for LedgerState {
         if version >= 4 {
             ledger.keys = KeyTable::import_state(reader, &mut ledger.budget).await?;
         }
+        if has_duplicate_partitions {
+            (ledger.options.partition_count, ledger.partition.audit_run) = Default::default();
+        }
+        set_required_timer(HOLD_CHECK_TIMER, get_time_us());
         Ok(ledger)
     }
 }

@@ -44,7 +44,13 @@ impl Partitions {
         let is_valid = vats.iter().all(|&vat| get_ledger_vat_id(vat) == get_ledger_vat_id(own_vat));
         let own_index = vats.iter().position(|&vat| vat == own_vat).filter(|_| is_valid);
         let own_index = own_index.ok_or_else(|| kenvat::format_error!(InvalidArgument, "expected only `options`"))?;
-        Ok(Self { vats, own_index: own_index as u32 })
+        let partitions = Self { vats, own_index: own_index as u32 };
+        ensure!(!partitions.has_duplicates(), InvalidArgument, "expected only `options`");
+        Ok(partitions)
+    }
+
+    pub fn has_duplicates(&self) -> bool {
+        (1..self.vats.len()).any(|index| self.vats[..index].contains(&self.vats[index]))
     }
 
     #[inline(always)]

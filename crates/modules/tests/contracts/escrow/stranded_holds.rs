@@ -1,11 +1,15 @@
 //! Units must not stay in a hold, or in transit, that nothing will end.
 
+use std::time::Duration;
+
 use kenvat_harness::HarnessOptions;
 use kenvat_interface::{Data, Handle, NoArguments, Result, Status, encode_payload};
+use kenvat_modules::LEDGER;
 use kenvat_protocol::{ShardId, tables};
 
-use crate::market::{Market, UNITS, assert_error, create_terms};
+use crate::market::{Market, TEST_AGENT, UNITS, assert_error, create_terms};
 use crate::partitions::list_partitions;
+use crate::upgrade::upgrade_system_contract;
 
 const REFERENCE: Handle = Handle { kind: Handle::SLOT, value: 0 };
 
@@ -97,6 +101,44 @@ fn remove_records(market: &mut Market, shard: ShardId, table: u8, is_selected: i
     values.retain(|key, _| key.table != table || !is_selected(key.parts));
     assert!(values.len() < initial_count, "table {table} has no such record");
     market.cluster().start_shard(shard);
+}
+
+#[test]
+fn upgrade_refunds_the_holds_that_their_escrow_does_not_know() -> Result {
+    let mut market = open_released_market();
+    let (ledger, home) = (market.open_partitioned_ledger(2, None), market.home);
+    let purses = [0, 1].map(|partition| market.call::<Handle>(ledger.treasury, "withdraw", &(400, partition)).unwrap());
+    let facet = market.call(purses[1], "create_spending_facet", &(300,))?;
+    for purse in [purses[0], facet] {
+        (0..300).for_each(|_| _ = market.make_offer(purse, TEST_AGENT, purse, create_terms(1, 1).forbid_cancel()));
+    }
+    let shard = market.get_vat_id(home).shard();
+    remove_records(&mut market, shard, tables::RESIDENT_OFFERS, |_| true);
+    purses.into_iter().for_each(|purse| _ = market.make_offer(purse, TEST_AGENT, purse, create_terms(7, 1)));
+    market.run_until_idle();
+
+    upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
+    market.advance_time(Duration::from_secs(1));
+    purses.into_iter().for_each(|purse| market.assert_balance(purse, 393));
+    assert_eq!(market.query::<u64>(facet, "get_spending_limit"), 300);
+    assert_eq!(market.audit_ledger(ledger).hold_count, 2);
+    Ok(())
+}
+
+#[test]
+fn upgrade_refunds_an_offer_whose_agent_is_an_ended_session() -> Result {
+    let mut market = open_released_market();
+    let (ledger, home, shop) = (market.open_ledger(UNITS), market.home, market.create_account("shop"));
+    let path: String = market.call(shop, "publish", &("agent", TEST_AGENT))?;
+    let agent = market.call(home, "lookup", &(path,))?;
+    market.make_offer(ledger.treasury, agent, ledger.treasury, create_terms(100, 1).forbid_cancel());
+    let session = market.get_vat_id(agent);
+    remove_records(&mut market, session.shard(), tables::SESSIONS, |[index, ..]| index == session.index());
+
+    upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
+    market.advance_time(Duration::from_secs(1));
+    market.assert_balance(ledger.treasury, 1000);
+    Ok(())
 }
 
 #[test]
