@@ -136,6 +136,18 @@ impl Cluster {
         self.start_shard(shard);
     }
 
+    /// Makes the next start of `shard` adopt its resident vats from a standby, as after a hand-over.
+    pub fn prepare_standby(&mut self, shard: ShardId) {
+        let clock = self.clock();
+        self.get_host(shard).prepare_standby(clock);
+    }
+
+    /// Gives the worker of `shard` a cluster map with only the first `shard_count` shards.
+    pub fn set_known_shard_count(&mut self, shard: ShardId, shard_count: u32) {
+        assert!(shard_count as usize <= self.hosts.len(), "shard_count {shard_count} exceeds the number of shards");
+        self.get_host(shard).shard_count = shard_count;
+    }
+
     /// Returns the committed state of `shard`. Change it only while the shard is stopped.
     pub fn get_state(&mut self, shard: ShardId) -> &mut MemoryState {
         &mut self.get_host(shard).state

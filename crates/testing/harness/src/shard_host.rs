@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use kenvat_kernel::vats::{Standby, StandbyRole};
 use kenvat_kernel::{Context, Output, Runtime, Shard};
 use kenvat_protocol::client::ClientAddress;
 use kenvat_protocol::session::SessionResponse;
@@ -12,6 +13,9 @@ use rand::Rng;
 
 use crate::network::{Delivery, Network};
 
+/// A standby whose module awaits a compiler thread never completes, because the harness has none.
+const MAX_STANDBY_STEP_COUNT: usize = 1000;
+
 struct UncommittedBatch {
     id: BatchId,
     encoded: Bytes,
@@ -20,11 +24,13 @@ struct UncommittedBatch {
 
 pub struct ShardHost {
     id: ShardId,
-    shard_count: u32,
+    pub shard_count: u32,
     pub runtime: Runtime,
     pub state: MemoryState,
     /// `None` while the shard is stopped.
     pub shard: Option<Shard>,
+    /// Follows the committed batches until the next leader adopts it.
+    standby: Option<Standby>,
     pub are_commits_paused: bool,
     /// The end of the last iteration's work.
     pub busy_until: Timestamp,
@@ -61,6 +67,7 @@ impl ShardHost {
             runtime,
             state,
             shard: None,
+            standby: None,
             are_commits_paused: false,
             busy_until,
             pending_deliveries,
@@ -70,11 +77,36 @@ impl ShardHost {
     }
 
     pub fn open_shard(&mut self, clock: Clock) {
-        let Self { id, shard_count, runtime, state, shard, .. } = self;
+        let Self { id, shard_count, runtime, state, shard, standby, .. } = self;
         shard.get_or_insert_with(|| {
-            let result = Shard::open(*id, None, &mut Context { clock, state, runtime, shard_count: *shard_count });
+            let context = &mut Context { clock, state, runtime, shard_count: *shard_count };
+            let result = Shard::open(*id, standby.take(), context);
             result.unwrap_or_else(|error| panic!("shard {id} did not open: {error}"))
         });
+    }
+
+    /// Loads the working set of the running shard into a standby.
+    pub fn prepare_standby(&mut self, clock: Clock) {
+        let Self { id, shard_count, runtime, state, shard: Some(shard), .. } = self else { return };
+        let mut standby = Standby::new(*id, runtime.vats());
+        standby.role = StandbyRole::Successor;
+        standby.set_working_set(shard.describe_working_set(standby.role, runtime), runtime.vats());
+        for _ in 0..MAX_STANDBY_STEP_COUNT {
+            let context = &mut Context { clock, state, runtime, shard_count: *shard_count };
+            standby.run_step(&mut context.as_vat_context()).unwrap_or_else(|error| panic!("standby {id}: {error}"));
+            while runtime.run_next_job() {}
+            if standby.is_prepared() {
+                break;
+            }
+        }
+        self.standby = Some(standby);
+    }
+
+    fn apply_batch(&mut self, batch: &UncommittedBatch) {
+        self.state
+            .apply_batch(&batch.encoded)
+            .unwrap_or_else(|error| panic!("batch {} is malformed: {error}", batch.id));
+        self.standby.take_if(|standby| standby.apply_batch(&batch.encoded).is_err());
     }
 
     /// Runs `operation` unless the shard is stopped.
@@ -91,8 +123,8 @@ impl ShardHost {
     /// Drops the leader. As in a failover, a prefix of its uncommitted batches survives.
     pub fn stop_shard(&mut self, rng: &mut impl Rng) {
         let max_count = if self.are_commits_paused { 0 } else { self.uncommitted_batches.len() };
-        for batch in self.uncommitted_batches.drain(..).take(rng.random_range(0..=max_count)) {
-            apply_batch(&mut self.state, &batch);
+        for batch in std::mem::take(&mut self.uncommitted_batches).into_iter().take(rng.random_range(0..=max_count)) {
+            self.apply_batch(&batch);
         }
         (self.shard, self.charged_work) = (None, (0, 0));
     }
@@ -112,7 +144,7 @@ impl ShardHost {
         while self.next_commit_time() <= clock.now
             && let Some(batch) = self.uncommitted_batches.pop_front()
         {
-            apply_batch(&mut self.state, &batch);
+            self.apply_batch(&batch);
             self.call_shard(clock, |shard, context| {
                 shard.handle_commit(batch.id, context);
                 Ok(())
@@ -138,8 +170,4 @@ impl ShardHost {
             });
         }
     }
-}
-
-fn apply_batch(state: &mut MemoryState, batch: &UncommittedBatch) {
-    state.apply_batch(&batch.encoded).unwrap_or_else(|error| panic!("batch {} is malformed: {error}", batch.id));
 }
