@@ -10,6 +10,7 @@ mod delivery_queue;
 mod failure;
 mod flow_control;
 mod gate;
+mod home_record;
 mod input_queue;
 #[cfg(test)]
 mod limits_page;

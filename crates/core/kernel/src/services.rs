@@ -1,11 +1,14 @@
 //! The parts of a shard on which both sessions and built-in objects operate.
 
-use kenvat_protocol::message::ObjectReference;
+use std::collections::VecDeque;
+
+use kenvat_protocol::message::{Message, ObjectReference};
 use kenvat_protocol::state::{StateError, WriteBatch};
 use kenvat_protocol::{Clock, ShardId, Status};
 use rand::Rng;
 
 use crate::Context;
+use crate::built_in::QuotaDistribution;
 use crate::channels::Channels;
 use crate::flow_control::{FlowControl, Transport};
 use crate::gate::OutputGate;
@@ -29,6 +32,9 @@ pub struct Services {
     pub retained_bytes: usize,
     /// The work of built-in objects.
     pub work_budget: WorkBudget,
+    /// The requests of the running built-in method to this shard's kernel. Its delivery ends only once they have run.
+    pub own_requests: VecDeque<Message>,
+    pub quota_distribution: QuotaDistribution,
     pub token_usages: TokenUsages,
     /// The shard of the last vat that a home on this shard has placed. It starts at random.
     pub placement_cursor: u32,
@@ -49,6 +55,8 @@ impl Services {
             batch: WriteBatch::default(),
             retained_bytes: 0,
             work_budget: WorkBudget::default(),
+            own_requests: VecDeque::new(),
+            quota_distribution: QuotaDistribution::open(&overlay, context.state)?,
             token_usages: TokenUsages::default(),
             placement_cursor: context.runtime.rng.random(),
             last_serial: overlay.read_record(context.state, create_key(LAST_SERIAL, 0))?.unwrap_or(0),

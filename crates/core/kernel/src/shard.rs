@@ -238,6 +238,8 @@ impl Shard {
         if self.can_run_turns() {
             let remaining_input_count = self.remaining_input_count;
             self.run_turns(context)?;
+            BuiltInObjects { services: &mut self.services, sessions: &mut self.sessions, context }
+                .distribute_quotas()?;
             let Router { flow_control, transport } = &mut self.services.router;
             flow_control.release_messages(transport, context.state)?;
             self.deliver_immediate_messages(context)?;

@@ -139,9 +139,10 @@ define_tables! {
     // Built-in objects
     /// On the root shard, `[]`: the administrator token that it has adopted.
     ADMIN_TOKEN = 39;
-    /// `[account]`: an account whose home is on this shard.
+    /// `[account]`: an account whose home is on this shard. `[account, 1]`: the home's current object id.
     ACCOUNTS = 50;
-    /// `[account]`: the account's quotas that differ from the defaults.
+    /// `[account]`: the account's quotas that differ from the defaults. `[0, 1]`: the number of shards that have been sent
+    /// those of this shard's homes.
     QUOTA_OVERRIDES = 51;
     /// `[account, name hash; 2]`: a named reference.
     NAMED_REFERENCES = 52;
@@ -168,6 +169,10 @@ define_tables! {
     /// `[0]`: the serial number of the last partitioned ledger whose first partition is on this shard. On the root shard,
     /// also `[ledger]`: where its partitions are, and `[ledger, 1]`: when its running upgrade began.
     LEDGER_PARTITIONS = 63;
+    /// `[vat]`: an unanswered upgrade whose module comes from a home on another shard.
+    UPGRADE_REQUESTS = 64;
+    /// `[account, token hash; 2]`: the shard of an unlisted token, until that shard has confirmed its revocation.
+    TOKEN_REVOCATIONS = 65;
 }
 
 /// All tables of the reply windows of format version 1, in ascending order.

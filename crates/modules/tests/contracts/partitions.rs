@@ -113,7 +113,7 @@ fn refuses_invalid_partitioning_and_counts_each_partition_as_a_vat() -> Result {
         "partition_count 4",
     );
     let forged_arguments = (&options, Vec::from_iter(list_partitions(&mut market).iter().map(|vat| vat.0)));
-    assert_error(market.call::<Data>(home, "create_ledger", &forged_arguments), Status::TurnFailed, "only `options`");
+    assert_error(market.call::<Data>(home, "create_ledger", &forged_arguments), Status::InvalidArgument, "too many");
 
     market.set_quota("alice", "max_vats", 7);
     market.set_quota("alice", "max_shard_ledger_bytes", 0);

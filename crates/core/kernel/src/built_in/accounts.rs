@@ -8,9 +8,10 @@ use minicbor::decode::Error;
 use serde::{Deserialize, Serialize};
 
 use super::arguments::{Argument, ArgumentReader, Name};
-use super::exported_tokens::create_duplicate_error;
+use super::exported_tokens::{ISSUED_TOKEN_LABEL, create_duplicate_error};
 use super::{BuiltInObjects, Call, Caller, MethodResult, Outcome, PeerRequest, data_map};
 use crate::failure::Failure;
+use crate::home_record::HomeRecord;
 use crate::object_ids::OPERATOR_ACCOUNT;
 use crate::sessions::find_token;
 use crate::tables::{ACCOUNT_COUNT, ACCOUNT_NAMES, ACCOUNTS, create_key, create_name_key};
@@ -109,8 +110,8 @@ impl BuiltInObjects<'_, '_> {
         if find_token(hash, self.services, self.context)?.is_some() {
             return self.forward_call(call, ShardId::ROOT, &PeerRequest::CancelAccount { name, token_hash: hash });
         }
-        self.save_account(account, &AccountRecord { name, ..AccountRecord::default() });
-        self.replace_home_tokens(call, account, hash)
+        let home = ObjectReference::new(account.home_vat(), ROOT_OBJECT);
+        self.issue_account_token(call, home, AccountRecord { name, ..AccountRecord::default() }, hash)
     }
 
     /// Frees the name of an account whose home refused its token. The error is sent from here, so that a retry finds
@@ -128,13 +129,29 @@ impl BuiltInObjects<'_, '_> {
         Ok(Outcome::Reply(NamedAccount { account, name }.into_value()))
     }
 
+    /// Revokes every token for the home and every reference to it, and issues a token for a new reference.
     pub(super) fn replace_home_tokens(&mut self, call: &Call<'_>, account: AccountId, hash: TokenHash) -> MethodResult {
         let mut record = self.read_account(account)?;
         self.check_token_hash_unused(account, hash)?;
         self.revoke_home_tokens(account, &mut record)?;
-        let home = ObjectReference::new(account.home_vat(), ROOT_OBJECT);
+        let home = ObjectReference::new(account.home_vat(), self.services.allocate_home_object_id());
+        self.sessions.end_retired_home_sessions(&home, self.services);
+        self.issue_account_token(call, home, record, hash)
+    }
+
+    /// Makes `home` the account's current reference, and issues the operator's token for it.
+    fn issue_account_token(
+        &mut self,
+        call: &Call<'_>,
+        home: ObjectReference,
+        mut record: AccountRecord,
+        hash: TokenHash,
+    ) -> MethodResult {
+        let (account, object_id) = (AccountId(home.vat.0), home.object_id);
         let call_without_reply = Call { caller: Caller { reply: None, ..call.caller }, ..*call };
-        self.issue_token(&call_without_reply, account, &mut record, hash, home, "account".into())?;
+        let serial =
+            self.issue_token(&call_without_reply, account, &mut record, hash, home, ISSUED_TOKEN_LABEL.into())?;
+        self.services.save_home_record(account, HomeRecord { object_id, issued_token_serial: Some(serial) });
         Ok(Outcome::Reply(NamedAccount { account, name: record.name }.into_value()))
     }
 }

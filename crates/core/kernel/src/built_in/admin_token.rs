@@ -1,9 +1,11 @@
 //! The root shard's copy of the administrator token, which follows the cluster map's.
 
 use kenvat_protocol::cluster::AdminToken;
+use kenvat_protocol::message::ObjectReference;
 use kenvat_protocol::state::{StateError, StateKey};
 
 use super::BuiltInObjects;
+use crate::home_record::HomeRecord;
 use crate::object_ids::{ADMINISTRATION, OPERATOR_ACCOUNT};
 use crate::sessions::insert_token;
 use crate::tables::{ACCOUNTS, ADMIN_TOKEN, create_key};
@@ -12,19 +14,29 @@ const ADMIN_TOKEN_KEY: StateKey = create_key(ADMIN_TOKEN, 0);
 
 impl BuiltInObjects<'_, '_> {
     /// Saves the worker's administrator token if it is newer than the shard's, so that a later leader with an old cluster
-    /// map does not accept the replaced one. That one is revoked, with every token exported for the administration object.
+    /// map does not accept the replaced one. That one is revoked, with every reference to the administration object.
     pub fn adopt_admin_token(&mut self) -> Result<(), StateError> {
         let token = self.context.runtime.admin_token;
-        if let Some(saved) = self.read_record::<AdminToken>(ADMIN_TOKEN_KEY)? {
-            if saved.generation >= token.generation {
-                return Ok(());
-            }
+        let saved = self.read_record::<AdminToken>(ADMIN_TOKEN_KEY)?;
+        if saved.is_some_and(|saved| saved.generation >= token.generation) {
+            return Ok(());
+        }
+        if let Some(saved) = saved {
             self.sessions.revoke_token(saved.hash, OPERATOR_ACCOUNT, self.services, self.context)?;
             if let Some(mut record) = self.read_record(create_key(ACCOUNTS, OPERATOR_ACCOUNT.0))? {
                 self.revoke_home_tokens(OPERATOR_ACCOUNT, &mut record)?;
             }
         }
-        insert_token(token.hash, OPERATOR_ACCOUNT, ADMINISTRATION, self.services);
+        let is_first =
+            saved.is_none() && self.services.read_home_record(OPERATOR_ACCOUNT, self.context.state)?.is_none();
+        let mut administration = ADMINISTRATION;
+        if !is_first {
+            let object_id = self.services.allocate_home_object_id();
+            self.services.save_home_record(OPERATOR_ACCOUNT, HomeRecord { object_id, issued_token_serial: None });
+            administration = ObjectReference { object_id, ..administration };
+            self.sessions.end_retired_home_sessions(&administration, self.services);
+        }
+        insert_token(token.hash, OPERATOR_ACCOUNT, administration, self.services);
         self.services.overlay.put_record(ADMIN_TOKEN_KEY, &token);
         Ok(())
     }

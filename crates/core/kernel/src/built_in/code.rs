@@ -177,16 +177,18 @@ impl BuiltInObjects<'_, '_> {
         shard: ShardId,
     ) -> Result<CodeTransfer, Failure> {
         let (key, mut upload) = self.read_upload(account, hash)?;
-        if !upload.insert_shard(shard) {
+        let is_new_shard = upload.insert_shard(shard);
+        if !is_new_shard && self.has_record(create_hash_key(UPLOAD_COPIES, account.0, &hash.0))? {
             return Ok(CodeTransfer::Stored(hash));
         }
+        // Version 0.2.0 could release the home's copy of a listed upload. A vat may still hold the module.
+        let Some(code) = self.services.vats.read_module(hash, &mut self.context.as_vat_context())? else {
+            self.delete_upload(account, hash)?;
+            return Err(Failure::new_invalid_argument(format!("uploaded module {hash} is missing; upload it again")));
+        };
+        self.store_upload(account, hash, code.clone())?;
         self.services.overlay.put_record(key, &upload);
-        let code = self.services.vats.read_module(hash, &mut self.context.as_vat_context())?;
-        Ok(CodeTransfer::Upload(
-            account,
-            hash,
-            code.ok_or_else(|| StateError(format!("uploaded module {hash} is missing")))?,
-        ))
+        Ok(if is_new_shard { CodeTransfer::Upload(account, hash, code) } else { CodeTransfer::Stored(hash) })
     }
 
     fn store_module(&mut self, hash: CodeHash, code: Bytes) -> Result<(), StateError> {
@@ -307,6 +309,9 @@ impl BuiltInObjects<'_, '_> {
         hash: CodeHash,
         policy: DrainPolicy,
     ) -> Result<Result<(), Refusal>, StateError> {
+        if let Err(refusal) = self.check_upgrade_request(vat, call.caller.reply)? {
+            return Ok(Err(refusal));
+        }
         self.services.vats.upgrade(vat, hash, policy, call.caller.reply, &mut self.context.as_vat_context())
     }
 
@@ -358,21 +363,22 @@ pub fn upload_module(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> M
         ));
     }
     record.unvalidated_bytes += unvalidated_bytes;
-    if !objects.has_record(key)? {
+    let is_new = !objects.has_record(key)?;
+    if is_new {
         record.uploaded_bytes += size_bytes + UPLOAD_OVERHEAD_BYTES;
         let quotas = objects.get_quotas(account)?;
         check_quota!(quotas.max_uploaded_bytes, record.uploaded_bytes)?;
-        objects.store_upload(account, hash, code)?;
+    }
+    objects.store_upload(account, hash, code)?;
+    let reply = objects.allocate_reply_target();
+    let validation = Validation { hash, account, reply };
+    objects.services.vats.validate_module(validation, &mut objects.context.as_vat_context())??;
+    if is_new {
         let mut upload = UploadRecord { hash, size_bytes, shard_bitmap: Vec::new() };
         upload.insert_shard(objects.services.shard);
         objects.services.overlay.put_record(key, &upload);
     }
     objects.save_account(account, &record);
-    let reply = objects.allocate_reply_target();
-    objects
-        .services
-        .vats
-        .validate_module(Validation { hash, account, reply }, &mut objects.context.as_vat_context())?;
     let continuation = Continuation::Upload(PendingUpload { account, hash, unvalidated_bytes });
     objects.save_pending_call(reply.call_id, &PendingCall::new(call, continuation));
     Ok(Outcome::Deferred)

@@ -112,6 +112,8 @@ impl BuiltInObjects<'_, '_> {
         if !matches!(vat.role(), Some(Role::Kernel | Role::Account | Role::Session | Role::Escrow)) {
             let VatDescription { account, code_hash, is_upgradable, state, heap_bytes, inbox_message_count, .. } =
                 self.get_vat_description(vat)?;
+            let is_awaiting_module = has_details && state == "running" && self.has_upgrade_request(vat)?;
+            let state = if is_awaiting_module { "upgrading" } else { state };
             description.code_hash = Some(code_hash.to_string());
             description.upgradable = is_upgradable;
             description.interface = self.services.vats.read_interface(code_hash, &mut self.context.as_vat_context())?;
@@ -126,15 +128,14 @@ fn upgrade_vat(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodR
     let (UpgradeOptions { code, policy },) = call.decode_arguments()?;
     let vat = VatId(call.target.object_id);
     let account = objects.get_vat_description(vat)?.account;
+    let home_shard = account.home_vat().shard();
+    objects.admit_upgrade(vat)?;
     match code {
-        CodeSource::Inline(_) => {
-            objects.send_code(call, account, code, vat.shard(), CodeUse::UpgradeWithPolicy(vat, policy))
+        CodeSource::Uploaded(hash) if home_shard != vat.shard() => {
+            let request = PeerRequest::SendUpgradeWithPolicy { account, hash, vat, policy };
+            objects.request_upgrade(call, vat, home_shard, &request)
         }
-        CodeSource::Uploaded(hash) => objects.forward_call(
-            call,
-            account.home_vat().shard(),
-            &PeerRequest::SendUpgradeWithPolicy { account, hash, vat, policy },
-        ),
+        _ => objects.send_code(call, account, code, vat.shard(), CodeUse::UpgradeWithPolicy(vat, policy)),
     }
 }
 

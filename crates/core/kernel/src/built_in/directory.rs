@@ -54,7 +54,7 @@ impl BuiltInObjects<'_, '_> {
     }
 
     /// Deletes the `name` argument of `call` from the home's `table`.
-    fn remove_name(&mut self, call: &Call<'_>, table: u8) -> Result<String, Failure> {
+    fn remove_name(&mut self, call: &Call<'_>, table: u8) -> Result<(), Failure> {
         let (Name(name),) = call.decode_arguments()?;
         let account = call.owner_account();
         let (key, _) = self.read_named_reference(table, account.0, &name)?;
@@ -62,7 +62,7 @@ impl BuiltInObjects<'_, '_> {
         record.name_count -= 1;
         self.save_account(account, &record);
         self.services.overlay.delete(key);
-        Ok(name)
+        Ok(())
     }
 
     fn get_directory_path(&mut self, account: AccountId, name: &str) -> Result<String, Failure> {
@@ -126,8 +126,13 @@ pub fn publish_reference(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) 
 }
 
 pub fn unpublish_reference(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
-    let name = objects.remove_name(call, PUBLISHED_REFERENCES)?;
-    let path = objects.get_directory_path(call.owner_account(), &name)?;
+    let ((Name(name),), account) = (call.decode_arguments()?, call.owner_account());
+    let path = objects.get_directory_path(account, &name)?;
+    if !objects.has_record(create_name_key(PUBLISHED_REFERENCES, account.0, &name))? {
+        // An earlier call may still be on its way to the directory. This lookup follows it, and gives the error.
+        return objects.forward_call(call, ShardId::ROOT, &PeerRequest::LookUp { path });
+    }
+    objects.remove_name(call, PUBLISHED_REFERENCES)?;
     objects.forward_call(call, ShardId::ROOT, &PeerRequest::Unpublish { path })
 }
 

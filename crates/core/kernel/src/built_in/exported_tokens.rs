@@ -1,20 +1,25 @@
 //! A home's list of its account's tokens. Each token itself is on the shard of its target.
 
+use kenvat_protocol::abi::ROOT_OBJECT;
 use kenvat_protocol::message::ObjectReference;
 use kenvat_protocol::state::{StateError, StateKey};
-use kenvat_protocol::{AccountId, TokenHash, VatId};
+use kenvat_protocol::{AccountId, ShardId, TokenHash, VatId};
 use serde::{Deserialize, Serialize};
 
 use super::accounts::AccountRecord;
+use super::peer::Continuation;
 use super::{BuiltInObjects, Call, MethodResult, Outcome, PeerRequest, REPLY_NULL, data_map};
 use crate::failure::{Failure, check_size};
+use crate::home_record::{HomeRecord, create_retired_home_refusal};
 use crate::quotas::check_quota;
 use crate::sessions::{find_token, insert_token};
-use crate::tables::{EXPORTED_TOKENS, HOME_TOKENS, create_hash_key};
+use crate::tables::{EXPORTED_TOKENS, HOME_TOKENS, TOKEN_REVOCATIONS, create_hash_key};
 use crate::work_budget::SCAN_COST;
 
 /// Bounds the work of a rotation, which revokes all of them in one batch.
 const MAX_HOME_TOKEN_COUNT: usize = 1024;
+/// The label of the token that the operator issues. An account can use it too.
+pub const ISSUED_TOKEN_LABEL: &str = "account";
 
 #[derive(Serialize, Deserialize)]
 struct ExportedToken {
@@ -23,6 +28,13 @@ struct ExportedToken {
     vat: VatId,
     /// Tells this export from an earlier one with the same hash.
     serial: u64,
+}
+
+/// The latest request to revoke a token on another shard.
+#[derive(Serialize, Deserialize)]
+struct Revocation {
+    shard: ShardId,
+    call_id: u64,
 }
 
 pub(super) fn create_duplicate_error(hash: TokenHash) -> Failure {
@@ -41,7 +53,8 @@ impl BuiltInObjects<'_, '_> {
         self.services.overlay.scan_records(self.context.state, range, usize::MAX)
     }
 
-    /// Lists the token in its account's home, and passes `call` on to the shard that will store it.
+    /// Lists the token in its account's home, and passes `call` on to the shard that will store it. Returns its serial
+    /// number in that list.
     pub(super) fn issue_token(
         &mut self,
         call: &Call<'_>,
@@ -50,7 +63,7 @@ impl BuiltInObjects<'_, '_> {
         hash: TokenHash,
         target: ObjectReference,
         label: String,
-    ) -> MethodResult {
+    ) -> Result<u64, Failure> {
         let serial = self.services.allocate_serial();
         let (overlay, vat) = (&mut self.services.overlay, target.vat);
         overlay.put_record(
@@ -63,7 +76,8 @@ impl BuiltInObjects<'_, '_> {
         record.token_count += 1;
         self.save_account(account, record);
         self.share_quotas(account, vat.shard())?;
-        self.forward_call(call, vat.shard(), &PeerRequest::StoreToken { account, hash, target, serial })
+        self.forward_call(call, vat.shard(), &PeerRequest::StoreToken { account, hash, target, serial })?;
+        Ok(serial)
     }
 
     pub(super) fn store_token(
@@ -73,10 +87,15 @@ impl BuiltInObjects<'_, '_> {
         target: ObjectReference,
         serial: u64,
     ) -> MethodResult {
-        if find_token(hash, self.services, self.context)?.is_some() {
+        let failure = if self.services.is_retired_home(&target, self.context.state)? {
+            Some(create_retired_home_refusal().into())
+        } else {
+            find_token(hash, self.services, self.context)?.map(|_| create_duplicate_error(hash))
+        };
+        if let Some(failure) = failure {
             let request = PeerRequest::UnlistRefusedToken { account, hash, serial };
             self.send_request(account, account.home_vat().shard(), &request, None);
-            return Err(create_duplicate_error(hash));
+            return Err(failure);
         }
         insert_token(hash, account, target, self.services);
         Ok(Outcome::Reply(data_map!(shard: self.services.shard.0)))
@@ -100,14 +119,31 @@ impl BuiltInObjects<'_, '_> {
         self.save_account(account, record);
     }
 
-    /// Moves the token that the operator issued to `new_hash`. It keeps the serial number, to which its sessions belong.
-    pub(super) fn replace_token_hash(&mut self, account: AccountId, new_hash: TokenHash) -> Result<(), Failure> {
+    fn read_home_tokens(&mut self, account: AccountId) -> Result<Vec<ExportedToken>, StateError> {
         let mut tokens = Vec::new();
         for (_, hash) in self.list_home_tokens(account)? {
             tokens.extend(self.read_record::<ExportedToken>(create_hash_key(EXPORTED_TOKENS, account.0, &hash.0))?);
         }
+        Ok(tokens)
+    }
+
+    /// Returns the record of the home, which is created for a home from version 0.2.0 or earlier.
+    fn load_home_record(&mut self, account: AccountId) -> Result<HomeRecord, StateError> {
+        if let Some(record) = self.services.read_home_record(account, self.context.state)? {
+            return Ok(record);
+        }
         // Every token of the home is revoked when the operator issues one, so that one is the oldest.
-        let token = tokens.into_iter().min_by_key(|token| token.serial).filter(|token| token.label == "account");
+        let token = self.read_home_tokens(account)?.into_iter().min_by_key(|token| token.serial);
+        let issued_token_serial = token.filter(|token| token.label == ISSUED_TOKEN_LABEL).map(|token| token.serial);
+        let record = HomeRecord { object_id: ROOT_OBJECT, issued_token_serial };
+        self.services.save_home_record(account, record);
+        Ok(record)
+    }
+
+    /// Moves the token that the operator issued to `new_hash`. It keeps the serial number, to which its sessions belong.
+    pub(super) fn replace_token_hash(&mut self, account: AccountId, new_hash: TokenHash) -> Result<(), Failure> {
+        let issued_token_serial = self.load_home_record(account)?.issued_token_serial;
+        let token = self.read_home_tokens(account)?.into_iter().find(|token| Some(token.serial) == issued_token_serial);
         let create_error =
             || Failure::new_invalid_argument("the account's token is revoked; rotate without keep_sessions");
         let token = token.ok_or_else(create_error)?;
@@ -121,6 +157,20 @@ impl BuiltInObjects<'_, '_> {
             create_hash_key(EXPORTED_TOKENS, account.0, &new_hash.0),
             &ExportedToken { hash: new_hash, ..token },
         );
+        Ok(())
+    }
+
+    /// Records that the token's shard has answered the pending call `call_id`.
+    pub(super) fn finish_revocation(
+        &mut self,
+        account: AccountId,
+        hash: TokenHash,
+        call_id: u64,
+    ) -> Result<(), StateError> {
+        let key = create_hash_key(TOKEN_REVOCATIONS, account.0, &hash.0);
+        if self.read_record::<Revocation>(key)?.is_some_and(|revocation| revocation.call_id == call_id) {
+            self.services.overlay.delete(key);
+        }
         Ok(())
     }
 
@@ -147,24 +197,40 @@ pub fn export_token(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> Me
     if target.vat == account.home_vat() {
         objects.charge_work(call, SCAN_COST);
         check_size("home token count", objects.list_home_tokens(account)?.len() + 1, MAX_HOME_TOKEN_COUNT)?;
+        // The new token must not be taken for the operator's.
+        objects.load_home_record(account)?;
     }
-    objects.issue_token(call, account, &mut record, hash, target, label.unwrap_or_default())
+    objects.issue_token(call, account, &mut record, hash, target, label.unwrap_or_default())?;
+    Ok(Outcome::Deferred)
 }
 
 pub fn revoke_token(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
     let (hash,): (TokenHash,) = call.decode_arguments()?;
     let account = call.owner_account();
     let mut record = objects.read_account(account)?;
-    let Some(ExportedToken { vat, hash, .. }) =
+    let revocation_key = create_hash_key(TOKEN_REVOCATIONS, account.0, &hash.0);
+    let (shard, hash) = if let Some(ExportedToken { vat, hash, .. }) =
         objects.read_record(create_hash_key(EXPORTED_TOKENS, account.0, &hash.0))?
-    else {
+    {
+        objects.unlist_token(account, &mut record, hash);
+        (vat.shard(), hash)
+    } else if let Some(Revocation { shard, .. }) = objects.read_record(revocation_key)? {
+        // The token may still work, so a repeat waits for its shard too.
+        objects.admit_request(call, shard)?;
+        (shard, hash)
+    } else {
         return Err(Failure::new_invalid_argument(format!(
             "the account has no token with hash {}",
             hex::encode(hash.0)
         )));
     };
-    objects.unlist_token(account, &mut record, hash);
-    objects.forward_call(call, vat.shard(), &PeerRequest::RevokeToken { account, hash })
+    let request = PeerRequest::RevokeToken { account, hash };
+    if shard == objects.services.shard {
+        return objects.forward_call(call, shard, &request);
+    }
+    let call_id = objects.await_request(call, shard, &request, Continuation::Revocation(account, hash));
+    objects.services.overlay.put_record(revocation_key, &Revocation { shard, call_id });
+    Ok(Outcome::Deferred)
 }
 
 pub fn list_tokens(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {

@@ -16,7 +16,7 @@ pub const METHODS: &[Method] = &[
     ("create_ledger", "options", spawn::create_ledger),
     ("list_vats", "cursor?", vat_listing::list_own_vats),
     ("recover_control", "vat", vat_listing::recover_control),
-    ("recover_purses", "ledger, options?", ledger_recovery::recover_purses),
+    ("recover_purses", "ledger, cursor?", ledger_recovery::recover_purses),
     ("recover_mint", "ledger", ledger_recovery::request_mint),
     ("revoke_mint", "ledger", ledger_recovery::request_mint),
     ("revoke_purse", "purse", ledger_recovery::revoke_purse),

@@ -16,15 +16,16 @@ mod ledger_recovery;
 mod paging;
 mod partitions;
 mod peer;
+mod quota_distribution;
 mod spawn;
 mod system_contracts;
+mod upgrade_requests;
 mod usage;
 mod vat_listing;
 
 use std::time::Duration;
 
 use bytes::Bytes;
-use kenvat_protocol::abi::ROOT_OBJECT;
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference};
 use kenvat_protocol::state::{StateError, StateKey};
 use kenvat_protocol::{AccountId, OverloadCause, Role, Status};
@@ -32,8 +33,10 @@ use serde::de::DeserializeOwned;
 
 use self::arguments::{Argument, ArgumentReader};
 use self::peer::{Caller, PeerRequest};
+pub use self::quota_distribution::QuotaDistribution;
 use crate::Context;
 use crate::failure::Failure;
+use crate::home_record::{create_retired_home_refusal, is_home};
 use crate::metered_state::MeteredState;
 use crate::object_ids::{ADMINISTRATION, KERNEL_PEER_OBJECT};
 use crate::services::Services;
@@ -102,8 +105,17 @@ pub struct BuiltInObjects<'a, 'context> {
 impl BuiltInObjects<'_, '_> {
     /// Handles a message for a vat whose role is [`Role::Kernel`] or [`Role::Account`].
     ///
-    /// Whatever the method is, the message's account is charged for the payload and for all that is read and written.
+    /// The resulting requests to this shard's kernel run at once, so that no message that is already queued overtakes them.
     pub fn deliver_message(&mut self, message: Message) -> Result<(), StateError> {
+        self.handle_and_charge_message(message)?;
+        while let Some(request) = self.services.own_requests.pop_front() {
+            self.handle_and_charge_message(request)?;
+        }
+        Ok(())
+    }
+
+    /// Whatever the method is, the message's account is charged for the payload and for all that is read and written.
+    fn handle_and_charge_message(&mut self, message: Message) -> Result<(), StateError> {
         let Context { clock, state, runtime, shard_count } = self.context;
         let (account, mut state) = (message.account, MeteredState::new(*state));
         let mut cost = CALL_COST + PAYLOAD_BYTE_COST * get_content_bytes(&message) as u32;
@@ -119,7 +131,7 @@ impl BuiltInObjects<'_, '_> {
     fn handle_message(&mut self, message: Message) -> Result<(), StateError> {
         let (target, method, reply) = match &message.kind {
             MessageKind::Reply { target, status } => {
-                return self.resume_pending_call(target.call_id, *status, &message);
+                return self.resume_pending_call(*target, *status, &message);
             }
             MessageKind::Call { target, method, reply, .. } => (target, method, *reply),
         };
@@ -144,8 +156,7 @@ impl BuiltInObjects<'_, '_> {
     fn call_method(&mut self, method: &[u8], call: Call<'_>) -> MethodResult {
         self.services.check_restriction(call.target, method, self.context.clock)?;
         let methods = match (call.target.vat.role(), call.target.object_id) {
-            (Some(Role::Account), ROOT_OBJECT) => home::METHODS,
-            (Some(Role::Kernel), ROOT_OBJECT) if call.target.vat == ADMINISTRATION.vat => administration::METHODS,
+            _ if is_home(call.target) => self.get_home_methods(call.target)?,
             (Some(Role::Kernel), vat_id) if Role::from_vat_id(vat_id) == Some(Role::Contract) => control::METHODS,
             _ => return Err(Failure::new_refusal(Status::InvalidReference, "the target is not a built-in object")),
         };
@@ -162,6 +173,18 @@ impl BuiltInObjects<'_, '_> {
         self.check_budget(&call)?;
         self.check_reply_space(&call)?;
         handler(self, &Call { signature: (name, parameters), ..call })
+    }
+
+    /// Returns the methods of a home or of the administration object, unless a rotation has revoked `home`.
+    fn get_home_methods(&mut self, home: &ObjectReference) -> Result<&'static [Method], Failure> {
+        let is_administration = home.vat == ADMINISTRATION.vat;
+        if is_administration {
+            self.adopt_admin_token()?;
+        }
+        if self.services.is_retired_home(home, self.context.state)? {
+            return Err(create_retired_home_refusal().into());
+        }
+        Ok(if is_administration { administration::METHODS } else { home::METHODS })
     }
 
     fn check_budget(&mut self, call: &Call<'_>) -> Result<(), Failure> {

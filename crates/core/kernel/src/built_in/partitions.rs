@@ -1,18 +1,20 @@
 //! Creates and upgrades the partitions of a ledger. Everything else between them is the ledger's own protocol.
 //!
 //! The home reserves the vats. The first partition's shard chooses their ids, and registers the ledger once all have
-//! started, so no message can reach a partition that does not exist yet.
+//! started. Only the first partition can be called by its id, and it starts last, so no message of the ledger can reach a
+//! partition that does not exist yet.
 
 use bytes::Bytes;
 use kenvat_interface::{Handle, LedgerOptions, decode_payload, encode_payload};
 use kenvat_protocol::abi::{MAX_PARTITIONED_LEDGERS_PER_SHARD, MAX_PARTITIONS_PER_SHARD, create_partition_vat_id};
-use kenvat_protocol::message::Message;
+use kenvat_protocol::message::{Message, ObjectReference, Reference, ReplyTarget};
 use kenvat_protocol::state::{StateError, StateKey};
-use kenvat_protocol::{AccountId, OverloadCause, ShardId, Status, VatId};
+use kenvat_protocol::{AccountId, ShardId, Status, VatId};
 use serde::{Deserialize, Serialize};
 
 use super::code::{CodeSource, CodeUse};
 use super::peer::{Caller, Continuation, PendingCall};
+use super::upgrade_requests::{UPGRADE_LOCK_TIMEOUT_US, create_busy_error};
 use super::{BuiltInObjects, Call, MethodResult, Outcome, PeerRequest};
 use crate::failure::Failure;
 use crate::object_ids::{ADMINISTRATION, OPERATOR_ACCOUNT};
@@ -22,8 +24,6 @@ use crate::vats::{Refusal, SpawnRequest, VatCode};
 use crate::work_budget::CALL_COST;
 
 const LAST_SERIAL_KEY: StateKey = create_key(LEDGER_PARTITIONS, 0);
-/// An upgrade stops excluding others after this long, because a shard that lost committed state may never reply.
-const UPGRADE_LOCK_TIMEOUT_US: u64 = 3_600_000_000;
 
 /// Where a ledger's partitions are: on consecutive shards, which are led by different workers.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -80,6 +80,12 @@ pub enum PartitionTask {
         layout: PartitionLayout,
         partition: u32,
         code: CodeSource,
+    },
+    /// Waits for all partitions but the first, which is then started with `references`.
+    StartOthers {
+        parameters: PartitionParameters,
+        references: Vec<ObjectReference>,
+        missing_reply_count: u32,
     },
 }
 
@@ -158,15 +164,30 @@ impl BuiltInObjects<'_, '_> {
         parameters.layout.serial = self
             .allocate_ledger_serial(account)
             .inspect_err(|_| (0..partition_count).for_each(|_| self.report_released_vat(account)))?;
-        let (layout, reply) = (parameters.layout, self.allocate_reply_target());
-        let start_call = Call { caller: Caller { reply: Some(reply), ..call.caller }, ..*call };
-        for partition in 0..partition_count {
-            let request = PeerRequest::Partition(PartitionRequest::Start(parameters.clone(), partition));
-            self.forward_call(&start_call, layout.get_vat(partition).shard(), &request)?;
+        let references = Vec::from_iter(call.references.iter().filter_map(|reference| match reference {
+            Reference::Object(object) => Some(object.clone()),
+            Reference::Reply(_) => None,
+        }));
+        let reply = self.allocate_reply_target();
+        for partition in 1..partition_count {
+            self.request_start(Caller { reply: Some(reply), ..call.caller }, &parameters, &references, partition);
         }
-        let task = PartitionTask::Start { account, layout, missing_reply_count: partition_count };
+        let task = PartitionTask::StartOthers { parameters, references, missing_reply_count: partition_count - 1 };
         self.save_pending_call(reply.call_id, &PendingCall::new(call, Continuation::Partitions(task)));
         Ok(Outcome::Deferred)
+    }
+
+    fn request_start(
+        &mut self,
+        caller: Caller,
+        parameters: &PartitionParameters,
+        references: &[ObjectReference],
+        partition: u32,
+    ) {
+        let request = PeerRequest::Partition(PartitionRequest::Start(parameters.clone(), partition));
+        let message = self.create_request_message(caller, parameters.layout.get_vat(partition).shard(), &request);
+        let references = references.iter().cloned().map(Reference::Object).collect();
+        self.send_request_message(Message { references, ..message });
     }
 
     /// Returns the layout of a partitioned ledger, on the root shard.
@@ -184,8 +205,7 @@ impl BuiltInObjects<'_, '_> {
     ) -> MethodResult {
         let (key, now_us) = (layout.get_upgrade_lock_key(), self.context.clock.unix_time_us);
         if self.read_record::<u64>(key)?.is_some_and(|start_us| now_us.abs_diff(start_us) < UPGRADE_LOCK_TIMEOUT_US) {
-            let reason = format!("{}: ledger {} is already being upgraded", OverloadCause::VatBusy, layout.get_vat(0));
-            return Err(Failure::new_refusal(Status::Overloaded, reason));
+            return Err(create_busy_error("ledger", layout.get_vat(0)));
         }
         // The later partitions continue admitted work, with one message in flight.
         self.admit_request(call, layout.first_shard)?;
@@ -222,11 +242,28 @@ impl BuiltInObjects<'_, '_> {
         &mut self,
         task: &mut PartitionTask,
         caller: Caller,
-        (status, reply): (Status, &Message),
+        (target, status, reply): (ReplyTarget, Status, &Message),
     ) -> Result<bool, StateError> {
         let create_refusal = || Refusal::new(status, String::from_utf8_lossy(&reply.payload));
         match *task {
-            PartitionTask::Start { .. } if status != Status::Ok => self.forward_error(caller, status, reply),
+            PartitionTask::Start { account, .. } if status != Status::Ok => {
+                self.report_released_vat(account);
+                self.forward_error(caller, status, reply);
+            }
+            PartitionTask::StartOthers { ref parameters, .. } if status != Status::Ok => {
+                // Neither this partition nor the first exists.
+                (0..2).for_each(|_| self.report_released_vat(parameters.account));
+                self.forward_error(caller, status, reply);
+            }
+            PartitionTask::StartOthers { ref parameters, ref references, ref mut missing_reply_count } => {
+                *missing_reply_count -= 1;
+                if *missing_reply_count == 0 {
+                    self.request_start(Caller { reply: Some(target), ..caller }, parameters, references, 0);
+                    let PartitionParameters { account, layout, .. } = *parameters;
+                    *task = PartitionTask::Start { account, layout, missing_reply_count: 1 };
+                }
+                return Ok(true);
+            }
             PartitionTask::Start { account, layout, ref mut missing_reply_count } => {
                 *missing_reply_count -= 1;
                 if *missing_reply_count > 0 {

@@ -1,4 +1,5 @@
-//! Requests between the kernels of two shards. They are ordinary messages, so each runs once and in order.
+//! Requests between the kernels of two shards. They are ordinary messages, so each runs once and in order. A request
+//! to the own shard runs directly after the method that made it.
 
 use kenvat_protocol::codec::{decode_value, encode_value};
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, ReplyTarget};
@@ -90,6 +91,10 @@ pub enum Continuation {
     UsageQuery(UsageQuery),
     Upload(PendingUpload),
     Partitions(PartitionTask),
+    /// Waits for an upgrade of this vat whose module comes from another shard.
+    Upgrade(VatId),
+    /// Waits for the shard of this token.
+    Revocation(AccountId, TokenHash),
 }
 
 /// A built-in method that waits for replies.
@@ -106,7 +111,7 @@ impl PendingCall {
 }
 
 impl BuiltInObjects<'_, '_> {
-    fn create_request_message(&self, caller: Caller, shard: ShardId, request: &PeerRequest) -> Message {
+    pub(super) fn create_request_message(&self, caller: Caller, shard: ShardId, request: &PeerRequest) -> Message {
         let target = ObjectReference::new(get_kernel_vat(shard), KERNEL_PEER_OBJECT);
         Message {
             sender: get_kernel_vat(self.services.shard),
@@ -123,6 +128,14 @@ impl BuiltInObjects<'_, '_> {
         }
     }
 
+    pub(super) fn send_request_message(&mut self, message: Message) {
+        if message.receiver() == message.sender {
+            self.services.own_requests.push_back(message);
+        } else {
+            self.services.router.send(message);
+        }
+    }
+
     pub(super) fn send_request(
         &mut self,
         account: AccountId,
@@ -130,14 +143,28 @@ impl BuiltInObjects<'_, '_> {
         request: &PeerRequest,
         reply: Option<ReplyTarget>,
     ) {
-        self.services.router.send(self.create_request_message(Caller { account, reply }, shard, request));
+        self.send_request_message(self.create_request_message(Caller { account, reply }, shard, request));
     }
 
     /// Sends `request` with the references of `call` and its right to reply.
     pub(super) fn forward_call(&mut self, call: &Call<'_>, shard: ShardId, request: &PeerRequest) -> MethodResult {
         let message = self.create_request_message(call.caller, shard, request);
-        self.services.router.send(Message { references: call.references.clone(), ..message });
+        self.send_request_message(Message { references: call.references.clone(), ..message });
         Ok(Outcome::Deferred)
+    }
+
+    /// Sends `request`, and suspends `call` until `continuation` gets the reply. Returns the id of that pending call.
+    pub(super) fn await_request(
+        &mut self,
+        call: &Call<'_>,
+        shard: ShardId,
+        request: &PeerRequest,
+        continuation: Continuation,
+    ) -> u64 {
+        let target = self.allocate_reply_target();
+        self.send_request(call.caller.account, shard, request, Some(target));
+        self.save_pending_call(target.call_id, &PendingCall::new(call, continuation));
+        target.call_id
     }
 
     pub(super) fn answer_caller(&mut self, caller: Caller, result: &Value) {
@@ -150,7 +177,7 @@ impl BuiltInObjects<'_, '_> {
         }
     }
 
-    /// Passes the error `reply` of a pending call on to its `caller`.
+    /// Passes the `reply` of a pending call, which has no references, on to its `caller`.
     pub(super) fn forward_error(&mut self, caller: Caller, status: Status, reply: &Message) {
         if let Some(target) = caller.reply {
             let sender = get_kernel_vat(self.services.shard);
@@ -248,11 +275,11 @@ impl BuiltInObjects<'_, '_> {
 
     pub(super) fn resume_pending_call(
         &mut self,
-        call_id: u64,
+        target: ReplyTarget,
         status: Status,
         reply: &Message,
     ) -> Result<(), StateError> {
-        let key = create_key(PENDING_CALLS, call_id);
+        let (call_id, key) = (target.call_id, create_key(PENDING_CALLS, target.call_id));
         let Some(mut pending_call) = self.read_record::<PendingCall>(key)? else { return Ok(()) };
         self.services.overlay.delete(key);
         match &mut pending_call.continuation {
@@ -261,9 +288,16 @@ impl BuiltInObjects<'_, '_> {
                 .finish_upload(*upload, pending_call.caller, status, reply)
                 .or_else(|failure| failure.into_refusal().map(drop))?,
             Continuation::Partitions(task) => {
-                if self.continue_partition_task(task, pending_call.caller, (status, reply))? {
+                if self.continue_partition_task(task, pending_call.caller, (target, status, reply))? {
                     self.save_pending_call(call_id, &pending_call);
                 }
+            }
+            Continuation::Upgrade(vat) => {
+                self.finish_upgrade_request(*vat, call_id, pending_call.caller, (status, reply))?;
+            }
+            Continuation::Revocation(account, hash) => {
+                self.finish_revocation(*account, *hash, call_id)?;
+                self.forward_error(pending_call.caller, status, reply);
             }
             Continuation::UsageQuery(query) => {
                 if !self.continue_usage_query(query, pending_call.caller, &reply.payload) {

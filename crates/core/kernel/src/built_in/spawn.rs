@@ -155,11 +155,14 @@ pub fn spawn_contract(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> 
 }
 
 pub fn create_ledger(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
+    // The ledger would take a second argument for the kernel's list of its partitions.
+    let (EncodedItem(options),) = call.decode_arguments()?;
     if let Some(options) = decode_partitioned_options(call) {
         return objects.create_partitioned_ledger(call, &options);
     }
     let account = call.owner_account();
-    let parameters = VatParameters { account, is_upgradable: false, arguments: call.payload.clone() };
+    let (arguments, _) = Value::Array(vec![Value::Data(options.into())]).encode();
+    let parameters = VatParameters { account, is_upgradable: false, arguments };
     let record = objects.reserve_vat(&parameters)?;
     // The only reference among the options is the policy, to which every operation makes a round trip.
     let shard = match call.references.first() {

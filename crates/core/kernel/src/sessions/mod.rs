@@ -11,7 +11,6 @@ mod tokens;
 mod usage;
 
 use std::collections::BTreeSet;
-use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use kenvat_protocol::abi::DELEGATED_SESSION_FLAG;
@@ -108,6 +107,23 @@ impl Sessions {
         self.resident.len()
     }
 
+    /// Makes session `id` resident if it exists, and revokes its token if a rotation has revoked its root.
+    #[cold]
+    fn load_session(
+        &mut self,
+        id: VatId,
+        services: &mut Services,
+        context: &mut Context<'_>,
+    ) -> Result<(), StateError> {
+        let Some(session) = Session::load(id, &services.overlay, context.state)? else { return Ok(()) };
+        if services.is_retired_home(&session.record.token.target, context.state)? {
+            self.end_token_sessions(session.record.token.serial, services);
+        }
+        self.resident_weight += session.get_resident_weight();
+        self.resident.insert(id.index(), session);
+        Ok(())
+    }
+
     /// Loads session `id`, unless it does not exist on this shard or its token is revoked.
     fn find_session<'a, 'context>(
         &'a mut self,
@@ -118,17 +134,11 @@ impl Sessions {
         if id != VatId::new(services.shard, Role::Session, id.index()) || self.is_ended_by_restore(id.index()) {
             return Ok(None);
         }
-        let Self { resident, resident_weight, slots, dirty_indexes, work_budget, buffer, revoked_tokens, .. } = self;
-        let session = match resident.entry(id.index()) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => match Session::load(id, &services.overlay, context.state)? {
-                Some(session) => {
-                    *resident_weight += session.get_resident_weight();
-                    entry.insert(session)
-                }
-                None => return Ok(None),
-            },
-        };
+        if !self.resident.contains_key(&id.index()) {
+            self.load_session(id, services, context)?;
+        }
+        let Self { resident, slots, dirty_indexes, work_budget, buffer, revoked_tokens, .. } = self;
+        let Some(session) = resident.get_mut(&id.index()) else { return Ok(None) };
         let is_valid = !revoked_tokens.contains(&session.record.token.serial);
         Ok(is_valid.then_some(ActiveSession { session, slots, dirty_indexes, work_budget, buffer, services, context }))
     }

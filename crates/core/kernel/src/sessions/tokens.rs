@@ -1,5 +1,7 @@
 //! The tokens that open sessions on this shard.
 
+use std::collections::BTreeSet;
+
 use kenvat_protocol::client::Party;
 use kenvat_protocol::message::ObjectReference;
 use kenvat_protocol::state::{StateError, StateKey};
@@ -8,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Sessions;
 use crate::Context;
+use crate::home_record::is_home;
 use crate::services::Services;
 use crate::tables::{REVOKED_TOKENS, TOKENS, create_key, truncate_hash};
 
@@ -31,12 +34,16 @@ fn create_token_key(hash: TokenHash) -> StateKey {
     StateKey::new(TOKENS, truncate_hash(&hash.0))
 }
 
+/// Returns the token with `hash`, unless a rotation has revoked its target.
 pub fn find_token(
     hash: TokenHash,
     services: &Services,
     context: &mut Context<'_>,
 ) -> Result<Option<TokenRecord>, StateError> {
-    services.overlay.read_record(context.state, create_token_key(hash))
+    let Some(token) = services.overlay.read_record::<TokenRecord>(context.state, create_token_key(hash))? else {
+        return Ok(None);
+    };
+    Ok((!services.is_retired_home(&token.target, context.state)?).then_some(token))
 }
 
 /// Saves a token. The caller has checked with [`find_token`] that `hash` is unused.
@@ -72,10 +79,24 @@ impl Sessions {
         let token = services.overlay.read_record::<TokenRecord>(context.state, key)?;
         if let Some(token) = token.filter(|token| token.account == account) {
             services.overlay.delete(key);
-            services.overlay.put_record(create_key(REVOKED_TOKENS, token.serial), &());
-            self.revoked_tokens.insert(token.serial);
-            self.schedule_cleanup(services);
+            self.end_token_sessions(token.serial, services);
         }
         Ok(())
+    }
+
+    pub(super) fn end_token_sessions(&mut self, token_serial: u64, services: &mut Services) {
+        services.overlay.put_record(create_key(REVOKED_TOKENS, token_serial), &());
+        self.revoked_tokens.insert(token_serial);
+        self.schedule_cleanup(services);
+    }
+
+    /// Ends the resident sessions whose root `current_home` has replaced, whichever account exported their tokens. The others
+    /// end when they are loaded.
+    pub fn end_retired_home_sessions(&mut self, current_home: &ObjectReference, services: &mut Services) {
+        let tokens = self.resident.values().map(|session| &session.record.token);
+        let retired_tokens = tokens.filter(|token| token.target.vat == current_home.vat && is_home(&token.target));
+        for serial in BTreeSet::from_iter(retired_tokens.map(|token| token.serial)) {
+            self.end_token_sessions(serial, services);
+        }
     }
 }

@@ -171,7 +171,7 @@ fn invalid_module_fails_its_spawn_upgrade_and_validation() {
 
         let hash = harness.store_module(code);
         let validation = Validation { hash, account: ALICE, reply: create_reply_target(1) };
-        harness.apply(|vats, context| vats.validate_module(validation, context));
+        harness.apply(|vats, context| vats.validate_module(validation, context)).unwrap();
         harness.apply(|vats, context| vats.release_module(hash, context));
         harness.take_batch();
         harness.commit_batch();
@@ -190,7 +190,7 @@ fn new_leader_answers_many_validations_once_and_in_steps() {
     let hash = harness.store_module(build_module(&[]));
     let request_validation = |harness: &mut Harness, call_id| {
         let validation = Validation { hash, account: ALICE, reply: create_reply_target(call_id) };
-        harness.apply(|vats, context| vats.validate_module(validation, context));
+        harness.apply(|vats, context| vats.validate_module(validation, context)).unwrap();
     };
     (0..2_000).for_each(|call_id| request_validation(&mut harness, call_id));
     harness.take_batch();

@@ -1,8 +1,8 @@
 //! Creation, eviction, logs, suspension and deletion.
 
-use kenvat_kernel::vats::VatOptions;
+use kenvat_kernel::vats::{SpawnRequest, VatCode, VatOptions};
 use kenvat_protocol::message::{ObjectReference, Reference};
-use kenvat_protocol::{CodeHash, Status, VatId};
+use kenvat_protocol::{CodeHash, Role, Status, VatId};
 
 use crate::harness::*;
 use crate::program::*;
@@ -179,4 +179,43 @@ fn module_is_kept_until_its_last_vat_is_deleted() {
         harness.apply(|vats, context| vats.delete(vat, context)).unwrap();
     }
     assert!(!harness.apply(|vats, context| vats.has_module(hash, context)));
+}
+
+#[test]
+fn only_the_message_of_its_spawn_starts_a_vat() {
+    // The operator's calls of a ledger have the root shard's kernel as their sender.
+    let senders = [CALLER, VatId::new(SHARD, Role::Kernel, 0)];
+    for (sender, variant) in senders.into_iter().flat_map(|sender| (0..8).map(move |variant| (sender, variant))) {
+        let [is_call_first, has_batch_between, has_failover] = [1, 2, 4].map(|bit| variant & bit != 0);
+        let mut harness = Harness::new();
+        let ledger = VatId::new(SHARD, Role::Ledger, 1);
+        let request = SpawnRequest {
+            code: VatCode::Ledger,
+            account: ALICE,
+            is_upgradable: false,
+            payload: Program::new().add_to_counter(Literal(1000)).encode(),
+            references: Default::default(),
+            reply: Some(create_reply_target(2)),
+        };
+        for is_call in [is_call_first, !is_call_first] {
+            if is_call {
+                harness.deliver(create_call(ledger, &Program::new().add_to_counter(Literal(7))).with_sender(sender));
+            } else {
+                assert_eq!(harness.apply(|vats, context| vats.spawn(request.clone(), context)), Ok(ledger));
+            }
+            if (has_batch_between && is_call == is_call_first) || has_failover {
+                harness.take_batch();
+                harness.commit_batch();
+            }
+        }
+        if has_failover {
+            harness.fail_over();
+        }
+        let messages = harness.run_until_idle();
+        let start_replies = Vec::from_iter(messages.iter().filter(|message| !message.references.is_empty()).cloned());
+        assert_eq!(get_replies(&start_replies), [(2, Status::Ok)], "variant {variant}: {messages:?}");
+        let has_call_run = get_replies(&messages).contains(&(1, Status::Ok));
+        assert!(has_call_run || get_replies(&messages).contains(&(1, Status::VatDeleted)), "{messages:?}");
+        assert_eq!(harness.read_counter(ledger), if has_call_run { 1007 } else { 1000 });
+    }
 }

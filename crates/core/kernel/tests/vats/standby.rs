@@ -1,10 +1,11 @@
 //! A standby holds exactly the committed state, whenever it is loaded and adopted.
 
-use kenvat_kernel::vats::{Standby, StandbyRole, SystemModules, VatContext, VatOptions, VatRuntime};
+use kenvat_kernel::vats::{Quotas, Standby, StandbyRole, SystemModules, VatContext, VatOptions, VatRuntime};
 use kenvat_protocol::abi::{InputKind, Syscall};
-use kenvat_protocol::message::{ObjectReference, Reference};
+use kenvat_protocol::message::{Message, ObjectReference, Reference};
+use kenvat_protocol::state::MemoryState;
 use kenvat_protocol::status::Metrics;
-use kenvat_protocol::{CodeHash, Status, VatId};
+use kenvat_protocol::{CodeHash, Status, VatId, tables};
 use kenvat_sandbox::{CompileLane, Engine, EngineOptions, ExecutionMode};
 
 use crate::harness::*;
@@ -167,4 +168,52 @@ fn follower_loads_and_compiles_a_busy_module_on_other_threads() {
     engine.poll_compile_job(CompileLane::Simple).unwrap().run_without_limits().unwrap();
     standby.run_step(context).unwrap();
     assert!(standby.is_prepared());
+}
+
+/// Returns all that a new leader reports and sends, and the state that it leaves, under a fixed workload.
+fn observe_new_leader(has_standby: bool) -> (Vec<String>, Vec<Message>, MemoryState) {
+    let mut harness = Harness::new();
+    let timer_handlers = [(InputKind::Timer, Program::new().report_word(INPUT_ID))];
+    let [timed, suspended, deleted] = [(); 3].map(|()| harness.spawn_contract(&timer_handlers));
+    let vats = [timed, suspended, deleted, harness.spawn_for_account(BOB), harness.spawn_ledger()];
+    harness.set_quotas(ALICE, Quotas { max_heap_bytes: 20 * PAGE_BYTES, ..Quotas::default() });
+    harness.run_until_idle();
+    if has_standby {
+        prepare_standby(&mut harness, StandbyRole::Successor);
+    }
+    harness.set_quotas(BOB, Quotas { max_heap_bytes: 25 * PAGE_BYTES, ..Quotas::default() });
+    harness.run_program(timed, Program::new().set_timer(Literal(9), harness.clock.unix_time_us + 60 * SECOND_US));
+    vats.iter().for_each(|&vat| _ = harness.run_program(vat, Program::new().grow_memory(3).add_to_counter(Literal(5))));
+    harness.apply(|vats, context| vats.set_suspended(suspended, true, context)).unwrap();
+    harness.apply(|vats, context| vats.delete(deleted, context)).unwrap();
+    harness.run_until_idle();
+    vats.iter().for_each(|&vat| harness.deliver(create_report_message(vat, 1)));
+    harness.take_batch();
+    harness.commit_batch();
+    harness.fail_over();
+    assert_eq!(harness.get_metric("adopted_vats_total"), if has_standby { 4 } else { 0 });
+
+    let mut reports = Vec::new();
+    for account in [ALICE, BOB] {
+        reports.push(harness.apply(|vats, context| {
+            let (usage, quotas) = (vats.get_usage(account, context)?, vats.get_quotas(account, context)?);
+            Ok(format!("{usage:?} {quotas:?} {:?}", vats.get_quota_overrides(account, context)?.0))
+        }));
+    }
+    reports.extend(vats.map(|vat| format!("{:?}", harness.apply(|vats, context| vats.describe(vat, context)))));
+    let mut messages = harness.run_until_idle();
+    messages.sort_by_key(|message| message.sender);
+    for program in [Program::new().add_to_counter(Literal(1)), Program::new().grow_memory(30)] {
+        vats.iter().for_each(|&vat| messages.extend(harness.run_message(create_call(vat, &program))));
+    }
+    harness.advance_time(60 * SECOND_US);
+    messages.extend(harness.run_until_idle());
+    // A heap holds slot names, which are random.
+    harness.state.stored.values.retain(|key, _| key.table != tables::VAT_DATA);
+    (reports, messages, harness.state.stored)
+}
+
+#[test]
+fn leader_that_adopts_a_standby_equals_one_that_opens_the_state() {
+    assert_eq!(observe_new_leader(true), observe_new_leader(false));
 }

@@ -70,14 +70,20 @@ pub fn load_account_module(engine: &Engine, account: AccountId, code: &[u8]) -> 
 }
 
 impl Vats {
-    /// Queues `validation`, whose module the caller has stored. It is answered exactly once, across leaders too.
-    pub fn validate_module(&mut self, validation: Validation, context: &mut VatContext) -> Result<(), StateError> {
-        self.shared.retain_module(validation.hash, context)?.map_err(|refusal| StateError(refusal.reason))?;
+    /// Queues `validation`, unless its module is not stored. It is answered exactly once, across leaders too.
+    pub fn validate_module(
+        &mut self,
+        validation: Validation,
+        context: &mut VatContext,
+    ) -> Result<Result<(), Refusal>, StateError> {
+        if let Err(refusal) = self.shared.retain_module(validation.hash, context)? {
+            return Ok(Err(refusal));
+        }
         self.shared.overlay.put_record(validation.to_key(), &validation);
         if self.shared.module_loads.first_unread_key.is_none_or(|key| validation.to_key() < key) {
             self.shared.module_loads.validations.push_back(validation);
         }
-        Ok(())
+        Ok(Ok(()))
     }
 
     /// Queues some of the validations that an earlier leader did not answer.
@@ -167,7 +173,9 @@ impl Shared {
         if !self.jobs.check_capacity(account, waiter) {
             return Ok(None);
         }
-        let code = self.read_module(hash, context)?.ok_or_else(|| StateError(format!("module {hash} is missing")))?;
+        let Some(code) = self.read_module(hash, context)? else {
+            return Ok(Some(Err(ModuleError::Invalid(format!("module {hash} is not stored on shard {}", self.shard)))));
+        };
         let (held_bytes, is_system) = (code.len(), account == SYSTEM_ACCOUNT);
         let estimated_fuel = held_bytes as u64 * LOADED_BYTE_FUEL;
         let recorder = context.runtime.options.record_activity.filter(|_| !is_system);
@@ -221,10 +229,7 @@ impl Dispatcher<'_, '_> {
         match self.vat.record.state {
             VatState::Deleted => {}
             _ if hash != self.vat.record.code_hash => self.abort_upgrade(error.into())?,
-            VatState::Starting if !is_system_contract(self.vat.id) => {
-                let (message, source) = self.read_start_message()?;
-                self.finish_start(message, source, Err(error.into()))?;
-            }
+            VatState::Starting if !is_system_contract(self.vat.id) => self.refuse_start(error.into())?,
             _ => self.wait_for_retry(error),
         }
         Ok(())

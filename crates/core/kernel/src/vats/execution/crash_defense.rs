@@ -128,8 +128,7 @@ impl Dispatcher<'_, '_> {
             return Ok(());
         }
         if self.vat.record.state == VatState::Starting {
-            let (message, source) = self.read_start_message()?;
-            return self.finish_start(message, source, Err(Refusal::new(Status::TurnFailed, CRASH_CAUSE)));
+            return self.refuse_start(Refusal::new(Status::TurnFailed, CRASH_CAUSE));
         }
         self.vat.record.is_suspended = true;
         self.shared.save_record(self.vat);

@@ -12,6 +12,7 @@ use super::reclamation::ALL_SECTIONS;
 use crate::flow_control::{Flow, create_overload_refusal};
 use crate::vats::execution::input::Input;
 use crate::vats::execution::trigger::{Trigger, Turn};
+use crate::vats::execution::turn::TURN_OVERHEAD_FUEL;
 use crate::vats::scheduling::dispatch::Dispatcher;
 use crate::vats::state::keys::{SECTION_FIRST_HEAP, decode_vat, get_vat_key};
 use crate::vats::state::vat::{InboxKind, Vat, VatRecord, VatState, is_system_contract};
@@ -110,6 +111,10 @@ impl Vats {
             VatId::new(shared.shard, role, shared.vat_counter.allocate_index(&mut shared.overlay))
         };
         shared.create_record(id, account, code_hash, is_upgradable && role == Role::Contract, context)?;
+        // Ids are predictable, so a lookup or a call may have created an entry without a record.
+        if let Some(vat) = self.table.get_mut(&id) {
+            shared.replace_missing_record(vat, context)?;
+        }
 
         let target = ObjectReference::new(id, ROOT_OBJECT);
         let kind =
@@ -150,16 +155,20 @@ impl Vats {
         Ok(Some(VatDescription::from_vat(vat)))
     }
 
-    /// Describes up to `limit` vats in the order of their indexes, from `start`, and loads none.
+    /// Describes up to `limit` vats in the order of their indexes, from `start`, and loads no instance.
     pub fn list_vats(
-        &self,
+        &mut self,
         start: VatId,
         limit: usize,
         context: &mut VatContext,
     ) -> Result<Vec<(VatId, VatDescription)>, StateError> {
         let range =
             get_vat_key(tables::VAT_RECORDS, start)..=*StateKey::get_prefix_range(tables::VAT_RECORDS, &[]).end();
-        let records = self.shared.overlay.scan_records(context.state, range, limit)?;
+        let records = self.shared.overlay.scan_records::<VatRecord>(context.state, range, limit)?;
+        // This deletes the vats that have lost their start message.
+        for (key, _) in records.iter().filter(|(_, record)| record.state == VatState::Starting) {
+            _ = self.find_vat(decode_vat(self.shared.shard, key.parts[0]), context)?;
+        }
         Ok(Vec::from_iter(records.into_iter().map(|(key, record)| {
             let stored_vat = Vat { id: decode_vat(self.shared.shard, key.parts[0]), record, ..Vat::default() };
             (stored_vat.id, VatDescription::from_vat(self.table.get(&stored_vat.id).map_or(&stored_vat, |vat| vat)))
@@ -225,6 +234,12 @@ fn check_is_contract(vat: VatId) -> Result<(), Refusal> {
     Ok(())
 }
 
+/// The operator's calls of a ledger also come from a kernel vat, but each names a method.
+fn is_start_message(message: &Message) -> bool {
+    message.sender == VatId::new(message.receiver().shard(), Role::Kernel, 0)
+        && matches!(&message.kind, MessageKind::Call { method, .. } if method.is_empty())
+}
+
 pub fn check_is_started(vat: &Vat) -> Result<(), Refusal> {
     if vat.record.state == VatState::Starting {
         return Err(create_overload_refusal(OverloadCause::VatBusy));
@@ -254,6 +269,19 @@ impl Shared {
         self.overlay.put_record(get_vat_key(tables::VAT_RECORDS, id), &record);
         self.accounts.load_account(account, context.state)?;
         self.update_vat_count(account, 1);
+        Ok(())
+    }
+
+    /// Gives the entry of a new vat its stored record, and moves its queued messages to the account that is now charged.
+    fn replace_missing_record(&mut self, vat: &mut Vat, context: &mut VatContext) -> Result<(), StateError> {
+        let previous_account = vat.get_charged_account();
+        vat.record = self.read_record(vat.id, context)?;
+        for (account, sign) in [(previous_account, -1), (vat.get_charged_account(), 1)] {
+            if let Some(backlog) = &vat.inboxes[InboxKind::Backlog as usize] {
+                self.accounts.update_queued_count(account, sign * backlog.counters().message_count as i64);
+                self.accounts.update_queued_reply_bytes(account, sign * backlog.counters().get_reply_bytes());
+            }
+        }
         Ok(())
     }
 
@@ -345,7 +373,7 @@ impl Dispatcher<'_, '_> {
         if !self.ensure_resident()? {
             return Ok(false);
         }
-        let (message, source) = self.read_start_message()?;
+        let Some((message, source)) = self.read_start_message()? else { return Ok(false) };
         if self.vat.record.is_upgradable
             && self.vat.get_instance().heap.module().find_custom_section(NO_UPGRADE_SECTION).is_some()
         {
@@ -358,10 +386,28 @@ impl Dispatcher<'_, '_> {
         self.run_turn(&Turn::new(Trigger::Start(message, source))).map(|()| true)
     }
 
-    /// Returns the message that [`Vats::spawn`] queued, and its inbox. Nobody can send another before it has run.
-    pub fn read_start_message(&mut self) -> Result<(Message, Option<InboxKind>), StateError> {
-        let message = self.shared.find_next_message(self.vat, self.context.state)?;
-        message.ok_or_else(|| StateError(format!("starting vat {} has no message", self.vat.id)))
+    /// Returns the message that [`Vats::spawn`] queued and its inbox, if it is the next one. Any other has named the vat by a
+    /// predicted id, and is refused. After `None`, the vat is scheduled when it can continue.
+    fn read_start_message(&mut self) -> Result<Option<(Message, Option<InboxKind>)>, StateError> {
+        match self.shared.find_next_message(self.vat, self.context.state)? {
+            Some((message, source)) if is_start_message(&message) => return Ok(Some((message, source))),
+            Some((message, source)) => {
+                self.fuel_used += TURN_OVERHEAD_FUEL;
+                self.shared.consume_message(self.vat, source, message.account);
+                self.refuse_message(message, &create_deleted_refusal(self.vat.id));
+            }
+            // The start message can be read once it has committed.
+            None if self.vat.get_message_count() > 0 => return Ok(None),
+            // Version 0.2.0 could refuse the start message, which failed the spawn, and keep the record.
+            None => self.shared.delete_record(self.vat, self.context)?,
+        }
+        self.shared.schedule_vat(self.vat);
+        Ok(None)
+    }
+
+    /// Fails the spawn of a vat whose `Start` turn cannot run.
+    pub fn refuse_start(&mut self, refusal: Refusal) -> Result<(), StateError> {
+        self.read_start_message()?.map_or(Ok(()), |(message, source)| self.finish_start(message, source, Err(refusal)))
     }
 
     /// Answers the vat's creator, and deletes a vat that could not start.

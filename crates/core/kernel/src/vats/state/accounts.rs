@@ -90,7 +90,7 @@ pub fn get_account_key(account: AccountId) -> StateKey {
     StateKey::new(tables::ACCOUNT_USAGE, [account.0, 0, 0])
 }
 
-fn get_overrides_key(account: AccountId) -> StateKey {
+pub fn get_overrides_key(account: AccountId) -> StateKey {
     tables::create_key(tables::QUOTA_OVERRIDES, account.0)
 }
 
@@ -123,6 +123,18 @@ impl Vats {
             configured: *accounts.get_configured_quotas(account),
             lowered: accounts.get_quotas(account),
         })
+    }
+
+    /// Returns the stored overrides of up to `limit` accounts in the order of their ids, from `first_account`.
+    pub(crate) fn list_quota_overrides(
+        &self,
+        first_account: AccountId,
+        limit: usize,
+        context: &mut VatContext,
+    ) -> Result<Vec<(AccountId, QuotaOverrides)>, StateError> {
+        let range = get_overrides_key(first_account)..=get_overrides_key(AccountId(u64::MAX));
+        let records = self.shared.overlay.scan_records(context.state, range, limit)?;
+        Ok(Vec::from_iter(records.into_iter().map(|(key, overrides)| (AccountId(key.parts[0]), overrides))))
     }
 
     pub fn get_quota_overrides(

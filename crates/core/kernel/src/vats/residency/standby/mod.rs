@@ -3,26 +3,26 @@
 //! A copy is loaded from the committed state and then follows the committed batches. It runs no contract code. A vat
 //! whose change cannot be followed is discarded, and the next leader loads it like any other.
 
+mod accounts;
 mod modules;
 
 use std::collections::VecDeque;
-use std::collections::btree_map::Entry;
 use std::ops::ControlFlow;
 use std::time::Duration;
 
 use kenvat_protocol::codec::{Reader, decode_value};
-use kenvat_protocol::state::{MemoryState, Operation, StateError, StateKey, StateReader, read_operation};
+use kenvat_protocol::state::{Operation, StateError, StateKey, StateReader, read_operation};
 use kenvat_protocol::status::{Metric, Metrics};
 use kenvat_protocol::{HashMap, HashSet, ShardId, Timestamp, VatId, tables};
 use kenvat_sandbox::Heap;
 use rand::RngCore;
 
+use self::accounts::StandbyAccounts;
 use self::modules::StandbyModules;
 use super::eviction::ResidentSet;
 use super::instance::Instance;
 use super::loading::LoadCursor;
 use super::working_set::{StandbyRole, WorkingSet};
-use crate::vats::state::accounts::get_account_key;
 use crate::vats::state::clist::CList;
 use crate::vats::state::keys::{SECTION_CLIST, SECTION_RESTRICTION, decode_vat, get_data_key, get_vat_key};
 use crate::vats::state::vat::{Vat, VatRecord, VatState};
@@ -44,8 +44,7 @@ pub struct Standby {
     /// Each has an instance with a load cursor. The instance equals the state in the keys before that cursor.
     vats: HashMap<VatId, Box<Vat>>,
     pending_vats: VecDeque<VatId>,
-    /// The records of the vats' accounts.
-    accounts: MemoryState,
+    accounts: StandbyAccounts,
     memory: ResidentSet,
 }
 
@@ -71,8 +70,7 @@ impl Standby {
         if !unused_vats.is_empty() {
             runtime.drop_in_job(unused_vats);
         }
-        let accounts = HashSet::from_iter(self.vats.values().map(|vat| vat.record.account.0));
-        self.accounts.values.retain(|key, _| accounts.contains(&key.parts[0]));
+        self.accounts.retain_accounts(&HashSet::from_iter(self.vats.values().map(|vat| vat.record.account)));
         self.modules.set_uses(working_set.modules, &mut self.memory);
         self.pending_vats = working_set.vats.into();
         self.pending_vats
@@ -95,7 +93,7 @@ impl Standby {
 
     /// Returns false if [`Self::apply_batch`] would have no effect.
     pub fn needs_batches(&self) -> bool {
-        !self.accounts.values.is_empty()
+        !self.accounts.is_empty()
     }
 
     /// Follows the next committed batch. After an error, or if a batch is missed, the standby must be dropped.
@@ -108,9 +106,7 @@ impl Standby {
                     .update_vat(decode_vat(self.shard, key.parts[0]), |vat| {
                         apply_operation(vat, key, operation).is_some()
                     }),
-                tables::ACCOUNT_USAGE => {
-                    _ = self.accounts.values.entry(key).and_modify(|value| operation.value().clone_into(value))
-                }
+                tables::ACCOUNT_USAGE | tables::QUOTA_OVERRIDES => self.accounts.apply_operation(key, operation),
                 _ => {}
             }
         }
@@ -156,11 +152,7 @@ impl Standby {
         let record: VatRecord = decode_value(&record)?;
         let is_eligible = record.state == VatState::Started && id.shard() == self.shard;
         let Some(module) = self.modules.get_module(record.code_hash).filter(|_| is_eligible) else { return Ok(()) };
-        let account_key = get_account_key(record.account);
-        if let Entry::Vacant(entry) = self.accounts.values.entry(account_key) {
-            let Some(account) = context.state.read_value(account_key)? else { return Ok(()) };
-            entry.insert(account.into());
-        }
+        self.accounts.insert_account(record.account, context.state)?;
         let mut instance = Instance::new(Heap::new(module), CList::new(context.runtime.rng.next_u32()));
         instance.load_cursor = Some(LoadCursor::new(id).into());
         self.vats.insert(id, Box::new(Vat { id, record, instance: Some(instance), ..Vat::default() }));

@@ -1,0 +1,70 @@
+//! Sends the quota overrides of a shard's homes to the shards that were added after the operator set them.
+
+use kenvat_protocol::state::{StateError, StateKey, StateReader};
+use kenvat_protocol::{AccountId, ShardId};
+
+use super::{BuiltInObjects, PeerRequest};
+use crate::overlay::StateOverlay;
+use crate::tables::QUOTA_OVERRIDES;
+
+const COVERED_SHARD_COUNT_KEY: StateKey = StateKey::new(QUOTA_OVERRIDES, [0, 1, 0]);
+const FIRST_ACCOUNT: AccountId = AccountId(1);
+/// One step sends at most this many requests, or those of one account.
+const STEP_REQUEST_COUNT: u32 = 256;
+
+/// One visit of all overrides. A new leader repeats an unfinished one.
+#[derive(Clone, Copy)]
+struct Pass {
+    shard_count: u32,
+    next_account: AccountId,
+    has_sent_request: bool,
+}
+
+pub struct QuotaDistribution {
+    /// The shards through this id have been sent every override of the homes on this shard.
+    covered_shard_count: u32,
+    pass: Option<Pass>,
+}
+
+impl QuotaDistribution {
+    pub fn open(overlay: &StateOverlay, state: &mut dyn StateReader) -> Result<Self, StateError> {
+        Ok(Self { covered_shard_count: overlay.read_record(state, COVERED_SHARD_COUNT_KEY)?.unwrap_or(0), pass: None })
+    }
+
+    /// Returns the shards that a change must reach. An earlier leader may have known more than `known_shard_count`.
+    pub fn get_shard_count(&self, known_shard_count: u32) -> u32 {
+        self.covered_shard_count.max(known_shard_count)
+    }
+}
+
+impl BuiltInObjects<'_, '_> {
+    /// Runs one step of bounded size, unless every known shard is covered.
+    pub fn distribute_quotas(&mut self) -> Result<(), StateError> {
+        let QuotaDistribution { covered_shard_count, pass } = self.services.quota_distribution;
+        let (own_shard, shard_count) = (self.services.shard, self.context.shard_count);
+        let mut pass = pass.unwrap_or(Pass { shard_count, next_account: FIRST_ACCOUNT, has_sent_request: false });
+        if pass.shard_count <= covered_shard_count {
+            return Ok(());
+        }
+        let limit = STEP_REQUEST_COUNT.div_ceil(pass.shard_count - covered_shard_count) as usize;
+        let context = &mut self.context.as_vat_context();
+        let overrides = self.services.vats.list_quota_overrides(pass.next_account, limit, context)?;
+        for &(account, ref quotas) in overrides.iter().filter(|(account, _)| account.home_vat().shard() == own_shard) {
+            let request = PeerRequest::ExchangeQuotas { account, quotas: quotas.clone() };
+            for shard in (covered_shard_count + 1..=pass.shard_count).map(ShardId).filter(|&shard| shard != own_shard) {
+                self.send_request(account, shard, &request, None);
+            }
+            pass.has_sent_request = true;
+        }
+        if let Some((last_account, _)) = overrides.get(limit - 1) {
+            self.services.quota_distribution.pass = Some(Pass { next_account: AccountId(last_account.0 + 1), ..pass });
+            return Ok(());
+        }
+        self.services.quota_distribution = QuotaDistribution { covered_shard_count: pass.shard_count, pass: None };
+        // A lower stored count only causes repeated requests, so a shard without overrides writes nothing.
+        if pass.has_sent_request {
+            self.services.overlay.put_record(COVERED_SHARD_COUNT_KEY, &pass.shard_count);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,94 @@
+//! The quotas that the operator has set apply on every shard, under every leader.
+
+use kenvat_harness::interface::{LedgerOptions, Supply};
+use kenvat_harness::{Handle, Harness, NoArguments, ShardId, Status};
+use kenvat_modules::COUNTER;
+use kenvat_protocol::codec::encode_value;
+use kenvat_protocol::tables;
+
+use crate::support::{NamedValues, UsageReport, assert_error, set_quota};
+
+const ADDED_SHARD: ShardId = ShardId(3);
+const MAX_PURSE_COUNT: usize = 5;
+
+fn set_shard_count(harness: &mut Harness, shard_count: u32) {
+    (1..=3).for_each(|shard| harness.cluster().set_known_shard_count(ShardId(shard), shard_count));
+}
+
+/// Returns how many purses `home` can create in another account's new ledger on [`ADDED_SHARD`].
+fn fill_purses(harness: &mut Harness, home: Handle) -> usize {
+    let (bank, options) = (harness.create_account("bank"), LedgerOptions::<Handle>::new("coin", Supply::Units(1)));
+    let mints = [(); 3].map(|()| harness.create_ledger(bank, &options).unwrap());
+    let mint = mints.into_iter().find(|&mint| harness.get_vat_id(mint).shard() == ADDED_SHARD).unwrap();
+    let ledger = harness.call(mint, "get_ledger", &NoArguments).unwrap();
+    let ledger = harness.share_reference(ledger, home).unwrap();
+    (0..20).take_while(|_| harness.call::<Handle>(ledger, "create_purse", &NoArguments).is_ok()).count()
+}
+
+#[test]
+fn quotas_survive_the_adoption_of_a_standby() {
+    let mut harness = Harness::default();
+    let home = harness.create_account("alice");
+    set_quota(&mut harness, "max_vats", 1);
+    harness.spawn(home, COUNTER, &NoArguments).unwrap();
+    let shard = harness.get_vat_id(home).shard();
+    harness.cluster().prepare_standby(shard);
+    harness.cluster().crash_shard(shard);
+    assert_eq!(harness.cluster().sum_metric("adopted_vats_total"), 1);
+    assert_error(harness.spawn(home, COUNTER, &NoArguments), Status::QuotaExceeded, "max_vats");
+    set_quota(&mut harness, "max_names", 1);
+    harness.crash_all_shards();
+    assert_eq!(harness.call::<UsageReport>(home, "get_usage", &NoArguments).unwrap().quotas["max_vats"], 1);
+}
+
+#[test]
+fn quotas_apply_on_a_shard_that_is_added_later() {
+    for is_home_stopped in [false, true] {
+        let mut harness = Harness::default();
+        set_shard_count(&mut harness, 2);
+        let home = harness.create_account("alice");
+        set_quota(&mut harness, "max_purses", MAX_PURSE_COUNT as u64);
+        let shard = harness.get_vat_id(home).shard();
+        if is_home_stopped {
+            harness.cluster().stop_shard(shard);
+        }
+        set_shard_count(&mut harness, 3);
+        harness.cluster().start_shard(shard);
+        assert_eq!(fill_purses(&mut harness, home), MAX_PURSE_COUNT);
+    }
+}
+
+#[test]
+fn home_with_an_old_cluster_map_sends_a_changed_quota_to_the_added_shard() {
+    let mut harness = Harness::default();
+    let home = harness.create_account("alice");
+    set_quota(&mut harness, "max_purses", 1);
+    let shard = harness.get_vat_id(home).shard();
+    harness.crash_shard_of(home);
+    harness.run_until_idle();
+    harness.cluster().set_known_shard_count(shard, 2);
+    harness.crash_shard_of(home);
+    set_quota(&mut harness, "max_purses", MAX_PURSE_COUNT as u64);
+    set_shard_count(&mut harness, 3);
+    assert_eq!(fill_purses(&mut harness, home), MAX_PURSE_COUNT);
+}
+
+/// Version 0.2.0 could replace the overrides on the other shards with none.
+#[test]
+fn first_leader_after_an_update_sends_the_quotas_to_every_shard() {
+    let mut harness = Harness::default();
+    let home = harness.create_account("alice");
+    set_quota(&mut harness, "max_purses", MAX_PURSE_COUNT as u64);
+    harness.run_until_idle();
+    let key = tables::create_key(tables::QUOTA_OVERRIDES, harness.get_vat_id(home).0);
+    for shard in harness.cluster().shard_ids() {
+        harness.cluster().stop_shard(shard);
+        let values = &mut harness.cluster().get_state(shard).values;
+        values.retain(|key, _| key.table != tables::QUOTA_OVERRIDES || key.parts[0] != 0);
+        if shard == ADDED_SHARD {
+            values.insert(key, encode_value(&NamedValues::new()));
+        }
+        harness.cluster().start_shard(shard);
+    }
+    assert_eq!(fill_purses(&mut harness, home), MAX_PURSE_COUNT);
+}
