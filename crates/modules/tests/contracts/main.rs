@@ -18,6 +18,7 @@ mod one_way_calls;
 mod partitions;
 mod policy;
 mod properties;
+mod random_calls;
 mod revocation;
 mod scale;
 mod sdk;
