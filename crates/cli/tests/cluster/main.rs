@@ -3,6 +3,7 @@
 mod alarms;
 mod audit;
 mod backup;
+mod backup_stores;
 mod bad_input;
 mod compatibility;
 mod contract_commands;
@@ -12,6 +13,7 @@ mod exhaustion;
 mod fencing;
 mod fixture;
 mod http;
+mod interposer;
 mod membership;
 mod operations;
 mod promises;

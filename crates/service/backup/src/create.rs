@@ -79,9 +79,7 @@ pub async fn create_backup(
             Ok(manifest) => return store.write_manifest(&manifest).await.map(|()| manifest),
             Err(failure) => failure,
         };
-        if let Err(error) = store.delete_parts(id.to_be_bytes()).await {
-            tracing::warn!(%error, "cannot delete the parts of a failed backup");
-        }
+        store.discard_parts(id.to_be_bytes()).await;
         attempt_index += 1;
         match failure {
             Failure::Cluster(error) if attempt_index < HOLD_TIMEOUTS_MS.len() => {

@@ -5,6 +5,7 @@
 
 mod channel_check;
 mod create;
+mod directory;
 mod directory_writer;
 mod manifest;
 mod progress;
@@ -12,6 +13,7 @@ mod restore;
 mod snapshots;
 mod store;
 mod transport;
+mod upload;
 
 pub use create::{BackupOptions, create_backup};
 pub use manifest::{Manifest, Summary};

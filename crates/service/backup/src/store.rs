@@ -1,7 +1,6 @@
 //! The objects of one backup, in a directory or an S3-compatible store.
 
-use std::fs::DirBuilder;
-use std::os::unix::fs::DirBuilderExt;
+use std::io::ErrorKind;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -12,11 +11,13 @@ use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::memory::InMemory;
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt};
+use object_store::{ClientConfigKey, Error, ObjectStore, ObjectStoreExt, PutMode};
 use sha2::{Digest, Sha256};
 
+use crate::directory::{create_directory, create_file};
 use crate::directory_writer::DirectoryWriter;
-use crate::manifest::{Manifest, Part};
+use crate::manifest::{Manifest, Part, ShardManifest};
+use crate::upload::{RESPONSE_TIMEOUT, is_not_implemented, upload_object};
 
 const MANIFEST_NAME: &str = "manifest.json";
 
@@ -24,65 +25,140 @@ pub struct BackupStore {
     objects: Arc<dyn ObjectStore>,
     prefix: Path,
     location: String,
-    /// Writes the parts if the location is a directory.
-    directory_writer: Option<DirectoryWriter>,
+    writer: Writer,
+}
+
+enum Writer {
+    Directory(DirectoryWriter),
+    /// A client without a read timeout, because that would include the time to send a request.
+    Bucket(Arc<dyn ObjectStore>),
+    Memory,
 }
 
 impl BackupStore {
-    /// Opens a directory, or `s3://BUCKET/PREFIX` with the settings in the `AWS_*` environment variables.
+    /// Opens a directory, or `s3://BUCKET/PREFIX` with the settings in the `AWS_*` environment variables. It blocks on
+    /// the file system.
     pub fn open(location: &str) -> Result<Self> {
-        let open_objects = || -> Result<(Arc<dyn ObjectStore>, Path)> {
+        let open_objects = || -> Result<(Arc<dyn ObjectStore>, Path, Writer)> {
             match location.split_once("://") {
-                None => Ok((Arc::new(LocalFileSystem::new_with_prefix(location)?.with_fsync(true)), Path::default())),
+                None => {
+                    let objects = Arc::new(LocalFileSystem::new_with_prefix(location)?.with_fsync(true));
+                    Ok((objects, Path::default(), Writer::Directory(DirectoryWriter::new(location.into()))))
+                }
                 Some((scheme, path)) if scheme.eq_ignore_ascii_case("s3") => {
                     let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
                     ensure!(!bucket.is_empty(), "expected s3://BUCKET/PREFIX");
-                    let builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
+                    // A bulk delete panics if the store's response names a key that the request does not.
+                    let builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_disable_bulk_delete(true);
                     check_credentials(&builder)?;
                     // The error means that the process has chosen a provider already.
                     #[allow(deprecated, reason = "ring has no post-quantum key exchange")]
                     let _ = rustls::crypto::ring::default_provider().install_default();
-                    Ok((Arc::new(builder.build()?), Path::parse(prefix)?))
+                    // The total timeout would end transfers that progress. Only `with_client_options` can disable it, which
+                    // discards the options of the environment.
+                    let builder = builder.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1year");
+                    let writer = Writer::Bucket(Arc::new(builder.clone().build()?));
+                    let read_timeout = format!("{}s", RESPONSE_TIMEOUT.as_secs());
+                    let builder =
+                        builder.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::ReadTimeout), read_timeout);
+                    Ok((Arc::new(builder.build()?), Path::parse(prefix)?, writer))
                 }
                 Some(_) => bail!("expected a directory or s3://BUCKET/PREFIX"),
             }
         };
-        let (objects, prefix) = open_objects().with_context(|| format!("cannot open {location}"))?;
-        let directory_writer = (!location.contains("://")).then(|| DirectoryWriter::new(location.into()));
-        Ok(Self { objects, prefix, location: location.to_owned(), directory_writer })
+        let (objects, prefix, writer) = open_objects().with_context(|| format!("cannot open {location}"))?;
+        Ok(Self { objects, prefix, location: location.to_owned(), writer })
     }
 
     /// Like [`Self::open`], but creates a missing directory, which only its owner can read.
     pub fn create(location: &str) -> Result<Self> {
         if !location.contains("://") {
-            let result = DirBuilder::new().recursive(true).mode(0o700).create(location);
-            result.with_context(|| format!("cannot create {location}"))?;
+            create_directory(location.as_ref()).with_context(|| format!("cannot create {location}"))?;
         }
         Self::open(location)
     }
 
+    /// Like [`Self::open`], but returns `None` for a directory that does not exist.
+    pub fn open_if_present(location: &str) -> Result<Option<Self>> {
+        let is_present =
+            location.contains("://") || std::fs::exists(location).with_context(|| format!("cannot open {location}"))?;
+        is_present.then(|| Self::open(location)).transpose()
+    }
+
     pub fn new_in_memory() -> Self {
         let (objects, location) = (Arc::new(InMemory::new()), "memory".to_owned());
-        Self { objects, prefix: Path::default(), location, directory_writer: None }
+        Self { objects, prefix: Path::default(), location, writer: Writer::Memory }
     }
 
     pub async fn read_manifest(&self) -> Result<Manifest> {
-        let location = &self.location;
-        let contents = self.read_object(MANIFEST_NAME).await?;
-        let contents =
-            contents.with_context(|| format!("{location} holds no complete backup: it has no {MANIFEST_NAME}"))?;
-        Manifest::decode(&contents).with_context(|| format!("cannot use {}", self.describe_object(MANIFEST_NAME)))
+        let manifest = self.find_manifest().await?;
+        manifest.with_context(|| format!("{} holds no complete backup: it has no {MANIFEST_NAME}", self.location))
+    }
+
+    /// Returns `None` only if the store has answered that it has no manifest.
+    pub async fn find_manifest(&self) -> Result<Option<Manifest>> {
+        let manifest = self.read_object(MANIFEST_NAME).await?.map(|contents| Manifest::decode(&contents));
+        manifest.transpose().with_context(|| format!("cannot use {}", self.describe_object(MANIFEST_NAME)))
     }
 
     pub(crate) async fn check_unused(&self) -> Result<()> {
-        let is_unused = self.read_object(MANIFEST_NAME).await?.is_none();
-        ensure!(is_unused, "{} holds a backup already; choose another location", self.location);
+        ensure!(self.read_object(MANIFEST_NAME).await?.is_none(), self.describe_conflict());
         Ok(())
     }
 
+    /// Completes the backup, unless the location holds another one. It then deletes the parts of `manifest`.
     pub(crate) async fn write_manifest(&self, manifest: &Manifest) -> Result<()> {
-        self.check_unused().await?;
-        self.write_object(MANIFEST_NAME, manifest.encode()?).await
+        self.check_parts_exist(manifest).await?;
+        let contents = Bytes::from(manifest.encode()?);
+        let is_created = self.create_object(MANIFEST_NAME, contents.clone()).await;
+        let is_created = is_created.with_context(|| format!("cannot write {}", self.describe_object(MANIFEST_NAME)))?;
+        // The retry of a request whose response was lost finds its own manifest.
+        if !is_created && self.read_object(MANIFEST_NAME).await? != Some(contents) {
+            self.discard_parts(manifest.id).await;
+            bail!(self.describe_conflict());
+        }
+        Ok(())
+    }
+
+    /// Detects a directory that was moved or deleted during the backup, and which a later part has created again.
+    async fn check_parts_exist(&self, manifest: &Manifest) -> Result<()> {
+        if matches!(self.writer, Writer::Directory(_)) {
+            for (shard, ShardManifest { parts, .. }) in (1..).map(ShardId).zip(&manifest.shards) {
+                for name in (0..parts.len()).map(|index| get_part_name(manifest.id, shard, index)) {
+                    let result = self.objects.head(&self.get_path(&name)).await;
+                    result.with_context(|| format!("cannot find {} any longer", self.describe_object(&name)))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns false, and writes nothing, if the object exists.
+    async fn create_object(&self, name: &str, contents: Bytes) -> Result<bool> {
+        match (self.write_object(name, contents.clone(), PutMode::Create).await, &self.writer) {
+            (Ok(()), _) => Ok(true),
+            (Err(Error::AlreadyExists { .. }), _) => Ok(false),
+            // The file system may have no hard links.
+            (Err(link_error), Writer::Directory(_)) => {
+                let (directory, owned_name) = (self.location.clone(), name.to_owned());
+                let create = move || create_file(directory.as_ref(), &owned_name, &contents);
+                match tokio::task::spawn_blocking(create).await? {
+                    // If only the sync after the link has failed, the object is not known to be durable.
+                    Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+                        Err(anyhow::Error::new(link_error).context(self.describe_conflict()))
+                    }
+                    result => Ok(result.map(|()| true)?),
+                }
+            }
+            (Err(error), _) if is_not_implemented(&error) => {
+                let is_absent = self.read_object(name).await?.is_none();
+                if is_absent {
+                    self.write_object(name, contents, PutMode::Overwrite).await?;
+                }
+                Ok(is_absent)
+            }
+            (Err(error), _) => Err(error.into()),
+        }
     }
 
     pub(crate) async fn write_part(
@@ -93,10 +169,10 @@ impl BackupStore {
         contents: Vec<u8>,
     ) -> Result<Part> {
         let (part, name) = (describe_part(&contents), get_part_name(id, shard, index));
-        let Some(writer) = &self.directory_writer else {
-            return self.write_object(&name, contents).await.map(|()| part);
+        let result = match &self.writer {
+            Writer::Directory(writer) => writer.write_file(&name, contents).await.map_err(anyhow::Error::from),
+            _ => self.write_object(&name, contents.into(), PutMode::Overwrite).await.map_err(anyhow::Error::from),
         };
-        let result = writer.write_file(&name, contents).await;
         result.map(|()| part).with_context(|| format!("cannot write {}", self.describe_object(&name)))
     }
 
@@ -109,21 +185,36 @@ impl BackupStore {
     }
 
     /// Deletes what a failed attempt has written.
-    pub(crate) async fn delete_parts(&self, id: [u8; 8]) -> Result<()> {
+    pub(crate) async fn discard_parts(&self, id: [u8; 8]) {
         let paths = self.objects.list(Some(&self.get_path(&hex::encode(id)))).map_ok(|object| object.location);
-        Ok(self.objects.delete_stream(paths.boxed()).map_ok(drop).try_collect().await?)
+        if let Err(error) = self.objects.delete_stream(paths.boxed()).map_ok(drop).try_collect::<()>().await {
+            tracing::warn!(%error, "cannot delete the parts of a failed backup");
+        }
     }
 
     async fn read_object(&self, name: &str) -> Result<Option<Bytes>> {
         match async { self.objects.get(&self.get_path(name)).await?.bytes().await }.await {
-            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            Err(Error::NotFound { .. }) => Ok(None),
+            // Without the second permission, S3 gives this answer for a missing object too.
+            Err(error @ Error::PermissionDenied { .. }) => Err(error).with_context(|| {
+                format!(
+                    "cannot read {}; the credentials need s3:GetObject and s3:ListBucket",
+                    self.describe_object(name)
+                )
+            }),
             result => result.map(Some).with_context(|| format!("cannot read {}", self.describe_object(name))),
         }
     }
 
-    async fn write_object(&self, name: &str, contents: Vec<u8>) -> Result<()> {
-        let result = self.objects.put(&self.get_path(name), contents.into()).await;
-        result.map(drop).with_context(|| format!("cannot write {}", self.describe_object(name)))
+    async fn write_object(&self, name: &str, contents: Bytes, mode: PutMode) -> Result<(), Error> {
+        match &self.writer {
+            Writer::Bucket(objects) => upload_object(&**objects, &self.get_path(name), contents, mode).await,
+            _ => self.objects.put_opts(&self.get_path(name), contents.into(), mode.into()).await.map(drop),
+        }
+    }
+
+    fn describe_conflict(&self) -> String {
+        format!("{} holds a backup already; choose another location", self.location)
     }
 
     fn get_path(&self, name: &str) -> Path {

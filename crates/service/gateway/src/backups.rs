@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::thread;
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, State};
@@ -10,6 +11,7 @@ use kenvat_backup::{BackupOptions, BackupStore, Progress, Summary, create_backup
 use kenvat_client::Operator;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
+use tokio::sync::{Semaphore, oneshot};
 
 use crate::SharedState;
 use crate::administration::Administrator;
@@ -17,41 +19,69 @@ use crate::error::{ApiError, ApiResult};
 use crate::extract::Checked;
 
 const MAX_NAME_BYTES: usize = 128;
+/// A stalled store keeps this many threads blocked.
+const MAX_READER_COUNT: usize = 8;
+/// Longer than the retries of an object store's client.
+const READ_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Backups {
     location: Option<String>,
+    /// Only the store says whether a backup is complete, because it may have been moved, or written by another node.
     last_job: Mutex<Option<Arc<Job>>>,
+    reader_permits: Arc<Semaphore>,
 }
 
 struct Job {
     name: String,
     progress: Progress,
-    result: Mutex<Option<Result<Summary, String>>>,
+    result: Mutex<Option<Result<(), String>>>,
 }
 
 impl Job {
-    fn describe_state(&self) -> Json<Value> {
-        match &*self.result.lock() {
-            Some(Ok(summary)) => describe_complete_backup(summary),
-            Some(Err(message)) => Json(json!({ "state": "failed", "message": message })),
-            None => {
-                let (copied_bytes, total_bytes) = (self.progress.copied_bytes(), self.progress.total_bytes());
-                Json(json!({ "state": "running", "copied_bytes": copied_bytes, "total_bytes": total_bytes }))
-            }
-        }
+    fn is_running(&self) -> bool {
+        self.result.lock().is_none()
+    }
+
+    fn describe_progress(&self) -> Json<Value> {
+        let (copied_bytes, total_bytes) = (self.progress.copied_bytes(), self.progress.total_bytes());
+        Json(json!({ "state": "running", "copied_bytes": copied_bytes, "total_bytes": total_bytes }))
     }
 
     /// Runs on a thread of its own, so that its checksums delay no request.
     fn run(&self, operator: &Operator, location: &str) -> anyhow::Result<Summary> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let (store, options) = (BackupStore::create(location)?, BackupOptions::default());
-        Ok(runtime.block_on(create_backup(operator, &store, &options, &self.progress))?.to_summary())
+        Ok(block_on(create_backup(operator, &store, &options, &self.progress))?.to_summary())
     }
 }
 
 impl Backups {
     pub fn new(location: Option<String>) -> Self {
-        Self { location, last_job: Mutex::default() }
+        Self { location, last_job: Mutex::default(), reader_permits: Arc::new(Semaphore::new(MAX_READER_COUNT)) }
+    }
+
+    fn find_job(&self, name: &str) -> Option<Arc<Job>> {
+        self.last_job.lock().clone().filter(|job| job.name == name)
+    }
+
+    /// Returns `None` if `location` holds no complete backup. The read has a thread of its own, which may block for good
+    /// without delaying other requests or the exit of the process.
+    async fn read_summary(&self, location: &str) -> Result<Option<Summary>, String> {
+        let read_on_thread = async {
+            let permit = self.reader_permits.clone().acquire_owned().await?;
+            let ((sender, receiver), location) = (oneshot::channel(), location.to_owned());
+            thread::Builder::new().name("backup-reader".to_owned()).spawn(move || {
+                let _permit = permit;
+                let store = BackupStore::open_if_present(&location);
+                _ = sender
+                    .send(store.and_then(|store| store.map_or(Ok(None), |store| block_on(store.find_manifest()))));
+            })?;
+            receiver.await?
+        };
+        match tokio::time::timeout(READ_TIMEOUT, read_on_thread).await {
+            Ok(Ok(manifest)) => Ok(manifest.map(|manifest| manifest.to_summary())),
+            Ok(Err(error)) => Err(format!("{error:#}")),
+            Err(_) => Err(format!("{location} gave no answer within {READ_TIMEOUT:?}")),
+        }
     }
 
     /// A name is one path component, so that the administrator token cannot write elsewhere on the node.
@@ -77,24 +107,27 @@ pub async fn start_backup(
     Checked(Path(name)): Checked<Path<String>>,
 ) -> ApiResult<Json<Value>> {
     let location = state.backups.resolve_name(&name)?;
-    if let Ok(summary) = read_summary(&location).await {
+    if let Some(job) = state.backups.find_job(&name).filter(|job| job.is_running()) {
+        return Ok(job.describe_progress());
+    }
+    if let Some(summary) = state.backups.read_summary(&location).await.map_err(ApiError::new_unavailable)? {
         return Ok(describe_complete_backup(&summary));
     }
     let mut last_job = state.backups.last_job.lock();
-    match &*last_job {
-        Some(job) if job.name == name && !matches!(*job.result.lock(), Some(Err(_))) => return Ok(job.describe_state()),
-        Some(job) if job.result.lock().is_none() => {
+    match last_job.as_ref().filter(|job| job.is_running()) {
+        Some(job) if job.name == name => return Ok(job.describe_progress()),
+        Some(job) => {
             let message = format!("this node is making backup {}", job.name);
             return Err(ApiError::new_refusal(StatusCode::CONFLICT, "Conflict", message));
         }
-        _ => {}
+        None => {}
     }
     let job = Arc::new(Job { name, progress: Progress::default(), result: Mutex::default() });
-    let (running_job, response) = (job.clone(), job.describe_state());
+    let (running_job, response) = (job.clone(), job.describe_progress());
     let run_job = move || {
         let result = running_job.run(&operator, &location).map_err(|error| format!("{error:#}"));
         tracing::info!(location, ?result, "a backup has ended");
-        *running_job.result.lock() = Some(result);
+        *running_job.result.lock() = Some(result.map(drop));
     };
     thread::Builder::new().name("backup".to_owned()).spawn(run_job).map_err(ApiError::new_unavailable)?;
     *last_job = Some(job);
@@ -107,16 +140,25 @@ pub async fn get_backup(
     Checked(Path(name)): Checked<Path<String>>,
 ) -> ApiResult<Json<Value>> {
     let location = state.backups.resolve_name(&name)?;
-    let job = state.backups.last_job.lock().clone().filter(|job| job.name == name);
-    if let Some(job) = job {
-        return Ok(job.describe_state());
+    let job = state.backups.find_job(&name);
+    if let Some(job) = job.as_ref().filter(|job| job.is_running()) {
+        return Ok(job.describe_progress());
     }
-    let summary = read_summary(&location).await.map_err(|error| ApiError::new_not_found(format!("{error:#}")))?;
-    Ok(describe_complete_backup(&summary))
+    let failure = job.and_then(|job| job.result.lock().clone()?.err());
+    match (state.backups.read_summary(&location).await, failure) {
+        (Ok(Some(summary)), _) => Ok(describe_complete_backup(&summary)),
+        (Ok(None), Some(message)) => Ok(Json(json!({ "state": "failed", "message": message }))),
+        (Ok(None), None) => Err(ApiError::new_not_found(format!("{location} holds no complete backup"))),
+        (Err(error), None) => Err(ApiError::new_unavailable(error)),
+        // The manifest of a failed job may have been written all the same.
+        (Err(error), Some(message)) => {
+            Err(ApiError::new_unavailable(format!("{error}; this node's last attempt ended with: {message}")))
+        }
+    }
 }
 
-async fn read_summary(location: &str) -> anyhow::Result<Summary> {
-    Ok(BackupStore::open(location)?.read_manifest().await?.to_summary())
+fn block_on<T>(future: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(future)
 }
 
 fn describe_complete_backup(summary: &Summary) -> Json<Value> {

@@ -1,0 +1,192 @@
+//! Backups to locations that are shared, moved, slow, unavailable or stalled.
+
+use std::collections::HashMap;
+use std::fs;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::process::{Command, Stdio};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use kenvat_local_cluster::LocalClusterOptions;
+use serde_json::Value;
+
+use crate::fixture::{Fixture, ProcessGuard, RunCommand, TEST_TIMEOUT, build_command, wait_until};
+use crate::http::api::{Api, Caller};
+use crate::interposer::Interposer;
+
+/// Decides a `PUT` before it is stored, from its path and whether it is conditional. A returned status refuses it.
+type PutHook = dyn FnMut(&str, bool, &mut HashMap<String, Vec<u8>>) -> Option<u16> + Send;
+
+/// Serves `GET` and `PUT` like S3, and returns its endpoint. It reads each upload at `upload_bytes_per_s`.
+fn start_object_store(upload_bytes_per_s: usize, put_hook: Box<PutHook>) -> Result<String> {
+    let (listener, state) = (TcpListener::bind("127.0.0.1:0")?, Mutex::new((HashMap::new(), put_hook)));
+    let serve_request = move |mut socket: TcpStream| -> Result<()> {
+        let mut reader = BufReader::new(&socket);
+        let lines: Vec<_> = (&mut reader).lines().map_while(|line| line.ok().filter(|line| !line.is_empty())).collect();
+        let find_header = |prefix| lines.iter().find_map(|line| line.strip_prefix(prefix));
+        let mut body = vec![0; find_header("content-length: ").map_or(Ok(0), str::parse)?];
+        for (index, chunk) in body.chunks_mut(upload_bytes_per_s).enumerate() {
+            std::thread::sleep(Duration::from_secs((index > 0).into()));
+            reader.read_exact(chunk)?;
+        }
+        let (objects, put_hook) = &mut *state.lock().unwrap();
+        let is_conditional = find_header("if-none-match: *").is_some();
+        let (status, body) = match lines.first().context("no request")?.split(' ').collect::<Vec<_>>()[..] {
+            ["PUT", path, _] => {
+                let refusal = put_hook(path, is_conditional, objects);
+                let refusal = refusal.or((is_conditional && objects.contains_key(path)).then_some(412));
+                (refusal.unwrap_or_else(|| (objects.insert(path.to_owned(), body), 200).1), &[][..])
+            }
+            [_, path, _] => objects.get(path).map_or((404, &[][..]), |body| (200, &body[..])),
+            _ => (400, &[][..]),
+        };
+        let headers = "connection: close\r\netag: \"1\"\r\nlast-modified: Mon, 01 Jan 2024 00:00:00 GMT";
+        write!(socket, "HTTP/1.1 {status} -\r\n{headers}\r\ncontent-length: {}\r\n\r\n", body.len())?;
+        Ok(socket.write_all(body)?)
+    };
+    let endpoint = format!("http://{}", listener.local_addr()?);
+    let serve_request = Arc::new(serve_request);
+    std::thread::spawn(move || {
+        for (socket, serve_request) in listener.incoming().flatten().zip(std::iter::repeat(serve_request)) {
+            std::thread::spawn(move || serve_request(socket));
+        }
+    });
+    Ok(endpoint)
+}
+
+fn build_store_command(fixture: &Fixture, endpoint: &str, arguments: &str) -> Command {
+    let mut command = build_command(fixture.cluster.directory(), &format!("backup {arguments} s3://bucket/daily"));
+    command.env_clear().env("KENVAT_PROFILE", fixture.cluster.admin_profile_path());
+    command.envs([("AWS_ENDPOINT", endpoint), ("AWS_METADATA_ENDPOINT", endpoint), ("AWS_ALLOW_HTTP", "true")]);
+    command.envs([("AWS_ACCESS_KEY_ID", "test-key"), ("AWS_SECRET_ACCESS_KEY", "test-secret")]);
+    command
+}
+
+fn assert_backup_is_stored(fixture: &Fixture, endpoint: &str) -> Result<()> {
+    let summary = build_store_command(fixture, endpoint, "create --timeout-s 150").get_json()?;
+    assert_eq!(build_store_command(fixture, endpoint, "verify").get_json()?, summary);
+    Ok(())
+}
+
+fn create_administrator(api: &Api) -> Result<Caller<'_>> {
+    Ok(api.create_caller(api.fixture.cluster.admin_profile().token.context("no token")?.expose_secret()))
+}
+
+/// Returns the first state of the backup `name` that is not `running`.
+async fn run_backup(administrator: &Caller<'_>, name: &str) -> Result<Value> {
+    let mut state = administrator.send_request(0, &format!("PUT /v1/backups/{name}"), "", 200)?;
+    wait_until(async || {
+        if state["state"] == "running" {
+            state = administrator.send_request(0, &format!("GET /v1/backups/{name}"), "", 200)?;
+        }
+        Ok(state["state"] != "running")
+    })
+    .await?;
+    Ok(state)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn backup_does_not_replace_one_that_completes_just_before_it() -> Result<()> {
+    let complete_other_backup = |path: &str, _, objects: &mut HashMap<_, _>| {
+        if path.ends_with("manifest.json") {
+            objects.insert(path.to_owned(), b"another manifest".to_vec());
+        }
+        None
+    };
+    let (fixture, endpoint) =
+        (Fixture::start(3).await?, start_object_store(usize::MAX, Box::new(complete_other_backup))?);
+    build_store_command(&fixture, &endpoint, "create").assert_fails_with("holds a backup already");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn backup_reaches_a_store_without_conditional_writes() -> Result<()> {
+    let endpoint = start_object_store(usize::MAX, Box::new(|_, is_conditional, _| is_conditional.then_some(501)))?;
+    assert_backup_is_stored(&Fixture::start(3).await?, &endpoint)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn backup_continues_after_an_outage_of_the_store() -> Result<()> {
+    let mut refusal_counts = HashMap::<String, u32>::new();
+    let refuse_first_uploads = move |path: &str, _, _: &mut HashMap<_, _>| {
+        let refusal_count = refusal_counts.entry(path.to_owned()).or_default();
+        *refusal_count += 1;
+        (path.contains("shard-00001") && *refusal_count <= 15).then_some(503)
+    };
+    let endpoint = start_object_store(usize::MAX, Box::new(refuse_first_uploads))?;
+    assert_backup_is_stored(&Fixture::start(3).await?, &endpoint)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn backup_completes_although_one_upload_takes_40_s() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    // The module has a custom section of 2 MiB.
+    let module = [kenvat_modules::COUNTER, &[0, 0x80, 0x80, 0x80, 1, 0], &vec![7; (2 << 20) - 1]].concat();
+    fixture.spawn_vat(&module, None).await?;
+    assert_backup_is_stored(&fixture, &start_object_store(module.len() / 40, Box::new(|_, _, _| None))?)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn backup_syncs_each_new_directory_into_its_parent_and_needs_no_hard_link() -> Result<()> {
+    let (fixture, interposer) = (Fixture::start(3).await?, Interposer::build()?);
+    let directory = fixture.cluster.directory().canonicalize()?;
+    let summary = interposer.wrap_command(&fixture.build_admin_command("backup create year/month/day")).get_json()?;
+    let synced_paths = interposer.take_synced_paths()?;
+    for path in directory.join("year/month/day").ancestors().take(4) {
+        assert!(synced_paths.iter().any(|synced_path| synced_path == path), "{path:?} is not in {synced_paths:?}");
+    }
+    assert_eq!(build_command(&directory, "backup verify year/month/day").get_json()?, summary);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn request_for_a_backup_that_was_moved_away_writes_a_new_one() -> Result<()> {
+    let api = Api::start().await?;
+    let (administrator, directory) = (create_administrator(&api)?, api.fixture.cluster.directory());
+    assert_eq!(run_backup(&administrator, "nightly").await?["state"], "complete");
+    fs::rename(directory.join("backups/nightly"), directory.join("archive"))?;
+    let state = run_backup(&administrator, "nightly").await?;
+    assert_eq!(build_command(directory, "backup verify backups/nightly").get_json()?, state["backup"]);
+    fs::remove_dir_all(directory.join("backups/nightly"))?;
+    administrator.send_request(0, "GET /v1/backups/nightly", "", 404).map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn backup_in_an_unreadable_location_is_neither_missing_nor_failed() -> Result<()> {
+    let api = Api::start().await?;
+    let (administrator, directory) = (create_administrator(&api)?, api.fixture.cluster.directory());
+    let expected_state = run_backup(&administrator, "monday").await?;
+    run_backup(&administrator, "tuesday").await?;
+    // Every access to a link that names itself fails with `ELOOP`.
+    fs::rename(directory.join("backups"), directory.join("intact"))?;
+    std::os::unix::fs::symlink("backups", directory.join("backups"))?;
+    for method in ["GET", "PUT"] {
+        administrator.send_request(0, &format!("{method} /v1/backups/monday"), "", 503)?;
+    }
+    fs::remove_file(directory.join("backups"))?;
+    fs::rename(directory.join("intact"), directory.join("backups"))?;
+    assert_eq!(administrator.send_request(0, "GET /v1/backups/monday", "", 200)?, expected_state);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn stalled_backup_location_blocks_neither_other_requests_nor_the_exit() -> Result<()> {
+    let interposer = Interposer::build()?;
+    let fixture = Fixture::start_with_options(LocalClusterOptions {
+        workers_per_node: Some(1),
+        node_configuration: "http.backup_location = 'stalled-mount'".to_owned(),
+        timeout: TEST_TIMEOUT,
+        ..LocalClusterOptions::new(interposer.get_binary_path(), 3)
+    });
+    let api = Api { fixture: fixture.await?, description: Value::Null, used_operations: Default::default() };
+    fs::create_dir_all(api.fixture.cluster.directory().join("stalled-mount/daily"))?;
+    let mut request = api.build_curl(0, "/v1/backups/daily");
+    request.args(["--header", &format!("Authorization: Bearer {}", create_administrator(&api)?.secret)]);
+    let _stalled_request = ProcessGuard(request.stdout(Stdio::null()).spawn()?);
+    wait_until(async || Ok(interposer.has_stalled_thread())).await?;
+    api.build_curl(0, "/healthz").assert_prints("alive");
+    request.stdout(Stdio::piped()).assert_prints("Unavailable");
+    api.fixture.cluster.stop_nodes([0])
+}
