@@ -14,6 +14,7 @@ mod fencing;
 mod fixture;
 mod http;
 mod interposer;
+mod lost_nodes;
 mod membership;
 mod operations;
 mod promises;

@@ -157,6 +157,7 @@ impl Controller {
             ControlRequest::ChangeAddress { node, ref address } => {
                 membership::change_address(&mut self.map, node, address)?;
             }
+            ControlRequest::GetCurrentMap => {}
             ControlRequest::Form => self.form_cluster(now)?,
             ControlRequest::RotateAdminToken(token) => membership::rotate_admin_token(&mut self.map, token)?,
         }

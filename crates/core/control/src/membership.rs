@@ -75,6 +75,10 @@ pub(crate) fn drain_node(map: &mut ClusterMap, node: NodeId) -> Result<(), Strin
 }
 
 pub(crate) fn remove_node(map: &mut ClusterMap, node: NodeId) -> Result<(), String> {
+    // A node that was declared lost is removed before its replicas are replaced.
+    if map.get_node(node).is_some_and(|record| record.state == NodeState::Removed) {
+        return Ok(());
+    }
     // The other nodes get their ids and their first map from the founder, so it must outlast the formation.
     let has_control_group = map.get_placement(ShardId::CONTROL).is_some_and(|placement| placement.is_initialized);
     let members = map.placements.iter().flat_map(|placement| placement.members());

@@ -5,6 +5,7 @@ use std::time::Duration;
 use kenvat_control::Controller;
 use kenvat_protocol::client::ClientAddress;
 use kenvat_protocol::cluster::ClusterMap;
+use kenvat_protocol::operator::ControlRequest;
 use kenvat_protocol::{BatchId, NodeId, Timestamp, WorkerId};
 
 use crate::frame::ControlMessage;
@@ -26,6 +27,8 @@ pub(crate) struct ControlAnswer {
 pub(crate) enum Decision {
     /// The id of a node that joined, or the reason for a refusal.
     Operator(Result<Option<NodeId>, String>),
+    /// The map that has committed with the answer.
+    CurrentMap,
     /// A token's shard does not exist.
     RefuseToken { reason: String },
 }
@@ -67,6 +70,10 @@ impl ControlLeader {
                 if self.answers.len() >= MAX_PENDING_ANSWER_COUNT
                     || token_generation < self.controller.admin_token_generation()
                     || self.controller.is_premature(request, now) => {}
+            ControlMessage::Request { connection, request_id, request: ControlRequest::GetCurrentMap, .. } => {
+                let client = ClientAddress { worker: origin, connection };
+                self.answers.push(ControlAnswer { client, request_id, decision: Decision::CurrentMap });
+            }
             ControlMessage::Request { connection, request_id, request, .. } => {
                 let (client, result) =
                     (ClientAddress { worker: origin, connection }, self.controller.handle_request(&request, now));

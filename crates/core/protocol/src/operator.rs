@@ -131,6 +131,8 @@ pub enum ControlRequest {
         node: NodeId,
         address: String,
     },
+    /// Like [`OperatorRequest::GetClusterMap`], but the map has every change that was confirmed before the request.
+    GetCurrentMap,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

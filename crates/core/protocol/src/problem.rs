@@ -21,7 +21,6 @@ pub enum ProblemKind {
     UnhealthyShard,
     RepeatedElections,
     RemovedNode,
-    UnconfirmedLostNode,
     JoinTokenRotation,
 
     // The host and its process.

@@ -76,6 +76,11 @@ impl Membership {
         }
     }
 
+    /// Returns whether several electors are lost, and the other voters are no quorum.
+    pub fn is_quorum_lost(&self, is_lost: impl Fn(WorkerId) -> bool) -> bool {
+        self.electors().filter(|&id| is_lost(id)).count() >= MIN_VOTER_COUNT && !self.has_quorum(|id| !is_lost(id))
+    }
+
     /// Returns this membership with the target of `placement`, unless the placement is stale.
     pub fn adopt_placement(&self, placement: &Placement) -> Option<Self> {
         (placement.version > self.placement_version).then(|| Self {

@@ -193,6 +193,19 @@ impl Rejoin {
         match decide_rejoin_step(context.worker.id, &own_report, &self.reports, placement, is_lost) {
             RejoinStep::Await(peers) => self.awaited_peers = peers,
             RejoinStep::AwaitDisks(replicas) => self.empty_replicas = replicas,
+            RejoinStep::AwaitAcceptance { lost, survivor, term }
+                if self.is_data_loss_accepted && survivor == context.worker.id =>
+            {
+                let voters = WorkerList::from_slice(&[survivor, lost[0]]);
+                let membership = Membership { voters, transitional: None, ..log.membership().clone() };
+                tracing::warn!(shard = %context.shard, ?membership, "continuing without a quorum of lost replicas");
+                let position = LogPosition { term: term + 1, index: log.last().index + 1 };
+                let data = encode_membership(&membership, &context.worker.fencing.list_epochs(membership.members()));
+                log.adopt_term(position.term, context);
+                log.append_entries(&[LogEntry { position, kind: MEMBERSHIP_KIND, data }], context)?;
+                log.mark_complete(context);
+            }
+            RejoinStep::AwaitAcceptance { lost, .. } => self.empty_replicas = lost,
             RejoinStep::Form if placement.replicas.len() < MIN_VOTER_COUNT => {}
             // The group may have formed although the placement does not show it.
             RejoinStep::Form if context.storage.may_have_kept_entries(context.shard) => {}

@@ -43,6 +43,9 @@ pub enum RejoinStep {
     Await(WorkerList),
     /// These replicas, which may have made a quorum, have lost their data. Wait for the disks that hold it.
     AwaitDisks(WorkerList),
+    /// The `lost` electors may have made a quorum, and no other quorum is left. Once an operator accepts that loss,
+    /// `survivor` appends a membership entry in a term after `term`, which makes it the sole survivor.
+    AwaitAcceptance { lost: WorkerList, survivor: WorkerId, term: u64 },
     /// All replicas of a new group are empty. Each writes the same first entry.
     Form,
     /// Adopt `term`, and copy the log of `source` through `target`.
@@ -80,7 +83,9 @@ pub fn decide_rejoin_step(
 
     let mut awaited: WorkerList = highest.membership.electors().collect();
     // A sole survivor makes a learner a voter with no transitional step.
-    if is_empty || is_outdated || highest.membership.find_sole_survivor(&is_lost) == Some(id) {
+    let is_quorum_declared_lost = highest.membership.is_quorum_lost(&is_lost);
+    if is_empty || is_outdated || is_quorum_declared_lost || highest.membership.find_sole_survivor(&is_lost) == Some(id)
+    {
         awaited.extend_from_slice(&placement.replicas);
     }
     let find_report = |peer| reports.iter().find(|(reporter, _)| *reporter == peer).map(|(_, report)| report);
@@ -122,6 +127,15 @@ pub fn decide_rejoin_step(
 
     if !awaited.is_empty() || is_outdated && !has_lost_quorum {
         RejoinStep::Await(awaited)
+    } else if is_quorum_declared_lost && !is_outdated {
+        // Replicas with equal logs must choose the same one.
+        let logs = reports.iter().map(|(peer, report)| (*peer, report.last)).chain([(id, own.last)]);
+        let survivor = logs.filter(|(_, last)| *last == highest.last).map(|(peer, _)| peer).min().unwrap_or(source);
+        RejoinStep::AwaitAcceptance {
+            lost: electors.into_iter().filter(|&peer| is_lost(peer)).collect(),
+            survivor,
+            term,
+        }
     } else if has_lost_quorum {
         RejoinStep::AwaitDisks(empty_electors)
     } else if is_empty {

@@ -63,7 +63,8 @@ impl Replica {
     /// Rejoins if the lost node may have left entries on a replica that does not campaign, and no leader replaces them.
     pub fn handle_lost_node(&mut self, context: &mut Context) {
         let has_lost_voter = self.log.membership().voters.iter().any(|&id| context.worker.peers.is_lost(id));
-        if self.log.is_sole_survivor(context) || has_lost_voter && self.get_leader_id().is_none() {
+        let is_quorum_lost = self.log.membership().is_quorum_lost(|id| context.worker.peers.is_lost(id));
+        if self.log.is_sole_survivor(context) || is_quorum_lost || has_lost_voter && self.get_leader_id().is_none() {
             self.restart_rejoin(context);
         }
     }
@@ -191,6 +192,12 @@ impl Replica {
     /// Returns the workers whose failure matters to this replica, possibly with repetitions.
     pub fn list_peers(&self) -> impl Iterator<Item = WorkerId> {
         self.placement.members().chain(self.log.membership().members()).chain(self.get_leader_id())
+    }
+
+    /// Returns whether this replica leads, but cannot commit until a learner has replaced the other, lost voter.
+    pub fn needs_replacement_voter(&self, worker: &WorkerState) -> bool {
+        self.leader().is_some()
+            && self.log.membership().find_sole_survivor(|id| worker.peers.is_lost(id)) == Some(worker.id)
     }
 
     pub fn is_placement_reached(&self) -> bool {

@@ -165,6 +165,16 @@ impl Replicator {
         self.has_new_lost_node |= self.worker.peers.declare_lost(node);
     }
 
+    /// Undoes [`Self::declare_lost`]. The replicas that share a group with `node` rejoin, this time with its reports.
+    pub fn withdraw_declaration(&mut self, node: NodeId, now: Timestamp, storage: &mut dyn ReplicaStorage) {
+        self.worker.peers.withdraw_declaration(node);
+        for (&shard, replica) in &mut self.replicas {
+            if replica.list_peers().any(|peer| peer.node() == node) {
+                replica.restart_rejoin(&mut Context { shard, now, storage, worker: &mut self.worker });
+            }
+        }
+    }
+
     pub fn handle_message(&mut self, from: WorkerId, message: Bytes, now: Timestamp, storage: &mut dyn ReplicaStorage) {
         if from == self.worker.id || self.worker.peers.is_lost(from) {
             return;
@@ -274,6 +284,12 @@ impl Replicator {
     /// Returns whether this worker leads `shard`, and the committed voters are exactly the replicas of its placement.
     pub fn is_placement_reached(&self, shard: ShardId) -> bool {
         self.replicas.get(&shard).is_some_and(Replica::is_placement_reached)
+    }
+
+    /// Returns the shards that this worker leads as the sole survivor. They commit nothing until they have a learner.
+    pub fn list_sole_survivor_shards(&self) -> BTreeSet<ShardId> {
+        let replicas = self.replicas.iter().filter(|(_, replica)| replica.needs_replacement_voter(&self.worker));
+        replicas.map(|(&shard, _)| shard).collect()
     }
 
     /// Hands over all leaderships.

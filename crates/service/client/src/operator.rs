@@ -29,23 +29,41 @@ impl Operator {
         &self,
         requests: impl Iterator<Item = OperatorRequest>,
     ) -> Vec<Option<OperatorResponse>> {
-        join_all(requests.map(|request| await_answer(self.send_request(request)))).await
+        self.send_to_workers(requests).await.into_iter().map(|answer| answer?.ok()).collect()
+    }
+
+    /// Like [`Self::query_workers`], but keeps the errors. An entry is `None` if its worker gave no answer in time.
+    pub async fn send_to_workers(
+        &self,
+        requests: impl Iterator<Item = OperatorRequest>,
+    ) -> Vec<Option<Result<OperatorResponse, ClientError>>> {
+        let answers =
+            join_all(requests.map(|request| tokio::time::timeout(WORKER_TIMEOUT, self.send_request(request))));
+        answers.await.into_iter().map(Result::ok).collect()
     }
 
     pub async fn get_cluster_map(&self) -> Result<(ClusterSettings, ClusterMap), ClientError> {
         self.client.request_cluster_map(&self.token).await.map(|(settings, map, _)| (settings, map))
     }
 
+    /// Returns a map with every change that was confirmed before the call. It needs the control group.
+    pub async fn get_current_map(&self) -> Result<ClusterMap, ClientError> {
+        match self.send_request(OperatorRequest::Control(ControlRequest::GetCurrentMap)).await? {
+            OperatorResponse::ClusterMap { map, .. } => Ok(map),
+            _ => Err(ClientError::from_unexpected_reply("the response is not a cluster map")),
+        }
+    }
+
     /// Starts or cancels the drain of `node`. A refusal is final only if the cluster map has not changed meanwhile.
     pub async fn set_draining(&self, node: NodeId, is_draining: bool) -> Result<(), ClientError> {
-        let mut map_version = self.get_cluster_map().await?.1.version;
+        let mut map_version = self.get_current_map().await?.version;
         loop {
             let request = ControlRequest::SetDraining { node, is_draining, map_version };
             let result = self.send_request(OperatorRequest::Control(request)).await.map(drop);
             if !matches!(result, Err(ClientError::Operator(OperatorError::Refused(_)))) {
                 return result;
             }
-            let current_version = self.get_cluster_map().await?.1.version;
+            let current_version = self.get_current_map().await?.version;
             if std::mem::replace(&mut map_version, current_version) >= current_version {
                 return result;
             }

@@ -78,6 +78,8 @@ enum ShardCause {
     QuorumLost(BTreeSet<NodeId>),
     NoLeader,
     ReplicasUnreachable(BTreeSet<NodeId>),
+    /// No machine has taken the replicas of these nodes, which were declared lost.
+    ReplicasRemoved(BTreeSet<NodeId>),
     CatchingUp,
 }
 
@@ -96,7 +98,7 @@ impl ClusterHealth {
         let mut shards = Vec::new();
         let mut shards_by_cause: BTreeMap<(Condition, ShardCause), Vec<ShardId>> = BTreeMap::new();
         for (shard, placement) in map.shards() {
-            let (health, cause) = diagnose_shard(shard, placement, &workers);
+            let (health, cause) = diagnose_shard(shard, placement, map, &workers);
             if let Some(cause) = cause {
                 shards_by_cause.entry((health.condition, cause)).or_default().push(shard);
             }
@@ -147,6 +149,7 @@ fn summarize_node(record: &NodeRecord, workers: &BTreeMap<WorkerId, &WorkerStatu
 fn diagnose_shard(
     shard: ShardId,
     placement: &Placement,
+    map: &ClusterMap,
     workers: &BTreeMap<WorkerId, &WorkerStatus>,
 ) -> (ShardHealth, Option<ShardCause>) {
     let find_replica = |worker| workers.get(&worker)?.replicas.iter().find(|replica| replica.shard == shard);
@@ -169,16 +172,28 @@ fn diagnose_shard(
     let healthy_replica_count = healthy_replicas.len();
 
     let is_unreachable = |worker: &WorkerId| !workers.contains_key(worker);
-    let unreachable_nodes: BTreeSet<_> = placement.members().filter(is_unreachable).map(WorkerId::node).collect();
+    let is_removed = |node: &NodeId| map.get_node(*node).is_some_and(|record| record.state == NodeState::Removed);
+    let (removed_nodes, unreachable_nodes): (BTreeSet<_>, BTreeSet<_>) =
+        placement.members().filter(is_unreachable).map(WorkerId::node).partition(is_removed);
     let awaited_peers = replicas.values().flat_map(|replica| replica.awaited_peers.iter().copied());
     let awaited_nodes: BTreeSet<_> = awaited_peers.filter(is_unreachable).map(WorkerId::node).collect();
     let empty_nodes: BTreeSet<_> =
         replicas.values().flat_map(|replica| &replica.empty_replicas).map(|id| id.node()).collect();
     let cause = match leader {
         None if !empty_nodes.is_empty() => Some(ShardCause::DisksLost(empty_nodes)),
-        Some(_) if placement.replicas.iter().all(|worker| healthy_replicas.contains(&worker)) => None,
-        None if unreachable_nodes.len() > 1 => Some(ShardCause::QuorumLost(unreachable_nodes)),
+        Some(_)
+            if placement.is_initialized
+                && placement.replicas.iter().all(|worker| healthy_replicas.contains(&worker)) =>
+        {
+            None
+        }
+        None if !unreachable_nodes.is_empty() && unreachable_nodes.len() + removed_nodes.len() > 1 => {
+            Some(ShardCause::QuorumLost(unreachable_nodes))
+        }
         _ if !awaited_nodes.is_empty() => Some(ShardCause::RejoinBlocked(awaited_nodes)),
+        _ if unreachable_nodes.is_empty() && placement.replicas.iter().any(|id| removed_nodes.contains(&id.node())) => {
+            Some(ShardCause::ReplicasRemoved(removed_nodes))
+        }
         None => Some(ShardCause::NoLeader),
         Some(_) if unreachable_nodes.is_empty() => Some(ShardCause::CatchingUp),
         Some(_) => Some(ShardCause::ReplicasUnreachable(unreachable_nodes)),
@@ -218,6 +233,10 @@ fn explain_shards(condition: Condition, cause: &ShardCause, shards: &[ShardId]) 
         ShardCause::ReplicasUnreachable(nodes) => (
             format!("a replica is on the unreachable node {}", format_ids(nodes)),
             "start that node; otherwise the cluster rebuilds the replica, given a spare machine".to_owned(),
+        ),
+        ShardCause::ReplicasRemoved(nodes) => (
+            format!("a replica was on node {}, which is removed", format_ids(nodes)),
+            "run `kenvat status --wait`; if no machine is spare, start a node with an empty data directory".to_owned(),
         ),
         ShardCause::CatchingUp => ("a replica is catching up".to_owned(), "run `kenvat status --wait`".to_owned()),
     };

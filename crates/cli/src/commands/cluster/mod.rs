@@ -9,10 +9,10 @@ mod tokens;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use kenvat_backup::BackupStore;
 use kenvat_client::ClientError;
-use kenvat_protocol::cluster::{ClusterMap, ClusterSettings, NodeRecord, Placement};
+use kenvat_protocol::cluster::{ClusterMap, ClusterSettings, NodeRecord, NodeState, Placement};
 use kenvat_protocol::operator::{ControlRequest, OperatorError, OperatorRequest};
 use kenvat_protocol::{NodeId, WorkerId};
 use serde_json::json;
@@ -22,6 +22,7 @@ use crate::connection::ConnectionArguments;
 use crate::output::Output;
 
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(250);
+const REMOVAL_TIMEOUT: Duration = Duration::from_secs(5);
 const FORMATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(clap::Subcommand)]
@@ -177,13 +178,22 @@ async fn drain_node(member: &MemberArguments, output: Output) -> Result<()> {
     let node = NodeId(member.node);
     let operator = member.connection.connect_operator()?;
     operator.set_draining(node, true).await?;
-    let initial_count = count_replicas(&operator.get_cluster_map().await?.1, node);
+    let initial_count = count_replicas(&operator.get_current_map().await?, node);
     let progress = output.start_progress("Moving replicas", Some(initial_count));
     let wait_until_drained = async {
         let mut replica_count = initial_count;
         while replica_count > 0 {
             tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
-            replica_count = count_replicas(&operator.get_cluster_map().await?.1, node);
+            let map = match operator.get_current_map().await {
+                Err(error @ ClientError::Unavailable { .. }) => {
+                    output.report_waiting_reason(&progress, error.to_string());
+                    continue;
+                }
+                result => result?,
+            };
+            let is_active = map.get_node(node).is_some_and(|record| record.state == NodeState::Active);
+            ensure!(!is_active, "the drain of node {node} was cancelled by `kenvat cluster activate`");
+            replica_count = count_replicas(&map, node);
             progress.set_position(initial_count.saturating_sub(replica_count));
         }
         Ok(())
@@ -207,13 +217,25 @@ async fn declare_lost(member: &MemberArguments) -> Result<()> {
     );
     let workers: Vec<WorkerId> = map.members().filter(|other| other.id != node).flat_map(NodeRecord::workers).collect();
     let responses =
-        operator.query_workers(workers.iter().map(|&worker| OperatorRequest::DeclareLost { worker, node })).await;
-    let unanswered = workers.iter().zip(responses).filter(|(_, response)| response.is_none());
+        operator.send_to_workers(workers.iter().map(|&worker| OperatorRequest::DeclareLost { worker, node })).await;
+    for response in &responses {
+        if let Some(Err(ClientError::Operator(OperatorError::Refused(reason)))) = response {
+            bail!("{reason}");
+        }
+    }
+    let unanswered = workers.iter().zip(responses).filter(|(_, response)| !matches!(response, Some(Ok(_))));
     let unreachable_workers: Vec<String> = unanswered.map(|(worker, _)| worker.to_string()).collect();
     ensure!(
         unreachable_workers.is_empty(),
         "node {node} is fenced everywhere except on the unreachable workers {}; repeat this command when they are back",
         unreachable_workers.join(", ")
     );
+    // The next command should see the node as removed. The control group may be waiting for other nodes, though.
+    let wait_until_removed = async {
+        while operator.get_current_map().await.is_ok_and(|map| map.members().any(|member| member.id == node)) {
+            tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
+        }
+    };
+    _ = tokio::time::timeout(REMOVAL_TIMEOUT, wait_until_removed).await;
     Ok(())
 }

@@ -98,9 +98,8 @@ impl PeerRouter {
         }
     }
 
-    /// Notes that the link to `peer` works, and asks it for its map if that is newer.
-    pub fn handle_frame(&mut self, peer: WorkerId, header: FrameHeader, now: Timestamp) {
-        self.links.handle_frame(peer, header, now);
+    /// Asks `peer` for its map, if `header` shows that it is newer.
+    pub fn request_newer_map(&mut self, peer: WorkerId, header: FrameHeader, now: Timestamp) {
         if header.map_version > self.map.version && now >= self.next_map_request_at {
             self.next_map_request_at = now + MAP_REQUEST_TIMEOUT;
             self.links.send_link_message(peer, &LinkMessage::MapRequest);
@@ -115,6 +114,10 @@ impl PeerRouter {
         if let Some(neighbor) = neighbors.nth(index) {
             self.links.send_probe(neighbor);
         }
+    }
+
+    pub fn probe_all_neighbors(&mut self) {
+        self.grid.neighbors().for_each(|neighbor| self.links.send_probe(neighbor));
     }
 
     pub fn get_leader_hint(&self, shard: ShardId) -> Option<LeaderHint> {

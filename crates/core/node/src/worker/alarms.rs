@@ -69,19 +69,6 @@ impl Worker {
             let summary = format!("Node {own_node} is still running");
             alarms.push(Alarm::new(ProblemKind::RemovedNode, summary, "it is removed from the cluster", "stop it"));
         }
-        for (node, token_generation) in self.list_unremoved_lost_nodes() {
-            if token_generation < self.cluster_map().admin_token.generation {
-                alarms.push(Alarm::new(
-                    ProblemKind::UnconfirmedLostNode,
-                    format!("Node {own_node} has fenced node {node}"),
-                    format!("node {node} was declared lost there with a replaced administrator token"),
-                    format!(
-                        "if it is lost, run `kenvat cluster declare-lost {node} --yes`, and otherwise restart node \
-                         {own_node} with an empty data directory"
-                    ),
-                ));
-            }
-        }
         alarms.extend(self.process_alarms.values().filter(|(_, end)| now < *end).map(|(alarm, _)| alarm.clone()));
         alarms.extend(self.elections.list_alarms(now));
         alarms.extend(self.explain_wrong_clock());

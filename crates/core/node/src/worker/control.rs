@@ -68,6 +68,7 @@ impl Worker {
                     result.map(|node| node.map_or(OperatorResponse::Done, |node| self.build_join_response(node)));
                 self.send_operator_result(client, request_id, result.map_err(OperatorError::Refused));
             }
+            Decision::CurrentMap => self.send_operator_result(client, request_id, Ok(self.build_map_response())),
             Decision::RefuseToken { reason } => {
                 let response =
                     SessionResponse::OpenRefused { request_id, status: Status::InvalidReference as u32, reason };
@@ -77,20 +78,30 @@ impl Worker {
     }
 
     /// Until the map shows a shard as initialized, its group would form again if all its replicas were lost.
+    pub(super) fn is_uninitialized(&self, shard: ShardId) -> bool {
+        self.cluster_map().get_placement(shard).is_some_and(|placement| !placement.is_initialized)
+    }
+
     pub(super) fn leads_uninitialized_shard(&self) -> bool {
-        let mut shards = self.led_shards.keys().chain(self.control_leader.as_ref().map(|_| &ShardId::CONTROL));
-        shards.any(|&shard| self.cluster_map().get_placement(shard).is_some_and(|shard| !shard.is_initialized))
+        let mut shards =
+            self.deferred_leaderships.keys().chain(self.control_leader.as_ref().map(|_| &ShardId::CONTROL));
+        shards.any(|&shard| self.is_uninitialized(shard))
     }
 
     pub(super) fn send_report(&mut self) {
+        // These run no kernel until the control group has marked them as initialized, or has given them a replica.
+        let mut waiting_shards = self.replicator.list_sole_survivor_shards();
+        waiting_shards.retain(|shard| *shard != ShardId::CONTROL && !self.led_shards.contains_key(shard));
+        waiting_shards.extend(self.deferred_leaderships.keys().filter(|&&shard| self.is_uninitialized(shard)));
+        waiting_shards.extend(self.restoring_shards.keys());
         let elapsed = self.clock.now - self.last_report_at;
         self.last_report_at = self.clock.now;
         let loads = self.led_shards.iter_mut().map(|(&shard, led_shard)| (shard, led_shard.sample_load(elapsed)));
         // The founding worker runs a controller before the control group exists, and must not report it as formed.
         let leads_control_group = self.control_leader.is_some() && self.router.map().is_formed();
         let control_group = leads_control_group.then_some((ShardId::CONTROL, Default::default()));
-        let restoring_shards = self.restoring_shards.keys().map(|&shard| (shard, Default::default()));
-        let led_shards = loads.chain(control_group).chain(restoring_shards).map(|(shard, load)| LeaderReport {
+        let waiting_shards = waiting_shards.into_iter().map(|shard| (shard, Default::default()));
+        let led_shards = loads.chain(control_group).chain(waiting_shards).map(|(shard, load)| LeaderReport {
             shard,
             load,
             reached_version: self

@@ -20,9 +20,6 @@ impl Worker {
 
     pub fn handle_peer_frame(&mut self, from: WorkerId, frame: Bytes, clock: Clock) {
         self.set_clock(clock);
-        if self.fenced_nodes.contains(&from.node()) {
-            return;
-        }
         if let Err(error) = self.dispatch_frame(from, &frame) {
             tracing::warn!(worker = %self.id, %from, %error, "dropping the rest of a malformed peer frame");
         }
@@ -34,6 +31,12 @@ impl Worker {
         let mut reader = Reader::new(&frame);
         while !reader.is_empty() {
             match read_client_request(&mut reader) {
+                // The map of a removed node is never updated, so it may hold a replaced token. The client sees a failed node.
+                Ok(ClientRequest::Ping) if self.is_removed(self.id.node()) => {}
+                Ok(_) if self.is_removed(self.id.node()) => {
+                    let reason = format!("node {} is removed from the cluster", self.id.node());
+                    return self.clients.send_response(connection, &ClientResponse::ProtocolError { reason });
+                }
                 Ok(request) => self.handle_client_request(connection, request),
                 Err(reason) => {
                     return self.clients.send_response(connection, &ClientResponse::ProtocolError { reason });
@@ -50,8 +53,42 @@ impl Worker {
 
     fn dispatch_frame(&mut self, from: WorkerId, frame: &Bytes) -> Result<(), DecodeError> {
         let header = FrameHeader::read(&mut Reader::new(frame))?;
-        self.router.handle_frame(from, header, self.clock.now);
-        self.dispatch_records(from, &frame.slice(FrameHeader::BYTES..))
+        let (records, map_version) = (frame.slice(FrameHeader::BYTES..), self.cluster_map().version);
+        if self.is_removed(from.node()) {
+            // No other frame goes to a removed node, so this is how it learns of its removal.
+            if header.map_version < map_version && self.corrected_senders.insert((from, ShardId::CONTROL)) {
+                self.handle_link_message(from, LinkMessage::MapRequest);
+            }
+            return Ok(());
+        }
+        if self.is_removed(self.id.node()) {
+            return Ok(());
+        }
+        self.router.request_newer_map(from, header, self.clock.now);
+        // A newer map may show that the token of a declaration was replaced. No replica acts on one until that is known.
+        let may_have_invalid_declaration =
+            header.map_version > map_version && self.list_unremoved_lost_nodes().next().is_some();
+        if self.fenced_nodes.contains(&from.node()) || may_have_invalid_declaration {
+            return self.dispatch_map_records(from, &records);
+        }
+        self.router.links.handle_frame(from, header, self.clock.now);
+        if header.is_answer && from.node() != self.id.node() {
+            self.last_peer_answer_at = Some(self.clock.now);
+        }
+        self.dispatch_records(from, &records)
+    }
+
+    /// Drops all records but those that exchange maps.
+    fn dispatch_map_records(&mut self, from: WorkerId, records: &Bytes) -> Result<(), DecodeError> {
+        let mut reader = Reader::new(records);
+        while !reader.is_empty() {
+            if let Record::Link(message @ (LinkMessage::MapRequest | LinkMessage::Map(_))) =
+                frame::read_record(&mut reader)?
+            {
+                self.handle_link_message(from, message);
+            }
+        }
+        Ok(())
     }
 
     fn dispatch_records(&mut self, from: WorkerId, records: &Bytes) -> Result<(), DecodeError> {

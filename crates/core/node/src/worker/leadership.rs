@@ -223,15 +223,13 @@ impl Worker {
 
     /// Call it directly after [`Self::advance_replication`], which cancels the leaderships that have ended.
     pub(super) fn start_deferred_leaderships(&mut self) {
-        while self.cluster_clock.is_known()
-            && let Some((shard, term)) = self.deferred_leaderships.pop_first()
-        {
+        for (shard, term) in std::mem::take(&mut self.deferred_leaderships) {
             self.start_leading(shard, term);
         }
     }
 
     pub(super) fn start_leading(&mut self, shard: ShardId, term: u64) {
-        if shard != ShardId::CONTROL && !self.cluster_clock.is_known() {
+        if shard != ShardId::CONTROL && (!self.cluster_clock.is_known() || self.is_uninitialized(shard)) {
             self.deferred_leaderships.insert(shard, term);
             return;
         }

@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kenvat_protocol::cluster::{ClusterMap, NodeState};
+use kenvat_protocol::cluster::{ClusterMap, NodeState, Placement};
 use kenvat_protocol::codec::{DecodeError, Reader, encode_value};
 use kenvat_protocol::replica_storage::{ReplicaStorage, WriteSequence};
-use kenvat_protocol::{NodeId, ShardId};
+use kenvat_protocol::{NodeId, ShardId, WorkerId};
 use kenvat_replication::FencingRecord;
 use kenvat_storage::Storage;
 
@@ -75,6 +75,10 @@ impl Worker {
         surplus.retain(|&shard| !is_member(&map, shard));
 
         let write = self.activate_map(map);
+        // A node that was declared lost by mistake may have turns that no other replica has.
+        if self.is_removed(self.id.node()) {
+            return Some(write);
+        }
         for shard in surplus {
             tracing::info!(worker = %self.id, %shard, "removing replica");
             self.stop_leading(shard);
@@ -84,11 +88,47 @@ impl Worker {
         Some(write)
     }
 
-    /// Fences `node` for good, and holds back all output until that is stored.
-    pub(super) fn declare_lost(&mut self, node: NodeId, token_generation: u64) {
+    /// Fences `node`, and holds back all output until that is stored. Returns the reason for a refusal.
+    pub(super) fn declare_lost(&mut self, node: NodeId, token_generation: u64) -> Result<(), String> {
+        if !self.fenced_nodes.contains(&node) && self.list_last_control_nodes(Some(node)).contains(&node) {
+            return Err(format!(
+                "without node {node} the control group would have one replica, and could admit no new node; start node \
+                 {node} at its address with an empty data directory, and run `kenvat cluster accept-data-loss` if \
+                 `kenvat status` asks for it"
+            ));
+        }
         self.lost_nodes.insert(node, token_generation);
         self.fence_node(node);
         self.output_barrier = self.save_membership();
+        Ok(())
+    }
+
+    /// Returns the nodes of the control group's replicas if fewer than two are neither fenced nor `excluded_node`, and
+    /// otherwise none. Such a group could never remove the lost nodes, nor give an id to their replacements.
+    fn list_last_control_nodes(&self, excluded_node: Option<NodeId>) -> BTreeSet<NodeId> {
+        let members = self.cluster_map().get_placement(ShardId::CONTROL).into_iter().flat_map(Placement::members);
+        let nodes = BTreeSet::from_iter(members.map(WorkerId::node));
+        let remaining = nodes.iter().filter(|&&node| !self.fenced_nodes.contains(&node) && Some(node) != excluded_node);
+        if remaining.count() < 2 { nodes } else { BTreeSet::new() }
+    }
+
+    /// Forgets the declarations that the control group will never confirm: those of a replaced administrator token, and
+    /// those that leave it no quorum.
+    fn withdraw_invalid_declarations(&mut self) {
+        let (generation, control_nodes) =
+            (self.cluster_map().admin_token.generation, self.list_last_control_nodes(None));
+        for (node, token_generation) in Vec::from_iter(self.list_unremoved_lost_nodes()) {
+            if token_generation < generation || control_nodes.contains(&node) {
+                tracing::warn!(worker = %self.id, %node, token_generation, "withdrawing the declaration of a lost node");
+                self.lost_nodes.remove(&node);
+                self.fenced_nodes.remove(&node);
+                self.replicator.withdraw_declaration(node, self.clock.now, &mut self.storage);
+            }
+        }
+    }
+
+    pub(super) fn is_removed(&self, node: NodeId) -> bool {
+        self.cluster_map().get_node(node).is_some_and(|record| record.state == NodeState::Removed)
     }
 
     /// Returns the entries of `lost_nodes` that the map does not show as removed yet.
@@ -103,6 +143,7 @@ impl Worker {
         }
         self.runtime.set_admin_token(map.admin_token);
         self.router.set_map(map);
+        self.withdraw_invalid_declarations();
         let write = self.save_membership();
         for (shard, placement) in self.router.map().shards() {
             if placement.members().any(|member| member == self.id) {
@@ -130,8 +171,8 @@ impl Worker {
 mod tests {
     use std::sync::Arc;
 
-    use kenvat_protocol::cluster::{NodeDescriptor, Placement};
-    use kenvat_protocol::{Clock, Timestamp, TokenHash, WorkerId};
+    use kenvat_protocol::cluster::NodeDescriptor;
+    use kenvat_protocol::{Clock, Timestamp, TokenHash};
     use kenvat_sandbox::{Engine, EngineOptions};
     use kenvat_storage::SimulatedFileSystem;
 
@@ -155,7 +196,9 @@ mod tests {
         let replicas = Vec::from_iter((2..5).map(|node| WorkerId::new(NodeId(node), 0)));
         for (outgoing, is_expected_ready) in [(vec![], true), (vec![FOUNDING_WORKER], false)] {
             let placement = Placement { replicas: replicas.clone(), outgoing, ..Placement::default() };
-            let worker = start_worker(ClusterMap { placements: vec![placement], ..create_map("own") });
+            let mut worker = start_worker(ClusterMap { placements: vec![placement], ..create_map("own") });
+            assert!(!worker.is_ready(), "no other node has answered");
+            worker.last_peer_answer_at = Some(Timestamp::ZERO);
             assert_eq!(worker.is_ready(), is_expected_ready);
         }
     }

@@ -48,6 +48,8 @@ use crate::routing::PeerRouter;
 use crate::{FrameSink, Round, WorkerOptions};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
+/// A worker that no other node has answered for this long is cut off. It probes all its neighbors after half of it.
+const ISOLATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug)]
 pub struct WorkerConfig {
@@ -110,7 +112,8 @@ pub struct Worker {
     led_shards: BTreeMap<ShardId, LedShard>,
     /// Shards that this worker leads, but whose state the kernel could not read.
     stopped_shards: BTreeMap<ShardId, StateError>,
-    /// The terms of the leaderships whose kernels wait until the cluster's time is known.
+    /// The terms of the leaderships whose kernels wait until the cluster's time is known, and the map shows their shards
+    /// as initialized.
     deferred_leaderships: BTreeMap<ShardId, u64>,
     restoring_shards: BTreeMap<ShardId, RestoringShard>,
     backups: Backups,
@@ -128,7 +131,7 @@ pub struct Worker {
     has_conflicting_id: bool,
     /// No frame leaves until this write is durable. It covers the decisions that no Raft group commits.
     output_barrier: WriteSequence,
-    /// The workers that were told a shard's leader during this tick.
+    /// The workers that were told a shard's leader during this tick, or as removed ones were sent the map.
     corrected_senders: HashSet<(WorkerId, ShardId)>,
     disk_reports: DiskReports,
     elections: ElectionHistory,
@@ -138,6 +141,8 @@ pub struct Worker {
     rebuilt_since: Option<Timestamp>,
     next_tick_at: Timestamp,
     last_report_at: Timestamp,
+    /// When a worker of another node last answered a frame.
+    last_peer_answer_at: Option<Timestamp>,
     process_metrics: Metrics,
     commit_latency: LatencyHistogram,
 }
@@ -193,6 +198,7 @@ impl Worker {
             rebuilt_since: None,
             next_tick_at: clock.now,
             last_report_at: clock.now,
+            last_peer_answer_at: None,
             process_metrics: Metrics::new(),
             commit_latency: LatencyHistogram::default(),
             settings,
@@ -224,7 +230,7 @@ impl Worker {
     }
 
     pub fn handle_link_opened(&mut self, peer: WorkerId) {
-        if !self.fenced_nodes.contains(&peer.node()) {
+        if !self.is_removed(peer.node()) {
             self.router.links.send_probe(peer);
             self.request_first_clock_reading(peer);
             self.send_process_alarm(peer);
@@ -337,6 +343,7 @@ impl Worker {
     }
 
     /// Returns whether the cluster is formed, and each of this worker's replicas is a voter that has caught up with its leader.
+    /// A worker without replicas must be in contact with another node.
     pub fn is_ready(&self) -> bool {
         let mut replicas = self.replicator.get_status();
         // An outgoing replica may already have been dropped by its group. Until it has rejoined, it may be a missing voter.
@@ -349,6 +356,8 @@ impl Worker {
         });
         self.cluster_map().is_formed()
             && !self.fenced_nodes.contains(&self.id.node())
+            && !self.leads_uninitialized_shard()
+            && (!replicas.is_empty() || self.has_peer_answer_within(ISOLATION_TIMEOUT))
             && replicas.iter().all(|replica| {
                 !replica.is_behind && matches!(replica.role, ReplicaRole::Leader | ReplicaRole::Follower)
             })
@@ -361,6 +370,10 @@ impl Worker {
 
     pub fn is_shutdown_complete(&self) -> bool {
         self.replicator.is_shutdown_complete()
+    }
+
+    fn has_peer_answer_within(&self, duration: Duration) -> bool {
+        self.last_peer_answer_at.is_some_and(|time| self.clock.now - time < duration)
     }
 
     fn is_output_blocked(&self) -> bool {
@@ -382,6 +395,9 @@ impl Worker {
             self.retry_stopped_shards();
             self.send_report();
             self.router.probe_next_neighbor();
+            if !self.has_peer_answer_within(ISOLATION_TIMEOUT / 2) {
+                self.router.probe_all_neighbors();
+            }
         }
     }
 

@@ -78,20 +78,13 @@ impl Worker {
             return self.router.send_to_worker(worker, &message);
         }
         let result = match request {
-            OperatorRequest::GetClusterMap => {
-                let leaders = map.shards().map(|(shard, _)| self.router.get_leader_hint(shard).map(|hint| hint.leader));
-                Ok(OperatorResponse::ClusterMap {
-                    settings: self.settings.clone(),
-                    map: map.clone(),
-                    leaders: leaders.collect(),
-                })
-            }
+            OperatorRequest::GetClusterMap => Ok(self.build_map_response()),
             OperatorRequest::GetWorkerStatus { .. } => Ok(OperatorResponse::WorkerStatus(self.get_status())),
             OperatorRequest::DeclareLost { node, .. } if map.get_node(node).is_none() => refuse_node(node),
-            OperatorRequest::DeclareLost { node, .. } => {
-                self.declare_lost(node, token_generation);
-                Ok(OperatorResponse::Done)
-            }
+            OperatorRequest::DeclareLost { node, .. } => self
+                .declare_lost(node, token_generation)
+                .map(|()| OperatorResponse::Done)
+                .map_err(OperatorError::Refused),
             OperatorRequest::AcceptDataLoss { shard, .. } => {
                 self.replicator.accept_data_loss(shard);
                 Ok(OperatorResponse::Done)
@@ -129,6 +122,12 @@ impl Worker {
             Ok(())
         });
         response.ok_or_else(|| OperatorError::Refused(format!("worker {} does not lead shard {shard}", self.id)))
+    }
+
+    pub(super) fn build_map_response(&self) -> OperatorResponse {
+        let map = self.cluster_map();
+        let leaders = map.shards().map(|(shard, _)| self.router.get_leader_hint(shard).map(|hint| hint.leader));
+        OperatorResponse::ClusterMap { settings: self.settings.clone(), map: map.clone(), leaders: leaders.collect() }
     }
 
     /// A founder cannot tell a new cluster from a rolled-back disk, so it reveals no id until the cluster is formed.

@@ -40,6 +40,14 @@ struct Cluster {
 impl Cluster {
     /// Starts three workers, of which the first leads `SHARD`.
     fn start_workers() -> Self {
+        let mut cluster = Self::create_workers();
+        cluster.run_for_ms(5_000);
+        assert!(cluster.workers[0].led_shards.contains_key(&SHARD));
+        cluster
+    }
+
+    /// Creates three workers with empty disks, whose groups have not formed.
+    fn create_workers() -> Self {
         let nodes = Vec::from_iter((1..=3).map(|id| NodeRecord {
             id: NodeId(id),
             descriptor: NodeDescriptor { address: id.to_string(), machine: id.to_string(), worker_count: 1 },
@@ -62,10 +70,7 @@ impl Cluster {
             };
             Worker::new(config, Arc::new(disk), engine.clone(), clock).unwrap()
         });
-        let mut cluster = Self { workers: workers.collect(), disks, clock };
-        cluster.run_for_ms(5_000);
-        assert!(cluster.workers[0].led_shards.contains_key(&SHARD));
-        cluster
+        Self { workers: workers.collect(), disks, clock }
     }
 
     /// As [`Self::start_workers`], but the leader has failed to open `SHARD`.
@@ -224,4 +229,25 @@ fn every_worker_adopts_a_round_length_that_follows_the_commits() {
         assert_eq!(rounds, [rounds[0]; 3]);
         assert_eq!(rounds[0].length, Duration::from_millis(expected_ms));
     }
+}
+
+#[test]
+fn new_shard_serves_only_once_the_map_shows_that_it_has_formed() {
+    let mut cluster = Cluster::create_workers();
+    let leader_index = (0..5_000).find_map(|_| {
+        cluster.run_for_ms(1);
+        cluster.workers.iter().position(|worker| worker.led_shards.contains_key(&SHARD))
+    });
+    assert!(cluster.workers[leader_index.unwrap()].cluster_map().get_placement(SHARD).unwrap().is_initialized);
+}
+
+#[test]
+fn stored_declarations_that_leave_one_replica_of_the_control_group_are_withdrawn() {
+    let mut cluster = Cluster::start_workers();
+    // Version 0.2.0 stored both declarations.
+    let worker = &mut cluster.workers[0];
+    let map = worker.cluster_map().clone();
+    worker.load_membership((map.clone(), [(NodeId(2), 0), (NodeId(3), 0)].into()), map);
+    cluster.run_for_ms(10_000);
+    assert!(cluster.workers.iter().all(Worker::is_ready));
 }

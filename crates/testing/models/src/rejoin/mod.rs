@@ -177,7 +177,7 @@ impl RejoinModel {
 
     fn advance_rejoin(&self, state: &mut State, index: usize) -> Option<()> {
         match self.decide_step(&state.replicas[index]) {
-            RejoinStep::Await(_) | RejoinStep::AwaitDisks(_) => return None,
+            RejoinStep::Await(_) | RejoinStep::AwaitDisks(_) | RejoinStep::AwaitAcceptance { .. } => return None,
             RejoinStep::Form if state.replicas[index].has_kept_files => return None,
             RejoinStep::Form => {
                 let replica = state.get_replica_mut(index);
@@ -214,7 +214,7 @@ impl RejoinModel {
             RejoinStep::Copy { target, .. } => target == highest.last,
             RejoinStep::Finish { .. } => own.last == highest.last,
             RejoinStep::Form => highest.last.index == 0,
-            RejoinStep::Await(_) => false,
+            RejoinStep::Await(_) | RejoinStep::AwaitAcceptance { .. } => false,
             RejoinStep::AwaitDisks(_) => {
                 state.budget.concurrent_wipes < self.budget.concurrent_wipes
                     || state.budget.double_wipes < self.budget.double_wipes

@@ -45,7 +45,9 @@ fn worker_with_an_old_map_lends_no_authority_to_a_replaced_token() {
         let nodes = &cluster.find_newest_map().expect("nodes are running").nodes;
         assert!(nodes.iter().all(|node| node.state == NodeState::Active), "{nodes:?}");
         let alarms = Vec::from_iter(cluster.iter_workers().flat_map(|(_, worker)| worker.get_status().alarms));
-        assert!(matches!(&alarms[..], [alarm] if alarm.cause.contains("replaced administrator token")), "{alarms:?}");
+        assert!(alarms.is_empty(), "{alarms:?}");
+        let replicas = Vec::from_iter(cluster.iter_workers().flat_map(|(_, worker)| worker.get_status().replicas));
+        assert!(replicas.iter().all(|replica| !replica.is_behind && replica.voters.len() == 3), "{replicas:?}");
         Ok(())
     });
 }

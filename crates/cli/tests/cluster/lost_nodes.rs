@@ -1,0 +1,150 @@
+//! Nodes that are declared lost or removed.
+
+use std::fs;
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result};
+use kenvat_modules::COUNTER;
+use kenvat_protocol::{NodeId, ShardId};
+use serde_json::json;
+
+use crate::fixture::{Fixture, ProcessGuard, RunCommand, call_method, wait_until};
+
+fn get_node_id(fixture: &Fixture, node_index: usize) -> NodeId {
+    fixture.cluster.get_node_id(node_index).expect("the node has been ready")
+}
+
+async fn accept_data_loss(fixture: &Fixture, shard: ShardId) -> Result<()> {
+    wait_until(async || {
+        fixture.build_admin_command("cluster accept-data-loss --yes").output()?;
+        Ok(fixture.get_shard_health()?[shard.0 as usize].leader.is_some())
+    })
+    .await
+}
+
+async fn wait_until_not_ready(fixture: &Fixture, node_index: usize) -> Result<()> {
+    let mut curl = Command::new("curl");
+    curl.args(["--silent", "--noproxy", "*", "--output", "/dev/null", "--write-out", "%{http_code}"]);
+    curl.arg(fixture.cluster.get_http_url(node_index) + "/readyz");
+    wait_until(async || Ok(curl.capture_output(true)? == "503")).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn declaration_that_would_end_the_control_group_is_refused() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let counter = fixture.spawn_vat(COUNTER, None).await?;
+    fixture.wait_until_healthy()?;
+    let node_indexes = [2, 3].map(|node| fixture.find_node(NodeId(node)));
+    node_indexes.into_iter().try_for_each(|node_index| fixture.cluster.wipe_node(node_index))?;
+    fixture.build_admin_command("cluster declare-lost 2 --yes").assert_fails_with("unreachable workers 3.0");
+    fixture.build_admin_command("cluster declare-lost 3 --yes").assert_fails_with("with an empty data directory");
+    node_indexes.into_iter().try_for_each(|node_index| fixture.cluster.restart_node(node_index))?;
+    accept_data_loss(&fixture, counter.vat().shard()).await?;
+    assert_eq!(call_method(&counter, "add", json!([5])).await?, 5);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn shard_with_two_lost_replicas_continues_from_the_third_once_the_loss_is_accepted() -> Result<()> {
+    let fixture = Fixture::start(6).await?;
+    let shards = fixture.wait_until_healthy()?;
+    let control_nodes = shards[0].list_nodes();
+    let (shard_index, lost_indexes) = (shards.iter().enumerate())
+        .find_map(|(shard_index, shard)| {
+            let mut node_indexes = shard.list_nodes();
+            node_indexes.retain(|node_index| !control_nodes.contains(node_index));
+            Some((shard_index, node_indexes.get(..2)?.to_vec()))
+        })
+        .context("no shard has two replicas apart from the control group")?;
+    let counter = fixture.spawn_vat(COUNTER, Some(ShardId(shard_index as u32))).await?;
+    assert_eq!(call_method(&counter, "add", json!([5])).await?, 5);
+    // After a restart of all nodes, every replica that has rejoined has the highest log.
+    fixture.cluster.stop_nodes(0..6)?;
+    (0..6).try_for_each(|node_index| fixture.cluster.restart_node(node_index))?;
+    fixture.wait_until_healthy()?;
+
+    let lost_nodes = Vec::from_iter(lost_indexes.iter().map(|&node_index| get_node_id(&fixture, node_index)));
+    lost_indexes.iter().try_for_each(|&node_index| fixture.cluster.wipe_node(node_index))?;
+    for node in lost_nodes {
+        fixture.build_admin_command(&format!("cluster declare-lost {node} --yes")).output()?;
+    }
+    fixture.wait_for_status_text("kenvat cluster accept-data-loss").await?;
+    accept_data_loss(&fixture, counter.vat().shard()).await?;
+    assert_eq!(call_method(&counter, "add", json!([1])).await?, 6);
+    fixture.build_admin_command("status --wait").assert_prints("healthy; 4 of 4 nodes");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn lost_node_can_be_removed_and_status_asks_for_its_replacement() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    fixture.cluster.wipe_node(fixture.find_node(NodeId(3)))?;
+    fixture.build_admin_command("cluster declare-lost 3 --yes").assert_prints("Node 3 is fenced");
+    fixture.wait_for_status_text("2 of 2 nodes are reachable").await?;
+    fixture.build_admin_command("cluster remove 3").assert_prints("Node 3 is removed");
+    fixture.wait_for_status_text("start a node with an empty data directory").await?;
+    assert!(!fixture.build_admin_command("status").capture_output(true)?.contains("start that node"));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn removed_node_is_not_ready_and_answers_no_token() -> Result<()> {
+    let fixture = Fixture::start(4).await?;
+    let node = get_node_id(&fixture, 1);
+    fixture.build_admin_command(&format!("cluster drain {node}")).assert_prints("is drained");
+    fixture.build_admin_command(&format!("cluster remove {node}")).assert_prints("is removed");
+    wait_until_not_ready(&fixture, 1).await?;
+    let status = format!("status --cluster {}", fixture.cluster.addresses()[1]);
+    fixture.build_admin_command(&status).assert_fails_with("the cluster is unavailable");
+    for _ in 0..5 {
+        fixture.wait_for_status_text("healthy; 3 of 3 nodes are reachable").await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn node_without_replicas_is_not_ready_while_it_is_cut_off() -> Result<()> {
+    let fixture = Fixture::start(4).await?;
+    fixture.build_admin_command(&format!("cluster drain {}", get_node_id(&fixture, 3))).assert_prints("is drained");
+    fixture.cluster.partition_nodes(&[3], false)?;
+    wait_until_not_ready(&fixture, 3).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn drain_fails_when_it_is_cancelled() -> Result<()> {
+    let fixture = Fixture::start(4).await?;
+    let shards = fixture.wait_until_healthy()?;
+    let control_nodes = shards[0].list_nodes();
+    // The only spare machine for some replicas is paused, so the drain cannot end.
+    fixture.cluster.pause_node((0..4).find(|index| !control_nodes.contains(index)).context("no fourth node")?)?;
+    let (node, log_path) = (get_node_id(&fixture, control_nodes[2]), fixture.cluster.directory().join("drain.log"));
+    let mut drain = fixture.build_admin_command(&format!("cluster drain {node}"));
+    let mut drain = ProcessGuard(drain.stdout(Stdio::null()).stderr(fs::File::create(&log_path)?).spawn()?);
+    fixture.wait_for_status_text("draining").await?;
+    fixture.build_admin_command(&format!("cluster activate {node}")).assert_prints("is active");
+    assert!(!drain.0.wait()?.success());
+    let log = fs::read_to_string(log_path)?;
+    assert!(log.contains("was cancelled"), "{log}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn declaration_with_a_replaced_token_has_no_effect_once_the_nodes_reconnect() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let (cluster, directory) = (&fixture.cluster, fixture.cluster.directory());
+    let counter = fixture.spawn_vat(COUNTER, None).await?;
+    let (stale_index, victim) = (2, get_node_id(&fixture, 1));
+    let partition = cluster.partition_nodes(&[stale_index], false)?;
+    let connected_node = format!("--cluster {}", cluster.addresses()[0]);
+    let rotation = format!("cluster rotate-admin-token --output-profile new.toml {connected_node}");
+    fixture.build_admin_command(&rotation).assert_prints("is replaced");
+    let declaration = format!("cluster declare-lost {victim} --yes --cluster {}", cluster.addresses()[stale_index]);
+    fixture.build_admin_command(&declaration).assert_fails_with("unreachable workers");
+    fs::rename(directory.join("new.toml"), cluster.admin_profile_path())?;
+
+    cluster.heal_partition(partition)?;
+    fixture.build_admin_command(&format!("status --wait {connected_node}")).assert_prints("healthy; 3 of 3");
+    cluster.kill_node(0)?;
+    assert_eq!(call_method(&counter, "add", json!([1])).await?, 1);
+    Ok(())
+}

@@ -1,0 +1,14 @@
+# A replaced administrator token fenced a running node for good
+
+It was a documented limit, and an independent test showed its effect: after the declaration on one outdated node, the cluster no longer survived a failure.
+
+**Cause.** A cut-off worker cannot know of a rotation, and never took a declaration back.
+
+**Fix.** A worker withdraws a declaration when a map shows that its token was replaced and the node is not removed. Its replicas then rejoin
+with that node's reports. While it has an unconfirmed declaration, it takes only the map from a peer whose map is newer, so no replica acts on the
+declaration together with a peer that knows better. It takes maps from the fenced node too. The problem kind `unconfirmed_lost_node` is gone.
+
+Two replicas that have both missed the rotation still obey the old token until one reaches a third node. Preventing that would make
+`declare-lost` need the control group, which may itself be waiting for it.
+
+**Tests.** `declaration_with_a_replaced_token_has_no_effect_once_the_nodes_reconnect`, `worker_with_an_old_map_lends_no_authority_to_a_replaced_token`.
