@@ -7,6 +7,7 @@ use crate::connection::{Authority, ConnectionArguments};
 use crate::output::Output;
 
 #[derive(clap::Args)]
+#[command(mut_arg("profile", |argument| argument.help("File with a running cluster's addresses and administrator token")))]
 pub struct Arguments {
     #[command(subcommand)]
     benchmark: Benchmark,

@@ -205,6 +205,36 @@ fn processes_share_a_deployment_and_a_later_run_reuses_it() {
     }
 }
 
+#[test]
+fn run_waits_for_the_offers_of_an_interrupted_run() {
+    let cluster = start_cluster();
+    let start_run = |flags: &str| {
+        start_remote_benchmark(
+            &cluster,
+            &format!("swap --scale 0.001 --rate 100 --threads 2 --deployment reused {flags}"),
+        )
+    };
+    read_report(start_run("--duration-s 1"));
+    let mut interrupted_run = start_run("--duration-s 3 --mass-offers 12 --mass-setup-s 10");
+    let count_offers = || {
+        let output = start_command(cluster.directory(), "offer list --profile bench.toml").wait_with_output().unwrap();
+        serde_json::from_slice::<Value>(&output.stdout).unwrap()["offers"].as_array().unwrap().len()
+    };
+    while count_offers() < 12 {
+        assert!(interrupted_run.try_wait().unwrap().is_none(), "the run ended before its offers were seen");
+    }
+    interrupted_run.kill().unwrap();
+    interrupted_run.wait().unwrap();
+    assert_eq!(read_report(start_run("--duration-s 1"))["checked_purse_count"], 3700);
+}
+
+#[test]
+fn help_does_not_promise_a_default_cluster() {
+    let help = start_command(&std::env::temp_dir(), "bench swap --help").wait_with_output().unwrap().stdout;
+    let help = String::from_utf8(help).unwrap();
+    assert!(help.contains("--profile") && !help.contains("kenvat dev"), "{help}");
+}
+
 async fn transfer_between_benchmark_purses(cluster: &LocalCluster) -> anyhow::Result<()> {
     let profile = cluster.admin_profile();
     let client = Client::connect(&profile).await?;

@@ -5,14 +5,14 @@ use std::cell::RefCell;
 use anyhow::{Context, Result};
 use kenvat_client::objects::{Purse, audit_ledger};
 use kenvat_client::{ClientError, Status};
-use kenvat_interface::Amount;
+use kenvat_interface::{Amount, AuditReport};
 use kenvat_protocol::HashMap;
 
 use super::history::HistoryLine;
 use super::setup::get_trader_concurrency;
 use super::{JsonAmount, Market, MarketShare, PurseName};
 use crate::contracts::Trader;
-use crate::deployment::retry_overloaded;
+use crate::deployment::{poll_until, retry_overloaded};
 use crate::generator::{Generator, map_concurrently};
 use crate::measure::Measurements;
 
@@ -93,6 +93,22 @@ pub(super) async fn check_purses(
     generator.run_phase("purses checked", traders, limit, count_purses, check_trader).await.map(drop)
 }
 
+async fn audit_issuer(market: &Market, issuer: usize) -> Result<AuditReport> {
+    let ledger = retry_overloaded(|| market.treasuries[issuer].get_ledger()).await?;
+    retry_overloaded(|| audit_ledger(&ledger.0)).await.with_context(|| format!("cannot audit issuer {issuer}"))
+}
+
+/// Waits until no ledger has a hold. A balance excludes holds, so a later refund would look like created units.
+pub(super) async fn wait_for_earlier_offers(generator: &Generator, market: &Market) -> Result<()> {
+    let wait_for_issuer = async |issuer: usize| {
+        let subject = format!("the end of the offers that an earlier run has left open at issuer {issuer}");
+        poll_until(&subject, async || Ok((audit_issuer(market, issuer).await?.hold_count == 0).then_some(()))).await
+    };
+    let issuers = generator.select_share(0..market.treasuries.len());
+    map_concurrently(issuers, CONCURRENT_AUDIT_COUNT, wait_for_issuer).await?;
+    generator.gather_values("earlier offers ended", ()).await.map(drop)
+}
+
 /// Audits this generator's share of the ledgers. If `has_every_offer_ended`, no hold may remain.
 pub(super) async fn audit_ledgers(
     generator: &Generator,
@@ -100,11 +116,7 @@ pub(super) async fn audit_ledgers(
     has_every_offer_ended: bool,
     measurements: &mut Measurements,
 ) -> Result<()> {
-    let audit_issuer = async |issuer: usize| {
-        let ledger = retry_overloaded(|| market.treasuries[issuer].get_ledger()).await?;
-        let report = retry_overloaded(|| audit_ledger(&ledger.0)).await;
-        Ok((issuer, report.with_context(|| format!("cannot audit issuer {issuer}"))?))
-    };
+    let audit_issuer = async |issuer: usize| Ok((issuer, audit_issuer(market, issuer).await?));
     let issuers = generator.select_share(0..market.treasuries.len());
     for (issuer, report) in map_concurrently(issuers, CONCURRENT_AUDIT_COUNT, audit_issuer).await? {
         measurements.add_count("audited_ledger_count", 1);

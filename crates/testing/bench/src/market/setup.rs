@@ -12,7 +12,7 @@ use kenvat_interface::{Amount, ItemRange, LedgerOptions, Supply, choose_partitio
 use kenvat_protocol::{HashMap, ShardId};
 use serde::Deserialize;
 
-use super::check::read_purses;
+use super::check::{read_purses, wait_for_earlier_offers};
 use super::trader_accounts::spawn_in_own_accounts;
 use super::{Balances, Exchange, PurseName};
 use crate::contracts::{Issuer, Trader};
@@ -124,7 +124,9 @@ impl Market {
             ledger_shards: (0..population.issuer_count()).map(|issuer| market.get_ledger_shard(issuer)).collect(),
             agent_shards: market.agents.iter().map(|agent| agent.vat().shard()).collect(),
         });
-        if !generator.run.is_reused {
+        if generator.run.is_reused {
+            wait_for_earlier_offers(generator, &market).await?;
+        } else {
             // Neighbouring traders have purses of the same ledgers, so a scattered order spreads the load.
             let mut traders = Vec::from_iter(generator.select_share(0..population.trader_count()));
             traders.sort_unstable_by_key(|trader| trader.reverse_bits());
