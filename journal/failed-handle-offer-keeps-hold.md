@@ -9,6 +9,7 @@ turn, as in [one-way-refusal-not-reported](one-way-refusal-not-reported.md).
 `handle_offer` too, since its target could never decide the offer.
 
 **Test.** `binding_offer_is_refunded_if_its_agent_refuses_handle_offer`. Six tests had used the SDK's fixture as an agent
-that ignores offers, so the fixture got an empty `handle_offer`; those tests are unchanged.
+that ignores offers, so the fixture got an empty `handle_offer`; those tests are unchanged. Two others used a trader and a
+counter for that purpose, and now use the fixture.
 
 **Cost.** None at run time. An agent that was built with an earlier SDK reports nothing until it is rebuilt.

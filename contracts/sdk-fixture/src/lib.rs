@@ -218,9 +218,10 @@ impl Fixture {
 }
 
 impl Contract for Fixture {
-    type Arguments = (u64,);
+    type Arguments = (Option<u64>,);
 
-    fn start((total,): (u64,)) -> Result<Self> {
+    fn start((total,): Self::Arguments) -> Result<Self> {
+        let total = total.unwrap_or(0);
         ensure!(total < 1000, "total {total} is too large");
         Ok(Self { total, ring: None, policy_requests: Vec::new() })
     }

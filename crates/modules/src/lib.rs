@@ -31,6 +31,8 @@ pub const ORDER_BOOK: &[u8] = include_bytes!("../wasm/order-book.wasm");
 pub const CLASSIC_MINT: &[u8] = include_bytes!("../wasm/classic-mint.wasm");
 /// An escrow exchange on bare references.
 pub const CLASSIC_EXCHANGE: &[u8] = include_bytes!("../wasm/classic-exchange.wasm");
+/// Exercises the SDK, for tests. As an agent, it leaves every offer open.
+pub const SDK_FIXTURE: &[u8] = include_bytes!("../wasm/sdk-fixture.wasm");
 /// Misbehaves on request, for tests and benchmarks.
 pub const HOSTILE: &[u8] = include_bytes!("../wasm/hostile.wasm");
 /// What `start_behavior` of [`HOSTILE`] accepts.

@@ -1,4 +1,4 @@
-//! Every version opens the data directories of every earlier release. `docs/compatibility.md` has the rules.
+//! Every version opens the data directories and the backups of every earlier release. `docs/compatibility.md` has the rules.
 //!
 //! An archive fixes its nodes' addresses and its deadlines. The nodes therefore have a loopback address of their own,
 //! and a wall clock that starts at a fixed date.
@@ -16,13 +16,15 @@ use kenvat_client::{Profile, Reply};
 use kenvat_local_cluster::{LocalCluster, LocalClusterOptions};
 use kenvat_modules::{COUNTER, LEDGER, SWAP_AGENT, TRADER};
 use serde_json::json;
+use tempfile::TempDir;
 
 use crate::fixture::{
-    BINARY, Fixture, RunCommand, TEST_TIMEOUT, call_method, connect_client, open_administration, wait_until,
-    with_timeout,
+    BINARY, Fixture, RunCommand, TEST_TIMEOUT, build_command, call_method, connect_client, open_administration,
+    wait_until, with_timeout,
 };
 
 const ARCHIVE_DIRECTORY: &str = "tests/data-directories";
+const BACKUP_DIRECTORY: &str = "tests/backups";
 const SESSION_FILE: &str = "session";
 const IP_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 107, 118, 1);
 /// Below the range from which Linux chooses free ports.
@@ -92,9 +94,23 @@ async fn create_archive(archive_path: &Path) -> Result<()> {
     with_timeout(populate_cluster(&fixture)).await??;
     fs::write(directory.path().join(SESSION_FILE), fixture.home.0.session().save().expose_secret())?;
     drop(fixture);
+    write_archive(archive_path, directory.path(), &["."])
+}
+
+fn write_archive(archive_path: &Path, directory: &Path, entries: &[&str]) -> Result<()> {
     let mut tar = Command::new("tar");
     tar.args(["--create", "--xz", "--owner=0", "--group=0", "--exclude=node-?.log", "--file"]).arg(archive_path);
-    tar.arg(".").current_dir(&directory).capture_output(true).map(drop)
+    tar.args(entries).current_dir(directory).capture_output(true).map(drop)
+}
+
+fn extract_archive(archive_path: &Path) -> Result<TempDir> {
+    println!(
+        "Opening {}. After a failure, see \"Changing a format\" in docs/compatibility.md.",
+        archive_path.display()
+    );
+    let (directory, mut tar) = (tempfile::tempdir()?, Command::new("tar"));
+    tar.args(["--extract", "--file"]).arg(archive_path).arg("--directory").arg(directory.path());
+    tar.capture_output(true).map(|_| directory)
 }
 
 /// Starts the cluster in `directory` a day after its creation, and resumes the account's session.
@@ -107,8 +123,8 @@ async fn resume_cluster(directory: &Path) -> Result<Fixture> {
     Ok(Fixture { cluster, client, home, token })
 }
 
-/// Settles the open offer, which resumes the trader's task and answers the session's old call.
-async fn assert_open_offer_settles(home: &Home) -> Result<()> {
+/// Settles the open offer, which resumes the trader's task. If `is_resumed`, that answers the session's old call.
+async fn assert_open_offer_settles(home: &Home, is_resumed: bool) -> Result<()> {
     let (trader, agent) = (home.get_reference("trader").await?, home.get_reference("agent").await?);
     let (money, seats) = (Purse(home.get_reference("money").await?), Purse(home.get_reference("seats").await?));
     let terms = Terms::new([SEAT], PRICE).with_data(&SEAT).with_timeout(DAY);
@@ -120,7 +136,11 @@ async fn assert_open_offer_settles(home: &Home) -> Result<()> {
         let receipt = Reply::from_event(session.clone(), event).and_then(|reply| reply.decode::<Receipt<Purse>>());
         receipt.is_ok_and(|receipt| receipt.outcome == Outcome::Paid)
     };
-    wait_until(async || Ok(session.list_events(0, usize::MAX).into_iter().any(is_paid_receipt))).await?;
+    if is_resumed {
+        wait_until(async || Ok(session.list_events(0, usize::MAX).into_iter().any(is_paid_receipt))).await?;
+    } else {
+        wait_until(async || Ok(call_method(&trader, "get_paid_count", json!([])).await? != 0)).await?;
+    }
     assert_eq!(call_method(&trader, "get_paid_count", json!([])).await?, 1, "the code after the await ran once");
     assert_eq!(call_method(&trader, "get_balance", json!([0])).await?, TRADER_UNITS - PRICE);
     assert_eq!(call_method(&trader, "get_balance", json!([1])).await?, json!([SEAT]));
@@ -138,28 +158,46 @@ async fn upgrade_ledger(fixture: &Fixture) -> Result<()> {
 }
 
 async fn check_archive(archive_path: &Path) -> Result<()> {
-    println!(
-        "Opening {}. After a failure, see \"Changing a format\" in docs/compatibility.md.",
-        archive_path.display()
-    );
-    let directory = tempfile::tempdir()?;
-    let mut tar = Command::new("tar");
-    tar.args(["--extract", "--file"])
-        .arg(archive_path)
-        .arg("--directory")
-        .arg(directory.path())
-        .capture_output(true)?;
+    let directory = extract_archive(archive_path)?;
+    check_cluster(resume_cluster(directory.path()).await?, true).await
+}
+
+/// Archives a backup of the cluster in `data_path`, and its account's profile.
+async fn create_backup_archive(data_path: &Path, backup_path: &Path) -> Result<()> {
+    let directory = extract_archive(data_path)?;
     let fixture = resume_cluster(directory.path()).await?;
+    fixture.wait_until_healthy()?;
+    fixture.build_admin_command("backup create backup").capture_output(true)?;
+    write_archive(backup_path, directory.path(), &["backup", "tester.toml"])
+}
+
+async fn check_backup_archive(archive_path: &Path) -> Result<()> {
+    let directory = extract_archive(archive_path)?;
+    let (location, profile_path) = (directory.path().join("backup"), directory.path().join("tester.toml"));
+    let token = Profile::load(&profile_path)?.token.context("no token")?;
+    build_command(directory.path(), "backup verify backup").capture_output(true)?;
+    let restore_location = Some(location.display().to_string());
+    let options = build_options(&directory.path().join("cluster"), CREATION_TIME + 2 * DAY)?;
+    let cluster = LocalCluster::start(LocalClusterOptions { restore_location, shards_per_worker: None, ..options })?;
+    let mut restore = build_command(directory.path(), "restore backup");
+    restore.env("KENVAT_PROFILE", cluster.admin_profile_path()).assert_prints("Restored backup");
+    cluster.admin_profile().with_token(token).save(&cluster.directory().join("tester.toml"))?;
+    let client = connect_client(&cluster)?;
+    let home = Home(with_timeout(client.open_session(&token)).await??.root());
+    check_cluster(Fixture { cluster, client, home, token }, false).await
+}
+
+async fn check_cluster(fixture: Fixture, is_resumed: bool) -> Result<()> {
     // A node would also recover by discarding an unreadable replica, but it would then report an alarm.
     fixture.wait_until_healthy()?;
     fixture.build_account_command("call counter add 1").assert_prints("6");
     with_timeout(upgrade_ledger(&fixture)).await??;
-    with_timeout(assert_open_offer_settles(&fixture.home)).await??;
+    with_timeout(assert_open_offer_settles(&fixture.home, is_resumed)).await??;
     assert_eq!(fixture.build_admin_command("audit").get_json()?["balanced_count"], 2);
     fixture.cluster.check_processes()
 }
 
-/// `scripts/save-data-fixture` commits the archive that this test creates.
+/// `scripts/save-data-fixture` commits the archives that this test creates.
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn opens_the_data_directories_of_this_and_every_released_version() -> Result<()> {
     let _lock = lock_addresses().await?;
@@ -168,6 +206,12 @@ async fn opens_the_data_directories_of_this_and_every_released_version() -> Resu
     check_archive(&current_path).await?;
     for entry in fs::read_dir(ARCHIVE_DIRECTORY)? {
         check_archive(&entry?.path()).await?;
+    }
+    let backup_path = current_path.with_file_name("backup.tar.xz");
+    create_backup_archive(&current_path, &backup_path).await?;
+    check_backup_archive(&backup_path).await?;
+    for entry in fs::read_dir(BACKUP_DIRECTORY)? {
+        check_backup_archive(&entry?.path()).await?;
     }
     Ok(())
 }

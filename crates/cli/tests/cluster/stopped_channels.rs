@@ -58,7 +58,7 @@ async fn reopening_discards_and_lists_the_payouts_whose_holds_were_lost() -> Res
     let fixture = Fixture::start(6).await?;
     let (shard, node_indexes) = find_disjoint_shard(&fixture)?;
     let (cluster, home_shard) = (&fixture.cluster, fixture.home.0.vat().shard());
-    let agent = fixture.spawn_vat(COUNTER, Some(home_shard)).await?;
+    let agent = fixture.spawn_vat(kenvat_modules::SDK_FIXTURE, Some(home_shard)).await?;
     // A home places its ledgers on the shards in rotation.
     let mint = loop {
         let mint = fixture.home.create_ledger(&LedgerOptions::new("test", Supply::Units(1000))).await?.root;

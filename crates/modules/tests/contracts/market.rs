@@ -12,7 +12,7 @@ use kenvat_interface::{
 };
 use kenvat_test_market::{HarnessClient, run_audit};
 
-pub const FIXTURE: &[u8] = include_bytes!("../../wasm/sdk-fixture.wasm");
+pub const FIXTURE: &[u8] = kenvat_modules::SDK_FIXTURE;
 /// The test itself as an agent.
 pub const TEST_AGENT: Handle = create_own_handle(1);
 pub const UNITS: Supply = Supply::Units(1000);

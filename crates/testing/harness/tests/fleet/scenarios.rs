@@ -85,14 +85,15 @@ fn flood_of_urgent_calls_slows_only_its_account() {
 fn offers_with_one_deadline_are_refunded_beside_undisturbed_calls() {
     const OFFER_COUNT: u64 = 150_000;
     let mut fleet = Fleet::new();
-    let (_, traders) = spawn_hostile_traders(&mut fleet);
+    let (home, traders) = spawn_hostile_traders(&mut fleet);
+    let pairs = Vec::from_iter(traders.into_iter().zip(fleet.spawn_everywhere(home, kenvat_modules::SDK_FIXTURE)));
     let deadline_us = fleet.harness.get_time_us() + OFFER_COUNT * 20 + 1_000_000;
     let terms = Terms::new(0, 1).with_deadline_us(deadline_us);
-    let offers = Vec::from_iter((0..OFFER_COUNT).zip(traders.iter().cycle()).map(|(key, &trader)| {
+    let offers = Vec::from_iter((0..OFFER_COUNT).zip(pairs.iter().cycle()).map(|(key, &(trader, agent))| {
         if key % 50 == 49 {
             fleet.harness.advance_time(Duration::from_millis(1));
         }
-        fleet.harness.start_call(trader, "make_offer", &(key, trader, 0, 0, &terms))
+        fleet.harness.start_call(trader, "make_offer", &(key, agent, 0, 0, &terms))
     }));
     (0..4).for_each(|_| fleet.run_second(NORMAL_RATES, |_| {}));
     fleet.finish_run("offers with one deadline");
