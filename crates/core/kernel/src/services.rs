@@ -8,7 +8,7 @@ use kenvat_protocol::{Clock, ShardId, Status};
 use rand::Rng;
 
 use crate::Context;
-use crate::built_in::QuotaDistribution;
+use crate::built_in::{KNOWN_SHARD_COUNT_KEY, QuotaDistribution};
 use crate::channels::Channels;
 use crate::flow_control::{FlowControl, Transport};
 use crate::gate::OutputGate;
@@ -34,6 +34,8 @@ pub struct Services {
     pub work_budget: WorkBudget,
     /// The requests of the running built-in method to this shard's kernel. Its delivery ends only once they have run.
     pub own_requests: VecDeque<Message>,
+    /// It can exceed the count in the worker's cluster map.
+    pub known_shard_count: u32,
     pub quota_distribution: QuotaDistribution,
     pub token_usages: TokenUsages,
     /// The shard of the last vat that a home on this shard has placed. It starts at random.
@@ -56,6 +58,7 @@ impl Services {
             retained_bytes: 0,
             work_budget: WorkBudget::default(),
             own_requests: VecDeque::new(),
+            known_shard_count: overlay.read_record(context.state, KNOWN_SHARD_COUNT_KEY)?.unwrap_or(0),
             quota_distribution: QuotaDistribution::open(&overlay, context.state)?,
             token_usages: TokenUsages::default(),
             placement_cursor: context.runtime.rng.random(),

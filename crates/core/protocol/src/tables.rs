@@ -173,6 +173,8 @@ define_tables! {
     UPGRADE_REQUESTS = 64;
     /// `[account, token hash; 2]`: the shard of an unlisted token, until that shard has confirmed its revocation.
     TOKEN_REVOCATIONS = 65;
+    /// `[]`: the number of shards that the built-in objects know of.
+    KNOWN_SHARD_COUNT = 66;
 }
 
 /// All tables of the reply windows of format version 1, in ascending order.

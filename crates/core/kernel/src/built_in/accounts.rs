@@ -163,7 +163,7 @@ pub fn create_account(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> 
     }
     let count_key = create_key(ACCOUNT_COUNT, 0);
     let index = objects.read_record::<u64>(count_key)?.unwrap_or(0) + 1;
-    let shard = ShardId((index % u64::from(call.shard_count)) as u32 + 1);
+    let shard = ShardId((index % u64::from(objects.context.shard_count)) as u32 + 1);
     let account = AccountId(VatId::new(shard, Role::Account, index).0);
     let overlay = &mut objects.services.overlay;
     overlay.put_record(count_key, &index);

@@ -17,6 +17,7 @@ mod paging;
 mod partitions;
 mod peer;
 mod quota_distribution;
+mod shard_count;
 mod spawn;
 mod system_contracts;
 mod upgrade_requests;
@@ -34,6 +35,7 @@ use serde::de::DeserializeOwned;
 use self::arguments::{Argument, ArgumentReader};
 use self::peer::{Caller, PeerRequest};
 pub use self::quota_distribution::QuotaDistribution;
+pub use self::shard_count::KNOWN_SHARD_COUNT_KEY;
 use crate::Context;
 use crate::failure::Failure;
 use crate::home_record::{create_retired_home_refusal, is_home};
@@ -76,6 +78,7 @@ struct Call<'a> {
     payload: &'a Bytes,
     references: &'a References,
     signature: (&'static str, &'static str),
+    /// The shards that are known to exist. New vats and accounts are placed only on those in the worker's map.
     shard_count: u32,
 }
 
@@ -129,6 +132,7 @@ impl BuiltInObjects<'_, '_> {
     }
 
     fn handle_message(&mut self, message: Message) -> Result<(), StateError> {
+        let shard_count = self.record_named_shards(&message);
         let (target, method, reply) = match &message.kind {
             MessageKind::Reply { target, status } => {
                 return self.resume_pending_call(*target, *status, &message);
@@ -141,7 +145,7 @@ impl BuiltInObjects<'_, '_> {
             payload: &message.payload.to_bytes(),
             references: &message.references,
             signature: ("", ""),
-            shard_count: self.context.shard_count,
+            shard_count,
         };
         let is_peer_request = target.object_id == KERNEL_PEER_OBJECT && message.sender.role() == Some(Role::Kernel);
         let result = if is_peer_request { self.handle_peer_request(&call) } else { self.call_method(method, call) };

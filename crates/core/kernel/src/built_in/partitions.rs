@@ -100,7 +100,7 @@ pub fn decode_partitioned_options(call: &Call<'_>) -> Option<LedgerOptions> {
 impl BuiltInObjects<'_, '_> {
     pub(super) fn create_partitioned_ledger(&mut self, call: &Call<'_>, options: &LedgerOptions) -> MethodResult {
         options.check_values().map_err(|error| Failure::new_refusal(error.status(), error.message()))?;
-        let (account, shard_count) = (call.owner_account(), call.shard_count);
+        let (account, shard_count) = (call.owner_account(), self.context.shard_count);
         let partition_count = options.partition_count.unwrap_or(1);
         if partition_count > MAX_PARTITIONS_PER_SHARD * shard_count {
             return Err(Failure::new_invalid_argument(format!(

@@ -56,6 +56,7 @@ pub enum PeerRequest {
     Partition(PartitionRequest),
     RenewToken { account: AccountId, token_hash: TokenHash },
     FindAccount(AccountId),
+    ListVatsWithShardCount { account: AccountId, start: VatId, shard_count: u32 },
 }
 
 /// Returns whether no shard has changed anything for `request` yet. The homes of all shards can send an account's requests
@@ -66,6 +67,7 @@ fn is_refusable(request: &PeerRequest) -> bool {
         PeerRequest::LookUp { .. }
             | PeerRequest::ListDirectory(_)
             | PeerRequest::ListVats { .. }
+            | PeerRequest::ListVatsWithShardCount { .. }
             | PeerRequest::GrantControl { .. }
             | PeerRequest::SendUpgrade { .. }
             | PeerRequest::SendUpgradeWithPolicy { .. }
@@ -255,6 +257,10 @@ impl BuiltInObjects<'_, '_> {
             PeerRequest::Partition(request) => self.handle_partition_request(call, request),
             PeerRequest::RegisterLedger { vat, account } => self.register_ledger(vat, account),
             PeerRequest::ListVats { account, start } => self.list_vat_page(call, account, start),
+            PeerRequest::ListVatsWithShardCount { account, start, shard_count } => {
+                let shard_count = self.record_shard_count(shard_count);
+                self.list_vat_page(&Call { shard_count, ..*call }, account, start)
+            }
             PeerRequest::GrantControl { account, vat } => self.grant_control(account, vat),
             PeerRequest::ReleaseVat(account) => self.release_vat(account),
             PeerRequest::OperateOnVat(vat, operation) => self.run_operation(vat, operation),

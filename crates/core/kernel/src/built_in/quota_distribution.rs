@@ -30,18 +30,14 @@ impl QuotaDistribution {
     pub fn open(overlay: &StateOverlay, state: &mut dyn StateReader) -> Result<Self, StateError> {
         Ok(Self { covered_shard_count: overlay.read_record(state, COVERED_SHARD_COUNT_KEY)?.unwrap_or(0), pass: None })
     }
-
-    /// Returns the shards that a change must reach. An earlier leader may have known more than `known_shard_count`.
-    pub fn get_shard_count(&self, known_shard_count: u32) -> u32 {
-        self.covered_shard_count.max(known_shard_count)
-    }
 }
 
 impl BuiltInObjects<'_, '_> {
     /// Runs one step of bounded size, unless every known shard is covered.
     pub fn distribute_quotas(&mut self) -> Result<(), StateError> {
         let QuotaDistribution { covered_shard_count, pass } = self.services.quota_distribution;
-        let (own_shard, shard_count) = (self.services.shard, self.context.shard_count);
+        let (own_shard, shard_count) =
+            (self.services.shard, self.services.known_shard_count.max(self.context.shard_count));
         let mut pass = pass.unwrap_or(Pass { shard_count, next_account: FIRST_ACCOUNT, has_sent_request: false });
         if pass.shard_count <= covered_shard_count {
             return Ok(());
@@ -63,6 +59,8 @@ impl BuiltInObjects<'_, '_> {
         self.services.quota_distribution = QuotaDistribution { covered_shard_count: pass.shard_count, pass: None };
         // A lower stored count only causes repeated requests, so a shard without overrides writes nothing.
         if pass.has_sent_request {
+            // Every later change must reach the covered shards.
+            self.record_shard_count(pass.shard_count);
             self.services.overlay.put_record(COVERED_SHARD_COUNT_KEY, &pass.shard_count);
         }
         Ok(())

@@ -81,14 +81,13 @@ impl BuiltInObjects<'_, '_> {
     }
 
     fn start_usage_query(&mut self, call: &Call<'_>, account: AccountId, usage: Option<NamedValues>) -> MethodResult {
-        let shard_count = self.services.quota_distribution.get_shard_count(call.shard_count);
-        self.charge_work(call, MESSAGE_COST * shard_count);
+        self.charge_work(call, MESSAGE_COST * call.shard_count);
         let (quotas, target) = (self.get_overrides(account)?, self.allocate_reply_target());
         let request = PeerRequest::ExchangeQuotas { account, quotas: quotas.clone() };
-        for shard in (1..=shard_count).map(ShardId) {
+        for shard in (1..=call.shard_count).map(ShardId) {
             self.send_request(call.caller.account, shard, &request, Some(target));
         }
-        let query = UsageQuery { missing_reply_count: shard_count, usage, quotas };
+        let query = UsageQuery { missing_reply_count: call.shard_count, usage, quotas };
         self.save_pending_call(target.call_id, &PendingCall::new(call, Continuation::UsageQuery(query)));
         Ok(Outcome::Deferred)
     }

@@ -14,7 +14,8 @@ impl BuiltInObjects<'_, '_> {
     fn request_vat_page(&mut self, call: &Call<'_>, account: AccountId, cursor: Option<VatId>) -> MethodResult {
         let start = cursor.unwrap_or(get_first_cursor(ShardId::ROOT));
         self.admit_request(call, start.shard())?;
-        self.forward_call(call, start.shard(), &PeerRequest::ListVats { account, start })
+        let request = PeerRequest::ListVatsWithShardCount { account, start, shard_count: call.shard_count };
+        self.forward_call(call, start.shard(), &request)
     }
 
     pub(super) fn list_vat_page(&mut self, call: &Call<'_>, account: AccountId, start: VatId) -> MethodResult {

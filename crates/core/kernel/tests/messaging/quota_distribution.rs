@@ -46,6 +46,7 @@ fn quotas_apply_on_a_shard_that_is_added_later() {
     for is_home_stopped in [false, true] {
         let mut harness = Harness::default();
         set_shard_count(&mut harness, 2);
+        harness.crash_all_shards();
         let home = harness.create_account("alice");
         set_quota(&mut harness, "max_purses", MAX_PURSE_COUNT as u64);
         let shard = harness.get_vat_id(home).shard();
