@@ -6,6 +6,7 @@ use std::time::Duration;
 use kenvat_control::ShardLoad;
 use kenvat_kernel::{Context, Output, Shard};
 use kenvat_protocol::client::{ClientAddress, ClientResponse};
+use kenvat_protocol::operator::OperatorResponse;
 use kenvat_protocol::session::SessionResponse;
 use kenvat_protocol::state::{MAX_BATCH_BYTES, StateError};
 use kenvat_protocol::status::{Metric, ShardStatus};
@@ -13,6 +14,7 @@ use kenvat_protocol::{BatchId, ShardId, Timestamp, VatId, WorkerId};
 use kenvat_replication::Event;
 
 use super::Worker;
+use super::backup::Requester;
 use super::standby::WORKING_SET_INTERVAL;
 use crate::clients::Clients;
 use crate::frame::{LeaderHint, WorkerMessage};
@@ -29,9 +31,16 @@ pub(super) struct LedShard {
     pub working_set_deadline: Option<Timestamp>,
     /// When each uncommitted batch was proposed.
     proposal_times: VecDeque<(BatchId, Timestamp)>,
+    /// The answers to operators, each after the batch whose commit releases it.
+    held_answers: VecDeque<(BatchId, Requester, OperatorResponse)>,
 }
 
 impl LedShard {
+    /// Holds a `response` that reveals the kernel's state, until a commit proves that state durable and current.
+    pub fn hold_answer(&mut self, requester: Requester, response: OperatorResponse) {
+        self.held_answers.push_back((self.kernel.request_batch(), requester, response));
+    }
+
     /// Returns the load in the `elapsed` time since the last call.
     pub fn sample_load(&mut self, elapsed: Duration) -> ShardLoad {
         let ShardStatus { metrics, hottest_vats, .. } = self.kernel.get_status();
@@ -133,6 +142,11 @@ impl Worker {
             kernel.handle_commit(batch, context);
             kernel.drain_output(context, output)
         });
+        while let Some(led_shard) = self.led_shards.get_mut(&shard)
+            && let Some((_, requester, response)) = led_shard.held_answers.pop_front_if(|answer| answer.0 <= batch)
+        {
+            self.send_operator_result(requester.client, requester.request_id, Ok(response));
+        }
     }
 
     /// Gives each kernel one slice of turns, and proposes what it changed.
@@ -213,6 +227,9 @@ impl Worker {
             self.control_leader = None;
         }
         if let Some(led_shard) = self.led_shards.remove(&shard) {
+            for &(_, Requester { client, request_id }, _) in &led_shard.held_answers {
+                self.send_operator_result(client, request_id, Err(self.create_leadership_error(shard)));
+            }
             self.runtime.vats().drop_in_job(led_shard);
         }
         self.stopped_shards.remove(&shard);
@@ -261,6 +278,7 @@ impl Worker {
                 turns_per_s: 0,
                 working_set_deadline: None,
                 proposal_times: VecDeque::new(),
+                held_answers: VecDeque::new(),
             },
         );
         self.apply_disk_reports();

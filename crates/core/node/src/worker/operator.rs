@@ -77,6 +77,12 @@ impl Worker {
             let message = WorkerMessage::OperatorRequest { connection, request_id, token_generation, request };
             return self.router.send_to_worker(worker, &message);
         }
+        let queried_shard = match request {
+            OperatorRequest::Channel { shard, .. }
+            | OperatorRequest::Payouts { shard, .. }
+            | OperatorRequest::ResetTime { shard, .. } => Some(shard),
+            _ => None,
+        };
         let result = match request {
             OperatorRequest::GetClusterMap => Ok(self.build_map_response()),
             OperatorRequest::GetWorkerStatus { .. } => Ok(OperatorResponse::WorkerStatus(self.get_status())),
@@ -107,7 +113,10 @@ impl Worker {
                 }
             },
         };
-        self.send_operator_result(client, request_id, result);
+        match (result, queried_shard.and_then(|shard| self.led_shards.get_mut(&shard))) {
+            (Ok(response), Some(led_shard)) => led_shard.hold_answer(Requester { client, request_id }, response),
+            (result, _) => self.send_operator_result(client, request_id, result),
+        }
     }
 
     /// Returns the response of `operation`, or a refusal if this worker does not lead `shard`.
@@ -121,7 +130,11 @@ impl Worker {
             response = Some(operation(kernel, context)?);
             Ok(())
         });
-        response.ok_or_else(|| OperatorError::Refused(format!("worker {} does not lead shard {shard}", self.id)))
+        response.ok_or_else(|| self.create_leadership_error(shard))
+    }
+
+    pub(super) fn create_leadership_error(&self, shard: ShardId) -> OperatorError {
+        OperatorError::Refused(format!("worker {} does not lead shard {shard}", self.id))
     }
 
     pub(super) fn build_map_response(&self) -> OperatorResponse {

@@ -4,7 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use kenvat_protocol::client::{ClientAddress, ClientResponse};
 use kenvat_protocol::cluster::{ClusterMap, NodeDescriptor, NodeRecord, NodeState, Placement};
+use kenvat_protocol::codec::Reader;
+use kenvat_protocol::operator::{ChannelRequest, OperatorRequest};
 use kenvat_protocol::replica_storage::ReplicaStorage;
 use kenvat_protocol::state::{Operation, StateError, StateKey, WriteBatch};
 use kenvat_protocol::{BatchId, Clock, ConnectionId, NodeId, ShardId, Timestamp, WorkerId};
@@ -19,14 +22,19 @@ const JOURNAL_KEY: StateKey = StateKey::new(32, [0; 3]);
 const TRUNCATED_VARINT: &[u8] = &[0xff];
 
 #[derive(Default)]
-struct PeerFrames(Vec<(WorkerId, Bytes)>);
+struct PeerFrames(Vec<(WorkerId, Bytes)>, Vec<ClientResponse>);
 
 impl FrameSink for PeerFrames {
     fn send_peer_frame(&mut self, to: WorkerId, frame: &[u8]) {
         self.0.push((to, Bytes::copy_from_slice(frame)));
     }
 
-    fn send_client_frame(&mut self, _: ConnectionId, _: &[u8]) {}
+    fn send_client_frame(&mut self, _: ConnectionId, frame: &[u8]) {
+        let mut reader = Reader::new(frame);
+        while !reader.is_empty() {
+            self.1.push(reader.read_value().unwrap());
+        }
+    }
 
     fn close_client(&mut self, _: ConnectionId) {}
 }
@@ -35,6 +43,7 @@ struct Cluster {
     workers: Vec<Worker>,
     disks: [SimulatedFileSystem; 3],
     clock: Clock,
+    client_responses: Vec<ClientResponse>,
 }
 
 impl Cluster {
@@ -70,7 +79,7 @@ impl Cluster {
             };
             Worker::new(config, Arc::new(disk), engine.clone(), clock).unwrap()
         });
-        Self { workers: workers.collect(), disks, clock }
+        Self { workers: workers.collect(), disks, clock, client_responses: Vec::new() }
     }
 
     /// As [`Self::start_workers`], but the leader has failed to open `SHARD`.
@@ -110,6 +119,7 @@ impl Cluster {
         }
         let (from, mut frames) = (worker.id, PeerFrames::default());
         worker.drain_frames(&mut frames);
+        self.client_responses.extend(frames.1);
         for (to, frame) in frames.0 {
             self.workers[to.node().0 as usize - 1].handle_peer_frame(from, frame, self.clock);
         }
@@ -250,4 +260,29 @@ fn stored_declarations_that_leave_one_replica_of_the_control_group_are_withdrawn
     worker.load_membership((map.clone(), [(NodeId(2), 0), (NodeId(3), 0)].into()), map);
     cluster.run_for_ms(10_000);
     assert!(cluster.workers.iter().all(Worker::is_ready));
+}
+
+#[test]
+fn leader_answers_a_query_of_its_kernel_only_after_a_commit() {
+    for has_quorum in [true, false] {
+        let mut cluster = Cluster::start_workers();
+        let client = ClientAddress { worker: cluster.workers[0].id, connection: ConnectionId(1) };
+        let request = OperatorRequest::Channel {
+            worker: client.worker,
+            shard: SHARD,
+            peer: SHARD,
+            request: ChannelRequest::GetPosition,
+        };
+        cluster.workers[0].clients.register_connection(client.connection);
+        cluster.workers[0].execute_operator_request(client, 1, 0, request);
+        for _ in 0..20_000 {
+            cluster.advance_clock();
+            (0..if has_quorum { 3 } else { 1 }).for_each(|index| cluster.run_worker(index));
+        }
+        let results = Vec::from_iter(cluster.client_responses.iter().filter_map(|response| match response {
+            ClientResponse::Operator { result, .. } => Some(result.is_ok()),
+            _ => None,
+        }));
+        assert_eq!(results, [has_quorum]);
+    }
 }
