@@ -4,11 +4,11 @@ use std::convert::Infallible;
 use std::fmt;
 use std::str::FromStr;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use kenvat_client::json::parse_integer;
 use kenvat_client::names::find_names;
 use kenvat_client::objects::{AccountInfo, Administration, Home, LedgerEntry};
-use kenvat_client::{Reference, Status};
+use kenvat_client::{ClientError, Reference, Status};
 use serde_json::{Value, json};
 
 use crate::connection::Authority;
@@ -23,6 +23,15 @@ pub fn get_control_name(name: &str) -> String {
 
 pub async fn call_method(target: &Reference, method: &str, arguments: Value) -> Result<Value> {
     Ok(target.call_json(method, &arguments).await?.to_json()?)
+}
+
+/// Converts the `error` of a step that follows one with `effect`, so that it does not claim that the command had none.
+pub fn describe_partial_failure(effect: impl fmt::Display, error: impl Into<anyhow::Error>) -> anyhow::Error {
+    match error.into().downcast() {
+        Ok(ClientError::Rejected { status, message }) => anyhow!("{effect} ({status:?}): {message}"),
+        Ok(error) => anyhow!("{effect}: {error}"),
+        Err(error) => error.context(effect.to_string()),
+    }
 }
 
 /// Resolves `.`, a directory path (`account/name`) or a name in the account's home.

@@ -98,14 +98,18 @@ pub fn format_table<const N: usize>(header: [&str; N], rows: impl IntoIterator<I
 /// Returns a table of the fields `keys` of JSON objects.
 pub fn format_records<const N: usize>(keys: [&str; N], records: &[Value]) -> String {
     let header = keys.map(str::to_uppercase);
-    let rows = records.iter().map(|record| keys.map(|key| format_scalar(&record[key])));
+    let rows = records.iter().map(|record| keys.map(|key| escape_line(&convert_scalar(&record[key]))));
     format_table(header.each_ref().map(String::as_str), rows)
 }
 
 /// Returns text without quotes, an integer of any size as digits, null as a dash, and anything else as JSON.
 pub fn format_scalar(value: &Value) -> String {
+    escape_control_characters(&convert_scalar(value))
+}
+
+fn convert_scalar(value: &Value) -> String {
     let text = value.as_str().or(value["$int"].as_str()).or(value.as_null().map(|()| "-"));
-    escape_control_characters(&text.map_or_else(|| value.to_string(), str::to_owned))
+    text.map_or_else(|| value.to_string(), str::to_owned)
 }
 
 /// Keeps text from a contract from controlling the terminal, or from passing for a line of kenvat's own.
@@ -119,6 +123,11 @@ pub fn escape_control_characters(text: &str) -> String {
         }
     }
     escape_invisible_characters(&escaped)
+}
+
+/// As [`escape_control_characters`], for text that must stay on one line.
+pub fn escape_line(text: &str) -> String {
+    escape_control_characters(&text.replace('\n', "\\n"))
 }
 
 /// Escapes what JSON leaves unescaped and a terminal obeys: C1 controls, line separators and Unicode's bidirectional
@@ -147,6 +156,11 @@ mod tests {
         let document = escape_invisible_characters(&name.to_string());
         assert!(!document.contains('\u{202e}'));
         assert_eq!(serde_json::from_str::<Value>(&document).unwrap(), name);
+    }
+
+    #[test]
+    fn each_record_is_one_line() {
+        assert_eq!(format_records(["name"], &[json!({ "name": "a\nb" })]), "NAME\na\\nb");
     }
 
     #[test]

@@ -9,7 +9,7 @@ use kenvat_client::{Reference, Token};
 use serde_json::{Map, Value, json};
 
 use crate::connection::{Authority, ConnectionArguments};
-use crate::objects::{call_method, find_account, list_items};
+use crate::objects::{call_method, describe_partial_failure, find_account, list_items};
 use crate::output::{Output, format_records, format_scalar, format_table};
 
 #[derive(clap::Args)]
@@ -77,11 +77,13 @@ pub async fn run(Arguments { command, connection }: Arguments, output: Output) -
         }
         Command::Quotas { name, changes } => {
             let name = find_account(&Administration(root.clone()), &name).await?.name;
-            if !changes.is_empty() {
-                let limits: Map<_, _> = changes.into_iter().map(|(quota, limit)| (quota, limit.into())).collect();
-                call_method(root, "set_quotas", json!([name, limits])).await?;
+            if changes.is_empty() {
+                return print_usage(root, Some(name), output).await;
             }
-            print_usage(root, Some(name), output).await
+            let limits: Map<_, _> = changes.into_iter().map(|(quota, limit)| (quota, limit.into())).collect();
+            call_method(root, "set_quotas", json!([name, limits])).await?;
+            let result = print_usage(root, Some(name), output).await;
+            result.map_err(|error| describe_partial_failure("the quotas were changed, but not printed", error))
         }
     };
     connection.run_in_session(authority, run_command).await

@@ -1,12 +1,14 @@
 //! `kenvat call`: calls one method, exactly once.
 
-use anyhow::{Result, ensure};
-use kenvat_client::Reference;
+use anyhow::{Context, Result, ensure};
+use kenvat_client::json::parse_integer;
 use kenvat_client::objects::Home;
+use kenvat_client::{Reference, Reply, Status, retry_while_overloaded};
+use serde_json::Value;
 
 use crate::call_arguments::CallArguments;
 use crate::connection::{Authority, ConnectionArguments};
-use crate::objects::{check_name_is_free, resolve_name};
+use crate::objects::{check_name_is_free, describe_partial_failure, resolve_name};
 use crate::output::Output;
 
 #[derive(clap::Args)]
@@ -17,7 +19,7 @@ pub struct Arguments {
     method: String,
     #[command(flatten)]
     arguments: CallArguments,
-    /// Keep the references in the result under these names, in order
+    /// Keep the references in the result under these names, in the order in which they are printed
     #[arg(long, value_delimiter = ',', value_name = "NAME")]
     save: Vec<String>,
     #[command(flatten)]
@@ -36,12 +38,17 @@ pub async fn run(Arguments { target, method, arguments, save, connection }: Argu
         let progress = output.start_progress("Waiting for the reply", None);
         let reply = target.call_json(&method, &arguments).await?;
         drop(progress);
-        for (name, &received) in save.iter().zip(&reply.references) {
-            home.set_reference(name, &reply.session.bind_reference(received)).await?;
+        let result = reply.to_json();
+        let references = order_references(&reply, result.as_ref().unwrap_or(&Value::Null));
+        let print_result =
+            result.map_err(Into::into).and_then(|result| output.print_result(&result, format_args!("{result:#}")));
+        let mut save_result = Ok(());
+        for (name, reference) in save.iter().zip(&references) {
+            save_result = save_result.and(save_reference(&home, name, reference).await);
         }
-        let result = reply.to_json()?;
-        output.print_result(&result, format_args!("{result:#}"))?;
-        let (reference_count, name_count) = (reply.references.len(), save.len());
+        save_result?;
+        print_result.context("the call succeeded, but its result was not printed")?;
+        let (reference_count, name_count) = (references.len(), save.len());
         if reference_count > name_count && !output.is_json() {
             eprintln!(
                 "note: {} of the result's references end with this command; --save keeps them",
@@ -55,4 +62,33 @@ pub async fn run(Arguments { target, method, arguments, save, connection }: Argu
         Ok(())
     };
     connection.run_in_session(Authority::Account, call).await
+}
+
+/// Returns the references of `reply` in the order of their first appearance in `result`, and then those that it omits.
+fn order_references(reply: &Reply, result: &Value) -> Vec<Reference> {
+    let (mut slots, mut pending) = (Vec::<u64>::new(), vec![result]);
+    while let Some(value) = pending.pop() {
+        match value {
+            Value::Array(elements) => pending.extend(elements.iter().rev()),
+            Value::Object(fields) => match fields.get("$ref") {
+                Some(slot) => slots.extend(parse_integer::<u64>(slot)),
+                None => pending.extend(fields.values().rev()),
+            },
+            _ => {}
+        }
+    }
+    let mut references = reply.references.to_vec();
+    references
+        .sort_by_cached_key(|received| slots.iter().position(|&slot| slot == received.slot).unwrap_or(usize::MAX));
+    references.into_iter().map(|received| reply.session.bind_reference(received)).collect()
+}
+
+/// If another command has taken `name` since it was checked, saves `reference` under a unique name and fails.
+async fn save_reference(home: &Home, name: &str, reference: &Reference) -> Result<()> {
+    let Err(error) = retry_while_overloaded(|| home.set_reference(name, reference)).await else { return Ok(()) };
+    let unique_name = format!("unnamed.{}.{}", reference.session().id(), reference.slot());
+    let is_saved = error.status() == Some(Status::InvalidArgument)
+        && retry_while_overloaded(|| home.set_reference(&unique_name, reference)).await.is_ok();
+    let outcome = if is_saved { format!("was saved as {unique_name:?} instead of") } else { "was not saved as".into() };
+    Err(describe_partial_failure(format!("the call succeeded, but its reference {outcome} {name:?}"), error))
 }

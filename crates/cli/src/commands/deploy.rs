@@ -2,17 +2,18 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
+use futures_util::future::join_all;
 use kenvat_client::json::{convert_bytes, convert_integer};
 use kenvat_client::objects::{Home, SpawnedVat};
-use kenvat_client::{Reference, Status};
+use kenvat_client::{Reference, Status, retry_while_overloaded};
 use kenvat_protocol::CodeHash;
 use serde_json::json;
 
 use super::build::load_module;
 use crate::call_arguments::CallArguments;
 use crate::connection::{Authority, ConnectionArguments};
-use crate::objects::{VatSelector, check_name_is_free, get_control_name};
+use crate::objects::{VatSelector, check_name_is_free, describe_partial_failure, get_control_name};
 use crate::output::Output;
 
 #[derive(clap::Args)]
@@ -51,19 +52,19 @@ pub async fn run(arguments: Arguments, output: Output) -> Result<()> {
         let options =
             json!({ "code": convert_bytes(&code), "arguments": arguments, "upgradable": upgradable, "shard": shard });
         let vat: SpawnedVat = root.call_json("spawn", &json!([options])).await?.decode()?;
-        // Both calls are sent before either is awaited, so that an interruption cannot leave only one name.
-        let (saves_control, saves_root) =
-            (home.set_reference(&control_name, &vat.control.0), home.set_reference(&name, &vat.root));
         let vat_id = vat.root.vat();
-        saves_control
-            .await
-            .and(saves_root.await)
-            .with_context(|| format!("vat {vat_id} was created, but not named"))?;
-        let path = match (publish, replaces_entry) {
-            (false, _) => None,
-            (true, false) => Some(home.publish(&name, &vat.root).await?),
-            (true, true) => Some(home.republish(&name, &vat.root).await?),
+        save_names(&home, [(&control_name, &vat.control.0), (&name, &vat.root)]).await.map_err(|error| {
+            let remedy = format!("`kenvat call . recover_control {vat_id}` returns its control reference");
+            describe_partial_failure(format!("vat {vat_id} was created, but not named; {remedy}"), error)
+        })?;
+        let publish_root = async || match (publish, replaces_entry) {
+            (false, _) => Ok(None),
+            (true, false) => home.publish(&name, &vat.root).await.map(Some),
+            (true, true) => home.republish(&name, &vat.root).await.map(Some),
         };
+        let path = retry_while_overloaded(publish_root).await.map_err(|error| {
+            describe_partial_failure(format!("{name} was deployed as vat {vat_id}, but not published"), error)
+        })?;
         Ok((vat_id, path))
     };
     let (vat, path) = connection.run_in_session(Authority::Account, deploy).await?;
@@ -74,6 +75,18 @@ pub async fn run(arguments: Arguments, output: Output) -> Result<()> {
         &json!({ "name": name, "vat": convert_integer(vat.0), "shard": vat.shard(), "code_hash": code_hash, "path": path }),
         format!("Deployed {name} as vat {vat} on shard {}{publication}.", vat.shard()),
     )
+}
+
+/// Saves both names or neither, so that concurrent commands cannot leave a root with another vat's control reference.
+async fn save_names(home: &Home, entries: [(&str, &Reference); 2]) -> Result<()> {
+    // Both calls are sent before either is awaited, so that an interruption cannot leave only one name.
+    let saves = entries.map(|(name, reference)| retry_while_overloaded(move || home.set_reference(name, reference)));
+    let results = join_all(saves).await;
+    let Some(error) = results.iter().find_map(|result| result.clone().err()) else { return Ok(()) };
+    for ((name, _), _) in entries.iter().zip(results).filter(|(_, result)| result.is_ok()) {
+        retry_while_overloaded(|| home.remove_reference(name)).await?;
+    }
+    Err(error.into())
 }
 
 /// Returns whether the account publishes `name` for a deleted vat. Fails if it publishes `name` for an existing one.

@@ -1,6 +1,7 @@
 //! `kenvat dev`: a persistent local cluster with one account.
 
 use std::fs::{self, File};
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -29,7 +30,7 @@ pub struct Arguments {
     /// The first of the nodes' consecutive ports, in a new cluster; 0 picks free ports
     #[arg(long, default_value_t = DEFAULT_PORT)]
     port: u16,
-    /// Erase the existing development cluster first
+    /// Replace the existing development cluster by a new one
     #[arg(long)]
     reset: bool,
     /// Fill a new cluster from this backup: a directory, or s3://BUCKET/PREFIX
@@ -42,32 +43,20 @@ pub async fn run(arguments: Arguments, output: Output) -> Result<()> {
     fs::create_dir_all(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
     let lock_file = File::create(directory.with_extension("lock"))?;
     ensure!(lock_file.try_lock().is_ok(), "another `kenvat dev` is using {}", directory.display());
-    let backup = arguments.restore_from.as_deref().map(BackupStore::open).transpose()?;
-    if let Some(store) = &backup {
+    if let Some(location) = &arguments.restore_from {
         let is_new = arguments.reset || fs::read_dir(&directory)?.next().is_none();
         ensure!(is_new, "{} holds a cluster already; add --reset to replace it by the backup", directory.display());
-        // Nothing is erased for a backup that cannot be restored.
-        verify_backup(store, &Progress::default()).await?;
-    }
-    if arguments.reset {
-        fs::remove_dir_all(&directory)?;
+        let directory = fs::canonicalize(&directory)?;
+        let is_inside = fs::canonicalize(location).is_ok_and(|path| path.starts_with(&directory));
+        ensure!(!is_inside, "{location} is inside {}, which --reset erases; move it first", directory.display());
+        verify_backup(&BackupStore::open(location)?, &Progress::default()).await?;
     }
 
     let progress = output.start_progress("Starting the nodes", None);
-    let cluster = LocalCluster::start(LocalClusterOptions {
-        directory: Some(directory),
-        first_port: Some(arguments.port).filter(|&port| port != 0),
-        workers_per_node: Some(1),
-        restore_location: arguments.restore_from,
-        node_configuration: NODE_CONFIGURATION.to_owned(),
-        ..LocalClusterOptions::new(std::env::current_exe()?, arguments.nodes.into())
-    })?;
-    if let Some(store) = &backup {
-        let profile = cluster.admin_profile();
-        let operator = create_operator(&profile, profile.token.context("the administrator's profile has no token")?)?;
-        restore_backup(&operator, store, &Progress::default()).await?;
-    }
-    create_developer_profile(&cluster).await?;
+    let cluster = match arguments.reset {
+        true => replace_cluster(&directory, &arguments).await?,
+        false => start_cluster(&directory, &arguments).await?,
+    };
     drop(progress);
 
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
@@ -81,6 +70,47 @@ pub async fn run(arguments: Arguments, output: Output) -> Result<()> {
     }
     // No node remains to take over leadership, so a graceful shutdown would gain nothing over dropping the cluster.
     Ok(())
+}
+
+/// Erases the existing cluster only once the new one runs, and otherwise puts it back.
+async fn replace_cluster(directory: &Path, arguments: &Arguments) -> Result<LocalCluster> {
+    let replaced_directory = directory.with_extension("replaced");
+    // An interrupted reset leaves it behind.
+    remove_directory(&replaced_directory)?;
+    fs::rename(directory, &replaced_directory).with_context(|| format!("cannot move {}", directory.display()))?;
+    let result = start_cluster(directory, arguments).await;
+    if result.is_ok() {
+        remove_directory(&replaced_directory)?;
+    } else {
+        remove_directory(directory)?;
+        fs::rename(&replaced_directory, directory)?;
+    }
+    result
+}
+
+fn remove_directory(directory: &Path) -> Result<()> {
+    if directory.exists() {
+        fs::remove_dir_all(directory).with_context(|| format!("cannot erase {}", directory.display()))?;
+    }
+    Ok(())
+}
+
+async fn start_cluster(directory: &Path, arguments: &Arguments) -> Result<LocalCluster> {
+    let cluster = LocalCluster::start(LocalClusterOptions {
+        directory: Some(directory.to_owned()),
+        first_port: Some(arguments.port).filter(|&port| port != 0),
+        workers_per_node: Some(1),
+        restore_location: arguments.restore_from.clone(),
+        node_configuration: NODE_CONFIGURATION.to_owned(),
+        ..LocalClusterOptions::new(std::env::current_exe()?, arguments.nodes.into())
+    })?;
+    if let Some(location) = &arguments.restore_from {
+        let profile = cluster.admin_profile();
+        let operator = create_operator(&profile, profile.token.context("the administrator's profile has no token")?)?;
+        restore_backup(&operator, &BackupStore::open(location)?, &Progress::default()).await?;
+    }
+    create_developer_profile(&cluster).await?;
+    Ok(cluster)
 }
 
 async fn create_developer_profile(cluster: &LocalCluster) -> Result<()> {

@@ -11,7 +11,7 @@ use kenvat_client::{Reference, retry_while_overloaded};
 
 use crate::connection::{Authority, ConnectionArguments};
 use crate::objects::resolve_name;
-use crate::output::{Output, escape_control_characters};
+use crate::output::{Output, escape_line};
 
 const COLUMNS: [&str; 9] =
     ["number", "time", "kind", "purse", "amount", "balance", "counterparty", "offer_key", "memo"];
@@ -92,7 +92,8 @@ pub async fn print_statement(arguments: StatementArguments, output: Output) -> R
         let mut next_page = fetch_page(None);
         loop {
             let page = next_page.await??;
-            let entries = &page.entries[..page.entries.partition_point(|entry| entry.time_us >= start_us)];
+            let entries =
+                &page.entries[..count_recent_entries(page.entries.iter().map(|entry| entry.time_us), start_us)];
             let is_period_complete = entries.len() < page.entries.len();
             if is_period_complete || page.next.is_none() {
                 printer.print_entries(entries)?;
@@ -107,6 +108,12 @@ pub async fn print_statement(arguments: StatementArguments, output: Output) -> R
         eprintln!("warning: the purse had older entries, which the journal no longer retains");
     }
     Ok(())
+}
+
+/// Counts the entries before the first that precedes `start_us`. `times_us` is in order of descending entry number. It is
+/// not sorted after `cluster reset-time`, which leaves older entries with later times.
+fn count_recent_entries(times_us: impl Iterator<Item = u64>, start_us: u64) -> usize {
+    times_us.take_while(|&time_us| time_us >= start_us).count()
 }
 
 /// Prints the oldest entry first, and never skips one after the first.
@@ -188,8 +195,22 @@ fn format_csv(entries: &[JournalEntry], has_header: bool) -> Result<Vec<u8>> {
     Ok(writer.into_inner()?)
 }
 
-/// The payer chooses `memo`, so neither a terminal nor a spreadsheet may interpret it.
+/// The payer chooses `memo`, so neither a terminal nor a spreadsheet may interpret it. In many locales, a spreadsheet
+/// starts a new cell at each semicolon.
 fn escape_memo(memo: &str) -> String {
-    let is_formula = memo.trim_start().starts_with(['=', '+', '-', '@']);
-    format!("{}{}", if is_formula { "'" } else { "" }, escape_control_characters(memo))
+    let escape_cell = |cell: &str| {
+        let content = cell.trim_start_matches(|character: char| character.is_whitespace() || character == '"');
+        format!("{}{}", if content.starts_with(['=', '+', '-', '@']) { "'" } else { "" }, escape_line(cell))
+    };
+    Vec::from_iter(memo.split(';').map(escape_cell)).join(";")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn entries_from_before_a_reset_of_the_time_do_not_extend_the_period() {
+        assert_eq!(count_recent_entries([300, 100, 5003, 5002, 5001].into_iter(), 200), 1);
+    }
 }

@@ -1,14 +1,15 @@
 //! `kenvat ledger`: upgrades ledgers, and recovers from a leaked or lost reference to a mint or a purse.
 
-use anyhow::{Context, Result, ensure};
-use kenvat_client::Reference;
+use anyhow::{Context, Result, bail, ensure};
 use kenvat_client::json::convert_integer;
-use kenvat_client::objects::Home;
+use kenvat_client::objects::{Home, Mint};
+use kenvat_client::{Reference, Status, retry_while_overloaded};
+use kenvat_protocol::Role;
 use serde_json::{Value, json};
 
 use super::ledger_upgrade::upgrade_ledgers;
 use crate::connection::{Authority, ConnectionArguments};
-use crate::objects::{VatSelector, call_method, check_name_is_free, resolve_name};
+use crate::objects::{VatSelector, call_method, check_name_is_free, describe_partial_failure, resolve_name};
 use crate::output::Output;
 
 #[derive(clap::Args)]
@@ -71,6 +72,7 @@ pub async fn run(Arguments { command, connection }: Arguments, output: Output) -
         RecoveryCommand::Freeze(arguments) => set_frozen(root, &arguments.ledger, true).await,
         RecoveryCommand::Unfreeze(arguments) => set_frozen(root, &arguments.ledger, false).await,
         RecoveryCommand::RevokeMint { name } => {
+            check_is_mint(&resolve_name(root, name).await?, name).await?;
             save_result(root, "revoke_mint", &VatSelector::Name(name.clone()), name).await
         }
         RecoveryCommand::RevokePurse { name } => {
@@ -102,6 +104,19 @@ async fn set_frozen(root: &Reference, ledger: &VatSelector, is_frozen: bool) -> 
     Ok((json!({ "is_frozen": is_frozen }), text))
 }
 
+/// `revoke_mint` accepts any reference into the ledger, but its result replaces `name`. A revoked mint passes.
+async fn check_is_mint(reference: &Reference, name: &str) -> Result<()> {
+    ensure!(reference.vat().role() == Some(Role::Ledger), "{name} is not a mint");
+    let Err(error) = Mint(reference.clone()).get_treasury().await else { return Ok(()) };
+    match error.status() {
+        Some(Status::Retired) => Ok(()),
+        Some(Status::UnknownMethod | Status::Forbidden) => {
+            bail!("{name} is not a mint; get its ledger's mint with `kenvat ledger recover-mint {name} --save NAME`")
+        }
+        _ => Err(error).with_context(|| format!("cannot check that {name} is a mint")),
+    }
+}
+
 /// Calls `method` of the home with `subject`, and saves the reference that it returns as `name`.
 async fn save_result(home: &Reference, method: &str, subject: &VatSelector, name: &str) -> Result<(Value, String)> {
     ensure!(!name.contains('/') && name != ".", "{name:?} is not a name in the account's home");
@@ -109,7 +124,11 @@ async fn save_result(home: &Reference, method: &str, subject: &VatSelector, name
         VatSelector::Name(name) => home.call_typed(method, &(resolve_name(home, name).await?,)).await?,
         VatSelector::Id(vat) => home.call_typed(method, &(vat,)).await?,
     };
-    let result = home.call_typed::<()>("set_reference", &(name, &reference, true)).await;
-    result.context("the new reference was not saved; use `recover_mint` or `recover_purses`")?;
+    // Only a revocation replaces the reference of an existing name.
+    let replaces_name = method != "recover_mint";
+    let result =
+        retry_while_overloaded(|| home.call_typed::<()>("set_reference", &(name, &reference, replaces_name))).await;
+    let effect = format!("{method} succeeded, but its reference was not saved; use `recover_mint` or `recover_purses`");
+    result.map_err(|error| describe_partial_failure(effect, error))?;
     Ok((json!({ "name": name, "vat": convert_integer(reference.vat().0) }), format!("Saved the reference as {name}.")))
 }

@@ -6,12 +6,14 @@ use anyhow::Result;
 use futures_util::{TryStreamExt, stream};
 use kenvat_client::json::convert_bytes;
 use kenvat_client::objects::{Administration, Home};
-use kenvat_client::{Reference, Status};
+use kenvat_client::{Reference, Status, retry_while_overloaded};
 use serde_json::{Value, json};
 
 use super::build::load_module;
 use crate::connection::{Authority, ConnectionArguments};
-use crate::objects::{VatMethod, VatSelector, call_method, find_account, get_control_name, list_items};
+use crate::objects::{
+    VatMethod, VatSelector, call_method, describe_partial_failure, find_account, get_control_name, list_items,
+};
 use crate::output::{Output, format_records};
 
 const CONCURRENT_CALL_COUNT: usize = 256;
@@ -146,7 +148,8 @@ async fn change_state(
             Err(error) if error.status() != Some(Status::VatDeleted) => Err(error),
             _ => Ok(()),
         };
-        stream::iter(vats.iter().map(Ok)).try_for_each_concurrent(CONCURRENT_CALL_COUNT, change_vat).await?;
+        let result = stream::iter(vats.iter().map(Ok)).try_for_each_concurrent(CONCURRENT_CALL_COUNT, change_vat).await;
+        result.map_err(|error| describe_partial_failure(format!("only some contracts may be {state}"), error))?;
         output.print_result(
             &json!({ "vat_count": vats.len(), "state": state }),
             format!("{} contracts are {state}.", vats.len()),
@@ -160,8 +163,16 @@ async fn delete_vat(root: &Reference, vat: &VatSelector) -> Result<()> {
     vat.call_method(root, &DELETE, Vec::new()).await?;
     if let VatSelector::Name(name) = vat {
         let (home, control_name) = (Home(root.clone()), get_control_name(name));
-        home.remove_reference(&control_name).await?;
-        home.remove_reference(name).await?;
+        for name in [&control_name, name] {
+            if let Err(error) = retry_while_overloaded(|| home.remove_reference(name)).await
+                && error.status() != Some(Status::InvalidArgument)
+            {
+                return Err(describe_partial_failure(
+                    format!("the vat was deleted, but the name {name} remains"),
+                    error,
+                ));
+            }
+        }
     }
     Ok(())
 }

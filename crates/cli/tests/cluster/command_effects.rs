@@ -1,0 +1,123 @@
+//! Commands with several steps report each effect, and destroy nothing that they were not asked to.
+
+use std::fs;
+use std::process::Stdio;
+
+use anyhow::{Context, Result};
+use kenvat_client::interface::{Amount, LedgerOptions, Supply};
+use kenvat_client::objects::{Mint, Purse};
+use kenvat_modules::COUNTER;
+use serde_json::json;
+
+use crate::fixture::{Fixture, RunCommand, build_command};
+
+/// Saves a mint as `coin` and its treasury, which holds 1000 units, as `treasury`.
+async fn create_named_ledger(fixture: &Fixture) -> Result<(Mint, Purse)> {
+    let mint = fixture.home.create_ledger(&LedgerOptions::new("coin", Supply::Units(1000))).await?.root;
+    let treasury = mint.get_treasury().await?;
+    fixture.home.set_reference("coin", &mint.0).await?;
+    fixture.home.set_reference("treasury", &treasury.0).await?;
+    Ok((mint, treasury))
+}
+
+#[track_caller]
+fn assert_reports_effect(text: &str, expected_text: &str) {
+    assert!(text.contains(expected_text) && !text.contains("no effect"), "expected {expected_text:?} in:\n{text}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refusal_of_a_later_step_reports_the_effect_of_the_earlier_ones() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let (_, treasury) = create_named_ledger(&fixture).await?;
+    fs::write(fixture.cluster.directory().join("counter.wasm"), COUNTER)?;
+    let run_failing_command = |name_limit: u64, arguments: &str| {
+        fixture.build_admin_command(&format!("account quotas tester max_names={name_limit}")).capture_output(true)?;
+        fixture.build_account_command(arguments).capture_output(false)
+    };
+
+    let text = run_failing_command(2, "call treasury withdraw 10 --save wallet")?;
+    assert_reports_effect(&text, "error: the call succeeded");
+    assert!(text.contains("$ref"), "the result is missing in:\n{text}");
+    assert_eq!(treasury.get_balance().await?, Amount::Units(990));
+
+    assert_reports_effect(&run_failing_command(3, "deploy counter counter.wasm")?, "was created, but not named");
+    assert_eq!(fixture.home.list_references(None).await?.items.len(), 2, "one of the two names remained");
+    assert_reports_effect(&run_failing_command(4, "deploy counter counter.wasm --publish")?, "but not published");
+
+    fixture.home.remove_reference("counter").await?;
+    fixture.build_account_command("vat delete counter").assert_prints("deleted");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn concurrent_calls_with_one_name_keep_every_result() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let (_, treasury) = create_named_ledger(&fixture).await?;
+    for round in 0..5 {
+        let mut command = fixture.build_account_command(&format!("call treasury withdraw 10 --save purse-{round}"));
+        let processes = Vec::from_iter((0..4).map(|_| command.stdout(Stdio::null()).stderr(Stdio::null()).spawn()));
+        for process in processes {
+            process?.wait()?;
+        }
+    }
+    let purse_count = fixture.home.list_references(None).await?.items.len() as u64 - 2;
+    assert_eq!(treasury.get_balance().await?, Amount::Units(1000 - 10 * purse_count));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn references_are_saved_in_the_printed_order() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let options = json!({ "code": fixture.home.upload(&kenvat_client::interface::ByteString(COUNTER.into())).await? });
+    let text = fixture.build_account_command(&format!("call . spawn {options} --save a,b")).capture_output(true)?;
+    assert!(text.find("control").context("no control")? < text.find("root").context("no root")?);
+    assert_eq!(fixture.build_account_command("call b get_count").get_json()?, 0);
+    fixture.build_account_command("call a get_logs").capture_output(true)?;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn revoke_mint_replaces_only_the_name_of_a_mint() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let (mint, _) = create_named_ledger(&fixture).await?;
+    fixture.build_account_command("ledger revoke-mint treasury").assert_fails_with("is not a mint");
+    assert_eq!(fixture.build_account_command("call treasury get_balance").get_json()?, 1000);
+
+    // As after an interrupted command, both names then hold revoked references.
+    fixture.home.revoke_mint(mint.0.vat().0).await?;
+    fixture.build_account_command("ledger revoke-mint treasury").assert_fails_with("is not a mint");
+    fixture.build_account_command("ledger revoke-mint coin").assert_prints("Saved");
+    Ok(())
+}
+
+#[test]
+fn failed_reset_keeps_the_development_cluster() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let data_path = directory.path().join("dev/nightly/data");
+    fs::create_dir_all(directory.path().join("dev/nightly"))?;
+    fs::write(&data_path, "saved")?;
+    let listener = std::net::TcpListener::bind("127.0.0.1:0")?;
+    for (arguments, expected_text) in [
+        ("--nodes 2".to_owned(), "node count 2"),
+        ("--port 65535".to_owned(), "leaves no ports"),
+        (format!("--port {}", listener.local_addr()?.port()), "cannot reserve"),
+        ("--port 0 --restore-from dev/../dev/nightly".to_owned(), "which --reset erases"),
+    ] {
+        build_command(directory.path(), &format!("dev --reset {arguments}")).assert_fails_with(expected_text);
+        assert_eq!(fs::read_to_string(&data_path).with_context(|| arguments)?, "saved");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn memo_adds_no_line_and_no_formula_to_a_statement() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let (mint, treasury) = create_named_ledger(&fixture).await?;
+    let wallet = treasury.withdraw(&Amount::Units(0)).await?;
+    mint.enable_journal(100, None).await?;
+    treasury.transfer(&wallet, &Amount::Units(1), Some("a\n3;=1+1; \"@b")).await?;
+    let text = fixture.build_account_command("statement treasury").capture_output(true)?;
+    let rows = Vec::from_iter(text.lines().skip(1));
+    assert!(rows.len() == 1 && rows[0].ends_with(r#","a\n3;'=1+1;' ""@b""#), "{text}");
+    Ok(())
+}
