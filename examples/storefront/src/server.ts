@@ -7,6 +7,7 @@ import { json } from "node:stream/consumers";
 import { type Home, KenvatError } from "kenvat-client";
 
 import { NotFoundError, RequestScope } from "./names.js";
+import { ExpiredRequestError } from "./repeats.js";
 import * as shop from "./shop.js";
 
 interface Request {
@@ -66,6 +67,7 @@ async function readBody(request: IncomingMessage): Promise<Request["body"]> {
 
 function getErrorStatus(error: unknown): number {
   if (error instanceof KenvatError) return STATUS_BY_CODE[error.code] ?? 503;
+  if (error instanceof ExpiredRequestError) return 410;
   return error instanceof HttpError ? error.status : error instanceof NotFoundError ? 404 : 500;
 }
 

@@ -2,16 +2,18 @@
 
 import { createHash } from "node:crypto";
 
-import type { Amount, JournalEntry, Purse, Receipt } from "kenvat-client";
+import { type Amount, type JournalEntry, Mint, Purse, type Receipt } from "kenvat-client";
 
 import { CREDIT_MINT, type RequestScope, SALE, TICKET_MINT, getTicketPurseName, getWalletName } from "./names.js";
+import { getExpiringPayer } from "./repeats.js";
 
 /** Each partition of the credits can use one thread of the cluster. */
 export const PARTITION_COUNT = 4;
 /** An order that the sale has not decided by then is refunded. */
 const ORDER_TIMEOUT_US = 15 * 60_000_000;
-/** A payment provider repeats its notifications for longer than the default of 24 hours. */
-const TOP_UP_RETENTION_US = 7 * 86_400_000_000;
+const RETENTION_US = 86_400_000_000;
+/** A payment provider repeats its notifications for several days. */
+const TOP_UP_RETENTION_US = 7 * RETENTION_US;
 const MAX_STATEMENT_LENGTH = 1000;
 
 export type Order =
@@ -46,8 +48,9 @@ export async function describeUser(scope: RequestScope, user: string): Promise<{
 
 /** Issues credits from the treasury, once for each payment that the user has made elsewhere. */
 export async function topUpWallet(scope: RequestScope, user: string, paymentId: string, amount: bigint): Promise<void> {
-  const [mint, wallet] = [await scope.getMint(CREDIT_MINT), await scope.getPurse(getWalletName(user))];
-  await mint.issueOnce({ key: `payment/${paymentId}`, retention_us: TOP_UP_RETENTION_US }, wallet, amount);
+  const key = { key: `payment/${paymentId}`, retention_us: TOP_UP_RETENTION_US };
+  const wallet = await scope.getPurse(getWalletName(user));
+  await new Mint(await getExpiringPayer(scope, CREDIT_MINT, key)).issueOnce(key, wallet, amount);
 }
 
 /** Keys belong to the paying wallet, so two users can choose the same `giftId`. */
@@ -57,11 +60,9 @@ export async function sendGift(
   giftId: string,
   { recipient, amount, memo }: { recipient: string; amount: bigint; memo?: string },
 ): Promise<void> {
-  const [source, destination] = [
-    await scope.getPurse(getWalletName(user)),
-    await scope.getPurse(getWalletName(recipient)),
-  ];
-  await source.transferOnce(`gift/${giftId}`, destination, amount, memo);
+  const key = { key: `gift/${giftId}`, retention_us: RETENTION_US };
+  const destination = await scope.getPurse(getWalletName(recipient));
+  await new Purse(await getExpiringPayer(scope, getWalletName(user), key)).transferOnce(key, destination, amount, memo);
 }
 
 /** Offers up to `maxPrice` for `seats`, and returns as soon as the offer is open. The user gets both or neither. */
@@ -71,10 +72,12 @@ export async function placeOrder(
   orderId: string,
   { seats, maxPrice }: { seats: bigint[]; maxPrice: bigint },
 ): Promise<Order> {
-  const [wallet, sale] = [await scope.getPurse(getWalletName(user)), await scope.getReference(SALE)];
+  const key = { key: `order/${orderId}`, retention_us: RETENTION_US };
+  const sale = await scope.getReference(SALE);
   const tickets = await scope.getPurse<bigint[]>(getTicketPurseName(user));
+  const wallet = new Purse(await getExpiringPayer(scope, getWalletName(user), key));
   const terms = { give: maxPrice, want: seats, timeout_us: ORDER_TIMEOUT_US };
-  const { offer_key, receipt } = await wallet.submitOffer(`order/${orderId}`, sale, tickets, terms);
+  const { offer_key, receipt } = await wallet.submitOffer(key, sale, tickets, terms);
   return receipt ? convertReceipt(receipt) : { state: "open", offer_key };
 }
 

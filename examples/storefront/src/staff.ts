@@ -2,7 +2,7 @@
 
 import { readFile, rename, writeFile } from "node:fs/promises";
 
-import { Mint, Purse, VatControl } from "kenvat-client";
+import { type Home, Mint, Purse, type Reference, VatControl } from "kenvat-client";
 
 import { CREDIT_MINT, type RequestScope, SALE, SALE_CONTROL, TICKET_MINT, TILL, getWalletName } from "./names.js";
 import { PARTITION_COUNT } from "./shop.js";
@@ -25,18 +25,27 @@ export async function openShop(scope: RequestScope): Promise<void> {
   const tickets = new Mint(await scope.createIfAbsent(TICKET_MINT, () => home.createLedger(ticketOptions)));
   for (const mint of [credits, tickets]) await mint.enableJournal(JOURNAL_ENTRY_COUNT, JOURNAL_MAX_AGE_US);
   const till = new Purse(await scope.createIfAbsent(TILL, async () => (await credits.getLedger()).createPurse()));
-  await scope.createIfAbsent(SALE, async () => {
+  let spawned: Awaited<ReturnType<Home["spawn"]>> | undefined;
+  const sale = await scope.createIfAbsent(SALE, async () => {
     // All orders come from the shop's account, so the contract's limit for one account is the whole hall.
     const saleArguments = [await tickets.getTreasury(), await till.getDepositFacet(), SEAT_PRICE, SEAT_COUNT];
-    const { root, control } = await home.spawn({ code: await readFile(SALE_MODULE_URL), arguments: saleArguments });
-    await home.setReference(SALE_CONTROL, control, { replace: true });
-    return { reference: root };
+    spawned = await home.spawn({ code: await readFile(SALE_MODULE_URL), arguments: saleArguments });
+    return { reference: spawned.root };
   });
+  // A concurrent command has named its own contract first.
+  if (spawned && spawned.root.vat !== sale.vat) await spawned.control.delete();
+  await scope.createIfAbsent(SALE_CONTROL, () => getSaleControl(scope));
+}
+
+/** Derives the control reference from the named sale, so that the two cannot belong to different contracts. */
+async function getSaleControl(scope: RequestScope): Promise<VatControl> {
+  const { vat } = await scope.getReference(SALE);
+  return new VatControl(await scope.home.reference.call<Reference>("recover_control", vat));
 }
 
 /** Deleting the contract refunds its open orders, and every later one. */
 export async function closeSale(scope: RequestScope): Promise<void> {
-  await new VatControl(await scope.getReference(SALE_CONTROL)).delete();
+  await (await getSaleControl(scope)).delete();
 }
 
 /** Invalidates all references to the mint and the treasury of the credits. No debit can run meanwhile. */

@@ -82,11 +82,14 @@ export class Deployment {
 
   /** Opens sessions as the shop and as the cluster's operator. */
   async openSessions(): Promise<{ home: Home; administration: Administration }> {
-    const { KENVAT_URLS, KENVAT_TOKEN, KENVAT_ADMIN_TOKEN } = this.#environment;
-    const openRoot = async (token = "") =>
-      (await new Client({ urls: KENVAT_URLS!.split(",") }).openSession(token)).root;
+    const { KENVAT_TOKEN, KENVAT_ADMIN_TOKEN } = this.#environment;
+    const openRoot = async (token = "") => (await new Client({ urls: this.urls }).openSession(token)).root;
     const [home, administration] = await Promise.all([openRoot(KENVAT_TOKEN), openRoot(KENVAT_ADMIN_TOKEN)]);
     return { home: new Home(home), administration: new Administration(administration) };
+  }
+
+  get urls(): string[] {
+    return this.#environment.KENVAT_URLS!.split(",");
   }
 
   set token(token: string) {
