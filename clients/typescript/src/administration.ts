@@ -11,12 +11,12 @@ const getShard = (vat: bigint) => Number((vat >> 4n) & 0xf_ffffn);
 export class Administration extends SystemObject {
   /** Returns the new account's token. */
   createAccount(name: string): Promise<string> {
-    return createToken((tokenHash) => this.call("create_account", name, tokenHash));
+    return createToken(this.reference, "create_account", (tokenHash) => [name, tokenHash]);
   }
 
   /** Returns a new token. The sessions of the old one end, unless `keepSessions` is true. */
   rotateToken(account: string | bigint, { keepSessions = false } = {}): Promise<string> {
-    return createToken((tokenHash) => this.call("rotate_token", account, tokenHash, keepSessions));
+    return createToken(this.reference, "rotate_token", (tokenHash) => [account, tokenHash, keepSessions]);
   }
 
   /** Stops or resumes all new debits of a ledger, whatever its issuer does. */

@@ -42,13 +42,18 @@ export interface VatDescription {
   expiry_us?: bigint | null;
 }
 
-/** Draws a token's secret. `register` gets only its hash, and returns the shard that stores it. */
+/** Draws a token's secret. The call gets only its hash, and returns the shard that stores it. */
 export async function createToken(
-  register: (tokenHash: string) => Promise<{ shard: number | bigint }>,
+  { session, slot }: Reference,
+  method: string,
+  listArguments: (tokenHash: string) => Value[],
 ): Promise<string> {
   const formatHex = (bytes: Uint8Array) => Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
   const secret = crypto.getRandomValues(new Uint8Array(32));
-  const { shard } = await register(formatHex(new Uint8Array(await crypto.subtle.digest("SHA-256", secret))));
+  const callArguments = crypto.subtle
+    .digest("SHA-256", secret)
+    .then((hash) => listArguments(formatHex(new Uint8Array(hash))));
+  const { shard } = (await session.submitCommand({ target: slot, method }, callArguments)) as { shard: number };
   return `kv1_${shard}_${formatHex(secret)}`;
 }
 
@@ -128,7 +133,7 @@ export class Home extends SystemObject {
 
   /** Returns a new token for `target`. Its secret never leaves this process. */
   exportToken(target: Target, label?: string): Promise<string> {
-    return createToken((tokenHash) => this.call("export_token", target, tokenHash, label));
+    return createToken(this.reference, "export_token", (tokenHash) => [target, tokenHash, label]);
   }
 
   revokeToken(tokenHash: string): Promise<null> {

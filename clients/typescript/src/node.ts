@@ -27,12 +27,15 @@ export function createNodeTransport(caCertificate?: string): Transport {
     new http.Agent(agentOptions),
     new https.Agent({ ...agentOptions, ca: caCertificate }),
   ];
-  return (url, { method, headers, body, signal }) =>
+  return (url, { method, headers, body, signal, onProgress }) =>
     new Promise((resolve, reject) => {
       const [protocol, agent] = url.startsWith("https:") ? [https, tlsAgent] : [http, plainAgent];
       const request = protocol.request(url, { method, headers, agent }, (response) => {
         const chunks: Buffer[] = [];
-        response.on("data", (chunk: Buffer) => chunks.push(chunk)).on("error", reject);
+        response.on("error", reject).on("data", (chunk: Buffer) => {
+          chunks.push(chunk);
+          onProgress?.();
+        });
         response.on("end", () => resolve({ status: response.statusCode!, text: Buffer.concat(chunks).toString() }));
       });
       signal.addEventListener("abort", () => request.destroy(signal.reason as Error));

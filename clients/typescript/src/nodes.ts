@@ -7,14 +7,23 @@ export interface HttpRequest {
   headers: Record<string, string>;
   body?: string;
   signal: AbortSignal;
+  /** The transport should call this whenever bytes of the response arrive. It restarts the request's timeout. */
+  onProgress?: () => void;
 }
 
 /** Performs one HTTP request, without retries. */
 export type Transport = (url: string, request: HttpRequest) => Promise<{ status: number; text: string }>;
 
-export const fetchTransport: Transport = async (url, request) => {
-  const response = await fetch(url, request);
-  return { status: response.status, text: await response.text() };
+export const fetchTransport: Transport = async (url, { onProgress, ...request }) => {
+  const { status, body } = await fetch(url, request);
+  const reportProgress = (chunk: Uint8Array, output: TransformStreamDefaultController<Uint8Array>) => {
+    onProgress?.();
+    output.enqueue(chunk);
+  };
+  return {
+    status,
+    text: await new Response(body?.pipeThrough(new TransformStream({ transform: reportProgress }))).text(),
+  };
 };
 
 export interface NodeOptions {
@@ -33,12 +42,17 @@ export interface ApiRequest {
   body?: string;
   /** How long the node may hold the request. */
   waitMs?: number;
+  onProgress?: () => void;
 }
 
 const LOOPBACK_HOST_PATTERN = /^(localhost|127(\.\d+){3}|\[::1\])$/;
-/** How much later than `waitMs` an answer may arrive. It doubles whenever every node has timed out. */
+/** How long a node may be silent, after `waitMs` or within its answer. It doubles whenever every node has timed out. */
 const RESPONSE_TIMEOUT_MS = 3000;
 const MAX_RESPONSE_TIMEOUT_MS = 96_000;
+/** The progress of an upload is not observable, so a body from this length gets time in proportion to all uploads. */
+const MIN_UPLOAD_LENGTH = 16 << 10;
+const [MIN_UPLOAD_MS_PER_BYTE, MAX_UPLOAD_MS_PER_BYTE] = [0.0002, 1];
+const UPLOAD_BACKOFF_FACTOR = 4;
 const MIN_RETRY_DELAY_MS = 20;
 const MAX_RETRY_DELAY_MS = 1000;
 
@@ -49,6 +63,10 @@ export class NodePool {
   #rotationCount: number;
   #failureCount = 0;
   #timeoutCount = 0;
+  /** The length of the large bodies whose answers have not begun. */
+  #uploadLength = 0;
+  /** Grows when an upload times out. Only a faster upload lowers it. */
+  #uploadMsPerByte = MIN_UPLOAD_MS_PER_BYTE;
 
   constructor(options: NodeOptions) {
     if (options.urls.length === 0) throw new TypeError("urls is empty");
@@ -62,14 +80,45 @@ export class NodePool {
     const rotationCount = this.#rotationCount;
     const url = this.#urls[rotationCount % this.#urls.length]!;
     const graceMs = Math.min(RESPONSE_TIMEOUT_MS * 2 ** this.#countRounds(this.#timeoutCount), MAX_RESPONSE_TIMEOUT_MS);
-    const timeoutMs = (request.waitMs ?? 0) + graceMs;
+    const [startMs, uploadMsPerByte, bodyLength] = [
+      performance.now(),
+      this.#uploadMsPerByte,
+      request.body?.length ?? 0,
+    ];
+    let uploadLength = bodyLength < MIN_UPLOAD_LENGTH ? 0 : bodyLength;
+    this.#uploadLength += uploadLength;
+    const sharedLength = uploadLength && this.#uploadLength;
+    const endUpload = () => {
+      this.#uploadLength -= uploadLength;
+      uploadLength = 0;
+    };
+    let timeoutMs = (request.waitMs ?? 0) + graceMs + Math.round(sharedLength * uploadMsPerByte);
     let hasTimedOut = false;
-    const timer = setTimeout(() => {
+    const handleTimeout = () => {
       hasTimedOut = true;
+      if (uploadLength > 0)
+        this.#uploadMsPerByte = Math.min(UPLOAD_BACKOFF_FACTOR * uploadMsPerByte, MAX_UPLOAD_MS_PER_BYTE);
       controller.abort();
-    }, timeoutMs);
+    };
+    let timer = setTimeout(handleTimeout, timeoutMs);
+    const onProgress = () => {
+      endUpload();
+      clearTimeout(timer);
+      timer = setTimeout(handleTimeout, (timeoutMs = graceMs));
+      request.onProgress?.();
+    };
     try {
-      const body = await this.#exchange(url, request, controller.signal).finally(() => clearTimeout(timer));
+      const body = await this.#exchange(url, { ...request, onProgress }, controller.signal).finally(() => {
+        endUpload();
+        clearTimeout(timer);
+      });
+      if (sharedLength > 0) {
+        const sufficientMsPerByte = Math.max(
+          (2 * (performance.now() - startMs)) / sharedLength,
+          MIN_UPLOAD_MS_PER_BYTE,
+        );
+        this.#uploadMsPerByte = Math.min(this.#uploadMsPerByte, sufficientMsPerByte);
+      }
       this.#failureCount = this.#timeoutCount = 0;
       return body as Body;
     } catch (error) {
@@ -97,7 +146,7 @@ export class NodePool {
 
   /** Throws a `KenvatError` only for an answer that a repeat cannot change: an error of the API, or a proxy's 413. */
   async #exchange(url: string, request: ApiRequest, signal: AbortSignal): Promise<unknown> {
-    const { method, path, secret, idempotencyKey, body } = request;
+    const { method, path, secret, idempotencyKey, body, onProgress } = request;
     const headers: HttpRequest["headers"] = { authorization: `Bearer ${secret}`, "content-type": "application/json" };
     if (idempotencyKey) headers["idempotency-key"] = idempotencyKey;
     const { status, text } = await (this.#options.transport ?? fetchTransport)(url + path, {
@@ -105,6 +154,7 @@ export class NodePool {
       headers,
       body,
       signal,
+      onProgress,
     });
     if (status < 300) return status === 204 ? undefined : JSON.parse(text);
     const error = parseError(text);

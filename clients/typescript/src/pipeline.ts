@@ -4,16 +4,13 @@ import { KenvatError, type ErrorBody } from "./errors.js";
 import type { NodePool } from "./nodes.js";
 
 /** The most numbers that a fence skips. No client sends further than this beyond the last admitted command. */
-const MAX_FENCED_SEQUENCE_COUNT = 1 << 22;
+export const MAX_FENCED_SEQUENCE_COUNT = 1 << 22;
 /** No command is sent further than this beyond the last admitted one. */
 const WINDOW_COMMAND_COUNT = 1024;
 /** Commands share a batch up to this length in UTF-16 units, which keeps the body within the node's limit. */
 export const MAX_BATCH_LENGTH = 1 << 20;
 /** Failures shrink batches down to this length, because some proxies answer a large body by closing the connection. */
 const MIN_BATCH_LENGTH = 4 << 10;
-/** No session reaches this slot, so a call to it uses up a sequence number and is rejected. */
-export const PLACEHOLDER_SLOT = Number.MAX_SAFE_INTEGER - 1;
-export const PLACEHOLDER_COMMAND = JSON.stringify({ target: PLACEHOLDER_SLOT, method: "" });
 const WINDOW_LENGTH = 8 << 20;
 /** A short wait finds a silent node soon while commands are unconfirmed. */
 const SUBMIT_WAIT_MS = 1000;
@@ -22,6 +19,10 @@ const POLL_WAIT_MS = 10_000;
 const MAX_RECENT_REQUEST_COUNT = 2;
 const BATCH_DELAY_MS = 10;
 const MAX_REQUEST_COUNT = 32;
+/** A node can answer before it has passed a command on, and then lose it. The delay doubles until an admission. */
+const [MIN_RESEND_DELAY_MS, MAX_RESEND_DELAY_MS] = [1000, 16_000];
+const POSITION_CHECK_INTERVAL_MS = 5000;
+const MAX_EVENT_INDEX = Number.MAX_SAFE_INTEGER;
 
 export interface EventBody {
   index: number;
@@ -35,13 +36,17 @@ export interface EventBody {
 
 export interface PipelineOwner {
   readonly id: string;
+  /** A command that uses up a sequence number and is rejected. */
+  readonly placeholderCommand: string;
   exposeSecret(): string;
   expectsEvents(): boolean;
   /** Returns the first event that the cluster must keep. */
   getFirstRetainedIndex(): number;
   handleEvent(event: EventBody): void;
-  /** Reports that `PLACEHOLDER_COMMAND` replaces a command that cannot be sent. */
+  /** Reports that `placeholderCommand` replaces a command that cannot be sent. */
   handleRefusedCommand(sequence: number, error: KenvatError): void;
+  /** Reports that the fence is admitted or, with an `error`, that an attempt to get there has failed. */
+  handleFenceAttempt(error?: KenvatError): void;
   handleEnd(error: KenvatError): void;
 }
 
@@ -55,15 +60,19 @@ interface ActiveRequest {
   controller: AbortController;
   waitMs: number;
   isRecent: boolean;
+  batch: Batch;
+  /** Whether its answer has begun to arrive. */
+  isReceiving: boolean;
 }
 
 export class Pipeline {
   readonly #owner: PipelineOwner;
   readonly #nodes: NodePool;
-  /** The JSON of each command after `#admittedSequence`. */
-  readonly #commands = new Map<number, string>();
+  /** The JSON of each command after `#admittedSequence`, or `undefined` while it is being prepared. */
+  readonly #commands = new Map<number, string | undefined>();
   readonly #requests = new Set<ActiveRequest>();
   #admittedSequence: number;
+  #nextSequence: number;
   /** Falls back to `#admittedSequence` after a failure. */
   #sentSequence: number;
   #highestSentSequence: number;
@@ -73,8 +82,12 @@ export class Pipeline {
   #maxBatchLength = MAX_BATCH_LENGTH;
   /** Halves after a failure, and grows back to `#maxBatchLength` as requests succeed. */
   #batchLength = MAX_BATCH_LENGTH;
-  /** The fence that follows `#commands`, until it is admitted. */
-  #fence?: { sequence: number; handleAdmission(): void };
+  /** The number of the fence, until it is admitted. The numbers just before it have no commands. */
+  #fenceSequence?: number;
+  #resendDelayMs = MIN_RESEND_DELAY_MS;
+  /** When the first unadmitted command is sent again, if no request carries it. */
+  #resendTimeMs = Infinity;
+  #positionCheckTimeMs = 0;
   #advice?: { window: AdmissionWindow; expiryMs: number };
   #receivedIndex = 0;
   #isScheduled = false;
@@ -84,10 +97,16 @@ export class Pipeline {
     this.#owner = owner;
     this.#nodes = nodes;
     this.#admittedSequence = this.#sentSequence = this.#highestSentSequence = admittedSequence;
+    this.#nextSequence = admittedSequence + 1;
   }
 
   get nextSequence(): number {
-    return this.#admittedSequence + this.#commands.size + 1;
+    return this.#nextSequence;
+  }
+
+  /** Whether the cluster keeps events that only the application can confirm. */
+  get hasRetainedEvents(): boolean {
+    return this.confirmableIndex < this.#receivedIndex;
   }
 
   get confirmableIndex(): number {
@@ -100,18 +119,23 @@ export class Pipeline {
     return (Date.now() * 1000) % this.#advice.window.period_us < this.#advice.window.open_us;
   }
 
-  enqueueCommand(json: string): void {
-    this.#commands.set(this.nextSequence, json);
+  /** Without `json`, the command and all later ones wait for `completeCommand`. */
+  enqueueCommand(json?: string): void {
+    this.completeCommand(this.#nextSequence++, json);
+  }
+
+  completeCommand(sequence: number, json?: string): void {
+    this.#commands.set(sequence, json);
     this.scheduleRequests();
   }
 
   /**
-   * After the queued commands, skips every number that an earlier process may have used. No command may be queued until
+   * After the queued commands, skips every number that an earlier process may have used. No later command is sent until
    * then, because a successor of this process would choose the same fence and the same numbers after it.
    */
-  enqueueFence(handleAdmission: () => void): void {
-    this.#highestSentSequence = this.#admittedSequence + 1 + MAX_FENCED_SEQUENCE_COUNT;
-    this.#fence = { sequence: this.#highestSentSequence, handleAdmission };
+  enqueueFence(): void {
+    this.#fenceSequence = this.#highestSentSequence = this.#admittedSequence + 1 + MAX_FENCED_SEQUENCE_COUNT;
+    this.#nextSequence = this.#fenceSequence + 1;
     this.scheduleRequests();
   }
 
@@ -137,15 +161,15 @@ export class Pipeline {
   #needsRequest(): boolean {
     const requests = [...this.#requests];
     if (this.#isStopped || requests.length >= MAX_REQUEST_COUNT) return false;
-    if (requests.length === 0) return this.#commands.size > 0 || !!this.#fence || this.#owner.expectsEvents();
+    if (requests.length === 0) return this.#commands.size > 0 || !!this.#fenceSequence || this.#owner.expectsEvents();
     if (this.#isWindowFull()) return requests.every((request) => request.waitMs > 0);
     const recentCount = requests.filter((request) => request.isRecent).length;
-    return this.#commands.has(this.#sentSequence + 1) && recentCount < MAX_RECENT_REQUEST_COUNT;
+    return this.#commands.get(this.#sentSequence + 1) !== undefined && recentCount < MAX_RECENT_REQUEST_COUNT;
   }
 
   #takeBatch(): Batch {
-    if (this.#fence && this.#commands.size === 0) {
-      const firstSequence = this.#fence.sequence;
+    if (this.#fenceSequence && !this.#commands.has(this.#admittedSequence + 1)) {
+      const firstSequence = this.#fenceSequence;
       return {
         firstSequence,
         commandCount: 1,
@@ -167,15 +191,18 @@ export class Pipeline {
 
   /** With a wait of zero, the node answers as soon as the commands are admitted. */
   #chooseWaitMs(): number {
-    if (this.#fence || this.#isWindowFull() || !this.#owner.expectsEvents()) return 0;
+    if (this.#fenceSequence || this.#isWindowFull() || !this.#owner.expectsEvents()) return 0;
     return this.#commands.size > 0 ? SUBMIT_WAIT_MS : POLL_WAIT_MS;
   }
 
   async #runRequest(): Promise<void> {
     const batch = this.#takeBatch();
-    const waitMs = this.#chooseWaitMs();
-    const path = `/v1/sessions/${this.#owner.id}/calls?pipelined=true&after=${this.#receivedIndex}&confirm=${this.confirmableIndex}&wait_ms=${waitMs}`;
-    const request = { controller: new AbortController(), waitMs, isRecent: true };
+    // On a slow link, a second download of the same events would delay both.
+    const isReceiving = [...this.#requests].some((request) => request.isReceiving);
+    const [waitMs, afterIndex] = isReceiving ? [0, MAX_EVENT_INDEX] : [this.#chooseWaitMs(), this.#receivedIndex];
+    const path = `/v1/sessions/${this.#owner.id}/calls?pipelined=true&after=${afterIndex}&confirm=${this.confirmableIndex}&wait_ms=${waitMs}`;
+    const request = { controller: new AbortController(), waitMs, isRecent: true, batch, isReceiving: false };
+    const knownSequence = this.#admittedSequence;
     const timer = setTimeout(() => {
       request.isRecent = false;
       this.scheduleRequests();
@@ -184,10 +211,11 @@ export class Pipeline {
     try {
       const secret = this.#owner.exposeSecret();
       const page = await this.#nodes.sendRequest<EventPage>(
-        { method: "POST", path, secret, body: batch.body, waitMs },
+        { method: "POST", path, secret, body: batch.body, waitMs, onProgress: () => (request.isReceiving = true) },
         request.controller,
       );
       if (this.#requests.delete(request)) this.#handlePage(page);
+      if (page.admitted_sequence < knownSequence) void this.#checkPosition();
     } catch (error) {
       if (this.#requests.delete(request)) this.#handleFailure(error as KenvatError, batch);
     }
@@ -203,10 +231,11 @@ export class Pipeline {
     }
     if (admittedSequence > this.#admittedSequence) {
       this.#batchLength = Math.min(1.25 * this.#batchLength, this.#maxBatchLength);
+      [this.#resendDelayMs, this.#resendTimeMs] = [MIN_RESEND_DELAY_MS, Infinity];
     }
-    while (this.#admittedSequence < admittedSequence && this.#commands.size > 0) {
-      const sequence = ++this.#admittedSequence;
-      if (sequence <= this.#sentSequence) this.#sentLength -= this.#commands.get(sequence)!.length;
+    for (const [sequence, command] of this.#commands) {
+      if (sequence > admittedSequence) break;
+      if (sequence <= this.#sentSequence) this.#sentLength -= command!.length;
       this.#commands.delete(sequence);
     }
     this.#admittedSequence = Math.max(this.#admittedSequence, admittedSequence);
@@ -216,9 +245,39 @@ export class Pipeline {
       this.#receivedIndex = event.index;
       this.#owner.handleEvent(event);
     }
-    if (this.#fence?.sequence === this.#admittedSequence) {
-      this.#fence.handleAdmission();
-      this.#fence = undefined;
+    if (this.#fenceSequence === this.#admittedSequence) {
+      this.#fenceSequence = undefined;
+      this.#owner.handleFenceAttempt();
+    }
+    this.#resendLostCommands();
+  }
+
+  /** While events keep arriving, no request fails, and only the lack of an admission reveals a loss. */
+  #resendLostCommands(): void {
+    const sequence = this.#admittedSequence + 1;
+    const carriesCommand = ({ batch }: ActiveRequest) =>
+      batch.firstSequence <= sequence && sequence < batch.firstSequence + batch.commandCount;
+    if (sequence > this.#sentSequence || [...this.#requests].some(carriesCommand)) return;
+    this.#resendTimeMs = Math.min(this.#resendTimeMs, performance.now() + this.#resendDelayMs);
+    if (performance.now() < this.#resendTimeMs) return;
+    this.#resendDelayMs = Math.min(2 * this.#resendDelayMs, MAX_RESEND_DELAY_MS);
+    this.#rewindCommands();
+  }
+
+  #rewindCommands(): void {
+    [this.#sentSequence, this.#sentLength, this.#resendTimeMs] = [this.#admittedSequence, 0, Infinity];
+  }
+
+  /** Ends the session if its shard has lost what it once reported, since no repeat could then succeed. */
+  async #checkPosition(): Promise<void> {
+    if (this.#isStopped || performance.now() < this.#positionCheckTimeMs) return;
+    this.#positionCheckTimeMs = performance.now() + POSITION_CHECK_INTERVAL_MS;
+    const [knownSequence, knownIndex] = [this.#admittedSequence, this.#receivedIndex];
+    const request = { method: "GET", path: `/v1/sessions/${this.#owner.id}`, secret: this.#owner.exposeSecret() };
+    const position = await this.#nodes.sendRequest<Position>(request).catch(() => undefined);
+    if (position && (position.admitted_sequence < knownSequence || position.last_event < knownIndex)) {
+      const message = `the cluster has lost commands through ${knownSequence} or events through ${knownIndex} of this session`;
+      this.#owner.handleEnd(new KenvatError({ outcome: "unknown", code: "SessionEnded", message }));
     }
   }
 
@@ -227,10 +286,10 @@ export class Pipeline {
     const refusedSequence = isTooLarge && commandCount === 1 ? firstSequence : error.sequence;
     if (refusedSequence !== undefined) {
       const command = this.#commands.get(refusedSequence);
-      if (command === PLACEHOLDER_COMMAND) return this.#owner.handleEnd(error);
+      if (command === this.#owner.placeholderCommand) return this.#owner.handleEnd(error);
       // An earlier attempt may have taken another route, so only the reply tells whether the command has run.
       if (command !== undefined) {
-        this.#commands.set(refusedSequence, PLACEHOLDER_COMMAND);
+        this.#commands.set(refusedSequence, this.#owner.placeholderCommand);
         this.#owner.handleRefusedCommand(refusedSequence, error);
       }
     } else if (isTooLarge && commandCount > 1) {
@@ -238,18 +297,24 @@ export class Pipeline {
     } else if (error.code === "Unavailable") {
       if (commandCount > 1)
         this.#batchLength = Math.min(this.#batchLength, Math.max(body.length / 2, MIN_BATCH_LENGTH));
+      if (this.#fenceSequence) this.#owner.handleFenceAttempt(error);
+      void this.#checkPosition();
     } else {
       return this.#owner.handleEnd(error);
     }
     this.#abortRequests();
-    this.#sentSequence = this.#admittedSequence;
-    this.#sentLength = 0;
+    this.#rewindCommands();
   }
 
   #abortRequests(): void {
     for (const request of this.#requests) request.controller.abort();
     this.#requests.clear();
   }
+}
+
+export interface Position {
+  admitted_sequence: number;
+  last_event: number;
 }
 
 interface EventPage {

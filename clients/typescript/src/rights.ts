@@ -299,10 +299,13 @@ export class Purse<A extends Amount = bigint> extends SystemObject {
     terms: Terms<A, NoInfer<Want>>,
     key = crypto.getRandomValues(new BigUint64Array(1))[0]!,
   ): Offer<A, Want> {
+    const { session } = this.reference;
+    const sequence = session.nextSequence;
+    const receipt = this.call<Receipt<A, Want>>("make_offer", key, agent, destination, terms);
     return {
       key,
-      sequence: this.reference.session.nextSequence,
-      receipt: this.call("make_offer", key, agent, destination, terms),
+      sequence: session.nextSequence > sequence ? sequence : 0,
+      receipt,
       cancel: () => this.cancelOffer(key),
       inspect: () => this.inspectOffer(key),
     };
@@ -372,7 +375,7 @@ export class Purse<A extends Amount = bigint> extends SystemObject {
 
 export interface Offer<Give extends Amount = bigint, Want extends Amount = bigint> {
   readonly key: bigint;
-  /** The number of the `make_offer` call, by which a resumed session finds the receipt. */
+  /** The number of the `make_offer` call, by which a resumed session finds the receipt, or 0 if it was not submitted. */
   readonly sequence: number;
   /** Resolves when the offer ends, after its purses were credited. */
   readonly receipt: Promise<Receipt<Give, Want>>;

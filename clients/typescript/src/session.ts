@@ -1,6 +1,6 @@
 import { KenvatError, type Outcome } from "./errors.js";
 import type { NodePool } from "./nodes.js";
-import { type EventBody, MAX_BATCH_LENGTH, PLACEHOLDER_COMMAND, PLACEHOLDER_SLOT, Pipeline } from "./pipeline.js";
+import { type EventBody, MAX_BATCH_LENGTH, MAX_FENCED_SEQUENCE_COUNT, Pipeline, type Position } from "./pipeline.js";
 import { Reference, type SavedReference } from "./reference.js";
 import { type Value, decodeValue, encodeValue, refuseArgument } from "./values.js";
 
@@ -22,9 +22,13 @@ interface PendingReply {
   refusal?: KenvatError;
 }
 
-const SECRET_PATTERN = /^kvs1_(\d+)_(\d+)_[0-9a-f]{32}$/i;
+const SECRET_PATTERN = /^kvs1_(\d+)_(\d+)_([0-9a-f]{8})[0-9a-f]{24}$/i;
 /** The node's limit for a body, less the fields of a batch. */
 const MAX_COMMAND_BYTES = (16 << 20) - 64;
+/** No session reaches the slots from here on. */
+const FIRST_UNUSED_SLOT = 2 ** 52;
+/** A resume leaves the numbers that are further beyond the last admitted one to its fence. */
+const MAX_PLACEHOLDER_COUNT = 1 << 16;
 
 /** An ordered, exactly-once stream of calls, with the references that they returned. */
 export class Session {
@@ -32,6 +36,9 @@ export class Session {
   /** The target of the token that opened the session. */
   readonly root: Reference;
   readonly #secret: string;
+  /** The target of the calls that only use up a number. It depends on the secret, so no contract can imitate their error. */
+  readonly #placeholderSlot: number;
+  readonly #placeholderCommand: string;
   readonly #nodes: NodePool;
   readonly #options: SessionOptions & { timeoutMs: number };
   readonly #pendingReplies = new Map<number, PendingReply>();
@@ -42,15 +49,18 @@ export class Session {
   #inboxWaiters: (() => void)[] = [];
   #pipeline: Pipeline;
   #endError?: KenvatError;
+  #handleFenceAttempt?: (error?: KenvatError) => void;
 
   /** @internal */
   constructor(secret: string, nodes: NodePool, options: SessionOptions & { timeoutMs: number }) {
-    const [, id, rootVat] = SECRET_PATTERN.exec(secret) ?? [];
-    if (!id || !rootVat)
+    const [, id, rootVat, keyPrefix] = SECRET_PATTERN.exec(secret) ?? [];
+    if (!id || !rootVat || !keyPrefix)
       refuseArgument("a session's secret has the form kvs1_<session>_<root vat>_<32 hexadecimal digits>");
     this.id = id;
     this.root = new Reference(this, 0, BigInt(rootVat));
     this.#secret = secret;
+    this.#placeholderSlot = FIRST_UNUSED_SLOT + parseInt(keyPrefix, 16);
+    this.#placeholderCommand = JSON.stringify({ target: this.#placeholderSlot, method: "" });
     this.#nodes = nodes;
     this.#options = options;
     this.#pipeline = this.#createPipeline(0);
@@ -112,21 +122,45 @@ export class Session {
     });
   }
 
-  /** @internal */
-  submitCommand(command: Record<string, Value>): Promise<Value> {
+  /**
+   * A call with `lateArguments` takes its number at once, and is sent when they are known.
+   * @internal
+   */
+  submitCommand(command: Record<string, Value>, lateArguments?: Promise<Value[]>): Promise<Value> {
     return new Promise((resolve, reject) => {
       if (this.#endError) throw changeOutcome(this.#endError, "not_submitted");
-      // With `retainsReplies`, the caller has recorded the call's number and needs a reply under it.
-      if ("method" in command && !command.urgent && !this.#options.retainsReplies && !this.#pipeline.isAdmissionOpen) {
+      // With `retainsReplies`, the caller has recorded the call's number, which no other call may take.
+      const { retainsReplies } = this.#options;
+      if ("method" in command && !command.urgent && !retainsReplies && !this.#pipeline.isAdmissionOpen) {
         const message = "overloaded (load_shedding): the client follows the cluster's advice; retry later";
         throw new KenvatError({ outcome: "rejected", code: "Overloaded", cause: "load_shedding", message });
       }
-      const json = encodeValue(command, this, -1);
-      const sizeBytes = json.length > 4 * MAX_BATCH_LENGTH ? new TextEncoder().encode(json).length : 0;
-      if (sizeBytes > MAX_COMMAND_BYTES) refuseArgument(`command size ${sizeBytes} exceeds ${MAX_COMMAND_BYTES}`);
-      this.#pendingReplies.set(this.nextSequence, { resolve, reject });
+      const [sequence, pendingReply]: [number, PendingReply] = [this.nextSequence, { resolve, reject }];
+      const replaceCommand = (error: unknown) => {
+        pendingReply.refusal = error as KenvatError;
+        return this.#placeholderCommand;
+      };
+      let json: string | undefined;
+      try {
+        json = lateArguments ? undefined : this.#encodeCommand(command);
+      } catch (error) {
+        if (!retainsReplies) throw error;
+        json = replaceCommand(error);
+      }
+      this.#pendingReplies.set(sequence, pendingReply);
       this.#pipeline.enqueueCommand(json);
+      void lateArguments
+        ?.then((callArguments) => this.#encodeCommand({ ...command, arguments: callArguments }))
+        .catch(replaceCommand)
+        .then((json) => this.#pipeline.completeCommand(sequence, json));
     });
+  }
+
+  #encodeCommand(command: Record<string, Value>): string {
+    const json = encodeValue(command, this, -1);
+    const sizeBytes = json.length > 4 * MAX_BATCH_LENGTH ? new TextEncoder().encode(json).length : 0;
+    if (sizeBytes > MAX_COMMAND_BYTES) refuseArgument(`command size ${sizeBytes} exceeds ${MAX_COMMAND_BYTES}`);
+    return json;
   }
 
   /** @internal */
@@ -139,31 +173,71 @@ export class Session {
    * ignored as a duplicate and get the other's reply. A fence therefore skips every number that may be in use: each
    * earlier command has then either run or never will. The numbers of `sequences` first go to a call that is always
    * rejected, so that each has a reply.
+   *
+   * A session with too many unconfirmed events admits no fence until the application has read some. It is then returned
+   * early, and its calls wait behind the fence.
    * @internal
    */
   async takeOver(sequences: readonly number[]): Promise<void> {
-    const position = await this.#sendRequest<{ admitted_sequence: number }>("GET");
-    this.#pipeline = this.#createPipeline(position.admitted_sequence);
-    let lastSequence = position.admitted_sequence;
-    for (const sequence of sequences) {
+    const deadlineMs = performance.now() + this.#options.timeoutMs;
+    const { admitted_sequence: admittedSequence } = await this.#sendRequest<Position>("GET");
+    this.#pipeline = this.#createPipeline(admittedSequence);
+    const maxSequence = admittedSequence + 2 * MAX_FENCED_SEQUENCE_COUNT;
+    for (const sequence of new Set(sequences)) {
+      if (!Number.isInteger(sequence) || sequence < 0 || sequence > maxSequence)
+        refuseArgument(`sequence ${sequence} is outside 0..=${maxSequence}`);
       const reply = new Promise<Value>((resolve, reject) => this.#pendingReplies.set(sequence, { resolve, reject }));
       // The application can attach its handler only after the session has been returned.
       reply.catch(() => undefined);
       this.#recoveredReplies.set(sequence, reply);
-      lastSequence = Math.max(lastSequence, sequence);
     }
-    while (this.nextSequence <= lastSequence) this.#pipeline.enqueueCommand(PLACEHOLDER_COMMAND);
-    const fenceAdmission = new Promise<Value>((resolve, reject) => {
-      // No command has this number, and the end of the session rejects the entry.
-      this.#pendingReplies.set(0, { resolve, reject });
+    this.#takePendingReply(0)?.reject(createNeverArrivedError(0));
+    const enqueuePlaceholders = (endSequence: number) => {
+      const lastSequence = sequences.reduce((last, next) => (next <= endSequence ? Math.max(last, next) : last), 0);
+      while (this.nextSequence <= lastSequence) this.#pipeline.enqueueCommand(this.#placeholderCommand);
+    };
+    enqueuePlaceholders(admittedSequence + MAX_PLACEHOLDER_COUNT);
+    const firstSkippedSequence = this.nextSequence;
+    this.#pipeline.enqueueFence();
+    const skippedSequences = sequences.filter((next) => next >= firstSkippedSequence && next < this.nextSequence);
+    // An earlier process may have numbered calls behind a fence that was never admitted.
+    enqueuePlaceholders(maxSequence);
+
+    void this.#rejectMissingReplies(sequences.filter((sequence) => sequence <= admittedSequence));
+    await new Promise<void>((resolve, reject) => {
+      let isReturned = false;
+      this.#handleFenceAttempt = (error) => {
+        if (this.#endError) return reject(this.#endError);
+        if (!error) void this.#rejectMissingReplies(skippedSequences);
+        isReturned ||= !error || this.#pipeline.hasRetainedEvents;
+        if (isReturned) resolve();
+        else if (performance.now() >= deadlineMs) this.#handleEnd(error!);
+      };
     });
-    this.#pipeline.enqueueFence(() => this.#takePendingReply(0)?.resolve(null));
-    await fenceAdmission;
+  }
+
+  /** Asks for each of the admitted `sequences` whether a reply can still come. Those that can arrive as events. */
+  async #rejectMissingReplies(sequences: number[]): Promise<void> {
+    for (const sequence of sequences) {
+      const path = `/v1/sessions/${this.id}/calls/${sequence}?wait_ms=0`;
+      while (this.#pendingReplies.has(sequence)) {
+        const error = await this.#nodes.sendRequest({ method: "GET", path, secret: this.#secret }).then(
+          (answer) => (answer === undefined ? createNeverArrivedError(sequence) : undefined),
+          (error: KenvatError) => error,
+        );
+        if (error?.code === "Unavailable") continue;
+        // The error of a reply has another outcome.
+        if (error?.code === "NeverArrived" || error?.outcome === "unknown")
+          this.#takePendingReply(sequence)?.reject(error);
+        break;
+      }
+    }
   }
 
   #createPipeline(admittedSequence: number): Pipeline {
     const owner = {
       id: this.id,
+      placeholderCommand: this.#placeholderCommand,
       exposeSecret: () => this.#secret,
       expectsEvents: () => this.#pendingReplies.size > 0 || this.#inboxWaiters.length > 0,
       getFirstRetainedIndex: () => {
@@ -175,6 +249,7 @@ export class Session {
         const pendingReply = this.#pendingReplies.get(sequence);
         if (pendingReply) pendingReply.refusal = error;
       },
+      handleFenceAttempt: (error?: KenvatError) => this.#handleFenceAttempt?.(error),
       handleEnd: (error: KenvatError) => this.#handleEnd(error),
     };
     return new Pipeline(owner, this.#nodes, admittedSequence);
@@ -203,10 +278,10 @@ export class Session {
 
   #handleReply({ index, result: json, error: errorBody }: EventBody, sequence: number): void {
     const pendingReply = this.#takePendingReply(sequence);
-    if (errorBody?.code === "InvalidReference" && errorBody.message.endsWith(`slot ${PLACEHOLDER_SLOT}`)) {
+    if (errorBody?.code === "InvalidReference" && errorBody.message.endsWith(`slot ${this.#placeholderSlot}`)) {
       if (!pendingReply) return;
       if (pendingReply.refusal) return pendingReply.reject(pendingReply.refusal);
-      errorBody = { outcome: "rejected", code: "NeverArrived", message: `call ${sequence} did not reach the session` };
+      errorBody = createNeverArrivedError(sequence);
     }
     const [result, error] = [decodeValue(json, this), errorBody && new KenvatError(errorBody)];
     if (!pendingReply) return this.#deliverEvent({ kind: "reply", index, sequence, result, error });
@@ -229,6 +304,7 @@ export class Session {
     this.#pipeline.stop();
     for (const pendingReply of this.#pendingReplies.values()) pendingReply.reject(this.#endError);
     this.#pendingReplies.clear();
+    this.#handleFenceAttempt?.(this.#endError);
     this.#wakeInboxWaiters();
   }
 
@@ -241,6 +317,11 @@ export class Session {
     const path = `/v1/sessions/${this.id}?confirm=${this.#pipeline.confirmableIndex}`;
     return this.#nodes.sendWithRetries({ method, path, secret: this.#secret }, this.#options.timeoutMs);
   }
+}
+
+function createNeverArrivedError(sequence: number): KenvatError {
+  const message = `call ${sequence} did not reach the session`;
+  return new KenvatError({ outcome: "rejected", code: "NeverArrived", message });
 }
 
 function changeOutcome({ code, message }: KenvatError, outcome: Outcome): KenvatError {

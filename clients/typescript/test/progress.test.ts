@@ -1,0 +1,147 @@
+// Situations in which a call or a resume must still end.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import net, { type AddressInfo } from "node:net";
+import { pipeline } from "node:stream/promises";
+import { type TestContext, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+
+import {
+  Client,
+  Home,
+  OwnObject,
+  type Transport,
+  createNodeTransport,
+  fetchTransport,
+  withTimeout,
+} from "../src/node.js";
+import { type Cluster, TEST_OPTIONS, createMarket, readModule, startCluster } from "./cluster.js";
+
+const REPLY_TIMEOUT_MS = 90_000;
+
+/** Returns the URL of a proxy to the first node that carries 200 kB/s for each connection, in each direction. */
+async function startSlowProxy(context: TestContext, cluster: Cluster): Promise<string> {
+  async function* limitRate(chunks: AsyncIterable<Buffer>) {
+    for await (const chunk of chunks) yield await setTimeout(chunk.length / 200, chunk);
+  }
+  const sockets: net.Socket[] = [];
+  const proxy = net.createServer((client) => {
+    const node = net.connect(Number(new URL(cluster.nodes[0]!.url).port), "127.0.0.1");
+    const closeBoth = () => [client, node].forEach((socket) => socket.destroy());
+    sockets.push(client.on("end", closeBoth));
+    pipeline(client, limitRate, node).catch(closeBoth);
+    pipeline(node, limitRate, client).catch(closeBoth);
+  });
+  context.after(() => (proxy.close(), sockets.forEach((socket) => socket.destroy())));
+  await once(proxy.listen(0, "127.0.0.1"), "listening");
+  return `http://127.0.0.1:${(proxy.address() as AddressInfo).port}`;
+}
+
+test("large calls and replies cross a slow link beside an active session", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context);
+  const home = await cluster.openHome();
+  const expectedBytes = new Uint8Array(1_000_000).fill(7);
+  await home.setReference("registry", (await home.spawn({ code: readModule("registry") })).root);
+  const urls = Array<string>(3).fill(await startSlowProxy(context, cluster));
+  const transferBytes = async (transport: Transport, key: string) => {
+    const client = new Client({ urls, transport });
+    const [session, otherSession] = [await client.openSession(cluster.token), await client.openSession(cluster.token)];
+    const timer = setInterval(() => void otherSession.root.call("get_account").catch(() => undefined), 200);
+    try {
+      const registry = await new Home(session.root).getReference("registry");
+      await withTimeout(registry.call("put", key, expectedBytes, []), REPLY_TIMEOUT_MS);
+      assert.deepEqual((await withTimeout(registry.call<unknown[]>("get", key), REPLY_TIMEOUT_MS))[0], expectedBytes);
+    } finally {
+      clearInterval(timer);
+      await Promise.all([session.close(), otherSession.close()]);
+    }
+  };
+  await Promise.all([transferBytes(createNodeTransport(), "node"), transferBytes(fetchTransport, "fetch")]);
+});
+
+test("a command that a node has lost is repeated while events keep arriving", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context);
+  const send = createNodeTransport(cluster.options.caCertificate);
+  let isLost = false;
+  const transport: Transport = (url, request) => {
+    if (isLost || !request.body?.includes("get_account")) return send(url, request);
+    isLost = true;
+    return send(url, { ...request, body: '{"first_sequence":1,"commands":[]}' });
+  };
+  const [home, payerHome] = [await cluster.openHome({ transport }), await cluster.openHome()];
+  const { alice, bob } = await createMarket(payerHome);
+  await payerHome.setReference("till", bob.gold);
+  await (await home.getReference("till")).call("set_listener", new OwnObject(1n));
+  const timer = setInterval(() => void alice.gold.transfer(bob.gold, 1n).catch(() => undefined), 50);
+  const account = withTimeout(home.getAccount(), REPLY_TIMEOUT_MS).finally(() => clearInterval(timer));
+  assert.equal((await account).name, "developer");
+});
+
+test("a session with 64 MiB of unconfirmed events can be resumed and read", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context);
+  const client = new Client(cluster.options);
+  const session = await client.openSession(cluster.token, { retainsReplies: true });
+  const { root: registry } = await new Home(session.root).spawn({ code: readModule("registry") });
+  await registry.call("put", "key", new Uint8Array(1_000_000), []);
+  // Only the last of these replies passes the limit.
+  for (let index = 0; index < 68; index++) await registry.call("get", "key");
+  const lostSequence = session.nextSequence;
+  await session.detach();
+
+  // This process records a number behind its fence, which is never admitted.
+  const interrupted = await withTimeout(client.resumeSession(session.exposeSecret()), REPLY_TIMEOUT_MS);
+  const sequences = [lostSequence, interrupted.nextSequence];
+  await interrupted.detach();
+
+  const resumed = await withTimeout(client.resumeSession(session.exposeSecret(), { sequences }), REPLY_TIMEOUT_MS);
+  const account = new Home(resumed.root).getAccount();
+  let eventCount = 0;
+  const readEvents = async () => {
+    for await (const event of resumed.receiveEvents()) assert.equal(event.index, ++eventCount);
+  };
+  const reading = readEvents();
+  assert.equal((await account).name, "developer");
+  for (const sequence of sequences) await assert.rejects(resumed.getReply(sequence), { code: "NeverArrived" });
+  await resumed.close();
+  await reading;
+  assert.equal(eventCount, 70);
+});
+
+test("getReply fails for a skipped number and for a confirmed reply", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context);
+  const client = new Client(cluster.options);
+  const session = await client.openSession(cluster.token);
+  const { agent, alice } = await createMarket(new Home(session.root));
+  const offer = alice.gold.makeOffer(agent, alice.tickets, { give: 1n, want: [3n], data: 1, timeout_us: 600e6 });
+  offer.receipt.catch(() => undefined);
+  const confirmedSequence = session.nextSequence;
+  await offer.inspect();
+  const skippedSequence = session.nextSequence;
+  await session.detach();
+  await (await client.resumeSession(session.exposeSecret())).detach();
+
+  const sequences = [offer.sequence, confirmedSequence, skippedSequence];
+  const resumed = await client.resumeSession(session.exposeSecret(), { sequences });
+  const getReply = (sequence: number) => withTimeout(resumed.getReply<{ outcome: string }>(sequence), 60_000);
+  await assert.rejects(getReply(skippedSequence), { code: "NeverArrived", outcome: "rejected" });
+  await resumed.restoreReference(alice.gold.reference.toJSON()).call("cancel_offer", offer.key);
+  assert.equal((await getReply(offer.sequence)).outcome, "refunded");
+  await resumed.close();
+});
+
+test("a session that has lost admitted commands ends", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context);
+  const send = createNodeTransport(cluster.options.caCertificate);
+  const earlierState = (await cluster.openHome()).reference.session;
+  let isRolledBack = false;
+  const transport: Transport = (url, request) => {
+    if (!isRolledBack) return send(url, request);
+    const headers = { ...request.headers, authorization: `Bearer ${earlierState.exposeSecret()}` };
+    return send(url.replace(/sessions\/\d+/, `sessions/${earlierState.id}`), { ...request, headers });
+  };
+  const home = await cluster.openHome({ transport });
+  await home.getAccount();
+  isRolledBack = true;
+  await assert.rejects(withTimeout(home.getAccount(), REPLY_TIMEOUT_MS), { code: "SessionEnded", outcome: "unknown" });
+});
