@@ -2,6 +2,7 @@
 
 use anyhow::{Result, bail};
 use kenvat_client::Reference;
+use kenvat_client::json::{InputValue, parse_json};
 use serde_json::{Value, json};
 
 use crate::objects::resolve_name;
@@ -38,10 +39,10 @@ fn parse_argument(text: &str) -> Result<Value> {
     if let Some(name) = text.strip_prefix('@') {
         return Ok(json!({ "$ref": name }));
     }
-    match serde_json::from_str(text) {
+    match parse_json(text.as_bytes()) {
         Err(_) if text.is_empty() || text.starts_with(char::is_alphabetic) => Ok(text.into()),
         Err(error) => bail!("invalid JSON ({error}); to pass it as text, put it in double quotes"),
-        Ok(value) => Ok(value),
+        Ok(InputValue(value)) => Ok(value),
     }
 }
 

@@ -12,6 +12,7 @@
 //! | `{"$map": [[key, value], ..]}` | A map with a key that is not text, is repeated or starts with `$`. |
 //! | `{"$tag": [tag, value]}` | Any other tagged value. |
 
+mod input;
 mod transcoder;
 
 use std::convert::Infallible;
@@ -26,6 +27,7 @@ use serde_json::value::RawValue;
 use serde_json::{Map, Value, json};
 use smallvec::SmallVec;
 
+pub use self::input::{InputValue, parse_json};
 use self::transcoder::transcode_payload;
 use crate::Arguments;
 

@@ -72,9 +72,14 @@ impl SessionLease {
     /// Returns whether a poll continues at once, exactly where this node's last answer ended. Then no other node has admitted a
     /// command or delivered an event since, so the events very probably still come here. If not, a probe fetches them.
     pub fn continues_answer(&self, last_sequence: u64, after_index: u64) -> bool {
-        let last_answer = self.attachment.last_answer.lock().take();
+        let last_answer = *self.attachment.last_answer.lock();
         last_answer
             .is_some_and(|(time, position)| position == [last_sequence, after_index] && time.elapsed() < PROBE_DELAY)
+    }
+
+    /// Returns whether this node has answered a batch so recently that the client is probably still using it.
+    pub fn has_recent_answer(&self) -> bool {
+        self.attachment.last_answer.lock().is_some_and(|(time, _)| time.elapsed() < PROBE_DELAY)
     }
 
     /// Ends the waits of the session's earlier batches, and returns a future that the next batch completes.

@@ -1,5 +1,6 @@
 //! The HTTP side of a node, through curl.
 
+mod answers;
 pub mod api;
 mod ledgers;
 mod listener;

@@ -81,11 +81,13 @@ impl Reference {
     }
 
     /// Returns a reference that permits only `methods`, until `expiry_us` (Unix time). `None` adds no limit.
-    pub async fn attenuate(&self, methods: Option<Vec<String>>, expiry_us: Option<u64>) -> Result<Self, ClientError> {
-        self.session
-            .submit_command(Command::Attenuate { slot: self.slot(), methods, expiry_us })
-            .await?
-            .get_reference(0)
+    pub fn attenuate(
+        &self,
+        methods: Option<Vec<String>>,
+        expiry_us: Option<u64>,
+    ) -> impl Future<Output = Result<Self, ClientError>> + Send + use<> {
+        let pending_reply = self.session.submit_command(Command::Attenuate { slot: self.slot(), methods, expiry_us });
+        async move { pending_reply.await?.get_reference(0) }
     }
 
     /// Frees the slot, also for the clones of this reference.

@@ -50,26 +50,37 @@ struct Registration {
     shared: Arc<Shared>,
     saved: SavedSession,
     changed: Arc<Notify>,
+    /// Is set during [`Session::deliver_commands`], so that the shutdown of the runtime starts no further task.
+    is_background: bool,
 }
 
 impl Drop for Registration {
     fn drop(&mut self) {
         let id = self.saved.credential.session;
-        self.shared.update_state(|state, _| {
+        let has_undelivered_commands = self.shared.update_state(|state, now| {
             let users = state.session_users.entry(id).or_default();
+            if users.count == 1 && !self.is_background && state.endpoint.sessions_mut().release_session(id, now) {
+                return true;
+            }
             users.count -= 1;
             if users.count == 0 {
                 state.session_users.remove(&id);
                 state.endpoint.sessions_mut().remove_session(id);
             }
+            false
         });
+        if has_undelivered_commands {
+            let (shared, changed) = (self.shared.clone(), self.changed.clone());
+            let session = Session(Arc::new(Self { shared, saved: self.saved, changed, is_background: true }));
+            self.shared.runtime.spawn(session.deliver_commands());
+        }
     }
 }
 
 /// An ordered, exactly-once stream of calls, with the references that they returned.
 ///
 /// Clones share the session. Dropping them all leaves it open in the cluster, so that it can be resumed; call
-/// [`Self::close`] to free it.
+/// [`Self::close`] to free it. Calls that are still on their way are delivered in the background.
 #[derive(Clone)]
 pub struct Session(Arc<Registration>);
 
@@ -99,7 +110,15 @@ impl Session {
             users.count += 1;
             Ok(users.changed.clone())
         })?;
-        Ok(Self(Arc::new(Registration { shared: shared.clone(), saved, changed })))
+        Ok(Self(Arc::new(Registration { shared: shared.clone(), saved, changed, is_background: false })))
+    }
+
+    /// Keeps the session and its client in use until the commands that were submitted through dropped handles are admitted.
+    async fn deliver_commands(mut self) {
+        let has_delivered = |state: &SessionState<ReplySender>| (!state.has_unadmitted_commands()).then_some(());
+        _ = self.wait_until(has_delivered).await;
+        // Another handle may have submitted a command, and been dropped, since that check.
+        Arc::get_mut(&mut self.0).expect("the task has the only clone").is_background = false;
     }
 
     pub fn id(&self) -> VatId {

@@ -66,8 +66,8 @@ pub(super) struct Shared {
     pub options: ClientOptions,
     pub state: Mutex<State>,
     pub connected: Notify,
+    pub runtime: Handle,
     connector: TlsConnector,
-    runtime: Handle,
     start_time: Instant,
     deadline_changed: Arc<Notify>,
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use futures_util::TryFutureExt;
 use kenvat_interface::{ByteString, Decode};
 use kenvat_protocol::{ShardId, Token, VatId};
 
@@ -18,6 +19,12 @@ pub struct AccountInfo {
     pub shard: u32,
     /// Only a home reports it.
     pub shard_count: Option<u32>,
+}
+
+impl AccountInfo {
+    fn create_token(&self, secret: [u8; 32]) -> Token {
+        Token { shard: ShardId(self.shard), secret }
+    }
 }
 
 #[derive(Clone, Debug, Decode)]
@@ -74,28 +81,36 @@ define_object! {
 
 impl Administration {
     /// Fails with `InvalidArgument` if `account` cannot be an account's id.
-    pub async fn find_account_by_id(&self, account: u64) -> Result<Option<AccountInfo>, ClientError> {
-        self.0.call_typed("find_account", &(account,)).await
+    pub fn find_account_by_id(
+        &self,
+        account: u64,
+    ) -> impl Future<Output = Result<Option<AccountInfo>, ClientError>> + Send + use<> {
+        self.0.call_typed("find_account", &(account,))
     }
 
     /// Creates an account with a new random token, whose secret never leaves this process.
-    pub async fn create_account_with_token(&self, name: &str) -> Result<(AccountInfo, Token), ClientError> {
+    pub fn create_account_with_token(
+        &self,
+        name: &str,
+    ) -> impl Future<Output = Result<(AccountInfo, Token), ClientError>> + Send + use<> {
         let (secret, token_hash) = draw_secret();
-        let account = self.create_account(name, &token_hash).await?;
-        let token = Token { shard: ShardId(account.shard), secret };
-        Ok((account, token))
+        self.create_account(name, &token_hash).map_ok(move |account| {
+            let token = account.create_token(secret);
+            (account, token)
+        })
     }
 
     /// Returns a new random token in place of the account's own, whose sessions continue.
-    pub async fn renew_token(&self, account: u64) -> Result<Token, ClientError> {
+    pub fn renew_token(&self, account: u64) -> impl Future<Output = Result<Token, ClientError>> + Send + use<> {
         let (secret, token_hash) = draw_secret();
-        let info: AccountInfo = self.0.call_typed("rotate_token", &(account, token_hash, true)).await?;
-        Ok(Token { shard: ShardId(info.shard), secret })
+        self.0
+            .call_typed("rotate_token", &(account, token_hash, true))
+            .map_ok(move |info: AccountInfo| info.create_token(secret))
     }
 
     /// Revokes the tokens of the account's home, and returns a new random one.
-    pub async fn replace_token(&self, account: u64) -> Result<Token, ClientError> {
+    pub fn replace_token(&self, account: u64) -> impl Future<Output = Result<Token, ClientError>> + Send + use<> {
         let (secret, token_hash) = draw_secret();
-        Ok(Token { shard: ShardId(self.rotate_token(account, &token_hash).await?.shard), secret })
+        self.rotate_token(account, &token_hash).map_ok(move |info| info.create_token(secret))
     }
 }

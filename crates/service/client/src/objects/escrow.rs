@@ -7,16 +7,16 @@ use crate::ClientError;
 
 impl EscrowInspector {
     /// As [`Self::list_offers`], for the offers that match `filter`. A page can be empty and still have a successor.
-    pub async fn list_matching_offers(
+    pub fn list_matching_offers(
         &self,
         cursor: Option<u64>,
         filter: &OfferFilter,
-    ) -> Result<Page<OfferInfo>, ClientError> {
-        self.0.call_typed("list_offers", &(cursor, filter)).await
+    ) -> impl Future<Output = Result<Page<OfferInfo>, ClientError>> + Send + use<> {
+        self.0.call_typed("list_offers", &(cursor, filter))
     }
 
     /// Refunds an offer, even a binding one. Returns false if it is not open.
-    pub async fn refund_offer(&self, offer_id: OfferId) -> Result<bool, ClientError> {
-        self.0.call_typed("refund_offer", &(offer_id,)).await
+    pub fn refund_offer(&self, offer_id: OfferId) -> impl Future<Output = Result<bool, ClientError>> + Send + use<> {
+        self.0.call_typed("refund_offer", &(offer_id,))
     }
 }

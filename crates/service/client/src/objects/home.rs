@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use futures_util::TryFutureExt;
 use kenvat_interface::{ByteString, Decode, Decoder, Encode, Encoder, LedgerOptions, Page};
 pub use kenvat_protocol::drain::DrainOptions;
 use kenvat_protocol::{ShardId, Token};
@@ -199,28 +200,45 @@ define_object! {
 
 impl VatControl {
     /// Like [`Self::upgrade`], with another timeout or with the permission to drop tasks.
-    pub async fn upgrade_with_drain(&self, code: Code<'_>, options: DrainOptions) -> Result<(), ClientError> {
+    pub fn upgrade_with_drain(
+        &self,
+        code: Code<'_>,
+        options: DrainOptions,
+    ) -> impl Future<Output = Result<(), ClientError>> + Send + use<> {
         let arguments =
             UpgradeArguments { code, drain_timeout_ms: options.timeout_ms(), drop_tasks: options.drop_tasks };
-        self.0.call_typed("upgrade", &(arguments,)).await
+        self.0.call_typed("upgrade", &(arguments,))
     }
 }
 
 impl Home {
     /// As [`Self::set_reference`], but replaces the reference of a taken name.
-    pub async fn replace_reference(&self, name: &str, reference: &Reference) -> Result<(), ClientError> {
-        self.0.call_typed("set_reference", &(name, reference, true)).await
+    pub fn replace_reference(
+        &self,
+        name: &str,
+        reference: &Reference,
+    ) -> impl Future<Output = Result<(), ClientError>> + Send + use<> {
+        self.0.call_typed("set_reference", &(name, reference, true))
     }
 
     /// As [`Self::publish`], but replaces the reference of a taken name.
-    pub async fn republish(&self, name: &str, reference: &Reference) -> Result<String, ClientError> {
-        self.0.call_typed("publish", &(name, reference, true)).await
+    pub fn republish(
+        &self,
+        name: &str,
+        reference: &Reference,
+    ) -> impl Future<Output = Result<String, ClientError>> + Send + use<> {
+        self.0.call_typed("publish", &(name, reference, true))
     }
 
     /// Exports `reference` under a new random secret, which never leaves this process.
-    pub async fn create_token(&self, reference: &Reference, label: Option<&str>) -> Result<Token, ClientError> {
+    pub fn create_token(
+        &self,
+        reference: &Reference,
+        label: Option<&str>,
+    ) -> impl Future<Output = Result<Token, ClientError>> + Send + use<> {
         let (secret, token_hash) = draw_secret();
-        Ok(Token { shard: ShardId(self.export_token(reference, &token_hash, label).await?.shard), secret })
+        self.export_token(reference, &token_hash, label)
+            .map_ok(move |token| Token { shard: ShardId(token.shard), secret })
     }
 }
 

@@ -26,6 +26,9 @@ const RESEND_TIME_PER_BYTE: Duration = Duration::from_nanos(16);
 const MIN_RESEND_COUNT: usize = 4096;
 /// A repeat of a larger pending command leaves its resend to the timers.
 const MAX_IMMEDIATE_RESEND_BYTES: usize = 16 << 10;
+/// A restored session skips the numbers of earlier processes with two fences, each of which takes this many. If it is
+/// released before it has sent the second, its commands take numbers between the two, which every successor skips.
+const FENCE_SEQUENCE_COUNT: u64 = MAX_FENCED_SEQUENCE_COUNT / 2 + 1;
 
 #[derive(Clone, Debug)]
 pub struct SessionOptions {
@@ -114,6 +117,8 @@ pub struct SessionState<T> {
     answered_probe_id: u64,
     end_reason: Option<String>,
     last_sequence: u64,
+    /// The last command that this client has numbered itself.
+    last_assigned_sequence: u64,
     /// Pending commands after this one wait for a predecessor.
     sent_sequence: u64,
     /// Whether commands that an earlier process numbered may still reach the shard.
@@ -161,6 +166,7 @@ impl<T> SessionState<T> {
             answered_probe_id: 0,
             end_reason: None,
             last_sequence: 0,
+            last_assigned_sequence: 0,
             sent_sequence: 0,
             needs_fence: position.is_none(),
             fence_sequence: None,
@@ -215,6 +221,11 @@ impl<T> SessionState<T> {
 
     pub fn pending_command_count(&self) -> usize {
         self.pending_commands.len()
+    }
+
+    /// Returns whether a command that this client has numbered is not known to be admitted, and still can be.
+    pub fn has_unadmitted_commands(&self) -> bool {
+        self.end_reason.is_none() && self.last_assigned_sequence > self.position.unwrap_or_default().admitted_sequence
     }
 
     /// Returns the messages and the replies to untagged commands, in order. The shard keeps them until
@@ -273,14 +284,39 @@ impl<T> SessionState<T> {
         context: &mut SessionContext<T>,
     ) -> u64 {
         if std::mem::take(&mut self.needs_fence) {
-            let fence_sequence = self.next_sequence() + MAX_FENCED_SEQUENCE_COUNT;
+            let fence_sequence = self.last_sequence + FENCE_SEQUENCE_COUNT;
             self.submit_command(fence_sequence, Command::Fence, None, context);
             self.fence_sequence = Some(fence_sequence);
+            self.submit_command(fence_sequence + FENCE_SEQUENCE_COUNT, Command::Fence, None, context);
             self.send_resume(context);
         }
-        let sequence = self.next_sequence();
-        self.submit_command(sequence, command, tag, context);
-        sequence
+        self.last_assigned_sequence = self.next_sequence();
+        self.submit_command(self.last_assigned_sequence, command, tag, context);
+        self.last_assigned_sequence
+    }
+
+    /// Directs the pending replies to the inbox, where they stay unconfirmed, and withdraws a fence that was never sent.
+    pub(super) fn release_commands(&mut self, context: &mut SessionContext<T>) {
+        let admitted_sequence = self.position.unwrap_or_default().admitted_sequence;
+        self.pending_commands.retain(|&sequence, pending| {
+            pending.tag = None;
+            sequence > admitted_sequence || pending.is_answered
+        });
+        if let Some(second_fence) = self.find_second_fence() {
+            let later_commands = self.pending_commands.split_off(&second_fence).into_iter().skip(1);
+            self.pending_commands
+                .extend(later_commands.map(|(sequence, pending)| (sequence - FENCE_SEQUENCE_COUNT, pending)));
+            self.last_sequence -= FENCE_SEQUENCE_COUNT;
+            self.last_assigned_sequence -= FENCE_SEQUENCE_COUNT;
+            self.sent_sequence = self.sent_sequence.min(self.last_sequence);
+        }
+        self.send_resume(context);
+    }
+
+    /// Returns the number of the fence that waits for the admission of the first.
+    fn find_second_fence(&self) -> Option<u64> {
+        let sequence = self.fence_sequence? + FENCE_SEQUENCE_COUNT;
+        self.pending_commands.get(&sequence).filter(|pending| pending.command == Command::Fence).map(|_| sequence)
     }
 
     pub(super) fn submit_command(
@@ -403,8 +439,12 @@ impl<T> SessionState<T> {
             self.sent_confirmation = reported.confirmed_event;
         }
         let is_gap_report = probe_id == 0;
-        if self.fence_sequence.take_if(|sequence| *sequence <= reported.admitted_sequence).is_some() {
+        if self.fence_sequence.is_some_and(|sequence| sequence <= reported.admitted_sequence) {
+            self.fence_sequence = self.find_second_fence();
             self.send_pending_commands(reported.admitted_sequence, context);
+            if self.fence_sequence.is_some() {
+                self.send_resume(context);
+            }
         } else if is_gap_report || answered_probe.is_some_and(|probe| reported.admitted_sequence < probe.last_sequence)
         {
             self.resend_commands(reported.admitted_sequence, now, context);
@@ -485,6 +525,8 @@ impl<T> SessionState<T> {
         };
         let admitted_range = position.admitted_sequence + 1..=sequence;
         position.admitted_sequence = sequence;
+        // Another process has used the session, and may have more commands on their way.
+        self.needs_fence |= sequence > self.last_sequence;
         self.last_sequence = self.last_sequence.max(sequence);
         self.resend_delay = context.options.retry_interval;
         for (_, pending) in

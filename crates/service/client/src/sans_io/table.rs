@@ -225,6 +225,16 @@ impl<T> SessionTable<T> {
         self.expect_response(session.shard(), now);
     }
 
+    /// Call it when no caller awaits the session's replies any more. Returns whether the session
+    /// [has commands to deliver](SessionState::has_unadmitted_commands) before [`Self::remove_session`].
+    pub fn release_session(&mut self, session: VatId, now: Timestamp) -> bool {
+        let has_commands = self.get_session(session).is_some_and(SessionState::has_unadmitted_commands);
+        if has_commands {
+            self.update_session(session, now, SessionState::release_commands);
+        }
+        has_commands
+    }
+
     /// Forgets a session without ending it.
     pub fn remove_session(&mut self, session: VatId) {
         if let Some(mut state) = self.sessions.remove(&session) {

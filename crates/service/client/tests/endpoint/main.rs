@@ -277,6 +277,30 @@ fn delayed_calls_of_crashed_processes_never_replace_a_later_call() {
 }
 
 #[test]
+fn call_of_a_released_session_never_replaces_a_call_of_its_successor() {
+    for release_delay_ms in 0..8 {
+        let (mut model, session) = start_model(RoutingOptions::default());
+        let credential = model.get_state(session).credential();
+        model.restart_client();
+        model.client.sessions_mut().restore_session(credential, model.now);
+        model.run_for_ms(100);
+        model.submit_call(session, 1);
+        model.run_for_ms(release_delay_ms);
+        let has_commands = model.client.sessions_mut().release_session(session, model.now);
+        assert!(has_commands || model.sessions[&session].executed.len() == 2);
+
+        // The successor reads its position before the released session continues.
+        let mut successor = SessionTable::new(SessionOptions::default());
+        successor.restore_session(credential, model.now);
+        successor.handle_response(model.report_position(session, 1), model.now);
+        model.run_until(|model| !model.get_state(session).has_unadmitted_commands());
+        assert_eq!(model.sessions[&session].executed.len(), 2, "{release_delay_ms} ms");
+        let sequence = successor.submit_command(session, create_call(2), Some(2), model.now).unwrap();
+        assert!(sequence > model.get_state(session).position().unwrap().admitted_sequence, "{release_delay_ms} ms");
+    }
+}
+
+#[test]
 fn fence_follows_numbered_commands_and_skips_none() {
     let (mut model, session) = start_model(RoutingOptions::default());
     let credential = model.get_state(session).credential();

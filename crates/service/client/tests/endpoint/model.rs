@@ -283,29 +283,23 @@ impl Model {
             SessionRequest::Resume { credential, probe_id, confirmed_event, received_event } => {
                 let Some(state) = self.authenticate(link, credential, confirmed_event) else { return };
                 let (session, confirmed_event) = (credential.session, state.confirmed_event);
-                let (admitted_sequence, last_event) = (state.admitted_sequence, state.events.len() as u64);
                 let saved_events = state.events.iter().skip(received_event.max(confirmed_event) as usize).take(8);
                 for event in Vec::from_iter(saved_events.cloned()) {
                     self.respond(link, SessionResponse::Event { session, event });
                 }
-                self.respond(
-                    link,
-                    SessionResponse::Resumed {
-                        session,
-                        probe_id,
-                        admitted_sequence,
-                        confirmed_event,
-                        last_event,
-                        replyless: Default::default(),
-                        party: Party::AUTHENTICATED,
-                    },
-                );
+                self.respond(link, self.report_position(session, probe_id));
             }
             SessionRequest::Close { credential } => {
                 self.sessions.remove(&credential.session);
                 self.authenticate(link, credential, 0);
             }
         }
+    }
+
+    pub fn report_position(&self, session: VatId, probe_id: u64) -> SessionResponse {
+        let ShardSession { admitted_sequence, confirmed_event, ref events, .. } = self.sessions[&session];
+        let (last_event, replyless, party) = (events.len() as u64, Default::default(), Party::AUTHENTICATED);
+        SessionResponse::Resumed { session, probe_id, admitted_sequence, confirmed_event, last_event, replyless, party }
     }
 
     fn authenticate(

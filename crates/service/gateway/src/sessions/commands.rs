@@ -1,7 +1,7 @@
 //! Commands as JSON.
 
 use kenvat_client::Arguments;
-use kenvat_client::json::{encode_json, parse_integer};
+use kenvat_client::json::{InputValue, encode_json, parse_integer, parse_json};
 use kenvat_protocol::message::{MAX_METHOD_BYTES, MAX_RESTRICTION_METHOD_COUNT};
 use kenvat_protocol::session::{Command, MAX_BUILT_IN_PAYLOAD_BYTES, MAX_DROPPED_SLOT_COUNT, ROOT_SLOT};
 use serde::Deserialize;
@@ -27,7 +27,7 @@ pub struct Sequence(pub u64);
 
 /// A slot number, or a reference as a result returned it.
 #[derive(Deserialize)]
-#[serde(try_from = "Value")]
+#[serde(try_from = "InputValue")]
 struct Slot(u64);
 
 #[derive(Deserialize)]
@@ -36,7 +36,7 @@ struct CommandBody {
     #[serde(default)]
     target: Slot,
     method: Option<String>,
-    arguments: Option<Vec<Value>>,
+    arguments: Option<Vec<InputValue>>,
     #[serde(default)]
     urgent: bool,
     attenuate: Option<Restriction>,
@@ -74,10 +74,10 @@ impl Default for Slot {
     }
 }
 
-impl TryFrom<Value> for Slot {
+impl TryFrom<InputValue> for Slot {
     type Error = &'static str;
 
-    fn try_from(value: Value) -> Result<Self, Self::Error> {
+    fn try_from(InputValue(value): InputValue) -> Result<Self, Self::Error> {
         let slot = parse_integer(value.get("$ref").unwrap_or(&value));
         slot.map(Self).ok_or(r#"`target` and each entry of `drop` must be a slot number or {"$ref": slot}"#)
     }
@@ -107,7 +107,8 @@ pub fn parse_command(body: &[u8]) -> ApiResult<Command> {
     let CommandBody { target: Slot(slot), method, arguments, urgent, attenuate, drop, fence } = parse_body(body)?;
     match (method, arguments, attenuate, drop, fence) {
         (Some(method), arguments, None, None, false) => {
-            let arguments = encode_json(&Value::Array(arguments.unwrap_or_default()));
+            let arguments =
+                encode_json(&Value::from_iter(arguments.unwrap_or_default().into_iter().map(|argument| argument.0)));
             let Arguments { payload, handles } = arguments.map_err(ApiError::new_invalid_request)?;
             check_limit("method name length", method.len(), MAX_METHOD_BYTES)?;
             check_limit("payload size", payload.len(), MAX_BUILT_IN_PAYLOAD_BYTES)?;
@@ -150,7 +151,7 @@ fn split_batch<'a, T: Deserialize<'a>>(body: &'a [u8]) -> ApiResult<BatchBody<T>
 }
 
 fn parse_body<'a, T: Deserialize<'a>>(body: &'a [u8]) -> ApiResult<T> {
-    serde_json::from_slice(body).map_err(|error| ApiError::new_invalid_request(format!("invalid JSON body: {error}")))
+    parse_json(body).map_err(|error| ApiError::new_invalid_request(format!("invalid JSON body: {error}")))
 }
 
 fn check_limit(name: &str, value: usize, limit: usize) -> ApiResult<()> {

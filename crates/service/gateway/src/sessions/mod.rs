@@ -236,11 +236,13 @@ pub async fn submit_call(
 ) -> ApiResult<Response> {
     let serve_request = async |lease: SessionLease| {
         let command = request.parse_body(body, parse_command).await?;
+        let is_repeat = sequence <= lease.session.position().admitted_sequence;
         // Only a report of the shard reveals that a command has no reply.
-        let needs_report = matches!(command, Command::Drop { .. } | Command::Fence)
-            || sequence <= lease.session.position().admitted_sequence;
+        let needs_report = matches!(command, Command::Drop { .. } | Command::Fence);
         submit_commands(&lease, sequence, vec![command])?;
-        if needs_report {
+        if is_repeat {
+            lease.session.synchronize().await?;
+        } else if needs_report {
             lease.session.request_position();
         }
         request.wait_for_answer(&lease.session, sequence).await
@@ -271,6 +273,13 @@ pub async fn submit_batch(request: SessionRequest, Extension(body): Extension<Re
         let needs_admission = !request.is_pipelined && !commands.is_empty();
         let last_sequence = submit_commands(&lease, first_sequence, commands)?;
         let session = &lease.session;
+        let batch_arrived = lease.supersede_batches();
+        // Another node may have confirmed the cached events, or closed the session.
+        if !(request.is_pipelined && lease.has_recent_answer())
+            && !session.list_events(request.after_index, 1).is_empty()
+        {
+            session.synchronize().await?;
+        }
         let wait_for_progress = async {
             match timeout(request.wait_duration, session.wait_for_events(request.after_index, 1)).await {
                 Ok(events) => Ok(events.map(drop)?),
@@ -280,7 +289,7 @@ pub async fn submit_batch(request: SessionRequest, Extension(body): Extension<Re
         let after_index = tokio::select! {
             biased;
             // The newer batch carries the events, so that a pipelining client does not download them twice.
-            () = lease.supersede_batches() => u64::MAX,
+            () = batch_arrived => u64::MAX,
             result = wait_for_progress => result.map(|()| request.after_index)?,
         };
         if needs_admission && session.position().admitted_sequence < last_sequence {
