@@ -6,7 +6,6 @@
 
 **Cause:** Commands were repeated only after a failed request, and each event made a request succeed.
 
-**Fix:** A command that no request carries, and that is not admitted within a second, is sent again. The delay doubles
-until an admission.
+**Fix:** A command that no request carries, and that is not admitted within 3 s, is sent again, to the next node.
 
 **Test:** "a command that a node has lost is repeated while events keep arriving".

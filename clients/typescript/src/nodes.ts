@@ -50,11 +50,16 @@ const LOOPBACK_HOST_PATTERN = /^(localhost|127(\.\d+){3}|\[::1\])$/;
 const RESPONSE_TIMEOUT_MS = 3000;
 const MAX_RESPONSE_TIMEOUT_MS = 96_000;
 /** The progress of an upload is not observable, so a body from this length gets time in proportion to all uploads. */
-const MIN_UPLOAD_LENGTH = 16 << 10;
+export const MIN_UPLOAD_LENGTH = 16 << 10;
 const [MIN_UPLOAD_MS_PER_BYTE, MAX_UPLOAD_MS_PER_BYTE] = [0.0002, 1];
 const UPLOAD_BACKOFF_FACTOR = 4;
 const MIN_RETRY_DELAY_MS = 20;
 const MAX_RETRY_DELAY_MS = 1000;
+
+/** An attempt that ended early without an HTTP status. */
+export class ConnectionError extends KenvatError {}
+
+class StatusError extends Error {}
 
 export class NodePool {
   readonly #options: NodeOptions;
@@ -128,8 +133,16 @@ export class NodePool {
         this.#failureCount++;
         this.#timeoutCount += Number(hasTimedOut);
       }
-      throw await this.#delayRetry(`${url}: ${hasTimedOut ? `no answer within ${timeoutMs} ms` : String(error)}`);
+      const message = `${url}: ${hasTimedOut ? `no answer within ${timeoutMs} ms` : String(error)}`;
+      const ErrorClass = hasTimedOut || error instanceof StatusError ? KenvatError : ConnectionError;
+      throw await this.#delayRetry(new ErrorClass({ outcome: "unknown", code: "Unavailable", message }));
     }
+  }
+
+  /** Moves to the next node, although the present one answers. */
+  leaveNode(reason: string): void {
+    const message = `${this.#urls[this.#rotationCount++ % this.#urls.length]}: ${reason}`;
+    this.#options.onRetry?.(new KenvatError({ outcome: "unknown", code: "Unavailable", message }));
   }
 
   /** Starts no further attempt after `timeoutMs`. */
@@ -159,14 +172,13 @@ export class NodePool {
     if (status < 300) return status === 204 ? undefined : JSON.parse(text);
     const error = parseError(text);
     if (error?.outcome && status < 500) throw new KenvatError(error);
-    if (status !== 413) throw new Error(error?.message ?? `HTTP status ${status}`);
+    if (status !== 413) throw new StatusError(error?.message ?? `HTTP status ${status}`);
     const message = `${url} refused a body of ${new TextEncoder().encode(body).length} bytes with HTTP status 413`;
     throw new KenvatError({ outcome: "not_submitted", code: "LimitExceeded", message });
   }
 
   /** Waits only once every node has failed. */
-  async #delayRetry(message: string): Promise<KenvatError> {
-    const error = new KenvatError({ outcome: "unknown", code: "Unavailable", message });
+  async #delayRetry(error: KenvatError): Promise<KenvatError> {
     this.#options.onRetry?.(error);
     const delayMs = Math.min(MIN_RETRY_DELAY_MS * (2 ** this.#countRounds(this.#failureCount) - 1), MAX_RETRY_DELAY_MS);
     await new Promise((resolve) => setTimeout(resolve, delayMs * (0.5 + Math.random() / 2)));

@@ -1,7 +1,7 @@
 // Numbers a session's commands, sends them in batches until they are admitted, and polls for its events.
 
 import { KenvatError, type ErrorBody } from "./errors.js";
-import type { NodePool } from "./nodes.js";
+import { ConnectionError, MIN_UPLOAD_LENGTH, type NodePool } from "./nodes.js";
 
 /** The most numbers that a fence skips. No client sends further than this beyond the last admitted command. */
 export const MAX_FENCED_SEQUENCE_COUNT = 1 << 22;
@@ -19,8 +19,10 @@ const POLL_WAIT_MS = 10_000;
 const MAX_RECENT_REQUEST_COUNT = 2;
 const BATCH_DELAY_MS = 10;
 const MAX_REQUEST_COUNT = 32;
-/** A node can answer before it has passed a command on, and then lose it. The delay doubles until an admission. */
-const [MIN_RESEND_DELAY_MS, MAX_RESEND_DELAY_MS] = [1000, 16_000];
+/** A node can answer before it has passed a command on, and then lose it or be cut off from the cluster. */
+const ADMISSION_TIMEOUT_MS = 3000;
+/** A large command counts as refused once its connection has failed this often while small requests succeeded. */
+const MAX_CONNECTION_FAILURE_COUNT = 8;
 const POSITION_CHECK_INTERVAL_MS = 5000;
 const MAX_EVENT_INDEX = Number.MAX_SAFE_INTEGER;
 
@@ -84,9 +86,10 @@ export class Pipeline {
   #batchLength = MAX_BATCH_LENGTH;
   /** The number of the fence, until it is admitted. The numbers just before it have no commands. */
   #fenceSequence?: number;
-  #resendDelayMs = MIN_RESEND_DELAY_MS;
-  /** When the first unadmitted command is sent again, if no request carries it. */
+  /** When the first unadmitted command is sent to another node, if no request carries it. */
   #resendTimeMs = Infinity;
+  /** The failures of the first unadmitted command that its size may explain. */
+  #connectionFailureCount = 0;
   #positionCheckTimeMs = 0;
   #advice?: { window: AdmissionWindow; expiryMs: number };
   #receivedIndex = 0;
@@ -203,6 +206,9 @@ export class Pipeline {
     const path = `/v1/sessions/${this.#owner.id}/calls?pipelined=true&after=${afterIndex}&confirm=${this.confirmableIndex}&wait_ms=${waitMs}`;
     const request = { controller: new AbortController(), waitMs, isRecent: true, batch, isReceiving: false };
     const knownSequence = this.#admittedSequence;
+    // The time of a large upload does not count.
+    if (batch.commandCount > 0 && batch.body.length <= MIN_BATCH_LENGTH && batch.firstSequence === knownSequence + 1)
+      this.#startAdmissionTimer();
     const timer = setTimeout(() => {
       request.isRecent = false;
       this.scheduleRequests();
@@ -217,7 +223,8 @@ export class Pipeline {
       if (this.#requests.delete(request)) this.#handlePage(page);
       if (page.admitted_sequence < knownSequence) void this.#checkPosition();
     } catch (error) {
-      if (this.#requests.delete(request)) this.#handleFailure(error as KenvatError, batch);
+      const failure = await this.#diagnoseFailure(error as KenvatError, batch);
+      if (this.#requests.delete(request)) this.#handleFailure(failure, batch);
     }
     clearTimeout(timer);
     this.scheduleRequests();
@@ -231,7 +238,7 @@ export class Pipeline {
     }
     if (admittedSequence > this.#admittedSequence) {
       this.#batchLength = Math.min(1.25 * this.#batchLength, this.#maxBatchLength);
-      [this.#resendDelayMs, this.#resendTimeMs] = [MIN_RESEND_DELAY_MS, Infinity];
+      [this.#resendTimeMs, this.#connectionFailureCount] = [Infinity, 0];
     }
     for (const [sequence, command] of this.#commands) {
       if (sequence > admittedSequence) break;
@@ -252,20 +259,46 @@ export class Pipeline {
     this.#resendLostCommands();
   }
 
-  /** While events keep arriving, no request fails, and only the lack of an admission reveals a loss. */
+  /** While events or newer batches end each wait, no request fails, and only the lack of an admission reveals a loss. */
   #resendLostCommands(): void {
     const sequence = this.#admittedSequence + 1;
     const carriesCommand = ({ batch }: ActiveRequest) =>
       batch.firstSequence <= sequence && sequence < batch.firstSequence + batch.commandCount;
     if (sequence > this.#sentSequence || [...this.#requests].some(carriesCommand)) return;
-    this.#resendTimeMs = Math.min(this.#resendTimeMs, performance.now() + this.#resendDelayMs);
+    this.#startAdmissionTimer();
     if (performance.now() < this.#resendTimeMs) return;
-    this.#resendDelayMs = Math.min(2 * this.#resendDelayMs, MAX_RESEND_DELAY_MS);
+    this.#nodes.leaveNode(`command ${sequence} was not admitted within ${ADMISSION_TIMEOUT_MS} ms`);
     this.#rewindCommands();
   }
 
-  #rewindCommands(): void {
-    [this.#sentSequence, this.#sentLength, this.#resendTimeMs] = [this.#admittedSequence, 0, Infinity];
+  #startAdmissionTimer(): void {
+    this.#resendTimeMs = Math.min(this.#resendTimeMs, performance.now() + ADMISSION_TIMEOUT_MS);
+  }
+
+  /** Makes the unadmitted commands after `sequence` unsent. */
+  #rewindCommands(sequence = 0): void {
+    for (; this.#sentSequence > Math.max(sequence, this.#admittedSequence); this.#sentSequence--)
+      this.#sentLength -= this.#commands.get(this.#sentSequence)!.length;
+    this.#resendTimeMs = Infinity;
+  }
+
+  #requestPosition(): Promise<Position | undefined> {
+    const request = { method: "GET", path: `/v1/sessions/${this.#owner.id}`, secret: this.#owner.exposeSecret() };
+    return this.#nodes.sendRequest<Position>(request).catch(() => undefined);
+  }
+
+  /**
+   * Returns a refusal in place of `error` if only the size of the command explains its failures. A proxy may close the
+   * connection of a large body, and a browser hides a 413 that has no CORS header.
+   */
+  async #diagnoseFailure(error: KenvatError, { firstSequence, commandCount, body }: Batch): Promise<KenvatError> {
+    const isSuspect =
+      commandCount === 1 && body.length > MIN_BATCH_LENGTH && firstSequence === this.#admittedSequence + 1;
+    if (!isSuspect || !(error instanceof ConnectionError)) return error;
+    this.#connectionFailureCount = (await this.#requestPosition()) ? this.#connectionFailureCount + 1 : 0;
+    if (this.#connectionFailureCount < MAX_CONNECTION_FAILURE_COUNT) return error;
+    const message = `a body of length ${body.length} keeps failing while small requests succeed; ${error.message}`;
+    return new KenvatError({ outcome: "not_submitted", code: "LimitExceeded", message });
   }
 
   /** Ends the session if its shard has lost what it once reported, since no repeat could then succeed. */
@@ -273,8 +306,7 @@ export class Pipeline {
     if (this.#isStopped || performance.now() < this.#positionCheckTimeMs) return;
     this.#positionCheckTimeMs = performance.now() + POSITION_CHECK_INTERVAL_MS;
     const [knownSequence, knownIndex] = [this.#admittedSequence, this.#receivedIndex];
-    const request = { method: "GET", path: `/v1/sessions/${this.#owner.id}`, secret: this.#owner.exposeSecret() };
-    const position = await this.#nodes.sendRequest<Position>(request).catch(() => undefined);
+    const position = await this.#requestPosition();
     if (position && (position.admitted_sequence < knownSequence || position.last_event < knownIndex)) {
       const message = `the cluster has lost commands through ${knownSequence} or events through ${knownIndex} of this session`;
       this.#owner.handleEnd(new KenvatError({ outcome: "unknown", code: "SessionEnded", message }));
@@ -289,6 +321,7 @@ export class Pipeline {
       if (command === this.#owner.placeholderCommand) return this.#owner.handleEnd(error);
       // An earlier attempt may have taken another route, so only the reply tells whether the command has run.
       if (command !== undefined) {
+        this.#rewindCommands();
         this.#commands.set(refusedSequence, this.#owner.placeholderCommand);
         this.#owner.handleRefusedCommand(refusedSequence, error);
       }
@@ -302,13 +335,20 @@ export class Pipeline {
     } else {
       return this.#owner.handleEnd(error);
     }
-    this.#abortRequests();
-    this.#rewindCommands();
+    // A download has its own timeout, and so has an upload that the failed request has merely waited for.
+    const isEarlier = ({ batch }: ActiveRequest) => batch.firstSequence < firstSequence;
+    const isUploading = (request: ActiveRequest) =>
+      isEarlier(request) && request.batch.body.length >= MIN_UPLOAD_LENGTH;
+    const awaitsUpload = error.code === "Unavailable" && [...this.#requests].some(isUploading);
+    this.#abortRequests((request) => !request.isReceiving && !(awaitsUpload && isEarlier(request)));
+    this.#rewindCommands(awaitsUpload ? firstSequence - 1 : 0);
   }
 
-  #abortRequests(): void {
-    for (const request of this.#requests) request.controller.abort();
-    this.#requests.clear();
+  #abortRequests(isSelected: (request: ActiveRequest) => boolean = () => true): void {
+    for (const request of [...this.#requests].filter(isSelected)) {
+      request.controller.abort();
+      this.#requests.delete(request);
+    }
   }
 }
 

@@ -1,30 +1,20 @@
 // The client and the web console in headless Chromium. KENVAT_SCREENSHOTS names a directory for screenshots.
 
 import assert from "node:assert/strict";
-import { execFileSync, spawn } from "node:child_process";
+import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { readFile } from "node:fs/promises";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import path from "node:path";
-import { type TestContext, test } from "node:test";
+import { test } from "node:test";
 
-import { type Page, chromium } from "playwright-core";
+import type { Page } from "playwright-core";
 
-import { BINARY, TEST_OPTIONS, createMarket, readModule, startCluster, stopProcess } from "./cluster.js";
+import { BROWSER_TEST_OPTIONS, openPage } from "./browser.js";
+import { BINARY, createMarket, readModule, startCluster, stopProcess } from "./cluster.js";
 
-const BROWSER_TEST_OPTIONS = { ...TEST_OPTIONS, skip: Boolean(process.env.KENVAT_SKIP_BROWSER_TESTS) };
 const MARKUP = '<img src=x onerror="document.title=1"><b>gold</b>';
-
-async function openPage(context: TestContext): Promise<Page> {
-  const executablePath =
-    process.env.CHROMIUM_BINARY ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
-  const browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
-  context.after(() => browser.close());
-  const page = await browser.newPage({ viewport: { width: 1360, height: 800 } });
-  page.setDefaultTimeout(90_000);
-  return page;
-}
 
 async function saveScreenshot(page: Page, name: string): Promise<void> {
   const directory = process.env.KENVAT_SCREENSHOTS;

@@ -145,3 +145,59 @@ test("a session that has lost admitted commands ends", TEST_OPTIONS, async (cont
   isRolledBack = true;
   await assert.rejects(withTimeout(home.getAccount(), REPLY_TIMEOUT_MS), { code: "SessionEnded", outcome: "unknown" });
 });
+
+test("a busy session leaves a node that answers but is cut off from the cluster", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context);
+  const send = createNodeTransport(cluster.options.caCertificate);
+  let isolatedOrigin: string | undefined;
+  let supersedeBatch: (() => void) | undefined;
+  // Such a node answers a batch only when the next one arrives.
+  const transport: Transport = (url, request) => {
+    if (url.includes("/calls?")) isolatedOrigin ??= new URL(url).origin;
+    if (new URL(url).origin !== isolatedOrigin) return send(url, request);
+    supersedeBatch?.();
+    return new Promise((resolve, reject) => {
+      supersedeBatch = () => resolve({ status: 200, text: '{"events":[],"admitted_sequence":0}' });
+      request.signal.addEventListener("abort", () => reject(new Error("aborted")));
+    });
+  };
+  const home = await cluster.openHome({ transport });
+  const timer = setInterval(() => void home.getAccount().catch(() => undefined), 500);
+  await withTimeout(home.getAccount(), REPLY_TIMEOUT_MS).finally(() => clearInterval(timer));
+});
+
+test("a call fails if only its own request keeps failing without a status", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context);
+  const send = createNodeTransport(cluster.options.caCertificate);
+  // A browser hides the 413 of a proxy on another origin.
+  const transport: Transport = (url, request) =>
+    (request.body?.length ?? 0) > 20_000 ? Promise.reject(new TypeError("Failed to fetch")) : send(url, request);
+  const home = await cluster.openHome({ transport });
+  const [upload, account] = [home.upload(new Uint8Array(30_000)), home.getAccount()];
+  await assert.rejects(withTimeout(upload, REPLY_TIMEOUT_MS), { outcome: "not_submitted", code: "LimitExceeded" });
+  assert.equal((await account).name, "developer");
+});
+
+test("the failure of a call that waits behind an upload does not abort that upload", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context);
+  const send = createNodeTransport(cluster.options.caCertificate);
+  let uploadCount = 0;
+  let finishUpload: (() => void) | undefined;
+  const transport: Transport = async (url, request) => {
+    if (request.body?.includes('"upload"')) {
+      if (++uploadCount === 1) await new Promise<void>((resolve) => (finishUpload = resolve));
+    } else if (finishUpload && request.body?.includes("get_account")) {
+      globalThis.setTimeout(finishUpload, 100);
+      finishUpload = undefined;
+      return { status: 503, text: "" };
+    }
+    return request.signal.aborted ? Promise.reject(new Error("aborted")) : send(url, request);
+  };
+  const errors: string[] = [];
+  const home = await cluster.openHome({ transport, onRetry: ({ message }) => errors.push(message) });
+  const upload = home.upload(readModule("counter"));
+  while (uploadCount === 0) await setTimeout(10);
+  await Promise.all([upload, home.getAccount()]);
+  // Only a timeout on a loaded machine justifies another attempt.
+  assert.ok(uploadCount === 1 || errors.length > 1, `${uploadCount} uploads after ${errors.join()}`);
+});

@@ -132,7 +132,7 @@ pub fn escape_line(text: &str) -> String {
 
 /// Escapes what JSON leaves unescaped and a terminal obeys: C1 controls, line separators and Unicode's bidirectional
 /// controls. A JSON document keeps its value.
-fn escape_invisible_characters(text: &str) -> String {
+pub fn escape_invisible_characters(text: &str) -> String {
     let mut escaped = String::with_capacity(text.len());
     for character in text.chars() {
         match u32::from(character) {

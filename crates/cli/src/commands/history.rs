@@ -11,7 +11,7 @@ use kenvat_client::{Reference, retry_while_overloaded};
 
 use crate::connection::{Authority, ConnectionArguments};
 use crate::objects::resolve_name;
-use crate::output::{Output, escape_line};
+use crate::output::{Output, escape_invisible_characters, escape_line};
 
 const COLUMNS: [&str; 9] =
     ["number", "time", "kind", "purse", "amount", "balance", "counterparty", "offer_key", "memo"];
@@ -166,7 +166,7 @@ fn ignore_closed_output<T: Default>(result: Result<T>) -> Result<T> {
 
 fn format_json_lines(entries: &[JournalEntry]) -> Result<Vec<u8>> {
     let lines = entries.iter().map(|entry| Ok(format!("{}\n", decode_json(&encode_payload(entry).0, &[])?)));
-    Ok(lines.collect::<Result<String>>()?.into_bytes())
+    Ok(escape_invisible_characters(&lines.collect::<Result<String>>()?).into_bytes())
 }
 
 fn format_csv(entries: &[JournalEntry], has_header: bool) -> Result<Vec<u8>> {

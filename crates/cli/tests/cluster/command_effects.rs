@@ -119,5 +119,8 @@ async fn memo_adds_no_line_and_no_formula_to_a_statement() -> Result<()> {
     let text = fixture.build_account_command("statement treasury").capture_output(true)?;
     let rows = Vec::from_iter(text.lines().skip(1));
     assert!(rows.len() == 1 && rows[0].ends_with(r#","a\n3;'=1+1;' ""@b""#), "{text}");
+
+    treasury.transfer(&wallet, &Amount::Units(1), Some("\u{202e}\u{9b}")).await?;
+    fixture.build_account_command("statement treasury --json").assert_prints(r#""memo":"\u202e\u009b""#);
     Ok(())
 }

@@ -1,12 +1,55 @@
 //! What the Rust client promises about its futures and sessions.
 
-use anyhow::Result;
-use kenvat_client::objects::{Home, hash_secret};
-use kenvat_client::protocol::session::ReceivedReference;
-use kenvat_modules::COUNTER;
-use serde_json::json;
+use std::io::{Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::thread;
+use std::time::Duration;
 
-use crate::fixture::{Fixture, call_method, connect_client, open_administration, wait_until};
+use anyhow::Result;
+use futures_util::future::try_join_all;
+use kenvat_client::json::{convert_bytes, encode_json};
+use kenvat_client::objects::{Home, hash_secret};
+use kenvat_client::protocol::session::{Command, MAX_DROPPED_SLOT_COUNT, ReceivedReference};
+use kenvat_client::{Arguments, Client, ClientOptions, Status};
+use kenvat_modules::{COUNTER, REGISTRY};
+use serde_json::{Value, json};
+
+use crate::fixture::{
+    Fixture, TEST_TIMEOUT, call_method, connect_client, open_administration, wait_until, with_timeout,
+};
+
+/// Returns the address of a proxy that carries 40 kB/s in each direction of each connection, and counts the bytes.
+fn start_slow_proxy(node_address: SocketAddr, byte_count: Arc<AtomicUsize>) -> Result<String> {
+    let listener = TcpListener::bind("127.0.0.1:0")?;
+    let address = listener.local_addr()?.to_string();
+    let copy_bytes = move |mut source: TcpStream, mut destination: TcpStream| {
+        let mut buffer = [0; 1000];
+        while let Ok(length @ 1..) = source.read(&mut buffer)
+            && destination.write_all(&buffer[..length]).is_ok()
+        {
+            byte_count.fetch_add(length, Ordering::Relaxed);
+            thread::sleep(Duration::from_micros(25) * length as u32);
+        }
+        _ = [source, destination].map(|stream| stream.shutdown(Shutdown::Both));
+    };
+    thread::spawn(move || -> std::io::Result<()> {
+        loop {
+            let (client, node) = (listener.accept()?.0, TcpStream::connect(node_address)?);
+            for (source, destination) in [(client.try_clone()?, node.try_clone()?), (node, client)] {
+                let copy_bytes = copy_bytes.clone();
+                thread::spawn(move || copy_bytes(source, destination));
+            }
+        }
+    });
+    Ok(address)
+}
+
+fn create_call(target_slot: u64, method: &str, arguments: Value) -> Result<Command> {
+    let Arguments { payload, handles } = encode_json(&arguments)?;
+    Ok(Command::Call { target_slot, method: method.to_owned(), payload, handles, is_urgent: false })
+}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn every_wrapper_sends_its_call_before_it_is_polled() -> Result<()> {
@@ -48,5 +91,63 @@ async fn call_runs_although_its_future_session_and_client_are_dropped() -> Resul
         drop((session, client));
         wait_until(async || Ok(call_method(&counter, "get_count", json!([])).await? == expected_count)).await?;
     }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn large_calls_and_replies_cross_a_slow_link() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    fixture.home.set_reference("registry", &fixture.spawn_vat(REGISTRY, None).await?).await?;
+    let (mut profile, mut options) = (fixture.cluster.admin_profile(), ClientOptions::default());
+    let (addresses, byte_count) = (fixture.cluster.addresses().iter(), Arc::<AtomicUsize>::default());
+    profile.addresses =
+        addresses.map(|&address| start_slow_proxy(address, byte_count.clone())).collect::<Result<_>>()?;
+    (options.routing.is_discovery_enabled, options.request_timeout) = (false, TEST_TIMEOUT);
+    let home = Home(Client::connect_lazily(&profile, options)?.open_session(&fixture.token).await?.root());
+    let registry = with_timeout(home.get_reference("registry")).await??;
+
+    // Each transfer takes 5 s.
+    let expected_bytes = convert_bytes(&[7; 200_000]);
+    call_method(&registry, "put", json!(["key", expected_bytes, []])).await?;
+    for _ in 0..2 {
+        assert_eq!(call_method(&registry, "get", json!(["key"])).await?[0], expected_bytes);
+    }
+    println!("the proxies carried {byte_count:?} bytes for 600,000 bytes of payloads");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn oversized_command_is_divided_or_refused_and_blocks_nothing() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let (counter, session) = (fixture.spawn_vat(COUNTER, None).await?, fixture.home.0.session());
+    let slots = Vec::from_iter((0..=MAX_DROPPED_SLOT_COUNT as u64).rev().map(|offset| counter.slot() + offset));
+    session.drop_slots(slots.clone())?;
+    let error = counter.call_json("get_count", &json!([])).await.unwrap_err();
+    assert_eq!(error.status(), Some(Status::InvalidReference));
+    for command in [Command::Drop { slots }, create_call(0, &"a".repeat(70 << 20), json!([]))?] {
+        let error = session.submit_command(command).with_timeout(TEST_TIMEOUT).await.unwrap_err();
+        assert_eq!(error.status(), Some(Status::LimitExceeded), "{error}");
+    }
+    with_timeout(try_join_all((0..2).map(|_| fixture.home.get_account()))).await??;
+    assert_eq!(session.list_events(0, 1), []);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repeat_of_a_command_that_a_crashed_process_submitted_gets_its_reply() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let counter = fixture.spawn_vat(COUNTER, None).await?;
+    let session = fixture.client.open_session(&fixture.home.create_token(&counter, None).await?).await?;
+    let command = create_call(0, "add_later", json!([1, 3000]))?;
+    let other_session = connect_client(&fixture.cluster)?.resume_session(&session.save()).await?;
+    other_session.submit_numbered_command(1, command.clone())?;
+    other_session.wait_for_admission(1).await?;
+    session.synchronize().await?;
+    // The events now go to the other process.
+    other_session.synchronize().await?;
+    drop(other_session);
+
+    session.submit_numbered_command(1, command)?;
+    assert_eq!(with_timeout(session.wait_for_reply(1)).await??.payload[..], [1]);
     Ok(())
 }

@@ -18,6 +18,8 @@ pub const CLIENT_ALPN: &[u8] = b"kenvat-client";
 /// The least time between two frames of a client connection to a large cluster, in each direction. Calls spread over
 /// many connections there, so each call would otherwise have a packet of its own.
 pub const GRID_CLIENT_FRAME_INTERVAL: std::time::Duration = std::time::Duration::from_millis(5);
+/// While a client's frame arrives slowly, the node sends an empty frame at this interval, since no ping can overtake it.
+pub const PROGRESS_REPORT_INTERVAL: std::time::Duration = std::time::Duration::from_millis(100);
 /// A name in every node's certificate. The cluster's own certificate authority is what identifies the cluster.
 pub const SERVER_NAME: &str = "node.kenvat.internal";
 /// A node's HTTP port is this far above its own port by default, so that nodes on one machine get different ones.

@@ -2,7 +2,7 @@
 
 import { drawPlots, showCluster } from "./cluster.js";
 import { loadNames } from "./names.js";
-import { showAudits, showOffer, showOpenOffers } from "./rights.js";
+import { findOffer, listOffers, showAudits } from "./rights.js";
 import { createBadge, getElement } from "./view.js";
 
 const TOKEN_KEY = "kenvat-token";
@@ -52,8 +52,7 @@ async function pollCluster() {
   try {
     if (!document.hidden) {
       const cluster = await fetchJson("v1/cluster", POLL_TIMEOUT_MS);
-      // Workers report at once, even when the answer then waits for an unreachable one.
-      showCluster(cluster, startMs / 1000);
+      showCluster(cluster, performance.now() / 1000);
       getElement("connection-error").textContent = "";
       const ids = [...cluster.load.vats, ...cluster.load.accounts].flatMap((row) => [row.account, row.ledger]);
       nameRequest ??= loadNames(fetchJson, ids).then(() => (nameRequest = undefined));
@@ -65,17 +64,10 @@ async function pollCluster() {
   setTimeout(pollCluster, startMs + intervalMs - performance.now());
 }
 
-const listOffers = () => showOpenOffers(fetchJson, getElement("escrow-form").elements.shard.valueAsNumber);
-
-function refreshOffers() {
-  listOffers();
-  if (getElement("offer").hasChildNodes()) showOffer(fetchJson);
-}
-
 const PAGE_LOADERS = new Map([
   ["cluster", drawPlots],
   ["audit", () => showAudits(fetchJson)],
-  ["offers", refreshOffers],
+  ["offers", () => listOffers(fetchJson)],
 ]);
 
 function showPage() {
@@ -97,8 +89,8 @@ function startConsole() {
   getElement("console").hidden = false;
   getElement("sign-out").addEventListener("click", () => signOut(""));
   getElement("run-audit").addEventListener("click", () => showAudits(fetchJson));
-  handleSubmit("offer-form", () => showOffer(fetchJson));
-  handleSubmit("escrow-form", listOffers);
+  handleSubmit("offer-form", () => findOffer(fetchJson));
+  handleSubmit("escrow-form", () => listOffers(fetchJson));
   addEventListener("hashchange", showPage);
   addEventListener("resize", drawPlots);
   showPage();

@@ -24,12 +24,16 @@ export function computeRates(cluster, timeS, previous) {
   const counters = new Map();
   const [shards, nodeCpuPercents, latencyRates] = [new Map(), new Map(), []];
   for (const worker of cluster.workers) {
+    // A request can be delayed before the workers report, or after it, so only their own times give the interval.
+    const timeKey = `${worker.incarnation} time`;
+    counters.set(timeKey, worker.time_us || undefined);
+    const intervalS = (counters.get(timeKey) - previous?.counters.get(timeKey)) / 1e6;
     const computeRate = (name, value, initialValue) => {
       const key = `${worker.incarnation} ${name}`;
       counters.set(key, value);
       const previousValue = previous?.counters.get(key);
       const baseValue = previousValue <= value ? previousValue : initialValue;
-      return baseValue === undefined ? undefined : (value - baseValue) / (timeS - previous.timeS);
+      return baseValue !== undefined && intervalS > 0 ? (value - baseValue) / intervalS : undefined;
     };
     // A leadership that began since the last answer has counted from zero.
     const initialShardValue = previous?.counters.has(`${worker.incarnation} cpu`) ? 0 : undefined;
@@ -54,5 +58,5 @@ export function computeRates(cluster, timeS, previous) {
     p50Ms: estimateQuantileMs(latencyRates, cluster.latency_bounds_us, 0.5),
     p99Ms: estimateQuantileMs(latencyRates, cluster.latency_bounds_us, 0.99),
   };
-  return { timeS, counters, shards, nodeCpuPercents, point };
+  return { counters, shards, nodeCpuPercents, point };
 }

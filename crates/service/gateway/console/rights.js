@@ -32,16 +32,14 @@ function formatAmount(amount) {
 const formatTime = (timeUs) =>
   timeUs && `${new Date(Number(timeUs) / 1000).toISOString().slice(0, 19).replace("T", " ")} UTC`;
 
-/** Shows a note, then the rendered `answer` or its error, unless a later request has replaced the note. */
+/** Shows a note, then the rendered `answer` or its error with the time, unless a later request has replaced the note. */
 async function showAnswer(id, answer, renderAnswer) {
   const note = createNote("Waiting for the cluster…");
   getElement(id).replaceChildren(note);
-  try {
-    const body = await answer;
-    if (note.isConnected) note.replaceWith(renderAnswer(body));
-  } catch (error) {
-    note.replaceWith(createElement("p", { className: "error" }, error.message));
-  }
+  const content = await answer
+    .then((body) => note.isConnected && renderAnswer(body))
+    .catch((error) => createElement("p", { className: "error" }, error.message));
+  note.replaceWith(createNote(`Read at ${formatTime(Date.now() * 1000)}`), content);
 }
 
 function updateNextButton(id, cursor, showPage) {
@@ -50,8 +48,6 @@ function updateNextButton(id, cursor, showPage) {
 
 const RESULT_CONDITIONS = { balanced: "healthy", unbalanced: "unavailable" };
 const createResultBadge = (result) => createBadge(RESULT_CONDITIONS[result] ?? "degraded", result);
-/** The table shows this many balanced ledgers, and all others. */
-const MAX_BALANCED_ROW_COUNT = 1000;
 let lastAuditNumber = 0;
 
 /** Reads every page of the audit, unless a later audit replaces it, and keeps the overall result current. */
@@ -72,7 +68,8 @@ async function collectAudits(fetchJson) {
     const badge = createResultBadge(cursor == null || result === "unbalanced" ? result : "incomplete");
     getElement("audit-summary").replaceChildren(badge, ` Ledgers: ${counts}${outage}`);
   }
-  return [...otherReports, ...balancedReports.slice(0, MAX_BALANCED_ROW_COUNT)];
+  otherReports.sort((first, second) => (second.result === "unbalanced") - (first.result === "unbalanced"));
+  return [...otherReports, ...balancedReports];
 }
 
 export function showAudits(fetchJson) {
@@ -91,12 +88,12 @@ export function showAudits(fetchJson) {
   );
 }
 
-/** Requests `path`, and then the names in the offers that `listOffers` finds in the answer. */
-async function fetchOffers(fetchJson, path, listOffers) {
+/** Requests `path`, and then the names in the offers that `selectOffers` finds in the answer. */
+async function fetchOffers(fetchJson, path, selectOffers) {
   const answer = await fetchJson(path);
   await loadNames(
     fetchJson,
-    listOffers(answer).flatMap((offer) => [offer.give_ledger, offer.want_ledger, offer.account]),
+    selectOffers(answer).flatMap((offer) => [offer.give_ledger, offer.want_ledger, offer.account]),
   );
   return answer;
 }
@@ -104,10 +101,29 @@ async function fetchOffers(fetchJson, path, listOffers) {
 const describeAmount = (amount, ledger) =>
   createElement("span", {}, `${formatAmount(amount)} of ledger `, createNamedId(ledger));
 
-export function showOffer(fetchJson) {
+/** What the two panels of the offers page show. Each action refreshes both, so that they do not contradict each other. */
+let offerPath, listSelection;
+
+function refreshPanels(fetchJson) {
+  if (offerPath) showOffer(fetchJson);
+  showOpenOffers(fetchJson, listSelection);
+}
+
+export function findOffer(fetchJson) {
   const fields = getElement("offer-form").elements;
   const [ledger, purse, offerKey] = [fields.ledger, fields.purse, fields.offerKey].map((field) => field.value.trim());
-  const answer = fetchOffers(fetchJson, `v1/ledgers/${ledger}/purses/${purse}/offers/${offerKey}`, (offer) => [offer]);
+  offerPath = `v1/ledgers/${ledger}/purses/${purse}/offers/${offerKey}`;
+  refreshPanels(fetchJson);
+}
+
+export function listOffers(fetchJson) {
+  const { shard, ledger, account } = getElement("escrow-form").elements;
+  listSelection = { shard: shard.valueAsNumber, ledger: ledger.value.trim(), account: account.value.trim() };
+  refreshPanels(fetchJson);
+}
+
+function showOffer(fetchJson) {
+  const answer = fetchOffers(fetchJson, offerPath, (offer) => [offer]);
   showAnswer("offer", answer, (offer) => {
     const badge = offer.is_agent_suspended
       ? createBadge("degraded", "agent suspended")
@@ -123,7 +139,7 @@ export function showOffer(fetchJson) {
   });
 }
 
-export function showOpenOffers(fetchJson, shard, cursor) {
+function showOpenOffers(fetchJson, { shard, ...filter }) {
   const selectOffer = (offer) => {
     const fields = getElement("offer-form").elements;
     [fields.ledger.value, fields.purse.value, fields.offerKey.value] = [
@@ -131,7 +147,7 @@ export function showOpenOffers(fetchJson, shard, cursor) {
       offer.purse,
       offer.offer_key,
     ];
-    showOffer(fetchJson);
+    findOffer(fetchJson);
   };
   const columns = [
     defineColumn("Ledger vat", (offer) => createNamedId(offer.give_ledger)),
@@ -144,12 +160,13 @@ export function showOpenOffers(fetchJson, shard, cursor) {
     defineColumn("Deadline", (offer) => formatTime(offer.deadline_us)),
     defineColumn("", (offer) => createElement("button", { onclick: () => selectOffer(offer) }, "Inspect")),
   ];
-  const { ledger, account } = getElement("escrow-form").elements;
-  const parameters = Object.entries({ cursor, ledger: ledger.value.trim(), account: account.value.trim() });
-  const query = `?${new URLSearchParams(parameters.filter(([, value]) => value))}`;
+  const query = `?${new URLSearchParams(Object.entries(filter).filter(([, value]) => value))}`;
   const answer = fetchOffers(fetchJson, `v1/shards/${shard}/offers${query}`, (page) => page.entries);
   showAnswer("open-offers", answer, ({ entries, next }) => {
-    updateNextButton("next-offers", next, (nextCursor) => showOpenOffers(fetchJson, shard, nextCursor));
+    updateNextButton("next-offers", next, (cursor) => {
+      listSelection = { shard, ...filter, cursor };
+      refreshPanels(fetchJson);
+    });
     return createTable(
       columns,
       entries,

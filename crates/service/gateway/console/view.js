@@ -1,6 +1,6 @@
 // Builds elements and formats values. Strings only ever become text nodes, so users' text cannot become markup.
 
-const MAX_TABLE_ROW_COUNT = 300;
+const PAGE_ROW_COUNT = 300;
 const COUNT_FORMAT = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
 const COMPACT_FORMAT = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
 
@@ -35,6 +35,9 @@ export const defineCountColumn = (title, getCount) => ({
   className: "numeric",
 });
 
+/** The number of rows that the user has asked for, by a table's titles. It outlasts the refreshes of that table. */
+const shownRowCounts = new Map();
+
 export function createTable(columns, rows, emptyText) {
   if (rows.length === 0) return createNote(emptyText);
   const createRow = (tag, getContent) =>
@@ -46,15 +49,24 @@ export function createTable(columns, rows, emptyText) {
         return Object.assign(cell, { title: cell.textContent });
       }),
     );
-  const bodyRows = rows.slice(0, MAX_TABLE_ROW_COUNT).map((row) => createRow("td", (column) => column.getCell(row)));
+  const tableKey = columns.map((column) => column.title).join();
+  const shownRowCount = shownRowCounts.get(tableKey) ?? PAGE_ROW_COUNT;
+  const bodyRows = rows.slice(0, shownRowCount).map((row) => createRow("td", (column) => column.getCell(row)));
   const head = createElement(
     "thead",
     {},
     createRow("th", (column) => column.title),
   );
-  const notes =
-    rows.length > bodyRows.length
-      ? [createNote(`${formatCount(rows.length - bodyRows.length)} more rows are not shown.`)]
-      : [];
-  return createElement("div", {}, createElement("table", {}, head, createElement("tbody", {}, ...bodyRows)), ...notes);
+  const table = createElement("div", {}, createElement("table", {}, head, createElement("tbody", {}, ...bodyRows)));
+  const showMoreRows = () => {
+    shownRowCounts.set(tableKey, shownRowCount + PAGE_ROW_COUNT);
+    table.replaceWith(createTable(columns, rows, emptyText));
+  };
+  if (rows.length > shownRowCount) {
+    table.append(
+      createNote(`${formatCount(rows.length - shownRowCount)} more rows are not shown.`),
+      createElement("button", { onclick: showMoreRows }, "Show more"),
+    );
+  }
+  return table;
 }

@@ -183,6 +183,7 @@ fn summarize_worker(status: &WorkerStatus) -> Value {
     json!({
         "node": status.worker.node(),
         "incarnation": status.incarnation.to_string(),
+        "time_us": status.cluster_time_us,
         "process_cpu_microseconds_total": status.metrics.get_value(Metric::ProcessCpuMicrosecondsTotal),
         "commit_latency_counts": status.commit_latency.bucket_counts,
         "shards": Value::from_iter(status.shards.iter().map(summarize_shard)),

@@ -21,6 +21,7 @@ const MAX_REQUEST_BYTES: usize = 16 << 20;
 pub const MAX_TOTAL_BODY_BYTES: usize = 256 << 20;
 /// What an unsent response takes besides its body: its headers and the state of its stream.
 const RESPONSE_OVERHEAD_BYTES: usize = 1 << 10;
+/// How long a body may make no progress.
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Bytes that release their holding with their last reference.
@@ -48,11 +49,9 @@ impl RequestBody {
             let result = tokio::select! {
                 biased;
                 () = sender.closed() => None,
-                result = timeout(READ_TIMEOUT, collect_body(&mut body, holding)) => Some(result),
+                result = collect_body(&mut body, holding, READ_TIMEOUT) => Some(result),
             };
-            let create_error =
-                |_| Err(ApiError::new_unavailable(format!("the body did not arrive within {READ_TIMEOUT:?}")));
-            _ = result.map(|result| sender.send(result.unwrap_or_else(create_error)));
+            _ = result.map(|result| sender.send(result));
             while let Some(Ok(_)) = body.frame().await {}
         };
         (Self(Arc::new(Mutex::new(Some(receiver)))), read_body)
@@ -64,13 +63,14 @@ impl RequestBody {
     }
 }
 
-async fn collect_body(body: &mut Body, holding: PoolHolding) -> ApiResult<Bytes> {
+async fn collect_body(body: &mut Body, holding: PoolHolding, max_pause: Duration) -> ApiResult<Bytes> {
     let mut bytes = Vec::new();
     loop {
         if (body.size_hint().lower() as usize).saturating_add(bytes.len()) > MAX_REQUEST_BYTES {
             return Err(ApiError::new_limit_exceeded(format!("the body exceeds {MAX_REQUEST_BYTES} bytes")));
         }
-        let Some(frame) = body.frame().await else {
+        let create_error = |_| ApiError::new_unavailable(format!("no part of the body arrived for {max_pause:?}"));
+        let Some(frame) = timeout(max_pause, body.frame()).await.map_err(create_error)? else {
             return Ok(Bytes::from_owner(ChargedBytes { bytes, _holding: holding }));
         };
         let frame = frame.map_err(|error| ApiError::new_unavailable(format!("cannot read the body: {error}")))?;
@@ -121,6 +121,20 @@ mod tests {
         assert_eq!((read_body.as_mut().now_or_never(), pool.total_size()), (None, 1000));
         drop(request_body);
         assert_eq!((read_body.now_or_never(), pool.total_size()), (None, 0));
+    }
+
+    #[tokio::test]
+    async fn only_a_pause_of_the_body_times_out() {
+        const MAX_PAUSE: Duration = Duration::from_millis(100);
+        let delay_chunk = |byte| tokio::time::sleep(MAX_PAUSE / 10).map(move |()| Ok::<_, std::io::Error>(vec![byte]));
+        let mut bodies = [
+            Body::from_stream(stream::iter(0..30).then(delay_chunk)),
+            Body::from_stream(stream::pending().then(delay_chunk)),
+        ];
+        for (body, expected_length) in bodies.iter_mut().zip([Some(30), None]) {
+            let result = collect_body(body, create_holding(&Pool::new(MAX_TOTAL_BODY_BYTES)), MAX_PAUSE).await;
+            assert_eq!(result.ok().map(|bytes| bytes.len()), expected_length);
+        }
     }
 
     #[tokio::test]

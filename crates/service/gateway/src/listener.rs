@@ -37,6 +37,8 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Also ends an idle HTTP/1.1 connection.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(75);
 const MAX_BUFFER_BYTES: usize = 64 << 10;
+/// A client queues further requests, or opens another connection.
+const MAX_STREAM_COUNT: u32 = 200;
 const MAX_HEADER_LIST_BYTES: u32 = 16 << 10;
 /// A connection takes no new request after this age. With [`DRAIN_TIMEOUT`] it bounds every kind of stalled peer.
 const MAX_CONNECTION_AGE: Duration = Duration::from_secs(300);
@@ -162,7 +164,7 @@ async fn serve_requests(
 ) -> ConnectionResult {
     let mut builder = Builder::new(TokioExecutor::new());
     builder.http1().timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT).max_buf_size(MAX_BUFFER_BYTES);
-    builder.http2().max_header_list_size(MAX_HEADER_LIST_BYTES);
+    builder.http2().max_header_list_size(MAX_HEADER_LIST_BYTES).max_concurrent_streams(MAX_STREAM_COUNT);
     let service = TowerToHyperService::new(Extension(connection).layer(router));
     let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
     if let Ok(result) = timeout(MAX_CONNECTION_AGE, connection.as_mut()).await {

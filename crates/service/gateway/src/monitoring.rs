@@ -19,6 +19,7 @@ use crate::error::{ApiError, ApiResult};
 use crate::{GatewayState, SharedState};
 
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const PLAIN_CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 const WORKER_TIMEOUT: Duration = Duration::from_secs(2);
 /// Scrapes within this time share one answer, so that no rate of scrapes can load the workers.
 const MAX_SCRAPE_AGE: Duration = Duration::from_millis(500);
@@ -58,8 +59,28 @@ pub async fn get_metrics(State(state): State<SharedState>, headers: HeaderMap) -
     let text = tokio::spawn(get_recent_scrape(state)).await.map_err(ApiError::new_unavailable)?;
     let prefers_plain_text =
         headers.get(header::ACCEPT).is_some_and(|types| types.as_bytes().starts_with(b"text/plain"));
-    let content_type = if prefers_plain_text { "text/plain; charset=utf-8" } else { CONTENT_TYPE };
-    Ok(([(header::CONTENT_TYPE, content_type)], text.map_err(ApiError::new_unavailable)?))
+    let text = text.map_err(ApiError::new_unavailable)?;
+    let (content_type, text) =
+        if prefers_plain_text { (PLAIN_CONTENT_TYPE, convert_to_plain_text(&text)) } else { (CONTENT_TYPE, text) };
+    Ok(([(header::CONTENT_TYPE, content_type)], text))
+}
+
+/// Prometheus's older format names a counter with its suffix also in the descriptors, and has no end marker.
+fn convert_to_plain_text(open_metrics: &[u8]) -> Bytes {
+    let text = String::from_utf8_lossy(open_metrics);
+    let convert_family = |family: &str| {
+        let name = family.split(' ').next().unwrap_or_default();
+        let suffix = if family.lines().nth(1).is_some_and(|line| line.ends_with(" counter")) { "_total" } else { "" };
+        format!(
+            "# HELP {}",
+            family.replacen(&format!("\n# TYPE {name}"), &format!("\n# TYPE {name}{suffix}"), 1).replacen(
+                name,
+                &format!("{name}{suffix}"),
+                1
+            )
+        )
+    };
+    String::from_iter(text.trim_end_matches("# EOF\n").split("# HELP ").skip(1).map(convert_family)).into()
 }
 
 async fn get_recent_scrape(state: SharedState) -> anyhow::Result<Bytes> {

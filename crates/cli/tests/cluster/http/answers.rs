@@ -5,6 +5,7 @@ use kenvat_client::json::convert_bytes;
 use serde_json::{Value, json};
 
 use super::api::Api;
+use crate::fixture::RunCommand;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn cached_events_are_not_served_after_a_confirmation_or_a_close_elsewhere() -> Result<()> {
@@ -50,5 +51,14 @@ async fn nesting_limit_counts_cbor_levels_and_unknown_reserved_keys_are_refused(
     }
     let reply = session.send_request(0, "PUT /calls/2", format_call(&nest_maps(99)), 422)?;
     assert_eq!(reply["error"]["code"], "UnknownMethod");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn metrics_have_the_format_of_their_content_type() -> Result<()> {
+    let api = Api::start().await?;
+    let text = api.build_curl(0, "/metrics").args(["--header", "Accept: text/plain"]).capture_output(true)?;
+    assert!(text.contains("\n# TYPE kenvat_http_evictions_total counter\n") && !text.contains("# EOF"), "{text}");
+    assert!(text.contains("\n# HELP kenvat_http_evictions_total ") && text.contains(r#"le="+Inf""#), "{text}");
     Ok(())
 }

@@ -2,11 +2,12 @@
 
 use std::io;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::{BufMut, BytesMut};
-use kenvat_protocol::client::{CLIENT_ALPN, ClientHello, SERVER_NAME, ServerHello};
+use kenvat_protocol::client::{CLIENT_ALPN, ClientHello, PROGRESS_REPORT_INTERVAL, SERVER_NAME, ServerHello};
 use kenvat_protocol::codec::{MAX_FRAME_BYTES, WIRE_VERSION, decode_value, encode_value};
+use parking_lot::Mutex;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -14,6 +15,7 @@ use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio_rustls::TlsConnector;
 use tokio_util::codec::{Decoder, LengthDelimitedCodec};
+use tokio_util::io::InspectReader;
 
 use super::shared::Shared;
 use crate::ClientError;
@@ -64,15 +66,28 @@ pub(super) async fn run_connection(
     worker_index: Option<u8>,
     output_ready: Arc<Notify>,
 ) {
+    // When the incomplete frame began to arrive, or its progress was last reported.
+    let progress_time = Mutex::new(None::<Instant>);
+    let report_progress = |bytes: &[u8]| {
+        let now = Instant::now();
+        if !bytes.is_empty()
+            && now - *progress_time.lock().get_or_insert(now) >= PROGRESS_REPORT_INTERVAL
+            && let Some(shared) = shared.upgrade()
+        {
+            *progress_time.lock() = Some(now);
+            shared.update_state(|state, now| state.endpoint.handle_slow_transfer(link, now));
+        }
+    };
     let result: io::Result<()> = async {
         let socket = connect_socket(&address).await?;
         socket.set_nodelay(true)?;
+        let socket = InspectReader::new(socket, report_progress);
         let server_name = ServerName::try_from(SERVER_NAME).map_err(io::Error::other)?;
         let (read_half, mut write_half) = tokio::io::split(connector.connect(server_name, socket).await?);
         let hello = encode_value(&ClientHello { wire_version: WIRE_VERSION, worker_index });
         write_frame(&mut write_half, &mut Vec::new(), &hello).await?;
         tokio::select! {
-            result = receive_frames(&shared, link, read_half) => result,
+            result = receive_frames(&shared, link, read_half, &progress_time) => result,
             result = send_frames(&shared, link, write_half, &output_ready) => result,
         }
     }
@@ -90,7 +105,12 @@ pub(super) async fn run_connection(
 }
 
 /// Returns `Ok` only when the client has been dropped.
-async fn receive_frames(shared: &Weak<Shared>, link: LinkId, mut stream: impl AsyncRead + Unpin) -> io::Result<()> {
+async fn receive_frames(
+    shared: &Weak<Shared>,
+    link: LinkId,
+    mut stream: impl AsyncRead + Unpin,
+    progress_time: &Mutex<Option<Instant>>,
+) -> io::Result<()> {
     let mut codec = LengthDelimitedCodec::builder().little_endian().max_frame_length(MAX_FRAME_BYTES).new_codec();
     let mut buffer = BytesMut::new();
     let mut is_accepted = false;
@@ -101,6 +121,7 @@ async fn receive_frames(shared: &Weak<Shared>, link: LinkId, mut stream: impl As
         }
         let Some(shared) = shared.upgrade() else { return Ok(()) };
         while let Some(frame) = codec.decode(&mut buffer)? {
+            *progress_time.lock() = None;
             if is_accepted {
                 shared.update_state(|state, now| state.endpoint.handle_frame(link, &frame, now));
                 continue;

@@ -161,7 +161,8 @@ impl Future for PendingReply {
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         let receiver = self.receiver.as_mut().map_err(|error| ClientError::clone(error))?;
         let result = ready!(Pin::new(receiver).poll(context));
-        let event = result.map_err(|_| ClientError::from_unexpected_reply("a Drop command has no reply"))??;
+        let event =
+            result.map_err(|_| ClientError::from_unexpected_reply("a Drop or Fence command has no reply"))??;
         Poll::Ready(Reply::from_event(self.session.clone(), event))
     }
 }

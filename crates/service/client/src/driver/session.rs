@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use kenvat_protocol::client::Party;
 use kenvat_protocol::session::{
-    AdmissionWindow, Command, Event, EventKind, ROOT_SLOT, ReceivedReference, SessionCredential, SessionKey,
+    AdmissionWindow, Command, Event, EventKind, MAX_DROPPED_SLOT_COUNT, ROOT_SLOT, ReceivedReference,
+    SessionCredential, SessionKey,
 };
 use kenvat_protocol::{Timestamp, TokenHash, VatId};
 use serde::{Deserialize, Serialize};
@@ -148,7 +149,11 @@ impl Session {
 
     /// Frees slots. Later calls through their references are rejected.
     pub fn drop_slots(&self, slots: Vec<u64>) -> Result<(), ClientError> {
-        self.update_table(|table, now| table.submit_command(self.id(), Command::Drop { slots }, None, now)).map(drop)
+        self.update_table(|table, now| {
+            let mut commands =
+                slots.chunks(MAX_DROPPED_SLOT_COUNT).map(|slots| Command::Drop { slots: slots.to_vec() });
+            commands.try_for_each(|command| table.submit_command(self.id(), command, None, now).map(drop))
+        })
     }
 
     /// Submits `command` with the caller's own number, from 1 and without gaps. A repeat has no effect, in any
@@ -256,12 +261,17 @@ impl Session {
         .await
     }
 
+    /// The timeout starts again whenever events have arrived meanwhile.
     async fn wait_for_shard(&self, is_reached: impl Fn(&SessionState<ReplySender>) -> bool) -> Result<(), ClientError> {
-        let shared = &self.0.shared;
-        let future = self.wait_until(|state| is_reached(state).then_some(()));
-        shared
-            .wait_for_answer(shared.options.request_timeout, || format!("shard {}", self.id().shard()), future)
-            .await?
+        let (shared, describe_shard) = (&self.0.shared, || format!("shard {}", self.id().shard()));
+        loop {
+            let received_event = self.read_state(SessionState::received_event);
+            let future = self.wait_until(|state| is_reached(state).then_some(()));
+            let answer = shared.wait_for_answer(shared.options.request_timeout, describe_shard, future).await;
+            if answer.is_ok() || self.read_state(SessionState::received_event) == received_event {
+                return answer?;
+            }
+        }
     }
 
     /// Waits until `find_result` has a result, or the session ends without one.

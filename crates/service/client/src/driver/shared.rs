@@ -184,7 +184,7 @@ fn dispatch_session_event(state: &mut State, event: SessionEvent<ReplySender>) {
     match event {
         SessionEvent::Reply { tag, event } => _ = tag.send(Ok(event)),
         SessionEvent::Unanswered { tag, reason } => {
-            _ = tag.send(Err(ClientError::OutcomeUnknown { reason: format!("the session ended: {reason}") }));
+            _ = tag.send(Err(ClientError::OutcomeUnknown { reason }));
         }
         SessionEvent::Opened { request_id, session, root_vat } => finish_open(request_id, Ok((session, root_vat))),
         SessionEvent::OpenRefused { request_id, error } => finish_open(request_id, Err(error)),

@@ -8,6 +8,7 @@ use kenvat_protocol::codec::Reader;
 use kenvat_protocol::operator::{OperatorRequest, OperatorResult};
 use kenvat_protocol::{Timestamp, WorkerId};
 
+use super::link::SLOW_TRANSFER_TIMEOUT;
 use super::router::RequestRouter;
 use super::table::get_response_shard;
 use super::{LinkAction, LinkId, RoutingOptions, SessionEvent, SessionOptions, SessionTable};
@@ -31,6 +32,7 @@ pub enum EndpointEvent<T> {
 struct PendingOperatorRequest {
     request: ClientRequest,
     target: Option<WorkerId>,
+    link: Option<LinkId>,
     retry_time: Timestamp,
     /// Selects the gateway, so that each attempt takes another.
     attempt: u64,
@@ -82,7 +84,7 @@ impl<T> Endpoint<T> {
         let request_id = self.last_operator_request_id;
         let target = request.target_worker();
         let request = ClientRequest::Operator { request_id, secret, request };
-        let mut pending = PendingOperatorRequest { request, target, retry_time: now, attempt: request_id };
+        let mut pending = PendingOperatorRequest { request, target, link: None, retry_time: now, attempt: request_id };
         send_attempt(&mut pending, &mut self.router, now);
         self.operator_requests.insert(request_id, pending);
         request_id
@@ -102,8 +104,22 @@ impl<T> Endpoint<T> {
         self.router.close_link(link, now);
     }
 
+    /// Reports that more of a slowly arriving frame has come. Call it at most once per
+    /// [`PROGRESS_REPORT_INTERVAL`](kenvat_protocol::client::PROGRESS_REPORT_INTERVAL).
+    pub fn handle_slow_transfer(&mut self, link: LinkId, now: Timestamp) {
+        for shard in self.router.handle_slow_transfer(link, now) {
+            self.sessions.handle_slow_transfer(shard, now);
+        }
+        for pending in self.operator_requests.values_mut().filter(|pending| pending.link == Some(link)) {
+            pending.retry_time = now + SLOW_TRANSFER_TIMEOUT;
+        }
+    }
+
     /// Handles a frame that follows the server's hello, without its length prefix.
     pub fn handle_frame(&mut self, link: LinkId, frame: &[u8], now: Timestamp) {
+        if frame.is_empty() {
+            return self.handle_slow_transfer(link, now);
+        }
         if !self.router.handle_input(link, now) {
             return;
         }
@@ -183,7 +199,7 @@ impl<T> Endpoint<T> {
 }
 
 fn send_attempt(pending: &mut PendingOperatorRequest, router: &mut RequestRouter, now: Timestamp) {
-    router.send_to_worker(pending.target, pending.attempt, &pending.request, now);
+    pending.link = router.send_to_worker(pending.target, pending.attempt, &pending.request, now);
     pending.attempt += 1;
     pending.retry_time = now + OPERATOR_RETRY_INTERVAL;
 }

@@ -19,6 +19,8 @@ const IDLE_PING_INTERVAL: Duration = Duration::from_millis(500);
 /// A connection that has been silent for this long is dialed again. TCP's own retransmissions back off, so they would
 /// find a node that returns from a power loss only seconds later.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A slow transfer counts as interrupted after this time without progress.
+pub(super) const SLOW_TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A ping waits behind large requests, so each full frame postpones the closing by what it takes on a slow uplink.
 const FULL_FRAME_DURATION: Duration = Duration::from_secs(5);
@@ -56,6 +58,8 @@ pub(super) struct NodeLink {
     last_request_time: Timestamp,
     unanswered_ping_time: Option<Timestamp>,
     upload_end_time: Timestamp,
+    /// Until this time, a ping is expected to wait behind a slow transfer.
+    pub slow_transfer_end_time: Timestamp,
     frames: VecDeque<Vec<u8>>,
 }
 
@@ -74,6 +78,7 @@ impl NodeLink {
             last_request_time: Timestamp::ZERO,
             unanswered_ping_time: None,
             upload_end_time: Timestamp::ZERO,
+            slow_transfer_end_time: Timestamp::ZERO,
             frames: VecDeque::new(),
         }
     }
@@ -164,7 +169,10 @@ impl NodeLink {
         let silence = now - *ping_time;
         if silence > CLOSE_TIMEOUT + self.handshake_duration && now > self.upload_end_time {
             LinkHealth::Dead
-        } else if !self.is_suspect && silence > ping_timeout + self.handshake_duration.min(ping_timeout) {
+        } else if !self.is_suspect
+            && now > self.slow_transfer_end_time
+            && silence > ping_timeout + self.handshake_duration.min(ping_timeout)
+        {
             self.is_suspect = true;
             LinkHealth::Suspect
         } else {

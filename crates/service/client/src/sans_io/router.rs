@@ -14,7 +14,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 
-use super::link::{LinkHealth, LinkState, NodeLink};
+use super::link::{LinkHealth, LinkState, NodeLink, SLOW_TRANSFER_TIMEOUT};
 
 const BUSY_TICK_INTERVAL: Duration = Duration::from_millis(25);
 const IDLE_TICK_INTERVAL: Duration = Duration::from_millis(125);
@@ -165,11 +165,17 @@ impl RequestRouter {
     }
 
     /// Sends to `worker` if it is connected, and otherwise through the gateway that `attempt` selects.
-    pub fn send_to_worker(&mut self, worker: Option<WorkerId>, attempt: u64, request: &ClientRequest, now: Timestamp) {
+    pub fn send_to_worker(
+        &mut self,
+        worker: Option<WorkerId>,
+        attempt: u64,
+        request: &ClientRequest,
+        now: Timestamp,
+    ) -> Option<LinkId> {
         let direct_link = worker.and_then(|worker| self.find_healthy_link(worker));
-        if let Some(link_index) = direct_link.or_else(|| self.choose_gateway(attempt as usize)) {
-            self.send_on_link(link_index, request, now);
-        }
+        let link_index = direct_link.or_else(|| self.choose_gateway(attempt as usize))?;
+        self.send_on_link(link_index, request, now);
+        Some(self.get_link_id(link_index))
     }
 
     pub fn handle_link_opened(&mut self, id: LinkId, worker: WorkerId, now: Timestamp) {
@@ -195,6 +201,14 @@ impl RequestRouter {
             self.update_routes();
         }
         true
+    }
+
+    /// Records the progress of an incomplete frame, and returns the shards that use the link.
+    pub fn handle_slow_transfer(&mut self, id: LinkId, now: Timestamp) -> Vec<ShardId> {
+        let Some(link) = self.get_link(id).filter(|link| link.worker().is_some()) else { return Vec::new() };
+        link.slow_transfer_end_time = now + SLOW_TRANSFER_TIMEOUT;
+        self.handle_input(id, now);
+        self.routes.iter().filter(|(_, route)| route.link_index == Some(id.index)).map(|(&shard, _)| shard).collect()
     }
 
     /// Records that `leader` answered an authenticated session of `shard` through link `id`.

@@ -1,6 +1,6 @@
 //! One session: numbers commands, resends those that were lost, and puts events in order.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kenvat_protocol::client::Party;
@@ -75,6 +75,8 @@ pub(super) struct SessionContext<T> {
     pub requests: VecDeque<(ShardId, SessionRequest)>,
     pub events: VecDeque<SessionEvent<T>>,
     pub last_request_id: u64,
+    /// The shards whose connections are in the middle of a slow transfer, or have been since their last silence.
+    pub slow_shards: BTreeSet<ShardId>,
 }
 
 impl<T> SessionContext<T> {
@@ -98,6 +100,8 @@ struct Probe {
     id: u64,
     /// The last command that was sent before it. The answer shows whether any up to here was lost.
     last_sequence: u64,
+    /// What had committed before it was sent. An answer below this shows that the shard has lost data.
+    known_position: SessionPosition,
 }
 
 /// The client's side of a session. `T` tags a command so that its reply finds the caller.
@@ -234,6 +238,11 @@ impl<T> SessionState<T> {
         &self.inbox
     }
 
+    /// Returns the index through which all events have arrived.
+    pub fn received_event(&self) -> u64 {
+        self.received_event
+    }
+
     /// Returns whether every event that the shard has reported has arrived.
     pub fn is_synchronized(&self) -> bool {
         self.position.is_some_and(|position| self.received_event >= position.last_event)
@@ -327,6 +336,8 @@ impl<T> SessionState<T> {
         context: &mut SessionContext<T>,
     ) {
         if self.position.is_some_and(|position| sequence <= position.admitted_sequence) {
+            // Another process may have submitted it, and have had the events directed to itself.
+            self.is_listening = true;
             return;
         }
         if let Command::Call { handles, .. } = &command {
@@ -392,13 +403,17 @@ impl<T> SessionState<T> {
     pub(super) fn send_resume(&mut self, context: &mut SessionContext<T>) {
         let probe_id = context.allocate_request_id();
         self.sent_probe_id = probe_id;
+        // Events that are still crossing a slow link must not be sent again. The answer reveals those that were lost.
+        let needs_events = !context.slow_shards.contains(&self.credential.session.shard())
+            || (self.probe.is_none() && !self.is_synchronized());
         // Keeping the oldest probe lets an answer count however slow the round trip is.
-        self.probe.get_or_insert(Probe { id: probe_id, last_sequence: 0 }).last_sequence = self.last_sequence;
+        let new_probe = Probe { id: probe_id, last_sequence: 0, known_position: self.position.unwrap_or_default() };
+        self.probe.get_or_insert(new_probe).last_sequence = self.last_sequence;
         let request = SessionRequest::Resume {
             credential: self.credential,
             probe_id,
             confirmed_event: self.take_confirmation(),
-            received_event: self.received_event,
+            received_event: if needs_events { self.received_event } else { u64::MAX },
         };
         context.requests.push_back((self.credential.session.shard(), request));
     }
@@ -419,6 +434,13 @@ impl<T> SessionState<T> {
         if self.position.is_none() && probe_id < self.first_probe_id {
             return;
         }
+        if let Some(Probe { known_position: known, .. }) = self.probe.filter(|probe| probe_id >= probe.id)
+            && (reported.admitted_sequence < known.admitted_sequence || reported.last_event < known.last_event)
+        {
+            return self
+                .handle_end(format!("its shard has lost data, and went back from {known:?} to {reported:?}"), context);
+        }
+        self.abandon_foreign_commands(reported, context);
         let is_newer = reported.admitted_sequence > self.reported_sequence;
         if is_newer {
             (self.reported_sequence, self.replyless) = (reported.admitted_sequence, replyless);
@@ -480,7 +502,9 @@ impl<T> SessionState<T> {
 
     pub(super) fn handle_end(&mut self, reason: String, context: &mut SessionContext<T>) {
         let tags = std::mem::take(&mut self.pending_commands).into_values().filter_map(|pending| pending.tag);
-        context.events.extend(tags.map(|tag| SessionEvent::Unanswered { tag, reason: reason.clone() }));
+        context
+            .events
+            .extend(tags.map(|tag| SessionEvent::Unanswered { tag, reason: format!("the session ended: {reason}") }));
         context.events.push_back(SessionEvent::Changed { session: self.credential.session });
         self.reordered_events.clear();
         self.end_reason = Some(reason);
@@ -516,6 +540,20 @@ impl<T> SessionState<T> {
         self.unconfirmed_bytes = 0;
         self.sent_confirmation = self.get_confirmable_event();
         self.sent_confirmation
+    }
+
+    /// Ends the wait for each reply that another process may have confirmed, or whose number it may have taken or skipped.
+    fn abandon_foreign_commands(&mut self, reported: SessionPosition, context: &mut SessionContext<T>) {
+        let first_sequence = match self.position {
+            Some(_) if reported.confirmed_event > self.received_event => 0,
+            Some(position) if reported.admitted_sequence > self.last_sequence => position.admitted_sequence + 1,
+            _ => return,
+        };
+        let is_awaited = |_: &u64, pending: &mut PendingCommand<T>| pending.tag.is_some() || pending.is_answered;
+        let commands = self.pending_commands.extract_if(first_sequence..=reported.admitted_sequence, is_awaited);
+        let create_event =
+            |tag| SessionEvent::Unanswered { tag, reason: "another process has used the session".into() };
+        context.events.extend(commands.filter_map(|(_, pending)| pending.tag.map(create_event)));
     }
 
     /// Records that commands through `sequence` are committed, and forgets those that no caller awaits.

@@ -7,11 +7,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kenvat_protocol::session::{
-    AdmissionWindow, Command, Event, EventKind, MAX_BUILT_IN_PAYLOAD_BYTES, MAX_FENCED_SEQUENCE_COUNT,
-    SessionCredential, SessionKey, SessionRequest, SessionResponse,
+    AdmissionWindow, Command, Event, EventKind, MAX_BUILT_IN_PAYLOAD_BYTES, MAX_DROPPED_SLOT_COUNT,
+    MAX_FENCED_SEQUENCE_COUNT, SessionCredential, SessionKey, SessionRequest, SessionResponse,
 };
 use kenvat_protocol::{HashMap, ShardId, Status, Timestamp, Token, VatId};
 
+use super::link::SLOW_TRANSFER_TIMEOUT;
 use super::round_trip::RoundTripEstimator;
 use super::session::{SessionContext, SessionOptions, SessionPosition, SessionState};
 use super::timers::{Timer, TimerQueue};
@@ -22,6 +23,8 @@ use kenvat_protocol::throttle::Throttle;
 /// The most unanswered commands of one session.
 /// A fence must be able to skip all of them.
 const MAX_PENDING_COMMAND_COUNT: usize = MAX_FENCED_SEQUENCE_COUNT as usize;
+/// Leaves room for the method and the references of any valid call, and keeps a command within one frame.
+const MAX_COMMAND_BYTES: usize = MAX_BUILT_IN_PAYLOAD_BYTES + (1 << 20);
 
 /// Output for the application.
 #[derive(Debug, PartialEq, Eq)]
@@ -41,7 +44,7 @@ pub enum SessionEvent<T> {
         tag: T,
         event: Event,
     },
-    /// The session ended, so the outcome of the command is unknown.
+    /// The session ended, or another process has used it, so the outcome of the command is unknown.
     Unanswered {
         tag: T,
         reason: String,
@@ -105,8 +108,13 @@ pub struct SessionTable<T> {
 
 impl<T> SessionTable<T> {
     pub fn new(options: SessionOptions) -> Self {
-        let context =
-            SessionContext { options, requests: VecDeque::new(), events: VecDeque::new(), last_request_id: 0 };
+        let context = SessionContext {
+            options,
+            requests: VecDeque::new(),
+            events: VecDeque::new(),
+            last_request_id: 0,
+            slow_shards: BTreeSet::new(),
+        };
         Self {
             context,
             sessions: HashMap::default(),
@@ -181,7 +189,13 @@ impl<T> SessionTable<T> {
             let message = format!("resumed session {session} has numbered commands that are not admitted yet");
             return Err(ClientError::Rejected { status: Status::InvalidArgument, message });
         }
-        let tag = tag.filter(|_| !matches!(command, Command::Drop { .. }));
+        if let Command::Drop { slots } = &command
+            && slots.len() > MAX_DROPPED_SLOT_COUNT
+        {
+            let message = format!("dropped slot count {} exceeds {MAX_DROPPED_SLOT_COUNT}", slots.len());
+            return Err(ClientError::Rejected { status: Status::LimitExceeded, message });
+        }
+        let tag = tag.filter(|_| !matches!(command, Command::Drop { .. } | Command::Fence));
         self.update_session(session, now, |state, context| sequence = state.submit_next_command(command, tag, context));
         self.expect_response(session.shard(), now);
         Ok(sequence)
@@ -313,6 +327,16 @@ impl<T> SessionTable<T> {
         }
     }
 
+    /// Postpones the next probe of `shard`, whose answer would wait behind a frame that is slowly crossing its connection.
+    pub fn handle_slow_transfer(&mut self, shard: ShardId, now: Timestamp) {
+        if let Some(waiters) = self.shards.get_mut(&shard) {
+            self.context.slow_shards.insert(shard);
+            waiters.unanswered_probe_count = waiters.unanswered_probe_count.min(1);
+            waiters.timer.deadline = now + SLOW_TRANSFER_TIMEOUT;
+            self.timers.schedule_timer(TimerKey::Shard(shard), &mut waiters.timer);
+        }
+    }
+
     pub fn next_deadline(&self) -> Timestamp {
         self.timers.next_deadline()
     }
@@ -367,6 +391,10 @@ impl<T> SessionTable<T> {
                 Status::LimitExceeded,
                 format!("payload size {} exceeds {MAX_BUILT_IN_PAYLOAD_BYTES}", payload.len()),
             );
+        }
+        let size_bytes = command.get_heap_bytes();
+        if size_bytes > MAX_COMMAND_BYTES {
+            return reject(Status::LimitExceeded, format!("command size {size_bytes} exceeds {MAX_COMMAND_BYTES}"));
         }
         Ok(state.next_sequence())
     }
@@ -437,6 +465,7 @@ impl<T> SessionTable<T> {
         if !waiters.timer.take_expiry(now) {
             return self.timers.schedule_timer(TimerKey::Shard(shard), &mut waiters.timer);
         }
+        self.context.slow_shards.remove(&shard);
         if waiters.sessions.is_empty() && !waiters.has_handshakes() {
             self.shards.remove(&shard);
             return;

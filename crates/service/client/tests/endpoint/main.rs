@@ -440,3 +440,36 @@ fn early_reply_answers_once_and_only_behind_the_earlier_events() {
     let state = table.get_session(session).unwrap();
     assert!(state.inbox().is_empty() && state.pending_command_count() == 0);
 }
+
+#[test]
+fn session_that_its_shard_has_rolled_back_ends() {
+    let (mut model, session) = start_model(RoutingOptions::default());
+    model.roll_back(session);
+    model.submit_call(session, 1);
+    model.run_until(|model| matches!(model.client_events.last(), Some(SessionEvent::Unanswered { tag: 1, .. })));
+    assert!(model.get_state(session).end_reason().is_some_and(|reason| reason.contains("has lost")));
+}
+
+#[test]
+fn call_whose_reply_another_process_has_confirmed_or_skipped_ends() {
+    for other_command in [create_call(1), Command::Fence] {
+        let (mut model, session) = start_model(RoutingOptions::default());
+        let credential = model.get_state(session).credential();
+        model.submit_call(session, 1);
+        let link = model.intercept_commands()[0].0;
+        let sequence = if other_command == Command::Fence { MAX_FENCED_SEQUENCE_COUNT } else { 2 };
+        model.handle_session_request(
+            link,
+            SessionRequest::Submit { credential, sequence, confirmed_event: 0, command: other_command },
+        );
+        let confirmed_event = if sequence == 2 { 2 } else { 1 };
+        model.handle_session_request(
+            link,
+            SessionRequest::Resume { credential, probe_id: 0, confirmed_event, received_event: 2 },
+        );
+        // The responses went to the other process.
+        model.intercept_commands();
+        model.run_until(|model| matches!(model.client_events.last(), Some(SessionEvent::Unanswered { tag: 1, .. })));
+        complete_call(&mut model, session, 2);
+    }
+}

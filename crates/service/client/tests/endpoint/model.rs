@@ -296,6 +296,12 @@ impl Model {
         }
     }
 
+    /// Makes the shard forget the session's commands and events, as a loss of committed data would.
+    pub fn roll_back(&mut self, session: VatId) {
+        let state = self.sessions.get_mut(&session).unwrap();
+        (state.admitted_sequence, state.confirmed_event, state.events) = (0, 0, Vec::new());
+    }
+
     pub fn report_position(&self, session: VatId, probe_id: u64) -> SessionResponse {
         let ShardSession { admitted_sequence, confirmed_event, ref events, .. } = self.sessions[&session];
         let (last_event, replyless, party) = (events.len() as u64, Default::default(), Party::AUTHENTICATED);

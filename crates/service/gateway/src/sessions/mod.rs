@@ -275,9 +275,8 @@ pub async fn submit_batch(request: SessionRequest, Extension(body): Extension<Re
         let session = &lease.session;
         let batch_arrived = lease.supersede_batches();
         // Another node may have confirmed the cached events, or closed the session.
-        if !(request.is_pipelined && lease.has_recent_answer())
-            && !session.list_events(request.after_index, 1).is_empty()
-        {
+        let trusts_cache = request.is_pipelined && lease.has_recent_answer();
+        if !trusts_cache && !session.list_events(request.after_index, 1).is_empty() {
             session.synchronize().await?;
         }
         let wait_for_progress = async {

@@ -1,10 +1,10 @@
 //! One worker's client connections.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{io, mem};
 
-use kenvat_protocol::client::{Holding, Party, select_evictions};
+use kenvat_protocol::client::{Holding, PROGRESS_REPORT_INTERVAL, Party, select_evictions};
 use kenvat_protocol::{ConnectionId, HashMap, Timestamp};
 use mio::Registry;
 use mio::event::Event;
@@ -29,6 +29,19 @@ struct Client {
     needs_flush: bool,
     /// This connection's part of `total_buffered_bytes`.
     counted_bytes: usize,
+    /// When the incomplete frame began to arrive, or its progress was last reported.
+    progress_time: Option<Instant>,
+}
+
+impl Client {
+    /// Is called after a read that added to the incomplete frame.
+    fn report_progress(&mut self) {
+        let now = Instant::now();
+        if now - *self.progress_time.get_or_insert(now) >= PROGRESS_REPORT_INTERVAL && self.stream.unsent_bytes() == 0 {
+            self.progress_time = Some(now);
+            self.stream.queue_frame(&[]);
+        }
+    }
 }
 
 pub(super) struct Clients {
@@ -71,7 +84,10 @@ impl Clients {
         stream.set_failure_timeout(FAILURE_TIMEOUT)?;
         stream.register(registry, Endpoint::Client(id).into())?;
         // Frames may have arrived together with the hello.
-        self.clients.insert(id, Client { stream, is_readable: true, needs_flush: false, counted_bytes: 0 });
+        self.clients.insert(
+            id,
+            Client { stream, is_readable: true, needs_flush: false, counted_bytes: 0, progress_time: None },
+        );
         self.readable.push_back(id);
         self.authentication_deadlines.insert(id, now + AUTHENTICATION_TIMEOUT);
         Ok(())
@@ -93,9 +109,15 @@ impl Clients {
                 break;
             };
             let Some(client) = self.clients.get_mut(&id) else { continue };
+            let (received_bytes, event_count) = (client.stream.received_bytes(), self.events.len());
             let outcome = client.stream.read_socket(buffer);
             while let Some(frame) = client.stream.pop_frame() {
                 self.events.push(NetworkEvent::ClientFrame(id, frame));
+            }
+            if self.events.len() > event_count {
+                client.progress_time = None;
+            } else if client.stream.received_bytes() > received_bytes {
+                client.report_progress();
             }
             if !mem::replace(&mut client.needs_flush, true) {
                 self.unflushed.push(id);

@@ -30,6 +30,7 @@ pub(crate) struct FrameStream {
     tls: Box<Connection>,
     decoder: FrameDecoder,
     unsent_bytes: usize,
+    received_bytes: u64,
     is_write_blocked: bool,
     has_seen_hangup: bool,
 }
@@ -41,7 +42,15 @@ impl FrameStream {
         // The owner bounds `unsent_bytes` by dropping whole frames. A limit here would cut a frame short.
         tls.set_buffer_limit(None);
         let decoder = FrameDecoder::default();
-        Ok(Self { socket, tls, decoder, unsent_bytes: 0, is_write_blocked: false, has_seen_hangup: false })
+        Ok(Self {
+            socket,
+            tls,
+            decoder,
+            unsent_bytes: 0,
+            received_bytes: 0,
+            is_write_blocked: false,
+            has_seen_hangup: false,
+        })
     }
 
     /// Raises the limit on the size of received frames to that for workers.
@@ -78,6 +87,10 @@ impl FrameStream {
         self.unsent_bytes
     }
 
+    pub fn received_bytes(&self) -> u64 {
+        self.received_bytes
+    }
+
     pub fn buffered_bytes(&self) -> usize {
         self.unsent_bytes + self.decoder.buffered_bytes()
     }
@@ -96,6 +109,7 @@ impl FrameStream {
             Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(ReadOutcome::Drained),
             Err(error) => return Err(error),
         };
+        self.received_bytes += byte_count as u64;
         let mut ciphertext = &buffer[..byte_count];
         while !ciphertext.is_empty() {
             self.tls.read_tls(&mut ciphertext)?;
