@@ -4,7 +4,7 @@
 
 use kenvat::rights::PurseId;
 use kenvat::rights::limits::MAX_KEY_RETENTION_US;
-use kenvat::{Result, ensure, get_time_us};
+use kenvat::{Result, ensure};
 
 use super::table::{KeyRecord, RECORD_ID_MASK};
 use crate::LedgerState;
@@ -35,7 +35,7 @@ impl LedgerState {
         );
         self.budget.reserve_usage(Caller { account, is_delegated: false }, Pool::Keys, 1)?;
         self.keys.records.insert(record_id, KeyRecord::new(checksum, epoch.into(), account, None));
-        self.schedule_key_expiry(record_id, get_time_us().saturating_add(EPOCH_RETENTION_US));
+        self.schedule_key_expiry(record_id, EPOCH_RETENTION_US);
         Ok(())
     }
 

@@ -12,13 +12,15 @@ mod table;
 use alloc::collections::LinkedList;
 
 use kenvat::rights::{Amount, IdempotencyKey, PurseId};
-use kenvat::system::{REQUIRED_REPLY_FLAG, create_own_reply, get_sender_account, run_as_account};
+use kenvat::system::{
+    REQUIRED_REPLY_FLAG, create_own_reply, estimate_deadline_us, get_sender_account, get_steady_time_us, run_as_account,
+};
 use kenvat::{Decode, Encode, Reply, Response, Result, ensure, format_error, get_time_us};
 
 pub use self::methods::{KeyedMint, KeyedPurse};
 use self::results::{CHUNK_BYTES, KeyedResult};
 pub use self::table::KeyTable;
-use self::table::{KeyRecord, RECORD_ID_MASK};
+use self::table::{KeyRecord, RECORD_ID_MASK, get_bucket_expiry_us};
 use crate::LedgerState;
 use crate::budget::{Caller, Pool};
 use crate::offers::OfferEntry;
@@ -242,24 +244,28 @@ impl LedgerState {
             set_required_timer(KEY_FLAG | record_id, get_time_us());
         } else if progress.has_result {
             let unused_weight = progress.reserved_weight - record.result.len() as u32;
-            let expiry_us = get_time_us().saturating_add(progress.retention_us);
+            let retention_us = progress.retention_us;
             record.progress = None;
             self.budget.release_usage(account, Pool::Keys, unused_weight);
             if result.is_transient() {
                 self.remove_key(record_id);
             } else {
-                self.schedule_key_expiry(record_id, expiry_us);
+                self.schedule_key_expiry(record_id, retention_us);
             }
         }
     }
 
-    fn schedule_key_expiry(&mut self, record_id: u64, expiry_us: u64) {
-        if let Some((bucket, deadline_us)) = self.keys.schedule_expiry(record_id, expiry_us) {
-            set_required_timer(KEY_FLAG | EXPIRY_FLAG | bucket, deadline_us);
+    fn schedule_key_expiry(&mut self, record_id: u64, retention_us: u64) {
+        if let Some(bucket) = self.keys.schedule_expiry(record_id, get_steady_time_us().saturating_add(retention_us)) {
+            set_required_timer(KEY_FLAG | EXPIRY_FLAG | bucket, estimate_deadline_us(get_bucket_expiry_us(bucket)));
         }
     }
 
     fn expire_keys(&mut self, timer_id: u64) {
+        let expiry_us = get_bucket_expiry_us(timer_id & RECORD_ID_MASK);
+        if get_steady_time_us() < expiry_us {
+            return set_required_timer(timer_id, estimate_deadline_us(expiry_us));
+        }
         let mut expired_weight = 0;
         while let Some(record_id) = self.keys.pop_expired(timer_id & RECORD_ID_MASK) {
             expired_weight += self.remove_key(record_id);

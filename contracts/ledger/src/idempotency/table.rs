@@ -17,6 +17,11 @@ const NO_RECORD: u64 = u64::MAX;
 /// The keys that expire within this period share a timer.
 const EXPIRY_BUCKET_US: u64 = 10_000_000;
 
+/// Returns the steady time at which the keys of `bucket` expire.
+pub fn get_bucket_expiry_us(bucket: u64) -> u64 {
+    bucket.saturating_mul(EXPIRY_BUCKET_US)
+}
+
 /// With its node in [`KeyTable::records`], it takes 64 bytes, which is a weight of 1.
 pub struct KeyRecord {
     /// Further bits of the hash of the scope and the key, whose text is not stored.
@@ -83,12 +88,12 @@ impl KeyTable {
         [first_hash, hasher.finish()]
     }
 
-    /// Lets a record expire at `expiry_us` or slightly later. Returns its bucket and that one's deadline, if it needs a timer.
-    pub fn schedule_expiry(&mut self, record_id: u64, expiry_us: u64) -> Option<(u64, u64)> {
+    /// Lets a record expire at the steady time `expiry_us` or slightly later. Returns its bucket, if that needs a timer.
+    pub fn schedule_expiry(&mut self, record_id: u64, expiry_us: u64) -> Option<u64> {
         let (record, bucket) = (self.records.get_mut(record_id)?, expiry_us.div_ceil(EXPIRY_BUCKET_US));
         let next_id = self.first_id_by_bucket.insert(bucket, record_id);
         record.next_id = next_id.unwrap_or(NO_RECORD);
-        next_id.is_none().then(|| (bucket, bucket.saturating_mul(EXPIRY_BUCKET_US)))
+        next_id.is_none().then_some(bucket)
     }
 
     /// Takes a record out of `bucket`, and returns its id.

@@ -1,7 +1,7 @@
-//! Erases the entries that have reached the journal's maximum age.
+//! Erases the entries that have reached the journal's maximum age. All times here are steady times.
 
-use kenvat::system::{RecordBuffer, write_record};
-use kenvat::{Result, get_time_us};
+use kenvat::Result;
+use kenvat::system::{RecordBuffer, estimate_deadline_us, get_steady_time_us, write_record};
 
 use super::Journal;
 use super::reading::EntryReader;
@@ -20,9 +20,9 @@ impl Journal {
         if let Some(deadline_us) = self.expiry_deadline_us {
             kenvat::cancel_timer(EXPIRY_TIMER, deadline_us);
         }
-        self.expiry_deadline_us = time_us
-            .zip(self.max_age_us)
-            .map(|(time_us, max_age_us)| time_us.saturating_add(max_age_us).saturating_add(EXPIRY_DELAY_US));
+        self.expiry_deadline_us = time_us.zip(self.max_age_us).map(|(time_us, max_age_us)| {
+            estimate_deadline_us(time_us.saturating_add(max_age_us).saturating_add(EXPIRY_DELAY_US))
+        });
         if let Some(deadline_us) = self.expiry_deadline_us {
             set_required_timer(EXPIRY_TIMER, deadline_us);
         }
@@ -39,14 +39,16 @@ impl Journal {
 
     fn read_time(&self, number: u64) -> Result<u64> {
         let mut buffer = RecordBuffer::default();
-        Ok(EntryReader::new(self, &mut buffer).read_entry(number, number..number + 1)?.0.time_us)
+        let mut reader = EntryReader::new(self, &mut buffer);
+        let record = reader.read_record(number, number..number + 1)?;
+        Ok(record.time_us.saturating_sub_signed(record.clock_offset_ms.unwrap_or(0) * 1000))
     }
 
     pub fn erase_expired_entries(&mut self) -> Result {
         let Some(max_age_us) = self.max_age_us else { return Ok(()) };
         let start = self.get_first_number();
         let end = (self.last_number + 1).min(start + MAX_ERASED_COUNT);
-        let first_number = self.find_first_newer(get_time_us().saturating_sub(max_age_us), (start, end))?;
+        let first_number = self.find_first_newer(get_steady_time_us().saturating_sub(max_age_us), (start, end))?;
         (start..first_number).try_for_each(|number| write_record(number % self.capacity, &[]))?;
         self.last_erased_number = first_number - 1;
         let time_us = (first_number <= self.last_number).then(|| self.read_time(first_number)).transpose()?;

@@ -7,13 +7,13 @@ mod reading;
 
 use kenvat::rights::limits::{MAX_ENTRY_ITEM_COUNT, MAX_REASON_BYTES, MIN_JOURNAL_AGE_US};
 use kenvat::rights::{Amount, EntryKind, PurseId};
-use kenvat::system::{MAX_RECORD_BYTES, reserve_records, write_record};
+use kenvat::system::{MAX_RECORD_BYTES, get_steady_time_us, reserve_records, write_record};
 use kenvat::{Decode, Encode, Encoder, IdMap, Reply, Result, ensure, format_error, get_time_us};
 
 pub use self::expiry::EXPIRY_TIMER;
 use crate::LedgerState;
 
-/// A reason with its prefix. With the other fields at their largest, a record then has 493 bytes.
+/// A reason with its prefix. With the other fields at their largest, a record then has 502 bytes.
 const MAX_TEXT_BYTES: usize = MAX_REASON_BYTES + 16;
 
 #[derive(Default)]
@@ -66,6 +66,8 @@ struct Record<Text> {
     counterparty: Option<PurseId>,
     offer_key: Option<u64>,
     memo: Option<Text>,
+    /// By how much `time_us` was ahead of the steady time, rounded down. Absent if that is 0.
+    clock_offset_ms: Option<i64>,
 }
 
 impl Journal {
@@ -96,8 +98,9 @@ impl LedgerState {
         let memo = memo.map(|text| &text[..text.floor_char_boundary(MAX_TEXT_BYTES)]);
         let (balance, journal) = (self.get_unit_balance(purse), &mut self.journal);
         if journal.max_age_us.is_some() && journal.expiry_deadline_us.is_none() {
-            journal.schedule_expiry(Some(get_time_us()));
+            journal.schedule_expiry(Some(get_steady_time_us()));
         }
+        let clock_offset_ms = get_time_us().wrapping_sub(get_steady_time_us()).cast_signed().div_euclid(1000);
         let mut append_entry = |amount| {
             journal.last_number += 1;
             let (number, time_us) = (journal.last_number, get_time_us());
@@ -113,6 +116,7 @@ impl LedgerState {
                 counterparty,
                 offer_key,
                 memo,
+                clock_offset_ms: (clock_offset_ms != 0).then_some(clock_offset_ms),
             };
             let result = Encoder::run_on_stack(|encoder| {
                 record.encode(encoder);

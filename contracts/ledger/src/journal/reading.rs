@@ -33,9 +33,9 @@ impl<'a> EntryReader<'a> {
         Self { journal, buffer, buffered_numbers: 0..0, read_count: 0 }
     }
 
-    /// Returns entry `expected_number`, and the number of its purse's previous one. If that needs a read, it also fetches
-    /// those of `neighbors` that are adjacent in the ring.
-    pub fn read_entry(&mut self, expected_number: u64, neighbors: Range<u64>) -> Result<(JournalEntry<&str>, u64)> {
+    /// Returns record `expected_number`. If that needs a read, it also fetches those of `neighbors` that are adjacent in the
+    /// ring.
+    pub(super) fn read_record(&mut self, expected_number: u64, neighbors: Range<u64>) -> Result<Record<&str>> {
         if !self.buffered_numbers.contains(&expected_number) {
             let capacity = self.journal.capacity;
             let ring_start = expected_number - expected_number % capacity;
@@ -44,9 +44,26 @@ impl<'a> EntryReader<'a> {
             (self.buffered_numbers, self.read_count) = (numbers, self.read_count + 1);
         }
         let record = self.buffer.get_record((expected_number - self.buffered_numbers.start) as usize);
-        let Record { previous_number, number, time_us, kind, purse, amount, balance, counterparty, offer_key, memo } =
-            decode_payload(record, &mut [])?;
+        let record @ Record { number, .. } = decode_payload(record, &mut [])?;
         ensure!(number == expected_number, "journal entry {expected_number} is stored with number {number}");
+        Ok(record)
+    }
+
+    /// Like [`Self::read_record`]. Returns the entry, and the number of its purse's previous one.
+    pub fn read_entry(&mut self, expected_number: u64, neighbors: Range<u64>) -> Result<(JournalEntry<&str>, u64)> {
+        let Record {
+            previous_number,
+            number,
+            time_us,
+            kind,
+            purse,
+            amount,
+            balance,
+            counterparty,
+            offer_key,
+            memo,
+            ..
+        } = self.read_record(expected_number, neighbors)?;
         let entry = JournalEntry { number, time_us, kind, purse, amount, balance, counterparty, offer_key, memo };
         Ok((entry, previous_number))
     }

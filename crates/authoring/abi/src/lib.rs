@@ -308,6 +308,9 @@ define_codes! {
         GetObjectId = 27,
         /// `[status, text slice]`: reports to the sender of the turn's one-way call that it has failed. The turn commits.
         ReportError = 28,
+        /// `[]`: returns the shard's steady time in microseconds, which no step of the clocks advances. For system
+        /// contracts only.
+        GetSteadyTime = 30,
     }
 }
 

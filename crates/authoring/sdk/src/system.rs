@@ -73,6 +73,18 @@ pub fn get_quota(account: u64, quota: Quota) -> u64 {
     invoke_syscall(Syscall::GetQuota, &[account, quota as u64]).max(0) as u64
 }
 
+/// Returns a time in microseconds that never advances faster than real time, whatever steps the clocks make. Only
+/// differences have a meaning.
+#[inline]
+pub fn get_steady_time_us() -> u64 {
+    invoke_syscall(Syscall::GetSteadyTime, &[]).max(0) as u64
+}
+
+/// Returns the deadline of a timer that fires at `steady_time_us`, or earlier if the clocks step forward.
+pub fn estimate_deadline_us(steady_time_us: u64) -> u64 {
+    crate::get_time_us().saturating_add(steady_time_us.saturating_sub(get_steady_time_us()))
+}
+
 /// Charges `account` for the space of `record_count` records outside the heap.
 pub fn reserve_records(account: u64, record_count: u64) -> Result {
     check_result(invoke_syscall(Syscall::ReserveRecords, &[account, record_count]), "reserve_records").map(drop)

@@ -86,6 +86,12 @@ impl Runtime {
         self.admin_token = token;
     }
 
+    /// Must see the cluster's time regularly, also while the worker leads no shard.
+    #[inline]
+    pub fn observe_clock(&mut self, clock: Clock) {
+        self.vats.clock_continuity.observe_clock(clock);
+    }
+
     pub fn vats(&self) -> &VatRuntime {
         &self.vats
     }

@@ -33,6 +33,7 @@ pub struct Cluster {
     network: Network,
     responses: VecDeque<SessionResponse>,
     now: Timestamp,
+    clock_offset_us: i64,
     admin_token: Token,
     restart_count: u64,
 }
@@ -60,11 +61,24 @@ impl Cluster {
         };
         let hosts = (1..=shard_count).map(create_host).collect();
         let network = Network::new(faults, rng);
-        Self { hosts, network, responses: VecDeque::new(), now: Timestamp::ZERO, admin_token, restart_count: 0 }
+        Self {
+            hosts,
+            network,
+            responses: VecDeque::new(),
+            now: Timestamp::ZERO,
+            clock_offset_us: 0,
+            admin_token,
+            restart_count: 0,
+        }
     }
 
     pub fn clock(&self) -> Clock {
-        Clock { now: self.now, unix_time_us: START_UNIX_TIME_US + self.now.0 }
+        Clock { now: self.now, unix_time_us: (START_UNIX_TIME_US + self.now.0).strict_add_signed(self.clock_offset_us) }
+    }
+
+    /// Makes all wall clocks wrong by `offset_us`.
+    pub fn set_clock_offset(&mut self, offset_us: i64) {
+        self.clock_offset_us = offset_us;
     }
 
     pub fn admin_token(&self) -> Token {

@@ -17,6 +17,7 @@ use super::residency::eviction::MemoryBudget;
 use super::scheduling::fuel_limiter::FuelLimiter;
 use super::scheduling::job_queues::{JobLane, JobQueues};
 use super::state::accounts::SYSTEM_ACCOUNT;
+use super::state::steady_clock::ClockContinuity;
 use crate::quotas::Quotas;
 
 /// The budgets of one worker's vats.
@@ -101,6 +102,7 @@ pub struct VatRuntime {
     pub(super) standby_budget: Arc<MemoryBudget>,
     pub(super) fuel_limiter: FuelLimiter,
     pub(crate) job_queues: JobQueues,
+    pub(crate) clock_continuity: ClockContinuity,
     /// Empty between turns, and kept for its capacity.
     pub(super) effects: TurnEffects,
 }
@@ -116,6 +118,7 @@ impl VatRuntime {
             standby_budget: Arc::new(MemoryBudget::new(options.standby_budget_bytes)),
             fuel_limiter: FuelLimiter::default(),
             job_queues: JobQueues::default(),
+            clock_continuity: ClockContinuity::default(),
             effects: TurnEffects::default(),
             options,
         }

@@ -47,11 +47,11 @@ pub struct Shared {
 
 impl Shared {
     pub fn open(shard: ShardId, context: &mut VatContext) -> Result<Self, StateError> {
-        let escrow = EscrowRunner::open(shard, context)?;
+        let (escrow, clock) = (EscrowRunner::open(shard, context)?, ShardClock::open(context)?);
         let (state, options, overlay) = (&mut *context.state, &context.runtime.options, StateOverlay::default());
         Ok(Self {
             shard,
-            clock: ShardClock::open(state, context.clock)?,
+            clock,
             epochs: Epochs::default(),
             open_batch: OpenBatch::default(),
             accounts: Accounts::open(options.default_quotas, state)?,

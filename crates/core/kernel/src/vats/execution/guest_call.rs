@@ -28,6 +28,7 @@ pub struct GuestCall {
     /// The account that is charged for the turn.
     pub account: AccountId,
     pub time_us: u64,
+    pub steady_time_us: u64,
     pub pending_call_count: u64,
     pub limits: TurnLimits,
     pub max_syscall_fuel: Option<u64>,
@@ -78,6 +79,7 @@ impl GuestCall {
             vat: self.vat,
             account: self.account,
             time_us: self.time_us,
+            steady_time_us: self.steady_time_us,
             input,
             initial_clist_weight: clist.weight(),
             clist,

@@ -186,6 +186,7 @@ impl Dispatcher<'_, '_> {
             vat,
             account,
             time_us,
+            steady_time_us: self.shared.clock.get_steady_time_us(),
             pending_call_count,
             limits,
             max_syscall_fuel,

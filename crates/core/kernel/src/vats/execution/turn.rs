@@ -131,6 +131,7 @@ impl Dispatcher<'_, '_> {
             vat: self.vat.id,
             account,
             time_us,
+            steady_time_us: self.shared.clock.get_steady_time_us(),
             pending_call_count,
             limits,
             max_syscall_fuel: None,

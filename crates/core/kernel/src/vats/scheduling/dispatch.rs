@@ -85,6 +85,10 @@ impl Vats {
 
     fn wake_vats(&mut self, context: &mut VatContext) -> Result<(), StateError> {
         let time_us = self.get_time_us(context.clock);
+        if self.shared.scheduling.get_checkpoint_deadline(&self.shared.clock) <= context.clock.now {
+            self.shared.clock.steady.request_checkpoint(context.clock.now);
+            self.shared.open_batch.unwritten_bytes += size_of::<u64>() as u64;
+        }
         for _ in 0..SLICE_WAKEUP_COUNT {
             let Some(id) = self.shared.scheduling.wakeups.pop_due_vat(time_us) else { break };
             let (vat, shared) = self.load_vat(id, context)?;

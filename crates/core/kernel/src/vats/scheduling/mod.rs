@@ -46,11 +46,19 @@ impl Scheduling {
         })
     }
 
+    /// Returns when the shard must save its steady time, by which the timers of its ledgers can end retention periods.
+    pub fn get_checkpoint_deadline(&self, clock: &ShardClock) -> Timestamp {
+        let wakeup =
+            self.wakeups.get_next_ledger_deadline_us().map(|deadline_us| clock.estimate_timestamp(deadline_us));
+        wakeup.map_or(Timestamp::MAX, |wakeup| clock.steady.get_checkpoint_deadline(wakeup))
+    }
+
     /// Returns when a vat can next run.
     pub fn next_deadline(&self, clock: &ShardClock) -> Timestamp {
         let wakeup_us = self.wakeups.get_next_deadline_us();
         let wakeup = wakeup_us.map_or(Timestamp::MAX, |deadline_us| clock.estimate_timestamp(deadline_us));
         wakeup
+            .min(self.get_checkpoint_deadline(clock))
             .min(self.scheduler.next_deadline())
             .min(self.blocked_inputs.next_deadline())
             .min(self.drain_deadlines.first().map_or(Timestamp::MAX, |&(deadline, _)| deadline))

@@ -12,12 +12,13 @@ use kenvat_protocol::{HashMap, ShardId, VatId, tables};
 use crate::overlay::StateOverlay;
 use crate::vats::state::keys::{decode_vat, get_vat_key, scan_keys};
 use crate::vats::state::timers::Timers;
+use crate::vats::state::vat::is_system_contract;
 
 #[derive(Default)]
 pub struct Wakeups {
     deadlines_us: HashMap<VatId, u64>,
-    /// The entries that have not been reported as due.
-    queue: BTreeSet<(u64, VatId)>,
+    /// The entries that have not been reported as due: those of contracts, and those of system contracts.
+    queues: [BTreeSet<(u64, VatId)>; 2],
 }
 
 impl Wakeups {
@@ -30,11 +31,15 @@ impl Wakeups {
         Ok(wakeups)
     }
 
+    fn get_queue(&mut self, vat: VatId) -> &mut BTreeSet<(u64, VatId)> {
+        &mut self.queues[usize::from(is_system_contract(vat))]
+    }
+
     fn insert_deadline(&mut self, vat: VatId, deadline_us: u64) {
         if let Some(previous_us) = self.deadlines_us.insert(vat, deadline_us) {
-            self.queue.remove(&(previous_us, vat));
+            self.get_queue(vat).remove(&(previous_us, vat));
         }
-        self.queue.insert((deadline_us, vat));
+        self.get_queue(vat).insert((deadline_us, vat));
     }
 
     /// Returns false if `vat` certainly has no stored timers.
@@ -43,13 +48,21 @@ impl Wakeups {
     }
 
     pub fn get_next_deadline_us(&self) -> Option<u64> {
-        self.queue.first().map(|entry| entry.0)
+        self.find_first_entry().map(|entry| entry.0)
+    }
+
+    pub fn get_next_ledger_deadline_us(&self) -> Option<u64> {
+        self.queues[1].first().map(|entry| entry.0)
+    }
+
+    fn find_first_entry(&self) -> Option<(u64, VatId)> {
+        self.queues.iter().filter_map(BTreeSet::first).min().copied()
     }
 
     /// Returns a vat that must run its due timers and then call [`Self::reset_deadline`].
     pub fn pop_due_vat(&mut self, time_us: u64) -> Option<VatId> {
-        self.get_next_deadline_us().filter(|&deadline_us| deadline_us <= time_us)?;
-        self.queue.pop_first().map(|entry| entry.1)
+        let (_, vat) = self.find_first_entry().filter(|&(deadline_us, _)| deadline_us <= time_us)?;
+        self.get_queue(vat).pop_first().map(|entry| entry.1)
     }
 
     /// Must be called in every batch that sets a timer of `vat`.
@@ -73,7 +86,7 @@ impl Wakeups {
 
     pub fn remove_vat(&mut self, vat: VatId, overlay: &mut StateOverlay) {
         if let Some(deadline_us) = self.deadlines_us.remove(&vat) {
-            self.queue.remove(&(deadline_us, vat));
+            self.get_queue(vat).remove(&(deadline_us, vat));
             overlay.delete(get_vat_key(tables::WAKEUPS, vat));
         }
     }

@@ -7,6 +7,7 @@ use kenvat_protocol::state::{StateError, StateReader, WriteBatch};
 use kenvat_protocol::{Clock, Timestamp};
 
 use super::keys::TIME_LIMIT_KEY;
+use super::steady_clock::SteadyClock;
 use crate::vats::{VatContext, Vats};
 
 /// The stored limit is this far ahead, so that most batches need not write it.
@@ -16,16 +17,24 @@ pub struct ShardClock {
     time_us: u64,
     updated_at: Timestamp,
     stored_limit_us: u64,
+    pub steady: SteadyClock,
 }
 
 impl ShardClock {
-    pub fn open(state: &mut dyn StateReader, clock: Clock) -> Result<Self, StateError> {
-        let stored_limit_us = read_limit_us(state)?;
-        Ok(Self { time_us: clock.unix_time_us.max(stored_limit_us), updated_at: clock.now, stored_limit_us })
+    pub fn open(context: &mut VatContext) -> Result<Self, StateError> {
+        let (clock, stored_limit_us) = (context.clock, read_limit_us(context.state)?);
+        let time_us = clock.unix_time_us.max(stored_limit_us);
+        let steady = SteadyClock::open(context.state, time_us, clock, &mut context.runtime.clock_continuity)?;
+        Ok(Self { time_us, updated_at: clock.now, stored_limit_us, steady })
     }
 
     pub fn time_us(&self) -> u64 {
         self.time_us
+    }
+
+    #[inline]
+    pub fn get_steady_time_us(&self) -> u64 {
+        self.steady.get_time_us(self.updated_at)
     }
 
     pub fn updated_at(&self) -> Timestamp {
@@ -49,6 +58,7 @@ impl ShardClock {
     }
 
     pub fn write_changes(&mut self, batch: &mut WriteBatch) {
+        self.steady.write_changes(batch, self.time_us, self.updated_at);
         if self.time_us > self.stored_limit_us {
             self.stored_limit_us = self.time_us.saturating_add(TIME_RESERVATION_US);
             batch.put(TIME_LIMIT_KEY, &encode_value(&self.stored_limit_us));
@@ -68,7 +78,7 @@ impl Vats {
         let get_lead = |time_us: u64| Duration::from_micros(time_us.saturating_sub(unix_time_us));
         let (committed_lead, clock) = (get_lead(read_limit_us(context.state)?), &mut self.shared.clock);
         if get_lead(clock.time_us.max(clock.stored_limit_us)) > max_lead {
-            *clock = ShardClock { time_us: unix_time_us, updated_at: now, stored_limit_us: 0 };
+            (clock.time_us, clock.updated_at, clock.stored_limit_us) = (unix_time_us, now, 0);
             self.shared.open_batch.unwritten_bytes += size_of::<u64>() as u64;
         }
         Ok(committed_lead)

@@ -14,6 +14,8 @@ pub const LAST_VAT_INDEX_KEY: StateKey = StateKey::new(tables::SHARD_VALUES, [1,
 pub const VAT_COUNT_KEY: StateKey = StateKey::new(tables::SHARD_VALUES, [2, 0, 0]);
 /// The disk space that the shard's accounts can fill without passing a quota again.
 pub const GRANTED_BYTES_KEY: StateKey = StateKey::new(tables::SHARD_VALUES, [3, 0, 0]);
+/// The shard's time and its [steady time](super::steady_clock) at one recent instant.
+pub const STEADY_TIME_KEY: StateKey = StateKey::new(tables::SHARD_VALUES, [0, 1, 0]);
 
 /// Indexed by the position in the ring of log entries.
 pub const SECTION_LOG: u64 = 1;

@@ -7,6 +7,7 @@ pub mod epochs;
 pub mod keys;
 pub mod logs;
 pub mod open_batch;
+pub mod steady_clock;
 pub mod timers;
 pub mod vat;
 pub mod vat_counter;

@@ -143,6 +143,7 @@ pub struct TurnHost<'a> {
     /// The account that is charged for the turn's next message.
     pub account: AccountId,
     pub time_us: u64,
+    pub steady_time_us: u64,
     pub input: &'a Input<'a>,
     pub clist: &'a mut CList,
     pub initial_clist_weight: u64,
@@ -237,6 +238,8 @@ impl TurnHost<'_> {
             Syscall::WriteState => self.write_state(guest.read_words(arguments)?, guest),
             Syscall::GetQuota => self.get_quota(guest.read_words(arguments)?),
             Syscall::GetOverloadCause => Ok(self.overload_cause.map_or(0, |cause| cause as u64)),
+            Syscall::GetSteadyTime if is_system_contract(self.vat) => Ok(self.steady_time_us),
+            Syscall::GetSteadyTime => Err(Status::Forbidden.into()),
             Syscall::SetAccount => self.set_account(guest.read_words(arguments)?),
             Syscall::ReportTasks => self.report_tasks(guest.read_words(arguments)?),
             Syscall::ReserveRecords => self.reserve_records(guest.read_words(arguments)?),
