@@ -107,6 +107,16 @@ impl BuiltInObjects<'_, '_> {
         name: String,
         hash: TokenHash,
     ) -> MethodResult {
+        // A root shard that has lost committed state assigns ids again.
+        if let Some(record) = self.read_record::<AccountRecord>(create_key(ACCOUNTS, account.0))? {
+            let request = PeerRequest::RetryAccount {
+                existing_account: account,
+                existing_name: record.name,
+                name,
+                token_hash: hash,
+            };
+            return self.forward_call(call, ShardId::ROOT, &request);
+        }
         if find_token(hash, self.services, self.context)?.is_some() {
             return self.forward_call(call, ShardId::ROOT, &PeerRequest::CancelAccount { name, token_hash: hash });
         }
@@ -158,6 +168,31 @@ impl BuiltInObjects<'_, '_> {
 
 pub fn create_account(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
     let (Name(name), token_hash) = call.decode_arguments()?;
+    allocate_account(objects, call, name, token_hash)
+}
+
+/// Lists the account that already has the id that was assigned to `name`, and assigns the next id.
+pub(super) fn retry_account(
+    objects: &mut BuiltInObjects<'_, '_>,
+    call: &Call<'_>,
+    (existing_account, existing_name): (AccountId, String),
+    name: String,
+    token_hash: TokenHash,
+) -> MethodResult {
+    objects.services.overlay.delete(create_name_key(ACCOUNT_NAMES, 0, &name));
+    if objects.find_named_account(&existing_name)?.is_none() {
+        let key = create_name_key(ACCOUNT_NAMES, 0, &existing_name);
+        objects.services.overlay.put_record(key, &NamedAccount { account: existing_account, name: existing_name });
+    }
+    allocate_account(objects, call, name, token_hash)
+}
+
+fn allocate_account(
+    objects: &mut BuiltInObjects<'_, '_>,
+    call: &Call<'_>,
+    name: String,
+    token_hash: TokenHash,
+) -> MethodResult {
     if objects.find_named_account(&name)?.is_some() {
         return Err(Failure::new_invalid_argument(format!("an account is already named {name:?}")));
     }

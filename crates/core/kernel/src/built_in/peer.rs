@@ -7,6 +7,7 @@ use kenvat_protocol::state::StateError;
 use kenvat_protocol::{AccountId, CodeHash, ShardId, Status, TokenHash, VatId};
 use serde::{Deserialize, Serialize};
 
+use super::accounts::retry_account;
 use super::code::{CodeSource, CodeTransfer, CodeUse, PendingUpload};
 use super::control::VatOperation;
 use super::directory::NamedReference;
@@ -57,6 +58,7 @@ pub enum PeerRequest {
     RenewToken { account: AccountId, token_hash: TokenHash },
     FindAccount(AccountId),
     ListVatsWithShardCount { account: AccountId, start: VatId, shard_count: u32 },
+    RetryAccount { existing_account: AccountId, existing_name: String, name: String, token_hash: TokenHash },
 }
 
 /// Returns whether no shard has changed anything for `request` yet. The homes of all shards can send an account's requests
@@ -264,6 +266,9 @@ impl BuiltInObjects<'_, '_> {
             PeerRequest::GrantControl { account, vat } => self.grant_control(account, vat),
             PeerRequest::ReleaseVat(account) => self.release_vat(account),
             PeerRequest::OperateOnVat(vat, operation) => self.run_operation(vat, operation),
+            PeerRequest::RetryAccount { existing_account, existing_name, name, token_hash } => {
+                retry_account(self, call, (existing_account, existing_name), name, token_hash)
+            }
             PeerRequest::CancelAccount { name, token_hash } => self.cancel_account(&name, token_hash),
             PeerRequest::ReleaseReply(_) => REPLY_NULL,
         }

@@ -6,7 +6,7 @@ use kenvat_harness::interface::{ByteString, Decode, Encode};
 use kenvat_harness::{Handle, Harness, NoArguments, SpawnedVat, Status};
 use kenvat_modules::{REGISTRY, SEQUENCE_CHECKER};
 use kenvat_protocol::cluster::AdminToken;
-use kenvat_protocol::{ShardId, Token};
+use kenvat_protocol::{ShardId, Token, tables};
 
 use crate::support::{
     NamedValues, UsageReport, assert_error, create_map, get_counts, get_usage, list_items, set_quota, spawn_checker,
@@ -208,4 +208,23 @@ fn refusal_of_a_session_names_the_nearly_full_disk_that_lowered_its_quota() {
     harness.cluster().set_spare_disk_bytes(Some(0));
     let result = (0..1000).map(|_| harness.open_session(token)).find(Result::is_err).unwrap();
     assert_error(result, Status::QuotaExceeded, "lowered from 200000 because a disk of the shard is nearly full");
+}
+
+#[test]
+fn root_shard_that_has_lost_accounts_gives_their_homes_to_no_new_account() {
+    let mut harness = Harness::default();
+    let administration = harness.administration();
+    let homes = ["alice", "bob"].map(|name| harness.create_account(name));
+    harness.cluster().stop_shard(ShardId::ROOT);
+    let lost_tables = [tables::ACCOUNT_COUNT, tables::ACCOUNT_NAMES];
+    harness.cluster().get_state(ShardId::ROOT).values.retain(|key, _| !lost_tables.contains(&key.table));
+    harness.cluster().start_shard(ShardId::ROOT);
+
+    assert_error(harness.request_token(administration, "create_account", &"alice"), Status::InvalidArgument, "already");
+    let new_home = harness.create_account("carol");
+    for (home, name) in homes.into_iter().zip(["alice", "bob"]).chain([(new_home, "carol")]) {
+        let own_account: Account = harness.call(home, "get_account", &NoArguments).unwrap();
+        let found_account: Account = harness.call(administration, "find_account", &(name,)).unwrap();
+        assert_eq!((own_account.name.as_str(), own_account.account), (name, found_account.account));
+    }
 }
