@@ -4,6 +4,7 @@
 //! The other shards then evict what has been unused for longer, so an idle shard cannot keep the whole budget.
 //! That never evicts a vat that is always busy, so far above the budget, the accounts that hold the most must yield.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
@@ -76,6 +77,8 @@ impl Drop for ModuleCharge {
 pub struct ResidentSet {
     budget: Arc<MemoryBudget>,
     resident_bytes: usize,
+    /// How many of its charges each owner has of each size among the budget's holders, so that a drop can remove them.
+    holder_charge_counts: BTreeMap<(MemoryOwner, usize), usize>,
     /// Each vat, with the time at which it was loaded or last examined.
     queue: VecDeque<(Timestamp, VatId)>,
     last_pass: Timestamp,
@@ -83,7 +86,13 @@ pub struct ResidentSet {
 
 impl ResidentSet {
     pub fn new(budget: Arc<MemoryBudget>) -> Self {
-        Self { budget, resident_bytes: 0, queue: VecDeque::new(), last_pass: Timestamp::ZERO }
+        Self {
+            budget,
+            resident_bytes: 0,
+            holder_charge_counts: BTreeMap::new(),
+            queue: VecDeque::new(),
+            last_pass: Timestamp::ZERO,
+        }
     }
 
     pub fn resident_bytes(&self) -> usize {
@@ -119,6 +128,15 @@ impl ResidentSet {
     pub fn update_owner_charge(&mut self, owner: MemoryOwner, charged_bytes: &mut usize, resident_bytes: usize) {
         if *charged_bytes != resident_bytes && resident_bytes.max(*charged_bytes) >= MIN_TRACKED_BYTES {
             self.budget.lock_charges().holders.update_charge(owner, *charged_bytes, resident_bytes);
+            if resident_bytes >= MIN_TRACKED_BYTES {
+                *self.holder_charge_counts.entry((owner, resident_bytes)).or_default() += 1;
+            }
+            if let Entry::Occupied(mut entry) = self.holder_charge_counts.entry((owner, *charged_bytes)) {
+                *entry.get_mut() -= 1;
+                if *entry.get() == 0 {
+                    entry.remove();
+                }
+            }
         }
         self.update_charge(charged_bytes, resident_bytes);
     }
@@ -166,6 +184,9 @@ impl ResidentSet {
 impl Drop for ResidentSet {
     fn drop(&mut self) {
         self.budget.used_bytes.fetch_sub(self.resident_bytes, Relaxed);
+        for (&(owner, size_bytes), &count) in &self.holder_charge_counts {
+            (0..count).for_each(|_| self.budget.lock_charges().holders.update_charge(owner, size_bytes, 0));
+        }
     }
 }
 
@@ -231,5 +252,29 @@ impl Dispatcher<'_, '_> {
         self.fuel_used += TURN_OVERHEAD_FUEL;
         self.shared.wait_for_commit(self.vat);
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kenvat_protocol::AccountId;
+
+    use super::*;
+
+    #[test]
+    fn vats_of_an_ended_leadership_no_longer_count_for_their_owner() {
+        let budget = Arc::new(MemoryBudget::new(8 << 20));
+        let [earlier_owner, owner] = [1, 2].map(|id| MemoryOwner { account: AccountId(id), is_system: false });
+        let mut ended_set = ResidentSet::new(budget.clone());
+        let mut charged_bytes = 0;
+        [100 << 20, 200 << 20]
+            .into_iter()
+            .for_each(|bytes| ended_set.update_owner_charge(earlier_owner, &mut charged_bytes, bytes));
+        ended_set.update_owner_charge(earlier_owner, &mut 0, 200 << 20);
+        drop(ended_set);
+
+        let mut resident_set = ResidentSet::new(budget);
+        (0..20).for_each(|_| resident_set.update_owner_charge(owner, &mut 0, 4 << 20));
+        assert_eq!([earlier_owner, owner].map(|owner| resident_set.is_exhausted_by(owner)), [false, true]);
     }
 }
