@@ -199,6 +199,20 @@ impl Fixture {
         target.add(amount).relay(reply)
     }
 
+    /// Replaces `count` values with alignment 16 a hundred times, beside as many bytes with alignment 1.
+    pub fn use_aligned_buffers(&self, count: usize) {
+        let create_bytes = |size| core::hint::black_box(alloc::vec![2_u8; size]);
+        // The blocks that this frees have both kinds of address.
+        drop([16 * count, 168, 16 * count].map(create_bytes));
+        let mut values = Vec::new();
+        for round in 0..100 {
+            let bytes = create_bytes(16 * count);
+            values = core::hint::black_box(alloc::vec![round as u128; count]);
+            assert!(values.as_ptr().is_aligned() && bytes[0] == 2 && bytes[16 * count - 1] == 2);
+        }
+        assert!(values.iter().all(|&value| value == 99));
+    }
+
     pub fn exhaust_heap(&self) -> usize {
         core::hint::black_box(Vec::<u8>::with_capacity(isize::MAX as usize)).capacity()
     }

@@ -140,14 +140,12 @@ mod global {
 
     #[cold]
     #[inline(never)]
-    fn extend_heap(size: usize, alignment: usize) -> Option<ptr::NonNull<u8>> {
-        if alignment <= ALIGNMENT_BYTES
-            && let Some(block) = take_from_range(select_class(size).1)
-        {
+    fn extend_heap(size: usize) -> Option<ptr::NonNull<u8>> {
+        if let Some(block) = take_from_range(select_class(size).1) {
             return Some(block);
         }
         let start = ALLOCATOR.end_address.get().max((&raw const __heap_base).addr());
-        let start = start.checked_next_multiple_of(alignment.max(ALIGNMENT_BYTES))?;
+        let start = start.checked_next_multiple_of(ALIGNMENT_BYTES)?;
         let end = start.checked_add(select_class(size).1)?;
         let missing_page_count = end.div_ceil(PAGE_BYTES).saturating_sub(wasm32::memory_size(0));
         if missing_page_count > 0 && wasm32::memory_grow(0, missing_page_count) == usize::MAX {
@@ -158,11 +156,11 @@ mod global {
     }
 
     #[inline(never)]
-    fn allocate_block(size: usize, alignment: usize) -> *mut u8 {
+    fn allocate_block(size: usize) -> *mut u8 {
         let free_list = &ALLOCATOR.free_lists[select_class(size).0 % CLASS_COUNT];
         let block = free_list.get();
-        if block.is_null() || block.addr() & alignment.wrapping_sub(1) != 0 {
-            return extend_heap(size, alignment).map_or(ptr::null_mut(), ptr::NonNull::as_ptr);
+        if block.is_null() {
+            return extend_heap(size).map_or(ptr::null_mut(), ptr::NonNull::as_ptr);
         }
         // SAFETY: `free_block` wrote the link into this free block.
         free_list.set(unsafe { block.cast::<*mut u8>().read() });
@@ -185,16 +183,41 @@ mod global {
         }
     }
 
+    /// Places a value whose alignment exceeds [`ALIGNMENT_BYTES`] within an ordinary block that is larger by that alignment.
+    /// The word before the value points to the block.
+    #[cold]
+    #[inline(never)]
+    fn allocate_aligned_block(layout: Layout) -> *mut u8 {
+        let block = allocate_block(layout.size() + layout.align());
+        if block.is_null() {
+            return block;
+        }
+        let value = block.map_addr(|address| (address | (layout.align() - 1)) + 1);
+        // SAFETY: `value` is between `ALIGNMENT_BYTES` and `layout.align()` bytes into the block.
+        unsafe { value.cast::<*mut u8>().sub(1).write(block) };
+        value
+    }
+
     // SAFETY: blocks are disjoint, aligned and as large as any size of their class, and each is either allocated, in
     // one free list or in one range.
     unsafe impl GlobalAlloc for VatLocal<Allocator> {
         unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-            allocate_block(layout.size(), layout.align())
+            if layout.align() <= ALIGNMENT_BYTES {
+                allocate_block(layout.size())
+            } else {
+                allocate_aligned_block(layout)
+            }
         }
 
         unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-            // SAFETY: the contract of `dealloc` is that of `free_block`.
-            unsafe { free_block(block, layout.size()) }
+            // SAFETY: the contract of `dealloc` is that of `free_block`, and `layout` selects the function that allocated it.
+            unsafe {
+                if layout.align() <= ALIGNMENT_BYTES {
+                    free_block(block, layout.size())
+                } else {
+                    free_block(block.cast::<*mut u8>().sub(1).read(), layout.size() + layout.align())
+                }
+            }
         }
     }
 }

@@ -244,6 +244,19 @@ fn read_heap_bytes(market: &mut Market, control: Handle) -> Result<u64> {
 }
 
 #[test]
+fn freed_blocks_with_a_large_alignment_are_reused() -> Result {
+    for count in [10_000, 256] {
+        let mut market = Market::default();
+        let vat = market.spawn_fixture();
+        let initial_bytes = read_heap_bytes(&mut market, vat.control)?;
+        (0..10).try_for_each(|_| market.call::<()>(vat.root, "use_aligned_buffers", &(count,)))?;
+        let growth_bytes = read_heap_bytes(&mut market, vat.control)? - initial_bytes;
+        assert!(growth_bytes <= 65_536 + 100 * count, "{growth_bytes} bytes for {count} values");
+    }
+    Ok(())
+}
+
+#[test]
 fn calls_of_many_sizes_do_not_grow_the_heap_for_good() -> Result {
     let mut market = Market::default();
     let vat = market.spawn_fixture();
