@@ -5,6 +5,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use kenvat_client::audit::check_ledger_role;
 use kenvat_client::json::parse_integer;
 use kenvat_client::names::find_names;
 use kenvat_client::objects::{AccountInfo, Administration, Home, LedgerEntry};
@@ -42,6 +43,13 @@ pub async fn resolve_name(root: &Reference, name: &str) -> Result<Reference> {
     let method = if name.contains('/') { "lookup" } else { "get_reference" };
     let reply = root.call_json(method, &json!([name])).await.with_context(|| format!("cannot resolve {name:?}"))?;
     Ok(reply.get_reference(0)?)
+}
+
+/// Like [`resolve_name`], for an object of a genuine ledger.
+pub async fn resolve_ledger_object(root: &Reference, name: &str) -> Result<Reference> {
+    let reference = resolve_name(root, name).await?;
+    check_ledger_role(&reference).with_context(|| format!("cannot use {name:?}"))?;
+    Ok(reference)
 }
 
 /// Checks `name` before a call whose result would be lost if the home then refused the name, or would replace another.

@@ -8,7 +8,7 @@ use kenvat_client::{Reference, Status};
 use serde_json::json;
 
 use crate::connection::{Authority, ConnectionArguments};
-use crate::objects::{VatSelector, resolve_name, select_ledgers};
+use crate::objects::{VatSelector, resolve_ledger_object, select_ledgers};
 use crate::output::{Output, format_records};
 
 #[derive(clap::Args)]
@@ -49,7 +49,7 @@ pub async fn run(Arguments { ledger, connection }: Arguments, output: Output) ->
 
 async fn run_audits(root: &Reference, ledger: Option<&VatSelector>, output: Output) -> Result<Vec<LedgerAudit>> {
     if let Some(VatSelector::Name(name)) = ledger {
-        let reference = resolve_name(root, name).await?;
+        let reference = resolve_ledger_object(root, name).await?;
         let mut audit = audit_facet(&Auditor(reference.clone())).await;
         // A mint or a purse cannot audit, but gives the facet that can.
         if audit.result.as_ref().is_err_and(|error| error.status() == Some(Status::UnknownMethod))

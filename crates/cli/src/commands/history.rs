@@ -10,7 +10,7 @@ use kenvat_client::objects::{Auditor, Purse};
 use kenvat_client::{Reference, retry_while_overloaded};
 
 use crate::connection::{Authority, ConnectionArguments};
-use crate::objects::resolve_name;
+use crate::objects::resolve_ledger_object;
 use crate::output::{Output, escape_invisible_characters, escape_line};
 
 const COLUMNS: [&str; 9] =
@@ -84,7 +84,7 @@ pub async fn print_statement(arguments: StatementArguments, output: Output) -> R
     let (mut printer, now) = (EntryPrinter::new(format, output), SystemTime::now().duration_since(UNIX_EPOCH)?);
     let start_us = since.map_or(0, |since| now.saturating_sub(since).as_micros() as u64);
     let print_pages = async |root: &Reference| {
-        let purse = Purse(resolve_name(root, &purse).await?);
+        let purse = Purse(resolve_ledger_object(root, &purse).await?);
         let fetch_page = |cursor| {
             let purse = purse.clone();
             tokio::spawn(retry_while_overloaded(move || purse.get_statement(cursor)))
@@ -121,7 +121,7 @@ pub async fn print_journal(arguments: JournalArguments, output: Output) -> Resul
     let JournalArguments { auditor, partition, mut cursor, follow, format, connection } = arguments;
     let mut printer = EntryPrinter::new(format, output);
     let print_pages = async |root: &Reference| {
-        let auditor = Auditor(resolve_name(root, &auditor).await?);
+        let auditor = Auditor(resolve_ledger_object(root, &auditor).await?);
         let partition_count = retry_while_overloaded(|| auditor.get_info()).await?.partition_count.unwrap_or(1);
         ensure!(
             partition.is_some() || partition_count == 1,

@@ -47,6 +47,22 @@ async fn pages_list_each_ledger_once_while_ledgers_are_created() -> Result<()> {
     Ok(())
 }
 
+/// Its answers are a genuine ledger's here, but a contract could give any.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn commands_for_ledgers_refuse_a_contract_that_answers_like_one() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let mint = fixture.home.create_ledger(&LedgerOptions::new("coin", Supply::Units(7))).await?.root;
+    let (owner, ledger) = (fixture.spawn_vat(kenvat_modules::SDK_FIXTURE, None).await?, mint.get_ledger().await?);
+    let imitation: kenvat_client::Reference = owner.call_typed("create_forwarder", &(&ledger.0,)).await?;
+    fixture.home.set_reference("imitation", &imitation).await?;
+    for command in ["audit", "statement", "journal"] {
+        fixture.build_account_command(&format!("{command} imitation")).assert_fails_with("is not a ledger");
+    }
+    let audit = kenvat_client::audit::audit_facet(&kenvat_client::objects::Auditor(imitation)).await;
+    assert!(audit.result.is_err_and(|error| error.to_string().contains("is not a ledger")));
+    Ok(())
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn audit_reports_the_available_shards_and_names_the_others() -> Result<()> {
     let fixture = Fixture::start(5).await?;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures_util::future::{BoxFuture, Shared, join_all};
 use futures_util::{FutureExt, Stream, StreamExt, stream};
 use kenvat_interface::{Audit, AuditReport};
-use kenvat_protocol::{ShardId, VatId};
+use kenvat_protocol::{Role, ShardId, Status, VatId};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -133,9 +133,21 @@ pub async fn audit_ledger_with_timeout(ledger: &Reference, step_timeout: Duratio
     Ok(report)
 }
 
+/// Fails unless `reference` points into a genuine ledger. Any contract can imitate a ledger's answers.
+pub fn check_ledger_role(reference: &Reference) -> Result<(), ClientError> {
+    if reference.vat().role() == Some(Role::Ledger) {
+        return Ok(());
+    }
+    let message = format!("vat {} is not a ledger, so its answers prove nothing", reference.vat());
+    Err(ClientError::Rejected { status: Status::InvalidReference, message })
+}
+
 /// Audits the ledger of a public or an auditor facet.
 pub async fn audit_facet(auditor: &Auditor) -> LedgerAudit {
     let vat = auditor.0.vat();
+    if let Err(error) = check_ledger_role(&auditor.0) {
+        return LedgerAudit { vat, result: Err(error), unavailable_shards: Vec::new() };
+    }
     let get_info = async {
         let reason = format!("the ledger, on shard {}, gave no answer within {ANSWER_TIMEOUT:?}", vat.shard());
         timeout(ANSWER_TIMEOUT, auditor.get_info()).await.map_err(|_| ClientError::Unavailable { reason })?
