@@ -26,6 +26,10 @@ struct Trader {
     paid_count: u64,
 }
 
+fn is_placeholder(purse: &PurseRef) -> bool {
+    purse.get_vat() == kenvat::get_own_vat()
+}
+
 fn describe_failure(key: u64, error: &Error) -> Failure {
     (key, error.status() as u32, error.message().into())
 }
@@ -144,6 +148,9 @@ impl Trader {
     }
 
     pub fn remove_purse(&mut self, key: u64) -> Result<PurseRef> {
+        if is_placeholder(self.get_purse(key)?) {
+            return Err(create_key_error(key));
+        }
         self.purses.remove(key).ok_or_else(|| create_key_error(key))
     }
 
@@ -158,7 +165,7 @@ impl Trader {
         max_count: usize,
         reply: &mut Reply<Page<(u64, Amount)>>,
     ) -> Result {
-        let mut purses = self.purses.iter_from(cursor.unwrap_or(0));
+        let mut purses = self.purses.iter_from(cursor.unwrap_or(0)).filter(|(_, purse)| !is_placeholder(purse));
         let (mut calls, mut keys) = (CallSet::default(), Vec::new());
         for (key, purse) in purses.by_ref().take(max_count.clamp(1, MAX_PAGE_ENTRY_COUNT)) {
             calls.start_call(purse.get_balance())?;

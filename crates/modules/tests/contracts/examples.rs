@@ -65,6 +65,20 @@ fn trader_reports_the_purses_that_it_did_not_open() -> Result {
     Ok(())
 }
 
+#[test]
+fn trader_has_no_purse_under_a_key_that_it_is_still_opening() -> Result {
+    let mut market = Market::default();
+    let (treasury, trader) = (market.open_ledger(UNITS).treasury, market.spawn_example(TRADER).root);
+    let opening = market.start_call(trader, "open_purses", &([(1, treasury, 10)],));
+    let listing = market.start_call(trader, "get_balances", &(0, 10));
+    let removal = market.start_call(trader, "remove_purse", &(1,));
+    assert_error(market.wait_for_reply::<Handle>(removal), Status::InvalidArgument, "no purse with key 1");
+    assert_eq!(market.wait_for_reply::<Page<(u64, Amount)>>(listing)?.entries, []);
+    assert_eq!(market.wait_for_reply::<Vec<Failure>>(opening)?, []);
+    assert_eq!(market.call(trader, "get_balance", &(1,)), Ok(10));
+    Ok(())
+}
+
 /// Offers to exchange `amount` for the same amount of the same ledger.
 fn offer_swap(market: &mut Market, purse: Handle, agent: Handle, amount: u64, swap_id: u64) -> MadeOffer {
     market.make_offer(purse, agent, purse, create_terms(amount, amount).with_data(&swap_id))
