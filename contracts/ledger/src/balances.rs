@@ -5,16 +5,18 @@ use core::ops::ControlFlow;
 
 use kenvat::rights::limits::{ISSUED_ITEM_CAPACITY, MAX_ITEM_COUNT};
 use kenvat::rights::{Amount, ItemRange, PurseId, Supply};
-use kenvat::{Error, Result, ensure, format_error};
+use kenvat::{Error, Result, ensure};
 
 use crate::audit::Position;
+use crate::budget::require_ledger_bytes;
 use crate::facets::{Access, create_closed_error};
+use crate::failures::FinalFailure;
 use crate::{LedgerState, TREASURY};
 
 #[cold]
 #[inline(never)]
 fn create_shortfall_error(count: u64, limit_name: &str, limit: u64) -> Error {
-    format_error!(InvalidArgument, "insufficient funds: amount {count} exceeds the {limit_name} {limit}")
+    FinalFailure::InsufficientFunds.create_error(format_args!("amount {count} exceeds the {limit_name} {limit}"))
 }
 
 impl LedgerState {
@@ -59,31 +61,45 @@ impl LedgerState {
         if let Some(facet) = source.spending_facet {
             let limit = self.spending_limits.get(facet).ok_or_else(create_closed_error)?.remaining_count;
             if amount.count() > limit {
+                self.check_amount_type(amount)?;
                 return Err(create_shortfall_error(amount.count(), "spending limit", limit));
             }
         }
         match *amount {
             Amount::Units(unit_count) if unit_count <= self.purses[source.purse].unit_count => Ok(()),
-            Amount::Units(unit_count) => Err(self.explain_unit_shortfall(source, unit_count)),
-            Amount::Items(ref items) => self.check_item_debit(source.purse, items),
+            Amount::Units(unit_count) => {
+                self.check_amount_type(amount).and_then(|()| Err(self.explain_unit_shortfall(source, unit_count)))
+            }
+            Amount::Items(ref items) => {
+                self.check_amount_type(amount).and_then(|()| self.check_item_debit(source.purse, items))
+            }
         }
+    }
+
+    /// An empty amount has both types.
+    #[inline(never)]
+    pub fn check_amount_type(&self, amount: &Amount) -> Result {
+        let expected_type = if self.is_fungible() { "an integer" } else { "an array of items" };
+        let is_valid = amount.is_empty() || matches!(amount, Amount::Units(_)) == self.is_fungible();
+        ensure!(is_valid, InvalidArgument, "an amount of this ledger is {expected_type}");
+        Ok(())
     }
 
     #[cold]
     fn explain_unit_shortfall(&self, source: Access, unit_count: u64) -> Error {
         match source.spending_facet {
-            _ if !self.is_fungible() => format_error!(InvalidArgument, "an amount of this ledger is an array of items"),
             // A spending facet may not read the balance.
-            Some(_) => format_error!(InvalidArgument, "insufficient funds: amount {unit_count} exceeds the balance"),
+            Some(_) => {
+                FinalFailure::InsufficientFunds.create_error(format_args!("amount {unit_count} exceeds the balance"))
+            }
             None => create_shortfall_error(unit_count, "balance", self.purses[source.purse].unit_count),
         }
     }
 
     #[inline(never)]
     fn check_item_debit(&self, purse: PurseId, items: &[u64]) -> Result {
-        ensure!(!self.is_fungible() || items.is_empty(), InvalidArgument, "an amount of this ledger is an integer");
         if let Some(item) = self.items.find_absent_item(purse, items) {
-            return Err(format_error!(InvalidArgument, "insufficient funds: item {item} is absent"));
+            return Err(FinalFailure::InsufficientFunds.create_error(format_args!("item {item} is absent")));
         }
         let is_within_capacity =
             purse != TREASURY || self.items.issued_count + items.len() as u32 <= ISSUED_ITEM_CAPACITY;
@@ -109,6 +125,9 @@ impl LedgerState {
 
     #[inline(never)]
     fn debit_items(&mut self, purse: PurseId, items: &[u64]) {
+        if !items.is_empty() {
+            require_ledger_bytes();
+        }
         self.items.remove_items(purse, items);
         self.items.issued_count += if purse == TREASURY { items.len() as u32 } else { 0 };
         self.audit.record_item_changes(purse, items, -1);

@@ -2,7 +2,7 @@
 
 use kenvat::rights::Amount;
 use kenvat::rights::limits::{KEY_CAPACITY, OFFER_CAPACITY, PURSE_CAPACITY};
-use kenvat::system::{Quota, get_quota, get_sender_account, is_delegated_session_id};
+use kenvat::system::{Quota, get_quota, get_sender_account, is_delegated_session_id, is_over_quota, reject_turn};
 use kenvat::{Error, Result, format_error, get_sender_vat};
 
 use crate::id_table::IdTable;
@@ -29,11 +29,13 @@ pub enum Pool {
     FundedHolds,
     /// The holds of offers that give nothing.
     EmptyHolds,
-    /// Operations that wait for the policy or for another partition.
+    /// Operations that ask the policy, while they wait.
     PendingOperations,
     Purses,
     /// Idempotency keys with their results and waiting calls, in units of 64 bytes.
     Keys,
+    /// Calls that only wait for other calls or for another partition.
+    DeferredCalls,
 }
 
 impl Pool {
@@ -48,6 +50,7 @@ impl Pool {
         match self {
             Self::FundedHolds | Self::EmptyHolds => OFFER_CAPACITY,
             Self::PendingOperations => OFFER_CAPACITY / 2,
+            Self::DeferredCalls => OFFER_CAPACITY / 4,
             Self::Purses => PURSE_CAPACITY,
             Self::Keys => KEY_CAPACITY,
         }
@@ -83,7 +86,7 @@ fn get_allowance(capacity: u32, total_usage: u32) -> u32 {
 
 /// The use of each [`Pool`], by one account or by all.
 #[derive(Clone, Copy, Default)]
-pub struct Usage([u32; 5]);
+pub struct Usage([u32; 6]);
 
 impl Usage {
     #[inline(always)]
@@ -120,23 +123,33 @@ impl Budget {
 
     /// Adds to an account's usage, unless that would exceed its quota or [`get_allowance`].
     #[inline(always)]
-    pub fn reserve_usage(&mut self, Caller { account, is_delegated }: Caller, pool: Pool, weight: u32) -> Result {
-        let usage = self.usage_by_account.get_or_insert_with(account, Usage::default);
-        let (quota, quota_usage) = match pool {
-            Pool::Purses => (get_quota(account, Quota::Purses), usage.get_purse_count()),
-            // Like all growth of the heap, they count towards `max_shard_ledger_bytes`.
-            Pool::Keys => (u64::MAX, 0),
-            _ => (get_quota(account, Quota::OpenOffers), usage.get_offer_weight()),
-        };
-        let (pool_usage, total_usage) = (usage.0[pool as usize] + weight, self.total_usage.0[pool as usize] + weight);
-        let shift = u32::from(is_delegated);
-        let (quota, allowance) = (quota >> shift, get_allowance(pool.get_capacity(), total_usage) >> shift);
-        if u64::from(quota_usage + weight) > quota {
-            return Err(create_quota_error(pool, account, quota));
-        } else if pool_usage > allowance {
-            return Err(create_quota_error(pool, account, allowance.into()));
+    pub fn reserve_usage(&mut self, caller: Caller, pool: Pool, weight: u32) -> Result {
+        let usage = self.usage_by_account.get_or_insert_with(caller.account, Usage::default);
+        check_limits(caller, [usage, &self.total_usage], pool, weight)?;
+        if pool != Pool::DeferredCalls {
+            require_ledger_bytes();
         }
-        (usage.0[pool as usize], self.total_usage.0[pool as usize]) = (pool_usage, total_usage);
+        usage.0[pool as usize] += weight;
+        self.total_usage.0[pool as usize] += weight;
+        Ok(())
+    }
+
+    /// Succeeds if [`Self::reserve_usage`] would.
+    pub fn check_usage(&self, caller: Caller, pool: Pool, weight: u32) -> Result {
+        check_limits(caller, [&self.get_usage(caller.account), &self.total_usage], pool, weight)
+    }
+
+    /// Like [`Self::reserve_usage`], for a result that cannot be refused. It may exceed the allowance by a 64th of the
+    /// capacity, while the part that is reserved for small accounts is unused.
+    pub fn reserve_overdraft(&mut self, caller: Caller, pool: Pool, weight: u32) -> Result {
+        let capacity = pool.get_capacity();
+        let [usage, total_usage] =
+            [self.get_usage(caller.account), self.total_usage].map(|usage| usage.0[pool as usize] + weight);
+        let limit = (get_allowance(capacity, total_usage) >> u32::from(caller.is_delegated)) + capacity / 64;
+        if usage > limit || total_usage > capacity / 4 * 3 {
+            return self.reserve_usage(caller, pool, weight);
+        }
+        self.add_usage(caller.account, pool, weight);
         Ok(())
     }
 
@@ -155,12 +168,58 @@ impl Budget {
     }
 }
 
+/// Must be called by each turn that keeps something new in the heap. It rejects a call that needs more than its account's
+/// `max_shard_ledger_bytes`. Reads, repeats, cancels and revocations do not call it, and so work at that quota.
+#[inline(always)]
+pub fn require_ledger_bytes() {
+    #[cold]
+    #[inline(never)]
+    fn reject_call() {
+        let Caller { account, is_delegated } = Caller::from_sender();
+        let share = if is_delegated { "a token's half of " } else { "" };
+        reject_turn(&format_error!(
+            QuotaExceeded,
+            "account {account} would exceed {share}max_shard_ledger_bytes, which a nearly full disk also lowers"
+        ));
+    }
+    if is_over_quota() {
+        reject_call();
+    }
+}
+
+/// Succeeds if `weight` can be added to the usage of `caller` and to that of all accounts.
+#[inline(always)]
+fn check_limits(
+    Caller { account, is_delegated }: Caller,
+    [usage, total]: [&Usage; 2],
+    pool: Pool,
+    weight: u32,
+) -> Result {
+    let (quota, quota_usage) = match pool {
+        Pool::Purses => (get_quota(account, Quota::Purses), usage.get_purse_count()),
+        // Like all growth of the heap, they count towards `max_shard_ledger_bytes`.
+        Pool::Keys | Pool::DeferredCalls => (u64::MAX, 0),
+        _ => (get_quota(account, Quota::OpenOffers), usage.get_offer_weight()),
+    };
+    let (pool_usage, total_usage) = (usage.0[pool as usize] + weight, total.0[pool as usize] + weight);
+    let shift = u32::from(is_delegated);
+    let (quota, allowance) = (quota >> shift, get_allowance(pool.get_capacity(), total_usage) >> shift);
+    if u64::from(quota_usage + weight) > quota {
+        Err(create_quota_error(pool, account, quota))
+    } else if pool_usage > allowance {
+        Err(create_quota_error(pool, account, allowance.into()))
+    } else {
+        Ok(())
+    }
+}
+
 #[cold]
 #[inline(never)]
 fn create_quota_error(pool: Pool, account: u64, limit: u64) -> Error {
     let resource = match pool {
         Pool::Purses => "purses",
         Pool::Keys => "idempotency keys",
+        Pool::DeferredCalls => "waiting calls",
         _ => "open offers",
     };
     let vat = kenvat::get_own_vat();

@@ -130,11 +130,17 @@ fn resolve_argument(purse: &PurseRef, facet: Facet, method: &str) -> Result<u64>
     check_facet(object_id, facet).map(|()| object_id)
 }
 
-/// Returns the purse that the destination of an offer names, unless the reference cannot receive. It may be closed.
-/// A revoked reference still receives the payout, so that revocation leaves the owner's open offers intact.
+/// Returns the purse that the destination of an offer names, and the epoch of the reference, unless that cannot receive.
+/// The purse may be closed, and the reference revoked.
 #[inline(always)]
-pub fn get_payee(destination: &PurseRef) -> Option<PurseId> {
-    resolve_argument(destination, Facet::Deposit, "deposit").ok().map(get_record_id)
+pub fn get_payee(destination: &PurseRef) -> Option<(PurseId, Epoch)> {
+    let object_id = find_argument_object(destination, Facet::Deposit, "deposit")?;
+    Some((get_record_id(object_id), get_epoch(object_id)))
+}
+
+#[inline(always)]
+pub fn find_argument_object(purse: &PurseRef, facet: Facet, method: &str) -> Option<u64> {
+    resolve_argument(purse, facet, method).ok()
 }
 
 /// Returns a value that is equal for all references to one purse, except its spending facets. The purse may be closed.

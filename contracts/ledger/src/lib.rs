@@ -9,6 +9,7 @@ mod audit;
 mod balances;
 mod budget;
 mod facets;
+mod failures;
 mod hold_check;
 mod id_table;
 mod idempotency;
@@ -25,14 +26,16 @@ mod policy_replacement;
 mod protocol;
 mod purse;
 mod purse_table;
+mod queue;
 mod revocation;
+mod settings;
 mod upgrade;
 
 use alloc::vec::Vec;
 
 use kenvat::rights::limits::DEFAULT_POLICY_TIMEOUT_US;
 use kenvat::rights::{Auditor, DepositListenerRef, Ledger, LedgerOptions, Mint, OfferId, Purse, PurseId, Supply};
-use kenvat::system::{PEER_OBJECT, get_ledger_vat_id, get_sender_account};
+use kenvat::system::{PEER_OBJECT, ROOT_OBJECT, get_ledger_vat_id, get_sender_account};
 use kenvat::{
     Call, Contract, IdMap, Object, Response, Result, Role, Shared, dispatch_interface, ensure, format_error,
     get_own_vat, get_sender_vat,
@@ -49,16 +52,20 @@ use crate::items::ItemTable;
 use crate::journal::{EXPIRY_TIMER, Journal};
 use crate::mint::MetadataTable;
 use crate::partitions::{
-    PartitionChoice, PartitionPeer, PartitionState, PartitionedAuditor, PartitionedLedger, PartitionedPurse,
-    Partitions, Repair,
+    PartitionChoice, PartitionPeer, PartitionState, PartitionedAuditor, PartitionedLedger, Partitions, Repair,
+    UNLOCK_FLAG,
 };
-use crate::policy::PendingOperations;
 use crate::protocol::{LedgerPeer, OPERATOR_OBJECT};
 use crate::purse_table::PurseTable;
+use crate::queue::{DRAIN_TIMER, PendingOperations};
 use crate::revocation::{Recovery, Revocations, create_revoked_error};
+use crate::settings::SettingState;
+use crate::upgrade::UPGRADE_TIMER;
 
 /// The first purse of every ledger, in its first partition.
 const TREASURY: PurseId = 0;
+/// The calls of these objects never wait in the queue.
+const INTERNAL_OBJECTS: [u64; 3] = [PEER_OBJECT, RECOVERY_OBJECT, REPAIR_OBJECT];
 
 struct LedgerState {
     options: LedgerOptions,
@@ -76,6 +83,7 @@ struct LedgerState {
     partitions: Partitions,
     partition: PartitionState,
     revocations: Revocations,
+    settings: SettingState,
     journal: Journal,
     keys: KeyTable,
     hold_cursor: HoldCursor,
@@ -98,6 +106,7 @@ impl LedgerState {
             partitions,
             partition: PartitionState::default(),
             revocations: Revocations::default(),
+            settings: SettingState::default(),
             journal: Journal::default(),
             keys: KeyTable::default(),
             hold_cursor: HoldCursor::default(),
@@ -152,13 +161,7 @@ impl Object for LedgerState {
     const METHOD_LISTS: &'static [&'static str] = &[<Self as Mint>::METHOD_NAMES];
 
     fn dispatch_call(this: &Shared<Self>, call: &mut Call<'_>) -> Result<bool> {
-        if kenvat::get_target_object() != this.borrow().revocations.get_mint_object() {
-            return Err(create_revoked_error());
-        }
-        if !<Self as KeyedMint>::dispatch_method(this, call)? {
-            dispatch_interface!(Mint, this, call)?;
-        }
-        Ok(true)
+        Self::dispatch_facet(this, ROOT_OBJECT, call).map(|()| true)
     }
 }
 
@@ -187,30 +190,55 @@ impl Contract for LedgerState {
         Ok(ledger)
     }
 
+    fn dispatch_timer(this: &Shared<Self>, timer_id: u64) {
+        if timer_id == DRAIN_TIMER { Self::handle_drain_timer(this) } else { this.borrow_mut().handle_timer(timer_id) }
+    }
+
     fn handle_timer(&mut self, timer_id: u64) {
         match timer_id {
             // The kernel retries a timer whose turn fails, and raises an alarm.
             EXPIRY_TIMER => self.journal.erase_expired_entries().unwrap_or_else(|error| panic!("{error}")),
             HOLD_CHECK_TIMER => self.advance_hold_check(),
             KEY_FLAG.. => self.handle_key_timer(timer_id),
-            operation_id => self.handle_policy_timer(operation_id),
+            UPGRADE_TIMER => {
+                self.announce_to_peers();
+                self.advance_hold_check();
+            }
+            UNLOCK_FLAG.. => self.release_locks(timer_id - UNLOCK_FLAG),
+            operation_id => self.handle_operation_timer(operation_id),
         }
     }
 
     fn handle_reply(&mut self, call_id: u64, response: Response<'_>) {
         match call_id {
-            KEY_FLAG.. => self.handle_key_reply(call_id, response),
+            KEY_FLAG.. => {
+                if let Some(response) = self.handle_remote_reply(call_id, response) {
+                    self.handle_key_reply(call_id, response);
+                }
+            }
             operation_id => self.handle_policy_reply(operation_id, response.check_status()),
         }
     }
 
     #[inline]
     fn dispatch_facet(this: &Shared<Self>, object_id: u64, call: &mut Call<'_>) -> Result {
+        let must_check_order = !this.borrow().can_skip_queue() && !INTERNAL_OBJECTS.contains(&object_id);
+        if must_check_order && this.borrow_mut().defer_call(object_id, call)? {
+            return Ok(());
+        }
+        Self::dispatch_object(this, object_id, call)
+    }
+}
+
+impl LedgerState {
+    /// Serves a call that has nothing to wait for.
+    #[inline]
+    fn dispatch_object(this: &Shared<Self>, object_id: u64, call: &mut Call<'_>) -> Result {
         match object_id {
             _ if is_purse_object(object_id) && (call.has_method("transfer") || call.has_method("withdraw")) => {
                 dispatch_interface!(KeyedPurse, this, call)
             }
-            _ if is_purse_object(object_id) => dispatch_partitioned!(PartitionedPurse; Purse, this, call),
+            _ if is_purse_object(object_id) => dispatch_interface!(Purse, this, call),
             PEER_OBJECT if kenvat::is_sent_by(Role::Escrow) => {
                 require_dispatch(dispatch_interface!(LedgerPeer, this, call))
             }
@@ -222,10 +250,15 @@ impl Contract for LedgerState {
             AUDITOR_FLAGS.. if object_id != this.borrow().revocations.get_auditor_object() => {
                 Err(create_revoked_error())
             }
+            OPERATOR_OBJECT if this.borrow().revocations.is_shared_auditor_revoked() => Err(create_revoked_error()),
             OPERATOR_OBJECT | AUDITOR_FLAGS.. => {
                 dispatch_partitioned!(PartitionedLedger, PartitionedAuditor; Auditor, this, call)
             }
-            MINT_FLAG.. => Self::dispatch_call(this, call).map(drop),
+            ROOT_OBJECT | MINT_FLAG.. if object_id != this.borrow().revocations.get_mint_object() => {
+                Err(create_revoked_error())
+            }
+            ROOT_OBJECT | MINT_FLAG.. if <Self as KeyedMint>::dispatch_method(this, call)? => Ok(()),
+            ROOT_OBJECT | MINT_FLAG.. => dispatch_interface!(Mint, this, call),
             REPAIR_OBJECT => dispatch_interface!(Repair, this, call),
             RECOVERY_OBJECT => dispatch_interface!(Recovery, this, call),
             _ => Err(format_error!(Forbidden, "the caller cannot use this object of the ledger")),

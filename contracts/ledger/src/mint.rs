@@ -12,8 +12,9 @@ use kenvat::{IdMap, Page, Reference, Reply, Result, ensure};
 
 use crate::facets::{Access, Facet, create_public_reference, get_source_object};
 use crate::operations::{Operation, Transfer};
-use crate::partitions::{DepositRequest, PartitionChoice};
+use crate::partitions::{DepositRequest, PartitionChoice, Purpose};
 use crate::revocation::Authority;
+use crate::settings::Setting;
 use crate::{LedgerState, TREASURY, check_text_size};
 
 /// The memory of an entry besides its text.
@@ -28,7 +29,7 @@ pub struct MetadataTable {
 }
 
 impl MetadataTable {
-    fn check_insertion(&self, items: &[u64], text: &str) -> Result {
+    pub fn check_insertion(&self, items: &[u64], text: &str) -> Result {
         check_text_size("metadata", Some(text), MAX_METADATA_BYTES)?;
         ensure!(!items.is_empty(), InvalidArgument, "`metadata` needs an amount with at least one item");
         let (mut new_count, mut equal_text) = (0, None);
@@ -81,7 +82,7 @@ impl LedgerState {
         Ok(transfer)
     }
 
-    /// Issues in a ledger that is not partitioned.
+    /// Issues to a purse of this partition.
     pub fn execute_issue(&mut self, transfer: &Transfer, metadata: Option<&str>) -> Result {
         self.execute_local_transfer(transfer)?;
         if let Some(text) = metadata {
@@ -127,6 +128,7 @@ impl Mint for LedgerState {
                 amount,
                 needs_approval: false,
                 memo: None,
+                is_delegated: None,
             };
             return self.submit_deposit(request, reply);
         }
@@ -136,11 +138,18 @@ impl Mint for LedgerState {
     }
 
     fn set_frozen(&mut self, is_frozen: bool, reply: &mut Reply) {
-        self.change_freeze(Authority::Issuer, is_frozen, reply);
+        self.change_setting(Setting::Frozen(Authority::Issuer, is_frozen), reply);
     }
 
     fn enable_journal(&mut self, entry_count: u64, max_age_us: Option<u64>, reply: &mut Reply) -> Result {
-        self.start_journal(self.purses.get_owner(TREASURY), entry_count, max_age_us, reply)
+        let issuer = self.purses.get_owner(TREASURY);
+        if !self.partitions.is_partitioned() {
+            return self.start_journal(issuer, entry_count, max_age_us, reply);
+        }
+        let mut own_reply = self.start_ledger_change(Purpose::Setting(None), 1, reply).create_reply();
+        let result = self.start_journal(issuer, entry_count, max_age_us, &mut own_reply);
+        own_reply.send_if_error(result);
+        Ok(())
     }
 
     fn replace_policy(&mut self, policy: PolicyRef, reply: &mut Reply) -> Result {
@@ -153,7 +162,7 @@ impl Ledger for LedgerState {
     fn get_info(&self) -> LedgerInfo {
         let LedgerOptions { ref name, supply, partition_count, .. } = self.options;
         let partition_count = partition_count.filter(|&count| count > 1);
-        let is_frozen = (self.revocations.freeze_bits != 0).then_some(true);
+        let is_frozen = (self.settings.confirmed_freeze_bits != 0).then_some(true);
         LedgerInfo { name: name.clone(), supply, policy: self.get_policy_vat(), partition_count, is_frozen }
     }
 

@@ -11,7 +11,7 @@ use crate::facets::Access;
 use crate::journal::Details;
 use crate::operations::Operation;
 use crate::payouts::create_refund_receipt;
-use crate::protocol::{EscrowPeerRef, HoldKey, send_required};
+use crate::protocol::{EscrowPeerRef, HoldKey, OfferOrigin, send_required};
 
 #[derive(Encode, Decode)]
 #[value(positional)]
@@ -40,7 +40,7 @@ pub struct Hold {
 
 #[derive(Encode, Decode)]
 pub enum OfferEntry {
-    /// The id of the operation that waits for the policy, or for earlier operations of the purse.
+    /// The id of the operation that waits for the policy, or for earlier operations that do.
     Pending(u64),
     Held(Hold),
 }
@@ -76,6 +76,7 @@ impl LedgerState {
             .add(
                 (offer_id, HoldKey(source.purse, offer_key), account),
                 (&agent, &destination, &terms),
+                OfferOrigin { time_us: get_time_us(), is_delegated: caller.is_delegated },
                 self.journal.capacity > 0,
             )
             .admit_once()
@@ -124,11 +125,9 @@ impl LedgerState {
             }
             Some(&mut OfferEntry::Pending(operation_id)) => {
                 check_facet(self.get_pending_offer(operation_id).source.spending_facet)?;
-                self.abort_pending(operation_id, |operation| {
-                    if let Operation::Offer(request, mut reply) = operation {
-                        reply.send_value(create_refund_receipt(request.terms.give, "cancelled"));
-                    }
-                });
+                if let Some(Operation::Offer(request, mut reply)) = self.abort_pending(operation_id) {
+                    reply.send_value(create_refund_receipt(request.terms.give, "cancelled"));
+                }
             }
             None => {}
         }

@@ -13,6 +13,7 @@ use crate::journal::Details;
 use crate::offers::OfferRequest;
 use crate::partitions::{DepositRequest, Destination, PartitionPeerRef, send_notice};
 use crate::policy_replacement::PolicyReplacement;
+use crate::queue::{ANY_SENDER, DeferredCall, Dependency};
 
 #[derive(Encode, Decode)]
 #[value(positional)]
@@ -31,7 +32,7 @@ impl Transfer {
     }
 }
 
-/// A request whose arguments were checked, with the right to answer it.
+/// A request, with the right to answer it.
 #[derive(Encode, Decode)]
 pub enum Operation {
     ReadBalance(PurseId, Reply<Amount>),
@@ -43,13 +44,18 @@ pub enum Operation {
     Redeem(Transfer, Reply),
     Offer(OfferRequest, Reply<Receipt>),
     CreateRemotePurse(u32, Reply<PurseRef>),
+    /// Only a state up to version 4 has it.
     Close(PurseId, Reply),
-    /// Asks another partition for a transfer into a purse of this one.
-    Deposit(DepositRequest, Reply),
+    /// Asks another partition for a transfer into a purse of this one. The last field is the sender of the call.
+    Deposit(DepositRequest, Reply, Option<u64>),
     /// The transfer of a `Deposit`, with the vat that waits for its end.
     Pull(Transfer, u64, Reply),
     /// Waits for the proof that the policy is deleted, not for its approval.
     ReplacePolicy(PolicyReplacement, Reply),
+    /// A call whose arguments are checked once it has stopped waiting.
+    Call(DeferredCall),
+    /// With the metadata of its items. It needs no approval.
+    Issue(Transfer, Reply, Option<String>),
 }
 
 impl Operation {
@@ -61,20 +67,34 @@ impl Operation {
             | Self::CreateRemotePurse(..)
             | Self::Close(..)
             | Self::Deposit(..)
-            | Self::ReplacePolicy(..) => None,
+            | Self::ReplacePolicy(..)
+            | Self::Call(_) => None,
             Self::Withdraw(source, amount, ..) => Some((*source, amount)),
-            Self::Transfer(transfer, _) | Self::Redeem(transfer, _) | Self::Pull(transfer, ..) => {
-                Some((transfer.source, &transfer.amount))
-            }
+            Self::Transfer(transfer, _)
+            | Self::Redeem(transfer, _)
+            | Self::Pull(transfer, ..)
+            | Self::Issue(transfer, ..) => Some((transfer.source, &transfer.amount)),
             Self::Offer(request, _) => Some((request.source, &request.terms.give)),
         }
     }
 
-    /// Returns the purse among whose operations this one is ordered.
+    pub fn asks_policy(&self) -> bool {
+        let creates_purse = matches!(self, Self::CreatePurse(_) | Self::CreateRemotePurse(..) | Self::Withdraw(..));
+        creates_purse || matches!(self, Self::Transfer(..) | Self::Offer(..) | Self::ReplacePolicy(..))
+    }
+
+    pub fn get_dependency(&self) -> Dependency<'_> {
+        match self {
+            Self::Call(call) => call.get_dependency(),
+            Self::ReadBalance(..) | Self::Close(..) => Dependency::Balance,
+            _ => self.get_debit().map_or(Dependency::None, |(source, amount)| Dependency::Funds(source, amount)),
+        }
+    }
+
+    /// Returns the purse whose balance a decoded operation reads or debits.
     pub fn get_purse(&self) -> Option<PurseId> {
         match self {
             Self::ReadBalance(purse, _) | Self::Close(purse, _) => Some(*purse),
-            Self::Deposit(request, _) => Some(request.destination),
             _ => self.get_debit().map(|(source, _)| source.purse),
         }
     }
@@ -89,9 +109,11 @@ impl Operation {
             }
             Self::Transfer(Transfer { amount, memo, .. }, _)
             | Self::Pull(Transfer { amount, memo, .. }, ..)
-            | Self::Deposit(DepositRequest { amount, memo, .. }, _) => {
+            | Self::Issue(Transfer { amount, .. }, _, memo)
+            | Self::Deposit(DepositRequest { amount, memo, .. }, ..) => {
                 weigh_amount(amount) + weigh_bytes(memo.as_deref().unwrap_or_default().as_bytes())
             }
+            Self::Call(call) => call.get_weight(),
             _ => self.get_debit().map_or(0, |(_, amount)| weigh_amount(amount)),
         }
     }
@@ -106,10 +128,12 @@ impl Operation {
             }
             Self::Transfer(_, mut reply)
             | Self::Redeem(_, mut reply)
+            | Self::Issue(_, mut reply, _)
             | Self::Close(_, mut reply)
-            | Self::Deposit(_, mut reply)
+            | Self::Deposit(_, mut reply, _)
             | Self::ReplacePolicy(_, mut reply) => reply.send_error(error),
             Self::Offer(_, mut reply) => reply.send_error(error),
+            Self::Call(call) => call.into_call().take_reply().send_error(error),
             Self::Pull(transfer, destination_vat, mut reply) => {
                 reply.send_error(error);
                 send_notice(PartitionPeerRef::from_vat(destination_vat).end_deposit(transfer.destination));
@@ -145,8 +169,13 @@ impl LedgerState {
                 );
                 reply.send_if_error(result);
             }
-            Operation::Transfer(transfer, reply) | Operation::Redeem(transfer, reply) => {
-                self.execute_transfer(&transfer, reply);
+            Operation::Transfer(transfer, reply)
+            | Operation::Redeem(transfer, reply)
+            | Operation::Issue(transfer, reply, None) => self.execute_transfer(&transfer, reply),
+            // Only items have metadata, and their ledger has no other partition.
+            Operation::Issue(transfer, mut reply, Some(text)) => {
+                let result = self.metadata.check_insertion(transfer.amount.items(), &text);
+                reply.send_result(result.and_then(|()| self.execute_issue(&transfer, Some(&text))));
             }
             Operation::Offer(request, mut reply) => {
                 let (purse, offer_key, call_id) = (request.source.purse, request.offer_key, get_own_call_id(&reply));
@@ -157,10 +186,11 @@ impl LedgerState {
                 reply.send_if_error(result);
             }
             Operation::Close(purse, mut reply) => reply.send_result(self.close_purse(purse)),
-            Operation::Deposit(request, mut reply) => {
-                let result = self.execute_deposit(&request, &mut reply);
+            Operation::Deposit(request, mut reply, sender) => {
+                let result = self.execute_deposit(caller, sender.unwrap_or(ANY_SENDER), request, &mut reply);
                 reply.send_if_error(result);
             }
+            Operation::Call(_) => unreachable!("a deferred call is served by its method"),
             Operation::ReplacePolicy(replacement, mut reply) => self.execute_replacement(replacement, &mut reply),
             Operation::Pull(transfer, destination_vat, reply) => {
                 self.execute_transfer(&transfer, reply);
@@ -195,8 +225,18 @@ impl LedgerState {
                     (partition, Destination::Purse(destination, destination_epoch.unwrap_or(0))),
                     &mut reply,
                 );
-                reply.send_if_error(result);
+                if let Err(error) = result {
+                    self.fail_transfer(transfer, error, &mut reply);
+                }
             }
+        }
+    }
+
+    /// Answers an operation that has had no effect.
+    pub fn fail_operation(&self, operation: Operation, error: Error) {
+        match operation {
+            Operation::Transfer(transfer, mut reply) => self.fail_transfer(&transfer, error, &mut reply),
+            operation => operation.send_error(error),
         }
     }
 
@@ -207,16 +247,18 @@ impl LedgerState {
         Ok(())
     }
 
+    #[inline(always)]
+    pub fn check_destination(&self, purse: PurseId, epoch: Epoch) -> Result {
+        let is_open = self.purses.contains_purse(purse);
+        let result = if is_open { self.revocations.check_epoch(purse, epoch) } else { Err(create_closed_error()) };
+        result.map_err(|error| error.add_context("`destination`"))
+    }
+
     /// Tells the listener of the destination. If this succeeds, the caller must credit the transfer in this turn.
     pub fn announce_deposit(&self, transfer: &Transfer) -> Result {
         let Transfer { source, destination, ref amount, ref memo, destination_epoch } = *transfer;
         // The destination may have been closed while the transfer waited.
-        if !self.purses.contains_purse(destination) {
-            return Err(create_closed_error().add_context("`destination`"));
-        }
-        self.revocations
-            .check_epoch(destination, destination_epoch.unwrap_or(0))
-            .map_err(|error| error.add_context("`destination`"))?;
+        self.check_destination(destination, destination_epoch.unwrap_or(0))?;
         let Some(listener) = self.listeners.get(destination) else { return Ok(()) };
         let deposit = Deposit { source: source.purse, destination, amount: amount.clone(), memo: memo.clone() };
         // The payee relies on hearing of every transfer, unless it restricted the listener itself.

@@ -11,15 +11,15 @@ use kenvat::{Decode, Encode, Reply, get_own_vat, get_sender_vat};
 
 use crate::LedgerState;
 use crate::budget::{Caller, Pool};
-use crate::facets::{Access, create_full_facet, get_payee};
+use crate::facets::{Access, Epoch, create_full_facet, get_payee};
 use crate::journal::Details;
 use crate::offers::OfferEntry;
 use crate::partitions::ChangeRoute;
-use crate::protocol::{Credit, EscrowPeerRef, HoldKey, LedgerPeer, SettlementPool, send_required};
+use crate::protocol::{Credit, EscrowPeerRef, HoldKey, LedgerPeer, OfferOrigin, SettlementPool, send_required};
 
 const OVERFLOW_REASON: &str = "the destination is unusable and the account is at its purse quota; use recover_purses";
 
-/// What the journal says about a payout.
+/// What a payout's partition needs to know about it.
 #[derive(Clone, Copy, Default, Encode, Decode)]
 #[value(positional)]
 pub struct PayoutOrigin {
@@ -27,6 +27,18 @@ pub struct PayoutOrigin {
     pub payer: Option<PurseId>,
     /// The key of the payee's offer, at the purse that funded it.
     pub offer_key: Option<u64>,
+    /// The epoch of the destination's reference, and the origin of the payee's offer.
+    pub payee: Option<(Epoch, OfferOrigin)>,
+}
+
+/// Returns the purse that `destination` names, and the field `payee` of a [`PayoutOrigin`].
+#[inline(always)]
+fn resolve_payee(
+    destination: &PurseRef,
+    origin: Option<OfferOrigin>,
+) -> (Option<PurseId>, Option<(Epoch, OfferOrigin)>) {
+    let (purse, epoch) = get_payee(destination).unzip();
+    (purse, origin.map(|origin| (epoch.unwrap_or(0), origin)))
 }
 
 pub fn create_refund_receipt(amount: Amount, reason: &str) -> Receipt {
@@ -64,13 +76,17 @@ impl LedgerState {
         destination: Option<PurseId>,
         account: u64,
         amount: Amount,
-        PayoutOrigin { payer, offer_key }: PayoutOrigin,
+        PayoutOrigin { payer, offer_key, payee }: PayoutOrigin,
     ) -> Receipt {
         let mut receipt = Receipt { outcome: Outcome::Paid, amount, change: None, reason: None, purse: None };
-        let purse = match destination.filter(|&purse| self.purses.contains_purse(purse)) {
+        // Revocation leaves the offers intact that were open then.
+        let was_valid =
+            |purse| payee.is_none_or(|(epoch, origin)| self.revocations.was_valid(purse, epoch, origin.time_us));
+        let is_delegated = payee.is_some_and(|(_, origin)| origin.is_delegated);
+        let purse = match destination.filter(|&purse| self.purses.contains_purse(purse) && was_valid(purse)) {
             Some(purse) => purse,
             None if receipt.amount.is_empty() => return receipt,
-            None => self.create_fallback_purse(account, &mut receipt),
+            None => self.create_fallback_purse(Caller { account, is_delegated }, &mut receipt),
         };
         self.apply_credit(purse, &receipt.amount);
         self.record_entry(
@@ -85,8 +101,8 @@ impl LedgerState {
     /// The overflow purse is not put in the receipt, because it may hold the payouts of the account's other vats.
     #[cold]
     #[inline(never)]
-    fn create_fallback_purse(&mut self, account: u64, receipt: &mut Receipt) -> PurseId {
-        if let Ok(purse) = self.insert_purse(Caller { account, is_delegated: false }) {
+    fn create_fallback_purse(&mut self, caller @ Caller { account, .. }: Caller, receipt: &mut Receipt) -> PurseId {
+        if let Ok(purse) = self.insert_purse(caller) {
             receipt.purse = Some(create_full_facet(purse));
             return purse;
         }
@@ -103,11 +119,12 @@ impl LedgerState {
     }
 
     /// Pays `credits` of `escrow` from `unpaid_count` units or items that have left their holds.
-    pub fn pay_credits(&mut self, escrow: u64, mut unpaid_count: u64, credits: Vec<Credit>) {
-        for Credit { destination, account, amount, receipt: mut reply, change, offer_key } in credits {
-            let origin = PayoutOrigin { payer: None, offer_key };
+    pub fn pay_credits(&mut self, escrow: u64, mut unpaid_count: u64, mut credits: Vec<Credit>) {
+        self.order_fees_before_receipts(&mut credits);
+        for Credit { destination, account, amount, receipt: mut reply, change, offer_key, origin } in credits {
+            let (destination, payee) = resolve_payee(&destination, origin);
+            let origin = PayoutOrigin { payer: None, offer_key, payee };
             unpaid_count -= amount.count();
-            let destination = get_payee(&destination);
             if let Some(location) = self.locate_remote_purse(destination) {
                 let change = change.map(|(ledger, amount)| ChangeRoute { escrow, ledger, amount });
                 self.send_remote_payout(location, (account, amount, change), origin, &mut reply);
@@ -136,13 +153,14 @@ impl LedgerPeer for LedgerState {
         destination: PurseRef,
         account: u64,
         offer_key: Option<u64>,
+        origin: Option<OfferOrigin>,
         receipt: &mut Reply<Receipt>,
     ) {
         let (_, _, amount) = self.release_hold(hold);
-        let destination = get_payee(&destination);
+        let (destination, payee) = resolve_payee(&destination, origin);
         let details = Details { counterparty: destination, ..Details::from_offer(hold.1) };
         self.record_entry(EntryKind::Release, hold.0, &amount, details);
-        let origin = PayoutOrigin { payer: Some(hold.0), offer_key };
+        let origin = PayoutOrigin { payer: Some(hold.0), offer_key, payee };
         match self.locate_remote_purse(destination) {
             None => send_receipt(receipt, account, self.credit_payout(destination, account, amount, origin)),
             Some(location) => self.send_remote_payout(location, (account, amount, None), origin, receipt),

@@ -11,8 +11,9 @@ use crate::LedgerState;
 use crate::budget::{Caller, Pool};
 use crate::facets::trim_restriction;
 use crate::operations::Operation;
-use crate::policy::{PendingOperation, set_required_timer};
-use crate::protocol::send_required;
+use crate::policy::{check_policy, set_required_timer};
+use crate::queue::Scope;
+use crate::settings::Setting;
 
 #[derive(Encode, Decode)]
 #[value(positional)]
@@ -31,6 +32,7 @@ pub fn check_deletion(attestation: Result) -> Result {
 
 impl LedgerState {
     pub fn request_replacement(&mut self, mut new_policy: PolicyRef, reply: &mut Reply) -> Result {
+        check_policy(&new_policy)?;
         let old_policy =
             self.options.policy.as_ref().ok_or_else(|| format_error!(Forbidden, "the ledger has no policy"))?;
         let (account, operation_id, old_policy_vat) =
@@ -43,34 +45,21 @@ impl LedgerState {
             if error.status() != Status::InvalidReference {
                 return Err(error);
             }
-            self.install_policy(new_policy, reply);
+            self.change_setting(Setting::Policy(new_policy), reply);
             return Ok(());
         }
         let deadline_us = get_time_us().saturating_add(self.get_policy_timeout_us());
         set_required_timer(operation_id, deadline_us);
         let operation = Operation::ReplacePolicy(PolicyReplacement { old_policy_vat, new_policy }, reply.take());
-        self.pending.last_id = operation_id;
-        self.pending.insert_operation(
-            operation_id,
-            PendingOperation { account, operation, deadline_us: Some(deadline_us), is_delegated: None },
-        );
+        self.push_pending(Caller::from_sender(), operation, Scope::default(), Some(deadline_us));
         Ok(())
     }
 
     pub fn execute_replacement(&mut self, replacement: PolicyReplacement, reply: &mut Reply) {
         if self.get_policy_vat() == Some(replacement.old_policy_vat) {
-            self.install_policy(replacement.new_policy, reply);
+            self.change_setting(Setting::Policy(replacement.new_policy), reply);
         } else {
             reply.send_error(format_error!(Forbidden, "another call has replaced the policy meanwhile"));
         }
-    }
-
-    /// Sets the policy of this partition and of all later ones. The last one answers.
-    pub fn install_policy(&mut self, policy: PolicyRef, reply: &mut Reply) {
-        match self.partitions.get_next_peer() {
-            Some(peer) => send_required(peer.set_policy(&policy), reply),
-            None => reply.send_value(()),
-        }
-        self.options.policy = Some(policy);
     }
 }

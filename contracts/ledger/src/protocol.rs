@@ -17,6 +17,14 @@ pub const OPERATOR_OBJECT: u64 = 1;
 #[derive(Clone, Copy, Encode, Decode)]
 pub struct HoldKey(pub PurseId, pub u64);
 
+/// When an offer was funded or a fee was allocated, and whether a token for less than its whole account did that.
+#[derive(Clone, Copy, Encode, Decode)]
+#[value(positional)]
+pub struct OfferOrigin {
+    pub time_us: u64,
+    pub is_delegated: bool,
+}
+
 /// A purse that receives part of a settlement.
 #[derive(Encode, Decode)]
 #[value(positional)]
@@ -31,6 +39,8 @@ pub struct Credit {
     pub change: Option<(u64, Amount)>,
     /// As in [`LedgerPeer::pay`].
     pub offer_key: Option<u64>,
+    /// As in [`LedgerPeer::pay`].
+    pub origin: Option<OfferOrigin>,
 }
 
 /// Joins the parts of a settlement that has holds in several partitions of one ledger: a key that no other settlement
@@ -56,12 +66,14 @@ pub trait EscrowPeer {
 #[kenvat::interface]
 pub trait LedgerPeer {
     /// Pays a whole hold to one payee. `offer_key` is that of the payee's offer, if the hold came with `add_journaled`.
+    /// `origin` is that of the payee's offer, if both offers came with one.
     fn pay(
         &mut self,
         hold: HoldKey,
         destination: PurseRef,
         account: u64,
         offer_key: Option<u64>,
+        origin: Option<OfferOrigin>,
         receipt: &mut Reply<Receipt>,
     );
     fn refund(&mut self, hold: HoldKey, reason: &str, receipt: &mut Reply<Receipt>);
@@ -78,10 +90,11 @@ impl EscrowPeerRef {
         &'a self,
         (offer_id, hold, account): (OfferId, HoldKey, u64),
         (agent, destination, terms): (&'a Reference, &'a PurseRef, &'a Terms),
+        origin: OfferOrigin,
         has_journal: bool,
     ) -> Request<'a, impl Encode, Receipt> {
         let method = if has_journal { "add_journaled" } else { "add" };
-        self.create_request(method, (offer_id, hold, account, agent, destination, terms))
+        self.create_request(method, (offer_id, hold, account, agent, destination, terms, origin))
     }
 
     #[inline]

@@ -7,7 +7,7 @@ use kenvat::rights::{
 };
 use kenvat::{Page, Reference, Reply, Result, ensure, get_target_object};
 
-use crate::budget::Caller;
+use crate::budget::{Caller, require_ledger_bytes};
 use crate::facets::{
     Access, Epoch, Facet, SpendingLimit, create_public_reference, get_epoch, get_source_object, trim_restriction,
 };
@@ -24,7 +24,6 @@ impl LedgerState {
         memo: Option<&str>,
         reply: &mut Reply,
     ) -> Result {
-        check_text_size("memo", memo, MAX_MEMO_BYTES)?;
         let transfer = Transfer::new(source, destination, amount, memo.map(Into::into));
         self.submit_operation(Operation::Transfer(transfer, reply.take()));
         Ok(())
@@ -41,11 +40,11 @@ impl LedgerState {
         ensure!(purse != TREASURY, Forbidden, "the treasury cannot be closed");
         ensure!(!self.has_balance(purse), Forbidden, "the purse is not empty");
         // Refunds and queued operations rely on their purse.
-        let is_idle = self.purses[purse].offers.is_empty() && self.pending.find_oldest(purse).is_none();
+        let is_idle = self.purses[purse].offers.is_empty() && !self.pending.has_operations(purse);
         ensure!(is_idle, Forbidden, "the purse has open offers or pending operations");
         self.keep_final_epoch(purse)?;
         self.listeners.remove(purse);
-        self.revocations.by_purse.remove(purse);
+        self.revocations.remove_purse(purse);
         self.journal.last_number_by_purse.remove(purse);
         self.remove_purse(purse);
         Ok(())
@@ -82,13 +81,15 @@ impl Purse for LedgerState {
     }
 
     fn transfer(&mut self, destination: PurseRef, amount: Amount, memo: Option<&str>, reply: &mut Reply) -> Result {
-        let purses = (self.resolve_target(Facet::Spending)?, self.resolve_destination(&destination)?);
-        self.submit_transfer(purses, amount, memo, reply)
+        let source = self.resolve_target(Facet::Spending)?;
+        check_text_size("memo", memo, MAX_MEMO_BYTES)?;
+        self.submit_transfer((source, self.resolve_destination(&destination)?), amount, memo, reply)
     }
 
     fn deposit(&mut self, source: PurseRef, amount: Amount, memo: Option<&str>, reply: &mut Reply) -> Result {
         let (source_object, destination) = (get_source_object(&source)?, self.resolve_target(Facet::Deposit)?.purse);
         let destination_epoch = get_epoch(get_target_object());
+        check_text_size("memo", memo, MAX_MEMO_BYTES)?;
         if self.find_remote_source(source_object).is_none() {
             return self.submit_transfer(
                 (self.resolve_source(source_object)?, (destination, destination_epoch)),
@@ -97,10 +98,17 @@ impl Purse for LedgerState {
                 reply,
             );
         }
-        check_text_size("memo", memo, MAX_MEMO_BYTES)?;
         let memo = memo.map(Into::into);
         self.submit_deposit(
-            DepositRequest { source_object, destination, destination_epoch, amount, needs_approval: true, memo },
+            DepositRequest {
+                source_object,
+                destination,
+                destination_epoch,
+                amount,
+                needs_approval: true,
+                memo,
+                is_delegated: None,
+            },
             reply,
         )
     }
@@ -124,7 +132,7 @@ impl Purse for LedgerState {
         let request = OfferRequest { source, offer_key, agent, destination, terms };
         request.check_arguments()?;
         // Building an `Operation` would copy the request twice.
-        if self.has_nothing_to_await() {
+        if self.options.policy.is_none() {
             return self.create_hold(Caller::from_sender(), request, reply);
         }
         self.submit_operation(Operation::Offer(request, reply.take()));
@@ -163,6 +171,7 @@ impl Purse for LedgerState {
         let purse = self.resolve_target(Facet::Full)?.purse;
         match listener {
             Some(mut listener) => {
+                require_ledger_bytes();
                 trim_restriction(&mut listener.0, &["handle_deposit"]);
                 self.listeners.insert(purse, listener)
             }

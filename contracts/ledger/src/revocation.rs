@@ -5,13 +5,12 @@
 
 use kenvat::rights::{MintRef, PurseId, PurseRef};
 use kenvat::system::get_sender_account;
-use kenvat::{Decode, Encode, Error, IdMap, Page, Reference, Reply, Result, ensure, format_error};
+use kenvat::{Decode, Encode, Error, IdMap, Page, Reference, Reply, Result, Role, ensure, format_error, get_time_us};
 
 use crate::facets::{
     AUDITOR_FLAGS, Epoch, Facet, MAX_EPOCH, MAX_REVOCABLE_PURSE, MINT_FLAG, create_closed_error, get_full_object,
     get_record_id,
 };
-use crate::protocol::send_required;
 use crate::{LedgerState, TREASURY};
 
 #[derive(Clone, Copy, Encode, Decode)]
@@ -36,6 +35,16 @@ pub struct Revocations {
     pub mint_epoch: u64,
     /// A bit for each [`Authority`] that has frozen the ledger.
     pub freeze_bits: u8,
+    /// When each epoch ended, by [`get_epoch_key`].
+    pub end_times_us: IdMap<u64>,
+    /// The epochs that are not in `end_times_us` ended before this time.
+    pub first_recorded_us: u64,
+    /// Whether the code of 0.1.0 may have given out the operator's auditor facet.
+    pub has_shared_auditor: bool,
+}
+
+fn get_epoch_key(purse: PurseId, epoch: Epoch) -> u64 {
+    purse * (u64::from(MAX_EPOCH) + 1) + u64::from(epoch)
 }
 
 impl Revocations {
@@ -49,9 +58,31 @@ impl Revocations {
         if self.get_epoch(purse) == epoch { Ok(()) } else { Err(create_revoked_error()) }
     }
 
+    /// Returns whether a reference to `purse` from `epoch` was still valid at `time_us`.
+    #[inline(always)]
+    pub fn was_valid(&self, purse: PurseId, epoch: Epoch, time_us: u64) -> bool {
+        self.get_epoch(purse) == epoch
+            || time_us <= self.end_times_us.get(get_epoch_key(purse, epoch)).copied().unwrap_or(self.first_recorded_us)
+    }
+
+    pub fn remove_purse(&mut self, purse: PurseId) {
+        let epoch_count = self.by_purse.remove(purse).map_or(0, |revocation| revocation.epoch);
+        (0..epoch_count).for_each(|epoch| _ = self.end_times_us.remove(get_epoch_key(purse, epoch)));
+    }
+
+    /// Returns the id of the last operation that was requested before `purse` was revoked.
+    pub fn get_last_operation_id(&self, purse: PurseId) -> Option<u64> {
+        self.by_purse.get(purse).map(|revocation| revocation.last_operation_id)
+    }
+
+    /// Returns whether the caller has the operator's auditor facet from a mint that has since been revoked.
+    pub fn is_shared_auditor_revoked(&self) -> bool {
+        let is_operator = Role::from_vat_id(get_sender_account()) == Some(Role::Kernel);
+        self.has_shared_auditor && self.mint_epoch > 0 && !is_operator
+    }
+
     pub fn check_operation(&self, purse: PurseId, operation_id: u64) -> Result {
-        let is_revoked =
-            self.by_purse.get(purse).is_some_and(|revocation| operation_id <= revocation.last_operation_id);
+        let is_revoked = self.get_last_operation_id(purse).is_some_and(|last_id| operation_id <= last_id);
         if is_revoked { Err(create_revoked_error()) } else { Ok(()) }
     }
 
@@ -131,18 +162,11 @@ impl LedgerState {
         self.revocations
             .by_purse
             .insert(purse, Revocation { epoch: epoch + 1, last_operation_id: self.pending.last_id });
+        self.revocations.end_times_us.insert(get_epoch_key(purse, epoch), get_time_us());
+        self.pending.wake_revoked_operation(purse, self.pending.last_id);
+        self.pending.schedule_drain();
         // The holder of a revoked reference may have set it.
         self.listeners.remove(purse);
         Ok(())
-    }
-
-    /// Changes this partition and all later ones. The last one answers.
-    pub fn change_freeze(&mut self, authority: Authority, is_frozen: bool, reply: &mut Reply) {
-        let other_bits = self.revocations.freeze_bits & !(1 << authority as u8);
-        self.revocations.freeze_bits = other_bits | u8::from(is_frozen) << authority as u8;
-        match self.partitions.get_next_peer() {
-            Some(peer) => send_required(peer.set_frozen(authority, is_frozen), reply),
-            None => reply.send_value(()),
-        }
     }
 }

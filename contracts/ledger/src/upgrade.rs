@@ -7,16 +7,19 @@ use kenvat::{Result, StateReader, StateWriter, Upgrade, ensure, get_time_us};
 
 use crate::LedgerState;
 use crate::budget::Pool;
-use crate::hold_check::HOLD_CHECK_TIMER;
 use crate::idempotency::KeyTable;
 use crate::journal::Journal;
 use crate::offers::OfferEntry;
-use crate::partitions::Partitions;
-use crate::policy::{PendingOperation, set_required_timer};
+use crate::partitions::{PartitionState, Partitions, Peers};
+use crate::policy::set_required_timer;
+use crate::queue::{DRAIN_TIMER, PendingOperation};
+use crate::revocation::Revocations;
 
-/// Version 1 lacks the partitions and the records at the end. Version 2 lacks the journal, and version 3 the
-/// idempotency keys.
-const STATE_VERSION: u64 = 4;
+/// Version 1 lacks the partitions and the records at the end. Version 2 lacks the journal, version 3 the idempotency
+/// keys, and version 4 the scopes of pending operations and the records after the keys.
+const STATE_VERSION: u64 = 5;
+/// Starts what an import cannot do, because it sends messages. No operation has this id.
+pub const UPGRADE_TIMER: u64 = DRAIN_TIMER + 1;
 
 impl Upgrade for LedgerState {
     async fn export_state(&self, writer: &mut StateWriter) {
@@ -41,6 +44,12 @@ impl Upgrade for LedgerState {
         writer.write_record(&(capacity, last_number, max_age_us, last_erased_number, expiry_deadline_us)).await;
         writer.write_sequence(self.journal.last_number_by_purse.iter()).await;
         self.keys.export_state(writer).await;
+        let PartitionState { peers, reset_call_id, remote_calls, .. } = &self.partition;
+        let Revocations { end_times_us, first_recorded_us, has_shared_auditor, .. } = &self.revocations;
+        writer.write_record(&(&self.settings, peers, reset_call_id, remote_calls.last_id)).await;
+        writer.write_record(&(first_recorded_us, has_shared_auditor)).await;
+        writer.write_sequence(end_times_us.iter()).await;
+        writer.write_sequence(remote_calls.calls.iter()).await;
     }
 
     async fn import_state(reader: &mut StateReader) -> Result<Self> {
@@ -68,8 +77,11 @@ impl Upgrade for LedgerState {
         while let Some((item, text)) = reader.read_element::<(u64, String)>().await? {
             ledger.metadata.insert_text(&[item], &text);
         }
-        while let Some((operation_id, pending)) = reader.read_element::<(u64, PendingOperation)>().await? {
-            ledger.budget.add_usage(pending.account, Pool::PendingOperations, pending.operation.get_weight());
+        while let Some((operation_id, mut pending)) = reader.read_element::<(u64, PendingOperation)>().await? {
+            let pool = ledger.get_pending_pool(&pending.operation);
+            ledger.budget.add_usage(pending.account, pool, pending.operation.get_weight());
+            pending.scope.get_or_insert_with(|| ledger.create_scope(&pending.operation));
+            ledger.pending.wake_operation(operation_id);
             ledger.pending.insert_operation(operation_id, pending);
         }
         ledger.spending_limits = reader.read_id_map().await?;
@@ -98,10 +110,27 @@ impl Upgrade for LedgerState {
         if version >= 4 {
             ledger.keys = KeyTable::import_state(reader, &mut ledger.budget).await?;
         }
+        if version >= 5 {
+            let (partition, revocations) = (&mut ledger.partition, &mut ledger.revocations);
+            (ledger.settings, partition.peers, partition.reset_call_id, partition.remote_calls.last_id) =
+                reader.read_record().await?;
+            (revocations.first_recorded_us, revocations.has_shared_auditor) = reader.read_record().await?;
+            revocations.end_times_us = reader.read_id_map().await?;
+            while let Some((call_id, call)) = reader.read_element().await? {
+                ledger.insert_remote_call(call_id, call);
+            }
+        } else {
+            ledger.settings.confirmed_freeze_bits = ledger.revocations.freeze_bits;
+            ledger.partition.peers = Peers::assume_outdated(&ledger.partitions);
+            ledger.revocations.first_recorded_us = get_time_us();
+            // The code of 0.2.0 did not record whether it had imported a ledger of 0.1.0, which had no partitions.
+            ledger.revocations.has_shared_auditor = !ledger.partitions.is_partitioned();
+        }
         if has_duplicate_partitions {
             (ledger.options.partition_count, ledger.partition.audit_run) = Default::default();
         }
-        set_required_timer(HOLD_CHECK_TIMER, get_time_us());
+        ledger.pending.schedule_drain();
+        set_required_timer(UPGRADE_TIMER, get_time_us());
         Ok(ledger)
     }
 }

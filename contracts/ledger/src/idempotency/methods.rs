@@ -72,16 +72,36 @@ impl LedgerState {
         self.scope_key(scope, key)
     }
 
+    /// Returns the hash of a method and its arguments. `create_arguments` returns those with the given `amounts`.
+    ///
+    /// An empty amount has two encodings, so a repeat gets the hash of the one that the first call used.
+    fn compute_fingerprint<A: Encode, const N: usize>(
+        &self,
+        (key, is_offer): (ScopedKey<'_>, bool),
+        amounts: [&Amount; N],
+        create_arguments: impl Fn([Amount; N]) -> A,
+    ) -> u64 {
+        let hash_amounts = |amounts| self.keys.hash_value(&create_arguments(amounts))[0] << 1 | u64::from(is_offer);
+        let record = amounts.iter().any(|amount| amount.is_empty()).then(|| self.keys.records.get(key.record_id));
+        let hash_variant = |array_bits: usize| {
+            hash_amounts(core::array::from_fn(|index| match amounts[index] {
+                amount if !amount.is_empty() => amount.clone(),
+                _ if array_bits >> index & 1 == 1 => Amount::from([]),
+                _ => Amount::Units(0),
+            }))
+        };
+        let stored = record.flatten().map(|record| record.fingerprint);
+        stored.filter(|&stored| (1..1 << N).any(|bits| hash_variant(bits) == stored)).unwrap_or_else(|| hash_variant(0))
+    }
+
     /// Repeats the operation of `key`, or calls `start` with the right to reply that records its result.
-    /// `arguments` starts with the name of the method.
     fn run_once<T, U>(
         &mut self,
-        (key, arguments): (ScopedKey<'_>, &dyn Encode),
+        (key, fingerprint): (ScopedKey<'_>, u64),
         (kind, item_weight): (ResultKind, u32),
         reply: &mut Reply<T>,
         start: impl FnOnce(&mut Self, &mut Reply<U>) -> Result<Completion>,
     ) -> Result {
-        let fingerprint = self.keys.hash_value(arguments)[0] << 1 | u64::from(matches!(kind, ResultKind::Offer(_)));
         let mut reply = reply.take().cast();
         let result = match self.repeat_operation(key, fingerprint, &mut reply) {
             Ok(false) => self.start_operation((key, fingerprint), (kind, item_weight), &mut reply, |ledger, reply| {
@@ -101,13 +121,17 @@ impl LedgerState {
         (destination, amount, memo): (PurseRef, Amount, Option<&str>),
         reply: &mut Reply,
     ) -> Result {
-        let (key, arguments) = (self.scope_purse_key(key)?, ("transfer", identify_purse(&destination), &amount, memo));
-        self.run_once((key, &arguments), (ResultKind::Transfer, 0), reply, |ledger, reply| {
-            let (source, destination) =
-                (ledger.resolve_target(Facet::Spending)?, ledger.resolve_destination(&destination)?);
+        let (key, purse) = (self.scope_purse_key(key)?, identify_purse(&destination));
+        let fingerprint =
+            self.compute_fingerprint((key, false), [&amount], |[amount]| ("transfer", purse, amount, memo));
+        self.run_once((key, fingerprint), (ResultKind::Transfer, 0), reply, |ledger, reply| {
+            let source = ledger.resolve_target(Facet::Spending)?;
             check_text_size("memo", memo, MAX_MEMO_BYTES)?;
-            let transfer = Transfer::new(source, destination, amount.clone(), memo.map(Into::into));
-            if ledger.has_nothing_to_await() && ledger.partitions.find_remote_partition(transfer.destination).is_none()
+            let transfer =
+                Transfer::new(source, ledger.resolve_destination(&destination)?, amount, memo.map(Into::into));
+            ledger.check_amount_type(&transfer.amount)?;
+            if ledger.options.policy.is_none()
+                && ledger.partitions.find_remote_partition(transfer.destination).is_none()
             {
                 return Ok(Completion::Immediate(ledger.execute_local_transfer(&transfer)));
             }
@@ -127,12 +151,16 @@ impl LedgerState {
         while source.as_ref().is_ok_and(|source| self.purses[source.purse].offers.contains_key(offer_key)) {
             offer_key = (offer_key + 1) & OFFER_KEY_MASK;
         }
-        let compared_terms = Terms { is_cancellable: Some(terms.is_cancellable != Some(false)), ..terms.clone() };
-        let arguments = ("submit_offer", get_reference_target(&agent), identify_purse(&destination), compared_terms);
+        let fingerprint = self.compute_fingerprint((key, true), [&terms.give, &terms.want], |[give, want]| {
+            let is_cancellable = Some(terms.is_cancellable != Some(false));
+            let terms = Terms { give, want, data: terms.data.clone(), is_cancellable, ..terms };
+            ("submit_offer", get_reference_target(&agent), identify_purse(&destination), terms)
+        });
         let result_type = (ResultKind::Offer(offer_key), weigh_receipt_items(&terms.give, &terms.want));
-        self.run_once((key, &arguments), result_type, reply, |ledger, reply| {
+        self.run_once((key, fingerprint), result_type, reply, |ledger, reply| {
             let request = OfferRequest { source: source?, offer_key, agent, destination, terms };
             request.check_arguments()?;
+            ledger.check_amount_type(&request.terms.give)?;
             ledger.submit_operation(Operation::Offer(request, reply.take()));
             Ok(Completion::Pending)
         })
@@ -168,9 +196,11 @@ impl KeyedPurse for LedgerState {
         reply: &mut Reply<PurseRef>,
     ) -> Result {
         let Some(key) = idempotency_key else { return self.submit_withdrawal(amount, partition, reply) };
-        let (key, arguments) = (self.scope_purse_key(key)?, ("withdraw", &amount, partition));
-        self.run_once((key, &arguments), (ResultKind::Withdrawal, 0), reply, |ledger, reply| {
-            ledger.submit_withdrawal(amount.clone(), partition, reply).map(|()| Completion::Pending)
+        let key = self.scope_purse_key(key)?;
+        let fingerprint = self.compute_fingerprint((key, false), [&amount], |[amount]| ("withdraw", amount, partition));
+        self.run_once((key, fingerprint), (ResultKind::Withdrawal, 0), reply, |ledger, reply| {
+            ledger.check_amount_type(&amount)?;
+            ledger.submit_withdrawal(amount, partition, reply).map(|()| Completion::Pending)
         })
     }
 }
@@ -187,10 +217,10 @@ impl KeyedMint for LedgerState {
     ) -> Result {
         let start_issue = |ledger: &mut Self, reply: &mut Reply| {
             let transfer = ledger.create_issue(&destination, amount.clone(), metadata)?;
-            if !ledger.partitions.is_partitioned() {
+            if ledger.options.policy.is_none() && !ledger.partitions.is_partitioned() {
                 return Ok(Completion::Immediate(ledger.execute_issue(&transfer, metadata)));
             }
-            ledger.submit_operation(Operation::Redeem(transfer, reply.take()));
+            ledger.submit_operation(Operation::Issue(transfer, reply.take(), metadata.map(Into::into)));
             Ok(Completion::Pending)
         };
         let Some(key) = idempotency_key else {
@@ -199,9 +229,10 @@ impl KeyedMint for LedgerState {
             }
             return Ok(());
         };
-        let arguments = ("issue", identify_purse(&destination), &amount, metadata);
-        let key = self.scope_key(MINT_SCOPE, key)?;
-        self.run_once((key, &arguments), (ResultKind::Transfer, 0), reply, start_issue)
+        let (key, purse) = (self.scope_key(MINT_SCOPE, key)?, identify_purse(&destination));
+        let fingerprint =
+            self.compute_fingerprint((key, false), [&amount], |[amount]| ("issue", purse, amount, metadata));
+        self.run_once((key, fingerprint), (ResultKind::Transfer, 0), reply, start_issue)
     }
 
     fn redeem(
@@ -212,9 +243,10 @@ impl KeyedMint for LedgerState {
         reply: &mut Reply,
     ) -> Result {
         let Some(key) = idempotency_key else { return Mint::redeem(self, source, amount, reply) };
-        let (key, arguments) = (self.scope_key(MINT_SCOPE, key)?, ("redeem", identify_purse(&source), &amount));
-        self.run_once((key, &arguments), (ResultKind::Transfer, 0), reply, |ledger, reply| {
-            Mint::redeem(ledger, source, amount.clone(), reply).map(|()| Completion::Pending)
+        let (key, purse) = (self.scope_key(MINT_SCOPE, key)?, identify_purse(&source));
+        let fingerprint = self.compute_fingerprint((key, false), [&amount], |[amount]| ("redeem", purse, amount));
+        self.run_once((key, fingerprint), (ResultKind::Transfer, 0), reply, |ledger, reply| {
+            Mint::redeem(ledger, source, amount, reply).map(|()| Completion::Pending)
         })
     }
 }

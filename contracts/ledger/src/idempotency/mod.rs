@@ -94,7 +94,14 @@ impl LedgerState {
     fn scope_key<'a>(&mut self, scope: PurseId, key: IdempotencyKey<'a>) -> Result<ScopedKey<'a>> {
         self.keys.prepare_secret()?;
         let [record_id, checksum] = self.keys.hash_value(&(get_sender_account(), scope, key.text));
-        Ok(ScopedKey { key, record_id: record_id & RECORD_ID_MASK, checksum })
+        // Version 0.2.0 stored failures that must not consume a key. Such a record stays in its expiry list, so the operation
+        // runs under the neighboring id.
+        let (record_id, spare_id) = (record_id & RECORD_ID_MASK, (record_id ^ 1) & RECORD_ID_MASK);
+        let find_record = |id| self.keys.records.get(id).filter(|record: &&KeyRecord| record.checksum == checksum);
+        let is_void =
+            |record: &KeyRecord| record.progress.is_none() && KeyedResult::from_chunks(&record.result).is_transient();
+        let uses_spare = find_record(spare_id).is_some() || find_record(record_id).is_some_and(is_void);
+        Ok(ScopedKey { key, record_id: if uses_spare { spare_id } else { record_id }, checksum })
     }
 
     /// Serves a repeat, and returns false if `key` is unused. `fingerprint` is the hash of the method and its arguments.
@@ -208,7 +215,7 @@ impl LedgerState {
             (Caller { account: *account, is_delegated: progress.is_delegated }, progress.reserved_weight);
         let surplus_weight = (chunks.len() as u32 + 1).saturating_sub(reserved_weight);
         if surplus_weight > 0 {
-            match self.budget.reserve_usage(caller, Pool::Keys, surplus_weight) {
+            match self.budget.reserve_overdraft(caller, Pool::Keys, surplus_weight) {
                 Ok(()) => progress.reserved_weight += surplus_weight,
                 Err(_) => *chunks = result.summarize_receipt().to_chunks(),
             }

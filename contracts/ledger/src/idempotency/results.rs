@@ -6,9 +6,10 @@ use alloc::vec::Vec;
 
 use kenvat::rights::{Amount, Outcome, PurseRef, Receipt, SubmittedOffer};
 use kenvat::system::{create_direct_reference, encode_payload, get_reference_target};
-use kenvat::{Decode, Decoder, Encode, Error, Reply, Response, Result, Status, format_error};
+use kenvat::{Decode, Decoder, Encode, Error, Reply, Response, Result, Status};
 
 use super::ResultKind;
+use crate::failures::is_final_failure;
 
 /// With its links, a chunk is as large as a key's record. All results therefore share one size class of the allocator,
 /// which keeps the peak of each class.
@@ -78,23 +79,22 @@ impl KeyedResult {
         if let Self::Transfer = self { Chunks::new() } else { split_into_chunks(&encode_payload(self).0) }
     }
 
-    /// Returns whether the operation had no effect for a reason that passes, so that a repeat must run it again.
-    /// A revoked reference is such a reason, because the repeat can name the same purse by its new one.
+    /// Returns whether the operation has failed without consuming its key, so that a repeat must run it again.
     pub fn is_transient(&self) -> bool {
-        let Self::Error(code, _) = self else { return false };
-        matches!(
-            Status::from_code(*code),
-            Some(Status::Overloaded | Status::QuotaExceeded | Status::TurnFailed | Status::Retired)
-        )
+        let Self::Error(code, message) = self else { return false };
+        !is_final_failure(Status::from_code(*code).unwrap_or(Status::Application), message)
     }
 
-    /// Returns what is stored instead of a receipt that is too large. Its status does not deny the offer's effect.
+    /// Returns what is stored instead of a receipt that is too large: the same, with the number of items as its amount.
     pub fn summarize_receipt(self) -> Self {
-        let Self::Receipt(StoredReceipt { offer_key, amount, .. }) = self else { return self };
-        let item_count = amount.count();
-        Self::from_error(format_error!(
-            "offer {offer_key} was paid {item_count} items, but the account has no space for keys to store their ids"
-        ))
+        let Self::Receipt(receipt) = self else { return self };
+        let reason =
+            Some("`amount` is the number of items, because the account has no space for keys to store their ids");
+        Self::Receipt(StoredReceipt {
+            amount: receipt.amount.count().into(),
+            reason: reason.map(Into::into),
+            ..receipt
+        })
     }
 
     /// Answers with the result of the operation's method, or with that of `wait_for_receipt`.

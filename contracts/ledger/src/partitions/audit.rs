@@ -10,12 +10,14 @@
 use alloc::vec::Vec;
 use core::mem;
 
-use kenvat::rights::Audit;
+use kenvat::rights::{Audit, PurseId};
+use kenvat::system::get_sender_account;
 use kenvat::{Decode, Encode, Reply};
 
-use super::send_notice;
+use super::{Purpose, send_notice};
 use crate::LedgerState;
 use crate::audit::Totals;
+use crate::protocol::send_required;
 
 /// Further calls are answered at once, without a report.
 const MAX_WAITING_CALL_COUNT: usize = 256;
@@ -145,11 +147,34 @@ impl LedgerState {
             return reply.send_value(audit);
         }
         state.waiting_calls.push((run, reply.take()));
-        if state.awaited_count == 0 {
+        self.start_scan_step();
+    }
+
+    fn start_scan_step(&mut self) {
+        let state = &mut self.partition.audit_run;
+        if state.awaited_count == 0 && !state.waiting_calls.is_empty() && self.partition.reset_call_id.is_none() {
             state.is_started = true;
             let step_count = state.previous_call_count.clamp(1, MAX_SCAN_STEP_COUNT);
             self.broadcast_step(AuditStep::Scan(step_count));
         }
+    }
+
+    /// Waits until the results of the abandoned audit have arrived, which would otherwise count for the next one.
+    pub(super) fn flush_after_reset(&mut self, reset_call_id: u64, reply: Reply) {
+        let (purpose, count) = ((get_sender_account(), Purpose::ResetFlush), self.partitions.count());
+        let call_id = self.start_remote_call(purpose, count, Vec::new(), reply);
+        if self.partition.reset_call_id == Some(reset_call_id) {
+            self.partition.reset_call_id = Some(call_id.0);
+        }
+        for peer in (0..count).map(|partition| self.partitions.get_peer(partition)) {
+            // The code of every version answers this, and no purse has that id.
+            send_required(peer.confirm(PurseId::MAX), &mut call_id.create_reply());
+        }
+    }
+
+    pub(super) fn finish_reset(&mut self, call_id: u64) {
+        self.partition.reset_call_id.take_if(|latest_id| *latest_id == call_id);
+        self.start_scan_step();
     }
 
     fn broadcast_step(&mut self, step: AuditStep) {

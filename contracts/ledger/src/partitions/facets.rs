@@ -3,11 +3,10 @@
 
 use kenvat::rights::{AccountUsage, Audit, AuditorRef, HoldInfo, OfferInfo, PurseId, PurseRef};
 use kenvat::system::{create_direct_reference, get_sender_account};
-use kenvat::{Page, Reply, Result, get_target_object};
+use kenvat::{Page, Reply, Result};
 
 use super::PartitionPeer;
 use crate::LedgerState;
-use crate::facets::Facet;
 use crate::operations::Operation;
 use crate::protocol::OPERATOR_OBJECT;
 use crate::purse_table::{create_list_start, is_list_start};
@@ -16,11 +15,6 @@ use crate::purse_table::{create_list_start, is_list_start};
 #[kenvat::interface]
 pub trait PartitionChoice {
     fn create_purse(&mut self, partition: Option<u32>, reply: &mut Reply<PurseRef>) -> Result;
-}
-
-#[kenvat::interface]
-pub trait PartitionedPurse {
-    fn close(&mut self, reply: &mut Reply) -> Result;
 }
 
 #[kenvat::interface]
@@ -41,17 +35,6 @@ impl PartitionChoice for LedgerState {
             Some(partition) => Operation::CreateRemotePurse(partition, reply.take()),
             None => Operation::CreatePurse(reply.take()),
         });
-        Ok(())
-    }
-}
-
-impl PartitionedPurse for LedgerState {
-    fn close(&mut self, reply: &mut Reply) -> Result {
-        if Facet::from_object(get_target_object()) == Facet::Spending {
-            reply.send_result(self.revoke_spending_facet(get_target_object()));
-        } else {
-            self.submit_operation(Operation::Close(self.resolve_target(Facet::Full)?.purse, reply.take()));
-        }
         Ok(())
     }
 }

@@ -6,6 +6,8 @@
 mod audit;
 mod facets;
 mod payouts;
+mod peers;
+mod remote_calls;
 mod transfers;
 
 use alloc::string::String;
@@ -16,17 +18,21 @@ use kenvat::system::{PEER_OBJECT, create_direct_reference, get_ledger_vat_id};
 use kenvat::{Decode, Encode, IdMap, Page, Reply, Result, ensure, get_own_vat, get_sender_vat};
 
 use self::audit::{AuditRun, AuditStep, CutState, StepResult};
-pub use self::facets::{PartitionChoice, PartitionedAuditor, PartitionedLedger, PartitionedPurse};
+pub use self::facets::{PartitionChoice, PartitionedAuditor, PartitionedLedger};
 pub use self::payouts::ChangeRoute;
 use self::payouts::PooledSettlement;
+pub use self::peers::Peers;
+use self::remote_calls::RemoteCalls;
+pub use self::remote_calls::{Purpose, UNLOCK_FLAG};
 pub use self::transfers::{DepositRequest, Destination, InFlightCounts};
 use crate::LedgerState;
 use crate::budget::Caller;
-use crate::facets::{Access, create_full_facet};
+use crate::facets::{Access, Epoch, create_full_facet};
 use crate::journal::Details;
 use crate::payouts::PayoutOrigin;
 use crate::purse_table::get_generation;
 use crate::revocation::Authority;
+use crate::settings::Setting;
 
 /// The vats of a ledger. An ordinary ledger is its own only partition.
 #[derive(Encode, Decode)]
@@ -68,7 +74,8 @@ impl Partitions {
     }
 
     pub fn get_vat(&self, partition: u32) -> u64 {
-        self.vats[partition as usize]
+        // An operation of a ledger whose duplicate partitions were removed can name a higher index.
+        self.vats.get(partition as usize).copied().unwrap_or_else(get_own_vat)
     }
 
     /// Returns the partition of `purse`, unless that is this one.
@@ -111,6 +118,10 @@ pub struct PartitionState {
     pub cut: CutState,
     /// Only the first partition coordinates audits.
     pub audit_run: AuditRun,
+    /// The remote call of the latest reset, until it has ended. No audit step starts meanwhile.
+    pub reset_call_id: Option<u64>,
+    pub remote_calls: RemoteCalls,
+    pub peers: Peers,
 }
 
 /// A partition as the others call it. None of these methods can fail. The frequent ones have short names because each name
@@ -148,7 +159,7 @@ pub trait PartitionPeer {
     fn reverse(&mut self, cut_number: u64, source: Access, amount: Amount, error: (u32, String), reply: &mut Reply);
     /// Starts a transfer that was requested at its destination.
     fn pull(&mut self, request: DepositRequest, reply: &mut Reply);
-    /// Follows the `receive` or the failure of a `pull`.
+    /// Follows the `receive` or the failure of a `pull`. Only a deposit that the code of 0.2.0 has started waits for it.
     fn end_deposit(&mut self, destination: PurseId);
     fn create_purse(&mut self, is_delegated: bool, reply: &mut Reply<PurseRef>);
     fn recover_purses(&self, cursor: Option<u64>, reply: &mut Reply<Page<PurseRef>>);
@@ -164,6 +175,11 @@ pub trait PartitionPeer {
     /// Forgets the answers that this partition awaits, and passes the call on to the next.
     fn reset(&mut self, cut_number: u64, reply: &mut Reply);
     fn enable_journal(&mut self, issuer: u64, entry_count: u64, max_age_us: Option<u64>, reply: &mut Reply);
+    /// Says that the sender has this method and the following ones. See [`Peers`].
+    fn announce_upgrade(&mut self);
+    fn apply_setting(&mut self, setting: Setting);
+    /// Answers a transfer with `error`, or with the error for its `destination` if that cannot receive.
+    fn refuse_transfer(&self, destination: PurseId, epoch: Epoch, error: (u32, String), reply: &mut Reply);
 }
 
 impl PartitionPeerRef {
@@ -258,11 +274,23 @@ impl PartitionPeer for LedgerState {
     }
 
     fn set_policy(&mut self, policy: PolicyRef, reply: &mut Reply) {
-        self.install_policy(policy, reply);
+        self.pass_setting_on(Setting::Policy(policy), reply);
     }
 
     fn set_frozen(&mut self, authority: Authority, is_frozen: bool, reply: &mut Reply) {
-        self.change_freeze(authority, is_frozen, reply);
+        self.pass_setting_on(Setting::Frozen(authority, is_frozen), reply);
+    }
+
+    fn announce_upgrade(&mut self) {
+        self.record_announcement();
+    }
+
+    fn apply_setting(&mut self, setting: Setting) {
+        self.apply_direct_setting(setting);
+    }
+
+    fn refuse_transfer(&self, destination: PurseId, epoch: Epoch, error: (u32, String), reply: &mut Reply) {
+        reply.send_error(self.check_destination(destination, epoch).err().unwrap_or(transfers::decode_error(error)));
     }
 
     fn enable_journal(&mut self, issuer: u64, entry_count: u64, max_age_us: Option<u64>, reply: &mut Reply) {
@@ -289,8 +317,10 @@ impl PartitionPeer for LedgerState {
     fn reset(&mut self, cut_number: u64, reply: &mut Reply) {
         self.abandon_audit(cut_number);
         for (purse, _) in core::mem::take(&mut self.partition.in_flight).iter() {
-            self.schedule_drain(purse);
+            self.pending.wake_purse(purse);
         }
+        self.abandon_remote_calls();
+        self.pending.schedule_drain();
         match self.partitions.get_next_peer() {
             Some(peer) => crate::protocol::send_required(peer.reset(cut_number), reply),
             None => reply.send_value(()),
@@ -308,13 +338,16 @@ pub trait Repair {
 
 impl Repair for LedgerState {
     fn set_ledger_frozen(&mut self, is_frozen: bool, reply: &mut Reply) {
-        self.change_freeze(Authority::Operator, is_frozen, reply);
+        self.change_setting(Setting::Frozen(Authority::Operator, is_frozen), reply);
     }
 
     fn reset_partitions(&mut self, reply: &mut Reply) {
         // This partition may have lost the latest cuts, but they were far fewer than the seconds since 1970.
         let cut_number = self.partition.cut.number.max(kenvat::get_time_us() / 1_000_000) + 1;
-        self.reset(cut_number, reply);
+        let purpose = (Caller::from_sender().account, Purpose::Reset);
+        let call_id = self.start_remote_call(purpose, 1, Vec::new(), reply.take());
+        self.partition.reset_call_id = Some(call_id.0);
+        self.reset(cut_number, &mut call_id.create_reply());
     }
 }
 

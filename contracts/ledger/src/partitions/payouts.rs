@@ -3,11 +3,12 @@
 use alloc::vec::Vec;
 
 use kenvat::rights::{Amount, PurseId, Receipt};
-use kenvat::system::run_as_account;
+use kenvat::system::{get_sender_account, run_as_account};
 use kenvat::{Decode, Encode, Reply, get_own_vat, get_sender_vat};
 
-use super::send_notice;
+use super::{Purpose, send_notice};
 use crate::LedgerState;
+use crate::facets::get_payee;
 use crate::payouts::PayoutOrigin;
 use crate::protocol::{Credit, EscrowPeerRef, SettlementPool, send_required};
 
@@ -36,11 +37,12 @@ impl LedgerState {
         &mut self,
         (partition, destination): (u32, PurseId),
         (account, amount, change): (u64, Amount, Option<ChangeRoute>),
-        origin: PayoutOrigin,
+        mut origin: PayoutOrigin,
         receipt: &mut Reply<Receipt>,
     ) {
+        origin.payee.take_if(|_| !self.partition.peers.is_current(partition));
         let (peer, cut_number) = (self.partitions.get_peer(partition), self.record_departure(partition));
-        match (change, (self.journal.capacity > 0).then_some(origin)) {
+        match (change, (self.journal.capacity > 0 || origin.payee.is_some()).then_some(origin)) {
             (None, None) => {
                 send_required(peer.create_request("pay", (cut_number, destination, account, amount)), receipt)
             }
@@ -66,6 +68,31 @@ impl LedgerState {
                 let receipt = Receipt { change: Some(amount), ..receipt };
                 send_required(EscrowPeerRef::from_vat(escrow).relay_receipt(ledger, receipt), reply);
             }),
+        }
+    }
+
+    /// A credit without a receipt, such as a fee, must be in its purse before a receipt of `credits` is sent. If one goes to
+    /// another partition, all their rights to reply are replaced by ones that lead back here.
+    pub fn order_fees_before_receipts(&mut self, credits: &mut [Credit]) {
+        let is_remote_fee = |ledger: &Self, credit: &Credit| {
+            let is_remote = |(purse, _)| ledger.partitions.find_remote_partition(purse).is_some();
+            !credit.receipt.is_expected() && get_payee(&credit.destination).is_some_and(is_remote)
+        };
+        if !self.partitions.is_partitioned() || !credits.iter().any(|credit| credit.receipt.is_expected()) {
+            return;
+        }
+        let fee_count = credits.iter().filter(|credit| is_remote_fee(self, credit)).count() as u32;
+        if fee_count == 0 {
+            return;
+        }
+        let purpose = (get_sender_account(), Purpose::Fees(Vec::new()));
+        let call_id = self.start_remote_call(purpose, fee_count, Vec::new(), Reply::default());
+        for credit in credits {
+            if is_remote_fee(self, credit) {
+                credit.receipt = call_id.create_reply();
+            } else if credit.receipt.is_expected() {
+                self.hold_receipt(call_id, credit.account, &mut credit.receipt);
+            }
         }
     }
 

@@ -1,27 +1,28 @@
 //! Transfers between purses of different partitions.
 //!
 //! The source debits and sends the units, and the destination credits or returns them. Until the source knows which, its
-//! balance is uncertain, so the operations whose result depends on it wait in the purse's queue.
+//! balance is uncertain, so the calls whose result depends on it wait in the [queue](crate::queue).
 
 use alloc::string::String;
 
 use kenvat::rights::{Amount, EntryKind, PurseId, PurseRef};
 use kenvat::{Decode, Encode, Error, Reply, Result, Status, get_sender_vat};
 
-use super::{PartitionPeerRef, send_notice};
+use super::{PartitionPeerRef, Purpose, send_notice};
 use crate::LedgerState;
-use crate::budget::Caller;
-use crate::facets::{Access, Epoch, create_full_facet};
+use crate::budget::{Caller, Pool};
+use crate::facets::{Access, Epoch, create_full_facet, get_record_id};
 use crate::journal::Details;
 use crate::operations::{Operation, Transfer};
 use crate::protocol::send_required;
+use crate::queue::{ALL_CALLS, ANY_SENDER, CallKind, Lock, Scope, Stage};
 
 /// The transfers of one purse whose outcome its partition does not know yet.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Encode, Decode)]
 #[value(positional)]
 pub struct InFlightCounts {
     pub outgoing_count: u32,
-    /// The calls of `deposit` or `redeem` that went to the partition of their source.
+    /// The calls of `deposit` or `redeem` that the code of 0.2.0 passed to the partition of their source.
     pub deposit_count: u32,
 }
 
@@ -36,6 +37,15 @@ pub struct DepositRequest {
     pub amount: Amount,
     pub needs_approval: bool,
     pub memo: Option<String>,
+    /// [`Caller::is_delegated`], which the code of 0.2.0 neither sends nor takes.
+    pub is_delegated: Option<bool>,
+}
+
+impl DepositRequest {
+    /// Returns the id of the source's purse or spending facet.
+    pub fn get_source_record(&self) -> PurseId {
+        get_record_id(self.source_object)
+    }
 }
 
 /// Where a transfer goes in the receiving partition.
@@ -46,25 +56,15 @@ pub enum Destination {
     NewPurse(bool),
 }
 
+fn encode_error(error: &Error) -> (u32, String) {
+    (error.status() as u32, error.message().into())
+}
+
 pub fn decode_error((code, message): (u32, String)) -> Error {
     Error::new(Status::from_code(code).unwrap_or(Status::Application), message)
 }
 
 impl LedgerState {
-    /// Returns whether the result of `operation` depends on a transfer that is in flight.
-    pub fn must_wait(&self, operation: &Operation) -> bool {
-        let Some(counts) = operation.get_purse().and_then(|purse| self.partition.in_flight.get(purse)) else {
-            return false;
-        };
-        match (operation, operation.get_debit()) {
-            // Two purses can pull from each other, so a pull never waits for a deposit.
-            (Operation::Pull(..), _) if counts.outgoing_count == 0 => false,
-            (Operation::Deposit(..), _) => false,
-            (_, Some((source, amount))) => self.check_debit(source, amount).is_err(),
-            (_, None) => true,
-        }
-    }
-
     /// Debits `source` and sends the units to `partition`.
     pub fn send_transfer<T>(
         &mut self,
@@ -111,8 +111,7 @@ impl LedgerState {
             }
             Err(error) => {
                 let cut_number = self.record_departure(self.partitions.find_index(get_sender_vat()));
-                let error = (error.status() as u32, String::from(error.message()));
-                send_required(peer.reverse(cut_number, source, amount, error), &mut reply.take().cast());
+                send_required(peer.reverse(cut_number, source, amount, encode_error(&error)), &mut reply.take().cast());
             }
         }
     }
@@ -124,34 +123,71 @@ impl LedgerState {
         if *counts == InFlightCounts::default() {
             self.partition.in_flight.remove(purse);
         }
-        if !self.pending.operations.is_empty() {
-            self.drain_queue(purse);
-        }
+        self.pending.wake_purse(purse);
+        self.drain_queue();
     }
 
-    /// Without a policy, a deposit is ordered among the operations of its destination. With one, as in an ordinary
-    /// ledger, it is ordered only among those of its source.
+    /// Answers a transfer that has failed at its source. An ordinary ledger would have refused a closed or revoked
+    /// destination first, so the partition of the destination chooses the error.
+    #[cold]
+    pub fn fail_transfer(&self, transfer: &Transfer, error: Error, reply: &mut Reply) {
+        let (destination, epoch) = (transfer.destination, transfer.destination_epoch.unwrap_or(0));
+        if let Some(partition) = self.partitions.find_remote_partition(destination)
+            && self.partition.peers.is_current(partition)
+            && matches!(error.status(), Status::InvalidArgument | Status::Forbidden)
+            && reply.is_expected()
+        {
+            let (peer, error) = (self.partitions.get_peer(partition), encode_error(&error));
+            if peer.refuse_transfer(destination, epoch, error).admit_once().forward(reply).is_ok() {
+                return;
+            }
+        }
+        reply.send_error(error);
+    }
+
     pub fn submit_deposit(&mut self, request: DepositRequest, reply: &mut Reply) -> Result {
-        if self.options.policy.is_some() {
-            return self.send_pull(&request, reply);
-        }
-        self.submit_operation(Operation::Deposit(request, reply.take()));
+        self.submit_operation(Operation::Deposit(request, reply.take(), Some(get_sender_vat())));
         Ok(())
     }
 
-    pub fn execute_deposit(&mut self, request: &DepositRequest, reply: &mut Reply) -> Result {
-        self.send_pull(request, reply)?;
-        self.partition.in_flight.get_or_insert_with(request.destination, Default::default).deposit_count += 1;
-        Ok(())
-    }
-
-    fn send_pull(&self, request: &DepositRequest, reply: &mut Reply) -> Result {
+    /// Asks the partition of the source for the transfer. Until it has ended, the later calls of `sender` that name one of
+    /// its purses wait.
+    pub fn execute_deposit(
+        &mut self,
+        caller: Caller,
+        sender: u64,
+        mut request: DepositRequest,
+        reply: &mut Reply,
+    ) -> Result {
         let partition = self.find_remote_source(request.source_object).expect("a local source needs no request");
-        self.partitions.get_peer(partition).pull(request).admit_once().forward(reply)
+        request.is_delegated = (caller.is_delegated && self.partition.peers.is_current(partition)).then_some(true);
+        let mut own_reply = self.partition.remote_calls.get_next_id().create_reply();
+        self.budget.check_usage(caller, Pool::DeferredCalls, 1)?;
+        self.partitions.get_peer(partition).pull(&request).admit_once().forward(&mut own_reply)?;
+        let is_order_visible = self.journal.capacity > 0 || self.listeners.contains_key(request.destination);
+        let has_policy = self.options.policy.is_some();
+        // As in an ordinary ledger, only the operations that a policy can delay wait for its approval.
+        let stages = [(Stage::Partitions, !(has_policy && request.needs_approval)), (Stage::Policy, has_policy)];
+        let purses =
+            [(request.destination, is_order_visible), (request.get_source_record(), false), (ALL_CALLS, false)];
+        let locks =
+            stages.into_iter().filter(|&(_, is_locked)| is_locked && sender != ANY_SENDER).flat_map(|(stage, _)| {
+                purses.map(|(purse, is_exclusive)| Lock { lane: (stage, purse, sender), is_exclusive })
+            });
+        self.start_remote_call((caller.account, Purpose::Deposit), 1, locks.collect(), reply.take());
+        Ok(())
     }
 
     pub(super) fn start_pull(&mut self, request: DepositRequest, reply: &mut Reply) {
-        let DepositRequest { source_object, destination, destination_epoch, amount, needs_approval, memo } = request;
+        let DepositRequest {
+            source_object,
+            destination,
+            destination_epoch,
+            amount,
+            needs_approval,
+            memo,
+            is_delegated,
+        } = request;
         let (destination_vat, is_awaited) = (get_sender_vat(), self.options.policy.is_none());
         let transfer = match self.resolve_source(source_object) {
             Ok(source) => Transfer::new(source, (destination, destination_epoch), amount, memo),
@@ -162,10 +198,16 @@ impl LedgerState {
                 return reply.send_error(error);
             }
         };
-        self.submit_operation(match (is_awaited, needs_approval) {
+        let operation = match (is_awaited, needs_approval) {
             (true, _) => Operation::Pull(transfer, destination_vat, reply.take()),
             (false, true) => Operation::Transfer(transfer, reply.take()),
             (false, false) => Operation::Redeem(transfer, reply.take()),
-        });
+        };
+        let scope = Scope { kind: CallKind::Pull, ..self.create_scope(&operation) };
+        self.enqueue_operation(
+            Caller { is_delegated: is_delegated == Some(true), ..Caller::from_sender() },
+            operation,
+            scope,
+        );
     }
 }

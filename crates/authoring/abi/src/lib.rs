@@ -215,6 +215,8 @@ pub struct InputHeader {
 
 /// The `status` of a trial [`InputKind::Export`] turn.
 pub const EXPORT_TRIAL: u32 = 1;
+/// The `status` of a ledger's [`InputKind::Call`] turn whose first attempt exceeded its account's `max_shard_ledger_bytes`.
+pub const CALL_OVER_QUOTA: u32 = 1;
 
 /// Returns whether a call id or a timer id says that a task awaits the result.
 pub const fn is_task_id(id: u64) -> bool {

@@ -2,7 +2,7 @@
 
 use core::cell::{Cell, OnceCell};
 
-use kenvat_abi::{InputKind, ROOT_OBJECT, Syscall};
+use kenvat_abi::{InputKind, ROOT_OBJECT};
 use kenvat_interface::decode_payload;
 
 use crate::call_id::{Route, decode_id};
@@ -11,7 +11,6 @@ use crate::local::VatLocal;
 use crate::log::{abort_turn, install_panic_hook};
 use crate::object::{call_exported_object, call_object};
 use crate::reply::fail_call;
-use crate::syscall::{get_address, invoke_syscall};
 use crate::waiter;
 use crate::{Call, DecodeOwned, Error, Object, Reply, Response, Result, Shared, Status, task};
 
@@ -31,6 +30,13 @@ pub trait Contract: Object {
 
     /// Handles a timer that [`crate::set_timer`] set.
     fn handle_timer(&mut self, _timer_id: u64) {}
+
+    /// Calls [`Self::handle_timer`]. A contract that needs its [`Shared`] state in a timer's turn can replace it.
+    #[doc(hidden)]
+    #[inline(always)]
+    fn dispatch_timer(this: &Shared<Self>, timer_id: u64) {
+        this.borrow_mut().handle_timer(timer_id);
+    }
 
     /// Handles the reply to a call that [`crate::Request::send_with_id`] sent.
     fn handle_reply(&mut self, _call_id: u64, _response: Response<'_>) {}
@@ -161,8 +167,7 @@ fn handle_call<T: Contract>(this: &Shared<T>, input: Input<'_>) {
 #[inline(never)]
 fn reject_call(call: &mut Call<'_>, error: Error) {
     if input::is_in_heap() && error.status() != Status::Application {
-        let text = error.message().as_bytes();
-        invoke_syscall(Syscall::Reject, &[error.status() as u64, get_address(text), text.len() as u64]);
+        crate::system::reject_turn(&error);
     }
     fail_call(&mut call.take_reply::<()>(), error);
 }
@@ -178,7 +183,7 @@ fn handle_other_input<T: Contract>(
         (Some(Kind::Start), ..) => start_contract(root, input),
         (Some(Kind::Export | Kind::Import), ..) => return run_upgrade(root, input),
         (Some(Kind::Reply | Kind::Timer | Kind::Cleanup), Route::Waiter(id), _) => waiter::deliver_input(id, input),
-        (Some(Kind::Timer), Route::Explicit(id), Some(this)) => this.borrow_mut().handle_timer(id),
+        (Some(Kind::Timer), Route::Explicit(id), Some(this)) => T::dispatch_timer(this, id),
         (Some(Kind::Reply), Route::Explicit(id), Some(this)) => {
             this.borrow_mut().handle_reply(id, Response::new(input))
         }

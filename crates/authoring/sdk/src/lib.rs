@@ -46,6 +46,7 @@ mod reply;
 mod request;
 pub mod rights;
 mod sale;
+mod stored_call;
 mod syscall;
 pub mod system;
 mod task;

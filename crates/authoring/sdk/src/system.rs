@@ -1,6 +1,7 @@
 //! Operations that the kernel permits only to ledgers and escrows.
 
-use kenvat_abi::{Handle, SEND_ADMIT_NOW, SEND_PRE_ADMITTED, Syscall};
+use kenvat_abi::{CALL_OVER_QUOTA, InputKind, SEND_ADMIT_NOW, SEND_PRE_ADMITTED, Syscall};
+pub use kenvat_abi::{Handle, ROOT_OBJECT};
 pub use kenvat_abi::{
     MAX_READ_RECORD_COUNT, MAX_RECORD_BYTES, PEER_OBJECT, Quota, get_escrow_vat_id, get_ledger_vat_id,
     is_delegated_session_id,
@@ -9,9 +10,10 @@ pub use kenvat_interface::{decode_payload, encode_payload};
 
 use crate::call_id::{Route, decode_id, encode_explicit_id};
 use crate::input::get_header;
+pub use crate::stored_call::StoredCall;
 pub use crate::syscall::RecordBuffer;
 use crate::syscall::{check_result, get_address, get_object_id, invoke_syscall};
-use crate::{Reference, Reply, Request, Result, get_own_vat};
+use crate::{Error, Reference, Reply, Request, Result, get_own_vat};
 
 /// In the `call_id` of a ledger's call, makes the kernel deliver the whole reply, and keep it until its turn succeeds.
 /// The right to send that reply must not reach a third party.
@@ -83,6 +85,20 @@ pub fn get_steady_time_us() -> u64 {
 /// Returns the deadline of a timer that fires at `steady_time_us`, or earlier if the clocks step forward.
 pub fn estimate_deadline_us(steady_time_us: u64) -> u64 {
     crate::get_time_us().saturating_add(steady_time_us.saturating_sub(get_steady_time_us()))
+}
+
+/// Returns whether this turn repeats a call that would have grown the heap beyond its account's quota. Such a turn may
+/// grow the heap a little, and must call [`reject_turn`] instead of keeping anything new.
+#[inline(always)]
+pub fn is_over_quota() -> bool {
+    let header = get_header();
+    header.status == CALL_OVER_QUOTA && header.kind == InputKind::Call as u32
+}
+
+/// Undoes the turn, and answers its call with `error`. It returns only if the kernel guarantees that call.
+pub fn reject_turn(error: &Error) {
+    let text = error.message().as_bytes();
+    invoke_syscall(Syscall::Reject, &[error.status() as u64, get_address(text), text.len() as u64]);
 }
 
 /// Charges `account` for the space of `record_count` records outside the heap.

@@ -112,5 +112,6 @@ fn convert_offer(id: OfferId, exported: ExportedOffer, take_slot: &mut SlotTaker
         is_refusal_sent,
         is_agent_deleted,
         has_journal: false,
+        origin: None,
     })
 }

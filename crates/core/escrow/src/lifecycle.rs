@@ -9,7 +9,7 @@ use kenvat_protocol::{AccountId, Role, VatId};
 
 use crate::AgentState;
 use crate::arguments::{decode_arguments, resolve_object};
-use crate::offer::{HoldKey, Offer};
+use crate::offer::{HoldKey, Offer, Origin};
 use crate::operation::{ARCHIVE_FUEL, MethodResult, Operation, get_reply_target};
 use crate::outgoing::{Call, NEXT_REFERENCE};
 use crate::store::StoredOffer;
@@ -38,7 +38,7 @@ pub fn create_failure_report(message: &Message, cause: &str) -> Option<Message> 
 impl Operation<'_> {
     #[inline]
     pub fn add_offer(&mut self, message: &Message, has_journal: bool) -> MethodResult {
-        decode_arguments!(message, "add", id: OfferId, hold: HoldKey, account: u64, agent: Handle, destination: Handle, terms: Terms);
+        decode_arguments!(message, "add", id: OfferId, hold: HoldKey, account: u64, agent: Handle, destination: Handle, terms: Terms, origin: Option<Origin>);
         let Terms { give, want, data, deadline_us, timeout_us, is_cancellable } = terms;
         let timeout_deadline_us = self.time_us.saturating_add(timeout_us.unwrap_or(u64::MAX));
         let offer = Offer {
@@ -56,6 +56,7 @@ impl Operation<'_> {
             is_refusal_sent: false,
             is_agent_deleted: false,
             has_journal,
+            origin,
         };
         if let Some(reason) = self.prepare_offer(&offer)? {
             self.send_refund(&offer, &reason);
@@ -117,6 +118,8 @@ impl Operation<'_> {
     fn prepare_offer(&mut self, offer: &Offer) -> Result<Option<String>, StateError> {
         let (offers, account, agent) = (&mut self.escrow.offers, offer.account, offer.agent.vat);
         let (weight, limit) = (offers.prepare_record(offer), self.host.get_offer_quota(account)?);
+        // As in a ledger, a token for less than the whole account leaves half of the quota to its owner.
+        let limit = limit >> u32::from(offer.is_delegated());
         Ok(Some(if offer.deadline_us <= self.time_us {
             "expired".into()
         } else if offers.contains_id(offer.id, self.host)? {

@@ -14,9 +14,14 @@ const FLAG_WANTS_ITEMS: u8 = 1 << 2;
 const FLAG_IS_REFUSAL_SENT: u8 = 1 << 3;
 const FLAG_IS_AGENT_DELETED: u8 = 1 << 4;
 const FLAG_HAS_JOURNAL: u8 = 1 << 5;
+const FLAG_HAS_ORIGIN: u8 = 1 << 6;
+const FLAG_IS_DELEGATED: u8 = 1 << 7;
 
 /// A purse id and an offer key, which name a hold within its vat.
 pub type HoldKey = (u64, u64);
+
+/// When an offer was funded or a fee was allocated, and whether a token for less than its whole account did that.
+pub type Origin = (u64, bool);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Offer {
@@ -39,6 +44,8 @@ pub struct Offer {
     pub is_agent_deleted: bool,
     /// Whether the ledger of the hold wants the keys of the offers that it pays. A ledger of 0.1.0 would refuse them.
     pub has_journal: bool,
+    /// A ledger up to 0.2.0 sends none, and would refuse those of the offers that it pays.
+    pub origin: Option<Origin>,
 }
 
 pub fn get_weight(record: &[u8]) -> u64 {
@@ -56,6 +63,10 @@ impl Offer {
         self.destination.vat.get_ledger_vat()
     }
 
+    pub fn is_delegated(&self) -> bool {
+        self.origin.is_some_and(|(_, is_delegated)| is_delegated)
+    }
+
     /// Appends the record. It ends with `data`, so the container must record its length.
     pub fn encode(&self, output: &mut Vec<u8>) {
         let flags = [
@@ -65,6 +76,8 @@ impl Offer {
             (FLAG_IS_REFUSAL_SENT, self.is_refusal_sent),
             (FLAG_IS_AGENT_DELETED, self.is_agent_deleted),
             (FLAG_HAS_JOURNAL, self.has_journal),
+            (FLAG_HAS_ORIGIN, self.origin.is_some()),
+            (FLAG_IS_DELEGATED, self.is_delegated()),
         ];
         output.push(flags.into_iter().map(|(flag, is_set)| flag * u8::from(is_set)).sum());
         output.extend_from_slice(&self.id.to_le_bytes());
@@ -77,6 +90,7 @@ impl Offer {
         if let Some(ReplyTarget { vat, call_id, account }) = self.receipt {
             [vat.0, call_id, account.0].into_iter().for_each(|value| write_varint(output, value));
         }
+        self.origin.into_iter().for_each(|(time_us, _)| write_varint(output, time_us));
         encode_amount(&self.give, output);
         encode_amount(&self.want, output);
         output.extend_from_slice(self.data.as_bytes());
@@ -96,6 +110,8 @@ impl Offer {
             agent: ObjectReference::decode(reader)?,
             destination: ObjectReference::decode(reader)?,
             receipt: has_flag(FLAG_HAS_RECEIPT).then(|| decode_reply_target(reader)).transpose()?,
+            origin: (has_flag(FLAG_HAS_ORIGIN).then(|| reader.read_varint()).transpose()?)
+                .map(|time_us| (time_us, has_flag(FLAG_IS_DELEGATED))),
             give: decode_amount(has_flag(FLAG_GIVES_ITEMS), reader)?,
             want: decode_amount(has_flag(FLAG_WANTS_ITEMS), reader)?,
             data: decode_payload(reader.remaining(), &mut []).map_err(create_data_error)?,

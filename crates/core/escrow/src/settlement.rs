@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 
 use kenvat_interface::limits::{MAX_ITEM_COUNT, MAX_SETTLEMENT_ENTRY_COUNT};
 use kenvat_interface::{Allocation, Amount, Encode, Fee, Handle, OfferId, format_error};
+use kenvat_protocol::abi::is_delegated_session_id;
 use kenvat_protocol::message::{Message, ObjectReference, Reference};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{AccountId, VatId};
 use smallvec::SmallVec;
 
 use crate::arguments::{decode_arguments, resolve_object};
-use crate::offer::{HoldKey, Offer};
+use crate::offer::{HoldKey, Offer, Origin};
 use crate::operation::{Failure, MethodResult, Operation, get_reply_target, require};
 use crate::outgoing::{Call, NEXT_REFERENCE};
 use crate::store::StoredOffer;
@@ -49,6 +50,19 @@ struct Credit {
     change: Option<(u64, Amount)>,
     /// The key of the payee's offer. Only a ledger with a journal gets it.
     offer_key: Option<u64>,
+    /// Only a ledger that sends origins gets it.
+    origin: Option<Origin>,
+}
+
+/// The arguments of `pay`. The optional ones are as in [`Credit`].
+#[derive(Encode)]
+#[value(crate = kenvat_interface, positional)]
+struct Payout {
+    hold: HoldKey,
+    destination: Handle,
+    account: u64,
+    offer_key: Option<u64>,
+    origin: Option<Origin>,
 }
 
 /// Unlike an `Option`, it is never omitted from the end of an array.
@@ -73,6 +87,8 @@ struct Distribution {
     /// The agent's if it has added a fee, and otherwise that of the first offer.
     account: Option<AccountId>,
     has_journal: bool,
+    /// Whether the first vat of `holds` takes origins.
+    has_origins: bool,
 }
 
 impl Distribution {
@@ -86,6 +102,7 @@ impl Distribution {
             Some((_, holds)) => holds.push(hold),
             None => self.holds.push((offer.hold_vat, vec![hold])),
         }
+        self.has_origins |= offer.origin.is_some() && self.holds[0].0 == offer.hold_vat;
     }
 
     fn add_credit(&mut self, destination: ObjectReference, receipt: Option<Reference>, credit: Credit) {
@@ -166,10 +183,10 @@ impl Operation<'_> {
     /// The payee is charged, because it chose the destination and gets the receipt.
     #[inline]
     fn send_payout(&mut self, payer: &Offer, payee: &Offer) {
-        let call = match payer.has_journal {
-            false => Call::to_peer(payer.hold_vat, "pay", &(payer.hold, NEXT_REFERENCE, payee.account.0)),
-            true => Call::to_peer(payer.hold_vat, "pay", &(payer.hold, NEXT_REFERENCE, payee.account.0, payee.hold.1)),
-        };
+        let (offer_key, origin) = (payer.has_journal.then_some(payee.hold.1), payer.origin.and(payee.origin));
+        let arguments =
+            Payout { hold: payer.hold, destination: NEXT_REFERENCE, account: payee.account.0, offer_key, origin };
+        let call = Call::to_peer(payer.hold_vat, "pay", &arguments);
         self.send_call(payee.account, call.with_object(payee.destination.clone()).with_reply(payee.receipt));
     }
 
@@ -222,11 +239,12 @@ impl Operation<'_> {
             let create_error = || format_error!(InvalidArgument, "a fee goes to vat {ledger}, which no offer names");
             let distribution = settlement.distributions.get_mut(&ledger).ok_or_else(create_error)?;
             let (account, amount, receipt) = (message.account.0, amount.clone(), NullableHandle(None));
+            let origin = Some((self.time_us, is_delegated_session_id(message.sender.0)));
             distribution.account = Some(message.account);
             distribution.add_credit(
                 destination,
                 None,
-                Credit { destination: NEXT_REFERENCE, account, amount, receipt, change: None, offer_key: None },
+                Credit { destination: NEXT_REFERENCE, account, amount, receipt, change: None, offer_key: None, origin },
             );
         }
         for (ledger, distribution) in &mut settlement.distributions {
@@ -237,9 +255,11 @@ impl Operation<'_> {
 
     /// Sends one `distribute` to each vat with holds. If there are several, all name a pool in the first.
     fn send_distribution(&mut self, distribution: Distribution, pool_key: OfferId) {
-        let Distribution { mut holds, mut credits, mut references, account, has_journal, .. } = distribution;
-        if !has_journal {
-            credits.iter_mut().for_each(|credit| credit.offer_key = None);
+        let Distribution { mut holds, mut credits, mut references, account, has_journal, has_origins, .. } =
+            distribution;
+        for credit in &mut credits {
+            credit.offer_key.take_if(|_| !has_journal);
+            credit.origin.take_if(|_| !has_origins);
         }
         if holds.is_empty() {
             holds.extend(references.first().map(|destination| (destination.vat(), Vec::new())));
@@ -301,6 +321,7 @@ impl Settlement {
             receipt: NullableHandle(offer.receipt.map(|_| NEXT_REFERENCE)),
             change: change.map(|change| (offer.hold_vat.0, change.clone())),
             offer_key: Some(offer.hold.1),
+            origin: offer.origin,
         };
         let distribution = self.distributions.entry(offer.get_want_ledger()).or_default();
         distribution.account.get_or_insert(offer.account);

@@ -246,6 +246,7 @@ fn repeats_wait_for_the_first_call_also_through_an_upgrade() -> Result {
     let mut market = Market::default();
     let ((ledger, policy), home) = (open_governed_ledger(&mut market), market.home);
     let treasury = ledger.treasury;
+    market.call::<()>(ledger.mint, "issue", &(treasury, 1, NO_MEMO, "ended"))?;
     // More than one turn answers.
     let withdrawals =
         Vec::from_iter((0..700).map(|_| market.start_call(treasury, "withdraw", &(10, NO_PARTITION, "w"))));
@@ -253,7 +254,6 @@ fn repeats_wait_for_the_first_call_also_through_an_upgrade() -> Result {
     let offers = [(); 2].map(|()| market.start_call(treasury, "submit_offer", &arguments));
     let receipt = market.start_call(treasury, "wait_for_receipt", &("offer",));
     let vetoed = [(); 2].map(|()| market.start_call(treasury, "transfer", &(treasury, 1, NO_MEMO, "t")));
-    market.call::<()>(ledger.mint, "issue", &(treasury, 1, NO_MEMO, "ended"))?;
     let weight = get_key_weight(&mut market, ledger, home);
     upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
     assert_eq!(get_key_weight(&mut market, ledger, home), weight);
@@ -506,8 +506,8 @@ fn full_allowance_refuses_new_keys_but_not_repeats_or_other_accounts() -> Result
     transfer_once(&mut market, purse, purse, 1, "rent")?;
 
     market.call::<()>(escrow, "swap", &(offer_id, sale.view.id))?;
-    let result = market.call::<Receipt>(money.treasury, "wait_for_receipt", &("order",));
-    assert_error(result, Status::Application, "was paid 4096 items");
+    let result = market.call(money.treasury, "wait_for_receipt", &("order",));
+    assert_eq!(result, Ok(create_payout_receipt(Amount::from_items(0..4096))));
     market.assert_balance(seats, Amount::from_items(0..4096));
     Ok(())
 }

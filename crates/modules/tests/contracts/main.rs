@@ -13,6 +13,7 @@ mod hostile;
 mod idempotency;
 mod large_upgrade;
 mod ledger;
+mod ledgers;
 mod market;
 mod marketplace_examples;
 mod one_way_calls;

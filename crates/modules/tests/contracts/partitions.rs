@@ -58,7 +58,7 @@ pub fn list_partitions(market: &mut Market) -> Vec<VatId> {
 }
 
 /// Returns a partition that shares no shard with the first one or with the test's sessions.
-fn find_stoppable_partition(market: &Market, partitions: &[VatId]) -> usize {
+pub fn find_stoppable_partition(market: &Market, partitions: &[VatId]) -> usize {
     let session_shards = [market.get_vat_id(market.home).shard(), ShardId::ROOT];
     (1..3).find(|&index| !session_shards.contains(&partitions[index].shard())).unwrap()
 }
@@ -157,8 +157,8 @@ fn callers_are_spread_over_the_partitions_and_recover_all_their_purses() -> Resu
     Ok(())
 }
 
-/// Pipelines random calls to one purse, and returns the value of each that succeeds, and then all balances.
-fn run_random_calls(partition_count: u32, seed: u8) -> Vec<Option<Data>> {
+/// Pipelines random calls to one purse, and returns the result of each, and then all balances.
+fn run_random_calls(partition_count: u32, seed: u8) -> Vec<Result<Data>> {
     let mut random = TestRng::from_seed(RngAlgorithm::ChaCha, &[seed; 32]);
     let mut market = Market::new(HarnessOptions { seed: seed.into(), ..HarnessOptions::default() });
     let ledger = market.open_partitioned_ledger(partition_count, None);
@@ -183,7 +183,7 @@ fn run_random_calls(partition_count: u32, seed: u8) -> Vec<Option<Data>> {
     market.cluster().set_faults(Faults::default());
     market.audit_ledger(ledger);
     market.assert_no_turn_failed();
-    results.into_iter().map(Result::ok).collect()
+    results
 }
 
 #[test]
@@ -207,17 +207,20 @@ fn only_what_depends_on_a_transfer_waits_for_its_partition() -> Result {
 
     let failing_transfer = market.start_call(source, "transfer", &(remote_purse, 6));
     market.transfer(source, local_purse, 3)?;
-    let waiting_offer = market.make_offer(source, TEST_AGENT, source, create_terms(5, 1));
+    let unfunded_offer = market.make_offer(source, TEST_AGENT, source, create_terms(8, 1));
+    let cancel = market.start_urgent_call(source, "cancel_offer", &(unfunded_offer.key,));
     let [waiting_transfer, close] =
         [market.start_call(source, "transfer", &(local_purse, 7)), market.start_call(source, "close", &NoArguments)];
-    for (offer, amount) in [(open_offer, 1), (waiting_offer, 5)] {
-        market.cancel_offer(offer)?;
-        assert_eq!(market.wait_for_receipt(offer)?, create_refund_receipt(amount, "cancelled"));
-    }
-    assert!([failing_transfer, waiting_transfer, close].iter().all(|&call| market.poll_reply::<()>(call).is_none()));
+    market.cancel_offer(open_offer)?;
+    assert_eq!(market.wait_for_receipt(open_offer)?, create_refund_receipt(1, "cancelled"));
+    assert!(
+        [failing_transfer, cancel, waiting_transfer, close].iter().all(|&call| market.poll_reply::<()>(call).is_none())
+    );
 
     market.cluster().start_shard(partitions[remote_partition].shard());
     assert_error(market.wait_for_reply::<()>(failing_transfer), Status::Retired, "`destination`");
+    assert_error(market.wait_for_receipt(unfunded_offer), Status::InvalidArgument, "insufficient funds");
+    market.wait_for_reply::<()>(cancel)?;
     market.wait_for_reply::<()>(waiting_transfer)?;
     market.wait_for_reply::<()>(close)?;
     market.assert_balance(local_purse, 10);

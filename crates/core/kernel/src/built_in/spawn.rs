@@ -157,6 +157,10 @@ pub fn spawn_contract(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> 
 pub fn create_ledger(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
     // The ledger would take a second argument for the kernel's list of its partitions.
     let (EncodedItem(options),) = call.decode_arguments()?;
+    // The only reference among the options is the policy. A call to a client succeeds as soon as it is saved.
+    if call.references.iter().any(|policy| policy.vat().role() == Some(Role::Session)) {
+        return Err(Failure::new_invalid_argument("`policy` must be an object of a contract, not of a client"));
+    }
     if let Some(options) = decode_partitioned_options(call) {
         return objects.create_partitioned_ledger(call, &options);
     }
@@ -164,7 +168,7 @@ pub fn create_ledger(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> M
     let (arguments, _) = Value::Array(vec![Value::Data(options.into())]).encode();
     let parameters = VatParameters { account, is_upgradable: false, arguments };
     let record = objects.reserve_vat(&parameters)?;
-    // The only reference among the options is the policy, to which every operation makes a round trip.
+    // Every operation makes a round trip to the policy.
     let shard = match call.references.first() {
         Some(Reference::Object(policy)) => policy.vat.shard(),
         _ => objects.choose_shard(),

@@ -41,40 +41,19 @@ fn compute_payout(give: &Amount) -> Amount {
 
 impl TraderRing {
     pub async fn run_until_stopped(&self, context: &Context) -> Result<()> {
-        let mut fee_totals = [0; LEDGER_COUNT];
         while context.wait_for_next_round().await {
             let choose_ledger = || rand::random_range(0..LEDGER_COUNT);
             let sources = Vec::from_iter(self.traders.iter().map(|trader| &trader.purses[choose_ledger()]));
             let balances = try_join_all(sources.iter().map(|source| source.read_balance(context))).await?;
             if balances.iter().all(|balance| balance.count() > 0) {
-                let gives = Vec::from_iter(balances.iter().map(choose_part));
-                if self.run_settlement(context, &sources, &gives).await? {
-                    for (source, give) in sources.iter().zip(&gives) {
-                        let ledger_index = source.name.ledger;
-                        fee_totals[ledger_index] += divide_units(give, UNITS_PER_FEE_UNIT);
-                        self.wait_for_fees(context, ledger_index, fee_totals[ledger_index]).await?;
-                    }
-                }
+                self.run_settlement(context, &sources, &Vec::from_iter(balances.iter().map(choose_part))).await?;
                 self.fee_purses[sources[0].name.ledger].read_balance(context).await?;
             }
         }
         Ok(())
     }
 
-    /// A fee has no receipt, and can still be between two partitions when the offers have theirs. If it is lost, the run
-    /// does not finish.
-    async fn wait_for_fees(&self, context: &Context, ledger_index: usize, expected_unit_count: u64) -> Result<()> {
-        loop {
-            let reply = context.call_method(&self.fee_purses[ledger_index].reference, "get_balance", json!([])).await?;
-            if reply.to_json()?.as_u64().is_none_or(|unit_count| unit_count >= expected_unit_count) {
-                return Ok(());
-            }
-            context.wait_for_next_round().await;
-        }
-    }
-
-    /// Returns whether the settlement was accepted.
-    async fn run_settlement(&self, context: &Context, sources: &[&Purse], gives: &[Amount]) -> Result<bool> {
+    async fn run_settlement(&self, context: &Context, sources: &[&Purse], gives: &[Amount]) -> Result<()> {
         let swap = rand::random_range(0..1 << 53);
         let make_offer = |index: usize| {
             let (trader, next_index) = (&self.traders[index], (index + 1) % RING_SIZE);
@@ -95,7 +74,7 @@ impl TraderRing {
         let receipts = join_all((0..RING_SIZE).map(make_offer)).shared();
         let settle_offers = async {
             tokio::select! {
-                _ = receipts.clone() => Ok(false),
+                _ = receipts.clone() => Ok(()),
                 offers = self.receive_offers(swap) => self.propose_settlement(context, swap, sources, gives, offers?).await,
             }
         };
@@ -120,7 +99,7 @@ impl TraderRing {
         sources: &[&Purse],
         gives: &[Amount],
         offers: Vec<(Reference, Value)>,
-    ) -> Result<bool> {
+    ) -> Result<()> {
         let allocations = Vec::from_iter(offers.iter().map(|(_, offer)| {
             let change = offer[3].as_u64().map(|unit_count| unit_count / UNITS_PER_CHANGE_UNIT);
             json!({"offer_id": offer[0], "payout": offer[5], "change": change})
@@ -133,8 +112,7 @@ impl TraderRing {
         }
         let (escrow, _) = offers.first().context("`offers` is empty")?;
         let arguments = json!([allocations, fee_arguments]);
-        let result = context.recorder.send_call(Operation::Settle { swap, fees }, escrow, "settle", &arguments).await;
-        offers.into_iter().try_for_each(|(escrow, _)| escrow.release())?;
-        Ok(result.is_ok())
+        _ = context.recorder.send_call(Operation::Settle { swap, fees }, escrow, "settle", &arguments).await;
+        Ok(offers.into_iter().try_for_each(|(escrow, _)| escrow.release())?)
     }
 }

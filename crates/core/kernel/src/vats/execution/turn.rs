@@ -1,6 +1,6 @@
 //! Runs one turn within its limits, and applies or undoes its effects.
 
-use kenvat_protocol::abi::InputKind;
+use kenvat_protocol::abi::{CALL_OVER_QUOTA, InputKind, is_delegated_session_id};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{AccountId, Role, Timestamp};
 use kenvat_sandbox::limits::MAX_HEAP_BYTES;
@@ -12,6 +12,7 @@ use super::long_turn::MAX_LONG_LANE_FUEL;
 use super::syscalls::create_disk_failure;
 use super::trigger::Turn;
 use crate::batch_limits::MAX_TURN_WRITTEN_BYTES;
+use crate::object_ids::LEDGER_RECOVERY_OBJECT;
 use crate::vats::runtime::VatRuntime;
 use crate::vats::scheduling::dispatch::Dispatcher;
 use crate::vats::scheduling::fuel_limiter::{
@@ -24,6 +25,10 @@ use crate::vats::state::vat::is_system_contract;
 pub const TURN_OVERHEAD_FUEL: u64 = 10_000;
 /// Smaller vats fit into the cache, so their turns are not worth the two system calls of timing them.
 const MIN_TIMED_RESIDENT_BYTES: usize = 512 << 10;
+
+/// How far a ledger's call that keeps nothing new can exceed its account's quota, and how far all such calls can.
+const OVER_QUOTA_TURN_BYTES: u64 = 2 << 20;
+const OVER_QUOTA_TOTAL_BYTES: u64 = 64 << 20;
 
 /// For inputs that a system contract may refuse. They leave room for the guaranteed work that follows from them.
 const SYSTEM_LIMITS: TurnLimits = TurnLimits {
@@ -60,13 +65,20 @@ impl Dispatcher<'_, '_> {
     fn run_system_turn(&mut self, input: &Input) -> Result<TurnOutcome, StateError> {
         self.shared.accounts.load_account(input.account, self.context.state)?;
         let (heap_bytes, is_ledger) = (self.vat.record.heap_bytes, self.vat.id.role() == Some(Role::Ledger));
-        let unused_bytes =
-            if is_ledger { self.shared.accounts.get_unused_ledger_bytes(input.account) } else { u64::MAX };
+        let unused_bytes = if is_ledger { self.get_unused_ledger_bytes(input) } else { u64::MAX };
         // A heap that guaranteed work has grown beyond the limit must still run cancels and settlements.
-        let max_heap_bytes = SYSTEM_LIMITS.max_heap_bytes.clamp(heap_bytes, heap_bytes.saturating_add(unused_bytes));
-        let limits =
-            if input.is_guaranteed { GUARANTEED_LIMITS } else { TurnLimits { max_heap_bytes, ..SYSTEM_LIMITS } };
-        let outcome = self.call_guest(input, input.account, limits, false)?;
+        let create_limits = |unused_bytes: u64| TurnLimits {
+            max_heap_bytes: SYSTEM_LIMITS.max_heap_bytes.clamp(heap_bytes, heap_bytes.saturating_add(unused_bytes)),
+            ..SYSTEM_LIMITS
+        };
+        let limits = if input.is_guaranteed { GUARANTEED_LIMITS } else { create_limits(unused_bytes) };
+        let mut outcome = self.call_guest(input, input.account, limits, false)?;
+        if matches!(outcome.turn.result, Err(TurnFailure::HeapLimitExceeded { .. })) && self.can_exceed_quota(input) {
+            self.undo_effects();
+            self.shared.counters.failed_turn_count += 1;
+            let limits = create_limits(unused_bytes.saturating_add(OVER_QUOTA_TURN_BYTES));
+            outcome = self.call_guest(&Input { status: CALL_OVER_QUOTA, ..*input }, input.account, limits, false)?;
+        }
         // Payouts and approvals follow from other accounts' offers, so a popular agent or issuer does not pay.
         if is_ledger && !input.is_guaranteed && input.kind == InputKind::Call {
             let fuel = outcome.scheduling_fuel.min(SHORT_TURN_FUEL);
@@ -79,6 +91,28 @@ impl Dispatcher<'_, '_> {
             self.pace_account(input.account, TurnCost { sent_bytes, ..cost });
         }
         Ok(outcome.turn)
+    }
+
+    /// A token for less than its whole account leaves half of the quota to its owner.
+    fn get_unused_ledger_bytes(&self, input: &Input) -> u64 {
+        let accounts = &self.shared.accounts;
+        let is_delegated = is_delegated_session_id(input.sender.0);
+        let reserved_bytes =
+            if is_delegated { accounts.get_quotas(input.account).max_shard_ledger_bytes / 2 } else { 0 };
+        accounts.get_unused_ledger_bytes(input.account).saturating_sub(reserved_bytes)
+    }
+
+    /// Returns whether a call that has exceeded `max_shard_ledger_bytes` runs again with [`CALL_OVER_QUOTA`]. Even a read
+    /// needs memory, and only the ledger knows whether a call keeps any. Older code ignores that status.
+    #[cold]
+    fn can_exceed_quota(&self, input: &Input) -> bool {
+        let accounts = &self.shared.accounts;
+        let quota = accounts.get_configured_quotas(input.account).max_shard_ledger_bytes;
+        let has_margin = accounts.get_usage(input.account).ledger_bytes < quota.saturating_add(OVER_QUOTA_TOTAL_BYTES);
+        let is_current = self.vat.record.code_hash == self.context.runtime.ledger_code.hash;
+        input.kind == InputKind::Call
+            && !input.is_guaranteed
+            && (input.id == LEDGER_RECOVERY_OBJECT || is_current && has_margin)
     }
 
     /// Returns `None`, with nothing changed, if the turn would occupy the worker for too long.

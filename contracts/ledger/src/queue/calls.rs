@@ -1,0 +1,246 @@
+//! Finds what a call of a partition concerns, and keeps the call if it must wait.
+
+use kenvat::rights::{Amount, PurseId, PurseRef, Terms};
+use kenvat::system::{Handle, StoredCall};
+use kenvat::{Call, Decode, Decoder, Encode, Result, ensure, get_sender_vat, get_time_us};
+
+use super::{CallKind, Dependency, Scope};
+use crate::budget::{Caller, Pool};
+use crate::facets::{Access, Facet, find_argument_object, get_record_id, is_purse_object};
+use crate::operations::Operation;
+use crate::policy::set_required_timer;
+use crate::{LedgerState, TREASURY};
+
+/// A cancel of a hold, or a change of the whole ledger, must not depend on an unavailable partition. It keeps its order
+/// with its sender's other calls for this long.
+pub const MAX_URGENT_DELAY_US: u64 = 1_000_000;
+/// No method has larger valid arguments.
+const MAX_PAYLOAD_BYTES: usize = 128 << 10;
+const MAX_REFERENCE_COUNT: usize = 8;
+/// Covers the largest restriction, which the kernel stores.
+const SLOT_WEIGHT: usize = 64;
+const JOURNAL_READ_WEIGHT: usize = 16;
+
+/// What a call needs besides the end of the earlier calls in its lanes.
+#[derive(Default, Encode, Decode)]
+enum Requirement {
+    #[default]
+    None,
+    Balance,
+    Funds(Access, Amount),
+    /// It is urgent once this offer of this purse has a hold.
+    Cancel(PurseId, u64),
+    LedgerChange,
+}
+
+#[derive(Encode, Decode)]
+#[value(positional)]
+pub struct DeferredCall {
+    call: StoredCall,
+    requirement: Requirement,
+    /// From then on, an urgent call overtakes the earlier ones.
+    overdue_us: u64,
+}
+
+impl Requirement {
+    fn get_dependency(&self) -> Dependency<'_> {
+        match self {
+            Self::Balance => Dependency::Balance,
+            Self::Funds(source, amount) => Dependency::Funds(*source, amount),
+            Self::None | Self::Cancel(..) | Self::LedgerChange => Dependency::None,
+        }
+    }
+}
+
+impl DeferredCall {
+    pub fn get_dependency(&self) -> Dependency<'_> {
+        self.requirement.get_dependency()
+    }
+
+    pub fn reads_journal(&self) -> bool {
+        ["get_statement", "find_outcome", "read_journal"].into_iter().any(|name| self.call.has_method(name))
+    }
+
+    pub fn get_weight(&self) -> u32 {
+        let read_weight = if self.reads_journal() { JOURNAL_READ_WEIGHT } else { 0 };
+        (self.call.get_payload().len() / 16 + self.call.count_slots() * SLOT_WEIGHT + read_weight) as u32
+    }
+
+    pub fn into_call(self) -> StoredCall {
+        self.call
+    }
+}
+
+/// Reads the arguments of a call without taking them. An invalid one is left to the method.
+struct ArgumentReader<'a, 'call>(&'a Call<'call>);
+
+impl ArgumentReader<'_, '_> {
+    fn read_argument<T: for<'a> Decode<'a>>(&self, index: usize) -> Option<T> {
+        let (mut table, handles) = ([Handle::NONE; MAX_REFERENCE_COUNT], self.0.arguments.handles());
+        table.iter_mut().zip(handles).for_each(|(entry, handle)| *entry = *handle);
+        let mut decoder = Decoder::new(self.0.arguments.remaining_bytes(), &mut table);
+        decoder.begin_array().ok().filter(|&count| index < count)?;
+        (0..index).try_for_each(|_| decoder.skip_value().map(drop)).ok()?;
+        decoder.read().ok()
+    }
+
+    /// Returns the object id of the first argument, if that is a purse of this ledger which permits `facet` and `method`.
+    fn read_purse(&self, facet: Facet, method: &str) -> Option<u64> {
+        // The call still owns the handle.
+        let purse = core::mem::ManuallyDrop::new(self.read_argument::<PurseRef>(0)?);
+        find_argument_object(&purse, facet, method)
+    }
+
+    fn read_amount(&self, index: usize) -> Amount {
+        self.read_argument(index).unwrap_or(Amount::Units(0))
+    }
+}
+
+/// Returns the scope of a call that names these purses.
+fn create_scope(purse: PurseId, other_purse: Option<PurseId>) -> Scope {
+    Scope { purses: (Some(purse), other_purse), ..Scope::default() }
+}
+
+impl LedgerState {
+    /// Returns whether no call can have to wait for another partition.
+    #[inline(always)]
+    pub fn can_skip_queue(&self) -> bool {
+        !self.partitions.is_partitioned()
+            || self.partition.in_flight.is_empty()
+                && self.pending.operations.is_empty()
+                && self.pending.locks.is_empty()
+    }
+
+    /// Takes `call` and returns true if it must wait. After an error it has had no effect.
+    #[inline(never)]
+    pub fn defer_call(&mut self, object_id: u64, call: &mut Call<'_>) -> Result<bool> {
+        let (reference_count, size_bytes) = (call.arguments.handles().len(), call.arguments.remaining_bytes().len());
+        ensure!(
+            reference_count <= MAX_REFERENCE_COUNT && size_bytes <= MAX_PAYLOAD_BYTES,
+            InvalidArgument,
+            "no method of a ledger takes {reference_count} references and {size_bytes} bytes"
+        );
+        let (mut scope, requirement) = match object_id {
+            _ if is_purse_object(object_id) => self.classify_purse_call(object_id, call),
+            _ if object_id == self.revocations.get_mint_object() => self.classify_mint_call(call),
+            _ => None,
+        }
+        .unwrap_or_default();
+        let operation_id = self.pending.last_id + 1;
+        scope.sender = get_sender_vat();
+        scope.follows_change =
+            scope.kind != CallKind::LedgerChange && self.pending.is_changing_ledger(scope.sender, operation_id);
+        if !self.must_wait(operation_id, &scope, requirement.get_dependency()) {
+            return Ok(false);
+        }
+        let (caller, is_urgent) = (Caller::from_sender(), self.is_urgent(&requirement));
+        if is_urgent && self.budget.check_usage(caller, Pool::DeferredCalls, 2).is_err() {
+            return Ok(false);
+        }
+        let has_deadline = matches!(requirement, Requirement::Cancel(..) | Requirement::LedgerChange);
+        let overdue_us = get_time_us() + MAX_URGENT_DELAY_US;
+        let operation = Operation::Call(DeferredCall { call: StoredCall::take_from(call), requirement, overdue_us });
+        match self.budget.reserve_usage(caller, Pool::DeferredCalls, operation.get_weight()) {
+            Ok(()) if has_deadline => {
+                set_required_timer(operation_id, overdue_us);
+                self.push_pending(caller, operation, scope, None);
+            }
+            Ok(()) => self.push_pending(caller, operation, scope, None),
+            Err(error) => operation.send_error(error),
+        }
+        Ok(true)
+    }
+
+    fn is_urgent(&self, requirement: &Requirement) -> bool {
+        match *requirement {
+            Requirement::Cancel(purse, offer_key) => self.has_hold(purse, offer_key),
+            Requirement::LedgerChange => true,
+            Requirement::None | Requirement::Balance | Requirement::Funds(..) => false,
+        }
+    }
+
+    /// Returns whether `call` must run although earlier calls still wait.
+    pub(super) fn is_overdue(&self, operation_id: u64, call: &DeferredCall) -> bool {
+        let time_us = get_time_us();
+        if time_us < call.overdue_us {
+            return false;
+        }
+        let is_urgent = self.is_urgent(&call.requirement);
+        if !is_urgent && matches!(call.requirement, Requirement::Cancel(..)) {
+            // Its offer still waits, and can get a hold while the cancel is behind another call.
+            set_required_timer(operation_id, (time_us + 1).next_multiple_of(MAX_URGENT_DELAY_US));
+        }
+        is_urgent
+    }
+
+    /// Returns `None` for a call that fails, or is repeated, whatever the waiting calls will do.
+    fn classify_purse_call(&self, object_id: u64, call: &Call<'_>) -> Option<(Scope, Requirement)> {
+        let (arguments, facet) = (ArgumentReader(call), Facet::from_object(object_id));
+        let resolve_target = |facet| self.resolve_object(object_id, facet).ok();
+        let has_method = |names: &[&str]| names.iter().any(|name| call.has_method(name));
+        let classify_read = |facet| {
+            let purse = resolve_target(facet)?.purse;
+            let is_queued_again = self.options.policy.is_some() && call.has_method("get_balance");
+            let requirement = if is_queued_again { Requirement::None } else { Requirement::Balance };
+            Some((Scope { balance: Some(purse), ..create_scope(purse, None) }, requirement))
+        };
+        let classify_debit =
+            |destination, amount| Some(self.classify_debit(resolve_target(Facet::Spending)?, destination, amount));
+        if call.has_method("transfer") {
+            classify_debit(arguments.read_purse(Facet::Deposit, "deposit").map(get_record_id), arguments.read_amount(1))
+        } else if call.has_method("withdraw") {
+            classify_debit(None, arguments.read_amount(0))
+        } else if has_method(&["make_offer", "submit_offer"]) {
+            classify_debit(None, arguments.read_argument::<Terms>(3).map_or(Amount::Units(0), |terms| terms.give))
+        } else if call.has_method("deposit") {
+            Some(self.classify_deposit(resolve_target(Facet::Deposit)?.purse, &arguments))
+        } else if has_method(&["get_balance", "get_statement"]) {
+            classify_read(Facet::ReadOnly)
+        } else if call.has_method("get_spending_limit") {
+            classify_read(Facet::Spending)
+        } else if call.has_method("close") && facet == Facet::Full {
+            classify_read(Facet::Full)
+        } else {
+            let purse = resolve_target(facet)?.purse;
+            let offer_key = call.has_method("cancel_offer").then(|| arguments.read_argument(0)).flatten();
+            Some((
+                create_scope(purse, None),
+                offer_key.map_or(Requirement::None, |key| Requirement::Cancel(purse, key)),
+            ))
+        }
+    }
+
+    fn classify_mint_call(&self, call: &Call<'_>) -> Option<(Scope, Requirement)> {
+        let arguments = ArgumentReader(call);
+        if call.has_method("issue") {
+            let source = Access { purse: TREASURY, spending_facet: None };
+            let destination = arguments.read_purse(Facet::Deposit, "deposit").map(get_record_id);
+            Some(self.classify_debit(source, destination, arguments.read_amount(1)))
+        } else if call.has_method("redeem") {
+            Some(self.classify_deposit(TREASURY, &arguments))
+        } else if call.has_method("set_frozen") || call.has_method("enable_journal") {
+            Some((Scope { kind: CallKind::LedgerChange, ..Scope::default() }, Requirement::LedgerChange))
+        } else {
+            None
+        }
+    }
+
+    /// A debit waits for its funds in the policy's stage, if there is one.
+    fn classify_debit(&self, source: Access, destination: Option<PurseId>, amount: Amount) -> (Scope, Requirement) {
+        let is_queued_again = self.options.policy.is_some();
+        let requirement = if is_queued_again { Requirement::None } else { Requirement::Funds(source, amount) };
+        (Scope { balance: Some(source.purse), ..create_scope(source.purse, destination) }, requirement)
+    }
+
+    fn classify_deposit(&self, destination: PurseId, arguments: &ArgumentReader<'_, '_>) -> (Scope, Requirement) {
+        let source_object = arguments.read_purse(Facet::Spending, "transfer");
+        if let Some(object_id) = source_object.filter(|&object_id| self.find_remote_source(object_id).is_some()) {
+            let scope = create_scope(destination, Some(get_record_id(object_id)));
+            return (Scope { kind: CallKind::RemoteDeposit, ..scope }, Requirement::None);
+        }
+        match source_object.and_then(|object_id| self.resolve_source(object_id).ok()) {
+            Some(source) => self.classify_debit(source, Some(destination), arguments.read_amount(1)),
+            None => (create_scope(destination, None), Requirement::None),
+        }
+    }
+}

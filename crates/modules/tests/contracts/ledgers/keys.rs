@@ -1,0 +1,149 @@
+//! Which failures consume an idempotency key.
+
+use std::time::Duration;
+
+use kenvat_interface::{Amount, Data, Handle, NoArguments, Result, Status};
+use kenvat_modules::CURRENCY_ISSUER;
+
+use super::NO_MEMO;
+use crate::market::{ITEMS, Market, TEST_AGENT, UNITS, assert_error, create_terms};
+use crate::policy::{answer_request, open_governed_ledger};
+
+#[test]
+fn freeze_during_the_wait_for_the_policy_leaves_the_key_unused() -> Result {
+    let mut market = Market::default();
+    let (ledger, policy) = open_governed_ledger(&mut market);
+    for (index, is_frozen) in [true, false].into_iter().enumerate() {
+        let call = market.start_call(ledger.treasury, "withdraw", &(7, None::<u32>, "rent"));
+        market.call::<()>(ledger.mint, "set_frozen", &(is_frozen,))?;
+        assert_eq!(market.poll_reply::<Handle>(call), None);
+        answer_request(&mut market, policy, index, None);
+        assert_eq!(market.wait_for_reply::<Handle>(call).is_err(), is_frozen);
+        market.call::<()>(ledger.mint, "set_frozen", &(false,))?;
+    }
+    market.assert_balance(ledger.treasury, 993);
+    Ok(())
+}
+
+#[test]
+fn amount_of_the_wrong_type_leaves_the_key_unused() -> Result {
+    let mut market = Market::default();
+    for (supply, invalid_amount, amount) in
+        [(UNITS, [7, 8].into(), 7.into()), (ITEMS, Amount::Units(7), Amount::from([7]))]
+    {
+        let ledger = market.open_ledger(supply);
+        let (mint, purse) = (ledger.mint, ledger.treasury);
+        let facet: Handle = market.call(purse, "create_spending_facet", &(1,))?;
+        let mut call_methods = |amount: &Amount| {
+            [
+                market.call::<()>(purse, "transfer", &(purse, amount, NO_MEMO, "transfer")),
+                market.call(mint, "issue", &(purse, amount, NO_MEMO, "issue")),
+                market.call(mint, "redeem", &(purse, amount, "redeem")),
+            ]
+        };
+        call_methods(&invalid_amount)
+            .into_iter()
+            .for_each(|result| assert_error(result, Status::InvalidArgument, "an amount"));
+        call_methods(&amount).into_iter().collect::<Result>()?;
+        assert_error(
+            market.call::<()>(mint, "redeem", &(facet, &invalid_amount, "facet")),
+            Status::InvalidArgument,
+            "an amount",
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn both_forms_of_an_empty_amount_repeat_each_other() -> Result {
+    let mut market = Market::default();
+    let purse = market.open_ledger(UNITS).treasury;
+    let amounts = [Amount::Units(0), Amount::from([])];
+    for (key, [first, second]) in
+        [("a", [0, 1]), ("b", [1, 0])].map(|(key, indexes)| (key, indexes.map(|index| &amounts[index])))
+    {
+        for (give, want) in [(first, second), (second, first)] {
+            market.call::<()>(purse, "transfer", &(purse, give, NO_MEMO, key))?;
+            market.call::<Data>(
+                purse,
+                "submit_offer",
+                &(key.repeat(2), TEST_AGENT, purse, create_terms(give.clone(), want.clone())),
+            )?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn policy_that_cannot_be_called_leaves_the_key_unused() -> Result {
+    let mut market = Market::default();
+    let [policy, new_policy] = [(); 2].map(|()| market.spawn_example(CURRENCY_ISSUER));
+    let ledger = market.open_ledger_with_policy(UNITS, Some(policy.root));
+    let withdraw_once =
+        |market: &mut Market| market.call::<Handle>(ledger.treasury, "withdraw", &(7, None::<u32>, "rent"));
+    market.query::<()>(policy.control, "delete");
+    assert_error(withdraw_once(&mut market), Status::Forbidden, "is deleted");
+    market.call::<()>(ledger.mint, "replace_policy", &(new_policy.root,))?;
+    withdraw_once(&mut market).map(drop)
+}
+
+#[test]
+fn overloaded_policy_gives_overloaded_and_leaves_the_key_unused() -> Result {
+    let mut market = Market::default();
+    let (home, module) = (market.home, wat::parse_str(OVERLOADED_POLICY).unwrap());
+    let policy = market.spawn(home, &module, &NoArguments)?.root;
+    let purse = market.open_ledger_with_policy(UNITS, Some(policy)).treasury;
+    let mut transfer_once = || market.call::<()>(purse, "transfer", &(purse, 1, NO_MEMO, "rent"));
+    assert_error(transfer_once(), Status::Overloaded, "");
+    transfer_once()
+}
+
+/// Answers its first call with `Overloaded`, as its kernel could, and approves the later ones.
+const OVERLOADED_POLICY: &str = r#"(module
+    (import "kenvat_v1" "syscall" (func $syscall (param i32 i32) (result i64)))
+    (memory (export "memory") 2)
+    (data (i32.const 65536) "\03")
+    (func (export "kenvat_turn") (param i32)
+        (i64.store (i32.const 0) (i64.const 1024))
+        (drop (call $syscall (i32.const 1) (i32.const 0)))
+        (if (i32.eq (i32.load (i32.const 1024)) (i32.const 2))
+            (then
+                (memory.copy (i32.const 0) (i32.const 1040) (i32.const 16))
+                (i64.store (i32.const 16) (i64.load (i32.const 65536)))
+                (i64.store (i32.const 65536) (i64.const 0))
+                (drop (call $syscall (i32.const 3) (i32.const 0)))))))"#;
+
+#[test]
+fn revocation_ends_the_wait_for_a_silent_policy_and_leaves_the_key_unused() -> Result {
+    let mut market = Market::default();
+    let ((ledger, policy), home) = (open_governed_ledger(&mut market), market.home);
+    let creation = market.start_call(ledger.public_facet, "create_purse", &NoArguments);
+    answer_request(&mut market, policy, 0, None);
+    let purse: Handle = market.wait_for_reply(creation)?;
+    market.call::<()>(ledger.mint, "issue", &(purse, 10))?;
+    let mut calls = Vec::from_iter((0..100).map(|_| market.start_call(purse, "transfer", &(ledger.treasury, 1))));
+    calls.push(market.start_call(purse, "deposit", &(ledger.treasury, 1)));
+    calls.push(market.start_call(purse, "transfer", &(ledger.treasury, 1, NO_MEMO, "rent")));
+    market.run_until_idle();
+    let purse: Handle = market.call(home, "revoke_purse", &(purse,))?;
+    let balance = market.start_call(purse, "get_balance", &NoArguments);
+    market.advance_time(Duration::from_secs(1));
+    assert_eq!(market.poll_reply(balance), Some(Ok(10)));
+    calls.into_iter().for_each(|call| assert_error(market.wait_for_reply::<()>(call), Status::Retired, "revoked"));
+    let repeat = market.start_call(purse, "transfer", &(ledger.treasury, 1, NO_MEMO, "rent"));
+    answer_request(&mut market, policy, 103, None);
+    market.wait_for_reply(repeat)
+}
+
+#[test]
+fn object_of_a_client_is_refused_as_policy() -> Result {
+    let mut market = Market::default();
+    let (home, policy) = (market.home, market.spawn_example(CURRENCY_ISSUER));
+    let options = kenvat_interface::LedgerOptions::<Handle>::new("test", UNITS);
+    let options = kenvat_interface::LedgerOptions { policy: Some(TEST_AGENT), ..options };
+    assert_error(market.create_ledger(home, &options), Status::InvalidArgument, "not of a client");
+    let mint = market.open_ledger_with_policy(UNITS, Some(policy.root)).mint;
+    market.query::<()>(policy.control, "delete");
+    assert_error(market.call::<()>(mint, "replace_policy", &(TEST_AGENT,)), Status::InvalidArgument, "not of a client");
+    Ok(())
+}

@@ -1,0 +1,145 @@
+//! Ledgers of earlier releases, while and after they are upgraded.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kenvat_harness::{Faults, HarnessOptions};
+use kenvat_interface::{Allocation, ByteString, Data, Decode, Fee, Handle, LedgerInfo, NoArguments, Result, Status};
+use kenvat_modules::{CURRENCY_ISSUER, LEDGER};
+
+use super::{NO_MEMO, find_stoppable_partition, open_purse};
+use crate::escrow::stranded_holds::open_released_market;
+use crate::market::{Market, UNITS, assert_error, create_payout_receipt, create_terms};
+use crate::partitions::list_partitions;
+use crate::policy::{answer_request, open_governed_ledger};
+use crate::upgrade::upgrade_system_contract;
+
+fn start_upgrade(market: &mut Market, vat: u64) -> kenvat_harness::PendingCall {
+    let (administration, code) = (market.administration(), BTreeMap::from([("code", ByteString(LEDGER.into()))]));
+    market.start_call(administration, "upgrade_system_contract", &(vat, code))
+}
+
+#[test]
+fn old_and_new_partitions_serve_each_other() -> Result {
+    for has_policy in [false, true] {
+        let mut market = open_released_market();
+        let policy = has_policy.then(|| market.spawn_example(CURRENCY_ISSUER).root);
+        let ledger = market.open_partitioned_ledger(3, policy);
+        market.call::<()>(ledger.mint, "enable_journal", &(1000,))?;
+        let purses = [0, 1, 2].map(|partition| open_purse(&mut market, ledger, 100, partition));
+        let partitions = list_partitions(&mut market);
+        // The id of the first partition stands for all of them.
+        for upgraded_partition in [1, 0, 0] {
+            let upgrade = start_upgrade(&mut market, partitions[upgraded_partition].0);
+            market.cluster().set_faults(Faults { crash_probability: 0.0, ..Faults::FREQUENT });
+            for index in [0, 1, 2].repeat(2) {
+                let [purse, next_purse, fee_purse] = [0, 1, 2].map(|offset| purses[(index + offset) % 3]);
+                let calls = [("deposit", 3), ("transfer", 3)]
+                    .map(|(method, amount)| market.start_call(purse, method, &(next_purse, amount)));
+                calls.into_iter().try_for_each(|call| market.wait_for_reply::<()>(call))?;
+                assert_error(market.transfer(purse, next_purse, 500), Status::InvalidArgument, "insufficient funds");
+                let offer = market.open_offer(purse, next_purse, create_terms(5, 4));
+                let allocation = Allocation { offer_id: offer.view.id, payout: 4.into(), change: None };
+                market.call::<()>(
+                    offer.escrow,
+                    "settle",
+                    &([allocation], [Fee { destination: fee_purse, amount: 1.into() }]),
+                )?;
+                assert_eq!(market.wait_for_receipt(offer.made)?, create_payout_receipt(4));
+                market.call::<()>(ledger.mint, "set_frozen", &(true,))?;
+                assert_eq!(market.query::<LedgerInfo>(ledger.public_facet, "get_info").is_frozen, Some(true));
+                assert_error(market.transfer(purse, next_purse, 1), Status::Forbidden, "frozen");
+                market.call::<()>(ledger.mint, "set_frozen", &(false,))?;
+            }
+            market.wait_for_reply::<()>(upgrade)?;
+        }
+        market.run_until_idle();
+        purses.into_iter().for_each(|purse| market.assert_balance(purse, 100));
+        market.audit_ledger(ledger);
+        market.assert_no_turn_failed();
+    }
+    Ok(())
+}
+
+#[test]
+fn operations_that_waited_in_the_old_code_end_in_their_order() -> Result {
+    let mut market = open_released_market();
+    let ledger = market.open_partitioned_ledger(4, None);
+    let (partition, shard) = find_stoppable_partition(&mut market);
+    let [purse, payer] = [3, partition].map(|partition| open_purse(&mut market, ledger, 10, partition));
+    let vat = list_partitions(&mut market)[3].0;
+    market.cluster().stop_shard(shard);
+    market.start_call(purse, "deposit", &(payer, 5));
+    let balance = market.start_call(purse, "get_balance", &NoArguments);
+    let calls = [
+        market.start_call(purse, "transfer", &(payer, 15)),
+        market.start_call(purse, "close", &NoArguments),
+        market.start_call(purse, "get_balance", &NoArguments),
+    ];
+    market.advance_time(Duration::from_secs(1));
+    let upgrade = start_upgrade(&mut market, vat);
+    market.wait_for_reply::<()>(upgrade)?;
+    market.cluster().start_shard(shard);
+    assert_eq!(market.wait_for_reply(balance), Ok(15));
+    let statuses =
+        calls.map(|call| market.wait_for_reply::<Data>(call).map_or_else(|error| error.status(), |_| Status::Ok));
+    assert_eq!(statuses, [Status::Ok, Status::Ok, Status::Retired]);
+    market.assert_balance(payer, 20);
+    Ok(())
+}
+
+#[test]
+fn keys_of_the_old_code_keep_their_outcomes_unless_a_freeze_consumed_them() -> Result {
+    let mut market = open_released_market();
+    let (ledger, policy) = open_governed_ledger(&mut market);
+    let (treasury, empty_amount) = (ledger.treasury, Vec::<u64>::new());
+    let arguments = (7, None::<u32>, "frozen");
+    market.call::<()>(ledger.mint, "issue", &(treasury, &empty_amount, NO_MEMO, "empty"))?;
+    let call = market.start_call(treasury, "withdraw", &arguments);
+    market.call::<()>(ledger.mint, "set_frozen", &(true,))?;
+    answer_request(&mut market, policy, 0, None);
+    assert_error(market.wait_for_reply::<Handle>(call), Status::Forbidden, "frozen");
+    upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
+
+    // The ledger is still frozen, so only a repeat succeeds.
+    market.call::<()>(ledger.mint, "issue", &(treasury, &empty_amount, NO_MEMO, "empty"))?;
+    market.call::<()>(ledger.mint, "set_frozen", &(false,))?;
+    market.advance_time(Duration::from_secs(12 * 3600));
+    let call = market.start_call(treasury, "withdraw", &arguments);
+    market.advance_time(Duration::from_secs(1));
+    assert_eq!(market.poll_reply::<Handle>(call), None, "the repeat runs, and asks the policy");
+    answer_request(&mut market, policy, 1, None);
+    market.wait_for_reply::<Handle>(call)?;
+    // The failure expires meanwhile, and the new outcome does not.
+    market.advance_time(Duration::from_secs(18 * 3600));
+    market.call::<Handle>(treasury, "withdraw", &arguments)?;
+    market.assert_balance(treasury, 993);
+    Ok(())
+}
+
+#[test]
+fn revocation_of_the_mint_ends_an_auditor_facet_of_the_first_release() -> Result {
+    #[derive(Decode)]
+    #[value(crate = kenvat_interface, extensible)]
+    struct LedgerEntry {
+        audit: Handle,
+    }
+    #[derive(Decode)]
+    #[value(crate = kenvat_interface, extensible)]
+    struct LedgerPage {
+        items: Vec<LedgerEntry>,
+    }
+
+    let mut options = HarnessOptions::default();
+    options.system_modules.ledger = include_bytes!("../../released/ledger-0.1.0.wasm").as_slice().into();
+    let mut market = Market::new(options);
+    let (ledger, home, administration) = (market.open_ledger(UNITS), market.home, market.administration());
+    let leaked_auditor = market.query(ledger.mint, "get_auditor");
+    upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
+    market.call::<Data>(leaked_auditor, "list_purses", &(0,))?;
+    market.call::<Handle>(home, "revoke_mint", &(ledger.mint,))?;
+    upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
+    assert_error(market.call::<Data>(leaked_auditor, "list_purses", &(0,)), Status::Retired, "revoked");
+    let operators_auditor = market.query::<LedgerPage>(administration, "list_ledgers").items[0].audit;
+    market.call::<Data>(operators_auditor, "list_purses", &(0,)).map(drop)
+}

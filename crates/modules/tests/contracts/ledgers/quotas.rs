@@ -1,0 +1,119 @@
+//! What an account can do at its quotas, and what its tokens can take of them.
+
+use kenvat_harness::HarnessOptions;
+use kenvat_interface::{
+    Allocation, Amount, Data, Fee, Handle, HoldInfo, NoArguments, Page, Result, Status, SubmittedOffer,
+};
+
+use super::{NO_MEMO, open_purse};
+use crate::market::{ITEMS, Market, TEST_AGENT, UNITS, assert_error, create_refund_receipt, create_terms};
+
+/// Returns `purse` as the session of a new token for it holds it.
+fn open_token_session(market: &mut Market, purse: Handle) -> Result<Handle> {
+    let home = market.home;
+    let token = market.export_token(home, purse)?;
+    market.open_session(token)
+}
+
+/// Makes keyed transfers until one fails, and returns that result.
+fn fill_ledger_bytes(market: &mut Market, purse: Handle, prefix: &str) -> Result {
+    (0..100).try_for_each(|batch| {
+        let keys = (0..500).map(|index| format!("{prefix} {batch} {index}"));
+        let calls = Vec::from_iter(keys.map(|key| market.start_call(purse, "transfer", &(purse, 0, NO_MEMO, key))));
+        Vec::from_iter(calls.into_iter().map(|call| market.wait_for_reply::<()>(call))).into_iter().collect()
+    })
+}
+
+#[test]
+fn call_that_waits_for_a_partition_needs_no_quota_of_offers() {
+    let mut market = Market::default();
+    let ledger = market.open_partitioned_ledger(2, None);
+    let payee = open_purse(&mut market, ledger, 0, 1);
+    market.set_quota("alice", "max_open_offers", 0);
+    market.start_call(ledger.treasury, "transfer", &(payee, 1));
+    market.assert_balance(ledger.treasury, 999);
+}
+
+#[test]
+fn token_leaves_its_owner_half_of_the_quota_in_an_escrow() -> Result {
+    let mut market = Market::new(HarnessOptions { shard_count: 1, ..HarnessOptions::default() });
+    let purse = market.open_ledger(UNITS).treasury;
+    let customer = open_token_session(&mut market, purse)?;
+    market.set_quota("alice", "max_open_offers", 100);
+    let terms = create_terms(0, 1).with_data(&"x".repeat(1000));
+    for index in 0..50 {
+        market.call::<SubmittedOffer>(customer, "submit_offer", &(index.to_string(), TEST_AGENT, customer, &terms))?;
+    }
+    let offer: SubmittedOffer = market.call(purse, "submit_offer", &("own", TEST_AGENT, purse, &terms))?;
+    assert_eq!(offer.receipt, None);
+    Ok(())
+}
+
+#[test]
+fn payouts_of_a_token_leave_its_owner_half_of_the_purses() -> Result {
+    for partition_count in [1, 2] {
+        let mut market = Market::default();
+        let (ledger, partition) = (market.open_partitioned_ledger(partition_count, None), partition_count - 1);
+        let source = open_token_session(&mut market, ledger.treasury)?;
+        let payee = market.call(source, "withdraw", &(0, partition))?;
+        market.query::<()>(payee, "close");
+        market.set_quota("alice", "max_purses", 20);
+        for _ in 0..20 {
+            let offer = market.open_offer(source, payee, create_terms(2, 1));
+            let allocation = Allocation { offer_id: offer.view.id, payout: 1.into(), change: None };
+            let fee = Fee { destination: payee, amount: 1.into() };
+            market.call::<()>(offer.escrow, "settle", &([allocation], [fee]))?;
+            market.wait_for_receipt(offer.made)?;
+        }
+        (0..8).for_each(|_| _ = open_purse(&mut market, ledger, 0, partition));
+    }
+    Ok(())
+}
+
+#[test]
+fn token_leaves_its_owner_half_of_the_ledger_bytes() -> Result {
+    let mut market = Market::default();
+    market.set_quota("alice", "max_shard_ledger_bytes", 1 << 20);
+    let ledger = market.open_ledger(UNITS);
+    let customer = open_token_session(&mut market, ledger.treasury)?;
+    assert_error(fill_ledger_bytes(&mut market, customer, "customer"), Status::QuotaExceeded, "max_shard_ledger_bytes");
+    (0..2000).try_for_each(|index| {
+        market.call(ledger.treasury, "transfer", &(ledger.treasury, 1, NO_MEMO, index.to_string()))
+    })
+}
+
+#[test]
+fn account_without_ledger_bytes_can_read_repeat_cancel_and_revoke() -> Result {
+    let mut market = Market::default();
+    let (ledger, home) = (market.open_ledger(ITEMS), market.home);
+    let items = Amount::from_items(0..4000);
+    let (purse, wallets) = (market.open_purse(ledger, 0), market.open_purses(ledger, vec![Amount::Units(0); 2000]));
+    market.call::<()>(ledger.mint, "issue", &(purse, &items, NO_MEMO, "issue"))?;
+    let offer = market.open_offer(ledger.treasury, purse, create_terms([5000], 1)).made;
+    market.set_quota("alice", "max_shard_ledger_bytes", 0);
+    let fill_heap = |market: &mut Market, prefix| assert!(fill_ledger_bytes(market, purse, prefix).is_err());
+
+    fill_heap(&mut market, "a");
+    assert_eq!(market.call::<Page<HoldInfo>>(ledger.treasury, "list_holds", &NoArguments)?.entries.len(), 1);
+    market.call::<Page<Handle>>(home, "recover_purses", &(purse,))?;
+    market.assert_balance(purse, items.clone());
+    fill_heap(&mut market, "b");
+    market.call::<()>(ledger.mint, "issue", &(purse, &items, NO_MEMO, "issue"))?;
+    market.cancel_offer(offer)?;
+    assert_eq!(market.wait_for_receipt(offer)?, create_refund_receipt([5000], "cancelled"));
+    wallets.into_iter().try_for_each(|wallet| market.call::<Handle>(home, "revoke_purse", &(wallet,)).map(drop))?;
+    market.call::<Handle>(home, "revoke_mint", &(purse,))?;
+    assert_error(fill_ledger_bytes(&mut market, purse, "c"), Status::QuotaExceeded, "max_shard_ledger_bytes");
+    market.call::<Data>(purse, "get_id", &NoArguments).map(drop)
+}
+
+#[test]
+#[should_panic(expected = "the first token has left nothing")]
+fn known_issue_one_token_takes_the_purses_of_the_others() {
+    let mut market = Market::default();
+    let ledger = market.open_ledger(UNITS);
+    let tokens = [(); 2].map(|()| open_token_session(&mut market, ledger.treasury).unwrap());
+    market.set_quota("alice", "max_purses", 100);
+    while market.call::<Handle>(tokens[0], "withdraw", &(0,)).is_ok() {}
+    assert!(market.call::<Handle>(tokens[1], "withdraw", &(0,)).is_ok(), "the first token has left nothing");
+}

@@ -1,0 +1,22 @@
+# Calls to different partitions are not ordered (open)
+
+**Found by** reading the manual, which excepts it.
+
+**Symptom.** `issue(a, 5)` followed at once by `a.transfer(b, 5)` can fail for lack of funds.
+
+**Cause.** The two calls take different channels. When the second arrives, the first may still be at its sender, so no partition
+can know that it exists.
+
+**Designs that were worked through.** None was built.
+
+| Design | Why it fails |
+|---|---|
+| A partition flushes the others before it reports missing funds. | The `issue` may not have reached its partition, so the flush finds nothing. Reads would need it too. |
+| The sender's kernel holds a call until the earlier ones to other partitions are answered. | `make_offer` is answered when the offer ends, and a cancel must precede that. A forwarded or one-way call has no answer that the sender sees. |
+| The same, with an acknowledgment of its own once a call has taken effect. | A trader's calls would go one at a time whenever it changes partition, and one unavailable partition would stop all its purses. |
+| All calls go through the first partition. | That is the single thread that partitions remove. |
+
+Order across partitions means that a call to an available one waits for an earlier call to an unavailable one, whose purses
+the sender's kernel cannot see. That contradicts the promise that other purses keep working, so one of the two must be excepted.
+
+**Test.** `known_issue_calls_to_different_partitions_are_not_ordered` is expected to fail.
