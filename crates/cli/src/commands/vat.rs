@@ -143,10 +143,15 @@ async fn change_state(
             return print_state(&VatSelector::Id(vat), state, output);
         }
         let mut vats = list_vats(root, account.as_deref()).await?;
-        vats.retain(|vat| vat["role"] == "contract" && vat["state"] != "starting");
-        let change_vat = async |vat: &Value| match root.call_json(method, &json!([vat["vat"]])).await {
-            Err(error) if error.status() != Some(Status::VatDeleted) => Err(error),
-            _ => Ok(()),
+        vats.retain(|vat| vat["role"] == "contract");
+        // A vat answers `Overloaded` until it has started, and must not delay the others.
+        vats.sort_by_key(|vat| vat["state"] == "starting");
+        let change_vat = async |vat: &Value| {
+            let arguments = json!([vat["vat"]]);
+            match retry_while_overloaded(|| root.call_json(method, &arguments)).await {
+                Err(error) if error.status() != Some(Status::VatDeleted) => Err(error),
+                _ => Ok(()),
+            }
         };
         let result = stream::iter(vats.iter().map(Ok)).try_for_each_concurrent(CONCURRENT_CALL_COUNT, change_vat).await;
         result.map_err(|error| describe_partial_failure(format!("only some contracts may be {state}"), error))?;

@@ -6,6 +6,7 @@ use std::path::Path;
 use std::process::Stdio;
 
 use anyhow::Result;
+use futures_util::future::try_join_all;
 use kenvat_client::audit::list_ledgers;
 use kenvat_client::interface::Outcome;
 use kenvat_client::objects::LedgerEntry;
@@ -224,5 +225,29 @@ async fn operator_finds_and_refunds_an_offer_to_a_suspended_agent() -> Result<()
     fixture.build_admin_command(&command).assert_prints("Refunded");
     assert_eq!(offer.await?, Outcome::Refunded);
     fixture.build_admin_command(&command).assert_fails_with("has no open offer");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn suspension_of_an_account_includes_its_starting_contracts() -> Result<()> {
+    const VAT_COUNT: usize = 6;
+    let fixture = Fixture::start(3).await?;
+    let account = fixture.home.0.vat();
+    // These `Start` turns are long, and run one after another.
+    let module = wat::parse_str(
+        r#"(memory (export "memory") 2)
+        (func (export "kenvat_turn") (param $index i32)
+          (loop (br_if 0 (i32.lt_u (local.tee $index (i32.add (local.get $index) (i32.const 1))) (i32.const 100000000)))))"#,
+    )?;
+    let spawns = try_join_all((0..VAT_COUNT).map(|_| fixture.spawn_vat(&module, Some(account.shard()))));
+    let list_vats = || fixture.build_admin_command(&format!("vat list --account {account}")).get_json();
+    let suspend_vats = async {
+        wait_until(async || Ok(list_vats()?[VAT_COUNT - 1].is_object())).await?;
+        fixture.build_admin_command(&format!("vat suspend --account {account}")).get_json()
+    };
+    let (_, report) = tokio::try_join!(spawns, suspend_vats)?;
+    assert_eq!(report["vat_count"], VAT_COUNT);
+    let vats = list_vats()?;
+    assert!((0..VAT_COUNT).all(|index| vats[index]["state"] == "suspended"), "{vats}");
     Ok(())
 }
