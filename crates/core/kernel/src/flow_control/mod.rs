@@ -16,6 +16,8 @@ mod receiver;
 mod recovery;
 mod request_queue;
 mod stops;
+#[cfg(test)]
+mod tests;
 mod window_controller;
 mod windows;
 
@@ -233,15 +235,14 @@ impl FlowControl {
     }
 
     fn handle_stop(&mut self, flow: Flow, cause: Option<OverloadCause>) {
-        match cause {
+        let pairs = match cause {
             Some(cause) => self.stops.record_stop(flow, cause, self.now),
-            None => {
-                // The visit of each queue finds what its first message really needs.
-                for pair in self.stops.lift_stop(flow) {
-                    let flow = Flow { target: pair.1, ..flow };
-                    self.schedule_pair(pair, Charge { flow, class: Class::Windowed, size_bytes: 1 });
-                }
-            }
+            None => self.stops.lift_stop(flow),
+        };
+        // The visit of each queue finds what its first message really needs.
+        for pair in pairs {
+            let flow = Flow { target: pair.1, ..flow };
+            self.schedule_pair(pair, Charge { flow, class: Class::Windowed, size_bytes: 1 });
         }
     }
 

@@ -45,12 +45,17 @@ impl Stops {
         [flow, flow.widen_to_shard()].into_iter().filter_map(|flow| Some((flow, self.stops.get(&flow)?)))
     }
 
-    /// Records a stop that the receiver has reported or confirmed.
-    pub fn record_stop(&mut self, flow: Flow, cause: OverloadCause, now: Timestamp) {
+    /// Records a stop that the receiver has reported or confirmed. If that is its first answer to a new leader, returns
+    /// the pairs that have waited for it, since the stop may not apply to their first messages.
+    pub fn record_stop(&mut self, flow: Flow, cause: OverloadCause, now: Timestamp) -> Vec<Pair> {
         let is_full = self.counts.get(&flow.account).is_some_and(|&count| count >= MAX_VAT_STOPS_PER_ACCOUNT);
         if !is_full || flow == flow.widen_to_shard() || self.stops.contains_key(&flow) {
-            self.get_or_insert_stop(flow, now).cause = Some(cause);
+            let stop = self.get_or_insert_stop(flow, now);
+            if stop.cause.replace(cause).is_none() {
+                return std::mem::take(&mut stop.pairs);
+            }
         }
+        Vec::new()
     }
 
     /// Keeps `pair` until the stop of `flow` is lifted. If there is none, it waits for the receiver's answer.

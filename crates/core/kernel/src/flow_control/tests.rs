@@ -1,0 +1,48 @@
+//! The queues of a sender whose leader has changed.
+
+use bytes::Bytes;
+use kenvat_protocol::message::{MessageKind, ObjectReference};
+use kenvat_protocol::state::MemoryState;
+use kenvat_protocol::{AccountId, VatId};
+
+use super::*;
+
+const STOPPED_ACCOUNT: AccountId = AccountId(1);
+
+/// Queues a call of [`STOPPED_ACCOUNT`] and one of another account between two vats with `role`. Returns how many a new
+/// leader sends, before and after the receiver has answered that it stops the first account.
+fn count_messages_sent_after_failover(role: Role) -> [u64; 2] {
+    let (options, mut state, now) = (KernelOptions::default(), MemoryState::default(), Timestamp::ZERO);
+    let [sender, receiver] = [1, 2].map(|shard| VatId::new(ShardId(shard), role, 1));
+    let mut old_leader = FlowControl::open(&mut state, &options, now).unwrap();
+    for account in [STOPPED_ACCOUNT, AccountId(2)] {
+        let (target, method) = (ObjectReference::new(receiver, 1), Default::default());
+        let kind = MessageKind::Call { target, method, reply: None, is_pre_admitted: true, is_urgent: false };
+        let message = Message { sender, account, kind, references: Default::default(), payload: Bytes::new().into() };
+        old_leader.enqueue_message(&message, Charge::from_message(&message));
+    }
+    let mut batch = WriteBatch::default();
+    old_leader.write_changes(&mut batch, BatchId(1));
+    state.apply_batch(&batch.into_bytes()).unwrap();
+
+    let mut new_leader = FlowControl::open(&mut state, &options, now).unwrap();
+    new_leader.set_shard_count(2, &options);
+    let mut transport = Transport::new(sender.shard(), Channels::default());
+    [false, true].map(|has_answer| {
+        if has_answer {
+            new_leader.handle_stop(Flow { target: receiver, account: STOPPED_ACCOUNT }, Some(OverloadCause::WorkRate));
+        }
+        new_leader.release_messages(&mut transport, &mut state).unwrap();
+        2 - new_leader.queues.count_messages()
+    })
+}
+
+#[test]
+fn stop_of_one_account_holds_no_kernel_request_after_a_failover() {
+    assert_eq!(count_messages_sent_after_failover(Role::Kernel), [0, 2]);
+}
+
+#[test]
+fn stopped_call_still_waits_after_a_failover() {
+    assert_eq!(count_messages_sent_after_failover(Role::Contract), [0, 0]);
+}
