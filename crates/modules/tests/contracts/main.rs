@@ -1,5 +1,6 @@
 //! Tests of the SDK, the system contracts and the examples, on the real kernel and sandbox.
 
+mod approval_charges;
 mod clock_steps;
 mod disk_space;
 mod escrow;

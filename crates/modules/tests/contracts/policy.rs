@@ -132,8 +132,8 @@ fn work_after_the_approval_is_charged_to_the_offering_account() -> Result {
         let report: BTreeMap<String, BTreeMap<String, u64>> = market.query(home, "get_usage");
         turn_counts.push(report["usage"]["turn_count"]);
     }
-    // The offer and its refund at the ledger.
-    assert_eq!(turn_counts, [2, 2]);
+    // The offer, its approval and its refund at the ledger.
+    assert_eq!(turn_counts, [2, 3]);
     Ok(())
 }
 

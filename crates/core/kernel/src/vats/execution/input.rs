@@ -2,7 +2,7 @@
 
 use kenvat_protocol::abi::{EXPORT_TRIAL, Handle, InputHeader, InputKind, PEER_OBJECT, is_required_reply};
 use kenvat_protocol::message::{Message, MessageKind, Reference, ReplyTarget};
-use kenvat_protocol::{AccountId, VatId};
+use kenvat_protocol::{AccountId, Role, VatId};
 
 use crate::vats::state::vat::is_system_contract;
 
@@ -54,7 +54,10 @@ impl<'a> Input<'a> {
             }
             MessageKind::Reply { target, status } => {
                 let is_guaranteed = is_required_reply(target.vat.0, target.call_id);
-                Self { status: *status as u32, is_guaranteed, ..Self::new(InputKind::Reply, target.call_id, *account) }
+                // A policy's answer continues the operation of the account whose turn has asked for it.
+                let is_approval = !is_guaranteed && target.vat.role() == Some(Role::Ledger);
+                let account = if is_approval { target.account } else { *account };
+                Self { status: *status as u32, is_guaranteed, ..Self::new(InputKind::Reply, target.call_id, account) }
             }
         };
         Self { sender: *sender, references, payload, is_urgent: message.is_urgent(), ..input }

@@ -65,7 +65,9 @@ impl Dispatcher<'_, '_> {
     fn run_system_turn(&mut self, input: &Input) -> Result<TurnOutcome, StateError> {
         self.shared.accounts.load_account(input.account, self.context.state)?;
         let (heap_bytes, is_ledger) = (self.vat.record.heap_bytes, self.vat.id.role() == Some(Role::Ledger));
-        let unused_bytes = if is_ledger { self.get_unused_ledger_bytes(input) } else { u64::MAX };
+        // A policy's answer completes an admitted operation, and an account without unused bytes gets no more admitted.
+        let is_limited = is_ledger && input.kind != InputKind::Reply;
+        let unused_bytes = if is_limited { self.get_unused_ledger_bytes(input) } else { u64::MAX };
         // A heap that guaranteed work has grown beyond the limit must still run cancels and settlements.
         let create_limits = |unused_bytes: u64| TurnLimits {
             max_heap_bytes: SYSTEM_LIMITS.max_heap_bytes.clamp(heap_bytes, heap_bytes.saturating_add(unused_bytes)),
