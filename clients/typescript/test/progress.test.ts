@@ -108,6 +108,31 @@ test("a session with 64 MiB of unconfirmed events can be resumed and read", TEST
   assert.equal(eventCount, 70);
 });
 
+test("an event handler can make a call in a session that deposits have filled", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context);
+  const administration = (await new Client(cluster.options).openSession(cluster.adminToken)).root;
+  await administration.call("set_quotas", "developer", { max_session_event_bytes: 1 << 20 });
+  const home = await cluster.openHome();
+  const { alice, bob } = await createMarket(home);
+  await bob.gold.setListener(new OwnObject(1n));
+  const payerHome = await cluster.openHome();
+  await Promise.all([home.setReference("source", alice.gold), home.setReference("till", bob.gold)]);
+  const [source, till] = [await payerHome.getReference("source"), await payerHome.getReference("till")];
+  const sendDeposit = () =>
+    source.call("transfer", till, 1, "m".repeat(250)).then(
+      () => true,
+      () => false,
+    );
+  while ((await Promise.all(Array.from({ length: 20 }, sendDeposit))).includes(true));
+
+  let handledCount = 0;
+  for await (const event of home.reference.session.receiveEvents()) {
+    assert.equal(event.kind, "message");
+    await withTimeout(bob.gold.getBalance(), REPLY_TIMEOUT_MS);
+    if (++handledCount === 10) break;
+  }
+});
+
 test("getReply fails for a skipped number and for a confirmed reply", TEST_OPTIONS, async (context) => {
   const cluster = await startCluster(context);
   const client = new Client(cluster.options);
@@ -125,6 +150,7 @@ test("getReply fails for a skipped number and for a confirmed reply", TEST_OPTIO
   const resumed = await client.resumeSession(session.exposeSecret(), { sequences });
   const getReply = (sequence: number) => withTimeout(resumed.getReply<{ outcome: string }>(sequence), 60_000);
   await assert.rejects(getReply(skippedSequence), { code: "NeverArrived", outcome: "rejected" });
+  await assert.rejects(getReply(confirmedSequence), { code: "ReplyConfirmed", outcome: "unknown" });
   await resumed.restoreReference(alice.gold.reference.toJSON()).call("cancel_offer", offer.key);
   assert.equal((await getReply(offer.sequence)).outcome, "refunded");
   await resumed.close();

@@ -151,3 +151,24 @@ async fn repeat_of_a_command_that_a_crashed_process_submitted_gets_its_reply() -
     assert_eq!(with_timeout(session.wait_for_reply(1)).await??.payload[..], [1]);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn wait_for_a_reply_that_cannot_come_fails() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let counter = fixture.spawn_vat(COUNTER, None).await?;
+    let session = fixture.client.open_session(&fixture.home.create_token(&counter, None).await?).await?;
+    session.submit_numbered_command(1, create_call(0, "add_later", json!([1, 3_600_000]))?)?;
+    session.submit_numbered_command(2, create_call(0, "add", json!([1]))?)?;
+    session.submit_numbered_command(3, Command::Drop { slots: Vec::new() })?;
+    session.confirm_events(session.wait_for_reply(2).await?.index);
+    session.synchronize().await?;
+
+    for session in [connect_client(&fixture.cluster)?.resume_session(&session.save()).await?, session] {
+        for (sequence, expected_text) in [(2, "was confirmed"), (3, "has no reply")] {
+            let error = with_timeout(session.wait_for_reply(sequence)).await?.unwrap_err();
+            assert!(error.to_string().contains(expected_text), "{error}");
+        }
+        assert!(tokio::time::timeout(Duration::from_secs(1), session.wait_for_reply(1)).await.is_err());
+    }
+    Ok(())
+}

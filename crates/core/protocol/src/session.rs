@@ -19,6 +19,7 @@ use crate::{AccountId, VatId};
 /// apply to everything else.
 pub const MAX_BUILT_IN_PAYLOAD_BYTES: usize = 9 << 20;
 /// While a session's unconfirmed events take this many bytes, it admits no command and refuses calls to its objects.
+/// If such a call is among them, and the client has confirmed an earlier event, commands have an eighth more.
 pub const MAX_SAVED_EVENT_BYTES: u64 = 64 << 20;
 /// While a session holds this many slots, its calls are refused with `QuotaExceeded`.
 pub const MAX_SLOT_COUNT: u64 = 1 << 22;
@@ -151,6 +152,19 @@ pub enum SessionRequest {
     Resume { credential: SessionCredential, probe_id: u64, confirmed_event: u64, received_event: u64 },
     /// Is answered by `Ended`.
     Close { credential: SessionCredential },
+    /// Asks whether a reply to command `sequence` can still come, and directs events to this connection. Is answered by
+    /// `CallReported`.
+    QueryCall { credential: SessionCredential, query_id: u64, sequence: u64 },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CallState {
+    /// The command is not admitted, or awaits its reply.
+    Unanswered,
+    /// The number is among the [`ReplylessSequences`].
+    Replyless,
+    /// The reply is among the events through this index, unless the number had none and is too old to be `Replyless`.
+    Answered { last_event: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -225,6 +239,12 @@ pub enum SessionResponse {
         status: u32,
         payload: Bytes,
         after_event: u64,
+    },
+    CallReported {
+        session: VatId,
+        query_id: u64,
+        sequence: u64,
+        state: CallState,
     },
 }
 

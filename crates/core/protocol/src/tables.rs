@@ -125,8 +125,10 @@ define_tables! {
     TOKEN_SESSIONS = 42;
     /// `[session index]`: what never changes in a session.
     SESSIONS = 43;
-    /// `[session index]`: a session's counters.
+    /// `[session index]`: a session's counters, followed by its newest unanswered calls.
     SESSION_PROGRESS = 44;
+    /// `[session index, sequence / 64]`: a bit for each of a session's older unanswered calls.
+    SESSION_UNANSWERED_CALLS = 26;
     /// `[session index, event index]`: an unconfirmed event.
     SESSION_EVENTS = 45;
     /// `[session index, slot]`: a reference in a session's c-list.

@@ -17,7 +17,7 @@ mod retry;
 pub mod sans_io;
 mod typed;
 
-pub use driver::{Arguments, Client, ClientOptions, PendingReply, Reference, Reply, SavedSession, Session};
+pub use driver::{Arguments, CallAnswer, Client, ClientOptions, PendingReply, Reference, Reply, SavedSession, Session};
 pub use error::ClientError;
 pub use kenvat_interface as interface;
 pub use kenvat_protocol::{self as protocol, OverloadCause, Status, Token};

@@ -61,7 +61,7 @@ async fn call_that_is_repeated_through_every_node_runs_once() -> Result<()> {
         1,
         "PUT /calls/8?wait_ms=0",
         json!({ "target": counter, "method": "add", "arguments": [1] }),
-        202,
+        409,
     )?;
     assert_eq!(session.call_method(2, 9, &counter, "get_count", json!([]))?, 7);
     Ok(())
@@ -223,7 +223,12 @@ async fn used_number_gets_the_answer_of_its_first_command() -> Result<()> {
         }
     }
     session.send_request(0, "GET ?confirm=1", "", 200)?;
-    session.send_request(1, "PUT /calls/1?wait_ms=0&confirm=1", &drop_command, 202)?;
+    session.send_request(1, "PUT /calls/1?wait_ms=0&confirm=1", &drop_command, 409)?;
+    for node_index in 0..3 {
+        let error = session.send_request(node_index, "GET /calls/1?wait_ms=60000&confirm=1", "", 409)?["error"].take();
+        assert_eq!([&error["code"], &error["outcome"]], ["ReplyConfirmed", "unknown"]);
+        session.send_request(node_index, "GET /calls/7?wait_ms=0", "", 202)?;
+    }
     Ok(())
 }
 

@@ -156,6 +156,7 @@ impl ActiveSession<'_, '_> {
         self.services.retained_bytes += get_content_bytes(&message) as usize - message.payload.len();
         self.services.router.send(message);
         self.session.progress.expected_event_count += 1;
+        self.session.call_log.insert_call(sender, sequence, &mut self.services.overlay);
         Ok(())
     }
 
@@ -197,6 +198,8 @@ impl ActiveSession<'_, '_> {
     pub fn receive_message(&mut self, message: Message) -> Result<(), StateError> {
         match &message.kind {
             MessageKind::Reply { target, status } => {
+                let (session, overlay) = (&mut *self.session, &mut self.services.overlay);
+                session.call_log.remove_call(session.id, target.call_id, overlay, self.context.state)?;
                 let kind = EventKind::Reply { sequence: target.call_id, status: *status as u32 };
                 self.emit_expected_event(kind, message.payload.to_bytes(), &message.references);
             }
@@ -218,6 +221,7 @@ impl ActiveSession<'_, '_> {
                 if let Some(reply) = *reply {
                     self.services.router.send(Value::Null.to_reply(self.session.id, message.account, reply));
                 }
+                self.session.last_message_event = self.session.last_event() + 1;
                 let (object_id, method) = (target.object_id, String::from_utf8_lossy(method).into_owned());
                 self.emit_event(
                     EventKind::Message { object_id, method },

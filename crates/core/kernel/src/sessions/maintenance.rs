@@ -13,8 +13,8 @@ use super::usage::{SessionUsage, replace_charged_usage};
 use crate::Context;
 use crate::services::Services;
 use crate::tables::{
-    ENDED_SESSIONS, REVOKED_TOKENS, SESSION_EVENTS, SESSION_PROGRESS, SESSION_REPLYLESS, SESSION_SLOTS, SESSIONS,
-    TOKEN_SESSIONS, create_key,
+    ENDED_SESSIONS, REVOKED_TOKENS, SESSION_EVENTS, SESSION_PROGRESS, SESSION_REPLYLESS, SESSION_SLOTS,
+    SESSION_UNANSWERED_CALLS, SESSIONS, TOKEN_SESSIONS, create_key,
 };
 
 const SECONDS_PER_DAY: u64 = 24 * 3600;
@@ -181,7 +181,7 @@ impl Sessions {
     ) -> Result<bool, StateError> {
         let mut key_budget = STEP_KEY_COUNT;
         for (marker, _) in list_keys(StateKey::get_prefix_range(ENDED_SESSIONS, &[]), STEP_KEY_COUNT, context)? {
-            for table in [SESSION_EVENTS, SESSION_SLOTS, ENDED_SESSIONS] {
+            for table in [SESSION_UNANSWERED_CALLS, SESSION_EVENTS, SESSION_SLOTS, ENDED_SESSIONS] {
                 let (start, end) =
                     get_remaining_range(table, marker.parts[0], self.maintenance.deletion_cursor).into_inner();
                 let start = if table == SESSION_EVENTS { start.max(StateKey { table, ..marker }) } else { start };

@@ -1,6 +1,8 @@
 //! Client sessions. A session executes each numbered command once, and saves each event until the client confirms it.
 
+mod call_log;
 mod commands;
+mod early_commands;
 mod early_replies;
 mod maintenance;
 mod overflow;
@@ -15,16 +17,17 @@ use std::time::Duration;
 
 use kenvat_protocol::abi::DELEGATED_SESSION_FLAG;
 use kenvat_protocol::client::{ClientAddress, Party};
-use kenvat_protocol::codec::{encode_value, write_value};
+use kenvat_protocol::codec::encode_value;
 use kenvat_protocol::message::{Message, MessageKind};
 use kenvat_protocol::session::{
-    Command, MAX_FENCED_SEQUENCE_COUNT, MAX_RESUME_BYTES, SessionCredential, SessionKey, SessionRequest,
+    CallState, Command, MAX_FENCED_SEQUENCE_COUNT, MAX_RESUME_BYTES, SessionCredential, SessionKey, SessionRequest,
     SessionResponse,
 };
 use kenvat_protocol::state::{StateError, StateKey, WriteBatch};
 use kenvat_protocol::{AccountId, BatchId, HashMap, OverloadCause, Role, ShardId, Status, Timestamp, TokenHash, VatId};
 
 use self::commands::ActiveSession;
+use self::early_commands::EarlyCommands;
 use self::maintenance::{Maintenance, get_current_day};
 use self::overflow::Overflows;
 pub use self::session::send_saved_events;
@@ -40,7 +43,7 @@ use crate::quotas::check_quota;
 use crate::services::Services;
 use crate::tables::{REVOKED_TOKENS, SESSION_PROGRESS, SESSION_REPLYLESS, SESSIONS, create_key};
 use crate::vats::{Refusal, SYSTEM_ACCOUNT, get_content_bytes};
-use crate::work_budget::{PAYLOAD_BYTE_COST, WorkBudget};
+use crate::work_budget::{LOOKUP_COST, PAYLOAD_BYTE_COST, WorkBudget};
 
 const GAP_REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// With a smaller quota, the first replies to one abandoned session would stop those to all others.
@@ -53,6 +56,7 @@ pub struct Sessions {
     /// The sum of [`Session::get_resident_weight`].
     resident_weight: usize,
     slots: Slots,
+    early_commands: EarlyCommands,
     dirty_indexes: Vec<u64>,
     /// The serials in [`REVOKED_TOKENS`].
     revoked_tokens: BTreeSet<u64>,
@@ -93,6 +97,7 @@ impl Sessions {
             resident: HashMap::default(),
             resident_weight: 0,
             slots: Slots::default(),
+            early_commands: EarlyCommands::default(),
             dirty_indexes: Vec::new(),
             revoked_tokens: revoked_tokens.iter().map(|(key, _)| key.parts[0]).collect(),
             committed_batch: BatchId(0),
@@ -189,9 +194,16 @@ impl Sessions {
                 services.gate.push_response(from, response);
             }
             SessionRequest::Submit { credential, sequence, confirmed_event, command } => {
+                let mut early_commands = std::mem::take(&mut self.early_commands);
                 self.serve_request(from, credential, services, context, |active| {
                     active.confirm_events(confirmed_event)?;
-                    active.submit_command(from, sequence, command)
+                    active.submit_with_successors(from, sequence, command, &mut early_commands)
+                })?;
+                self.early_commands = early_commands;
+            }
+            SessionRequest::QueryCall { credential, query_id, sequence } => {
+                self.serve_request(from, credential, services, context, |active| {
+                    active.report_call(from, query_id, sequence)
                 })?;
             }
             SessionRequest::Resume { credential, probe_id, confirmed_event, received_event } => {
@@ -289,6 +301,7 @@ impl Sessions {
     ) -> Result<(AccountId, Option<VatId>), StateError> {
         let (SessionRequest::Submit { credential, .. }
         | SessionRequest::Resume { credential, .. }
+        | SessionRequest::QueryCall { credential, .. }
         | SessionRequest::Close { credential }) = request
         else {
             return Ok((SYSTEM_ACCOUNT, None));
@@ -331,7 +344,7 @@ impl Sessions {
             if let Some(session) = self.resident.get_mut(&index) {
                 session.is_dirty = false;
                 self.buffer.clear();
-                write_value(&mut self.buffer, &session.progress);
+                session.write_progress(&mut self.buffer);
                 batch.put(create_key(SESSION_PROGRESS, index), &self.buffer);
                 if std::mem::take(&mut session.is_replyless_dirty) {
                     batch.put(create_key(SESSION_REPLYLESS, index), &encode_value(&session.replyless));
@@ -353,11 +366,51 @@ impl ActiveSession<'_, '_> {
         self.charge_usage()
     }
 
+    fn submit_with_successors(
+        &mut self,
+        from: ClientAddress,
+        sequence: u64,
+        command: Command,
+        early_commands: &mut EarlyCommands,
+    ) -> Result<(), StateError> {
+        let (session, now) = (self.session.id, self.context.clock.now);
+        early_commands.offer_command(session, self.session.progress.admitted_sequence, sequence, &command, now);
+        self.submit_command(from, sequence, command)?;
+        while let Some(command) = early_commands.take_command(session, self.session.progress.admitted_sequence + 1, now)
+        {
+            self.services.retained_bytes += command.get_heap_bytes();
+            self.submit_command(from, self.session.progress.admitted_sequence + 1, command)?;
+        }
+        Ok(())
+    }
+
+    fn report_call(&mut self, to: ClientAddress, query_id: u64, sequence: u64) -> Result<(), StateError> {
+        // The client repeats the query.
+        if !self.has_budget() {
+            return Ok(());
+        }
+        self.charge_work(LOOKUP_COST);
+        let session = &*self.session;
+        let state = if session.replyless.contains(sequence) {
+            CallState::Replyless
+        } else if sequence > session.progress.admitted_sequence
+            || session.call_log.is_unanswered(session.id, sequence, &self.services.overlay, self.context.state)?
+        {
+            CallState::Unanswered
+        } else {
+            CallState::Answered { last_event: session.last_event() }
+        };
+        self.services
+            .gate
+            .push_response(to, SessionResponse::CallReported { session: session.id, query_id, sequence, state });
+        Ok(())
+    }
+
     fn submit_command(&mut self, from: ClientAddress, sequence: u64, command: Command) -> Result<(), StateError> {
         let (next_sequence, now) = (self.session.progress.admitted_sequence + 1, self.context.clock.now);
         let max_skipped_count = if matches!(command, Command::Fence) { MAX_FENCED_SEQUENCE_COUNT } else { 0 };
         let is_next = sequence.checked_sub(next_sequence).is_some_and(|count| count <= max_skipped_count);
-        if is_next && !self.is_full(0)? && self.has_budget() {
+        if is_next && self.can_admit_command()? && self.has_budget() {
             self.session.next_gap_report = Timestamp::ZERO;
             self.execute_command(sequence, command)?;
         } else if sequence >= next_sequence && self.session.next_gap_report <= now {

@@ -4,12 +4,13 @@ use std::collections::VecDeque;
 use std::ops::{ControlFlow, RangeInclusive};
 
 use kenvat_protocol::client::ClientAddress;
-use kenvat_protocol::codec::decode_value;
-use kenvat_protocol::session::{MAX_RESUME_BYTES, ReplylessSequences, SessionKey, SessionResponse};
+use kenvat_protocol::codec::{Reader, decode_value, write_value};
+use kenvat_protocol::session::{EventKind, MAX_RESUME_BYTES, ReplylessSequences, SessionKey, SessionResponse};
 use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
 use kenvat_protocol::{AccountId, BatchId, Timestamp, VatId};
 use serde::{Deserialize, Serialize};
 
+use super::call_log::CallLog;
 use super::early_replies::UncommittedEvents;
 use super::tokens::TokenRecord;
 use super::usage::SessionUsage;
@@ -75,6 +76,9 @@ pub struct Session {
     pub id: VatId,
     pub record: SessionRecord,
     pub progress: Progress,
+    pub call_log: CallLog,
+    /// The index of the newest call to one of the client's objects.
+    pub last_message_event: u64,
     pub replyless: ReplylessSequences,
     pub is_replyless_dirty: bool,
     /// Where the last request came from. After a failover or an eviction, events wait for the next request.
@@ -101,6 +105,8 @@ impl Session {
             id,
             record,
             progress,
+            call_log: CallLog::default(),
+            last_message_event: 0,
             replyless: ReplylessSequences::default(),
             is_replyless_dirty: false,
             address: None,
@@ -117,16 +123,34 @@ impl Session {
 
     pub fn load(id: VatId, overlay: &StateOverlay, state: &mut dyn StateReader) -> Result<Option<Self>, StateError> {
         let Some(record) = overlay.read_record(state, create_key(SESSIONS, id.index()))? else { return Ok(None) };
-        let progress = overlay.read_record(state, create_key(SESSION_PROGRESS, id.index()))?;
+        let progress = overlay.read_bytes(state, create_key(SESSION_PROGRESS, id.index()))?;
         let progress = progress.ok_or_else(|| StateError(format!("session {id} has no progress record")))?;
-        let mut session = Self::new(id, record, progress);
+        let mut reader = Reader::new(&progress);
+        let mut session = Self::new(id, record, reader.read_value()?);
+        // Up to version 0.2.0, the record ended here.
+        (session.call_log, session.last_message_event) = if reader.is_empty() {
+            (
+                CallLog::new_after(session.progress.admitted_sequence, session.get_usage().pending_call_count),
+                session.last_event(),
+            )
+        } else {
+            reader.read_value()?
+        };
         session.replyless = overlay.read_record(state, create_key(SESSION_REPLYLESS, id.index()))?.unwrap_or_default();
         let range = create_event_key(id, session.last_event() + 1)..=create_event_key(id, u64::MAX);
         state.scan_range(range, &mut |_, encoded| {
             session.count_event(encoded);
+            // These are the first fields of an event.
+            if let Ok((_, EventKind::Reply { sequence, .. })) = decode_value::<(u64, EventKind)>(encoded) {
+                session.call_log.remove_recent_call(sequence);
+            }
             ControlFlow::Continue(())
         })?;
         Ok(Some(session))
+    }
+
+    pub fn write_progress(&self, output: &mut Vec<u8>) {
+        write_value(output, &(&self.progress, &self.call_log, self.last_message_event));
     }
 
     /// Returns what the session counts towards `max_resident_sessions`. Its root's restriction can be ten times its size.

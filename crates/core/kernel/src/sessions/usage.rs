@@ -95,21 +95,29 @@ impl ActiveSession<'_, '_> {
         replace_charged_usage(&self.session.record.token, [charged, current], self.services, self.context)
     }
 
-    /// Returns whether a command, or a call of `added_bytes` to the client's objects, must wait until the client confirms events.
-    pub fn is_full(&mut self, added_bytes: u64) -> Result<bool, StateError> {
+    /// Returns whether the client must confirm events before `added_bytes` more are saved. `raise_limit` maps each limit.
+    fn is_full(&mut self, added_bytes: u64, raise_limit: impl Fn(u64) -> u64) -> Result<bool, StateError> {
         let event_bytes = self.session.get_usage().event_bytes;
         if event_bytes + added_bytes < self.get_guaranteed_usage()?.event_bytes {
             return Ok(false);
         }
         let (usage, quotas) = self.read_account()?;
-        Ok(event_bytes >= MAX_SAVED_EVENT_BYTES || usage.session_event_bytes >= quotas.max_session_event_bytes)
+        Ok(event_bytes >= raise_limit(MAX_SAVED_EVENT_BYTES)
+            || usage.session_event_bytes >= raise_limit(quotas.max_session_event_bytes))
+    }
+
+    /// Others can fill a session with calls to its objects, and the client may need a call of its own to handle each. So
+    /// while there are such events, a client that confirms events has higher limits for its commands.
+    pub fn can_admit_command(&mut self) -> Result<bool, StateError> {
+        let has_message = (1..self.session.last_message_event).contains(&self.session.progress.confirmed_event);
+        Ok(!self.is_full(0, |limit| if has_message { limit.saturating_add(limit / 8) } else { limit })?)
     }
 
     /// Returns whether the session is within its quotas with another event of `size_bytes`.
     pub fn can_receive(&mut self, size_bytes: u64) -> Result<bool, StateError> {
         let has_slot =
             self.check_slot_count(false).map_or_else(|failure| failure.into_refusal().map(|_| false), |()| Ok(true))?;
-        Ok(has_slot && !self.is_full(size_bytes)?)
+        Ok(has_slot && !self.is_full(size_bytes, |limit| limit)?)
     }
 
     /// Fails unless the session can hold one more reference. An urgent call has twice the limits.

@@ -4,14 +4,15 @@ use std::time::Duration;
 
 use kenvat_harness::interface::{ByteString, Encode, encode_payload};
 use kenvat_harness::{
-    Cluster, Handle, Harness, HarnessOptions, NoArguments, ShardId, Status, VatId, create_own_handle,
+    Cluster, Handle, Harness, HarnessOptions, NoArguments, ShardId, SpawnOptions, Status, VatId, create_own_handle,
 };
 use kenvat_protocol::client::Party;
 use kenvat_protocol::session::{
-    ClientHandle, Command, Event, EventKind, MAX_BUILT_IN_PAYLOAD_BYTES, MAX_FENCED_SEQUENCE_COUNT,
+    CallState, ClientHandle, Command, Event, EventKind, MAX_BUILT_IN_PAYLOAD_BYTES, MAX_FENCED_SEQUENCE_COUNT,
     MAX_SAVED_EVENT_BYTES, ROOT_SLOT, ReplylessSequences, SESSION_IDLE_TIMEOUT, SessionCredential, SessionKey,
     SessionRequest, SessionResponse,
 };
+use kenvat_protocol::tables::SESSION_UNANSWERED_CALLS;
 use kenvat_protocol::{Role, TokenHash};
 
 use crate::support::{assert_error, get_usage, measure_settled_state};
@@ -334,4 +335,63 @@ fn session_with_too_many_unconfirmed_events_waits_for_a_confirmation() {
     assert_eq!(client.submit_command(2, create_account_command()), [position]);
     assert_eq!(client.resume_session(10).len(), 3, "two events fill the answer to one Resume");
     assert_eq!(get_reply_status(&client.submit_command(2, create_account_command())), Status::Ok);
+}
+
+#[test]
+fn command_that_overtakes_its_predecessor_runs_without_a_resend() {
+    let mut client = Client::new();
+    for sequence in [3, 2, 1] {
+        let (credential, command) = (client.credential, create_call("find_account", &("alice",)));
+        client
+            .cluster
+            .send_request(ShardId::ROOT, SessionRequest::Submit { credential, sequence, confirmed_event: 0, command });
+    }
+    client.collect_responses(Duration::from_secs(1));
+    assert_eq!(client.resume_session(3), [client.create_position(9, [3, 3, 3])]);
+}
+
+#[test]
+fn query_tells_unanswered_calls_from_confirmed_ones_across_failovers() {
+    const LAST_SEQUENCE: u64 = 3_000;
+    let mut harness = Harness::default();
+    let home = harness.create_account("alice");
+    let options = SpawnOptions { shard: Some(ShardId::ROOT), ..SpawnOptions::default() };
+    let counter = harness.spawn_with_options(home, kenvat_modules::COUNTER, &NoArguments, options).unwrap().root;
+    let token = harness.export_token(home, counter).unwrap();
+    let mut client = Client::new();
+    std::mem::swap(&mut client.cluster, harness.cluster());
+    client.collect_responses(Duration::from_secs(1));
+    client.credential.session = client.open_session_with_secret(token.secret);
+
+    // More words than the progress record holds have a slow call, and every second of those ends within a minute.
+    let get_delay_ms = |sequence: u64| {
+        [3_600_000, 30_000, 0][if sequence.is_multiple_of(50) { (sequence / 50 % 2) as usize } else { 2 }]
+    };
+    for sequence in 1..=LAST_SEQUENCE {
+        let (credential, command) = (client.credential, create_call("add_later", &(1, get_delay_ms(sequence))));
+        client
+            .cluster
+            .send_request(ShardId::ROOT, SessionRequest::Submit { credential, sequence, confirmed_event: 0, command });
+        client.collect_responses(Duration::from_millis(2));
+    }
+    for (elapsed_s, max_answered_delay_ms) in [(1, 0), (60, 30_000)] {
+        client.collect_responses(Duration::from_secs(elapsed_s));
+        client.cluster.crash_shard(ShardId::ROOT);
+        client.resume_session(u64::MAX);
+        for sequence in (25..=LAST_SEQUENCE + 25).step_by(25) {
+            let credential = client.credential;
+            client.cluster.send_request(ShardId::ROOT, SessionRequest::QueryCall { credential, query_id: 1, sequence });
+            let responses = client.collect_responses(Duration::from_millis(50));
+            let [SessionResponse::CallReported { state, .. }] = responses[..] else { panic!("{responses:?}") };
+            let is_unanswered = sequence > LAST_SEQUENCE || get_delay_ms(sequence) > max_answered_delay_ms;
+            assert_eq!(state == CallState::Unanswered, is_unanswered, "call {sequence} is {state:?}");
+        }
+    }
+    let count_words = |client: &mut Client| {
+        let keys = client.cluster.get_state(ShardId::ROOT).values.keys();
+        keys.filter(|key| key.table == SESSION_UNANSWERED_CALLS).count()
+    };
+    assert!(count_words(&mut client) > 0);
+    client.send_request(SessionRequest::Close { credential: client.credential });
+    assert_eq!(count_words(&mut client), 0);
 }

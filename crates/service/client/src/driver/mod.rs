@@ -8,4 +8,4 @@ mod shared;
 
 pub use client::{Client, ClientOptions};
 pub use reference::{Arguments, PendingReply, Reference, Reply};
-pub use session::{SavedSession, Session};
+pub use session::{CallAnswer, SavedSession, Session};

@@ -3,15 +3,17 @@
 use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use kenvat_protocol::client::Party;
 use kenvat_protocol::session::{
-    AdmissionWindow, Command, Event, EventKind, MAX_DROPPED_SLOT_COUNT, ROOT_SLOT, ReceivedReference,
+    AdmissionWindow, CallState, Command, Event, EventKind, MAX_DROPPED_SLOT_COUNT, ROOT_SLOT, ReceivedReference,
     SessionCredential, SessionKey,
 };
 use kenvat_protocol::{Timestamp, TokenHash, VatId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, oneshot};
+use tokio::time::{sleep, timeout};
 
 use super::shared::{ReplySender, Shared};
 use super::{PendingReply, Reference};
@@ -45,6 +47,17 @@ impl FromStr for SavedSession {
         };
         parse_fields().ok_or("a saved session must have the form kvs1_<session>_<root vat>_<32 hexadecimal digits>")
     }
+}
+
+/// What is known about the reply to a numbered command.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum CallAnswer {
+    Reply(Event),
+    /// The number belongs to a drop or a fence, or was skipped by one.
+    NoReply,
+    /// The reply was confirmed. A number without a reply also gets this once the shard has forgotten it, after
+    /// [`MAX_RUN_COUNT`](kenvat_protocol::session::ReplylessSequences::MAX_RUN_COUNT) later runs of such numbers.
+    Confirmed,
 }
 
 struct Registration {
@@ -163,28 +176,66 @@ impl Session {
         self.update_table(|table, now| table.submit_numbered_command(self.id(), sequence, command, now))
     }
 
-    /// Waits for the reply to a numbered command. It waits for ever if that reply has been confirmed.
+    /// Waits for the reply to a numbered command. Fails with [`ClientError::OutcomeUnknown`] if that reply was confirmed,
+    /// or the number has none.
     pub async fn wait_for_reply(&self, sequence: u64) -> Result<Event, ClientError> {
-        let mut after_index = 0;
-        self.wait_until(|state| find_reply(state, sequence, &mut after_index)).await
+        let reason = match self.wait_for_answer(sequence).await? {
+            CallAnswer::Reply(event) => return Ok(event),
+            CallAnswer::NoReply => format!("command {sequence} has no reply: it is a drop or a fence, or was skipped"),
+            CallAnswer::Confirmed => format!("the reply to command {sequence} was confirmed, and is no longer saved"),
+        };
+        Err(ClientError::OutcomeUnknown { reason })
     }
 
-    /// As [`Self::wait_for_reply`], but returns `None` once the shard reports that the number belongs to a drop or a
-    /// fence, or was skipped by one. The shard remembers [`ReplylessSequences::MAX_RUN_COUNT`] runs of such numbers.
-    ///
-    /// [`ReplylessSequences::MAX_RUN_COUNT`]: kenvat_protocol::session::ReplylessSequences::MAX_RUN_COUNT
-    pub async fn wait_for_answer(&self, sequence: u64) -> Result<Option<Event>, ClientError> {
+    /// Waits until command `sequence` has a reply, or is known never to get one.
+    pub async fn wait_for_answer(&self, sequence: u64) -> Result<CallAnswer, ClientError> {
+        let options = &self.0.shared.options.session;
+        let mut delay =
+            if sequence <= self.position().admitted_sequence { Duration::ZERO } else { options.resume_delay };
+        // Another process can receive and confirm the reply at any time.
+        let poll_shard = async {
+            loop {
+                if !delay.is_zero() {
+                    sleep(delay).await;
+                }
+                if let Some(answer) = self.query_answer(sequence).await? {
+                    return Ok(answer);
+                }
+                delay = (2 * delay).max(options.resume_delay).min(options.max_resume_delay);
+            }
+        };
         let mut after_index = 0;
-        self.wait_until(|state| match state.is_replyless(sequence) {
-            true => Some(None),
-            false => find_reply(state, sequence, &mut after_index).map(Some),
-        })
-        .await
+        tokio::select! {
+            biased;
+            answer = self.wait_until(|state| find_answer(state, sequence, &mut after_index)) => answer,
+            answer = poll_shard => answer,
+        }
     }
 
-    /// Returns the highest admitted sequence of the shard's reports. A reply can prove later admissions.
-    pub fn reported_sequence(&self) -> u64 {
-        self.read_state(SessionState::reported_sequence)
+    /// Asks the shard for the answer to command `sequence`. Returns `None` if that is still to come.
+    pub async fn query_answer(&self, sequence: u64) -> Result<Option<CallAnswer>, ClientError> {
+        let send_query = || self.update_table(|table, now| table.query_call(self.id(), sequence, now));
+        let (query_id, options, mut after_index) = (send_query(), &self.0.shared.options.session, 0);
+        let mut find_result = |state: &SessionState<ReplySender>| {
+            find_answer(state, sequence, &mut after_index).map(Some).or(
+                match state.get_call_state(sequence, query_id) {
+                    Some(CallState::Unanswered) => Some(None),
+                    Some(CallState::Replyless) => Some(Some(CallAnswer::NoReply)),
+                    Some(CallState::Answered { last_event }) if last_event <= state.received_event() => {
+                        Some(Some(CallAnswer::Confirmed))
+                    }
+                    _ => None,
+                },
+            )
+        };
+        let mut delay = options.probe_delay;
+        loop {
+            if let Ok(result) = timeout(delay, self.wait_until(&mut find_result)).await {
+                return result;
+            }
+            send_query();
+            delay = (2 * delay).min(options.max_resume_delay);
+        }
     }
 
     /// Waits until command `sequence` is committed, which is the only answer that [`Command::Drop`] has.
@@ -303,12 +354,12 @@ impl Session {
 }
 
 /// Searches the inbox after `after_index`, which it advances, so that repeated searches read each event once.
-fn find_reply(state: &SessionState<ReplySender>, sequence: u64, after_index: &mut u64) -> Option<Event> {
+fn find_answer(state: &SessionState<ReplySender>, sequence: u64, after_index: &mut u64) -> Option<CallAnswer> {
     let is_reply =
         |event: &&Event| matches!(event.kind, EventKind::Reply { sequence: answered, .. } if answered == sequence);
     let reply = state.inbox().iter().rev().take_while(|event| event.index > *after_index).find(is_reply).cloned();
     *after_index = state.inbox().back().map_or(*after_index, |event| event.index);
-    reply
+    reply.map(CallAnswer::Reply).or(state.is_replyless(sequence).then_some(CallAnswer::NoReply))
 }
 
 fn list_events(state: &SessionState<ReplySender>, after_index: u64, max_count: usize) -> Vec<Event> {

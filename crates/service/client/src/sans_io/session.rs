@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use kenvat_protocol::client::Party;
 use kenvat_protocol::session::{
-    ClientHandle, Command, Event, EventKind, MAX_FENCED_SEQUENCE_COUNT, ReplylessSequences, SESSION_IDLE_TIMEOUT,
-    SessionCredential, SessionRequest,
+    CallState, ClientHandle, Command, Event, EventKind, MAX_FENCED_SEQUENCE_COUNT, ReplylessSequences,
+    SESSION_IDLE_TIMEOUT, SessionCredential, SessionRequest,
 };
 use kenvat_protocol::throttle::SessionAdvice;
 use kenvat_protocol::{ShardId, Timestamp};
@@ -18,6 +18,8 @@ use super::timers::Timer;
 const MAX_REORDERED_EVENT_COUNT: usize = 65_536;
 /// Beyond this size, events are confirmed without waiting for a command to carry the confirmation.
 const MAX_UNCONFIRMED_BYTES: usize = 256 << 10;
+/// The answers to queries are forgotten at this count. A caller that misses its answer asks again.
+const MAX_CALL_REPORT_COUNT: usize = 4096;
 const EVENT_OVERHEAD_BYTES: usize = 64;
 /// Limits the rate of resends, however often a caller asks for the position or repeats a command.
 const RESEND_TIME_PER_BYTE: Duration = Duration::from_nanos(16);
@@ -112,6 +114,8 @@ pub struct SessionState<T> {
     /// From the report with the highest admitted sequence, which is `reported_sequence`.
     replyless: ReplylessSequences,
     reported_sequence: u64,
+    /// By sequence, the id of the newest answered query and its answer.
+    call_reports: BTreeMap<u64, (u64, CallState)>,
     /// Is anonymous until a `Resume` has been answered.
     pub(super) party: Party,
     /// Answers to lower probe ids belong to an earlier attachment, which may have had another key.
@@ -163,6 +167,7 @@ impl<T> SessionState<T> {
             position,
             replyless: ReplylessSequences::default(),
             reported_sequence: 0,
+            call_reports: BTreeMap::new(),
             party: Party::ANONYMOUS,
             first_probe_id: context.last_request_id + 1,
             probe: None,
@@ -206,9 +211,9 @@ impl<T> SessionState<T> {
         self.replyless.contains(sequence)
     }
 
-    /// Returns the highest admitted sequence of the shard's reports. [`Self::is_replyless`] covers no later command.
-    pub fn reported_sequence(&self) -> u64 {
-        self.reported_sequence
+    /// Returns the answer to [`super::SessionTable::query_call`] with `query_id`, or to a later query for `sequence`.
+    pub fn get_call_state(&self, sequence: u64, query_id: u64) -> Option<CallState> {
+        self.call_reports.get(&sequence).filter(|(answered_id, _)| *answered_id >= query_id).map(|&(_, state)| state)
     }
 
     pub fn party(&self) -> Party {
@@ -470,6 +475,25 @@ impl<T> SessionState<T> {
         } else if is_gap_report || answered_probe.is_some_and(|probe| reported.admitted_sequence < probe.last_sequence)
         {
             self.resend_commands(reported.admitted_sequence, now, context);
+        }
+    }
+
+    pub(super) fn handle_call_report(
+        &mut self,
+        sequence: u64,
+        query_id: u64,
+        state: CallState,
+        context: &mut SessionContext<T>,
+    ) {
+        if self.call_reports.len() >= MAX_CALL_REPORT_COUNT {
+            self.call_reports.clear();
+        }
+        if let (Some(position), CallState::Answered { last_event }) = (&mut self.position, state) {
+            position.last_event = position.last_event.max(last_event);
+        }
+        if self.get_call_state(sequence, query_id).is_none() {
+            self.call_reports.insert(sequence, (query_id, state));
+            context.events.push_back(SessionEvent::Changed { session: self.credential.session });
         }
     }
 

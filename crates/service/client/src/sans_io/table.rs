@@ -219,6 +219,19 @@ impl<T> SessionTable<T> {
         Ok(())
     }
 
+    /// Asks once whether a reply to command `sequence` can still come, and returns the id for
+    /// [`SessionState::get_call_state`].
+    pub fn query_call(&mut self, session: VatId, sequence: u64, now: Timestamp) -> u64 {
+        let query_id = self.context.allocate_request_id();
+        self.update_session(session, now, |state, context| {
+            state.set_listening(true);
+            let request = SessionRequest::QueryCall { credential: state.credential(), query_id, sequence };
+            context.requests.push_back((session.shard(), request));
+        });
+        self.expect_response(session.shard(), now);
+        query_id
+    }
+
     /// Removes the events through `last_index` from the inbox, and lets the shard discard them.
     pub fn confirm_events(&mut self, session: VatId, last_index: u64, now: Timestamp) {
         self.update_session(session, now, |state, _| state.confirm_events(last_index));
@@ -289,6 +302,11 @@ impl<T> SessionTable<T> {
                 self.update_session(session, now, |state, context| {
                     state.party = party;
                     state.handle_resumed(probe_id, position, replyless, now, context)
+                });
+            }
+            SessionResponse::CallReported { session, query_id, sequence, state: call_state } => {
+                self.update_session(session, now, |state, context| {
+                    state.handle_call_report(sequence, query_id, call_state, context)
                 });
             }
             SessionResponse::Opened { request_id, session, root_vat, .. } => {
@@ -492,6 +510,7 @@ pub(super) fn get_response_shard(response: &SessionResponse) -> Option<ShardId> 
         SessionResponse::Opened { session, .. }
         | SessionResponse::Event { session, .. }
         | SessionResponse::Resumed { session, .. }
+        | SessionResponse::CallReported { session, .. }
         | SessionResponse::Ended { session, .. } => Some(session.shard()),
         // Advice and early replies wait for no commit, so they do not prove that their sender leads the shard.
         SessionResponse::OpenRefused { .. }

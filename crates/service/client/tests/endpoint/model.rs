@@ -289,6 +289,7 @@ impl Model {
                 }
                 self.respond(link, self.report_position(session, probe_id));
             }
+            SessionRequest::QueryCall { .. } => unreachable!("only the driver queries calls"),
             SessionRequest::Close { credential } => {
                 self.sessions.remove(&credential.session);
                 self.authenticate(link, credential, 0);

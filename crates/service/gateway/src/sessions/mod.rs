@@ -5,7 +5,6 @@ mod commands;
 mod events;
 
 use std::ops::RangeInclusive;
-use std::pin::pin;
 use std::time::Duration;
 
 use axum::extract::{FromRequestParts, Path, Query, State};
@@ -13,9 +12,8 @@ use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderName, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
-use futures_util::FutureExt;
 use kenvat_client::json::convert_reference;
-use kenvat_client::{ClientError, SavedSession, Session, Token};
+use kenvat_client::{CallAnswer, ClientError, SavedSession, Session, Token};
 use kenvat_protocol::session::{Command, ROOT_SLOT, ReceivedReference, SessionKey};
 use kenvat_protocol::{ShardId, TokenHash};
 use serde::Deserialize;
@@ -125,23 +123,28 @@ impl SessionRequest {
     }
 
     /// Answers for the command that was admitted as `sequence`, whatever the request's own body was: with its reply, with
-    /// 204 if it has none, or with 202 if the reply is not available in time.
+    /// 204 if it has none, with 409 if that was confirmed, or with 202 if the reply is not available in time.
     async fn wait_for_answer(&self, session: &Session, sequence: u64) -> ApiResult<Response> {
-        let mut answer = pin!(session.wait_for_answer(sequence));
-        let answer = match timeout(self.wait_duration, &mut answer).await {
-            Ok(answer) => Some(answer),
+        let answer = match timeout(self.wait_duration, session.wait_for_answer(sequence)).await {
+            Ok(answer) => Some(answer?),
             Err(_) => {
-                wait_for_admission(session, sequence).await?;
-                if session.reported_sequence() < sequence {
-                    session.synchronize().await?;
+                if sequence > session.position().admitted_sequence {
+                    wait_for_admission(session, sequence).await?;
                 }
-                answer.now_or_never()
+                let create_error =
+                    |_| ApiError::new_unavailable(format!("shard {} is unavailable", session.id().shard()));
+                timeout(CLUSTER_TIMEOUT, session.query_answer(sequence)).await.map_err(create_error)??
             }
         };
-        match answer.transpose()? {
+        match answer {
             None => Ok((StatusCode::ACCEPTED, Json(json!({ "sequence": sequence }))).into_response()),
-            Some(None) => Ok(StatusCode::NO_CONTENT.into_response()),
-            Some(Some(event)) => {
+            Some(CallAnswer::NoReply) => Ok(StatusCode::NO_CONTENT.into_response()),
+            Some(CallAnswer::Confirmed) => {
+                let message = format!("number {sequence} is used, and its reply was confirmed or it has none");
+                Err(ApiError::new_refusal(StatusCode::CONFLICT, "ReplyConfirmed", message)
+                    .with_outcome(Outcome::Unknown))
+            }
+            Some(CallAnswer::Reply(event)) => {
                 let (size_bytes, admission_window) =
                     (measure_event(&event), session.get_admission_window().map(Into::into));
                 let build_response = move || {
