@@ -72,6 +72,19 @@ fn module_beyond_the_time_limit_gets_one_more_attempt_in_the_complex_lane() {
     panic!("the module got a third attempt");
 }
 
+#[test]
+fn module_whose_compiler_was_killed_gets_another_attempt() {
+    for signal in ["KILL", "TERM"] {
+        let (engine, module, job) = queue_module(&build_module(""));
+        let mut command = Command::new("sh");
+        command.args(["-c", &format!("kill -{signal} $$")]);
+        assert!(job.run_in_child_process(command).is_err());
+        engine.request_compilation(&module, AccountId(1));
+        run_job(engine.poll_compile_job(CompileLane::Simple).expect("the module is queued again")).unwrap();
+        assert!(module.is_compiled());
+    }
+}
+
 fn get_failure_count(engine: &Engine) -> u64 {
     let mut metrics = Default::default();
     engine.collect_metrics(&mut metrics);

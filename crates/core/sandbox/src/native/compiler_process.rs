@@ -13,6 +13,9 @@ use super::compile_artifact;
 /// Started with this argument, the executable of a node must call [`serve_compilation`].
 pub const COMPILER_SUBCOMMAND: &str = "compile-module";
 
+/// They come from an operator or from the out-of-memory killer. The limits end the compiler with other signals.
+const EXTERNAL_SIGNALS: [Signal; 5] = [Signal::KILL, Signal::TERM, Signal::INT, Signal::HUP, Signal::QUIT];
+
 #[derive(Clone, Copy, Debug)]
 pub struct CompileLimits {
     pub max_cpu_time_s: u64,
@@ -61,6 +64,8 @@ pub fn compile_in_child_process(
         Err(CompileError::ArtifactTooLarge { limit_bytes: limits.max_artifact_bytes })
     } else if status.signal() == Some(Signal::XCPU.as_raw()) {
         Err(CompileError::TimeLimitExceeded { limit_s: limits.max_cpu_time_s })
+    } else if EXTERNAL_SIGNALS.iter().any(|signal| status.signal() == Some(signal.as_raw())) {
+        Err(io::Error::other(format!("it ended with {status}")).into())
     } else if !status.success() {
         Err(CompileError::Failed { status, limit_bytes: limits.max_memory_bytes })
     } else {
