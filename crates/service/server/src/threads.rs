@@ -2,6 +2,7 @@
 
 use std::panic::{self, AssertUnwindSafe};
 use std::process::Command;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
@@ -104,7 +105,7 @@ impl DiskThreads {
     }
 }
 
-/// Starts one thread for each lane of a worker's `queues`.
+/// Starts one thread for each lane of a worker's `queues`, and the first one for its extended turns.
 pub(crate) fn spawn_job_threads(
     supervisor: &Supervisor,
     queues: &JobQueues,
@@ -113,7 +114,17 @@ pub(crate) fn spawn_job_threads(
     mailboxes: &Arc<[Mailbox]>,
     worker_index: u8,
 ) -> Result<()> {
-    JobLane::ALL.into_iter().zip(["short-jobs", "long-jobs", "extended"]).try_for_each(|(lane, name)| {
+    let threads = ExtendedThreads {
+        supervisor: supervisor.clone(),
+        queues: queues.clone(),
+        engine: engine.clone(),
+        spare_core: spare_core.clone(),
+        mailboxes: mailboxes.clone(),
+        worker_index,
+        idle_count: AtomicUsize::new(0),
+    };
+    Arc::new(threads).spawn_thread(true)?;
+    JobLane::ALL.into_iter().zip(["short-jobs", "long-jobs"]).try_for_each(|(lane, name)| {
         let (queues, mailboxes, mut executor) = (queues.clone(), mailboxes.clone(), Executor::new(engine.clone()));
         let spare_core = (lane != JobLane::Short).then(|| spare_core.clone());
         supervisor.spawn_thread(&format!("{name}-{worker_index}"), move || {
@@ -122,12 +133,53 @@ pub(crate) fn spawn_job_threads(
             }
             loop {
                 let job = queues.wait_for_job(lane);
-                let _guard = spare_core.as_ref().and_then(|spare_core| spare_core.acquire_core(lane));
+                let _guard = spare_core.as_ref().and_then(SpareCore::acquire_core);
                 job(&mut executor);
                 mailboxes[usize::from(worker_index)].send(Input::JobCompletion);
             }
         })
     })
+}
+
+/// The threads for one worker's extended turns. There is always an idle one, so that no turn waits for another account's.
+struct ExtendedThreads {
+    supervisor: Supervisor,
+    queues: JobQueues,
+    engine: Engine,
+    spare_core: SpareCore,
+    mailboxes: Arc<[Mailbox]>,
+    worker_index: u8,
+    idle_count: AtomicUsize,
+}
+
+impl ExtendedThreads {
+    /// Later threads inherit the priority of the first.
+    fn spawn_thread(self: &Arc<Self>, is_first: bool) -> Result<()> {
+        let threads = self.clone();
+        self.idle_count.fetch_add(1, Ordering::Relaxed);
+        let result = self.supervisor.spawn_thread(&format!("extended-{}", self.worker_index), move || {
+            if is_first {
+                lower_thread_priority();
+            }
+            loop {
+                threads.run_next_job();
+            }
+        });
+        result.inspect_err(|_| _ = self.idle_count.fetch_sub(1, Ordering::Relaxed))
+    }
+
+    fn run_next_job(self: &Arc<Self>) {
+        let (account, job) = self.queues.wait_for_extended_job();
+        if self.idle_count.fetch_sub(1, Ordering::Relaxed) == 1
+            && let Err(error) = self.spawn_thread(false)
+        {
+            warn!(error = format!("{error:#}"), "the long turns of other accounts wait for this one");
+        }
+        // An executor that stayed would keep its cached instances and its undo log.
+        self.spare_core.run_extended_turn(account, || job(&mut Executor::new(self.engine.clone())));
+        self.idle_count.fetch_add(1, Ordering::Relaxed);
+        self.mailboxes[usize::from(self.worker_index)].send(Input::JobCompletion);
+    }
 }
 
 fn lower_thread_priority() {

@@ -5,6 +5,7 @@
 mod attacks;
 mod compiler_process;
 mod disk;
+mod long_turns;
 mod memory;
 
 use std::time::Duration;

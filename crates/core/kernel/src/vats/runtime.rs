@@ -117,7 +117,7 @@ impl VatRuntime {
             memory_budget: Arc::new(MemoryBudget::new(options.memory_budget_bytes)),
             standby_budget: Arc::new(MemoryBudget::new(options.standby_budget_bytes)),
             fuel_limiter: FuelLimiter::default(),
-            job_queues: JobQueues::default(),
+            job_queues: JobQueues::new(options.memory_budget_bytes),
             clock_continuity: ClockContinuity::default(),
             effects: TurnEffects::default(),
             options,
@@ -131,8 +131,7 @@ impl VatRuntime {
 
     /// Runs one job on the calling thread, for a driver without other threads. Returns false if there is none.
     pub fn run_next_job(&mut self) -> bool {
-        let job = JobLane::ALL.into_iter().find_map(|lane| self.job_queues.poll_job(lane));
-        job.map(|job| job(&mut self.executor)).is_some()
+        self.job_queues.poll_job().map(|job| job(&mut self.executor)).is_some()
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod batch_sizes;
 mod c_counter;
+mod concurrent_turns;
 mod costs;
 mod crash_defense;
 mod drain;

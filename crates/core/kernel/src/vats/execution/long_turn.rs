@@ -6,7 +6,10 @@
 //! A job cannot ask admission control, so it presumes that its calls are admitted, and the worker checks them afterwards.
 //! If one is refused, the instance is discarded, and the turn runs again from the stored state with that answer.
 //!
-//! A turn that needs more than [`MAX_LONG_LANE_FUEL`] is undone once more, and moves to a lane where it delays only its like.
+//! Nor can it see what the account's other vats take of their shared quotas meanwhile, so the worker checks those again too.
+//!
+//! A turn that needs more than [`MAX_LONG_LANE_FUEL`], or much memory, is undone once more. It then runs as an *extended* turn,
+//! within a [reservation](crate::vats::scheduling::extended_queue).
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,7 +17,7 @@ use kenvat_protocol::abi::InputKind;
 use kenvat_protocol::message::{Message, MessageKind, ReplyTarget};
 use kenvat_protocol::state::{MemoryState, StateError};
 use kenvat_protocol::{AccountId, OverloadCause, VatId};
-use kenvat_sandbox::{TurnFailure, TurnLimits};
+use kenvat_sandbox::{Executor, TurnFailure, TurnLimits};
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 
@@ -27,12 +30,17 @@ use crate::flow_control::{Charge, Class, Flow};
 use crate::vats::MessageSink;
 use crate::vats::residency::instance::Instance;
 use crate::vats::scheduling::dispatch::Dispatcher;
+use crate::vats::scheduling::extended_queue::Reservation;
 use crate::vats::scheduling::job_queues::JobLane;
 use crate::vats::scheduling::jobs::{JobCost, JobOutcome, Waiter};
 use crate::vats::state::vat::{Vat, VatState, Wait};
 
 /// Takes some tens of milliseconds.
 pub const MAX_LONG_LANE_FUEL: u64 = 10_000_000;
+/// How much a turn may grow its heap until it has asked for more.
+const INITIAL_GROWTH_BYTES: u64 = 8 << 20;
+/// The next run may then reach this multiple of the requested size.
+const GROWTH_FACTOR: u64 = 4;
 /// After this many runs that were discarded for a refused call, the next run finds all of its calls refused.
 const MAX_DISCARDED_RUN_COUNT: u32 = 3;
 /// What sending or checkpointing one byte of a long turn's output takes from the slice.
@@ -44,7 +52,9 @@ const EFFECT_FUEL: u64 = 2_000;
 pub struct LongTurn {
     turn: Turn,
     admission: PresumedAdmission,
-    lane: JobLane,
+    is_extended: bool,
+    /// The heap size that an earlier run has asked for, or zero.
+    requested_heap_bytes: u64,
     result: Option<JobResult>,
 }
 
@@ -55,9 +65,24 @@ struct JobResult {
     instance: Instance,
     effects: TurnEffects,
     outcome: Result<TimedOutcome, StateError>,
-    /// Whether the job had less fuel than the turn's budget.
-    is_limited_by_lane: bool,
+    /// Whether the run has met a limit below that of the turn's budget.
+    is_cut_short: bool,
+    /// The unanswered calls of the account's contracts when the job was queued.
+    initial_call_count: u64,
     checkpoint: Option<LargeCheckpoint>,
+    _reservation: Option<Reservation>,
+}
+
+/// Returns whether `result` is a failure at one of `limits` that is below that of `budget`.
+fn is_limit_lowered(result: &Result<(), TurnFailure>, limits: TurnLimits, budget: TurnLimits) -> bool {
+    match *result {
+        Err(TurnFailure::OutOfFuel { .. }) => limits.max_fuel < budget.max_fuel,
+        Err(TurnFailure::WriteLimitExceeded { .. }) => limits.max_written_bytes < budget.max_written_bytes,
+        Err(TurnFailure::HeapLimitExceeded { requested_bytes, .. }) => {
+            limits.max_heap_bytes < budget.max_heap_bytes.min(requested_bytes)
+        }
+        _ => false,
+    }
 }
 
 impl Vat {
@@ -136,7 +161,8 @@ impl Dispatcher<'_, '_> {
             trigger => self.restore_timer(trigger),
         }
         let admission = PresumedAdmission::default();
-        self.vat.long_turn = Some(Box::new(LongTurn { turn, admission, lane: JobLane::Long, result: None }));
+        self.vat.long_turn =
+            Some(Box::new(LongTurn { turn, admission, is_extended: false, requested_heap_bytes: 0, result: None }));
         self.shared.counters.long_turn_count += 1;
     }
 
@@ -174,13 +200,16 @@ impl Dispatcher<'_, '_> {
     fn start_turn_job(&mut self, mut long_turn: Box<LongTurn>, mut instance: Instance, budget: TurnBudget) {
         let (vat, account) = (self.vat.id, self.vat.record.account);
         let (time_us, read_cpu_time) = (self.shared.clock.time_us(), self.context.runtime.options.read_cpu_time);
-        let (lane, pending_call_count) = (long_turn.lane, self.vat.get_pending_call_count());
-        let is_limited_by_lane = lane == JobLane::Long && budget.limits.max_fuel > MAX_LONG_LANE_FUEL;
-        let limits = if is_limited_by_lane {
-            TurnLimits { max_fuel: MAX_LONG_LANE_FUEL, ..budget.limits }
-        } else {
-            budget.limits
-        };
+        let (is_extended, pending_call_count) = (long_turn.is_extended, self.vat.get_pending_call_count());
+        let heap_bytes = instance.get_turn_state(long_turn.turn.to_input(vat, account).kind).0.size_bytes();
+        let granted_bytes = (heap_bytes + INITIAL_GROWTH_BYTES).max(long_turn.requested_heap_bytes * GROWTH_FACTOR);
+        let mut limits =
+            TurnLimits { max_heap_bytes: budget.limits.max_heap_bytes.min(granted_bytes), ..budget.limits };
+        if !is_extended {
+            limits.max_fuel = limits.max_fuel.min(MAX_LONG_LANE_FUEL);
+            limits.max_written_bytes = limits.max_written_bytes.min(MAX_SINGLE_BATCH_BYTES);
+        }
+        let initial_call_count = self.shared.accounts.get_usage(account).contract_call_count;
         let max_syscall_fuel = Some(budget.max_syscall_fuel);
         let call = GuestCall {
             vat,
@@ -196,7 +225,8 @@ impl Dispatcher<'_, '_> {
         let mut accounts = self.shared.accounts.copy_account(account);
         let mut rng = ChaCha12Rng::from_rng(&mut self.context.runtime.rng);
         let (estimated_fuel, held_bytes) = (call.limits.max_fuel, instance.charged_bytes);
-        self.shared.jobs.start_job(JobCost { lane, account, estimated_fuel, held_bytes }, move |executor| {
+        let cost = JobCost { lane: JobLane::Long, account, estimated_fuel, held_bytes };
+        let run_job = move |executor: &mut Executor, reservation: Option<Reservation>| {
             let (mut effects, LongTurn { turn, admission, .. }) = (TurnEffects::default(), &mut *long_turn);
             let environment = GuestEnvironment {
                 overlay: None,
@@ -210,14 +240,49 @@ impl Dispatcher<'_, '_> {
             };
             let input = turn.to_input(vat, account);
             let outcome = call.run(&mut instance, &input, environment);
+            let is_cut_short =
+                outcome.as_ref().is_ok_and(|outcome| is_limit_lowered(&outcome.turn.result, limits, budget.limits));
             // What an export writes is never saved.
             let is_large = outcome.as_ref().is_ok_and(|outcome| outcome.turn.written_bytes > MAX_SINGLE_BATCH_BYTES);
             let checkpoint = (is_large && input.kind != InputKind::Export).then(|| {
                 LargeCheckpoint::new(instance.get_turn_state(input.kind).0, input.kind == InputKind::Import, executor)
             });
-            long_turn.result = Some(JobResult { instance, effects, outcome, is_limited_by_lane, checkpoint });
+            long_turn.result = Some(JobResult {
+                instance,
+                effects,
+                outcome,
+                is_cut_short,
+                initial_call_count,
+                checkpoint,
+                _reservation: reservation,
+            });
             JobOutcome::Turn(vat, FinishedTurn(long_turn))
-        });
+        };
+        if is_extended {
+            // The growth, the undo log and the copy for a large checkpoint.
+            let reserved_bytes = (3 * limits.max_heap_bytes).saturating_sub(heap_bytes) as usize;
+            self.shared
+                .jobs
+                .start_extended_job(cost, reserved_bytes, |executor, reservation| run_job(executor, Some(reservation)));
+        } else {
+            self.shared.jobs.start_job(cost, |executor| run_job(executor, None));
+        }
+    }
+
+    /// Returns whether the account's quotas still cover a successful run. An upgrade checks its new heap itself.
+    fn is_within_quotas(&self, result: &JobResult) -> bool {
+        if result.instance.transfer.is_some()
+            || !result.outcome.as_ref().is_ok_and(|outcome| outcome.turn.result.is_ok())
+        {
+            return true;
+        }
+        let (accounts, account) = (&self.shared.accounts, self.vat.record.account);
+        let other_call_count = accounts.get_usage(account).contract_call_count;
+        let call_count = (other_call_count + self.vat.get_pending_call_count()) / 2 + result.effects.call_count;
+        let has_lost_call_quota = result.effects.call_count > 0
+            && other_call_count > result.initial_call_count
+            && call_count > accounts.get_quotas(account).max_pending_calls;
+        !has_lost_call_quota && result.instance.heap.size_bytes() <= self.get_contract_limits().max_heap_bytes
     }
 
     pub fn continue_finished_turn(&mut self) -> Result<(), StateError> {
@@ -228,15 +293,16 @@ impl Dispatcher<'_, '_> {
     /// Applies the outcome of the vat's job as if the turn had just run on the worker, once its checkpoint permits that.
     pub fn finish_long_turn(&mut self, FinishedTurn(mut long_turn): FinishedTurn) -> Result<(), StateError> {
         let mut result = long_turn.result.take().expect("the job has ended");
+        let is_applicable = !self.is_stopped() && self.is_within_quotas(&result);
         if let Some(checkpoint) =
-            result.checkpoint.as_mut().filter(|checkpoint| !checkpoint.is_written() && !self.is_stopped())
+            result.checkpoint.as_mut().filter(|checkpoint| !checkpoint.is_written() && is_applicable)
         {
             self.write_checkpoint_step(checkpoint);
             long_turn.result = Some(result);
             self.vat.long_turn = Some(long_turn);
             return Ok(());
         }
-        let JobResult { instance, effects, outcome, is_limited_by_lane, checkpoint } = result;
+        let JobResult { instance, effects, outcome, is_cut_short, checkpoint, .. } = result;
         let (mut outcome, account) = (outcome?, self.vat.record.account);
         // The steps of a large checkpoint have been charged, and an export has none.
         let large_bytes = if outcome.turn.written_bytes > MAX_SINGLE_BATCH_BYTES {
@@ -252,14 +318,17 @@ impl Dispatcher<'_, '_> {
         let is_admitted = outcome.turn.result.is_err() || long_turn.admission.verify_messages(&effects, self.sink);
         self.context.runtime.effects = effects;
         self.charge_contract_turn(&outcome, outcome.scheduling_fuel);
-        if is_limited_by_lane && matches!(outcome.turn.result, Err(TurnFailure::OutOfFuel { .. })) {
+        if is_cut_short {
+            if let Err(TurnFailure::HeapLimitExceeded { requested_bytes, .. }) = outcome.turn.result {
+                long_turn.requested_heap_bytes = requested_bytes;
+            }
             self.undo_effects();
             self.restore_timer(&long_turn.turn.trigger);
-            long_turn.lane = JobLane::Extended;
+            long_turn.is_extended = true;
             self.vat.long_turn = Some(long_turn);
             return Ok(());
         }
-        let is_applied = is_admitted && !self.is_stopped();
+        let is_applied = is_admitted && is_applicable;
         checkpoint.iter().for_each(|checkpoint| self.finish_checkpoint(checkpoint, is_applied));
         if is_applied {
             let result = self.apply_outcome(account, outcome.turn);

@@ -10,13 +10,14 @@ use kenvat_protocol::OverloadCause;
 use kenvat_protocol::message::{Message, ReplyTarget};
 use kenvat_protocol::state::{StateError, StateKey};
 use kenvat_protocol::{CodeHash, Status, VatId, tables};
-use kenvat_sandbox::Heap;
+use kenvat_sandbox::{Heap, TurnFailure};
 use serde::{Deserialize, Serialize};
 
 use super::drain::DrainPolicy;
 use super::lifecycle::{check_is_started, create_deleted_refusal, create_suspended_refusal};
 use crate::batch_limits::MAX_TURN_EFFECT_BYTES;
 use crate::vats::execution::trigger::{Trigger, Turn};
+use crate::vats::residency::eviction::ModuleCharge;
 use crate::vats::scheduling::dispatch::Dispatcher;
 use crate::vats::state::keys::{decode_vat, get_vat_key};
 use crate::vats::state::vat::{Vat, VatState, is_system_contract};
@@ -43,6 +44,7 @@ pub struct Transfer {
     /// What those answers, the dropped references and the cancelled timers add to the batch of the switch.
     pub effect_bytes: u64,
     chunk_count: u64,
+    _module_charge: ModuleCharge,
 }
 
 impl Vats {
@@ -139,8 +141,14 @@ impl Dispatcher<'_, '_> {
         let code_hash = self.get_upgrade().code_hash;
         let Some(module) = self.load_module(code_hash)? else { return Ok(false) };
         let heap = Heap::new(&module);
-        self.vat.get_instance().transfer =
-            Some(Box::new(Transfer { heap, messages: Vec::new(), effect_bytes: 0, chunk_count: 0 }));
+        let charge = self.shared.resident_set.charge_module(self.vat.get_memory_owner(), &module);
+        self.vat.get_instance().transfer = Some(Box::new(Transfer {
+            heap,
+            messages: Vec::new(),
+            effect_bytes: 0,
+            chunk_count: 0,
+            _module_charge: charge,
+        }));
         let heap_section = self.vat.record.last_heap_section + 1;
         self.vat.record.last_heap_section = heap_section;
         self.shared.save_record(self.vat);
@@ -179,7 +187,7 @@ impl Dispatcher<'_, '_> {
         result: Result<(), String>,
     ) -> Result<(), StateError> {
         let effect_bytes = self.vat.get_instance().transfer.as_ref().map_or(0, |transfer| transfer.effect_bytes);
-        match result {
+        match result.and_then(|()| self.check_new_heap()) {
             Ok(()) if effect_bytes > MAX_TURN_EFFECT_BYTES => {
                 let reason = format!(
                     "the calls, references and timers that the upgrade drops exceed the limit of {MAX_TURN_EFFECT_BYTES} bytes"
@@ -190,6 +198,17 @@ impl Dispatcher<'_, '_> {
             Ok(()) => Ok(()),
             Err(cause) => self.abort_transfer("import", chunk_index, &cause),
         }
+    }
+
+    /// The account's other vats may have used up its quota while a job ran the import.
+    fn check_new_heap(&mut self) -> Result<(), String> {
+        let limit_bytes = self.get_contract_limits().max_heap_bytes;
+        let requested_bytes =
+            self.vat.get_instance().transfer.as_ref().map_or(0, |transfer| transfer.heap.size_bytes());
+        if requested_bytes > limit_bytes && !is_system_contract(self.vat.id) {
+            return Err(TurnFailure::HeapLimitExceeded { requested_bytes, limit_bytes }.to_string());
+        }
+        Ok(())
     }
 
     pub fn abort_transfer(&mut self, step: &str, chunk_index: u64, cause: &str) -> Result<(), StateError> {

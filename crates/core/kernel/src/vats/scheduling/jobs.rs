@@ -11,6 +11,7 @@ use kenvat_protocol::{AccountId, CodeHash, HashMap, VatId};
 use kenvat_sandbox::{Executor, Heap, Module, ModuleError};
 
 use super::dispatch::Dispatcher;
+use super::extended_queue::Reservation;
 use super::job_queues::{JobLane, JobQueues};
 use crate::vats::code::module_loading::Validation;
 use crate::vats::execution::long_turn::FinishedTurn;
@@ -78,15 +79,36 @@ impl Jobs {
 
     /// `job` is skipped if the shard is dropped before it starts.
     pub fn start_job(&mut self, cost: JobCost, job: impl FnOnce(&mut Executor) -> JobOutcome + Send + 'static) {
+        let job = self.wrap_job(cost, move |executor, ()| job(executor));
+        self.queues.push_job(cost.lane, cost.account, cost.estimated_fuel, move |executor| job(executor, ()));
+    }
+
+    /// Like [`Self::start_job`], for a turn that runs outside the lanes once `reserved_bytes` are free.
+    pub fn start_extended_job(
+        &mut self,
+        cost: JobCost,
+        reserved_bytes: usize,
+        job: impl FnOnce(&mut Executor, Reservation) -> JobOutcome + Send + 'static,
+    ) {
+        let job = self.wrap_job(cost, job);
+        self.queues.extended.push_job(cost.account, reserved_bytes, job);
+    }
+
+    /// Counts `job` for its account, and makes it pass its outcome back.
+    fn wrap_job<T, F: FnOnce(&mut Executor, T) -> JobOutcome + Send + 'static>(
+        &mut self,
+        cost: JobCost,
+        job: F,
+    ) -> impl FnOnce(&mut Executor, T) + Send + use<T, F> {
         let cost = JobCost { held_bytes: cost.held_bytes.max(MIN_HELD_BYTES), ..cost };
         self.accounts.entry(cost.account).or_default().held_bytes += cost.held_bytes;
         let outcomes = Arc::downgrade(&self.outcomes);
-        self.queues.push_job(cost.lane, cost.account, cost.estimated_fuel, move |executor| {
+        move |executor, argument| {
             if let Some(outcomes) = outcomes.upgrade() {
-                let outcome = job(executor);
+                let outcome = job(executor, argument);
                 outcomes.lock().push_back((cost, outcome));
             }
-        });
+        }
     }
 
     #[inline]

@@ -2,6 +2,7 @@
 
 pub mod blocked_inputs;
 pub mod dispatch;
+pub mod extended_queue;
 pub mod fuel_limiter;
 pub mod job_queues;
 pub mod jobs;
