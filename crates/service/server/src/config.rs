@@ -5,12 +5,13 @@ use std::net::SocketAddr;
 use std::num::{NonZeroU8, NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow};
 use kenvat_node::WorkerOptions;
 use serde::Deserialize;
 
 use crate::Address;
-use crate::process::{count_cores, read_memory_limit, read_monotonic_time, read_thread_cpu_time};
+use crate::memory_limit::MemoryLimit;
+use crate::process::{count_cores, read_monotonic_time, read_thread_cpu_time};
 
 /// Divided among the workers. The memory that a node gains under a burst of writes follows the size of its memtables.
 /// See `journal/recovery-latency.md`.
@@ -159,9 +160,9 @@ impl NodeConfig {
             Some(vat_memory_mib) => (vat_memory_mib.get() as usize) << 20,
             None => {
                 let node_core_count = self.get_core_count().min(count_cores());
-                let memory_bytes = read_memory_limit().unwrap_or(0);
-                ensure!(memory_bytes > 0, "cannot read the size of the machine's memory; set vat_memory_mib");
-                memory_bytes / 2 / count_cores() * node_core_count / usize::from(worker_count)
+                let limit = MemoryLimit::read();
+                let limit = limit.context("cannot read the size of the machine's memory; set vat_memory_mib")?;
+                limit.get_share_bytes(node_core_count) / 2 / usize::from(worker_count)
             }
         };
         options.kernel.vats.standby_budget_bytes = options.kernel.vats.memory_budget_bytes / 3;

@@ -13,6 +13,7 @@ pub mod health;
 mod mailbox;
 mod membership;
 mod memory_holder;
+mod memory_limit;
 mod network;
 mod node;
 mod pacer;

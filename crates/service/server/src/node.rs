@@ -27,9 +27,10 @@ use crate::event_loop::EventLoop;
 use crate::faults::SlowDisk;
 use crate::mailbox::{Input, Mailbox};
 use crate::membership::{describe_node, join_cluster, update_descriptor};
+use crate::memory_limit::MemoryLimit;
 use crate::network::{Acceptor, Network};
 use crate::pacer::LoopPacer;
-use crate::process::{get_file_limit, read_clock, read_memory_limit};
+use crate::process::{get_file_limit, read_clock};
 use crate::readiness::Readiness;
 use crate::relocation::Relocation;
 use crate::run_history::RunHistory;
@@ -200,7 +201,7 @@ impl Node {
 
     fn spawn_threads(&self, listener: TcpListener, polls: Vec<Poll>) -> Result<()> {
         let NodeHandle { id, address, listen_address, tls_material, mailboxes, supervisor, .. } = &self.handle;
-        let memory_limit_mib = read_memory_limit().unwrap_or(0) >> 20;
+        let memory_limit_mib = MemoryLimit::read().map_or(0, |limit| limit.size_bytes) >> 20;
         info!(node = %id, cluster = %self.identity.cluster_id, %address, %listen_address, worker_count = polls.len(), memory_limit_mib, "starting");
         let spare_cores = SpareCore::assign_cores(self.config.get_core_count(), polls.len());
         for ((poll, spare_core), worker_index) in polls.into_iter().zip(spare_cores).zip(0..=u8::MAX) {

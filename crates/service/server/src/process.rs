@@ -10,7 +10,6 @@ use procfs::FromRead;
 use procfs::process::StatM;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
-use sysinfo::{Pid, Process, ProcessRefreshKind, ProcessesToUpdate, System};
 
 use crate::Faults;
 
@@ -41,16 +40,6 @@ pub fn raise_file_limit() -> io::Result<()> {
 
 pub(crate) fn count_cores() -> usize {
     thread::available_parallelism().map_or(1, usize::from)
-}
-
-/// Returns the machine's memory in bytes, or the lowest limit of this process's cgroup and its ancestors. A container's
-/// limit and systemd's `MemoryMax=` are such limits, with cgroup v1 or v2.
-pub(crate) fn read_memory_limit() -> Result<usize, sysinfo::Error> {
-    let (mut system, id) = (System::new()?, Pid::from_u32(std::process::id()));
-    system.refresh_memory();
-    system.refresh_processes_specifics(ProcessesToUpdate::Some(&[id]), false, ProcessRefreshKind::nothing());
-    let limits = [system.process(id).and_then(Process::cgroup_limits), system.cgroup_limits()];
-    Ok(limits.into_iter().flatten().map(|limits| limits.total_memory).fold(system.total_memory(), u64::min) as usize)
 }
 
 pub(crate) fn get_file_limit() -> usize {
