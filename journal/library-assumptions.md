@@ -11,10 +11,10 @@ store uses no library.
 | Assumption | Reality | Effect | Repair |
 |---|---|---|---|
 | A rustls write without a buffer limit cannot fail. | It fails after any fatal error of the connection. | A corrupt record right behind the reply to a hello aborted the node, when the link sent its queued frames. | The frame is dropped with the link. A test reproduced the panic. |
-| A synced and renamed profile is durable. | The rename needs a sync of the directory. | A power loss after a token rotation could lose the only copy of the new token. | Profiles and the server's files share one writer. No test cuts the power there. |
-| A directory that exists is durable. | A killed process may have created it and not synced its parent. | A worker's whole directory could be absent after a later power loss. | Each start syncs the data directory. No test. |
+| A synced and renamed profile is durable. | The rename needs a sync of the directory. | A power loss after a token rotation could lose the only copy of the new token. | Profiles and the server's files share one writer. `rotation_syncs_the_new_profile_and_then_its_directories` records the syncs. |
+| A directory that exists is durable. | A killed process may have created it and not synced its parent. | A worker's whole directory could be absent after a later power loss. | Each start syncs the data directory. See `node_syncs_its_data_directory_before_any_file_of_a_worker`. |
 | Overwriting a file reads nothing. | A buffered write of part of a page reads the rest. | A damaged table's file was recycled, so a bad sector could fail a write, which is fatal. | Such files are removed. A test checks that. |
-| An accepted append at `matched` answers a probe. | raft also answers an append of an earlier term, with index 0. | A re-elected leader could restart a follower's stream from its first entry. Only time was lost. | Index 0 is ignored. No test. |
+| An accepted append at `matched` answers a probe. | raft also answers an append of an earlier term, with index 0. | A re-elected leader could restart a follower's stream from its first entry. Only time was lost. | Index 0 is ignored. See `accepted_index_0_does_not_end_a_probe`. |
 | `skip_bcast_commit` stops empty appends. | Only once the applied index passes `pending_conf_index`, and raft is never told that index. | Each commit built appends that were discarded. | The index is reset. The gain was not measured. |
 
 ## Confirmed

@@ -12,6 +12,8 @@ use kenvat_server::Address;
 /// Relative to the directory of `kenvat dev`.
 pub const DEVELOPER_PROFILE_PATH: &str = "profile.toml";
 const OPERATOR_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// Several nodes of a profile may be on the small side of a partition. A worker's timeout lasts for this many attempts.
+const OPERATOR_GATEWAY_COUNT: usize = 6;
 const SESSION_CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Selects which of the profiles of `kenvat dev` is the default.
@@ -94,14 +96,20 @@ impl ConnectionArguments {
 }
 
 pub fn create_operator(profile: &Profile, token: Token) -> Result<Operator> {
-    let options = ClientOptions { request_timeout: OPERATOR_REQUEST_TIMEOUT, ..ClientOptions::default() };
+    let mut options = ClientOptions { request_timeout: OPERATOR_REQUEST_TIMEOUT, ..ClientOptions::default() };
+    options.routing.gateway_count = OPERATOR_GATEWAY_COUNT;
     Ok(Operator { client: Client::connect_lazily(profile, options)?, token })
 }
 
-/// Returns the directory of `kenvat dev`: `$KENVAT_HOME/dev`, by default `~/.kenvat/dev`.
+/// Returns the directory of `kenvat dev`.
 pub fn get_development_directory() -> Result<PathBuf> {
+    Ok(get_home_directory()?.join("dev"))
+}
+
+/// Returns `$KENVAT_HOME`, by default `~/.kenvat`.
+pub fn get_home_directory() -> Result<PathBuf> {
     let home = env::var_os("KENVAT_HOME").map(PathBuf::from).or_else(|| Some(env::home_dir()?.join(".kenvat")));
-    Ok(home.context("this user has no home directory; set KENVAT_HOME")?.join("dev"))
+    home.context("this user has no home directory; set KENVAT_HOME")
 }
 
 fn find_default_profile(authority: Authority) -> Result<PathBuf> {

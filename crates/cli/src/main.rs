@@ -4,6 +4,7 @@ mod allocator;
 mod call_arguments;
 mod commands;
 mod connection;
+mod known_nodes;
 mod logging;
 mod objects;
 mod output;

@@ -4,14 +4,19 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use futures_util::future::select_all;
 use indicatif::HumanBytes;
-use kenvat_client::{ClientError, Operator};
+use kenvat_client::{ClientError, Operator, Profile};
 use kenvat_protocol::problem::format_ids;
 use kenvat_server::health::{ClusterHealth, Condition};
+use tokio::time::timeout;
 
-use crate::connection::ConnectionArguments;
+use crate::connection::{Authority, ConnectionArguments, create_operator};
+use crate::known_nodes;
 use crate::output::{Output, escape_control_characters, format_table};
 
+/// How long the nodes of the profile may be silent before those of an earlier status are asked too.
+const FALLBACK_DELAY: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The workers' statuses are not simultaneous, so a shard can appear leaderless during an ordinary hand-over. It is
 /// reported as unavailable only if that persists for this long.
@@ -41,7 +46,7 @@ impl AwaitedState {
     fn is_reached(self, health: &ClusterHealth) -> bool {
         match self {
             Self::Healthy => health.condition == Condition::Healthy,
-            Self::Replicated => !health.shards.is_empty() && health.under_replicated_shard_count == 0,
+            Self::Replicated => health.condition != Condition::Unavailable && health.under_replicated_shard_count == 0,
         }
     }
 }
@@ -67,13 +72,21 @@ struct StatusResult<'a> {
 }
 
 pub async fn run(Arguments { shards, wait, connection }: Arguments, output: Output) -> Result<()> {
-    let operator = connection.connect_operator()?;
+    let (profile, token) = connection.load_profile(Authority::Administrator)?;
+    let mut operators = vec![create_operator(&profile, token)?];
+    let mut other_addresses =
+        if connection.cluster.is_empty() { known_nodes::load_addresses(&profile) } else { Vec::new() };
+    other_addresses.retain(|address| !profile.addresses.contains(address));
     let progress = output.start_progress("Asking the nodes", None);
     let (start, mut last_result) = (Instant::now(), None);
     let poll_health = async {
         let mut outage_timer = OutageTimer::default();
         loop {
-            match last_result.insert(get_health(&operator).await) {
+            if !other_addresses.is_empty() && timeout(FALLBACK_DELAY, operators[0].get_cluster_map()).await.is_err() {
+                let addresses = std::mem::take(&mut other_addresses);
+                operators.push(create_operator(&Profile { addresses, ..profile.clone() }, token)?);
+            }
+            match last_result.insert(get_health(&operators).await) {
                 Ok(health) if wait.is_some_and(|state| !state.is_reached(health)) => {
                     progress.set_message(format_summary(health))
                 }
@@ -87,6 +100,11 @@ pub async fn run(Arguments { shards, wait, connection }: Arguments, output: Outp
     let wait_result = connection.limit_duration(poll_health, "the cluster is not known to be healthy").await;
     drop(progress);
     if let Some(health) = last_result.transpose()? {
+        // The cache is optional, and the home directory may be read-only.
+        _ = known_nodes::save_addresses(
+            &profile,
+            &Vec::from_iter(health.nodes.iter().map(|node| node.address.clone())),
+        );
         let waited_s = wait.map(|_| start.elapsed().as_secs_f64());
         let footer = waited_s.map(|waited_s| format!("\n\nWaited {waited_s:.1} s.")).unwrap_or_default();
         output.print_result(&StatusResult { waited_s, health: &health }, format_health(&health, shards) + &footer)?;
@@ -98,8 +116,10 @@ pub async fn run(Arguments { shards, wait, connection }: Arguments, output: Outp
     wait_result
 }
 
-async fn get_health(operator: &Operator) -> Result<ClusterHealth, ClientError> {
-    let (settings, map, statuses) = operator.get_cluster_status().await?;
+/// Uses the first of `operators` to answer.
+async fn get_health(operators: &[Operator]) -> Result<ClusterHealth, ClientError> {
+    let queries = operators.iter().map(|operator| Box::pin(operator.get_cluster_status()));
+    let (settings, map, statuses) = select_all(queries).await.0?;
     Ok(ClusterHealth::diagnose(&settings, &map, &statuses))
 }
 

@@ -99,10 +99,7 @@ async fn create_market_apart_from_control_group(fixture: &mut Fixture) -> Result
         let replica_sets = references.map(|reference| shards[reference.vat().shard().0 as usize].list_nodes());
         for (first, second) in [(0, 1), (0, 2), (1, 2)] {
             let nodes = [control_nodes[first], control_nodes[second], shards[get_first_ledger_shard(&market)].leader];
-            // The administrator's profile names only the first three nodes, so `kenvat status` needs one of them.
-            if nodes.iter().any(|&node_index| node_index >= 3)
-                && replica_sets.iter().all(|replicas| nodes.iter().filter(|node| replicas.contains(node)).count() <= 1)
-            {
+            if replica_sets.iter().all(|replicas| nodes.iter().filter(|node| replicas.contains(node)).count() <= 1) {
                 return Ok((market, nodes));
             }
         }

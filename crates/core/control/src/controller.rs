@@ -114,6 +114,16 @@ impl Controller {
         }
     }
 
+    /// Replaces the working copy by `map`, whose next version is then due even without a change.
+    pub fn resume_from_map(&mut self, map: ClusterMap, now: Timestamp) {
+        let controller = Self::new(map, self.settings.clone(), self.options.clone(), now);
+        *self = Self { proposed_map: ClusterMap::default(), ..controller };
+    }
+
+    pub fn map_version(&self) -> u64 {
+        self.map.version
+    }
+
     /// Includes a rotation that has not committed yet.
     pub fn admin_token_generation(&self) -> u64 {
         self.map.admin_token.generation

@@ -1,33 +1,76 @@
-//! What a backup and a restore need to know about a shard's state. They copy all other tables as opaque keys.
+//! What a backup, a restore and an accepted loss of data need to know about a shard's state. All other tables are opaque
+//! to them.
 
+use kenvat_protocol::abi::MAX_PARTITIONED_LEDGERS_PER_SHARD;
 use kenvat_protocol::codec::{decode_value, encode_value};
 use kenvat_protocol::operator::{ChannelPosition, ChannelRequest};
 use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
 use kenvat_protocol::{ShardId, Timestamp};
+use rand::Rng;
 
 use crate::channels::Channels;
-use crate::tables::{ACCOUNT_COUNT, CHANNEL_COUNTERS, CHANNEL_JOURNAL, LAST_SERIAL, LEDGER_PARTITIONS, create_key};
+use crate::tables::{
+    ACCOUNT_COUNT, CHANNEL_COUNTERS, CHANNEL_JOURNAL, LAST_SERIAL, LEDGER_PARTITIONS, UNVERIFIED_CHANNELS, create_key,
+};
 use crate::vats::LAST_VAT_INDEX_KEY;
 
 /// The last serial of the sessions that a restore has ended.
 const LAST_ENDED_SESSION_KEY: StateKey = create_key(LAST_SERIAL, 1);
-/// Clients and logs may name vats and accounts that were created after the backup. Skipping this many ids keeps those
-/// names from meaning new ones.
-const SKIPPED_ID_COUNT: u64 = 1 << 20;
-/// A shard has only a million serial numbers for partitioned ledgers.
-const SKIPPED_LEDGER_COUNT: u64 = 1 << 12;
+/// The id of the last accepted loss of data for which the shard's state has been prepared.
+const LAST_LOSS_KEY: StateKey = create_key(LAST_SERIAL, 2);
+/// The lower bound exceeds the ids that a shard is likely to have lost. The random excess separates two restores of one
+/// backup, which cannot know of each other. The upper bound keeps vat ids below 2^53 for at least seven restores in a row.
+const SKIPPED_ID_COUNTS: std::ops::Range<u64> = 1 << 20..1 << 26;
 
 /// Returns the writes that make a restored state ready to serve.
 ///
 /// All sessions end, because a client may hold sequence numbers and slots that the backup lacks.
-pub fn build_final_batch(state: &mut dyn StateReader) -> Result<WriteBatch, StateError> {
-    let (mut batch, serial_key) = (WriteBatch::default(), create_key(LAST_SERIAL, 0));
-    batch.put(LAST_ENDED_SESSION_KEY, &encode_value(&read_counter(state, serial_key)?));
-    let counters = [serial_key, LAST_VAT_INDEX_KEY, create_key(ACCOUNT_COUNT, 0)].map(|key| (key, SKIPPED_ID_COUNT));
-    for (key, skipped_count) in counters.into_iter().chain([(create_key(LEDGER_PARTITIONS, 0), SKIPPED_LEDGER_COUNT)]) {
-        batch.put(key, &encode_value(&(read_counter(state, key)? + skipped_count)));
-    }
+pub fn build_final_batch(state: &mut dyn StateReader, rng: &mut impl Rng) -> Result<WriteBatch, StateError> {
+    let mut batch = build_id_skip_batch(state, rng)?;
+    batch.put(LAST_ENDED_SESSION_KEY, &encode_value(&read_counter(state, create_key(LAST_SERIAL, 0))?));
     Ok(batch)
+}
+
+/// Returns the writes that keep the ids of objects that the state lacks, which clients and logs may hold, from recurring.
+pub fn build_id_skip_batch(state: &mut dyn StateReader, rng: &mut impl Rng) -> Result<WriteBatch, StateError> {
+    let mut batch = WriteBatch::default();
+    for key in [create_key(LAST_SERIAL, 0), LAST_VAT_INDEX_KEY, create_key(ACCOUNT_COUNT, 0)] {
+        batch.put(key, &encode_value(&(read_counter(state, key)? + rng.random_range(SKIPPED_ID_COUNTS))));
+    }
+    // Partitioned ledgers have few serial numbers, so they skip a fraction of those that are left.
+    let key = create_key(LEDGER_PARTITIONS, 0);
+    let serial = read_counter(state, key)?;
+    let unused_count = u64::from(MAX_PARTITIONED_LEDGERS_PER_SHARD).saturating_sub(serial);
+    batch.put(key, &encode_value(&(serial + rng.random_range(unused_count / 256..=unused_count / 8))));
+    Ok(batch)
+}
+
+/// Returns the writes that prepare a state that may lack committed turns, or `None` if `loss_id` has had them.
+///
+/// Each channel then sends no new message until its peer has shown that it has not received that message's number.
+pub fn build_loss_batch(
+    (shard, shard_count): (ShardId, u32),
+    loss_id: u64,
+    state: &mut dyn StateReader,
+    rng: &mut impl Rng,
+) -> Result<Option<WriteBatch>, StateError> {
+    if is_prepared_for_loss(loss_id, state)? {
+        return Ok(None);
+    }
+    let mut batch = build_id_skip_batch(state, rng)?;
+    batch.put(LAST_LOSS_KEY, &encode_value(&loss_id));
+    for (peer, position) in (1..).zip(read_channel_positions(shard, shard_count, state)?) {
+        let key = create_key(UNVERIFIED_CHANNELS, peer);
+        // The messages since an earlier loss may have reused numbers too.
+        if peer != u64::from(shard.0) && state.read_value(key)?.is_none() {
+            batch.put(key, &encode_value(&position.last_sequence));
+        }
+    }
+    Ok(Some(batch))
+}
+
+pub fn is_prepared_for_loss(loss_id: u64, state: &mut dyn StateReader) -> Result<bool, StateError> {
+    Ok(read_counter(state, LAST_LOSS_KEY)? == loss_id)
 }
 
 pub(crate) fn read_last_ended_session(state: &mut dyn StateReader) -> Result<u64, StateError> {

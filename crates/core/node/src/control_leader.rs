@@ -62,6 +62,17 @@ impl ControlLeader {
         }
     }
 
+    pub fn map_version(&self) -> u64 {
+        self.controller.map_version()
+    }
+
+    /// Continues from `map`, which is newer than the controller's. The clients of pending decisions repeat their requests.
+    pub fn resume_from_map(&mut self, map: ClusterMap, now: Timestamp) {
+        self.controller.resume_from_map(map, now);
+        self.answers.clear();
+        self.uncommitted.iter_mut().for_each(|proposal| proposal.answers.clear());
+    }
+
     pub fn handle_message(&mut self, origin: WorkerId, message: ControlMessage, now: Timestamp) {
         match message {
             ControlMessage::Report(report) => self.controller.handle_report(origin, &report, now),

@@ -27,6 +27,9 @@ pub enum OperatorRequest {
     Control(ControlRequest),
     /// Is answered by `worker`, if it leads `shard`, with the payouts that the shard's ledgers could not apply.
     Payouts { worker: WorkerId, shard: ShardId, request: PayoutRequest },
+    /// Tells `worker` that `shard` may continue without committed turns. It precedes [`Self::AcceptDataLoss`], on every
+    /// replica, so that the next leader prepares the state for that. `loss_id` is random and positive.
+    AnnounceDataLoss { worker: WorkerId, shard: ShardId, loss_id: u64 },
 }
 
 impl OperatorRequest {
@@ -36,6 +39,7 @@ impl OperatorRequest {
             Self::GetWorkerStatus { worker }
             | Self::DeclareLost { worker, .. }
             | Self::AcceptDataLoss { worker, .. }
+            | Self::AnnounceDataLoss { worker, .. }
             | Self::Channel { worker, .. }
             | Self::Payouts { worker, .. } => Some(worker),
             Self::ResetTime { worker, .. } | Self::Backup { worker, .. } => Some(worker),
@@ -47,7 +51,7 @@ impl OperatorRequest {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ChannelRequest {
     GetPosition,
-    /// Advances a stopped channel's counters to those of its peer, which loses the messages in between, and resumes it.
+    /// Advances the counters of a channel that is stopped or behind to those of its peer, which loses the messages in between, and resumes it.
     /// It takes two commits, so the client repeats it until the returned position is not stopped.
     Reopen {
         peer_position: ChannelPosition,
@@ -64,6 +68,14 @@ pub struct ChannelPosition {
     /// The last message that the shard has saved for its peer.
     pub last_sequence: u64,
     pub is_stopped: bool,
+}
+
+impl ChannelPosition {
+    /// Returns whether this side has lost state, given a `peer_position` that was read no later than this one.
+    pub fn is_behind(self, peer_position: Self) -> bool {
+        peer_position.accepted_sequence > self.last_sequence
+            || peer_position.discarded_sequence > self.accepted_sequence
+    }
 }
 
 /// The default changes nothing.

@@ -97,6 +97,8 @@ define_tables! {
     CHANNEL_COUNTERS = 33;
     /// `[peer shard, chunk index]`: consecutive unacknowledged messages.
     OUTBOX_CHUNKS = 34;
+    /// `[peer shard]`: a channel's last sequence number at an accepted loss of data, until the peer has confirmed it.
+    UNVERIFIED_CHANNELS = 120;
     /// In format version 1 only: the sizes of a flow's unreleased and held replies.
     VERSION_1_REPLY_WINDOWS = 36;
     /// In format version 1 only: the charge of a large reply.
@@ -116,6 +118,7 @@ define_tables! {
     /// `[token serial]`: what the sessions of a token use.
     TOKEN_USAGE = 18;
     /// `[]`: the last serial number given to a session, token or pending call. `[1]`: the last one before a restore.
+    /// `[2]`: the id of the last accepted loss of data.
     LAST_SERIAL = 35;
     /// `[token hash; 3]`: a token's target.
     TOKENS = 40;

@@ -217,3 +217,29 @@ impl Follower {
 fn is_streaming(progress: &Progress, log: &ReplicaLog) -> bool {
     progress.state == ProgressState::Replicate && progress.next_idx > log.commit_index()
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use kenvat_protocol::{ShardId, Timestamp};
+    use kenvat_storage::{SimulatedFileSystem, Storage};
+
+    use super::*;
+    use crate::context::WorkerState;
+
+    #[test]
+    fn accepted_index_0_does_not_end_a_probe() {
+        let storage = &mut Storage::open(Arc::new(SimulatedFileSystem::new(0)), Default::default()).unwrap();
+        let worker = &mut WorkerState::new(WorkerId(0), 0, Default::default(), Default::default());
+        let context = &mut Context { shard: ShardId(1), now: Timestamp::ZERO, storage, worker };
+        for (index, expected) in [(0, (ProgressState::Probe, 100)), (7, (ProgressState::Replicate, 8))] {
+            let mut progress = Progress::new(100, 256);
+            progress.matched = index;
+            let response =
+                RaftMessage::AppendAccepted { index, commit_index: 0, placement_version: 0, misses_voter: false };
+            Follower::new(WorkerId(1)).handle_response(&response, &mut progress, context);
+            assert_eq!((progress.state, progress.next_idx), expected);
+        }
+    }
+}

@@ -18,7 +18,7 @@ use kenvat_protocol::{ShardId, WorkerId};
 use crate::channel_check::{ChannelTables, check_channels};
 use crate::manifest::{Manifest, ShardManifest};
 use crate::snapshots::{Snapshot, close_snapshots, find_leaders, renew_snapshots, take_snapshots};
-use crate::transport::{RETRY_DELAY, get_cluster_map};
+use crate::transport::{RETRY_DELAY, get_current_map};
 use crate::{BackupStore, MAX_CONCURRENT_SHARD_COUNT, Progress, Transport};
 
 /// Small enough for one request to any store, so that no multipart upload can be left behind.
@@ -73,7 +73,7 @@ pub async fn create_backup(
     store.check_unused().await?;
     let mut attempt_index = 0;
     loop {
-        let (id, (_, map)) = (options.first_id.wrapping_add(attempt_index as u64), get_cluster_map(transport).await?);
+        let (id, map) = (options.first_id.wrapping_add(attempt_index as u64), get_current_map(transport).await?);
         let attempt = Attempt { transport, store, options, progress, map, id };
         let failure = match attempt.copy_cluster(Duration::from_millis(HOLD_TIMEOUTS_MS[attempt_index])).await {
             Ok(manifest) => return store.write_manifest(&manifest).await.map(|()| manifest),

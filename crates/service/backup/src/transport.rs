@@ -8,7 +8,7 @@ use futures_util::future::{Either, select, select_ok};
 use kenvat_client::{ClientError, Operator};
 use kenvat_protocol::backup::{BackupRequest, BackupResponse};
 use kenvat_protocol::cluster::{ClusterMap, ClusterSettings};
-use kenvat_protocol::operator::{OperatorRequest, OperatorResponse};
+use kenvat_protocol::operator::{ControlRequest, OperatorRequest, OperatorResponse};
 use kenvat_protocol::{ShardId, WorkerId};
 
 /// Longer than an election.
@@ -48,6 +48,15 @@ pub(crate) async fn get_cluster_map(transport: &impl Transport) -> Result<(Clust
     match transport.send_request(OperatorRequest::GetClusterMap).await? {
         OperatorResponse::ClusterMap { settings, map, .. } => Ok((settings, map)),
         _ => bail!("the response is not a cluster map"),
+    }
+}
+
+/// Prefers the control group's map, because the worker that answers first may be cut off. Without the control group an
+/// attempt fails later, with its cause.
+pub(crate) async fn get_current_map(transport: &impl Transport) -> Result<ClusterMap> {
+    match send_with_timeout(transport, OperatorRequest::Control(ControlRequest::GetCurrentMap), REQUEST_TIMEOUT).await {
+        Ok(OperatorResponse::ClusterMap { map, .. }) => Ok(map),
+        _ => Ok(get_cluster_map(transport).await?.1),
     }
 }
 

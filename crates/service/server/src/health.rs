@@ -77,6 +77,8 @@ enum ShardCause {
     DisksLost(BTreeSet<NodeId>),
     QuorumLost(BTreeSet<NodeId>),
     NoLeader,
+    /// The leader runs no kernel.
+    NotServing,
     ReplicasUnreachable(BTreeSet<NodeId>),
     /// No machine has taken the replicas of these nodes, which were declared lost.
     ReplicasRemoved(BTreeSet<NodeId>),
@@ -179,7 +181,10 @@ fn diagnose_shard(
     let awaited_nodes: BTreeSet<_> = awaited_peers.filter(is_unreachable).map(WorkerId::node).collect();
     let empty_nodes: BTreeSet<_> =
         replicas.values().flat_map(|replica| &replica.empty_replicas).map(|id| id.node()).collect();
+    let has_kernel = |leader| workers[&leader].shards.iter().any(|status| status.shard == shard);
+    let is_serving = leader.is_some_and(|leader| shard == ShardId::CONTROL || has_kernel(leader));
     let cause = match leader {
+        Some(_) if !is_serving => Some(ShardCause::NotServing),
         None if !empty_nodes.is_empty() => Some(ShardCause::DisksLost(empty_nodes)),
         Some(_)
             if placement.is_initialized
@@ -198,8 +203,8 @@ fn diagnose_shard(
         Some(_) if unreachable_nodes.is_empty() => Some(ShardCause::CatchingUp),
         Some(_) => Some(ShardCause::ReplicasUnreachable(unreachable_nodes)),
     };
-    let condition = match (leader, &cause) {
-        (None, _) => Condition::Unavailable,
+    let condition = match (is_serving, &cause) {
+        (false, _) => Condition::Unavailable,
         (_, Some(_)) => Condition::Degraded,
         (_, None) => Condition::Healthy,
     };
@@ -229,6 +234,10 @@ fn explain_shards(condition: Condition, cause: &ShardCause, shards: &[ShardId]) 
             "the replicas have not elected a leader".to_owned(),
             "run `kenvat status --wait`; if it persists, check that the nodes can reach each other's addresses"
                 .to_owned(),
+        ),
+        ShardCause::NotServing => (
+            "the leader has not started the shard".to_owned(),
+            "resolve the other problems, or run `kenvat status --wait`".to_owned(),
         ),
         ShardCause::ReplicasUnreachable(nodes) => (
             format!("a replica is on the unreachable node {}", format_ids(nodes)),

@@ -4,11 +4,13 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use kenvat_client::audit::list_ledgers;
 use kenvat_client::objects::Administration;
-use kenvat_client::{Operator, Reference};
-use kenvat_protocol::operator::{ChannelPosition, ChannelRequest, OperatorRequest, OperatorResponse};
-use kenvat_protocol::{ShardId, WorkerId};
+use kenvat_client::{ClientError, Operator};
+use kenvat_protocol::operator::{ChannelPosition, ChannelRequest, OperatorError, OperatorRequest, OperatorResponse};
+use kenvat_protocol::problem::format_ids;
+use kenvat_protocol::{ShardId, VatId, WorkerId};
 use kenvat_server::health::ClusterHealth;
 use serde::Serialize;
 
@@ -19,6 +21,10 @@ use crate::output::{Output, format_table};
 pub const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// How long the command waits for the messages that one stopped channel has kept.
 const BACKLOG_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_REDIRECT_COUNT: usize = 250;
+const MAX_CONCURRENT_CHANNEL_COUNT: usize = 64;
+/// How often a reset of partitions that has not ended is checked for a channel that blocks it.
+const RESET_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -71,12 +77,90 @@ impl Leaders {
         leader.with_context(|| format!("shard {shard} is unavailable; see `kenvat status`"))
     }
 
+    /// Follows a change of leader, as when a restarted node gets its leaderships back.
+    pub async fn send_to_leader(
+        &self,
+        shard: ShardId,
+        create_request: impl Fn(WorkerId) -> OperatorRequest,
+    ) -> Result<OperatorResponse> {
+        let mut result = self.operator.send_request(create_request(self.find_leader(shard)?)).await;
+        let is_reachable =
+            |id: &&WorkerId| self.health.nodes.iter().any(|node| node.node == id.node() && node.is_reachable);
+        let replicas = self.health.shards[shard.0 as usize].replicas.iter().filter(is_reachable);
+        for &worker in replicas.cycle().take(MAX_REDIRECT_COUNT) {
+            if !matches!(result, Err(ClientError::Operator(OperatorError::Refused(_)))) {
+                break;
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+            result = self.operator.send_request(create_request(worker)).await;
+        }
+        result.context("repeat the command")
+    }
+
     async fn send_request(&self, shard: ShardId, peer: ShardId, request: ChannelRequest) -> Result<ChannelPosition> {
-        let request = OperatorRequest::Channel { worker: self.find_leader(shard)?, shard, peer, request };
-        match self.operator.send_request(request).await.context("repeat the command")? {
+        match self.send_to_leader(shard, |worker| OperatorRequest::Channel { worker, shard, peer, request }).await? {
             OperatorResponse::ChannelPosition(position) => Ok(position),
             _ => bail!("the response is not a channel position"),
         }
+    }
+
+    /// Returns the channels of `shard` that are stopped, or that would stop at their next use.
+    async fn list_losses(&self, shard: ShardId) -> Result<Vec<ChannelLoss>> {
+        let compare_positions = async |peer| {
+            // Counters only grow, so in this order a message in flight does not resemble a loss.
+            let peer_position = match self.find_leader(peer) {
+                Ok(_) => Ok(self.send_request(peer, shard, ChannelRequest::GetPosition).await?),
+                Err(error) => Err(error),
+            };
+            let position = self.send_request(shard, peer, ChannelRequest::GetPosition).await?;
+            let has_loss = position.is_stopped || peer_position.as_ref().is_ok_and(|peer| position.is_behind(*peer));
+            has_loss.then(|| anyhow::Ok(ChannelLoss::new(peer, position, peer_position?))).transpose()
+        };
+        let peers = (1..self.health.shards.len() as u32).map(ShardId).filter(|&peer| peer != shard);
+        let losses = stream::iter(peers).map(&compare_positions).buffered(MAX_CONCURRENT_CHANNEL_COUNT);
+        Ok(losses.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+    }
+
+    /// Returns one of `shards` that has stopped its channel with another of them, once there is one.
+    async fn wait_for_stopped_shard(&self, shards: &BTreeSet<ShardId>) -> Result<ShardId> {
+        shards.iter().try_for_each(|&shard| self.find_leader(shard).map(drop))?;
+        let workers =
+            BTreeSet::from_iter(shards.iter().flat_map(|shard| &self.health.shards[shard.0 as usize].replicas));
+        loop {
+            tokio::time::sleep(RESET_CHECK_INTERVAL).await;
+            let statuses = self.operator.get_worker_statuses(workers.iter().map(|&&worker| worker)).await;
+            for status in statuses.iter().flat_map(|status| &status.shards) {
+                if shards.contains(&status.shard) && status.stopped_channels.iter().any(|peer| shards.contains(peer)) {
+                    return Ok(status.shard);
+                }
+            }
+        }
+    }
+
+    /// Without this, the ledgers with a partition on `shard` would wait for ever for the answers that it has lost. Adds
+    /// each such ledger to `resets`.
+    async fn reset_partitions(
+        &self,
+        administration: Administration,
+        shard: ShardId,
+        resets: &mut Resets,
+    ) -> Result<()> {
+        for ledger in list_ledgers(&administration).await?.iter().filter(|ledger| ledger.partitions.is_some()) {
+            // A reset passes from the root shard through every partition.
+            let shards = BTreeSet::from_iter(ledger.list_vats().map(VatId::shard).chain([ShardId::ROOT]));
+            if shards.contains(&shard) {
+                tokio::select! {
+                    result = administration.reset_partitions(ledger.vat) => {
+                        result?;
+                        resets.reset_ledgers.push(VatId(ledger.vat));
+                    }
+                    result = self.wait_for_stopped_shard(&shards) => {
+                        resets.blocking_shards.insert(result?);
+                    }
+                }
+            }
+        }
+        Ok(())
     }
 
     async fn reopen_channel(&self, shard: ShardId, loss: &ChannelLoss) -> Result<()> {
@@ -110,35 +194,53 @@ impl Leaders {
     }
 }
 
+#[derive(Default, Serialize)]
+struct Resets {
+    reset_ledgers: Vec<VatId>,
+    /// Their stopped channels hold up the other resets, which their own reopening repeats.
+    blocking_shards: BTreeSet<ShardId>,
+}
+
+impl Resets {
+    fn format_text(&self) -> String {
+        let mut text = String::new();
+        if !self.reset_ledgers.is_empty() {
+            text += &format!("Reset the partitions of ledgers {}.\n", format_ids(&self.reset_ledgers));
+        }
+        if !self.blocking_shards.is_empty() {
+            let shards = format_ids(&self.blocking_shards);
+            text += &format!("Run this command for shards {shards} too; some partitioned ledgers wait until then.");
+        }
+        text
+    }
+}
+
 #[derive(Serialize)]
 struct Report {
     shard: ShardId,
     channels: Vec<ChannelLoss>,
     #[serde(flatten)]
     payouts: PayoutList,
+    #[serde(flatten)]
+    resets: Resets,
 }
 
 pub async fn reopen_channels(arguments: &Arguments, output: Output) -> Result<()> {
     let (shard, operator) = (ShardId(arguments.shard), arguments.connection.connect_operator()?);
     let (settings, map, statuses) = operator.get_cluster_status().await?;
     let leaders = Leaders { operator, health: ClusterHealth::diagnose(&settings, &map, &statuses) };
-    let leader = leaders.find_leader(shard)?;
-    let led_shards = statuses.iter().filter(|status| status.worker == leader).flat_map(|status| &status.shards);
-    let mut losses = Vec::new();
-    for &peer in led_shards.filter(|status| status.shard == shard).flat_map(|status| &status.stopped_channels) {
-        let position = leaders.send_request(shard, peer, ChannelRequest::GetPosition).await?;
-        let peer_position = leaders.send_request(peer, shard, ChannelRequest::GetPosition).await?;
-        losses.push(ChannelLoss::new(peer, position, peer_position));
-    }
+    leaders.find_leader(shard)?;
+    let losses = leaders.list_losses(shard).await?;
     let mut peers = BTreeSet::from_iter(losses.iter().map(|loss| loss.peer));
     let own_payouts = leaders.list_payouts(&BTreeSet::from([shard])).await?;
-    ensure!(
-        !losses.is_empty() || !own_payouts.is_empty(),
-        "shard {shard} has no stopped channel and no payout without a hold"
-    );
+    let is_intact = losses.is_empty() && own_payouts.is_empty();
+    let intact_message = format!("shard {shard} has no stopped channel and no payout without a hold");
+    // An interrupted command may have reopened the channels, and not reset the partitions.
+    ensure!(!is_intact || arguments.yes, intact_message);
     peers.extend(own_payouts.blocked_payouts.iter().map(|payout| payout.sender.shard()));
 
-    let reopen_all = async || {
+    let mut resets = Resets::default();
+    let mut reopen_all = async || {
         leaders.reopen_channels(shard, &losses, &peers).await?;
         for loss in &losses {
             // A backlog that takes longer raises an alarm for the payouts that it contains.
@@ -150,36 +252,32 @@ pub async fn reopen_channels(arguments: &Arguments, output: Output) -> Result<()
         }
         arguments
             .connection
-            .run_in_session(Authority::Administrator, async |root| reset_partitions(root, shard).await)
+            .run_in_session(Authority::Administrator, async |root| {
+                leaders.reset_partitions(Administration(root.clone()), shard, &mut resets).await
+            })
             .await?;
         leaders.list_payouts(&peers.iter().copied().chain([shard]).collect()).await
     };
     let result = if arguments.yes {
-        arguments.connection.limit_duration(reopen_all(), "some channels may still be stopped").await
+        arguments
+            .connection
+            .limit_duration(reopen_all(), "some channels may still be stopped; repeat the command")
+            .await
     } else {
         Err(anyhow!("no channel was reopened; add --yes to accept these losses"))
     };
     let (payouts, result) = match result {
+        Ok(_) if is_intact && resets.format_text().is_empty() => bail!(intact_message),
         Ok(payouts) => (payouts, Ok(())),
         Err(error) => (own_payouts, Err(error)),
     };
     // The counters are the only record of the loss, and reopening overwrites them, so they are printed after an error too.
-    let text = format!("{}\n\n{}", format_losses(shard, &losses), payouts.format_text());
-    let report = Report { shard, channels: losses, payouts };
-    output.print_result(&report, text.trim_start())?;
+    let mut sections = vec![format_losses(shard, &losses), payouts.format_text(), resets.format_text()];
+    sections.retain(|section| !section.is_empty());
+    let report = Report { shard, channels: losses, payouts, resets };
+    output.print_result(&report, sections.join("\n\n").trim_end())?;
     result?;
     arguments.connection.limit_duration(leaders.acknowledge_payouts(&report.payouts), "the alarm may remain").await
-}
-
-/// Without this, the ledgers with a partition on `shard` would wait for ever for the answers that it has lost.
-async fn reset_partitions(root: &Reference, shard: ShardId) -> Result<()> {
-    let administration = Administration(root.clone());
-    for ledger in list_ledgers(&administration).await? {
-        if ledger.partitions.is_some() && ledger.list_vats().any(|vat| vat.shard() == shard) {
-            administration.reset_partitions(ledger.vat).await?;
-        }
-    }
-    Ok(())
 }
 
 fn format_losses(shard: ShardId, losses: &[ChannelLoss]) -> String {

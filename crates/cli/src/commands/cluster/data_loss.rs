@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
+use kenvat_protocol::ShardId;
 use kenvat_protocol::cluster::NodeRecord;
 use kenvat_protocol::operator::OperatorRequest;
 use kenvat_protocol::problem::format_ids;
@@ -28,7 +29,8 @@ pub async fn accept_data_loss(arguments: &Arguments, output: Output) -> Result<(
     let waiting_replicas: Vec<_> = replicas.clone().filter(|(_, replica)| !replica.empty_replicas.is_empty()).collect();
     ensure!(!waiting_replicas.is_empty(), "no shard waits for lost disks; see `kenvat status`");
     let shards: BTreeSet<_> = waiting_replicas.iter().map(|(_, replica)| replica.shard).collect();
-    let shards_with_data = replicas.filter(|(_, replica)| replica.last_index > 0).map(|(_, replica)| replica.shard);
+    let shards_with_data =
+        replicas.clone().filter(|(_, replica)| replica.last_index > 0).map(|(_, replica)| replica.shard);
     let empty_shards = &shards - &shards_with_data.collect();
     ensure!(
         empty_shards.is_empty(),
@@ -40,6 +42,15 @@ pub async fn accept_data_loss(arguments: &Arguments, output: Output) -> Result<(
         "shards {} would continue from their one remaining replica, and lose any turn that it lacks; repeat with --yes",
         format_ids(&shards)
     );
+    // Any replica may become the leader, also one that does not wait.
+    let loss_id = rand::random_range(1..=u64::MAX);
+    let announcements = replicas
+        .filter(|(_, replica)| replica.shard != ShardId::CONTROL && shards.contains(&replica.shard))
+        .map(|(worker, replica)| OperatorRequest::AnnounceDataLoss { worker, shard: replica.shard, loss_id });
+    ensure!(
+        operator.query_workers(announcements).await.iter().all(Option::is_some),
+        "a worker did not answer; repeat this command"
+    );
     let requests = waiting_replicas
         .iter()
         .map(|&(worker, replica)| OperatorRequest::AcceptDataLoss { worker, shard: replica.shard });
@@ -47,6 +58,9 @@ pub async fn accept_data_loss(arguments: &Arguments, output: Output) -> Result<(
         operator.query_workers(requests).await.iter().all(Option::is_some),
         "a worker did not answer; repeat this command"
     );
-    let text = format!("Shards {} continue. Run `kenvat status --wait` and `kenvat audit`.", format_ids(&shards));
+    let text = format!(
+        "Shards {} continue. Run `kenvat status`, which names any stopped channel, and `kenvat audit`.",
+        format_ids(&shards)
+    );
     output.print_result(&json!({ "shards": shards }), text)
 }

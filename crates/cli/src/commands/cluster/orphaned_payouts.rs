@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use kenvat_protocol::ShardId;
 use kenvat_protocol::operator::{OperatorRequest, OperatorResponse, OrphanedPayout, PayoutReport, PayoutRequest};
 use serde::Serialize;
@@ -20,9 +20,9 @@ pub struct PayoutList {
 impl Leaders {
     /// Repeats `request` until it has committed.
     async fn request_payouts(&self, shard: ShardId, request: PayoutRequest) -> Result<PayoutReport> {
-        let request = OperatorRequest::Payouts { worker: self.find_leader(shard)?, shard, request };
+        let create_request = |worker| OperatorRequest::Payouts { worker, shard, request: request.clone() };
         loop {
-            match self.operator.send_request(request.clone()).await.context("repeat the command")? {
+            match self.send_to_leader(shard, &create_request).await? {
                 OperatorResponse::Payouts(report) if report.is_committed => return Ok(report),
                 OperatorResponse::Payouts(_) => tokio::time::sleep(POLL_INTERVAL).await,
                 _ => bail!("the response is not a report of payouts"),

@@ -32,7 +32,7 @@ use self::receiver::{Feedback, Receiver};
 use self::sender::{ProbeCause, Sender};
 use crate::flow_control::Pressure;
 use crate::overlay::StateOverlay;
-use crate::tables::{CHANNEL_COUNTERS, create_key};
+use crate::tables::{CHANNEL_COUNTERS, UNVERIFIED_CHANNELS, create_key};
 
 /// The period of lazy acknowledgments and probe timers. Ticks fall on its multiples, so that the acknowledgments of
 /// all shards of a worker share frames.
@@ -68,6 +68,9 @@ struct Channel {
     needs_save: bool,
     /// A packet in the open batch was ahead of this shard's counters.
     is_regression_suspected: bool,
+    /// After an accepted loss of data, the last message that may be sent until the peer has answered. The peer may have
+    /// received later numbers, and would drop their new messages as duplicates.
+    unverified_sequence: Option<u64>,
     is_stopped: bool,
     is_dirty: bool,
     is_ready: bool,
@@ -81,6 +84,14 @@ impl Channel {
         batch.put(create_key(CHANNEL_COUNTERS, peer.0.into()), buffer);
         buffer.clear();
         (self.saved_record_index, self.needs_save) = (record_index, false);
+    }
+
+    /// Lets the open batch release the later messages. The caller marks the channel as dirty.
+    fn end_verification(&mut self, peer: ShardId, overlay: &mut StateOverlay) {
+        if self.unverified_sequence.take().is_some() {
+            overlay.delete(create_key(UNVERIFIED_CHANNELS, peer.0.into()));
+            self.needs_save = true;
+        }
     }
 
     fn has_output(&self) -> bool {
@@ -167,8 +178,16 @@ impl Channels {
                 None => receiver.restore_sequence(entry.sequence),
             }
         })?;
+        let range = StateKey::get_prefix_range(UNVERIFIED_CHANNELS, &[]);
+        for (key, sequence) in this.chunks.scan_records::<u64>(state, range, usize::MAX)? {
+            get_channel(&mut this.channels, ShardId(key.parts[0] as u32)).unverified_sequence = Some(sequence);
+        }
         for (peer, channel) in (0..).map(ShardId).zip(&mut this.channels) {
             channel.sender.finish_restore();
+            if let Some(sequence) = channel.unverified_sequence {
+                channel.sender.committed_sequence = sequence;
+                insert_peer(&mut this.ticking_peers, &mut channel.is_ticking, peer);
+            }
             if channel.has_output() {
                 insert_peer(&mut this.ready_peers, &mut channel.is_ready, peer);
             }
@@ -262,6 +281,13 @@ impl Channels {
             }
         }
         if part != PacketPart::Segment {
+            channel.end_verification(peer, &mut self.chunks);
+            // The peer may have lost messages that it has acknowledged. Only a segment tells it so.
+            if header.acknowledged_sequence < channel.sender.outbox.acknowledged_sequence()
+                && header.segment.is_some_and(|segment| segment.requested_bytes.is_some())
+            {
+                channel.sender.due_probe.get_or_insert(ProbeCause::LeaderChange);
+            }
             channel.needs_save |= channel.sender.handle_acknowledgment(&header, peer, &mut self.chunks, now);
         }
         if self.input_state.is_recovering {
@@ -307,7 +333,7 @@ impl Channels {
             self.gated_updates.push_back(GatedUpdate {
                 batch: batch_id,
                 peer,
-                last_sequence: channel.sender.outbox.last_sequence(),
+                last_sequence: channel.unverified_sequence.unwrap_or(channel.sender.outbox.last_sequence()),
                 feedback: channel.receiver.take_feedback(),
                 is_regression_suspected: std::mem::take(&mut channel.is_regression_suspected),
             });
@@ -375,11 +401,12 @@ impl Channels {
         self.next_tick = Timestamp((now.0 / TICK_US + 1) * TICK_US);
         self.ticking_peers.retain(|&peer| {
             let channel = &mut self.channels[peer.0 as usize];
-            channel.sender.handle_tick(now);
+            let is_unverified = channel.unverified_sequence.is_some();
+            channel.sender.handle_tick(is_unverified, now);
             if channel.sender.due_probe.is_some() || channel.receiver.owes_acknowledgment() {
                 insert_peer(&mut self.ready_peers, &mut channel.is_ready, peer);
             }
-            channel.is_ticking = channel.sender.has_messages_in_flight() && !channel.is_stopped;
+            channel.is_ticking = (channel.sender.has_messages_in_flight() || is_unverified) && !channel.is_stopped;
             channel.is_ticking
         });
     }

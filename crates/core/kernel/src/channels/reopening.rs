@@ -5,8 +5,19 @@ use kenvat_protocol::codec::decode_value;
 use kenvat_protocol::operator::{ChannelPosition, ChannelRequest};
 use kenvat_protocol::state::{StateError, StateReader};
 
-use super::{Channels, SavedChannel, insert_peer};
+use super::{Channel, Channels, SavedChannel, get_channel, insert_peer};
 use crate::tables::{CHANNEL_COUNTERS, create_key};
+
+impl Channel {
+    fn get_position(&self) -> ChannelPosition {
+        ChannelPosition {
+            accepted_sequence: self.receiver.accepted_sequence(),
+            discarded_sequence: self.sender.outbox.acknowledged_sequence(),
+            last_sequence: self.sender.outbox.last_sequence(),
+            is_stopped: self.is_stopped,
+        }
+    }
+}
 
 impl Channels {
     /// The returned position is stopped until the reopening has committed.
@@ -16,22 +27,27 @@ impl Channels {
         request: ChannelRequest,
         state: &mut dyn StateReader,
     ) -> Result<ChannelPosition, StateError> {
-        if let ChannelRequest::Reopen { peer_position } = request {
+        if let ChannelRequest::Reopen { peer_position } = request
+            && peer <= ShardId::MAX
+        {
             self.advance_reopening(peer, peer_position);
         }
         let Some(channel) = self.channels.get(peer.0 as usize) else { return Ok(ChannelPosition::default()) };
         let committed = state.read_value(create_key(CHANNEL_COUNTERS, peer.0.into()))?;
         let committed = committed.map(|encoded| decode_value::<SavedChannel>(&encoded)).transpose()?;
-        Ok(ChannelPosition {
-            accepted_sequence: channel.receiver.accepted_sequence(),
-            discarded_sequence: channel.sender.outbox.acknowledged_sequence(),
-            last_sequence: channel.sender.outbox.last_sequence(),
-            is_stopped: channel.is_stopped || committed.is_some_and(|saved| saved.is_stopped),
-        })
+        let is_stopped = channel.is_stopped || committed.is_some_and(|saved| saved.is_stopped);
+        Ok(ChannelPosition { is_stopped, ..channel.get_position() })
     }
 
     fn advance_reopening(&mut self, peer: ShardId, peer_position: ChannelPosition) {
-        let Some(channel) = self.channels.get_mut(peer.0 as usize).filter(|channel| channel.is_stopped) else { return };
+        // A channel that has been idle since a loss has not stopped yet.
+        let channel = self.channels.get(peer.0 as usize);
+        let position = channel.map(Channel::get_position).unwrap_or_default();
+        if !position.is_stopped && !position.is_behind(peer_position) {
+            return;
+        }
+        let channel = get_channel(&mut self.channels, peer);
+        channel.end_verification(peer, &mut self.chunks);
         channel.receiver.skip_messages(peer_position.discarded_sequence);
         channel.sender.skip_messages(peer_position.accepted_sequence, peer, &mut self.chunks);
         // Until the new counters have committed, the peer's acknowledgments would stop the channel again.

@@ -165,10 +165,11 @@ impl Sender {
         }
     }
 
-    pub fn handle_tick(&mut self, now: Timestamp) {
+    /// With `needs_answer`, it probes even without a message in flight.
+    pub fn handle_tick(&mut self, needs_answer: bool, now: Timestamp) {
         let (length, is_recovering) = (self.count_unsent_messages(), self.is_recovering(now));
         self.backlog.iter_mut().for_each(|backlog| backlog.update_length(length, is_recovering, now));
-        if self.has_messages_in_flight() && self.probe_deadline <= now {
+        if (self.has_messages_in_flight() || needs_answer) && self.probe_deadline <= now {
             self.due_probe = Some(ProbeCause::Timeout);
             self.has_timed_out = true;
             self.probe_deadline = now + PROBE_INTERVAL;

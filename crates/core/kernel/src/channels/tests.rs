@@ -564,3 +564,28 @@ fn retires_only_acknowledged_records_early() {
         assert_eq!(sender.get_status().metrics["outbox_spilled_bytes"], 0);
     }
 }
+
+#[test]
+fn accepted_loss_stops_only_the_channels_that_disagree_even_if_their_numbers_are_reused() {
+    for (from, to, new_count) in [(1, 2, 5), (1, 2, 0), (2, 1, 0)] {
+        let mut mesh = Mesh::new(4);
+        mesh.send_messages(from, to, 5);
+        mesh.run_steps(200);
+        mesh.endpoints[1] = Endpoint::new(1);
+        let (endpoint, rng) = (&mut mesh.endpoints[1], &mut ChaCha8Rng::seed_from_u64(0));
+        let batch = crate::restore::build_loss_batch((ShardId(1), 3), 7, &mut endpoint.state, rng).unwrap().unwrap();
+        endpoint.state.apply_batch(&batch.into_bytes()).unwrap();
+        endpoint.reopen_channels(mesh.now);
+
+        mesh.unreachable_index = Some(2);
+        mesh.send_messages(1, 2, new_count);
+        mesh.send_messages(1, 3, 2);
+        mesh.run_steps(1000);
+        mesh.endpoints[1].reopen_channels(mesh.now);
+        mesh.unreachable_index = None;
+        mesh.run_steps(1000);
+        assert_eq!(mesh.endpoints[1].get_status().stopped_channels, [ShardId(2)], "{from} to {to}, {new_count} new");
+        assert_eq!(mesh.endpoints[1].get_status().metrics["outbox_messages"], new_count);
+        assert_eq!(mesh.endpoints[3].counts.received[&1], 2);
+    }
+}

@@ -106,6 +106,10 @@ impl PeerRouter {
         }
     }
 
+    pub fn is_awaiting_map(&self, now: Timestamp) -> bool {
+        now < self.next_map_request_at
+    }
+
     /// Probes the next neighbor in turn. This keeps links open and spreads a map whose notification was lost.
     pub fn probe_next_neighbor(&mut self) {
         self.probe_count += 1;

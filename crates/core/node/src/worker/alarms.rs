@@ -41,7 +41,7 @@ impl Worker {
             let summary = format!("Shard {shard} is stopped and its data is kept");
             Alarm::new(ProblemKind::StoppedShard, summary, error, "run the release that wrote it")
         }));
-        if !self.restoring_shards.is_empty() {
+        if self.restoring_shards.values().any(|shard| !shard.is_preparing) {
             alarms.push(Alarm::new(
                 ProblemKind::NotRestored,
                 "The cluster is not restored yet",

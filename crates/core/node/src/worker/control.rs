@@ -25,6 +25,10 @@ impl Worker {
             None => self.cluster_map().clone(),
         };
         self.start_control_leader(map.clone());
+        // After an accepted loss of data, the group's map may be older than those that it has distributed.
+        if let Some(leader) = self.control_leader.as_mut().filter(|_| map.version < self.router.map().version) {
+            leader.resume_from_map(self.router.map().clone(), self.clock.now);
+        }
         self.install_map(map);
         Ok(())
     }

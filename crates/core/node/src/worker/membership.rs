@@ -15,12 +15,16 @@ use crate::routing::FOUNDING_WORKER;
 /// The cluster map and the worker's `lost_nodes`.
 type StoredMembership = (ClusterMap, BTreeMap<NodeId, u64>);
 
-pub(super) fn read_worker_record(storage: &Storage) -> Result<(StoredMembership, FencingRecord), DecodeError> {
+/// The last element is the worker's `announced_losses`.
+type WorkerRecord = (StoredMembership, FencingRecord, BTreeMap<ShardId, u64>);
+
+pub(super) fn read_worker_record(storage: &Storage) -> Result<WorkerRecord, DecodeError> {
     let Some(record) = storage.worker_record() else { return Ok(Default::default()) };
     let mut reader = Reader::new(&record);
     let membership = reader.read_value()?;
-    // Version 1 of the log has no fencing record.
-    Ok((membership, if reader.is_empty() { FencingRecord::default() } else { reader.read_value()? }))
+    // Version 0.1.0 wrote only the first part, and version 0.2.0 the first two.
+    let fencing_record = if reader.is_empty() { FencingRecord::default() } else { reader.read_value()? };
+    Ok((membership, fencing_record, if reader.is_empty() { BTreeMap::new() } else { reader.read_value()? }))
 }
 
 impl Worker {
@@ -74,6 +78,10 @@ impl Worker {
         surplus.extend(self.storage.list_replicas());
         surplus.retain(|&shard| !is_member(&map, shard));
 
+        if let Some(leader) = self.control_leader.as_mut().filter(|leader| leader.map_version() < map.version) {
+            // Either another leader has taken over, or the control group has lost committed state.
+            leader.resume_from_map(map.clone(), self.clock.now);
+        }
         let write = self.activate_map(map);
         // A node that was declared lost by mistake may have turns that no other replica has.
         if self.is_removed(self.id.node()) {
@@ -160,7 +168,8 @@ impl Worker {
     }
 
     pub(super) fn save_membership(&mut self) -> WriteSequence {
-        let record = (self.router.map(), &self.lost_nodes, self.replicator.create_fencing_record());
+        let record =
+            (self.router.map(), &self.lost_nodes, self.replicator.create_fencing_record(), &self.announced_losses);
         let write = self.storage.save_worker_record(encode_value(&record).into());
         self.replicator.handle_fencing_record_write(write);
         write

@@ -116,6 +116,8 @@ pub struct Worker {
     /// as initialized.
     deferred_leaderships: BTreeMap<ShardId, u64>,
     restoring_shards: BTreeMap<ShardId, RestoringShard>,
+    /// The id of each accepted loss of data for which no leader is known to have prepared the shard.
+    announced_losses: BTreeMap<ShardId, u64>,
     backups: Backups,
     standby_shards: BTreeMap<ShardId, StandbyShard>,
     control_leader: Option<ControlLeader>,
@@ -160,7 +162,7 @@ impl Worker {
         let system_modules = SystemModules { ledger: Bytes::from_static(kenvat_modules::LEDGER) };
         let mut storage = Storage::open(file_system, options.storage.clone())?;
         storage.assign_disk_id(DiskId(rng.random()))?;
-        let (membership, fencing_record) = membership::read_worker_record(&storage)?;
+        let (membership, fencing_record, announced_losses) = membership::read_worker_record(&storage)?;
         let mut worker = Self {
             id,
             incarnation,
@@ -182,6 +184,7 @@ impl Worker {
             stopped_shards: BTreeMap::new(),
             deferred_leaderships: BTreeMap::new(),
             restoring_shards: BTreeMap::new(),
+            announced_losses,
             backups: Backups::default(),
             standby_shards: BTreeMap::new(),
             control_leader: None,
@@ -376,6 +379,12 @@ impl Worker {
         self.last_peer_answer_at.is_some_and(|time| self.clock.now - time < duration)
     }
 
+    /// Returns whether other nodes may have a map that this worker lacks.
+    fn may_have_outdated_map(&self) -> bool {
+        self.router.is_awaiting_map(self.clock.now)
+            || self.cluster_map().is_formed() && !self.has_peer_answer_within(ISOLATION_TIMEOUT / 2)
+    }
+
     fn is_output_blocked(&self) -> bool {
         self.has_conflicting_id || self.storage.get_durable_sequence() < self.output_barrier
     }
@@ -393,6 +402,7 @@ impl Worker {
         self.release_rebuilt_files();
         if now - self.last_report_at >= self.options.control.report_interval || self.leads_uninitialized_shard() {
             self.retry_stopped_shards();
+            self.forget_handled_losses();
             self.send_report();
             self.router.probe_next_neighbor();
             if !self.has_peer_answer_within(ISOLATION_TIMEOUT / 2) {

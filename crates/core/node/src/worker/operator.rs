@@ -51,7 +51,10 @@ impl Worker {
             OperatorRequest::Control(ControlRequest::Join(_) | ControlRequest::ChangeAddress { .. }) => {
                 self.join_token_hashes.contains(&token_hash)
             }
-            _ => token_hash == self.cluster_map().admin_token.hash,
+            _ if token_hash == self.cluster_map().admin_token.hash => true,
+            // The token may be newer than this worker's map. The client repeats its request through another worker.
+            _ if self.may_have_outdated_map() => return,
+            _ => false,
         };
         if !is_authorized {
             return self.send_operator_result(client, request_id, Err(OperatorError::Unauthorized));
@@ -91,6 +94,10 @@ impl Worker {
                 .declare_lost(node, token_generation)
                 .map(|()| OperatorResponse::Done)
                 .map_err(OperatorError::Refused),
+            OperatorRequest::AnnounceDataLoss { shard, loss_id, .. } => {
+                self.announce_data_loss(shard, loss_id);
+                Ok(OperatorResponse::Done)
+            }
             OperatorRequest::AcceptDataLoss { shard, .. } => {
                 self.replicator.accept_data_loss(shard);
                 Ok(OperatorResponse::Done)

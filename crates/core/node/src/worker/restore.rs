@@ -1,10 +1,14 @@
 //! A shard leader's part in a restore: it commits the chunks of a backup like any batches, and then opens the kernel.
+//! The ids of a shard that a restored cluster adds, and a shard that has lost data, need one such batch too.
 
+use kenvat_kernel::restore::{build_final_batch, build_id_skip_batch, build_loss_batch, is_prepared_for_loss};
 use kenvat_protocol::backup::{BackupResponse, RESTORE_PROGRESS_KEY, RestoreProgress, RestoreStep, is_portable_key};
 use kenvat_protocol::codec::{Reader, decode_value, encode_value};
 use kenvat_protocol::replica_storage::ReplicaStorage;
 use kenvat_protocol::state::{MAX_BATCH_BYTES, StateError, WriteBatch, read_operation};
 use kenvat_protocol::{BatchId, ShardId};
+use rand::SeedableRng;
+use rand_chacha::ChaCha12Rng;
 
 use super::Worker;
 use super::backup::{BackupResult, Requester};
@@ -15,6 +19,8 @@ const MAX_CHUNK_BYTES: u64 = MAX_BATCH_BYTES as u64 - 64;
 /// A shard that this worker leads, and that has no kernel until its restore is finished.
 pub(super) struct RestoringShard {
     term: u64,
+    /// Whether it waits only for a batch of its own, and for no operator.
+    pub is_preparing: bool,
     /// The fragments of the next chunk.
     received: Vec<u8>,
     last_batch: BatchId,
@@ -23,15 +29,60 @@ pub(super) struct RestoringShard {
 }
 
 impl Worker {
-    /// Takes over the restore of `shard`, and returns false if it needs none.
+    /// Takes over the restore or the preparation of `shard`, and returns false if it needs neither.
     pub(super) fn resume_restore(&mut self, shard: ShardId, term: u64) -> Result<bool, StateError> {
-        let is_restored = self.settings.restore.is_some_and(|restore| shard.0 <= restore.shard_count);
-        let is_unfinished = is_restored && !self.read_restore_progress(shard)?.is_finished;
-        if is_unfinished {
-            self.restoring_shards
-                .insert(shard, RestoringShard { term, received: Vec::new(), last_batch: BatchId(0), requester: None });
+        let (rng, shard_count) = (&mut self.create_id_rng(shard), self.cluster_map().shard_count());
+        let preparation = match (self.settings.restore, self.announced_losses.get(&shard).copied()) {
+            (Some(restore), _) if !self.read_restore_progress(shard)?.is_finished => {
+                // The cluster of the backup may have added a shard with this id too.
+                let is_added = shard.0 > restore.shard_count;
+                let mut batch =
+                    is_added.then(|| build_id_skip_batch(&mut self.storage.state_reader(shard), rng)).transpose()?;
+                let progress = encode_value(&RestoreProgress { chunk_count: 0, is_finished: true });
+                batch.iter_mut().for_each(|batch| batch.put(RESTORE_PROGRESS_KEY, &progress));
+                batch
+            }
+            (_, Some(loss_id)) => {
+                match build_loss_batch((shard, shard_count), loss_id, &mut self.storage.state_reader(shard), rng)? {
+                    None => return Ok(false),
+                    batch => batch,
+                }
+            }
+            (_, None) => return Ok(false),
+        };
+        let is_preparing = preparation.is_some();
+        let restoring_shard =
+            RestoringShard { term, is_preparing, received: Vec::new(), last_batch: BatchId(0), requester: None };
+        self.restoring_shards.insert(shard, restoring_shard);
+        if let Some(batch) = preparation {
+            self.replicator.propose(shard, BatchId(1), batch.into_bytes());
         }
-        Ok(is_unfinished)
+        Ok(true)
+    }
+
+    /// Differs for each process, shard and moment.
+    fn create_id_rng(&self, shard: ShardId) -> ChaCha12Rng {
+        let mut rng = ChaCha12Rng::seed_from_u64(self.incarnation ^ self.clock.now.0);
+        rng.set_stream(shard.0.into());
+        rng
+    }
+
+    /// Holds back all output until the announcement is stored.
+    pub(super) fn announce_data_loss(&mut self, shard: ShardId, loss_id: u64) {
+        self.announced_losses.insert(shard, loss_id);
+        self.output_barrier = self.save_membership();
+    }
+
+    /// Forgets the announcements for which a leader has prepared the shard, or whose replica has moved away.
+    pub(super) fn forget_handled_losses(&mut self) {
+        let initial_count = self.announced_losses.len();
+        self.announced_losses.retain(|&shard, &mut loss_id| {
+            self.router.map().get_placement(shard).is_some_and(|placement| placement.members().any(|id| id == self.id))
+                && !is_prepared_for_loss(loss_id, &mut self.storage.state_reader(shard)).unwrap_or(false)
+        });
+        if self.announced_losses.len() < initial_count {
+            self.save_membership();
+        }
     }
 
     pub(super) fn handle_restore_step(
@@ -45,7 +96,8 @@ impl Worker {
             return Err(format!("the cluster was not created to restore backup {backup_id:016x}"));
         }
         let progress = self.read_restore_progress(shard).map_err(|error| error.to_string())?;
-        let Some(restoring_shard) = self.restoring_shards.get_mut(&shard) else {
+        let rng = &mut self.create_id_rng(shard);
+        let Some(restoring_shard) = self.restoring_shards.get_mut(&shard).filter(|shard| !shard.is_preparing) else {
             let refuse = || format!("worker {} does not lead shard {shard}", self.id);
             return progress.is_finished.then_some(Some(BackupResponse::Progress(progress, 0))).ok_or_else(refuse);
         };
@@ -68,7 +120,7 @@ impl Worker {
                 (decode_chunk(&std::mem::take(received)), RestoreProgress { chunk_count: chunk_index + 1, ..progress })
             }
             RestoreStep::Finish { chunk_count } if chunk_count == progress.chunk_count => {
-                let batch = kenvat_kernel::restore::build_final_batch(&mut self.storage.state_reader(shard));
+                let batch = build_final_batch(&mut self.storage.state_reader(shard), rng);
                 (batch, RestoreProgress { is_finished: true, ..progress })
             }
             _ => return Ok(Some(BackupResponse::Progress(progress, received.len() as u64))),
@@ -84,6 +136,10 @@ impl Worker {
     pub(super) fn handle_restore_commit(&mut self, shard: ShardId) {
         let Some(restoring_shard) = self.restoring_shards.get_mut(&shard) else { return };
         let (term, requester) = (restoring_shard.term, restoring_shard.requester.take());
+        if restoring_shard.is_preparing {
+            self.restoring_shards.remove(&shard);
+            return self.start_leading(shard, term);
+        }
         // Storage has reported an unreadable replica, whose repair ends this leadership.
         let Ok(progress) = self.read_restore_progress(shard) else { return };
         if progress.is_finished {

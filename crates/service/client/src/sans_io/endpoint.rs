@@ -44,6 +44,8 @@ pub struct Endpoint<T> {
     router: RequestRouter,
     operator_requests: BTreeMap<u64, PendingOperatorRequest>,
     last_operator_request_id: u64,
+    /// The `attempt` that last reached each worker. The next request starts there, because other gateways may be cut off.
+    answered_attempts: BTreeMap<WorkerId, u64>,
     events: VecDeque<EndpointEvent<T>>,
 }
 
@@ -61,6 +63,7 @@ impl<T> Endpoint<T> {
             router: RequestRouter::new(addresses, routing_options, seed, now),
             operator_requests: BTreeMap::new(),
             last_operator_request_id: 0,
+            answered_attempts: BTreeMap::new(),
             events: VecDeque::new(),
         }
     }
@@ -84,7 +87,8 @@ impl<T> Endpoint<T> {
         let request_id = self.last_operator_request_id;
         let target = request.target_worker();
         let request = ClientRequest::Operator { request_id, secret, request };
-        let mut pending = PendingOperatorRequest { request, target, link: None, retry_time: now, attempt: request_id };
+        let attempt = target.and_then(|worker| self.answered_attempts.get(&worker).copied()).unwrap_or(request_id);
+        let mut pending = PendingOperatorRequest { request, target, link: None, retry_time: now, attempt };
         send_attempt(&mut pending, &mut self.router, now);
         self.operator_requests.insert(request_id, pending);
         request_id
@@ -179,7 +183,9 @@ impl<T> Endpoint<T> {
                 self.sessions.handle_response(response, now);
             }
             ClientResponse::Operator { request_id, result } => {
-                if self.operator_requests.remove(&request_id).is_some() {
+                if let Some(pending) = self.operator_requests.remove(&request_id) {
+                    let target = pending.target.filter(|_| pending.link == Some(link));
+                    self.answered_attempts.extend(target.map(|worker| (worker, pending.attempt - 1)));
                     self.events.push_back(EndpointEvent::Operator { request_id, result });
                 }
             }
@@ -202,4 +208,33 @@ fn send_attempt(pending: &mut PendingOperatorRequest, router: &mut RequestRouter
     pending.link = router.send_to_worker(pending.target, pending.attempt, &pending.request, now);
     pending.attempt += 1;
     pending.retry_time = now + OPERATOR_RETRY_INTERVAL;
+}
+
+#[cfg(test)]
+mod tests {
+    use kenvat_protocol::NodeId;
+    use kenvat_protocol::codec::encode_value;
+    use kenvat_protocol::operator::OperatorResponse;
+
+    use super::*;
+
+    #[test]
+    fn operator_request_starts_at_the_gateway_that_last_reached_its_worker() {
+        let (addresses, now) = (vec!["1".to_owned(), "2".to_owned()], Timestamp::ZERO);
+        let mut endpoint = Endpoint::<()>::new(addresses, SessionOptions::default(), RoutingOptions::default(), 0, now);
+        while let Some(event) = endpoint.poll_event(now) {
+            if let EndpointEvent::Link(LinkAction::Connect { link, address, .. }) = event {
+                endpoint.handle_link_opened(link, WorkerId::new(NodeId(address.parse().unwrap()), 0), now);
+            }
+        }
+        let request = OperatorRequest::GetWorkerStatus { worker: WorkerId::new(NodeId(3), 0) };
+        let request_id = endpoint.send_operator_request([0; 32], request.clone(), now);
+        let expected_link = endpoint.operator_requests[&request_id].link.unwrap();
+        let response = ClientResponse::Operator { request_id, result: Ok(Box::new(OperatorResponse::Done)) };
+        endpoint.handle_frame(expected_link, &encode_value(&response), now);
+        for _ in 0..2 {
+            let request_id = endpoint.send_operator_request([0; 32], request.clone(), now);
+            assert_eq!(endpoint.operator_requests[&request_id].link, Some(expected_link));
+        }
+    }
 }

@@ -1,0 +1,143 @@
+//! A cluster after its operator has accepted the loss of committed state.
+
+use anyhow::{Context, Result};
+use kenvat_client::interface::{Amount, LedgerOptions, Supply};
+use kenvat_client::objects::Purse;
+use kenvat_modules::COUNTER;
+use kenvat_protocol::ShardId;
+use serde_json::json;
+
+use crate::fixture::{Fixture, RunCommand, call_method, create_account, wait_until, with_timeout};
+
+/// Returns the last shard that shares no node with `other_shard`, and its nodes.
+fn find_disjoint_shard(fixture: &Fixture, other_shard: ShardId) -> Result<(ShardId, Vec<usize>)> {
+    let shards = fixture.wait_until_healthy()?;
+    let other_nodes = shards[other_shard.0 as usize].list_nodes();
+    let is_disjoint = |&index: &usize| shards[index].list_nodes().iter().all(|node| !other_nodes.contains(node));
+    let shard_index = (1..shards.len()).rfind(is_disjoint).context("no shard is disjoint")?;
+    Ok((ShardId(shard_index as u32), shards[shard_index].list_nodes()))
+}
+
+/// Makes the shards on `node_indexes` lose what `change_state` commits: the last node misses it, and the others are erased.
+async fn lose_changes<T>(
+    fixture: &Fixture,
+    node_indexes: &[usize],
+    change_state: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    // The seeds of an erased node are the first three, so the one that keeps its data is the lowest.
+    let mut node_indexes = node_indexes.to_vec();
+    node_indexes.sort_unstable();
+    fixture.cluster.stop_nodes([node_indexes[0]])?;
+    let result = change_state.await?;
+    node_indexes[1..].iter().try_for_each(|&node_index| fixture.cluster.wipe_node(node_index))?;
+    node_indexes.iter().try_for_each(|&node_index| fixture.cluster.restart_node(node_index))?;
+    wait_until(async || {
+        fixture.build_admin_command("cluster accept-data-loss --yes").output()?;
+        Ok(fixture.get_shard_health()?.iter().all(|shard| shard.condition == "healthy"))
+    })
+    .await?;
+    Ok(result)
+}
+
+/// Runs `reopen-channels --yes` for every shard, and returns the outputs of the commands that succeed.
+fn reopen_all_channels(fixture: &Fixture) -> Result<Vec<String>> {
+    let mut outputs = Vec::new();
+    for shard in (1..fixture.get_shard_health()?.len()).rev() {
+        let output = fixture.build_admin_command(&format!("cluster reopen-channels {shard} --yes")).output()?;
+        let error = String::from_utf8(output.stderr)?;
+        assert!(output.status.success() || error.contains("has no stopped channel"), "shard {shard}: {error}");
+        outputs.extend(output.status.success().then_some(String::from_utf8(output.stdout)?));
+    }
+    Ok(outputs)
+}
+
+fn roll_back_nodes(fixture: &Fixture, node_indexes: &[usize]) -> Result<()> {
+    node_indexes.iter().try_for_each(|&node_index| fixture.cluster.roll_back_node(node_index))?;
+    node_indexes.iter().try_for_each(|&node_index| fixture.cluster.restart_node(node_index))?;
+    fixture.cluster.wait_until_ready()?;
+    fixture.build_admin_command("status --wait replicated").capture_output(true).map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn accepted_loss_stops_an_idle_channel_at_once_and_reuses_no_vat_id() -> Result<()> {
+    let fixture = Fixture::start(6).await?;
+    let (shard, node_indexes) = find_disjoint_shard(&fixture, fixture.home.0.vat().shard())?;
+    let lost_vat = lose_changes(&fixture, &node_indexes, fixture.spawn_vat(COUNTER, Some(shard))).await?.vat();
+    fixture.wait_for_status_text(&format!("`kenvat cluster reopen-channels {shard}`")).await?;
+    reopen_all_channels(&fixture)?;
+    assert_ne!(fixture.spawn_vat(COUNTER, Some(shard)).await?.vat(), lost_vat);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn new_account_does_not_get_the_home_of_one_that_the_directory_has_lost() -> Result<()> {
+    let fixture = Fixture::start(6).await?;
+    let node_indexes = fixture.wait_until_healthy()?[ShardId::ROOT.0 as usize].list_nodes();
+    let create_home = async |name| Ok(create_account(&fixture.cluster, &fixture.client, name).await?.0.0.vat());
+    let lost_home = lose_changes(&fixture, &node_indexes, create_home("alice")).await?;
+    reopen_all_channels(&fixture)?;
+    assert_ne!(create_home("bob").await?, lost_home);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn control_group_that_has_lost_state_continues_from_the_newest_map() -> Result<()> {
+    let fixture = Fixture::start(6).await?;
+    let node_indexes = fixture.wait_until_healthy()?[ShardId::CONTROL.0 as usize].list_nodes();
+    let add_shard = async {
+        fixture.build_admin_command("cluster add-shards --total 13").assert_prints("13 shards");
+        wait_until(async || Ok(fixture.get_shard_health()?.get(13).is_some_and(|shard| shard.leader.is_some()))).await
+    };
+    lose_changes(&fixture, &node_indexes, add_shard).await?;
+    // Each of these makes a new version of the map.
+    for _ in 0..30 {
+        fixture.build_admin_command("cluster activate 1").assert_prints("is active");
+    }
+    assert_eq!(fixture.get_shard_health()?.len(), 1 + 13);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn reopening_repairs_an_idle_channel_of_a_rolled_back_shard() -> Result<()> {
+    let fixture = Fixture::start(6).await?;
+    let (shard, node_indexes) = find_disjoint_shard(&fixture, fixture.home.0.vat().shard())?;
+    let counter = fixture.spawn_vat(COUNTER, Some(shard)).await?;
+    // A message that is unacknowledged in the copy, or at the rollback, would reveal the loss when it is sent again.
+    let wait_for_acknowledgments = || tokio::time::sleep(std::time::Duration::from_secs(4));
+    wait_for_acknowledgments().await;
+    node_indexes.iter().try_for_each(|&node_index| fixture.cluster.save_data_copy(node_index))?;
+    call_method(&counter, "add", json!([1])).await?;
+    wait_for_acknowledgments().await;
+    roll_back_nodes(&fixture, &node_indexes)?;
+    fixture.build_admin_command(&format!("cluster reopen-channels {shard} --yes")).assert_prints("FORGOTTEN");
+    reopen_all_channels(&fixture)?;
+    fixture.build_admin_command("backup create after").assert_prints("Wrote backup");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn partitions_are_reset_after_several_shards_are_reopened_and_by_a_repeat() -> Result<()> {
+    let fixture = Fixture::start(6).await?;
+    let (shard, node_indexes) = find_disjoint_shard(&fixture, fixture.home.0.vat().shard())?;
+    let options = LedgerOptions { partition_count: Some(12), ..LedgerOptions::new("coin", Supply::Units(1000)) };
+    let treasury = fixture.home.create_ledger(&options).await?.root.get_treasury().await?;
+    let mut purses = Vec::new();
+    for partition in 0..12u32 {
+        purses.push(treasury.0.call_typed::<Purse>("withdraw", &(50u64, partition)).await?);
+    }
+    let start_transfers = || {
+        let pairs = purses.iter().flat_map(|source| purses.iter().map(move |destination| (source, destination)));
+        Vec::from_iter(pairs.map(|(source, destination)| source.transfer(destination, &Amount::Units(1), None)))
+    };
+    node_indexes.iter().try_for_each(|&node_index| fixture.cluster.save_data_copy(node_index))?;
+    with_timeout(futures_util::future::try_join_all(start_transfers())).await??;
+    roll_back_nodes(&fixture, &node_indexes)?;
+    let _waiting_transfers = start_transfers();
+    fixture.wait_for_status_text(&format!("`kenvat cluster reopen-channels {shard}`")).await?;
+
+    let outputs = reopen_all_channels(&fixture)?;
+    assert!(outputs.iter().filter(|output| output.contains("FORGOTTEN")).count() > 1, "{outputs:?}");
+    let repeat = fixture.build_admin_command(&format!("cluster reopen-channels {shard} --yes")).get_json()?;
+    assert_eq!(repeat["reset_ledgers"].as_array().map(Vec::len), Some(1), "{repeat}");
+    Ok(())
+}
