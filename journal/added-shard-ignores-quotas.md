@@ -16,3 +16,7 @@ is unavailable or has not learned of a new shard, that shard still applies the d
 `first_leader_after_an_update_sends_the_quotas_to_every_shard`.
 
 **Cost.** One message per account with overrides and added shard, and once per shard after the update. One new key.
+
+**What remains.** `known_issue_quotas_apply_on_an_added_shard_before_the_home_has_learned_of_it` shows the interval before
+the overrides arrive. Closing it means holding each account's first call on a new shard until its home has answered,
+including the payouts and refunds that nothing may block. That was not built.

@@ -93,3 +93,15 @@ fn first_leader_after_an_update_sends_the_quotas_to_every_shard() {
     }
     assert_eq!(fill_purses(&mut harness, home), MAX_PURSE_COUNT);
 }
+
+#[test]
+#[should_panic(expected = "the added shard applies the default quotas")]
+fn known_issue_quotas_apply_on_an_added_shard_before_the_home_has_learned_of_it() {
+    let mut harness = Harness::default();
+    set_shard_count(&mut harness, 2);
+    harness.crash_all_shards();
+    let home = harness.create_account("alice");
+    set_quota(&mut harness, "max_purses", MAX_PURSE_COUNT as u64);
+    [ShardId::ROOT, ADDED_SHARD].into_iter().for_each(|shard| harness.cluster().set_known_shard_count(shard, 3));
+    assert_eq!(fill_purses(&mut harness, home), MAX_PURSE_COUNT, "the added shard applies the default quotas");
+}
