@@ -1,16 +1,22 @@
 //! `kenvat offer`: lists the open offers, and refunds one.
 
 use anyhow::{Result, ensure};
+use futures_util::{StreamExt, stream};
 use kenvat_client::Reference;
+use kenvat_client::audit::ANSWER_TIMEOUT;
 use kenvat_client::json::convert_integer;
 use kenvat_client::objects::Administration;
+use kenvat_protocol::problem::format_ids;
 use serde_json::{Map, Value, json};
+use tokio::time::timeout;
 
 use crate::connection::{Authority, ConnectionArguments};
 use crate::objects::{add_names, call_method, find_account};
 use crate::output::{Output, format_records, format_scalar};
 
 const NAMED_FIELDS: [&str; 3] = ["account", "give_ledger", "want_ledger"];
+/// The unavailable shards among this many cost one timeout together.
+const CONCURRENT_SHARD_COUNT: usize = 32;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -59,14 +65,23 @@ pub async fn run(Arguments { command, connection }: Arguments, output: Output) -
             let shards = arguments.shard.map_or(1..=map.shard_count(), |shard| shard..=shard);
             let list_all =
                 async |root: &Reference| list_offers(&Administration(root.clone()), shards, &arguments).await;
-            let mut offers = connection.run_in_session(Authority::Administrator, list_all).await?;
+            let (mut offers, unavailable_shards) =
+                connection.run_in_session(Authority::Administrator, list_all).await?;
             let is_truncated = offers.len() > arguments.limit;
             offers.truncate(arguments.limit);
             let columns =
                 ["shard", "id", "account", "give_ledger", "give", "want_ledger", "want", "agent", "deadline_us"];
             let table = format_records(columns, &Vec::from_iter(offers.iter().map(summarize_offer)));
             let note = if is_truncated { "More offers are open; raise --limit." } else { "" };
-            output.print_result(&json!({ "offers": offers, "is_truncated": is_truncated }), format!("{table}\n{note}"))
+            let document =
+                json!({ "offers": offers, "is_truncated": is_truncated, "unavailable_shards": unavailable_shards });
+            output.print_result(&document, format!("{table}\n{note}"))?;
+            ensure!(
+                unavailable_shards.is_empty(),
+                "the list is incomplete: shards {} gave no answer within {ANSWER_TIMEOUT:?}",
+                format_ids(&unavailable_shards)
+            );
+            Ok(())
         }
         Command::Refund { shard, id } => {
             let refund_offer = async |root: &Reference| {
@@ -79,35 +94,57 @@ pub async fn run(Arguments { command, connection }: Arguments, output: Output) -
     }
 }
 
-/// Stops once it has more offers than the limit.
+/// Stops once it has more offers than the limit. Also returns the shards that did not answer.
 async fn list_offers(
     administration: &Administration,
     shards: impl Iterator<Item = u32>,
     arguments: &ListArguments,
-) -> Result<Vec<Value>> {
+) -> Result<(Vec<Value>, Vec<u32>)> {
     let account = match &arguments.account {
         Some(text) => Some(find_account(administration, text).await?.account),
         None => None,
     };
-    let ListArguments { ledger, agent, .. } = *arguments;
+    let ListArguments { ledger, agent, limit, .. } = *arguments;
     let filter = Map::from_iter(
         [("ledger", ledger), ("account", account), ("agent", agent)]
             .map(|(name, id)| (name.to_owned(), id.map(convert_integer).into())),
     );
-    let mut offers = Vec::new();
-    for shard in shards {
-        let (inspection, mut cursor) = (administration.get_escrow(shard).await?.inspection, json!(0));
-        while !cursor.is_null() && offers.len() <= arguments.limit {
-            let mut page = call_method(&inspection.0, "list_offers", json!([cursor, filter])).await?;
-            for mut offer in page["entries"].as_array_mut().map(std::mem::take).unwrap_or_default() {
-                offer["shard"] = shard.into();
-                offers.push(offer);
-            }
-            cursor = page["next"].take();
+    let filter = &filter;
+    let list_shard = |shard| async move { (shard, list_shard_offers(administration, shard, filter, limit).await) };
+    let mut results = stream::iter(shards).map(list_shard).buffered(CONCURRENT_SHARD_COUNT);
+    let (mut offers, mut unavailable_shards) = (Vec::new(), Vec::new());
+    while offers.len() <= limit
+        && let Some((shard, result)) = results.next().await
+    {
+        match result? {
+            Some(shard_offers) => offers.extend(shard_offers),
+            None => unavailable_shards.push(shard),
         }
     }
     add_names(administration, &mut offers, &NAMED_FIELDS).await;
-    Ok(offers)
+    Ok((offers, unavailable_shards))
+}
+
+/// Stops once it has more offers than `limit`. Returns `None` if `shard` leaves a call unanswered.
+async fn list_shard_offers(
+    administration: &Administration,
+    shard: u32,
+    filter: &Map<String, Value>,
+    limit: usize,
+) -> Result<Option<Vec<Value>>> {
+    let Ok(escrow) = timeout(ANSWER_TIMEOUT, administration.get_escrow(shard)).await else { return Ok(None) };
+    let (inspection, mut cursor, mut offers) = (escrow?.inspection, json!(0), Vec::new());
+    while !cursor.is_null() && offers.len() <= limit {
+        let call = call_method(&inspection.0, "list_offers", json!([cursor, filter]));
+        let Ok(page) = timeout(ANSWER_TIMEOUT, call).await else { return Ok(None) };
+        let mut page = page?;
+        for mut offer in page["entries"].as_array_mut().map(std::mem::take).unwrap_or_default() {
+            offer["shard"] = shard.into();
+            offers.push(offer);
+        }
+        cursor = page["next"].take();
+    }
+    Ok(Some(offers))
 }
 
 /// Returns the row of an offer, in which an amount of many items is their count.

@@ -1,5 +1,7 @@
 //! The operator's commands.
 
+mod unavailable_shards;
+
 use std::io::Write;
 use std::net::TcpListener;
 use std::path::Path;
