@@ -10,6 +10,8 @@ use kenvat_client::json::parse_integer;
 use kenvat_client::names::find_names;
 use kenvat_client::objects::{AccountInfo, Administration, Home, LedgerEntry};
 use kenvat_client::{ClientError, Reference, Status};
+use kenvat_protocol::ShardId;
+use kenvat_protocol::problem::format_ids;
 use serde_json::{Value, json};
 
 use crate::connection::Authority;
@@ -114,6 +116,16 @@ pub fn select_ledgers(mut ledgers: Vec<LedgerEntry>, vat: Option<u64>) -> Result
         ensure!(!ledgers.is_empty(), "vat {vat} is not a ledger");
     }
     Ok(ledgers)
+}
+
+/// Fails if the list of ledgers may be incomplete, as [`kenvat_client::audit::list_stale_shards`] reports.
+pub fn check_no_stale_shard(stale_shards: &[ShardId]) -> Result<()> {
+    ensure!(
+        stale_shards.is_empty(),
+        "shard 1 has lost state, and may not list the ledgers of shards {}; run `kenvat cluster reopen-channels 1 --yes`",
+        format_ids(stale_shards)
+    );
+    Ok(())
 }
 
 /// A vat as its owner names it, or as an administrator does.

@@ -1,14 +1,16 @@
 //! `kenvat audit`: recomputes each issuer's total from its purses and holds, while the cluster keeps serving.
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use futures_util::StreamExt;
-use kenvat_client::audit::{AuditResult, AuditSummary, LedgerAudit, audit_facet, audit_ledgers, list_ledgers};
+use kenvat_client::audit::{
+    AuditResult, AuditSummary, LedgerAudit, audit_facet, audit_ledgers, list_ledgers, list_stale_shards,
+};
 use kenvat_client::objects::{Administration, Auditor, Purse};
 use kenvat_client::{Reference, Status};
 use serde_json::json;
 
 use crate::connection::{Authority, ConnectionArguments};
-use crate::objects::{VatSelector, resolve_ledger_object, select_ledgers};
+use crate::objects::{VatSelector, check_no_stale_shard, resolve_ledger_object, select_ledgers};
 use crate::output::{Output, format_records};
 
 #[derive(clap::Args)]
@@ -21,11 +23,17 @@ pub struct Arguments {
 
 pub async fn run(Arguments { ledger, connection }: Arguments, output: Output) -> Result<()> {
     let authority = ledger.as_ref().map_or(Authority::Administrator, VatSelector::authority);
-    let audits =
-        connection.run_in_session(authority, async |root| run_audits(root, ledger.as_ref(), output).await).await?;
+    let audit_selection = async |root: &Reference| {
+        let stale_shards =
+            if ledger.is_none() { list_stale_shards(&Administration(root.clone())).await? } else { Vec::new() };
+        Ok((stale_shards, run_audits(root, ledger.as_ref(), output).await?))
+    };
+    let (stale_shards, audits) = connection.run_in_session(authority, audit_selection).await?;
 
-    let (summary, reports) =
-        (AuditSummary::from_audits(&audits), Vec::from_iter(audits.iter().map(LedgerAudit::to_json)));
+    let (summary, reports) = (
+        AuditSummary::from_audits(&audits).with_stale_shards(&stale_shards),
+        Vec::from_iter(audits.iter().map(LedgerAudit::to_json)),
+    );
     let columns = ["vat", "name", "supply_total", "purse_total", "hold_total", "purse_count", "hold_count", "result"];
     let table = format_records(columns, &reports);
     let mut document = json!(summary);
@@ -40,7 +48,10 @@ pub async fn run(Arguments { ledger, connection }: Arguments, output: Output) ->
     let cause = if shards.is_empty() { String::new() } else { format!("; unavailable shards: {shards}") };
     match result {
         AuditResult::Balanced => Ok(()),
-        AuditResult::Incomplete => bail!("the audit is incomplete: {unchecked_count} ledgers were not checked{cause}"),
+        AuditResult::Incomplete => {
+            check_no_stale_shard(&stale_shards).context("the audit is incomplete")?;
+            bail!("the audit is incomplete: {unchecked_count} ledgers were not checked{cause}")
+        }
         AuditResult::Unbalanced => {
             bail!("{unbalanced_count} ledgers are unbalanced, and {unchecked_count} were not checked{cause}")
         }

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
 use kenvat_client::Reference;
-use kenvat_client::audit::{ANSWER_TIMEOUT, list_ledgers};
+use kenvat_client::audit::{ANSWER_TIMEOUT, list_ledgers, list_stale_shards};
 use kenvat_client::interface::ByteString;
 use kenvat_client::json::convert_integer;
 use kenvat_client::objects::{Administration, Code, LedgerEntry, UpgradeOptions};
@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use crate::connection::{Authority, ConnectionArguments};
-use crate::objects::select_ledgers;
+use crate::objects::{check_no_stale_shard, select_ledgers};
 use crate::output::{Output, format_records};
 
 /// An upgrade holds a ledger's old and new heap in memory.
@@ -23,6 +23,8 @@ const CONCURRENT_UPGRADE_COUNT: usize = 8;
 pub async fn upgrade_ledgers(selection: Option<u64>, connection: &ConnectionArguments, output: Output) -> Result<()> {
     let upgrade_all = async |root: &Reference| {
         let administration = Administration(root.clone());
+        // The list may also lack some partitions of a ledger.
+        check_no_stale_shard(&list_stale_shards(&administration).await?)?;
         let ledgers = select_ledgers(list_ledgers(&administration).await?, selection)?;
         let code_hash = administration.upload(&ByteString(LEDGER.into())).await?;
         let progress = output.start_progress("Upgrading ledgers", Some(ledgers.len() as u64));

@@ -89,16 +89,32 @@ impl AuditSummary {
         let unavailable_shards = audits.iter().flat_map(|audit| &audit.unavailable_shards).copied().collect();
         Self { result, balanced_count, unbalanced_count, unchecked_count, unavailable_shards }
     }
+
+    /// Accounts for the result of [`list_stale_shards`], whose ledgers may have had no audit.
+    pub fn with_stale_shards(mut self, shards: &[ShardId]) -> Self {
+        self.unavailable_shards.extend(shards);
+        if self.result == AuditResult::Balanced && !shards.is_empty() {
+            self.result = AuditResult::Incomplete;
+        }
+        self
+    }
+}
+
+async fn await_root_answer<T>(call: impl Future<Output = Result<T, ClientError>>) -> Result<T, ClientError> {
+    let reason = format!("shard {}, which lists the ledgers, gave no answer within {ANSWER_TIMEOUT:?}", ShardId::ROOT);
+    timeout(ANSWER_TIMEOUT, call).await.map_err(|_| ClientError::Unavailable { reason })?
+}
+
+/// Returns the shards whose ledgers a following [`list_ledgers`] may omit, because shard 1 has lost committed state.
+pub async fn list_stale_shards(administration: &Administration) -> Result<Vec<ShardId>, ClientError> {
+    Ok(await_root_answer(administration.list_stale_shards()).await?.into_iter().map(ShardId).collect())
 }
 
 /// Returns every ledger in the cluster. A ledger that is created later follows them, so an index into the list is stable.
 pub async fn list_ledgers(administration: &Administration) -> Result<Vec<LedgerEntry>, ClientError> {
-    let create_error = |_| ClientError::Unavailable {
-        reason: format!("shard {}, which lists the ledgers, gave no answer within {ANSWER_TIMEOUT:?}", ShardId::ROOT),
-    };
     let (mut ledgers, mut cursor) = (Vec::new(), None);
     loop {
-        let page = timeout(ANSWER_TIMEOUT, administration.list_ledgers(cursor)).await.map_err(create_error)??;
+        let page = await_root_answer(administration.list_ledgers(cursor)).await?;
         ledgers.extend(page.items);
         cursor = page.next;
         if cursor.is_none() {

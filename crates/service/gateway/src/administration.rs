@@ -5,7 +5,7 @@ use axum::extract::{FromRequestParts, Path, Query};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use futures_util::StreamExt;
-use kenvat_client::audit::{self, AuditSummary, LedgerAudit, list_ledgers};
+use kenvat_client::audit::{self, AuditSummary, LedgerAudit, list_ledgers, list_stale_shards};
 use kenvat_client::json::convert_integer;
 use kenvat_client::load::LoadRanking;
 use kenvat_client::names::find_names;
@@ -121,12 +121,13 @@ pub async fn audit_ledgers(
     Checked(Query(PageQuery { cursor })): Checked<Query<PageQuery>>,
 ) -> ApiResult<Json<Value>> {
     let query = async |administration| {
+        let stale_shards = list_stale_shards(&administration).await?;
         let mut ledgers = list_ledgers(&administration).await?;
         let ledger_count = ledgers.len();
         let start = (cursor.unwrap_or(0) as usize).min(ledger_count);
         let end = (start + AUDIT_PAGE_LEDGER_COUNT).min(ledger_count);
         let audits: Vec<_> = audit::audit_ledgers(&administration, ledgers.drain(start..end).collect()).collect().await;
-        let mut page = json!(AuditSummary::from_audits(&audits));
+        let mut page = json!(AuditSummary::from_audits(&audits).with_stale_shards(&stale_shards));
         page["ledger_count"] = ledger_count.into();
         page["entries"] = audits.iter().map(LedgerAudit::to_json).collect();
         page["next"] = (end < ledger_count).then_some(end).into();

@@ -2,6 +2,7 @@
 
 use kenvat_protocol::abi::ROOT_OBJECT;
 use kenvat_protocol::message::ObjectReference;
+use kenvat_protocol::state::StateError;
 use kenvat_protocol::{AccountId, Role, ShardId, TokenHash, VatId};
 use minicbor::data::Type;
 use minicbor::decode::Error;
@@ -29,10 +30,10 @@ pub struct AccountRecord {
     pub unvalidated_bytes: u64,
 }
 
-#[derive(Serialize, Deserialize)]
-struct NamedAccount {
-    account: AccountId,
-    name: String,
+#[derive(PartialEq, Serialize, Deserialize)]
+pub struct NamedAccount {
+    pub account: AccountId,
+    pub name: String,
 }
 
 impl NamedAccount {
@@ -67,8 +68,16 @@ impl BuiltInObjects<'_, '_> {
         self.services.overlay.put_record(create_key(ACCOUNTS, account.0), record);
     }
 
-    fn find_named_account(&mut self, name: &str) -> Result<Option<NamedAccount>, Failure> {
-        Ok(self.read_record(create_name_key(ACCOUNT_NAMES, 0, name))?)
+    pub(super) fn find_named_account(&mut self, name: &str) -> Result<Option<NamedAccount>, StateError> {
+        self.read_record(create_name_key(ACCOUNT_NAMES, 0, name))
+    }
+
+    /// Lists an account whose name the root shard may have lost. One that has taken the name since then keeps it.
+    pub(super) fn restore_account_name(&mut self, owner: &NamedAccount) -> Result<(), StateError> {
+        if self.find_named_account(&owner.name)?.is_none() {
+            self.services.overlay.put_record(create_name_key(ACCOUNT_NAMES, 0, &owner.name), owner);
+        }
+        Ok(())
     }
 
     pub(super) fn find_account_by_id(&mut self, account: AccountId) -> MethodResult {
@@ -180,10 +189,7 @@ pub(super) fn retry_account(
     token_hash: TokenHash,
 ) -> MethodResult {
     objects.services.overlay.delete(create_name_key(ACCOUNT_NAMES, 0, &name));
-    if objects.find_named_account(&existing_name)?.is_none() {
-        let key = create_name_key(ACCOUNT_NAMES, 0, &existing_name);
-        objects.services.overlay.put_record(key, &NamedAccount { account: existing_account, name: existing_name });
-    }
+    objects.restore_account_name(&NamedAccount { account: existing_account, name: existing_name })?;
     allocate_account(objects, call, name, token_hash)
 }
 

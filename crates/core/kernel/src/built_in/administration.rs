@@ -1,6 +1,8 @@
 //! The methods of the administration object. It is also the home of the operator's uploads and tokens.
 
-use super::{Method, accounts, code, control, exported_tokens, ledger_recovery, system_contracts, usage, vat_listing};
+use super::{
+    Method, accounts, code, control, exported_tokens, ledger_recovery, registry, system_contracts, usage, vat_listing,
+};
 
 pub const METHODS: &[Method] = &[
     ("create_account", "name, token_hash", accounts::create_account),
@@ -16,6 +18,8 @@ pub const METHODS: &[Method] = &[
     ("resume_vat", "vat", |objects, call| control::set_vat_suspended(objects, call, false)),
     ("delete_vat", "vat", control::delete_vat),
     ("list_ledgers", "cursor?", system_contracts::list_ledgers),
+    ("list_stale_shards", "", registry::list_stale_shards),
+    ("reconcile_registry", "shard, cursor?", registry::reconcile_registry),
     ("reset_partitions", "ledger", ledger_recovery::reset_partitions),
     ("set_ledger_frozen", "ledger, is_frozen", ledger_recovery::set_ledger_frozen),
     ("get_escrow", "shard", system_contracts::get_escrow),

@@ -15,8 +15,8 @@ use crate::value::Value;
 
 #[derive(Serialize, Deserialize)]
 pub struct NamedReference {
-    name: String,
-    reference: ObjectReference,
+    pub name: String,
+    pub reference: ObjectReference,
 }
 
 impl BuiltInObjects<'_, '_> {

@@ -17,6 +17,7 @@ mod paging;
 mod partitions;
 mod peer;
 mod quota_distribution;
+mod registry;
 mod shard_count;
 mod spawn;
 mod system_contracts;

@@ -41,6 +41,18 @@ impl PartitionLayout {
         VatId(create_partition_vat_id(self.first_shard.0, self.serial, shard, partition / self.shard_count))
     }
 
+    /// Returns the smallest layout that has `vats`, which are partitions of `ledger`.
+    fn from_vats(ledger: VatId, vats: &[VatId]) -> Self {
+        let (first_shard, ordinal_count) = (ledger.shard(), u64::from(MAX_PARTITIONS_PER_SHARD));
+        let serial = (ledger.index() / ordinal_count % u64::from(MAX_PARTITIONED_LEDGERS_PER_SHARD)) as u32;
+        let shard_count = vats.iter().map(|vat| vat.shard().0).fold(first_shard.0, u32::max);
+        let get_partition = |vat: &VatId| {
+            (vat.index() % ordinal_count) as u32 * shard_count
+                + (vat.shard().0 + shard_count - first_shard.0) % shard_count
+        };
+        Self { first_shard, serial, partition_count: vats.iter().map(get_partition).fold(0, u32::max) + 1, shard_count }
+    }
+
     fn get_upgrade_lock_key(self) -> StateKey {
         StateKey::new(LEDGER_PARTITIONS, [self.get_vat(0).0, 1, 0])
     }
@@ -132,9 +144,17 @@ impl BuiltInObjects<'_, '_> {
         match request {
             PartitionRequest::StartAll(parameters) => self.start_partitions(call, parameters),
             PartitionRequest::Start(PartitionParameters { account, layout, options }, partition) => {
+                let vat = layout.get_vat(partition);
+                if self.services.vats.describe(vat, &mut self.context.as_vat_context())?.is_some() {
+                    let reason = format!(
+                        "vat {vat} exists, because shard {} has lost committed state; retry",
+                        layout.first_shard
+                    );
+                    return Err(Failure::new_refusal(Status::Application, reason));
+                }
                 let (payload, _) =
                     Value::Array(vec![Value::Data(options.into()), Value::from_data(layout.list_vats())]).encode();
-                let (code, references) = (VatCode::Partition(layout.get_vat(partition)), call.references.clone());
+                let (code, references) = (VatCode::Partition(vat), call.references.clone());
                 let request =
                     SpawnRequest { code, account, is_upgradable: false, payload, references, reply: call.caller.reply };
                 self.services.vats.spawn(request, &mut self.context.as_vat_context())??;
@@ -193,6 +213,19 @@ impl BuiltInObjects<'_, '_> {
     /// Returns the layout of a partitioned ledger, on the root shard.
     pub(super) fn read_layout(&mut self, ledger: VatId) -> Result<Option<PartitionLayout>, StateError> {
         if ledger.is_partition() { self.read_record(create_key(LEDGER_PARTITIONS, ledger.0)) } else { Ok(None) }
+    }
+
+    /// Extends the layout of the ledger of `vat`, which the root shard may have lost, so that it has that partition.
+    pub(super) fn include_partition(&mut self, vat: VatId) -> Result<(), StateError> {
+        let ledger = vat.get_ledger_vat();
+        let mut vats =
+            Vec::from_iter(self.read_layout(ledger)?.into_iter().flat_map(PartitionLayout::list_vats).map(VatId));
+        if vat.is_partition() && !vats.contains(&vat) {
+            vats.push(vat);
+            let layout = PartitionLayout::from_vats(ledger, &vats);
+            self.services.overlay.put_record(create_key(LEDGER_PARTITIONS, ledger.0), &layout);
+        }
+        Ok(())
     }
 
     /// Refuses a second upgrade before it has any effect. It would otherwise follow the first from partition to

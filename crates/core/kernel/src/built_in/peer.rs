@@ -13,6 +13,7 @@ use super::control::VatOperation;
 use super::directory::NamedReference;
 use super::paging::Cursor;
 use super::partitions::{PartitionRequest, PartitionTask};
+use super::registry::RegistryRequest;
 use super::spawn::VatParameters;
 use super::usage::UsageQuery;
 use super::{BuiltInObjects, Call, MethodResult, Outcome, REPLY_NULL};
@@ -59,6 +60,7 @@ pub enum PeerRequest {
     FindAccount(AccountId),
     ListVatsWithShardCount { account: AccountId, start: VatId, shard_count: u32 },
     RetryAccount { existing_account: AccountId, existing_name: String, name: String, token_hash: TokenHash },
+    Registry(RegistryRequest),
 }
 
 /// Returns whether no shard has changed anything for `request` yet. The homes of all shards can send an account's requests
@@ -257,6 +259,7 @@ impl BuiltInObjects<'_, '_> {
             }
             PeerRequest::RenewToken { account, token_hash } => self.renew_account_token(account, token_hash),
             PeerRequest::Partition(request) => self.handle_partition_request(call, request),
+            PeerRequest::Registry(request) => self.handle_registry_request(call, request),
             PeerRequest::RegisterLedger { vat, account } => self.register_ledger(vat, account),
             PeerRequest::ListVats { account, start } => self.list_vat_page(call, account, start),
             PeerRequest::ListVatsWithShardCount { account, start, shard_count } => {

@@ -2,7 +2,7 @@
 
 use kenvat_protocol::abi::ROOT_OBJECT;
 use kenvat_protocol::message::ObjectReference;
-use kenvat_protocol::state::StateKey;
+use kenvat_protocol::state::{StateError, StateKey};
 use kenvat_protocol::{AccountId, Role, VatId};
 
 use super::code::{CodeUse, UpgradeOptions};
@@ -13,13 +13,36 @@ use crate::failure::Failure;
 use crate::object_ids::{ESCROW_INSPECTION_OBJECT, LEDGER_AUDIT_OBJECT};
 use crate::tables::LEDGERS;
 
+fn create_index_key(ledger: VatId) -> StateKey {
+    StateKey::new(LEDGERS, [1, ledger.0, 0])
+}
+
 impl BuiltInObjects<'_, '_> {
     /// Answers `create_ledger`, so that no audit misses a ledger that is in use. The list grows only at its end, so that
     /// no reader of its pages misses one either.
     pub(super) fn register_ledger(&mut self, vat: VatId, account: AccountId) -> MethodResult {
-        let key = StateKey::new(LEDGERS, [0, u64::MAX, self.services.allocate_serial()]);
+        let key = self.find_ledger_key(vat)?;
+        let key = key.unwrap_or_else(|| StateKey::new(LEDGERS, [0, u64::MAX, self.services.allocate_serial()]));
+        self.index_ledger(vat, key);
         self.services.overlay.put_record(key, &(vat, account));
         Ok(Outcome::Reply(data_map!(vat: vat.0; root: ObjectReference::new(vat, ROOT_OBJECT))))
+    }
+
+    /// Records that the list has `vat` at `key`.
+    pub(super) fn index_ledger(&mut self, vat: VatId, key: StateKey) {
+        self.services.overlay.put_record(create_index_key(vat), &key.parts);
+    }
+
+    fn find_ledger_key(&mut self, vat: VatId) -> Result<Option<StateKey>, StateError> {
+        Ok(self.read_record(create_index_key(vat))?.map(|parts| StateKey::new(LEDGERS, parts)))
+    }
+
+    /// Removes a ledger that its shard has lost.
+    pub(super) fn unlist_ledger(&mut self, vat: VatId) -> Result<(), StateError> {
+        for key in self.find_ledger_key(vat)?.into_iter().chain([create_index_key(vat)]) {
+            self.services.overlay.delete(key);
+        }
+        Ok(())
     }
 }
 

@@ -1,5 +1,7 @@
 //! Accounts, tokens, quotas and usage.
 
+mod registry;
+
 use std::collections::BTreeSet;
 
 use kenvat_harness::interface::{ByteString, Decode, Encode};

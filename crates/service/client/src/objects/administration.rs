@@ -68,6 +68,10 @@ define_object! {
         fn resume_vat(vat: u64) -> ();
         fn delete_vat(vat: u64) -> ();
         fn list_ledgers(cursor: Option<Cursor>) -> ListPage<LedgerEntry>;
+        /// Returns the shards whose ledgers, accounts and paths the lists may lack, because shard 1 has lost state.
+        fn list_stale_shards() -> Vec<u32>;
+        /// Makes those lists agree with one page of the state of `shard`, and returns the cursor of the next.
+        fn reconcile_registry(shard: u32, cursor: Option<&str>) -> Option<String>;
         /// Makes the partitions of `ledger` stop waiting for messages that a shard has lost.
         fn reset_partitions(ledger: u64) -> ();
         /// Stops or resumes all new debits of a ledger, whatever its issuer does.
