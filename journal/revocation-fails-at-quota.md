@@ -10,6 +10,7 @@ its session instead, with its cancels.
 **Fix.** The kernel runs such a call again, with 2 MiB more and a status that says so. The ledger rejects that turn with
 `QuotaExceeded` if it would keep anything new. Old ledger code ignores the status, so it gets a second run only for recovery.
 
-**Test.** `account_without_ledger_bytes_can_read_repeat_cancel_and_revoke`.
+**Test.** `account_without_ledger_bytes_can_read_repeat_cancel_and_revoke`,
+`new_key_on_a_nearly_full_disk_is_refused_and_blocks_no_cancel`, `keys_of_calls_that_have_waited_count_towards_the_ledger_bytes`.
 
 **Cost.** An account can exceed the quota by 64 MiB in this way, and further only by revocations.

@@ -172,19 +172,25 @@ impl Budget {
 /// `max_shard_ledger_bytes`. Reads, repeats, cancels and revocations do not call it, and so work at that quota.
 #[inline(always)]
 pub fn require_ledger_bytes() {
-    #[cold]
-    #[inline(never)]
-    fn reject_call() {
-        let Caller { account, is_delegated } = Caller::from_sender();
-        let share = if is_delegated { "a token's half of " } else { "" };
-        reject_turn(&format_error!(
-            QuotaExceeded,
-            "account {account} would exceed {share}max_shard_ledger_bytes, which a nearly full disk also lowers"
-        ));
-    }
     if is_over_quota() {
-        reject_call();
+        reject_turn(&create_ledger_bytes_error(Caller::from_sender()));
     }
+}
+
+/// Like [`require_ledger_bytes`], for a call that has waited. The kernel does not limit the turn that serves it.
+pub fn check_ledger_bytes(caller: Caller) -> Result {
+    let quota = if caller.is_delegated { Quota::UnusedDelegatedLedgerBytes } else { Quota::UnusedLedgerBytes };
+    if get_quota(caller.account, quota) > 0 { Ok(()) } else { Err(create_ledger_bytes_error(caller)) }
+}
+
+#[cold]
+#[inline(never)]
+fn create_ledger_bytes_error(Caller { account, is_delegated }: Caller) -> Error {
+    let share = if is_delegated { "a token's half of " } else { "" };
+    format_error!(
+        QuotaExceeded,
+        "account {account} would exceed {share}max_shard_ledger_bytes, which a nearly full disk also lowers"
+    )
 }
 
 /// Succeeds if `weight` can be added to the usage of `caller` and to that of all accounts.

@@ -22,7 +22,7 @@ use self::results::{CHUNK_BYTES, KeyedResult};
 pub use self::table::KeyTable;
 use self::table::{KeyRecord, RECORD_ID_MASK, get_bucket_expiry_us};
 use crate::LedgerState;
-use crate::budget::{Caller, Pool};
+use crate::budget::{Caller, Pool, check_ledger_bytes};
 use crate::offers::OfferEntry;
 use crate::policy::set_required_timer;
 use crate::protocol::EscrowPeerRef;
@@ -144,6 +144,9 @@ impl LedgerState {
             return Err(self.revocations.create_freeze_error());
         }
         let (caller, reserved_weight) = (Caller::from_sender(), BASE_RESERVED_WEIGHT + item_weight);
+        if self.pending.is_serving_deferred_call {
+            check_ledger_bytes(caller)?;
+        }
         // The record and its first waiter weigh 1 each.
         let weight = reserved_weight + 2;
         self.budget.reserve_usage(caller, Pool::Keys, weight)?;

@@ -66,6 +66,7 @@ pub struct PendingOperations {
     /// The operations that may have stopped waiting.
     candidates: BTreeSet<u64>,
     is_drain_scheduled: bool,
+    pub is_serving_deferred_call: bool,
 }
 
 impl PendingOperations {
@@ -299,7 +300,9 @@ impl LedgerState {
         let (mut remaining_weight, entry_number) = (DRAIN_WEIGHT_PER_TURN, this.borrow().journal.last_number);
         let mut take_call = || this.borrow_mut().advance_queue(&mut remaining_weight, Some(entry_number));
         while let Some(call) = take_call() {
+            this.borrow_mut().pending.is_serving_deferred_call = true;
             call.serve_call(|object_id, call| Self::dispatch_object(this, object_id, call));
+            this.borrow_mut().pending.is_serving_deferred_call = false;
         }
     }
 

@@ -323,5 +323,9 @@ define_codes! {
         Purses = 1,
         /// Open offers in one ledger or one escrow.
         OpenOffers = 2,
+        /// What remains of `max_shard_ledger_bytes`.
+        UnusedLedgerBytes = 3,
+        /// The same, for a token that gives less than the whole account.
+        UnusedDelegatedLedgerBytes = 4,
     }
 }

@@ -82,8 +82,11 @@ impl StorageAllowance {
 
 /// Returns the space that an account has been granted and can fill later: its heaps, of which only written words are
 /// stored, and a small reply for each pending call, which can wait at either end. The disk's reserve covers a small account.
-pub fn get_granted_bytes(usage: &Usage) -> u64 {
+///
+/// Nothing releases a journal's reservation, so the operator takes it back by lowering the account's `quotas`.
+pub fn get_granted_bytes(usage: &Usage, quotas: &Quotas) -> u64 {
+    let ledger_bytes = usage.ledger_bytes.min(quotas.max_shard_ledger_bytes);
     let reply_bytes =
         (usage.pending_call_count + usage.contract_call_count + usage.owed_reply_count) * SAVED_REPLY_BYTES;
-    (usage.heap_bytes + usage.ledger_bytes + reply_bytes).saturating_sub(*MIN_ALLOWANCE_BYTES.end())
+    (usage.heap_bytes + ledger_bytes + reply_bytes).saturating_sub(*MIN_ALLOWANCE_BYTES.end())
 }

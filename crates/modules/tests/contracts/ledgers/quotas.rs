@@ -1,6 +1,6 @@
 //! What an account can do at its quotas, and what its tokens can take of them.
 
-use kenvat_harness::HarnessOptions;
+use kenvat_harness::{HarnessOptions, StorageAllowance};
 use kenvat_interface::{
     Allocation, Amount, Data, Fee, Handle, HoldInfo, NoArguments, Page, Result, Status, SubmittedOffer,
 };
@@ -116,4 +116,56 @@ fn known_issue_one_token_takes_the_purses_of_the_others() {
     market.set_quota("alice", "max_purses", 100);
     while market.call::<Handle>(tokens[0], "withdraw", &(0,)).is_ok() {}
     assert!(market.call::<Handle>(tokens[1], "withdraw", &(0,)).is_ok(), "the first token has left nothing");
+}
+
+#[test]
+fn keys_of_calls_that_have_waited_count_towards_the_ledger_bytes() {
+    let mut market = Market::default();
+    market.set_quota("alice", "max_shard_ledger_bytes", 1 << 20);
+    let ledger = market.open_partitioned_ledger(2, None);
+    let (purse, payee) = (ledger.treasury, open_purse(&mut market, ledger, 0, 1));
+    let error = (0..300).find_map(|batch| {
+        market.start_call(purse, "transfer", &(payee, 0));
+        market.start_call(purse, "get_balance", &NoArguments);
+        let keys = (0..100).map(|index| format!("{batch} {index}"));
+        let calls = Vec::from_iter(keys.map(|key| market.start_call(purse, "transfer", &(purse, 0, NO_MEMO, key))));
+        calls.into_iter().find_map(|call| market.wait_for_reply::<()>(call).err())
+    });
+    assert_error(error.map_or(Ok(()), Err), Status::QuotaExceeded, "max_shard_ledger_bytes");
+}
+
+#[test]
+fn new_key_on_a_nearly_full_disk_is_refused_and_blocks_no_cancel() -> Result {
+    let mut market = Market::default();
+    let purse = market.open_ledger(UNITS).treasury;
+    let offer = market.open_offer(purse, purse, create_terms(1, 1)).made;
+    market.cluster().set_storage_allowance(StorageAllowance { spare_bytes: Some(0), shard_reserve_bytes: 0 });
+    let result =
+        (0..50_000).try_for_each(|key| market.call::<()>(purse, "transfer", &(purse, 0, NO_MEMO, key.to_string())));
+    assert_error(result, Status::QuotaExceeded, "nearly full disk");
+    market.cancel_offer(offer)?;
+    assert_eq!(market.wait_for_receipt(offer)?, create_refund_receipt(1, "cancelled"));
+    Ok(())
+}
+
+#[test]
+fn lowered_quota_takes_back_the_disk_space_of_a_journal() -> Result {
+    let mut market = Market::default();
+    let ledger = market.open_partitioned_ledger(3, None);
+    market.call::<()>(ledger.mint, "enable_journal", &(16_000_000,))?;
+    assert!(market.cluster().sum_metric("granted_disk_bytes") > 20 << 30);
+    market.set_quota("alice", "max_shard_ledger_bytes", 1 << 20);
+    market.crash_all_shards();
+    market.run_until_idle();
+    assert_eq!(market.cluster().sum_metric("granted_disk_bytes"), 0);
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "an empty journal has taken disk space")]
+fn known_issue_empty_journal_takes_its_whole_size_from_the_disks() {
+    let mut market = Market::default();
+    let ledger = market.open_partitioned_ledger(3, None);
+    market.call::<()>(ledger.mint, "enable_journal", &(16_000_000,)).unwrap();
+    assert!(market.cluster().sum_metric("granted_disk_bytes") < 1 << 30, "an empty journal has taken disk space");
 }

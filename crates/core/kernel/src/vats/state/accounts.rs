@@ -265,6 +265,11 @@ impl Accounts {
         self.get_quotas(account).max_shard_ledger_bytes.saturating_sub(self.get_usage(account).ledger_bytes)
     }
 
+    /// A token for less than its whole account leaves half of the quota to its owner.
+    pub fn get_unused_delegated_ledger_bytes(&self, account: AccountId) -> u64 {
+        self.get_unused_ledger_bytes(account).saturating_sub(self.get_quotas(account).max_shard_ledger_bytes / 2)
+    }
+
     /// Returns the usage for a change that goes into the next batch.
     pub fn modify_allocation(&mut self, account: AccountId) -> &mut Usage {
         &mut self.modify_account(account).usage
@@ -317,7 +322,8 @@ impl Accounts {
             let account = self.accounts.get_mut(&id).expect("a dirty account is loaded");
             account.is_dirty = false;
             // The ledgers' heaps are counted for the accounts that grew them.
-            let granted_bytes = if id == SYSTEM_ACCOUNT { 0 } else { get_granted_bytes(&account.usage) };
+            let quotas = account.quotas.as_ref().map_or(&self.default_quotas, |custom| &custom.1);
+            let granted_bytes = if id == SYSTEM_ACCOUNT { 0 } else { get_granted_bytes(&account.usage, quotas) };
             self.granted_bytes += granted_bytes;
             self.granted_bytes -= std::mem::replace(&mut account.granted_bytes, granted_bytes);
             if account.override_marker.is_none() && account.usage == Usage::default() {

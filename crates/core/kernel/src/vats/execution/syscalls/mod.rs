@@ -335,6 +335,8 @@ impl TurnHost<'_> {
         let limit = match quota {
             Quota::Purses => quotas.max_purses,
             Quota::OpenOffers => quotas.max_open_offers,
+            Quota::UnusedLedgerBytes => self.accounts.get_unused_ledger_bytes(AccountId(account)),
+            Quota::UnusedDelegatedLedgerBytes => self.accounts.get_unused_delegated_ledger_bytes(AccountId(account)),
         };
         // Payouts can grow a ledger whatever the quota, so an account that has used it up can cause no more of them.
         let is_exhausted = self.accounts.get_unused_ledger_bytes(AccountId(account)) == 0;
