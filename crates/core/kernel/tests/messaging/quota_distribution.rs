@@ -1,8 +1,8 @@
 //! The quotas that the operator has set apply on every shard, under every leader.
 
 use kenvat_harness::interface::{LedgerOptions, Supply};
-use kenvat_harness::{Handle, Harness, NoArguments, ShardId, Status};
-use kenvat_modules::COUNTER;
+use kenvat_harness::{Handle, Harness, NoArguments, ShardId, SpawnOptions, Status};
+use kenvat_modules::{COUNTER, CURRENCY_ISSUER};
 use kenvat_protocol::codec::encode_value;
 use kenvat_protocol::tables;
 
@@ -17,9 +17,12 @@ fn set_shard_count(harness: &mut Harness, shard_count: u32) {
 
 /// Returns how many purses `home` can create in another account's new ledger on [`ADDED_SHARD`].
 fn fill_purses(harness: &mut Harness, home: Handle) -> usize {
-    let (bank, options) = (harness.create_account("bank"), LedgerOptions::<Handle>::new("coin", Supply::Units(1)));
-    let mints = [(); 3].map(|()| harness.create_ledger(bank, &options).unwrap());
-    let mint = mints.into_iter().find(|&mint| harness.get_vat_id(mint).shard() == ADDED_SHARD).unwrap();
+    // A ledger is placed on the shard of its policy, so no request tells the shard of `home` about the added one.
+    let (bank, options) =
+        (harness.create_account("bank"), SpawnOptions { shard: Some(ADDED_SHARD), ..Default::default() });
+    let policy = Some(harness.spawn_with_options(bank, CURRENCY_ISSUER, &NoArguments, options).unwrap().root);
+    let mint =
+        harness.create_ledger(bank, &LedgerOptions { policy, ..LedgerOptions::new("coin", Supply::Units(1)) }).unwrap();
     let ledger = harness.call(mint, "get_ledger", &NoArguments).unwrap();
     let ledger = harness.share_reference(ledger, home).unwrap();
     (0..20).take_while(|_| harness.call::<Handle>(ledger, "create_purse", &NoArguments).is_ok()).count()
