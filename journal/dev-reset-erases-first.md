@@ -10,6 +10,8 @@ backup inside the directory was erased before it was restored.
 **Fix:** The directory is moved aside, erased once the new cluster runs, and moved back after any failure. A backup
 inside it is refused.
 
+After an interrupted reset or restore, the next start moves it back.
+
 **Test:** `failed_reset_keeps_the_development_cluster`.
 
 **Cost:** A reset briefly needs disk space for both clusters.

@@ -20,6 +20,7 @@ use crate::output::{Output, format_records};
 const ACCOUNT_NAME: &str = "developer";
 /// The path is relative to the cluster's directory. It leaves that directory, which `--reset` erases.
 const NODE_CONFIGURATION: &str = "http.backup_location = '../backups'";
+const REPLACED_EXTENSION: &str = "replaced";
 const RESTART_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
@@ -43,6 +44,12 @@ pub async fn run(arguments: Arguments, output: Output) -> Result<()> {
     fs::create_dir_all(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
     let lock_file = File::create(directory.with_extension("lock"))?;
     ensure!(lock_file.try_lock().is_ok(), "another `kenvat dev` is using {}", directory.display());
+    if undo_replacement(&directory)? {
+        eprintln!(
+            "warning: a reset or a restore was interrupted, so {} is back in its earlier state",
+            directory.display()
+        );
+    }
     if let Some(location) = &arguments.restore_from {
         let is_new = arguments.reset || fs::read_dir(&directory)?.next().is_none();
         ensure!(is_new, "{} holds a cluster already; add --reset to replace it by the backup", directory.display());
@@ -53,7 +60,7 @@ pub async fn run(arguments: Arguments, output: Output) -> Result<()> {
     }
 
     let progress = output.start_progress("Starting the nodes", None);
-    let cluster = match arguments.reset {
+    let cluster = match arguments.reset || arguments.restore_from.is_some() {
         true => replace_cluster(&directory, &arguments).await?,
         false => start_cluster(&directory, &arguments).await?,
     };
@@ -74,18 +81,30 @@ pub async fn run(arguments: Arguments, output: Output) -> Result<()> {
 
 /// Erases the existing cluster only once the new one runs, and otherwise puts it back.
 async fn replace_cluster(directory: &Path, arguments: &Arguments) -> Result<LocalCluster> {
-    let replaced_directory = directory.with_extension("replaced");
-    // An interrupted reset leaves it behind.
-    remove_directory(&replaced_directory)?;
+    let [replaced_directory, erased_directory] =
+        [REPLACED_EXTENSION, "erased"].map(|extension| directory.with_extension(extension));
+    remove_directory(&erased_directory)?;
     fs::rename(directory, &replaced_directory).with_context(|| format!("cannot move {}", directory.display()))?;
     let result = start_cluster(directory, arguments).await;
     if result.is_ok() {
-        remove_directory(&replaced_directory)?;
+        // A partly erased cluster must never be put back.
+        fs::rename(replaced_directory, &erased_directory)?;
+        remove_directory(&erased_directory)?;
     } else {
-        remove_directory(directory)?;
-        fs::rename(&replaced_directory, directory)?;
+        undo_replacement(directory)?;
     }
     result
+}
+
+/// Puts back the cluster that an unfinished [`replace_cluster`] has moved aside. Returns whether there was one.
+fn undo_replacement(directory: &Path) -> Result<bool> {
+    let replaced_directory = directory.with_extension(REPLACED_EXTENSION);
+    let is_unfinished = replaced_directory.exists();
+    if is_unfinished {
+        remove_directory(directory)?;
+        fs::rename(replaced_directory, directory)?;
+    }
+    Ok(is_unfinished)
 }
 
 fn remove_directory(directory: &Path) -> Result<()> {

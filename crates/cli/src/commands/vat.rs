@@ -6,7 +6,7 @@ use anyhow::Result;
 use futures_util::{TryStreamExt, stream};
 use kenvat_client::json::convert_bytes;
 use kenvat_client::objects::{Administration, Home};
-use kenvat_client::{Reference, Status, retry_while_overloaded};
+use kenvat_client::{ClientError, Reference, Status, retry_while_overloaded};
 use serde_json::{Value, json};
 
 use super::build::load_module;
@@ -165,7 +165,13 @@ async fn change_state(
 
 /// Also frees the names that `kenvat deploy` took.
 async fn delete_vat(root: &Reference, vat: &VatSelector) -> Result<()> {
-    vat.call_method(root, &DELETE, Vec::new()).await?;
+    if let Err(error) = vat.call_method(root, &DELETE, Vec::new()).await {
+        let is_deleted = error.downcast_ref().and_then(ClientError::status) == Some(Status::VatDeleted);
+        // An operator, or an interrupted command, may have deleted the vat and left its names.
+        if !is_deleted || matches!(vat, VatSelector::Id(_)) {
+            return Err(error);
+        }
+    }
     if let VatSelector::Name(name) = vat {
         let (home, control_name) = (Home(root.clone()), get_control_name(name));
         for name in [&control_name, name] {

@@ -46,6 +46,11 @@ async fn refusal_of_a_later_step_reports_the_effect_of_the_earlier_ones() -> Res
 
     fixture.home.remove_reference("counter").await?;
     fixture.build_account_command("vat delete counter").assert_prints("deleted");
+
+    let vat = fixture.build_account_command("deploy counter counter.wasm").get_json()?["vat"].take();
+    fixture.build_admin_command(&format!("vat delete {vat}")).assert_prints("deleted");
+    fixture.build_account_command("vat delete counter").assert_prints("deleted");
+    assert_eq!(fixture.home.list_references(None).await?.items.len(), 2, "the names of a deleted vat remained");
     Ok(())
 }
 
@@ -106,6 +111,12 @@ fn failed_reset_keeps_the_development_cluster() -> Result<()> {
         build_command(directory.path(), &format!("dev --reset {arguments}")).assert_fails_with(expected_text);
         assert_eq!(fs::read_to_string(&data_path).with_context(|| arguments)?, "saved");
     }
+
+    // A reset or a restore that is killed leaves this state.
+    fs::rename(directory.path().join("dev"), directory.path().join("dev.replaced"))?;
+    fs::create_dir_all(directory.path().join("dev/credentials"))?;
+    build_command(directory.path(), "dev --nodes 2").assert_fails_with("was interrupted");
+    assert_eq!(fs::read_to_string(&data_path)?, "saved");
     Ok(())
 }
 

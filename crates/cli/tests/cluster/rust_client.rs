@@ -11,7 +11,7 @@ use anyhow::Result;
 use futures_util::future::try_join_all;
 use kenvat_client::json::{convert_bytes, encode_json};
 use kenvat_client::objects::{Home, hash_secret};
-use kenvat_client::protocol::session::{Command, MAX_DROPPED_SLOT_COUNT, ReceivedReference};
+use kenvat_client::protocol::session::{Command, MAX_DROPPED_SLOT_COUNT, MAX_FENCED_SEQUENCE_COUNT, ReceivedReference};
 use kenvat_client::{Arguments, Client, ClientOptions, Status};
 use kenvat_modules::{COUNTER, REGISTRY};
 use serde_json::{Value, json};
@@ -170,5 +170,17 @@ async fn wait_for_a_reply_that_cannot_come_fails() -> Result<()> {
         }
         assert!(tokio::time::timeout(Duration::from_secs(1), session.wait_for_reply(1)).await.is_err());
     }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn resume_fences_earlier_processes_although_the_client_still_has_the_session() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let counter = fixture.spawn_vat(COUNTER, None).await?;
+    let session = fixture.client.open_session(&fixture.home.create_token(&counter, None).await?).await?;
+    let _open_call = session.root().call_json("add_later", &json!([1, 3_600_000]));
+    call_method(&session.root(), "get_count", json!([])).await?;
+    call_method(&fixture.client.resume_session(&session.save()).await?.root(), "get_count", json!([])).await?;
+    assert!(session.position().admitted_sequence > MAX_FENCED_SEQUENCE_COUNT);
     Ok(())
 }

@@ -47,6 +47,8 @@ pub struct SessionOptions {
     pub confirmation_delay: Duration,
     /// How often an idle session resumes so that it does not expire.
     pub keepalive_interval: Duration,
+    /// While the inbox takes this much memory, later events stay at the shard until some are confirmed.
+    pub max_inbox_bytes: usize,
 }
 
 impl Default for SessionOptions {
@@ -59,6 +61,7 @@ impl Default for SessionOptions {
             reorder_delay: Duration::from_millis(20),
             confirmation_delay: Duration::from_secs(3),
             keepalive_interval: SESSION_IDLE_TIMEOUT / 100,
+            max_inbox_bytes: usize::MAX,
         }
     }
 }
@@ -138,6 +141,8 @@ pub struct SessionState<T> {
     received_event: u64,
     reordered_events: BTreeMap<u64, Event>,
     inbox: VecDeque<Event>,
+    inbox_bytes: usize,
+    max_inbox_bytes: usize,
     /// The highest confirmation that has been sent.
     sent_confirmation: u64,
     unconfirmed_bytes: usize,
@@ -154,6 +159,10 @@ pub struct SessionState<T> {
     /// Until this time, calls outside the admission window are refused.
     pub(super) advice: SessionAdvice,
     pub(super) timer: Timer,
+}
+
+fn measure_event(event: &Event) -> usize {
+    size_of::<Event>() + event.payload.len() + size_of_val(&*event.references)
 }
 
 impl<T> SessionState<T> {
@@ -183,6 +192,8 @@ impl<T> SessionState<T> {
             received_event: 0,
             reordered_events: BTreeMap::new(),
             inbox: VecDeque::new(),
+            inbox_bytes: 0,
+            max_inbox_bytes: context.options.max_inbox_bytes,
             sent_confirmation: 0,
             unconfirmed_bytes: 0,
             // A restored session may have calls in progress that this process did not make.
@@ -248,9 +259,13 @@ impl<T> SessionState<T> {
         self.received_event
     }
 
-    /// Returns whether every event that the shard has reported has arrived.
+    /// Returns whether every event that the shard has reported has arrived, or as many as the inbox takes.
     pub fn is_synchronized(&self) -> bool {
-        self.position.is_some_and(|position| self.received_event >= position.last_event)
+        self.position.is_some_and(|position| self.received_event >= position.last_event) || self.is_inbox_full()
+    }
+
+    fn is_inbox_full(&self) -> bool {
+        self.inbox_bytes >= self.max_inbox_bytes
     }
 
     /// Returns the id of the newest request for the position.
@@ -265,12 +280,10 @@ impl<T> SessionState<T> {
 
     /// Estimates the memory of the buffered commands and events, in time proportional to their count.
     pub fn measure_buffered_bytes(&self) -> usize {
-        let event_sizes = self.inbox.iter().chain(self.reordered_events.values());
-        let event_sizes =
-            event_sizes.map(|event| size_of::<Event>() + event.payload.len() + size_of_val(&*event.references));
+        let event_sizes = self.reordered_events.values().map(measure_event);
         let command_sizes =
             self.pending_commands.values().map(|pending| size_of_val(pending) + pending.command.get_heap_bytes());
-        event_sizes.chain(command_sizes).sum()
+        self.inbox_bytes + event_sizes.chain(command_sizes).sum::<usize>()
     }
 
     pub(super) fn set_listening(&mut self, is_listening: bool) {
@@ -286,7 +299,12 @@ impl<T> SessionState<T> {
 
     /// Returns whether the fence that is due would skip numbered commands of this process.
     pub(super) fn is_fence_blocked(&self) -> bool {
-        self.needs_fence && !self.pending_commands.is_empty()
+        self.needs_fence && self.last_sequence > self.position.unwrap_or_default().admitted_sequence
+    }
+
+    /// A command of this client that is still on its way shows that no other process has been using the session.
+    pub(super) fn require_fence(&mut self) {
+        self.needs_fence |= !self.has_unadmitted_commands();
     }
 
     /// Numbers and submits `command`. A restored session first skips every number that an earlier process may have used:
@@ -392,6 +410,7 @@ impl<T> SessionState<T> {
 
     pub(super) fn confirm_events(&mut self, last_index: u64) {
         while let Some(event) = self.inbox.pop_front_if(|event| event.index <= last_index) {
+            self.inbox_bytes -= measure_event(&event);
             self.unconfirmed_bytes += EVENT_OVERHEAD_BYTES + event.payload.len();
         }
     }
@@ -418,7 +437,7 @@ impl<T> SessionState<T> {
             credential: self.credential,
             probe_id,
             confirmed_event: self.take_confirmation(),
-            received_event: if needs_events { self.received_event } else { u64::MAX },
+            received_event: if needs_events && !self.is_inbox_full() { self.received_event } else { u64::MAX },
         };
         context.requests.push_back((self.credential.session.shard(), request));
     }
@@ -503,6 +522,9 @@ impl<T> SessionState<T> {
         }
         if let Some(position) = &mut self.position {
             position.last_event = position.last_event.max(event.index);
+        }
+        if self.is_inbox_full() {
+            return;
         }
         if self.position.is_some() && event.index == self.received_event + 1 {
             self.deliver_event(event, context);
@@ -670,6 +692,7 @@ impl<T> SessionState<T> {
                 return;
             }
         }
+        self.inbox_bytes += measure_event(&event);
         self.inbox.push_back(event);
         context.events.push_back(SessionEvent::Changed { session: self.credential.session });
     }

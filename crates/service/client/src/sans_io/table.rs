@@ -159,6 +159,11 @@ impl<T> SessionTable<T> {
         self.resume_session(credential.session, now);
     }
 
+    /// Makes the next ordinary command skip the numbers that another process may have used, as after a restore.
+    pub fn require_fence(&mut self, session: VatId, now: Timestamp) {
+        self.update_session(session, now, |state, _| state.require_fence());
+    }
+
     /// Sends the session's confirmation, directs its events to this client, and requests its position.
     pub fn resume_session(&mut self, session: VatId, now: Timestamp) {
         self.update_session(session, now, SessionState::recover);

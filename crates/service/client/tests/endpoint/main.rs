@@ -13,7 +13,7 @@ use kenvat_client::protocol::session::{
     SessionResponse,
 };
 use kenvat_client::protocol::{Timestamp, VatId};
-use kenvat_client::sans_io::{RoutingOptions, SessionEvent, SessionOptions, SessionTable};
+use kenvat_client::sans_io::{Endpoint, RoutingOptions, SessionEvent, SessionOptions, SessionTable};
 use model::{Model, NODE_COUNT, create_call};
 
 const GRID_WIDTH: u32 = 5;
@@ -472,4 +472,25 @@ fn call_whose_reply_another_process_has_confirmed_or_skipped_ends() {
         model.run_until(|model| matches!(model.client_events.last(), Some(SessionEvent::Unanswered { tag: 1, .. })));
         complete_call(&mut model, session, 2);
     }
+}
+
+#[test]
+fn backlog_beyond_the_inbox_limit_is_read_in_parts() {
+    let (mut model, session) = start_model(RoutingOptions::default());
+    let credential = model.get_state(session).credential();
+    for _ in 0..100 {
+        model.add_event(session, EventKind::Message { object_id: 1, method: "notify".into() }, vec![0; 1000].into());
+    }
+    model.restart_client();
+    let options = SessionOptions { max_inbox_bytes: 20_000, ..SessionOptions::default() };
+    model.client = Endpoint::new(vec!["1".into()], options, RoutingOptions::default(), 0, model.now);
+    model.client.sessions_mut().restore_session(credential, model.now);
+    let mut indexes = Vec::new();
+    while indexes.last() != Some(&101) {
+        model.run_until(|model| model.get_state(session).is_synchronized());
+        assert!(model.get_state(session).measure_buffered_bytes() < 22_000);
+        indexes.extend(model.get_state(session).inbox().iter().map(|event| event.index));
+        model.client.sessions_mut().confirm_events(session, u64::MAX, model.now);
+    }
+    assert_eq!(indexes, Vec::from_iter(1..=101));
 }
