@@ -18,7 +18,7 @@ pub enum OperatorRequest {
     /// Is answered by `worker`, if it leads `shard`, with that shard's side of its channel with `peer`.
     Channel { worker: WorkerId, shard: ShardId, peer: ShardId, request: ChannelRequest },
     /// Makes `worker`, if it leads `shard`, move that shard's time back to the cluster's.
-    ResetTime { worker: WorkerId, shard: ShardId },
+    ResetTime { worker: WorkerId, shard: ShardId, generation: u32 },
     /// Makes the replica of `shard` on `worker` count as intact, if it waits for disks that will not return.
     AcceptDataLoss { worker: WorkerId, shard: ShardId },
     /// Is answered by `worker`, for its replica of `shard`.

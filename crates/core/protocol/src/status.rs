@@ -98,6 +98,8 @@ pub struct ShardStatus {
     pub metrics: Metrics,
     /// The time that the shard's contracts see, in microseconds since the Unix epoch.
     pub time_us: u64,
+    /// The last `reset-time` in which the shard has taken part.
+    pub time_generation: u32,
     /// The vats with the most turns under this leader.
     pub hottest_vats: Vec<VatActivity>,
     /// Only a worker's status has it.

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use kenvat_client::Operator;
+use kenvat_protocol::ShardId;
 use kenvat_protocol::operator::{OperatorRequest, OperatorResponse};
 use kenvat_protocol::problem::{ProblemKind, format_duration, format_ids};
 use kenvat_protocol::status::{ShardStatus, WorkerStatus};
-use kenvat_protocol::{ShardId, WorkerId};
 use kenvat_server::health::{ClusterHealth, Condition};
 use serde::Serialize;
 use serde_json::json;
@@ -19,7 +19,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Accept that contracts see their time decrease, and that timeouts which are already running end late
+    /// Accept that contracts see their time decrease, and that their running timers end late
     #[arg(long)]
     yes: bool,
     #[command(flatten)]
@@ -30,8 +30,6 @@ pub struct Arguments {
 struct ShardLead {
     shard: ShardId,
     lead_us: u64,
-    #[serde(skip)]
-    leader: WorkerId,
 }
 
 pub async fn reset_time(arguments: &Arguments, output: Output) -> Result<()> {
@@ -45,7 +43,12 @@ pub async fn reset_time(arguments: &Arguments, output: Output) -> Result<()> {
     leads.sort_by_key(|lead| lead.shard);
     output.print_result(&json!({ "shards": leads }), format_leads(&leads))?;
     ensure!(arguments.yes || leads.is_empty(), "no shard was changed; add --yes to reset their time");
-    arguments.connection.limit_duration(reset_shards(&operator, &leads), "some shards may still be ahead").await?;
+    if arguments.yes {
+        arguments
+            .connection
+            .limit_duration(reset_shards(&operator, &statuses), "some shards may still be ahead")
+            .await?;
+    }
 
     let unavailable_shards = health.shards.iter().skip(1).filter(|shard| shard.condition == Condition::Unavailable);
     let unchecked_ids = format_ids(unavailable_shards.map(|shard| shard.shard));
@@ -55,16 +58,19 @@ pub async fn reset_time(arguments: &Arguments, output: Output) -> Result<()> {
 
 fn list_leads(status: &WorkerStatus) -> impl Iterator<Item = ShardLead> {
     let is_ahead = |shard: &&ShardStatus| shard.alarms.iter().any(|alarm| alarm.kind == ProblemKind::ShardTimeAhead);
-    status.shards.iter().filter(is_ahead).map(|shard| ShardLead {
-        shard: shard.shard,
-        lead_us: shard.time_us.saturating_sub(status.cluster_time_us),
-        leader: status.worker,
-    })
+    status
+        .shards
+        .iter()
+        .filter(is_ahead)
+        .map(|shard| ShardLead { shard: shard.shard, lead_us: shard.time_us.saturating_sub(status.cluster_time_us) })
 }
 
-async fn reset_shards(operator: &Operator, leads: &[ShardLead]) -> Result<()> {
-    for &ShardLead { shard, leader, .. } in leads {
-        let request = OperatorRequest::ResetTime { worker: leader, shard };
+/// A shard that is not ahead needs the next generation too, for the expiries that it gives to references to the others.
+async fn reset_shards(operator: &Operator, statuses: &[WorkerStatus]) -> Result<()> {
+    let shards = statuses.iter().flat_map(|status| status.shards.iter().map(|shard| (status.worker, shard)));
+    let generation = 1 + shards.clone().map(|(_, shard)| shard.time_generation).max().unwrap_or(0);
+    for (worker, &ShardStatus { shard, .. }) in shards {
+        let request = OperatorRequest::ResetTime { worker, shard, generation };
         while operator.send_request(request.clone()).await.context("repeat the command")? == OperatorResponse::Pending {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
@@ -78,7 +84,7 @@ fn format_leads(leads: &[ShardLead]) -> String {
     }
     let rows = leads.iter().map(|lead| [lead.shard.to_string(), format_duration(Duration::from_micros(lead.lead_us))]);
     format!(
-        "{}\n\nAfter a reset, a timeout that began while its shard was ahead ends late by that much.",
+        "{}\n\nAfter a reset, a contract's timer that was set while its shard was ahead fires late by that much.",
         format_table(["SHARD", "AHEAD BY"], rows)
     )
 }

@@ -111,7 +111,7 @@ impl Worker {
             OperatorRequest::Backup { shard, request, .. } => {
                 return self.handle_backup_request(Requester { client, request_id }, shard, request);
             }
-            OperatorRequest::ResetTime { shard, .. } => self.reset_shard_time(shard),
+            OperatorRequest::ResetTime { shard, generation, .. } => self.reset_shard_time(shard, generation),
             OperatorRequest::Control(request) => match self.find_returning_node(&request) {
                 Some(node) => Ok(self.build_join_response(node)),
                 None => {

@@ -63,7 +63,11 @@ impl Worker {
     }
 
     /// Moves the time of `shard` back to the cluster's. Returns `Done` once that has committed.
-    pub(super) fn reset_shard_time(&mut self, shard: ShardId) -> Result<OperatorResponse, OperatorError> {
+    pub(super) fn reset_shard_time(
+        &mut self,
+        shard: ShardId,
+        _generation: u32,
+    ) -> Result<OperatorResponse, OperatorError> {
         self.query_kernel(shard, |kernel, context| {
             let is_ahead = kernel.reset_time(MAX_SHARD_LEAD, context)? > MAX_SHARD_LEAD;
             Ok(if is_ahead { OperatorResponse::Pending } else { OperatorResponse::Done })

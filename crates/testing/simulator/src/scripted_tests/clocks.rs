@@ -80,7 +80,7 @@ fn reset_of_shards_that_are_ahead_survives_a_power_loss() {
             Vec::from_iter(simulation.cluster.borrow().iter_workers().map(|(_, worker)| worker.get_status()));
         for status in statuses {
             for shard in status.shards {
-                let request = OperatorRequest::ResetTime { worker: status.worker, shard: shard.shard };
+                let request = OperatorRequest::ResetTime { worker: status.worker, shard: shard.shard, generation: 1 };
                 while simulation.send_operator_request(ADMIN_TOKEN.secret, request.clone()).await
                     != Ok(Box::new(OperatorResponse::Done))
                 {}
