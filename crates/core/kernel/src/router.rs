@@ -83,6 +83,14 @@ impl MessageSink for Router {
         self.flow_control.find_overdrawn_flow(account, role, &self.transport.channels)
     }
 
+    fn take_freed_reply_space(&mut self) -> bool {
+        self.flow_control.take_freed_reply_space()
+    }
+
+    fn send_expiry_refund(&mut self, message: Message) {
+        self.flow_control.send_expiry_refund(message, &mut self.transport);
+    }
+
     fn count_refusal(&mut self, cause: OverloadCause) {
         self.flow_control.count_refusal(cause);
     }

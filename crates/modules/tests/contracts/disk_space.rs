@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use kenvat_harness::interface::OverloadCause;
 use kenvat_harness::{PendingCall, ShardId, SpawnOptions, StorageAllowance, create_own_handle};
 use kenvat_interface::{ByteString, Encode, Handle, NoArguments, Result, Status, Supply};
 use kenvat_modules::{REGISTRY, SWAP_AGENT, TRADER};
@@ -175,11 +176,22 @@ fn every_deposit_reaches_a_listener_whose_session_is_full() -> Result {
     let [source, destination] = [ledger.treasury, purse].map(|handle| market.share_reference(handle, bob).unwrap());
     market.call::<()>(purse, "set_listener", &(create_own_handle(1),))?;
     // The harness confirms a session's events with its next request.
-    let calls = [(); 2_000].map(|()| market.start_call(source, "transfer", &(destination, 1, "m".repeat(256))));
-    let deposit_count = calls.into_iter().filter(|&call| market.wait_for_reply::<()>(call).is_ok()).count();
-    market.run_until_idle();
+    let (mut remaining_count, mut deposit_counts) = (2_000, Vec::new());
+    while remaining_count > 0 {
+        let arguments = (destination, 1, "m".repeat(256));
+        let calls = Vec::from_iter((0..remaining_count).map(|_| market.start_call(source, "transfer", &arguments)));
+        let errors = Vec::from_iter(calls.into_iter().filter_map(|call| market.wait_for_reply::<()>(call).err()));
+        assert!(errors.iter().all(|error| error.overload_cause() == Some(OverloadCause::SessionFull)), "{errors:?}");
+        let deposit_count = remaining_count - errors.len();
+        market.run_until_idle();
+        assert!(deposit_count > 0, "no deposit has succeeded after {deposit_counts:?}");
+        assert_eq!(std::iter::from_fn(|| market.poll_message(purse)).count(), deposit_count);
+        deposit_counts.push(deposit_count);
+        remaining_count = errors.len();
+        assert_eq!(market.call(purse, "get_balance", &NoArguments), Ok(2_000 - remaining_count));
+        market.advance_time(Duration::from_secs(2));
+    }
     // The quota covers about 250 notifications. Those on their way exceed it, and then the ledger refuses deposits.
-    assert!((400..1_000).contains(&deposit_count), "{deposit_count} deposits have succeeded");
-    assert_eq!(std::iter::from_fn(|| market.poll_message(purse)).count(), deposit_count);
+    assert!((400..1_000).contains(&deposit_counts[0]), "{deposit_counts:?} deposits have succeeded");
     Ok(())
 }

@@ -44,7 +44,7 @@ impl FlowControl {
         cause
     }
 
-    /// Decides on a new call of `sender` in `flow`. An urgent one has twice each limit.
+    /// Decides on a new call of `sender` in `flow`. An urgent one has twice each limit, and a reserve beyond those of waiting time.
     #[inline]
     pub fn admit_call(
         &mut self,
@@ -69,12 +69,13 @@ impl FlowControl {
         shedder: &LoadShedder,
         clock: Clock,
     ) -> Result<(), OverloadCause> {
-        let (Some(account), max_wait) = (account, MAX_WAIT * (1 + u32::from(is_urgent))) else { return Ok(()) };
-        let cause = if self.request_wait.for_other_accounts > max_wait {
+        // An urgent call has already waited, and its refusal would cost the shard about as much as its admission.
+        let Some(account) = account.filter(|_| !is_urgent) else { return Ok(()) };
+        let cause = if self.request_wait.for_other_accounts > MAX_WAIT {
             OverloadCause::ShardBacklog
-        } else if self.request_wait.total > max_wait {
+        } else if self.request_wait.total > MAX_WAIT {
             OverloadCause::FlowQueue
-        } else if !is_urgent && !shedder.is_window_open(account, clock) {
+        } else if !shedder.is_window_open(account, clock) {
             OverloadCause::LoadShedding
         } else {
             return Ok(());
@@ -85,11 +86,16 @@ impl FlowControl {
     #[inline]
     fn find_overload(&mut self, sender: VatId, flow: Flow, factor: u32, channels: &Channels) -> Option<OverloadCause> {
         let (can_wait, peer, now) = (!is_trusted(sender), flow.target.shard(), self.now);
+        let is_urgent = factor > 1 && can_wait;
         for (_, stop) in self.stops.find_stops(flow) {
             // A vat that is only slow lifts its stop soon, so an urgent call waits for that, and any call after an outage.
             let is_outage =
                 stop.cause == Some(OverloadCause::InboxShare) && can_wait && channels.is_recovering(peer, now);
-            if stop.cause.is_some() && !is_outage && (!can_wait || factor == 1 || stop.start + MAX_WAIT * factor <= now)
+            // Nobody can suspend a ledger, so it lifts every stop in the end.
+            if stop.cause.is_some()
+                && !is_outage
+                && (!is_urgent || stop.start + MAX_WAIT * factor <= now)
+                && !(is_urgent && flow.target.role() == Some(Role::Ledger) && self.urgent_reserve.take_call(flow, now))
             {
                 return stop.cause;
             }
@@ -117,11 +123,13 @@ impl FlowControl {
             && let Some(waiting) = self.windows.find_waiting(flow.widen_to_shard())
             && let length = waiting.length
             && waiting.update_backlog(flow, channels, now).is_too_long(length, (OWN_WAIT_FACTOR * factor).into())
+            && !(is_urgent && self.urgent_reserve.take_call(flow, now))
         {
             return Some(OverloadCause::FlowQueue);
         }
-        // A call of a system contract continues work that has been admitted.
-        (can_wait && channels.is_backlog_too_long(peer, factor.into())).then_some(OverloadCause::ShardBacklog)
+        // A call of a system contract continues work that has been admitted. The account's window bounds what its urgent calls
+        // add to the channel.
+        (can_wait && !is_urgent && channels.is_backlog_too_long(peer, 1)).then_some(OverloadCause::ShardBacklog)
     }
 
     #[inline]
@@ -167,5 +175,50 @@ impl FlowControl {
     pub fn find_overdrawn_flow(&self, account: AccountId, role: Role, channels: &Channels) -> Option<Flow> {
         let is_live = |flow: &Flow| flow.target.role() == Some(role) && channels.is_live(flow.target.shard(), self.now);
         self.windows.list_overdrawn_flows(account).iter().copied().find(is_live)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kenvat_protocol::message::Message;
+    use kenvat_protocol::state::MemoryState;
+    use kenvat_protocol::{ShardId, Timestamp};
+
+    use super::*;
+    use crate::KernelOptions;
+    use crate::flow_control::Transport;
+
+    const ACCOUNT: AccountId = AccountId(2);
+    const LEDGER: VatId = VatId::new(ShardId(1), Role::Ledger, 1);
+    const CALLER: VatId = VatId::new(ShardId(2), Role::Contract, 1);
+    const REPLY_TARGET: ReplyTarget = ReplyTarget { vat: CALLER, call_id: 1, account: ACCOUNT };
+
+    /// Returns a shard whose ledger has saved `reply_bytes` for a caller that has stopped its flow.
+    fn save_unconsumed_reply(reply_bytes: usize) -> (FlowControl, Channels) {
+        let (shard, now, state) = (LEDGER.shard(), Timestamp::ZERO, &mut MemoryState::default());
+        let mut transport = Transport::new(shard, Channels::open(shard, state, now).unwrap());
+        let options = KernelOptions { max_waiting_bytes: 1 << 20, ..KernelOptions::default() };
+        let mut flow_control = FlowControl::open(state, &options, now).unwrap();
+        flow_control.handle_stop(Flow { target: CALLER, account: ACCOUNT }, Some(OverloadCause::UnconsumedReplies));
+        let reply = Message::new_reply(LEDGER, ACCOUNT, REPLY_TARGET, Status::Ok, vec![0; reply_bytes].into());
+        flow_control.send_message(reply, &mut transport);
+        (flow_control, transport.channels)
+    }
+
+    #[test]
+    fn system_contract_queues_no_call_of_another_account_behind_unconsumed_replies() {
+        let (mut flow_control, channels) = save_unconsumed_reply(1_000);
+        let results = [CALLER, VatId::new(CALLER.shard(), Role::Contract, 2)]
+            .map(|target| flow_control.admit_call(LEDGER, Flow { target, account: AccountId(3) }, false, &channels));
+        assert_eq!(results, [Err(OverloadCause::UnconsumedReplies), Ok(())]);
+    }
+
+    #[test]
+    fn unconsumed_replies_refuse_calls_at_half_of_their_space_and_urgent_calls_at_all_of_it() {
+        let results = [400_000, 600_000, 1_100_000].map(|reply_bytes| {
+            let (mut flow_control, _) = save_unconsumed_reply(reply_bytes);
+            [false, true].map(|is_urgent| flow_control.admit_turn(LEDGER, ACCOUNT, REPLY_TARGET, is_urgent).is_ok())
+        });
+        assert_eq!(results, [[true, true], [false, true], [false, false]]);
     }
 }

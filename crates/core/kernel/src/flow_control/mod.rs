@@ -18,6 +18,7 @@ mod request_queue;
 mod stops;
 #[cfg(test)]
 mod tests;
+mod urgent_reserve;
 mod window_controller;
 mod windows;
 
@@ -27,7 +28,7 @@ use kenvat_protocol::defect::{Defect, is_injected};
 use kenvat_protocol::message::Message;
 use kenvat_protocol::state::{StateError, StateReader, WriteBatch};
 use kenvat_protocol::status::{Metric, ShardStatus};
-use kenvat_protocol::{BatchId, HashMap, OverloadCause, Role, ShardId, Timestamp};
+use kenvat_protocol::{AccountId, BatchId, HashMap, OverloadCause, Role, ShardId, Timestamp};
 
 pub use self::admission::create_overload_refusal;
 pub use self::backlog::Backlog;
@@ -42,6 +43,7 @@ pub use self::receiver::FlowReceiver;
 pub use self::recovery::Recovery;
 pub use self::request_queue::{RequestQueue, RequestWait};
 use self::stops::Stops;
+use self::urgent_reserve::UrgentReserve;
 use self::windows::Windows;
 use crate::KernelOptions;
 use crate::channels::{Channels, IMPLICIT_CREDIT_BYTES};
@@ -49,6 +51,8 @@ use crate::storage_allowance::StorageAllowance;
 
 /// A slice of more messages takes milliseconds, by which it delays every account. The accounts' windows then stop growing.
 pub const LONG_SLICE_INPUT_COUNT: u64 = 256;
+/// Is charged for the refunds of all accounts' expired offers, which therefore get one account's share of a ledger together.
+pub const EXPIRY_ACCOUNT: AccountId = AccountId(u64::MAX);
 /// One step sends about this much of the waiting messages, as windows count it.
 const RELEASE_STEP_BYTES: u64 = 1 << 20;
 
@@ -77,6 +81,7 @@ pub struct FlowControl {
     windows: Windows,
     queues: WaitingQueues,
     stops: Stops,
+    urgent_reserve: UrgentReserve,
     /// For each queue that is not parked at a stop, the flow for whose window it waits.
     scheduled_pairs: HashMap<Pair, Flow>,
     migration: Option<Migration>,
@@ -104,6 +109,7 @@ impl FlowControl {
             windows: Windows::default(),
             queues,
             stops,
+            urgent_reserve: UrgentReserve::default(),
             scheduled_pairs: HashMap::default(),
             migration: Migration::open(state)?,
             feedback: BTreeMap::new(),
@@ -135,6 +141,24 @@ impl FlowControl {
         } else {
             transmit_message(message, charge, is_immediate, &mut self.windows, transport, self.now);
         }
+    }
+
+    /// Like [`Self::send_message`] for the refund of an expired offer, which also counts towards [`EXPIRY_ACCOUNT`].
+    pub fn send_expiry_refund(&mut self, message: Message, transport: &mut Transport) {
+        let Charge { flow, size_bytes, .. } = Charge::from_message(&message);
+        let flow = Flow { account: EXPIRY_ACCOUNT, ..flow.widen_to_shard() };
+        self.send_message(message, transport);
+        let peer = flow.target.shard();
+        if let Some(sequence) = self.windows.find_last_sequence(peer)
+            && self.windows.charge_message(flow, sequence, size_bytes, false, self.now)
+        {
+            transport.channels.request_acknowledgment(peer);
+        }
+    }
+
+    /// Returns whether a queue has sent the last of its large replies since the previous call.
+    pub fn take_freed_reply_space(&mut self) -> bool {
+        std::mem::take(&mut self.queues.has_freed_reply_space)
     }
 
     #[inline]

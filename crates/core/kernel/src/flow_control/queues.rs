@@ -12,7 +12,7 @@ use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
 use kenvat_protocol::{AccountId, BatchId, HashMap, Role, VatId};
 use serde::{Deserialize, Serialize};
 
-use super::Flow;
+use super::{Charge, Class, Flow};
 use crate::overlay::StateOverlay;
 use crate::tables::{WAITING_BYTES, WAITING_CHUNKS, WAITING_PAIRS};
 use crate::vats::SYSTEM_ACCOUNT;
@@ -75,6 +75,7 @@ struct Queue {
     /// The messages of the open batch that are in no chunk yet.
     open_chunk: Vec<u8>,
     is_dirty: bool,
+    has_sent_large_reply: bool,
 }
 
 fn create_chunk_key((sender, receiver): Pair, index: u64) -> StateKey {
@@ -127,6 +128,8 @@ impl Space {
 #[derive(Default)]
 pub struct WaitingQueues {
     pub overlay: StateOverlay,
+    /// Set when a queue that has held a large reply becomes empty.
+    pub has_freed_reply_space: bool,
     queues: HashMap<Pair, Queue>,
     space: Space,
     dirty_pairs: Vec<Pair>,
@@ -141,7 +144,8 @@ impl WaitingQueues {
         let (mut this, get_range) = (Self::default(), |table| StateKey::get_prefix_range(table, &[]));
         for (key, record) in this.overlay.scan_records(state, get_range(WAITING_PAIRS), usize::MAX)? {
             let pair = (VatId(key.parts[0]), VatId(key.parts[1]));
-            this.queues.insert(pair, Queue { record, open_chunk: Vec::new(), is_dirty: false });
+            this.queues
+                .insert(pair, Queue { record, open_chunk: Vec::new(), is_dirty: false, has_sent_large_reply: false });
         }
         for (key, size_bytes) in this.overlay.scan_records::<u64>(state, get_range(WAITING_BYTES), usize::MAX)? {
             let [account, target, callee] = key.parts;
@@ -189,7 +193,7 @@ impl WaitingQueues {
         let queue = self.queues.entry(pair).or_insert_with(|| {
             self.space.change_size(owner, QUEUE_OVERHEAD_BYTES as i64);
             let record = QueueRecord { owner, first_index: 0, end_index: 0, offset: 0, message_count: 0 };
-            Queue { record, open_chunk: Vec::new(), is_dirty: false }
+            Queue { record, open_chunk: Vec::new(), is_dirty: false, has_sent_large_reply: false }
         });
         message.encode(&mut self.buffer);
         if queue.open_chunk.len() + self.buffer.len() > CHUNK_BYTES {
@@ -227,17 +231,21 @@ impl WaitingQueues {
             let encoded = reader.read_bytes()?;
             let message = Message::decode_slice(&chunk, encoded)?;
             let owner = SpaceOwner::from_message(&message);
+            let is_large_reply = matches!(message.kind, MessageKind::Reply { .. })
+                && Charge::from_message(&message).class == Class::Stoppable;
             if !take_message(message) {
                 return Ok(());
             }
             self.space.change_size(owner, -(encoded.len() as i64));
             queue.record.offset = (chunk.len() - reader.remaining().len()) as u32;
             queue.record.message_count -= 1;
+            queue.has_sent_large_reply |= is_large_reply;
             queue.mark_dirty(pair, &mut self.dirty_pairs);
         }
         self.overlay.delete(key);
         (queue.record.first_index, queue.record.offset) = (queue.record.first_index + 1, 0);
         if queue.record.message_count == 0 {
+            self.has_freed_reply_space |= queue.has_sent_large_reply;
             self.space.change_size(entry.remove().record.owner, -(QUEUE_OVERHEAD_BYTES as i64));
         }
         Ok(())

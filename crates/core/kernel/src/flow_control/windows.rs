@@ -160,6 +160,11 @@ impl Windows {
         is_half_full
     }
 
+    /// Returns the sequence number of the last charged message to `peer`, unless that is acknowledged.
+    pub fn find_last_sequence(&self, peer: ShardId) -> Option<u64> {
+        Some(self.in_flight.get(peer.0 as usize)?.back()?.sequence)
+    }
+
     pub fn take_requests(&mut self, now: Timestamp) -> impl Iterator<Item = GrantRequest> {
         let (windows, implicit_bytes) = (&self.windows, self.implicit_bytes);
         self.requesting_flows.drain(..).filter_map(move |flow| {

@@ -74,6 +74,16 @@ pub trait MessageSink {
         None
     }
 
+    /// Returns whether saved large replies have been sent since the previous call.
+    fn take_freed_reply_space(&mut self) -> bool {
+        false
+    }
+
+    /// Sends an escrow's refund of an expired offer to its ledger.
+    fn send_expiry_refund(&mut self, message: Message) {
+        self.send(message);
+    }
+
     /// Counts a refusal that the vats have decided by a quota.
     fn count_refusal(&mut self, _cause: OverloadCause) {}
 

@@ -58,9 +58,8 @@ fn request_large_reply(harness: &mut Harness, target: Handle, callee: Handle) ->
 fn assert_bounded_growth(harness: &mut Harness, initial_bytes: usize) {
     let added_bytes = measure_settled_state(harness).1 - initial_bytes;
     let expected_bytes = QUOTA_BYTES + WINDOW_BYTES + HELD_BYTES;
-    // The last turn that runs adds five replies.
     assert!(
-        (QUOTA_BYTES + HELD_BYTES..expected_bytes + 5 * REPLY_BYTES).contains(&added_bytes),
+        (QUOTA_BYTES + HELD_BYTES..expected_bytes + 3 * REPLY_BYTES).contains(&added_bytes),
         "the state grew by {added_bytes} bytes"
     );
 }
@@ -122,7 +121,7 @@ fn replies_to_a_suspended_contract_are_bounded_across_failovers() {
     let count_turns = |harness: &mut Harness| harness.cluster().get_statuses().next().unwrap().metrics["turns_total"];
     let turn_count = count_turns(&mut harness);
     harness.call::<()>(administration, "resume_vat", &(vat,)).unwrap();
-    harness.advance_time(Duration::from_secs(30));
+    harness.advance_time(Duration::from_secs(5));
     assert_eq!(get_usage(&mut harness, alice)["queued_reply_bytes"], 0);
     assert_eq!(count_turns(&mut harness) - turn_count, 300, "every call has its one reply");
     assert_eq!(request_large_reply(&mut harness, target, callee), Ok(REPLY_BYTES));

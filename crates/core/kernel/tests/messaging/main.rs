@@ -18,3 +18,4 @@ mod sessions;
 mod shared_quotas;
 mod spawning;
 mod support;
+mod work_limits;

@@ -6,11 +6,14 @@ use kenvat_harness::interface::{ByteString, Decode, Encode, encode_payload};
 use kenvat_harness::{Handle, Harness, NoArguments, ShardId, SpawnOptions, Status};
 use kenvat_modules::{HOSTILE, REGISTRY};
 use kenvat_protocol::Token;
-use kenvat_protocol::session::{Command, ROOT_SLOT, SessionCredential, SessionKey, SessionRequest, SessionResponse};
+use kenvat_protocol::session::{
+    Command, EventKind, ROOT_SLOT, SessionCredential, SessionKey, SessionRequest, SessionResponse,
+};
 
 use crate::support::{
     Counts, assert_error, create_map, get_counts, get_usage, measure_settled_state, set_quota, spawn_checker,
 };
+use crate::work_limits::collect_responses;
 
 const VALUE_BYTES: usize = 100_000;
 
@@ -125,14 +128,50 @@ fn replies_to_admitted_calls_do_not_fill_a_nearly_full_disk() {
         harness.call::<()>(directory, "put", &("key", ByteString(Vec::new()), vec![registry.root])).unwrap();
         let token = harness.export_token(home, directory).unwrap();
         harness.cluster().set_spare_disk_bytes(Some(10 << 20));
-        call_without_confirming(&mut harness, token, SessionKey([0; 16]), ("get", &("key",)), CALL_COUNT, CALL_COUNT);
+        let credential = call_without_confirming(
+            &mut harness,
+            token,
+            SessionKey([0; 16]),
+            ("get", &("key",)),
+            CALL_COUNT,
+            CALL_COUNT,
+        );
         harness.advance_time(Duration::from_secs(30));
         let usage = get_usage(&mut harness, home);
         assert!(usage["session_event_bytes"] >= 5 << 20, "{usage:?}");
         // That includes the replies that are held for the session.
         assert!(measure_settled_state(&mut harness).1 < 40 << 20, "{usage:?}");
         assert_eq!(usage["queued_message_count"], 0);
+        assert_every_admitted_call_is_answered(&mut harness, credential);
     }
+}
+
+/// Confirms the session's events until each call has its result, or a refusal. No call has failed after it has run.
+fn assert_every_admitted_call_is_answered(harness: &mut Harness, credential: SessionCredential) {
+    let (mut received_event, mut admitted_count) = (0, u64::MAX);
+    for _ in 0..1_000 {
+        let request =
+            SessionRequest::Resume { credential, probe_id: 1, confirmed_event: received_event, received_event };
+        harness.cluster().send_request(credential.session.shard(), request);
+        for response in collect_responses(harness, Duration::from_millis(200)) {
+            match response {
+                SessionResponse::Resumed { admitted_sequence, .. } => admitted_count = admitted_sequence,
+                SessionResponse::Event { event, .. } if event.index == received_event + 1 => {
+                    let is_result = event.index == 1 || event.payload.len() > VALUE_BYTES;
+                    let expected_statuses =
+                        if is_result { &[Status::Ok][..] } else { &[Status::Overloaded, Status::QuotaExceeded] };
+                    let EventKind::Reply { status, .. } = event.kind else { panic!("expected a reply: {event:?}") };
+                    assert!(expected_statuses.contains(&Status::from_code(status).unwrap()), "{:?}", event.kind);
+                    received_event += 1;
+                }
+                _ => {}
+            }
+        }
+        if received_event == admitted_count {
+            return;
+        }
+    }
+    panic!("{received_event} of {admitted_count} admitted calls are answered");
 }
 
 #[test]

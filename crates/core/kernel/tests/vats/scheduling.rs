@@ -75,8 +75,23 @@ const HOP_US: u64 = 1000;
 const HOP_COUNT: u64 = 7;
 
 /// Returns the p99 latency of requests that take [`HOP_COUNT`] turns, beside another account's endless `program`.
-pub fn simulate_p99_us(mut harness: Harness, program: Option<Program>, duration_us: u64) -> u64 {
+pub fn simulate_p99_us(harness: Harness, program: Option<Program>, duration_us: u64) -> u64 {
+    simulate_p99_us_with_jobs(harness, program, duration_us, JobModel::ExtendedOnOwnThread)
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum JobModel {
+    /// Every job runs at once, and all of its fuel delays the worker.
+    OnWorkerThread,
+    /// Only [`MAX_ITERATION_FUEL`] of an iteration delays the worker.
+    ExtendedOnOwnThread,
+    /// No job ends, and all other fuel delays the worker.
+    NeverFinished,
+}
+
+fn simulate_p99_us_with_jobs(mut harness: Harness, program: Option<Program>, duration_us: u64, jobs: JobModel) -> u64 {
     let vats: [VatId; 2] = [ALICE, BOB].map(|account| harness.spawn_for_account(account));
+    harness.are_jobs_paused = jobs == JobModel::NeverFinished;
     let hostile_message = program.map(|program| create_call(vats[1], &program).without_reply());
     let mut rng = ChaCha8Rng::seed_from_u64(0);
     // A request is its start time and the number of turns that it has had.
@@ -98,7 +113,8 @@ pub fn simulate_p99_us(mut harness: Harness, program: Option<Program>, duration_
             |harness: &Harness| harness.get_metric("fuel_total") + 10_000 * harness.get_metric("turns_total");
         let initial_fuel = get_fuel(&harness);
         harness.run_iteration();
-        harness.advance_time(ITERATION_US + (get_fuel(&harness) - initial_fuel).min(MAX_ITERATION_FUEL) / FUEL_PER_US);
+        let max_fuel = if jobs == JobModel::ExtendedOnOwnThread { MAX_ITERATION_FUEL } else { u64::MAX };
+        harness.advance_time(ITERATION_US + (get_fuel(&harness) - initial_fuel).min(max_fuel) / FUEL_PER_US);
         let next_hop_us = harness.clock.now.0 + HOP_US;
         for request in get_reports(&std::mem::take(&mut harness.output)) {
             if request & 0xff == HOP_COUNT {
@@ -116,11 +132,14 @@ pub fn simulate_p99_us(mut harness: Harness, program: Option<Program>, duration_
 #[test]
 fn hostile_account_does_not_double_the_p99_of_its_neighbour() {
     let normal_us = simulate_p99_us(Harness::new(), None, SECOND_US / 2);
-    for iteration_count in [1, 20_000, 200_000, 1_000_000, u32::MAX] {
-        let p99_us = simulate_p99_us(Harness::new(), Some(Program::new().spin_loop(iteration_count)), SECOND_US / 2);
+    let finite_turns = [1, 20_000, 200_000, 1_000_000].map(|count| (count, JobModel::OnWorkerThread));
+    let endless_turns = [JobModel::ExtendedOnOwnThread, JobModel::NeverFinished].map(|jobs| (u32::MAX, jobs));
+    for (iteration_count, jobs) in finite_turns.into_iter().chain(endless_turns) {
+        let program = Program::new().spin_loop(iteration_count);
+        let p99_us = simulate_p99_us_with_jobs(Harness::new(), Some(program), SECOND_US / 2, jobs);
         assert!(
             p99_us < 2 * normal_us,
-            "{iteration_count} iterations per turn: p99 {p99_us} µs, normally {normal_us} µs"
+            "{iteration_count} iterations per turn, {jobs:?}: p99 {p99_us} µs, normally {normal_us} µs"
         );
     }
 }

@@ -5,7 +5,7 @@ use std::mem::offset_of;
 use kenvat_kernel::Flow;
 use kenvat_kernel::vats::{Quotas, VatOptions};
 use kenvat_protocol::abi::{InputHeader, InputKind, PEER_OBJECT, Quota, SEND_ADMIT_NOW, SEND_PRE_ADMITTED, Syscall};
-use kenvat_protocol::message::{Message, MessageKind, ObjectReference, ReplyTarget};
+use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference, ReplyTarget};
 use kenvat_protocol::operator::PayoutRequest;
 use kenvat_protocol::{AccountId, Role, ShardId, Status, VatId};
 
@@ -185,4 +185,35 @@ fn popular_agent_is_not_refused_for_deciding_the_offers_of_others() {
     }
     let flows = [(ledger, agent), (ledger, flooder)];
     assert_eq!(flows.map(|(vat, account)| harness.vats.exceeds_rate(Flow { target: vat, account })), [false, true]);
+}
+
+#[test]
+fn unused_reference_does_not_exempt_a_cancel_from_postponement() {
+    let mut harness = Harness::new();
+    let ledger = harness.spawn_ledger();
+    harness.sink.overdrawn_flow = Some(Flow { target: VatId::new(ShardId(3), Role::Escrow, 0), account: BOB });
+    for (index, vat) in [CALLER, REMOTE_LEDGER].into_iter().enumerate() {
+        let message = Message { account: BOB, ..create_report_message(ledger, 1) }.with_method("cancel_offer");
+        let sender = VatId::new(ShardId(8), Role::Contract, 100 + index as u64);
+        harness.deliver(message.with_sender(sender).with_reference(Reference::Object(ObjectReference::new(vat, 1))));
+    }
+    assert_eq!(harness.collect_reports_after(0), []);
+    harness.sink.overdrawn_flow = None;
+    harness.run_slice();
+    assert_eq!(harness.collect_reports_after(0), [1, 1]);
+}
+
+#[test]
+fn sender_pays_in_advance_for_the_turn_of_a_ledger() {
+    let [contract_count, ledger_count] = [CALLER, REMOTE_LEDGER].map(|receiver| {
+        let mut harness = Harness::new();
+        let [_, vat] = [ALICE, BOB].map(|account| harness.spawn_for_account(account));
+        // Two calls per turn have no penalty.
+        let send_call = |program: Program, _| program.send_call(Send::to(load_handle(CONTENT_ADDRESS)));
+        let call = create_call(vat, &(0..2).fold(Program::new(), send_call)).without_reply();
+        let call = call.with_reference(Reference::Object(ObjectReference::new(receiver, 1)));
+        (0..10_000).for_each(|_| harness.deliver(call.clone()));
+        harness.run_until_idle().len()
+    });
+    assert!(3 * ledger_count < 2 * contract_count, "{ledger_count} calls of ledgers, {contract_count} of contracts");
 }

@@ -51,7 +51,8 @@ pub struct Fleet {
     pub harness: Harness,
     /// The public facets. The first is the popular one.
     pub ledgers: Vec<Handle>,
-    traders: Vec<Handle>,
+    /// The first makes the calls of [`Stream::Bulk`].
+    pub traders: Vec<Handle>,
     rng: ChaCha8Rng,
     /// By trader and stream, each call with the time at which it was made.
     pending_calls: Vec<[VecDeque<(PendingCall, u64)>; 3]>,
@@ -171,14 +172,18 @@ impl Fleet {
 
     #[track_caller]
     pub fn assert_nothing_refused(&self) {
-        assert_eq!(self.timeline.iter().flatten().map(|outcomes| outcomes.refused_count).sum::<u64>(), 0);
+        let refused_count: u64 = self.timeline.iter().flatten().map(|outcomes| outcomes.refused_count).sum();
+        assert!(refused_count == 0, "{refused_count} honest calls were refused");
     }
 
     /// The first second is the normal one.
     #[track_caller]
     pub fn assert_p99_at_most_doubles(&self, stream: Stream, first_second: usize) {
         let p99s_ms = Vec::from_iter(self.timeline.iter().map(|outcomes| outcomes[stream as usize].get_p99_ms()));
-        assert!(p99s_ms[first_second..].iter().all(|&p99_ms| p99_ms <= 2 * p99s_ms[0]), "{stream:?}: {p99s_ms:?}");
+        assert!(
+            p99s_ms[first_second..].iter().all(|&p99_ms| p99_ms <= 2 * p99s_ms[0]),
+            "the p99 has more than doubled for {stream:?}: {p99s_ms:?}"
+        );
     }
 
     #[track_caller]

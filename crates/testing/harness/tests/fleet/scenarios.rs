@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
-use kenvat_harness::interface::{Receipt, Terms};
-use kenvat_harness::{Handle, Harness};
+use kenvat_harness::interface::{Data, OfferView, Receipt, Terms};
+use kenvat_harness::{Handle, Harness, NoArguments, ShardId, SpawnOptions, create_own_handle};
 use kenvat_modules::{HOSTILE, TRADER};
 
-use crate::model::{Fleet, NORMAL_RATES, Stream};
+use crate::model::{Fleet, NORMAL_RATES, SHARD_COUNT, Stream};
 
 const ATTACK_S: u64 = 2;
+/// The transfers that the popular ledger can run, approximately.
+const CAPACITY_PER_MS: u64 = 115;
 
 /// Runs `behavior` of the hostile contract on every shard, for each of `account_count` accounts.
 fn run_hostile_behavior(behavior: &str, account_count: usize) -> Fleet {
@@ -60,6 +62,14 @@ fn floods_that_together_saturate_the_ledger_get_no_honest_call_refused() {
 }
 
 #[test]
+#[should_panic(expected = "the p99 has more than doubled for Hot")]
+fn known_issue_floods_that_only_together_saturate_the_ledger_slow_only_their_accounts() {
+    let fleet = run_hostile_behaviors(&["ledger_flood", "cheating_agent", "cancel_flood", "shared_deadline"]);
+    // In the first second, the windows that need no grant admit 60 ms of work at once.
+    fleet.assert_p99_at_most_doubles(Stream::Hot, 2);
+}
+
+#[test]
 fn eight_colluding_accounts_get_no_honest_call_refused() {
     run_hostile_behavior("ledger_flood", 8).assert_nothing_refused();
 }
@@ -81,27 +91,104 @@ fn flood_of_urgent_calls_slows_only_its_account() {
     assert!(fleet.harness.cluster().sum_metric("overloaded_flow_queue_total") > 0, "the flood was never refused");
 }
 
-#[test]
-fn offers_with_one_deadline_are_refunded_beside_undisturbed_calls() {
+/// Lets `account_count` accounts make 150,000 offers at the popular ledger, with one deadline and an agent on every shard.
+/// The deadline is about one second into `duration_s`, within which all must be refunded.
+fn run_mass_expiry(account_count: usize, duration_s: u64) {
     const OFFER_COUNT: u64 = 150_000;
     let mut fleet = Fleet::new();
     let (home, traders) = spawn_hostile_traders(&mut fleet);
-    let pairs = Vec::from_iter(traders.into_iter().zip(fleet.spawn_everywhere(home, kenvat_modules::SDK_FIXTURE)));
+    let agents = fleet.spawn_everywhere(home, kenvat_modules::SDK_FIXTURE);
+    let mut pairs = Vec::from_iter(traders.into_iter().zip(agents.iter().copied()));
+    for index in 1..account_count {
+        let home = fleet.harness.create_account(&format!("bidder-{index}"));
+        let trader = fleet.spawn_vat(home, TRADER, fleet.harness.get_vat_id(home).shard());
+        let purse = fleet.create_purse(home, 0);
+        fleet.harness.call::<()>(trader, "add_purse", &(0, purse)).unwrap();
+        pairs.extend(agents.iter().map(|&agent| (trader, fleet.harness.share_reference(agent, home).unwrap())));
+    }
+    // Consecutive offers belong to different accounts.
+    let pairs = Vec::from_iter((0..agents.len()).flat_map(|offset| pairs[offset..].iter().step_by(agents.len())));
     let deadline_us = fleet.harness.get_time_us() + OFFER_COUNT * 20 + 1_000_000;
     let terms = Terms::new(0, 1).with_deadline_us(deadline_us);
-    let offers = Vec::from_iter((0..OFFER_COUNT).zip(pairs.iter().cycle()).map(|(key, &(trader, agent))| {
+    let offers = Vec::from_iter((0..OFFER_COUNT).zip(pairs.iter().cycle()).map(|(key, &&(trader, agent))| {
         if key % 50 == 49 {
             fleet.harness.advance_time(Duration::from_millis(1));
         }
         fleet.harness.start_call(trader, "make_offer", &(key, agent, 0, 0, &terms))
     }));
-    (0..4).for_each(|_| fleet.run_second(NORMAL_RATES, |_| {}));
-    fleet.finish_run("offers with one deadline");
+    (0..duration_s).for_each(|_| fleet.run_second(NORMAL_RATES, |_| {}));
+    fleet.finish_run(&format!("offers of {account_count} accounts with one deadline"));
     fleet.assert_undisturbed();
     for offer in offers {
         let receipt: Receipt = fleet.harness.poll_reply(offer).expect("the refund has arrived").unwrap();
         assert_eq!(receipt.reason.as_deref(), Some("expired"));
     }
+}
+
+#[test]
+fn offers_with_one_deadline_are_refunded_beside_undisturbed_calls() {
+    run_mass_expiry(1, 4);
+}
+
+#[test]
+fn offers_of_many_accounts_with_one_deadline_are_refunded_beside_undisturbed_calls() {
+    run_mass_expiry(100, 6);
+}
+
+#[test]
+fn deletion_of_vats_with_many_unanswered_calls_slows_only_their_account() {
+    let mut fleet = Fleet::new();
+    let home = fleet.harness.create_account("hostile");
+    let shard = fleet.harness.get_vat_id(fleet.ledgers[0]).shard();
+    let callers = Vec::from_iter((0..4).map(|_| fleet.spawn_vat(home, HOSTILE, shard)));
+    let mut call_count = 0;
+    let controls = Vec::from_iter((1..=SHARD_COUNT).zip(callers.iter().cycle()).map(|(shard, &caller)| {
+        let options = SpawnOptions { shard: Some(ShardId(shard)), ..SpawnOptions::default() };
+        let callee = fleet.harness.spawn_with_options(home, HOSTILE, &NoArguments, options).unwrap();
+        for _ in 0..2 {
+            call_count += fleet.harness.call::<u64>(caller, "send_calls", &(callee.root, 375)).unwrap();
+        }
+        callee.control
+    }));
+    assert_eq!(call_count, 150_000);
+    fleet.harness.run_until_idle();
+    fleet.run_second(NORMAL_RATES, |_| {});
+    controls.into_iter().for_each(|control| _ = fleet.harness.start_call(control, "delete", &NoArguments));
+    (0..3).for_each(|_| fleet.run_second(NORMAL_RATES, |_| {}));
+    fleet.finish_run("deletion of vats with unanswered calls");
+    fleet.assert_undisturbed();
+}
+
+/// The agents are sessions on every shard, which reject their own account's offers within one second.
+#[test]
+#[should_panic(expected = "honest calls were refused")]
+fn known_issue_rejection_of_many_offers_slows_only_their_account() {
+    const OFFERS_PER_AGENT: usize = 750;
+    let mut fleet = Fleet::new();
+    let (home, traders) = spawn_hostile_traders(&mut fleet);
+    let open_session =
+        |trader| fleet.harness.export_token(home, trader).and_then(|token| fleet.harness.open_session(token));
+    let sessions = Vec::from_iter(traders.into_iter().map(open_session).map(Result::unwrap));
+    let terms = Terms::new(0, 1).with_timeout(Duration::from_secs(60));
+    for (key, &trader) in (0..OFFERS_PER_AGENT * sessions.len()).zip(sessions.iter().cycle()) {
+        if key % 50 == 49 {
+            fleet.harness.advance_time(Duration::from_millis(1));
+        }
+        fleet.harness.start_call(trader, "make_offer", &(key, create_own_handle(1), 0, 0, &terms));
+    }
+    fleet.run_second(NORMAL_RATES, |_| {});
+    let mut reject_offers = |harness: &mut Harness| {
+        for &session in &sessions {
+            let Some(message) = harness.poll_message(session) else { continue };
+            let (escrow, offer, _): (Handle, OfferView, Data) = message.arguments.decode().unwrap();
+            harness.start_call(escrow, "reject", &(offer.id, "unwanted"));
+        }
+    };
+    assert_eq!(fleet.harness.cluster().sum_metric("open_offers"), (OFFERS_PER_AGENT * sessions.len()) as u64);
+    (0..4).for_each(|_| fleet.run_second(NORMAL_RATES, &mut reject_offers));
+    fleet.finish_run("rejections");
+    assert_eq!(fleet.harness.cluster().sum_metric("open_offers"), 0);
+    fleet.assert_undisturbed();
 }
 
 /// Each ledger passes the offers on without waiting, so together they could fill the channels to the agent's shard.
@@ -125,7 +212,6 @@ fn offers_through_many_ledgers_to_one_shard_slow_only_their_account() {
 
 #[test]
 fn fourfold_burst_at_one_ledger_keeps_its_throughput_and_spares_the_others() {
-    const CAPACITY_PER_MS: u64 = 115;
     let mut fleet = Fleet::new();
     let [_, cold_rate, _] = NORMAL_RATES;
     for hot_rate in [50, 4 * CAPACITY_PER_MS, 4 * CAPACITY_PER_MS, 50, 50, 50, 50, 50] {
@@ -140,4 +226,34 @@ fn fourfold_burst_at_one_ledger_keeps_its_throughput_and_spares_the_others() {
     fleet.assert_p99_at_most_doubles(Stream::Hot, 7);
     fleet.assert_p99_at_most_doubles(Stream::Cold, 1);
     assert!(fleet.timeline.iter().all(|outcomes| outcomes[Stream::Cold as usize].refused_count == 0));
+}
+
+#[test]
+#[should_panic(expected = "a second of the burst is below 90% of the capacity")]
+fn known_issue_fourfold_burst_reaches_the_capacity_in_its_first_second() {
+    let mut fleet = Fleet::new();
+    let [_, cold_rate, _] = NORMAL_RATES;
+    for hot_rate in [50, 4 * CAPACITY_PER_MS, 4 * CAPACITY_PER_MS] {
+        fleet.run_second([hot_rate, cold_rate, 0], |_| {});
+    }
+    let completed_counts = [1, 2].map(|second| fleet.timeline[second][Stream::Hot as usize].completed_count);
+    assert!(
+        completed_counts.iter().all(|&count| count > 900 * CAPACITY_PER_MS),
+        "a second of the burst is below 90% of the capacity: {completed_counts:?}"
+    );
+}
+
+/// One burst comes from all accounts, and one from the cancelling account alone.
+#[test]
+fn cancels_are_admitted_behind_the_backlog_of_a_burst() {
+    for rates in [[700, 0, 0], [0, 0, 300]] {
+        let mut fleet = Fleet::new();
+        let (trader, mut cancels) = (fleet.traders[0], Vec::new());
+        let mut send_cancel =
+            |harness: &mut Harness| cancels.push(harness.start_urgent_call(trader, "cancel_offer", &(0, 1)));
+        (0..2).for_each(|_| fleet.run_second(rates, &mut send_cancel));
+        for cancel in cancels {
+            assert_eq!(fleet.harness.wait_for_reply::<()>(cancel), Ok(()), "rates {rates:?}");
+        }
+    }
 }

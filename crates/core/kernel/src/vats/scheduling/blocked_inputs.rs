@@ -9,6 +9,8 @@ use kenvat_protocol::{Role, Timestamp, VatId};
 use crate::flow_control::Flow;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// The delay of a retry after space has been freed. It bounds the rate of retries.
+const EARLY_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub struct BlockedInputs {
@@ -24,6 +26,11 @@ impl BlockedInputs {
     pub fn schedule_retry(&mut self, vat: VatId, cause: String, now: Timestamp) {
         self.retry_causes.insert(vat, cause);
         self.next_retry.get_or_insert(now + RETRY_INTERVAL);
+    }
+
+    /// Makes a scheduled retry due within [`EARLY_RETRY_DELAY`].
+    pub fn advance_retry(&mut self, now: Timestamp) {
+        self.next_retry = self.next_retry.map(|time| time.min(now + EARLY_RETRY_DELAY));
     }
 
     pub fn next_deadline(&self) -> Timestamp {

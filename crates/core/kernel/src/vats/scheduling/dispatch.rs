@@ -40,6 +40,9 @@ impl Vats {
         scheduling.system_load.update_rates(now, |account, rate| accounts.exceeds_fuel_rate(account, rate));
         self.wake_vats(context)?;
         self.wake_draining_vats(context)?;
+        if sink.take_freed_reply_space() {
+            self.shared.scheduling.blocked_inputs.advance_retry(now);
+        }
         if now >= self.shared.scheduling.blocked_inputs.next_deadline() {
             self.retry_blocked_inputs(context)?;
         }
@@ -257,8 +260,8 @@ impl Dispatcher<'_, '_> {
     }
 
     /// A ledger's offers never wait on their way to an escrow, so the calls that make them do. An offer goes to the shard of
-    /// its agent, which is among its references, so a slow shard postpones no other offers. A cancel has no reference, and
-    /// can go to any shard.
+    /// its agent, which is among its references, so a slow shard postpones no other offers. A cancel can go to any shard,
+    /// whatever references it carries.
     #[inline]
     fn find_postponing_flow(&self, message: &Message) -> Option<Flow> {
         if self.vat.id.role() != Some(Role::Ledger)
@@ -267,7 +270,9 @@ impl Dispatcher<'_, '_> {
             return None;
         }
         let any_flow = self.sink.find_overdrawn_flow(message.account, Role::Escrow)?;
-        if message.references.is_empty() {
+        if message.references.is_empty()
+            || matches!(&message.kind, MessageKind::Call { method, .. } if method == "cancel_offer")
+        {
             return Some(any_flow);
         }
         let get_flow =

@@ -13,7 +13,7 @@ use kenvat_protocol::state::{StateError, StateKey, StateReader};
 use kenvat_protocol::status::{Metric, ShardStatus};
 use kenvat_protocol::{AccountId, CodeHash, Role, ShardId, Status, Timestamp, VatId, tables};
 
-use crate::flow_control::{Flow, create_overload_refusal};
+use crate::flow_control::{EXPIRY_ACCOUNT, Flow, create_overload_refusal};
 use crate::overlay::StateOverlay;
 use crate::vats::scheduling::dispatch::{check_restriction, send_attestation};
 use crate::vats::scheduling::fuel_limiter::{SHORT_TURN_FUEL, TurnCost};
@@ -34,6 +34,8 @@ pub struct EscrowRunner {
     pub has_backlog: bool,
     /// What messages may still use before the next slice.
     remaining_fuel: u64,
+    /// Whether [`Escrow::run_step`] is running, whose only messages to ledgers are the refunds of expired offers.
+    is_expiring: bool,
     message_count: u64,
     fuel_used: u64,
 }
@@ -42,7 +44,15 @@ impl EscrowRunner {
     pub fn open(shard: ShardId, context: &mut VatContext) -> Result<Self, StateError> {
         let escrow = Escrow::open(shard, context.runtime.options.max_resident_offer_count, context.state)?;
         let is_converting = context.state.read_value(get_vat_key(tables::VAT_RECORDS, escrow.id()))?.is_some();
-        Ok(Self { escrow, is_converting, has_backlog: false, remaining_fuel: 1, message_count: 0, fuel_used: 0 })
+        Ok(Self {
+            escrow,
+            is_converting,
+            has_backlog: false,
+            remaining_fuel: 1,
+            is_expiring: false,
+            message_count: 0,
+            fuel_used: 0,
+        })
     }
 
     pub fn collect_status(&self, status: &mut ShardStatus) {
@@ -59,6 +69,7 @@ struct EscrowHost<'a> {
     accounts: &'a mut Accounts,
     state: &'a mut dyn StateReader,
     sink: &'a mut dyn MessageSink,
+    is_expiring: bool,
 }
 
 impl Host for EscrowHost<'_> {
@@ -109,7 +120,11 @@ impl Host for EscrowHost<'_> {
     }
 
     fn send_message(&mut self, message: Message) {
-        self.sink.send(message);
+        if self.is_expiring && message.receiver().role() == Some(Role::Ledger) {
+            self.sink.send_expiry_refund(message);
+        } else {
+            self.sink.send(message);
+        }
     }
 
     fn create_refusals(&self, message: &Message, status: Status, reason: &str) -> Vec<Message> {
@@ -119,7 +134,7 @@ impl Host for EscrowHost<'_> {
     }
 
     fn should_postpone_expiries(&mut self, account: AccountId) -> bool {
-        self.sink.find_overdrawn_flow(account, Role::Ledger).is_some()
+        [account, EXPIRY_ACCOUNT].iter().any(|&account| self.sink.find_overdrawn_flow(account, Role::Ledger).is_some())
     }
 }
 
@@ -133,7 +148,8 @@ impl Shared {
     ) -> T {
         let (escrow, time_us) = (&mut self.escrow.escrow, self.clock.update_time(context.clock));
         let (id, overlay, accounts) = (escrow.id(), &mut self.overlay, &mut self.accounts);
-        operation(escrow, &mut EscrowHost { id, time_us, overlay, accounts, state: context.state, sink })
+        let is_expiring = self.escrow.is_expiring;
+        operation(escrow, &mut EscrowHost { is_expiring, id, time_us, overlay, accounts, state: context.state, sink })
     }
 
     #[inline]
@@ -221,7 +237,10 @@ impl Vats {
         if self.shared.escrow.has_backlog {
             self.run_escrow_backlog(context, sink)?;
         }
-        self.shared.call_escrow(context, sink, |escrow, host| escrow.run_step(slice_fuel, host))
+        self.shared.escrow.is_expiring = true;
+        let result = self.shared.call_escrow(context, sink, |escrow, host| escrow.run_step(slice_fuel, host));
+        self.shared.escrow.is_expiring = false;
+        result
     }
 
     #[cold]

@@ -1,0 +1,190 @@
+//! The limits on the work that one client causes on a shard.
+
+use std::time::Duration;
+
+use kenvat_harness::interface::{Amount, LedgerOptions, OverloadCause, Supply};
+use kenvat_harness::{
+    Faults, Handle, Harness, HarnessOptions, NoArguments, PendingCall, Result, ShardId, SpawnOptions, Status,
+};
+use kenvat_protocol::session::{
+    Command, EventKind, ROOT_SLOT, SessionCredential, SessionKey, SessionRequest, SessionResponse,
+};
+use kenvat_protocol::state::StateKey;
+use kenvat_protocol::tables::SESSION_EVENTS;
+
+use crate::queue_quotas::call_without_confirming;
+use crate::support::set_quota;
+
+const MILLISECOND: Duration = Duration::from_millis(1);
+
+/// Runs the cluster without the harness's own sessions, and returns its responses.
+pub fn collect_responses(harness: &mut Harness, duration: Duration) -> Vec<SessionResponse> {
+    let cluster = harness.cluster();
+    let deadline = cluster.clock().now + duration;
+    while cluster.clock().now < deadline {
+        cluster.run_step(deadline);
+    }
+    std::iter::from_fn(|| cluster.poll_response()).collect()
+}
+
+/// Opens a session to a new counter, and adds 1 with each of its first `call_count` commands.
+fn open_counter_session(harness: &mut Harness, call_count: u64) -> (SessionCredential, Handle) {
+    let home = harness.create_account("alice");
+    let counter = harness.spawn(home, kenvat_modules::COUNTER, &NoArguments).unwrap().root;
+    let token = harness.export_token(home, counter).unwrap();
+    (call_without_confirming(harness, token, SessionKey([0; 16]), ("add", &(1,)), call_count, 1), counter)
+}
+
+fn create_add_request(credential: SessionCredential, sequence: u64, confirmed_event: u64) -> SessionRequest {
+    let (method, payload) = ("add".into(), kenvat_harness::interface::encode_payload(&(1,)).0.into());
+    let command =
+        Command::Call { target_slot: ROOT_SLOT, method, payload, handles: Default::default(), is_urgent: false };
+    SessionRequest::Submit { credential, sequence, confirmed_event, command }
+}
+
+#[test]
+fn refused_commands_pause_their_sessions() {
+    /// The initial budget covers 75,000 refusals, and each second 25,000 more.
+    const CALL_COUNT: usize = 150_000;
+    let mut harness = Harness::default();
+    let home = harness.create_account("alice");
+    let mut calls = Vec::new();
+    for _ in 0..CALL_COUNT / 500 {
+        calls.extend([(); 500].map(|()| harness.start_call(Handle { value: 999, ..home }, "get", &NoArguments)));
+        harness.advance_time(MILLISECOND);
+    }
+    harness.advance_time(700 * MILLISECOND);
+    calls.retain(|&call| harness.poll_reply::<()>(call).is_none());
+    assert!((45_000..75_000).contains(&calls.len()), "{} commands wait after one second", calls.len());
+    for call in calls {
+        assert_eq!(harness.wait_for_reply::<()>(call).unwrap_err().status(), Status::InvalidReference);
+    }
+}
+
+#[test]
+fn discarded_requests_count_towards_the_slice() {
+    let mut harness = Harness::default();
+    let (credential, _) = open_counter_session(&mut harness, 1);
+    let shard = credential.session.shard();
+    // A slice takes 2,048 requests, and an iteration lasts 0.5 ms.
+    (0..40_000).for_each(|_| harness.cluster().send_request(shard, create_add_request(credential, 1, 0)));
+    let probe = SessionRequest::Resume { credential, probe_id: 1, confirmed_event: 1, received_event: 1 };
+    harness.cluster().send_request(shard, probe);
+    assert_eq!(collect_responses(&mut harness, 8 * MILLISECOND), []);
+    assert!(matches!(collect_responses(&mut harness, 8 * MILLISECOND)[..], [SessionResponse::Resumed { .. }]));
+}
+
+/// A record in the place of a confirmed event survives only if no scan visits the confirmed events' keys.
+#[test]
+fn deletion_of_an_ended_session_starts_after_its_confirmed_events() {
+    let mut harness = Harness::default();
+    let (credential, _) = open_counter_session(&mut harness, 5);
+    let shard = credential.session.shard();
+    harness.cluster().send_request(shard, create_add_request(credential, 6, 3));
+    collect_responses(&mut harness, 100 * MILLISECOND);
+    let keys = [1, 4, 6].map(|index| StateKey::new(SESSION_EVENTS, [credential.session.index(), index, 0]));
+    let find_keys =
+        |harness: &mut Harness| keys.map(|key| harness.cluster().get_state(shard).values.contains_key(&key));
+    assert_eq!(find_keys(&mut harness), [false, true, true]);
+    harness.cluster().get_state(shard).values.insert(keys[0], Vec::new());
+    harness.cluster().send_request(shard, SessionRequest::Close { credential });
+    collect_responses(&mut harness, 100 * MILLISECOND);
+    assert_eq!(find_keys(&mut harness), [true, false, false]);
+}
+
+/// Unlike a client's frame, each repeated command has its own delay, loss and duplication.
+#[test]
+fn separately_reordered_resends_run_once_and_in_order() {
+    const CALL_COUNT: u64 = 100;
+    for seed in 0..5 {
+        let mut harness = Harness::new(HarnessOptions { seed, ..HarnessOptions::default() });
+        let (credential, counter) = open_counter_session(&mut harness, 0);
+        harness.cluster().set_faults(Faults::FREQUENT);
+        let (shard, mut answered_sequences) = (credential.session.shard(), std::collections::BTreeSet::new());
+        for round in 0.. {
+            assert!(round < 10 * CALL_COUNT, "seed {seed}: only {answered_sequences:?} are answered");
+            for sequence in 1..=CALL_COUNT {
+                harness.cluster().send_request(shard, create_add_request(credential, sequence, 0));
+            }
+            let probe = SessionRequest::Resume { credential, probe_id: 1, confirmed_event: 0, received_event: 0 };
+            harness.cluster().send_request(shard, probe);
+            for response in collect_responses(&mut harness, 20 * MILLISECOND) {
+                if let SessionResponse::Event { event, .. } = response
+                    && let EventKind::Reply { sequence, .. } = event.kind
+                {
+                    assert_eq!(kenvat_harness::interface::decode_payload(&event.payload, &mut []), Ok(sequence));
+                    answered_sequences.insert(sequence);
+                }
+            }
+            if answered_sequences.len() as u64 == CALL_COUNT {
+                break;
+            }
+        }
+        assert_eq!(harness.call(counter, "get_count", &NoArguments), Ok(CALL_COUNT));
+    }
+}
+
+/// A ledger, a purse in a session of `alice`, whose `fuel_per_second` covers about 3 calls per millisecond, and a purse of
+/// another account.
+struct LedgerClients {
+    harness: Harness,
+    flooder: Handle,
+    neighbor: Handle,
+}
+
+impl LedgerClients {
+    /// `is_local` means that the flooder's session is on the ledger's shard.
+    fn new(is_local: bool) -> Self {
+        let mut harness = Harness::new(HarnessOptions { shard_count: 100, ..HarnessOptions::default() });
+        let [alice, bob] = ["alice", "bob"].map(|name| harness.create_account(name));
+        set_quota(&mut harness, "fuel_per_second", 50_000_000);
+        let mint = harness.create_ledger(bob, &LedgerOptions::<Handle>::new("coin", Supply::Units(1))).unwrap();
+        let neighbor: Handle = harness.call(mint, "get_treasury", &NoArguments).unwrap();
+        let ledger_shard = harness.get_vat_id(neighbor).shard();
+        let shard = Some(if is_local { ledger_shard } else { ShardId(ledger_shard.0 % 100 + 1) });
+        // A session is on the shard of its token's target.
+        let options = SpawnOptions { shard, ..SpawnOptions::default() };
+        let registry = harness.spawn_with_options(alice, kenvat_modules::REGISTRY, &NoArguments, options).unwrap().root;
+        let (value, purse) =
+            (kenvat_harness::interface::ByteString(Vec::new()), harness.share_reference(neighbor, alice));
+        harness.call::<()>(registry, "put", &("purse", value, vec![purse.unwrap()])).unwrap();
+        let root = harness.export_token(alice, registry).and_then(|token| harness.open_session(token)).unwrap();
+        let (_, handles): (kenvat_harness::interface::ByteString, Vec<Handle>) =
+            harness.call(root, "get", &("purse",)).unwrap();
+        Self { harness, flooder: handles[0], neighbor }
+    }
+
+    /// Makes 20 calls of the flooder and 2 of the neighbor per millisecond. Returns the flooder's calls.
+    fn run_flood(&mut self, duration_ms: u64) -> Vec<PendingCall> {
+        let Self { harness, flooder, neighbor } = self;
+        let (mut calls, mut neighbor_calls) = (Vec::new(), Vec::new());
+        for _ in 0..duration_ms {
+            calls.extend([(); 20].map(|()| harness.start_call(*flooder, "get_balance", &NoArguments)));
+            neighbor_calls.extend([(); 2].map(|()| harness.start_call(*neighbor, "get_balance", &NoArguments)));
+            harness.advance_time(MILLISECOND);
+        }
+        neighbor_calls.into_iter().for_each(|call| _ = harness.wait_for_reply::<Amount>(call).unwrap());
+        calls
+    }
+
+    fn poll_results(&mut self, calls: Vec<PendingCall>) -> Vec<Result<Amount>> {
+        calls.into_iter().filter_map(|call| self.harness.poll_reply(call)).collect()
+    }
+}
+
+#[test]
+fn session_on_the_shard_of_a_ledger_is_refused_beyond_its_rate() {
+    let mut clients = LedgerClients::new(true);
+    let calls = clients.run_flood(1_000);
+    let errors = Vec::from_iter(clients.poll_results(calls).into_iter().filter_map(Result::err));
+    assert!(errors.len() > 10_000, "{} of 20,000 calls were refused", errors.len());
+    assert!(errors.iter().all(|error| error.overload_cause() == Some(OverloadCause::WorkRate)), "{:?}", errors[0]);
+}
+
+#[test]
+fn window_of_a_session_on_another_shard_shrinks_beyond_its_rate() {
+    let mut clients = LedgerClients::new(false);
+    let calls = clients.run_flood(1_000);
+    let completed_count = clients.poll_results(calls).iter().flatten().count();
+    assert!((1_000..14_000).contains(&completed_count), "{completed_count} of 20,000 calls have completed");
+}
