@@ -109,6 +109,7 @@ fn convert_offer(id: OfferId, exported: ExportedOffer, take_slot: &mut SlotTaker
         want,
         data,
         deadline_us,
+        steady_deadline_us: None,
         is_refusal_sent,
         is_agent_deleted,
         has_journal: false,

@@ -19,6 +19,7 @@ mod operation;
 mod outgoing;
 mod settlement;
 mod store;
+mod time_reset;
 
 use kenvat_protocol::message::Message;
 use kenvat_protocol::state::{StateError, StateReader, WriteBatch};
@@ -28,7 +29,7 @@ pub use self::host::{AgentState, Host};
 pub use self::lifecycle::create_failure_report;
 pub use self::offer::BYTES_PER_WEIGHT;
 use self::operation::Operation;
-use self::{deleted_agents::DeletedAgents, expiry::ExpiryQueue, store::OfferStore};
+use self::{deleted_agents::DeletedAgents, expiry::ExpiryQueue, store::OfferStore, time_reset::TimeoutScan};
 
 /// The object that the kernel gives to the operator.
 pub const OPERATOR_OBJECT: u64 = 1;
@@ -41,6 +42,7 @@ pub struct Escrow {
     offers: OfferStore,
     expiries: ExpiryQueue,
     deleted_agents: DeletedAgents,
+    timeout_scan: Option<TimeoutScan>,
 }
 
 impl Escrow {
@@ -51,6 +53,7 @@ impl Escrow {
             offers: OfferStore::open(max_resident_count, state)?,
             expiries: ExpiryQueue::default(),
             deleted_agents: DeletedAgents::open(state)?,
+            timeout_scan: TimeoutScan::open(state)?,
         })
     }
 
@@ -72,6 +75,7 @@ impl Escrow {
     pub fn run_step(&mut self, max_fuel: u64, host: &mut dyn Host) -> Result<(), StateError> {
         Operation::run(self, host, |operation| {
             operation.mark_orphaned_offers(max_fuel / 2)?;
+            operation.correct_timeouts(max_fuel / 2)?;
             operation.expire_offers(max_fuel)
         })
         .map(drop)
@@ -80,7 +84,11 @@ impl Escrow {
     /// Returns the time at which [`Self::run_step`] next has work.
     pub fn next_deadline_us(&self) -> Option<u64> {
         let deadlines_us = [self.offers.next_deadline_us(), self.expiries.next_deadline_us()];
-        if self.deleted_agents.is_empty() { deadlines_us.into_iter().flatten().min() } else { Some(0) }
+        if self.deleted_agents.is_empty() && self.timeout_scan.is_none() {
+            deadlines_us.into_iter().flatten().min()
+        } else {
+            Some(0)
+        }
     }
 
     /// Estimates what [`Self::write_changes`] would add. It is zero only if there is nothing to add.

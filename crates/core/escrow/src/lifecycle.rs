@@ -53,6 +53,7 @@ impl Operation<'_> {
             want,
             data,
             deadline_us: deadline_us.unwrap_or(u64::MAX).min(timeout_deadline_us),
+            steady_deadline_us: timeout_us.map(|timeout_us| self.host.get_steady_time_us().saturating_add(timeout_us)),
             is_refusal_sent: false,
             is_agent_deleted: false,
             has_journal,

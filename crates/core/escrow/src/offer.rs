@@ -15,7 +15,7 @@ const FLAG_IS_REFUSAL_SENT: u8 = 1 << 3;
 const FLAG_IS_AGENT_DELETED: u8 = 1 << 4;
 const FLAG_HAS_JOURNAL: u8 = 1 << 5;
 const FLAG_HAS_ORIGIN: u8 = 1 << 6;
-const FLAG_IS_DELEGATED: u8 = 1 << 7;
+const FLAG_HAS_TIMEOUT: u8 = 1 << 7;
 
 /// A purse id and an offer key, which name a hold within its vat.
 pub type HoldKey = (u64, u64);
@@ -38,6 +38,8 @@ pub struct Offer {
     pub want: Amount,
     pub data: Data,
     pub deadline_us: u64,
+    /// The steady time at which the offer's timeout ends, if it has one.
+    pub steady_deadline_us: Option<u64>,
     /// Whether the offer has used its one pre-admitted `handle_settlement_refused`.
     pub is_refusal_sent: bool,
     /// Such an offer is past its deadline, unless the operator has set the shard's time back.
@@ -77,11 +79,12 @@ impl Offer {
             (FLAG_IS_AGENT_DELETED, self.is_agent_deleted),
             (FLAG_HAS_JOURNAL, self.has_journal),
             (FLAG_HAS_ORIGIN, self.origin.is_some()),
-            (FLAG_IS_DELEGATED, self.is_delegated()),
+            (FLAG_HAS_TIMEOUT, self.steady_deadline_us.is_some()),
         ];
         output.push(flags.into_iter().map(|(flag, is_set)| flag * u8::from(is_set)).sum());
         output.extend_from_slice(&self.id.to_le_bytes());
         output.extend_from_slice(&self.deadline_us.to_le_bytes());
+        self.steady_deadline_us.inspect(|deadline_us| output.extend_from_slice(&deadline_us.to_le_bytes()));
         for value in [self.hold_vat.0, self.hold.0, self.hold.1, self.account.0] {
             write_varint(output, value);
         }
@@ -90,7 +93,9 @@ impl Offer {
         if let Some(ReplyTarget { vat, call_id, account }) = self.receipt {
             [vat.0, call_id, account.0].into_iter().for_each(|value| write_varint(output, value));
         }
-        self.origin.into_iter().for_each(|(time_us, _)| write_varint(output, time_us));
+        self.origin
+            .into_iter()
+            .for_each(|(time_us, is_delegated)| write_varint(output, time_us << 1 | u64::from(is_delegated)));
         encode_amount(&self.give, output);
         encode_amount(&self.want, output);
         output.extend_from_slice(self.data.as_bytes());
@@ -104,6 +109,7 @@ impl Offer {
         Ok(Self {
             id,
             deadline_us,
+            steady_deadline_us: has_flag(FLAG_HAS_TIMEOUT).then(|| read_word(reader)).transpose()?,
             hold_vat: VatId(reader.read_varint()?),
             hold: (reader.read_varint()?, reader.read_varint()?),
             account: AccountId(reader.read_varint()?),
@@ -111,7 +117,7 @@ impl Offer {
             destination: ObjectReference::decode(reader)?,
             receipt: has_flag(FLAG_HAS_RECEIPT).then(|| decode_reply_target(reader)).transpose()?,
             origin: (has_flag(FLAG_HAS_ORIGIN).then(|| reader.read_varint()).transpose()?)
-                .map(|time_us| (time_us, has_flag(FLAG_IS_DELEGATED))),
+                .map(|value| (value >> 1, value & 1 != 0)),
             give: decode_amount(has_flag(FLAG_GIVES_ITEMS), reader)?,
             want: decode_amount(has_flag(FLAG_WANTS_ITEMS), reader)?,
             data: decode_payload(reader.remaining(), &mut []).map_err(create_data_error)?,

@@ -76,7 +76,7 @@ impl Services {
 
     /// Fails unless `target` permits a call of `method` now.
     pub fn check_restriction(&mut self, target: &ObjectReference, method: &[u8], clock: Clock) -> Result<(), Refusal> {
-        if target.permits(method, self.vats.get_time_us(clock)) {
+        if target.permits(method, self.vats.get_time(clock)) {
             return Ok(());
         }
         let method = String::from_utf8_lossy(method);

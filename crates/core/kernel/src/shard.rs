@@ -192,8 +192,13 @@ impl Shard {
     }
 
     /// See [`crate::vats::Vats::reset_time`].
-    pub fn reset_time(&mut self, max_lead: Duration, context: &mut Context<'_>) -> Result<Duration, StateError> {
-        self.services.vats.reset_time(max_lead, &mut context.as_vat_context())
+    pub fn reset_time(
+        &mut self,
+        max_lead: Duration,
+        generation: u32,
+        context: &mut Context<'_>,
+    ) -> Result<bool, StateError> {
+        self.services.vats.reset_time(max_lead, generation, context.shard_count, &mut context.as_vat_context())
     }
 
     /// Adapts the quotas to the disks of the shard's replicas.

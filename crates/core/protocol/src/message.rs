@@ -1,5 +1,6 @@
 //! References and the messages between vats. Only kernels see these; contracts and clients see c-list slots.
 
+mod expiry;
 mod inline_bytes;
 
 use std::sync::Arc;
@@ -12,6 +13,7 @@ pub use kenvat_abi::{
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+pub use self::expiry::{Expiry, ExpiryLimit, ExpiryOrigin, ShardTime, TimeReset};
 pub use self::inline_bytes::InlineBytes;
 use crate::codec::{DecodeError, Reader, write_bytes, write_value, write_varint};
 use crate::{AccountId, Status, VatId};
@@ -40,7 +42,7 @@ pub type Payload = InlineBytes<70>;
 pub struct Restriction {
     /// The permitted methods, sorted. `None` permits all.
     pub methods: Option<Vec<String>>,
-    pub expiry_us: Option<u64>,
+    pub expiry: Expiry,
 }
 
 /// The single-use right to answer call `call_id` of `vat`.
@@ -96,11 +98,11 @@ impl ObjectReference {
         Self { vat, object_id, restriction: None }
     }
 
-    /// Returns whether the restriction allows a call of `method` at `time_us`.
+    /// Returns whether the restriction allows a call of `method` at `time`.
     #[inline]
-    pub fn permits(&self, method: &[u8], time_us: u64) -> bool {
-        self.restriction.as_deref().is_none_or(|Restriction { methods, expiry_us }| {
-            expiry_us.is_none_or(|expiry_us| time_us < expiry_us)
+    pub fn permits(&self, method: &[u8], time: &ShardTime) -> bool {
+        self.restriction.as_deref().is_none_or(|Restriction { methods, expiry }| {
+            !expiry.has_passed(time)
                 && methods.as_ref().is_none_or(|methods| methods.iter().any(|name| name.as_bytes() == method))
         })
     }
@@ -108,7 +110,7 @@ impl ObjectReference {
     /// Returns a reference that permits only what both `self` and the arguments permit.
     ///
     /// Fails with [`Status::LimitExceeded`] past [`MAX_RESTRICTION_METHOD_COUNT`] or [`MAX_METHOD_BYTES`].
-    pub fn attenuate(&self, methods: Option<Vec<String>>, expiry_us: Option<u64>) -> Result<Self, Status> {
+    pub fn attenuate(&self, methods: Option<Vec<String>>, expiry: Option<ExpiryLimit>) -> Result<Self, Status> {
         let mut restriction = self.restriction.as_deref().cloned().unwrap_or_default();
         if let Some(mut methods) = methods {
             if methods.len() > MAX_RESTRICTION_METHOD_COUNT || methods.iter().any(|name| name.len() > MAX_METHOD_BYTES)
@@ -120,7 +122,7 @@ impl ObjectReference {
             methods.dedup();
             restriction.methods = Some(methods);
         }
-        restriction.expiry_us = restriction.expiry_us.into_iter().chain(expiry_us).min();
+        expiry.into_iter().for_each(|limit| restriction.expiry.add_limit(limit));
         let restriction = (restriction != Restriction::default()).then(|| Arc::new(restriction));
         Ok(Self { vat: self.vat, object_id: self.object_id, restriction })
     }

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use kenvat_interface::{Handle, IdempotencyKey, Result, Statement};
+use kenvat_harness::HarnessOptions;
+use kenvat_interface::{Handle, IdempotencyKey, NoArguments, Receipt, Result, Statement, Status, Terms};
 
-use crate::market::{Market, UNITS};
+use crate::market::{Market, TEST_AGENT, UNITS, assert_error};
 
 const MINUTE: Duration = Duration::from_secs(60);
 const TWO_DAYS_US: i64 = 48 * 3_600_000_000;
@@ -48,6 +49,101 @@ fn step_of_the_clocks_shortens_no_retention_of_a_key_or_a_journal_entry() -> Res
         assert_eq!(count_entries(&mut market, purse), 0);
         ["before", "during"].into_iter().for_each(|text| pay_once(&mut market, text));
         market.assert_balance(purse, 4);
+    }
+    Ok(())
+}
+
+fn reset_time(market: &mut Market) {
+    market.cluster().reset_time();
+    market.advance_time(Duration::from_millis(100));
+}
+
+#[test]
+fn reference_that_has_expired_stays_expired_after_a_reset() -> Result {
+    let mut market = Market::default();
+    let (purse, home) = (market.open_ledger(UNITS).treasury, market.home);
+    let fixture = market.spawn_fixture().root;
+    let set_expiry = |market: &mut Market, reference, lifetime: Duration| {
+        let expiry_us = market.get_time_us() + lifetime.as_micros() as u64;
+        let methods = ["get_balance", "deposit", "get_usage"];
+        let restricted = market.call(fixture, "restrict_reference", &(reference, methods, expiry_us)).unwrap();
+        [market.attenuate(reference, None, Some(expiry_us)).unwrap(), restricted]
+    };
+    let lasting_purses = set_expiry(&mut market, purse, 10_000 * MINUTE);
+    let mut expired_purses = set_expiry(&mut market, purse, 60 * MINUTE).to_vec();
+    let expired_homes = set_expiry(&mut market, home, 60 * MINUTE);
+    jump_ahead(&mut market, false, |market| expired_purses.extend(set_expiry(market, purse, Duration::from_secs(1))));
+    reset_time(&mut market);
+    for _ in 0..2 {
+        let narrowed_purses = set_expiry(&mut market, expired_purses[0], MINUTE);
+        for &reference in expired_purses.iter().chain(&narrowed_purses) {
+            assert_error(market.call::<u64>(reference, "get_balance", &NoArguments), Status::Forbidden, "expired");
+            assert!(market.transfer(purse, reference, 1).is_err());
+        }
+        for reference in expired_homes {
+            assert_error(market.call::<()>(reference, "get_usage", &NoArguments), Status::Forbidden, "expired");
+        }
+        let new_purses = [purse, lasting_purses[0]].map(|reference| set_expiry(&mut market, reference, MINUTE));
+        for &reference in new_purses.as_flattened().iter().chain(&lasting_purses) {
+            market.assert_balance(reference, 1000);
+        }
+        market.crash_all_shards();
+    }
+    Ok(())
+}
+
+#[test]
+fn reset_does_not_extend_the_retention_of_a_key() -> Result {
+    for has_failover in [false, true] {
+        let mut market = Market::default();
+        let ledger = market.open_ledger(UNITS);
+        let purse = market.open_purse(ledger, 0);
+        let arguments = (purse, 1, None::<&str>, IdempotencyKey::new("rent").with_retention(MINUTE));
+        market.call::<()>(ledger.treasury, "transfer", &arguments)?;
+        jump_ahead(&mut market, false, |_| {});
+        reset_time(&mut market);
+        if has_failover {
+            market.crash_all_shards();
+        }
+        for (delay_s, expected_balance) in [(50, 1), (25, 2)] {
+            market.advance_time(Duration::from_secs(delay_s));
+            market.call::<()>(ledger.treasury, "transfer", &arguments)?;
+            market.assert_balance(purse, expected_balance);
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn offers_end_on_time_after_a_reset() -> Result {
+    for (max_resident_offer_count, has_failover) in [(1000, false), (2, false), (2, true)] {
+        let mut options = HarnessOptions::default();
+        options.kernel.vats.max_resident_offer_count = max_resident_offer_count;
+        let mut market = Market::new(options);
+        let purse = market.open_ledger(UNITS).treasury;
+        let mut offers = Vec::new();
+        let mut make_offers = |market: &mut Market, terms: Terms, expected_end: Duration| {
+            offers.extend((0..40).map(|_| (market.make_offer(purse, TEST_AGENT, purse, terms.clone()), expected_end)));
+            market.run_until_idle();
+        };
+        let (lifetime, deadline_us) = (4000 * MINUTE, market.get_time_us() + (4000 * MINUTE).as_micros() as u64);
+        make_offers(&mut market, Terms::new(1, 1).with_timeout(lifetime), lifetime);
+        make_offers(&mut market, Terms { deadline_us: Some(deadline_us), ..Terms::new(1, 1) }, lifetime);
+        jump_ahead(&mut market, false, |market| make_offers(market, Terms::new(1, 1).with_timeout(MINUTE), MINUTE));
+        reset_time(&mut market);
+        if has_failover {
+            market.crash_all_shards();
+        }
+        let (mut elapsed, margin) = (Duration::ZERO, Duration::from_secs(10));
+        for time in [MINUTE - margin, MINUTE + margin, lifetime - margin, lifetime + margin] {
+            market.advance_time(time - std::mem::replace(&mut elapsed, time));
+            offers.retain(|(offer, expected_end)| {
+                let receipt = market.poll_reply::<Receipt>(offer.call);
+                assert_eq!(receipt.is_some(), *expected_end < time, "after {time:?} of {expected_end:?}");
+                receipt.is_none()
+            });
+        }
+        market.assert_balance(purse, 1000);
     }
     Ok(())
 }

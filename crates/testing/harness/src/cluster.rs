@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use kenvat_kernel::{Runtime, Shard, StorageAllowance};
 use kenvat_protocol::client::ClientAddress;
@@ -79,6 +80,15 @@ impl Cluster {
     /// Makes all wall clocks wrong by `offset_us`.
     pub fn set_clock_offset(&mut self, offset_us: i64) {
         self.clock_offset_us = offset_us;
+    }
+
+    /// Asks every running shard to reset its time, as `kenvat cluster reset-time --yes` does.
+    pub fn reset_time(&mut self) {
+        let (clock, max_lead) = (self.clock(), Duration::from_secs(2));
+        let generation = 1 + self.get_statuses().map(|status| status.time_generation).max().unwrap_or(0);
+        for host in &mut self.hosts {
+            host.call_shard(clock, |shard, context| shard.reset_time(max_lead, generation, context));
+        }
     }
 
     pub fn admin_token(&self) -> Token {

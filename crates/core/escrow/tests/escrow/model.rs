@@ -48,6 +48,10 @@ impl Host for TestHost {
         self.time_us
     }
 
+    fn get_steady_time_us(&self) -> u64 {
+        self.time_us
+    }
+
     fn read_value(&mut self, key: StateKey) -> Result<Option<Bytes>, StateError> {
         Ok(self.scan_values(key..=key, 1)?.pop().map(|(_, value)| value))
     }

@@ -105,7 +105,7 @@ impl BuiltInObjects<'_, '_> {
     }
 
     fn create_description(&mut self, vat: VatId, restriction: Restriction, has_details: bool) -> MethodResult {
-        let Restriction { methods, expiry_us } = restriction;
+        let (expiry_us, methods) = (restriction.expiry.get_time_us(), restriction.methods);
         let role = vat.role().map(|role| format!("{role:?}").to_lowercase()).unwrap_or_default();
         let attested_vat = if has_details { vat } else { vat.get_ledger_vat() };
         let mut description = Description { vat: attested_vat.0, role, methods, expiry_us, ..Description::default() };

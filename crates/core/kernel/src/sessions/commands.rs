@@ -176,7 +176,8 @@ impl ActiveSession<'_, '_> {
         expiry_us: Option<u64>,
     ) -> Result<(), Failure> {
         self.check_slot_count(false)?;
-        let narrowed = self.get_reference(slot)?.attenuate(methods, expiry_us).map_err(|status| {
+        let expiry = expiry_us.map(|expiry_us| self.services.vats.get_time(self.context.clock).create_limit(expiry_us));
+        let narrowed = self.get_reference(slot)?.attenuate(methods, expiry).map_err(|status| {
             let limits = format!("{MAX_RESTRICTION_METHOD_COUNT} methods of at most {MAX_METHOD_BYTES} bytes");
             Failure::new_refusal(status, format!("a restriction lists at most {limits}"))
         })?;

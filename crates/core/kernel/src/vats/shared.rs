@@ -47,7 +47,7 @@ pub struct Shared {
 
 impl Shared {
     pub fn open(shard: ShardId, context: &mut VatContext) -> Result<Self, StateError> {
-        let (escrow, clock) = (EscrowRunner::open(shard, context)?, ShardClock::open(context)?);
+        let (escrow, clock) = (EscrowRunner::open(shard, context)?, ShardClock::open(shard, context)?);
         let (state, options, overlay) = (&mut *context.state, &context.runtime.options, StateOverlay::default());
         Ok(Self {
             shard,

@@ -97,6 +97,7 @@ impl Vats {
             status.metrics.add(metric, value);
         }
         status.time_us = shared.clock.time_us();
+        status.time_generation = shared.clock.time().origin.generation;
         status.hottest_vats.extend(
             counters
                 .hottest_vats

@@ -2,7 +2,7 @@
 
 use kenvat_protocol::Status;
 use kenvat_protocol::abi::{ATTEST_METHOD, Handle, Syscall};
-use kenvat_protocol::message::{MessageKind, ObjectReference, Reference, Restriction};
+use kenvat_protocol::message::{MessageKind, ObjectReference, Reference};
 
 use crate::harness::*;
 use crate::program::*;
@@ -42,7 +42,7 @@ fn large_clist_survives_a_failover() {
     let vat = harness.spawn_contract(&[]);
     let create_reference = |object_id| {
         let expiry_us = (object_id % 7 == 0).then_some(object_id + 1);
-        Reference::Object(ObjectReference::new(CALLER, object_id).attenuate(None, expiry_us).unwrap())
+        Reference::Object(ObjectReference::new(CALLER, object_id).attenuate(None, expiry_us.map(u64::into)).unwrap())
     };
     let list_references = |group: u64| (group * 1000..(group + 1) * 1000).map(create_reference);
     for group in 0..3 {
@@ -98,7 +98,8 @@ fn right_to_reply_is_used_once() {
 fn attenuation_never_widens() {
     let mut harness = Harness::new();
     let vat = harness.spawn_contract(&[]);
-    let narrow = ObjectReference::new(CALLER, 5).attenuate(Some(vec!["a".into(), "b".into()]), Some(100)).unwrap();
+    let narrow =
+        ObjectReference::new(CALLER, 5).attenuate(Some(vec!["a".into(), "b".into()]), Some(100.into())).unwrap();
     for (methods, expiry_us, expected_methods, expected_expiry_us) in
         [("", 0, &["a", "b"][..], 100), ("b,c", 200, &["b"], 100), ("c", 50, &[], 50)]
     {
@@ -107,7 +108,8 @@ fn attenuation_never_widens() {
         let output = harness.run_message(create_call(vat, &program).with_reference(Reference::Object(narrow.clone())));
         let MessageKind::Call { target, .. } = &output[0].kind else { panic!("{output:?}") };
         let methods = Some(expected_methods.iter().map(|name| name.to_string()).collect());
-        assert_eq!(target.restriction.as_deref(), Some(&Restriction { methods, expiry_us: Some(expected_expiry_us) }));
+        let restriction = target.restriction.as_deref().unwrap();
+        assert_eq!((&restriction.methods, restriction.expiry.get_time_us()), (&methods, Some(expected_expiry_us)));
     }
 }
 
@@ -115,7 +117,8 @@ fn attenuation_never_widens() {
 fn receiver_enforces_the_restriction() {
     let mut harness = Harness::new();
     let vat = harness.spawn_contract(&[]);
-    let target = ObjectReference::new(vat, 0).attenuate(Some(vec!["run".into()]), Some(START_TIME_US + 10)).unwrap();
+    let target =
+        ObjectReference::new(vat, 0).attenuate(Some(vec!["run".into()]), Some((START_TIME_US + 10).into())).unwrap();
     let call = create_object_call(target, &Program::new().add_to_counter(Literal(1)));
     assert_eq!(get_results(&harness.run_message(call.clone())[0]), [1]);
     assert_error(&harness.run_message(call.clone().with_method("withdraw")), Status::Forbidden, "permits [\"run\"]");

@@ -80,7 +80,8 @@ fn heap_that_changes_and_grows_during_the_load_is_adopted_at_any_step() {
 fn standby_follows_dropped_and_restricted_references_and_timers() {
     let mut harness = Harness::new();
     let vat = harness.spawn_contract(&[(InputKind::Timer, Program::new().report_word(INPUT_ID))]);
-    let restricted = Reference::Object(ObjectReference::new(CALLER, 5).attenuate(None, Some(u64::MAX / 2)).unwrap());
+    let restricted =
+        Reference::Object(ObjectReference::new(CALLER, 5).attenuate(None, Some((u64::MAX / 2).into())).unwrap());
     let save_handle = Program::new().copy_bytes(HEAP_ADDRESS, CONTENT_ADDRESS, 16);
     harness.run_message(create_call(vat, &save_handle).with_reference(create_remote_object(4)));
     for reference in [restricted, create_remote_object(6)] {

@@ -62,15 +62,15 @@ impl Worker {
         }
     }
 
-    /// Moves the time of `shard` back to the cluster's. Returns `Done` once that has committed.
+    /// Moves the time of `shard` back to the cluster's, and starts `generation`. Returns `Done` once that has committed.
     pub(super) fn reset_shard_time(
         &mut self,
         shard: ShardId,
-        _generation: u32,
+        generation: u32,
     ) -> Result<OperatorResponse, OperatorError> {
         self.query_kernel(shard, |kernel, context| {
-            let is_ahead = kernel.reset_time(MAX_SHARD_LEAD, context)? > MAX_SHARD_LEAD;
-            Ok(if is_ahead { OperatorResponse::Pending } else { OperatorResponse::Done })
+            let is_committed = kernel.reset_time(MAX_SHARD_LEAD, generation, context)?;
+            Ok(if is_committed { OperatorResponse::Done } else { OperatorResponse::Pending })
         })
     }
 

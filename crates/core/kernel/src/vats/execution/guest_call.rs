@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use kenvat_protocol::message::ShardTime;
 use kenvat_protocol::state::{StateError, StateReader};
 use kenvat_protocol::{AccountId, VatId};
 use kenvat_sandbox::{Executor, Host, TurnFailure, TurnLimits, TurnOutcome};
@@ -22,12 +23,12 @@ const FUEL_PER_CPU_NS: u64 = 3;
 /// An instruction takes up to this many times as long on the interpreter.
 const INTERPRETER_FACTOR: u64 = 10;
 
-#[derive(Clone, Copy)]
 pub struct GuestCall {
     pub vat: VatId,
     /// The account that is charged for the turn.
     pub account: AccountId,
-    pub time_us: u64,
+    pub time: ShardTime,
+    pub timer_offset_us: u64,
     pub steady_time_us: u64,
     pub pending_call_count: u64,
     pub limits: TurnLimits,
@@ -78,7 +79,8 @@ impl GuestCall {
         let mut host = TurnHost {
             vat: self.vat,
             account: self.account,
-            time_us: self.time_us,
+            time: &self.time,
+            timer_offset_us: self.timer_offset_us,
             steady_time_us: self.steady_time_us,
             input,
             initial_clist_weight: clist.weight(),

@@ -199,7 +199,7 @@ impl Dispatcher<'_, '_> {
 
     fn start_turn_job(&mut self, mut long_turn: Box<LongTurn>, mut instance: Instance, budget: TurnBudget) {
         let (vat, account) = (self.vat.id, self.vat.record.account);
-        let (time_us, read_cpu_time) = (self.shared.clock.time_us(), self.context.runtime.options.read_cpu_time);
+        let (time, read_cpu_time) = (self.shared.clock.time().clone(), self.context.runtime.options.read_cpu_time);
         let (is_extended, pending_call_count) = (long_turn.is_extended, self.vat.get_pending_call_count());
         let heap_bytes = instance.get_turn_state(long_turn.turn.to_input(vat, account).kind).0.size_bytes();
         let granted_bytes = (heap_bytes + INITIAL_GROWTH_BYTES).max(long_turn.requested_heap_bytes * GROWTH_FACTOR);
@@ -214,7 +214,8 @@ impl Dispatcher<'_, '_> {
         let call = GuestCall {
             vat,
             account,
-            time_us,
+            time,
+            timer_offset_us: 0,
             steady_time_us: self.shared.clock.get_steady_time_us(),
             pending_call_count,
             limits,

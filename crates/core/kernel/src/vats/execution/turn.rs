@@ -160,13 +160,14 @@ impl Dispatcher<'_, '_> {
         is_timed: bool,
     ) -> Result<TimedOutcome, StateError> {
         let VatRuntime { executor, effects, rng, options, .. } = &mut *self.context.runtime;
-        let (time_us, read_cpu_time) = (self.shared.clock.time_us(), options.read_cpu_time.filter(|_| is_timed));
+        let (time, read_cpu_time) = (self.shared.clock.time().clone(), options.read_cpu_time.filter(|_| is_timed));
         let pending_call_count = self.vat.get_pending_call_count();
         let call = GuestCall {
             record_activity: options.record_activity,
             vat: self.vat.id,
             account,
-            time_us,
+            time,
+            timer_offset_us: self.shared.clock.get_timer_offset_us(self.vat.id),
             steady_time_us: self.shared.clock.get_steady_time_us(),
             pending_call_count,
             limits,

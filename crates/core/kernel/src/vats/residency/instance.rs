@@ -169,7 +169,7 @@ impl Shared {
             instance.clist.write_changes(vat.id, batch, &mut self.open_batch.buffer);
             if let Some(timers) = &mut instance.timers {
                 timers.write_changes(batch, &self.epochs, &mut self.open_batch.buffer);
-                self.scheduling.wakeups.lower_deadline(vat.id, timers, &mut self.overlay);
+                self.scheduling.wakeups.lower_deadline(vat.id, timers, &self.clock, &mut self.overlay);
             }
         }
         self.update_memory_charge(owner, instance);

@@ -3,7 +3,7 @@
 use std::fmt::Display;
 
 use kenvat_protocol::abi::ATTEST_METHOD;
-use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference, ReplyTarget};
+use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference, ReplyTarget, ShardTime};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{CodeHash, Role, Status, VatId};
 use serde::Serialize;
@@ -211,8 +211,9 @@ impl Dispatcher<'_, '_> {
         }
         let id = self.vat.id;
         let timers = self.vat.get_instance().get_timers(id);
-        let Some((timer, account)) = timers.find_due_timer(self.shared.clock.time_us(), self.context.state)? else {
-            self.shared.scheduling.wakeups.reset_deadline(id, timers, &mut self.shared.overlay);
+        let time_us = self.shared.clock.time_us() + self.shared.clock.get_timer_offset_us(id);
+        let Some((timer, account)) = timers.find_due_timer(time_us, self.context.state)? else {
+            self.shared.scheduling.wakeups.reset_deadline(id, timers, &self.shared.clock, &mut self.shared.overlay);
             self.vat.has_due_timers = false;
             return Ok(false);
         };
@@ -293,7 +294,7 @@ impl Dispatcher<'_, '_> {
             return Some(create_deleted_refusal(self.vat.id));
         }
         let MessageKind::Call { target, method, reply, is_pre_admitted, .. } = &message.kind else { return None };
-        let result = check_restriction(target, method, self.shared.clock.time_us());
+        let result = check_restriction(target, method, self.shared.clock.time());
         if let Err(refusal) = result.and_then(|()| check_ledger_arguments(message)) {
             return Some(refusal);
         }
@@ -350,11 +351,11 @@ pub fn send_attestation(mut message: Message, code_hash: CodeHash, is_upgradable
 }
 
 #[inline]
-pub fn check_restriction(target: &ObjectReference, method: &[u8], time_us: u64) -> Result<(), Refusal> {
-    if target.permits(method, time_us) || method == ATTEST_METHOD.as_bytes() {
+pub fn check_restriction(target: &ObjectReference, method: &[u8], time: &ShardTime) -> Result<(), Refusal> {
+    if target.permits(method, time) || method == ATTEST_METHOD.as_bytes() {
         return Ok(());
     }
-    Err(Refusal::new(Status::Forbidden, describe_restriction(target, method, time_us)))
+    Err(Refusal::new(Status::Forbidden, describe_restriction(target, method, time)))
 }
 
 fn take_reply_target(message: &mut Message) -> Option<ReplyTarget> {
@@ -365,10 +366,13 @@ fn take_reply_target(message: &mut Message) -> Option<ReplyTarget> {
 }
 
 /// Explains why `target` does not permit `method`.
-fn describe_restriction(target: &ObjectReference, method: &[u8], time_us: u64) -> String {
+fn describe_restriction(target: &ObjectReference, method: &[u8], time: &ShardTime) -> String {
     let restriction = target.restriction.clone().unwrap_or_default();
-    match restriction.expiry_us.filter(|&expiry_us| expiry_us <= time_us) {
-        Some(expiry_us) => format!("the reference expired at expiry_us {expiry_us}; the time is {time_us}"),
+    match restriction.expiry.get_time_us().filter(|_| restriction.expiry.has_passed(time)) {
+        Some(expiry_us) if expiry_us > time.time_us => {
+            format!("the reference expired at expiry_us {expiry_us}, before the shard's time was reset")
+        }
+        Some(expiry_us) => format!("the reference expired at expiry_us {expiry_us}; the time is {}", time.time_us),
         None => format!(
             "the reference does not permit method {:?}; it permits {:?}",
             String::from_utf8_lossy(method),

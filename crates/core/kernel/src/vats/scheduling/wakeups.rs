@@ -10,6 +10,7 @@ use kenvat_protocol::state::{StateError, StateKey, StateReader};
 use kenvat_protocol::{HashMap, ShardId, VatId, tables};
 
 use crate::overlay::StateOverlay;
+use crate::vats::state::clock::ShardClock;
 use crate::vats::state::keys::{decode_vat, get_vat_key, scan_keys};
 use crate::vats::state::timers::Timers;
 use crate::vats::state::vat::is_system_contract;
@@ -19,6 +20,10 @@ pub struct Wakeups {
     deadlines_us: HashMap<VatId, u64>,
     /// The entries that have not been reported as due: those of contracts, and those of system contracts.
     queues: [BTreeSet<(u64, VatId)>; 2],
+}
+
+fn find_first_deadline_us(vat: VatId, timers: &Timers, clock: &ShardClock) -> Option<u64> {
+    timers.get_next_deadline_us().map(|deadline_us| deadline_us.saturating_sub(clock.get_timer_offset_us(vat)))
 }
 
 impl Wakeups {
@@ -66,16 +71,28 @@ impl Wakeups {
     }
 
     /// Must be called in every batch that sets a timer of `vat`.
-    pub fn lower_deadline(&mut self, vat: VatId, timers: &Timers, overlay: &mut StateOverlay) {
+    pub fn lower_deadline(&mut self, vat: VatId, timers: &Timers, clock: &ShardClock, overlay: &mut StateOverlay) {
         let current_us = self.deadlines_us.get(&vat);
         let is_earlier = |deadline_us| current_us.is_none_or(|&current_us| deadline_us < current_us);
-        if timers.get_next_deadline_us().is_some_and(is_earlier) {
-            self.reset_deadline(vat, timers, overlay);
+        if find_first_deadline_us(vat, timers, clock).is_some_and(is_earlier) {
+            self.reset_deadline(vat, timers, clock, overlay);
         }
     }
 
-    pub fn reset_deadline(&mut self, vat: VatId, timers: &Timers, overlay: &mut StateOverlay) {
-        let deadline_us = timers.get_next_deadline_us();
+    /// Must follow each decrease of the shard's time. A ledger that is due already computes its entry again.
+    pub fn advance_ledger_deadlines(&mut self, decrease_us: u64, overlay: &mut StateOverlay) {
+        for (&vat, deadline_us) in self.deadlines_us.iter_mut().filter(|(vat, _)| is_system_contract(**vat)) {
+            let previous_us = std::mem::replace(deadline_us, deadline_us.saturating_sub(decrease_us));
+            if self.queues[1].remove(&(previous_us, vat)) {
+                self.queues[1].insert((*deadline_us, vat));
+            }
+            // The ledger may have blocked timers.
+            overlay.put_record(get_vat_key(tables::WAKEUPS, vat), &0_u64);
+        }
+    }
+
+    pub fn reset_deadline(&mut self, vat: VatId, timers: &Timers, clock: &ShardClock, overlay: &mut StateOverlay) {
+        let deadline_us = find_first_deadline_us(vat, timers, clock);
         // The next leader knows nothing of blocked timers, so it must find them due.
         let Some(stored_us) = timers.has_blocked_timers().then_some(0).or(deadline_us) else {
             return self.remove_vat(vat, overlay);

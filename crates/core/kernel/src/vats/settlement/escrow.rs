@@ -65,6 +65,7 @@ impl EscrowRunner {
 struct EscrowHost<'a> {
     id: VatId,
     time_us: u64,
+    steady_time_us: u64,
     overlay: &'a mut StateOverlay,
     accounts: &'a mut Accounts,
     state: &'a mut dyn StateReader,
@@ -75,6 +76,10 @@ struct EscrowHost<'a> {
 impl Host for EscrowHost<'_> {
     fn get_time_us(&self) -> u64 {
         self.time_us
+    }
+
+    fn get_steady_time_us(&self) -> u64 {
+        self.steady_time_us
     }
 
     fn read_value(&mut self, key: StateKey) -> Result<Option<Bytes>, StateError> {
@@ -149,7 +154,11 @@ impl Shared {
         let (escrow, time_us) = (&mut self.escrow.escrow, self.clock.update_time(context.clock));
         let (id, overlay, accounts) = (escrow.id(), &mut self.overlay, &mut self.accounts);
         let is_expiring = self.escrow.is_expiring;
-        operation(escrow, &mut EscrowHost { is_expiring, id, time_us, overlay, accounts, state: context.state, sink })
+        let steady_time_us = self.clock.get_steady_time_us();
+        operation(
+            escrow,
+            &mut EscrowHost { is_expiring, id, time_us, steady_time_us, overlay, accounts, state: context.state, sink },
+        )
     }
 
     #[inline]
@@ -170,7 +179,8 @@ impl Shared {
                 return Ok(());
             }
             let reply = reply.filter(|_| !is_pre_admitted);
-            let result = check_restriction(target, method, self.clock.update_time(context.clock)).and_then(|()| {
+            self.clock.update_time(context.clock);
+            let result = check_restriction(target, method, self.clock.time()).and_then(|()| {
                 reply.map_or(Ok(()), |reply| sink.admit_turn(&message, account, reply).map_err(create_overload_refusal))
             });
             if let Err(refusal) = result {

@@ -16,6 +16,8 @@ pub const VAT_COUNT_KEY: StateKey = StateKey::new(tables::SHARD_VALUES, [2, 0, 0
 pub const GRANTED_BYTES_KEY: StateKey = StateKey::new(tables::SHARD_VALUES, [3, 0, 0]);
 /// The shard's time and its [steady time](super::steady_clock) at one recent instant.
 pub const STEADY_TIME_KEY: StateKey = StateKey::new(tables::SHARD_VALUES, [0, 1, 0]);
+/// What the operator's resets of the shard's time have left.
+pub const TIME_RESETS_KEY: StateKey = StateKey::new(tables::SHARD_VALUES, [0, 2, 0]);
 
 /// Indexed by the position in the ring of log entries.
 pub const SECTION_LOG: u64 = 1;

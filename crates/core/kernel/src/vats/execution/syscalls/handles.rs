@@ -132,7 +132,7 @@ impl TurnHost<'_> {
         let names = list.split(',').take(MAX_RESTRICTION_METHODS + 1);
         let methods = (!list.is_empty()).then(|| names.map(str::to_owned).collect());
         guest.charge_fuel(methods.as_ref().map_or(0, Vec::len) as u64 * REFERENCE_FUEL)?;
-        let narrowed = object.attenuate(methods, (expiry_us != 0).then_some(expiry_us))?;
+        let narrowed = object.attenuate(methods, (expiry_us != 0).then(|| self.time.create_limit(expiry_us)))?;
         self.effects.restriction_bytes += get_restriction_bytes(&narrowed);
         Ok(self.clist.insert_reference(Reference::Object(narrowed), &mut self.effects.undo_log))
     }
@@ -141,7 +141,7 @@ impl TurnHost<'_> {
         let [kind, value, method_pointer, method_length, result_pointer] = words;
         let object = self.resolve_object([kind, value])?;
         check_condition(object.vat.get_ledger_vat() == self.vat.get_ledger_vat(), Status::InvalidReference)?;
-        check_condition(object.permits(guest.read(method_pointer, method_length)?, self.time_us), Status::Forbidden)?;
+        check_condition(object.permits(guest.read(method_pointer, method_length)?, self.time), Status::Forbidden)?;
         guest.write(result_pointer, &object.object_id.to_le_bytes())?;
         Ok(0)
     }

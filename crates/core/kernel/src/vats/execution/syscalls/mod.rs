@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use kenvat_protocol::abi::{Handle, InputKind, MAX_LOG_BYTES, MAX_PAYLOAD_BYTES, Quota, Syscall};
-use kenvat_protocol::message::{Message, ObjectReference};
+use kenvat_protocol::message::{Message, ObjectReference, ShardTime};
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
 use kenvat_protocol::{AccountId, OverloadCause, Status, VatId};
 use kenvat_sandbox::{Guest, Host, TurnFailure};
@@ -142,7 +142,9 @@ pub struct TurnHost<'a> {
     pub vat: VatId,
     /// The account that is charged for the turn's next message.
     pub account: AccountId,
-    pub time_us: u64,
+    pub time: &'a ShardTime,
+    /// What is added to the deadline of each timer.
+    pub timer_offset_us: u64,
     pub steady_time_us: u64,
     pub input: &'a Input<'a>,
     pub clist: &'a mut CList,
@@ -252,13 +254,13 @@ impl TurnHost<'_> {
 
     fn read_input(&self, [pointer]: [u64; 1], guest: &mut Guest) -> SyscallResult {
         let output = guest.prepare_write(pointer, self.input.get_encoded_length() as u64)?;
-        self.input.encode(self.vat, self.time_us, &self.effects.input_handles, output);
+        self.input.encode(self.vat, self.time.time_us, &self.effects.input_handles, output);
         Ok(0)
     }
 
     fn update_timer(&mut self, [id, deadline_us]: [u64; 2], is_set: bool, guest: &mut Guest) -> SyscallResult {
         guest.charge_fuel(TIMER_FUEL)?;
-        let timer = Timer { deadline_us, id };
+        let timer = Timer { deadline_us: deadline_us.saturating_add(self.timer_offset_us), id };
         if !is_system_contract(self.vat) {
             let is_loaded = || self.timers.is_some_and(|timers| timers.is_loaded(timer));
             let was_set = self.effects.timers.get(&timer).copied().unwrap_or_else(is_loaded);
