@@ -14,6 +14,7 @@ use serde_json::json;
 
 use crate::commands::node::read_join_token;
 use crate::connection::{Authority, ConnectionArguments, create_operator};
+use crate::objects::describe_partial_failure;
 use crate::output::Output;
 
 /// How long the workers get to adopt a new administrator token before the command reports the rest.
@@ -62,7 +63,8 @@ pub async fn rotate_admin_token(arguments: &AdminTokenArguments, output: Output)
         let outdated_nodes = wait_for_propagation(&Operator { token, ..old_operator }, &map).await;
         // The root shard revokes the old token when it next gets a session request.
         let new_connection = ConnectionArguments { token: Some(token.expose_secret()), ..connection.clone() };
-        new_connection.run_in_session(Authority::Administrator, async |_| Ok(outdated_nodes)).await
+        let result = new_connection.run_in_session(Authority::Administrator, async |_| Ok(outdated_nodes)).await;
+        result.map_err(|error| describe_partial_failure("the rotation was requested, but is not confirmed", error))
     };
     let result = connection.limit_duration(replace_token, "the rotation is not confirmed").await;
     let outdated_nodes = result.with_context(|| {
