@@ -15,8 +15,6 @@ can know that it exists.
 | The sender's kernel holds a call until the earlier ones to other partitions are answered. | `make_offer` is answered when the offer ends, and a cancel must precede that. A forwarded or one-way call has no answer that the sender sees. |
 | The same, with an acknowledgment of its own once a call has taken effect. | A trader's calls would go one at a time whenever it changes partition, and one unavailable partition would stop all its purses. |
 | All calls go through the first partition. | That is the single thread that partitions remove. |
-
-Order across partitions means that a call to an available one waits for an earlier call to an unavailable one, whose purses
-the sender's kernel cannot see. That contradicts the promise that other purses keep working, so one of the two must be excepted.
+| The sender's kernel tells the partition of each purse among a call's arguments to expect a payment, and that partition makes the sender's later calls of the purse wait. | It is the only one that keeps other purses working. But every way in which the first call can end, including each refusal by a kernel and old ledger code, must release the purse exactly once, and a timeout would only make the error rarer. It adds two messages to each payment, and orders no freeze. |
 
 **Test.** `known_issue_calls_to_different_partitions_are_not_ordered` is expected to fail.

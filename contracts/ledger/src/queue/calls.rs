@@ -4,7 +4,7 @@ use kenvat::rights::{Amount, PurseId, PurseRef, Terms};
 use kenvat::system::{Handle, StoredCall};
 use kenvat::{Call, Decode, Decoder, Encode, Result, ensure, get_sender_vat, get_time_us};
 
-use super::{CallKind, Dependency, Scope};
+use super::{ALL_CALLS, CallKind, Dependency, PendingOperation, Scope, Stage};
 use crate::budget::{Caller, Pool};
 use crate::facets::{Access, Facet, find_argument_object, get_record_id, is_purse_object};
 use crate::operations::Operation;
@@ -12,8 +12,8 @@ use crate::policy::set_required_timer;
 use crate::{LedgerState, TREASURY};
 
 /// A cancel of a hold, or a change of the whole ledger, must not depend on an unavailable partition. It keeps its order
-/// with its sender's other calls for this long.
-pub const MAX_URGENT_DELAY_US: u64 = 1_000_000;
+/// with its sender's other calls until the oldest of those has waited for this long, which outlasts a failover.
+pub const MAX_URGENT_DELAY_US: u64 = 3_000_000;
 /// No method has larger valid arguments.
 const MAX_PAYLOAD_BYTES: usize = 128 << 10;
 const MAX_REFERENCE_COUNT: usize = 8;
@@ -38,11 +38,15 @@ enum Requirement {
 pub struct DeferredCall {
     call: StoredCall,
     requirement: Requirement,
-    /// From then on, an urgent call overtakes the earlier ones.
+    /// [`MAX_URGENT_DELAY_US`] after it arrived, or became the oldest call of its sender.
     overdue_us: u64,
 }
 
 impl Requirement {
+    fn has_deadline(&self) -> bool {
+        matches!(self, Self::Cancel(..) | Self::LedgerChange)
+    }
+
     fn get_dependency(&self) -> Dependency<'_> {
         match self {
             Self::Balance => Dependency::Balance,
@@ -64,6 +68,10 @@ impl DeferredCall {
     pub fn get_weight(&self) -> u32 {
         let read_weight = if self.reads_journal() { JOURNAL_READ_WEIGHT } else { 0 };
         (self.call.get_payload().len() / 16 + self.call.count_slots() * SLOT_WEIGHT + read_weight) as u32
+    }
+
+    pub(super) fn restart_delay(&mut self) {
+        self.overdue_us = get_time_us() + MAX_URGENT_DELAY_US;
     }
 
     pub fn into_call(self) -> StoredCall {
@@ -137,7 +145,7 @@ impl LedgerState {
         if is_urgent && self.budget.check_usage(caller, Pool::DeferredCalls, 2).is_err() {
             return Ok(false);
         }
-        let has_deadline = matches!(requirement, Requirement::Cancel(..) | Requirement::LedgerChange);
+        let has_deadline = requirement.has_deadline();
         let overdue_us = get_time_us() + MAX_URGENT_DELAY_US;
         let operation = Operation::Call(DeferredCall { call: StoredCall::take_from(call), requirement, overdue_us });
         match self.budget.reserve_usage(caller, Pool::DeferredCalls, operation.get_weight()) {
@@ -159,18 +167,24 @@ impl LedgerState {
         }
     }
 
-    /// Returns whether `call` must run although earlier calls still wait.
-    pub(super) fn is_overdue(&self, operation_id: u64, call: &DeferredCall) -> bool {
+    /// Returns whether `call` of `sender` must run although earlier calls still wait. If it may have to later, this sets
+    /// its timer again.
+    pub(super) fn is_overdue(&self, operation_id: u64, sender: u64, call: &DeferredCall) -> bool {
         let time_us = get_time_us();
-        if time_us < call.overdue_us {
+        if time_us < call.overdue_us || !call.requirement.has_deadline() {
             return false;
         }
-        let is_urgent = self.is_urgent(&call.requirement);
-        if !is_urgent && matches!(call.requirement, Requirement::Cancel(..)) {
+        let oldest_id = self.pending.lanes.find_oldest((Stage::Partitions, ALL_CALLS, sender));
+        let overdue_us = match oldest_id.and_then(|id| self.pending.operations.get(id)) {
             // Its offer still waits, and can get a hold while the cancel is behind another call.
-            set_required_timer(operation_id, (time_us + 1).next_multiple_of(MAX_URGENT_DELAY_US));
+            _ if !self.is_urgent(&call.requirement) => (time_us + 1).next_multiple_of(MAX_URGENT_DELAY_US),
+            Some(PendingOperation { operation: Operation::Call(oldest), .. }) => oldest.overdue_us,
+            _ => time_us,
+        };
+        if overdue_us > time_us {
+            set_required_timer(operation_id, overdue_us);
         }
-        is_urgent
+        overdue_us <= time_us
     }
 
     /// Returns `None` for a call that fails, or is repeated, whatever the waiting calls will do.

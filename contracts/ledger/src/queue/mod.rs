@@ -20,12 +20,12 @@ use kenvat::{Decode, Encode, Error, IdMap, Result, Shared, get_time_us};
 pub use self::calls::{DeferredCall, MAX_URGENT_DELAY_US};
 pub use self::lanes::{ALL_CALLS, ANY_SENDER, CallKind, LEDGER_CHANGES, Lane, Lock, Scope, Stage};
 use self::lanes::{Lanes, Locks};
-use crate::LedgerState;
 use crate::budget::{Caller, Pool};
 use crate::facets::Access;
 use crate::offers::OfferEntry;
 use crate::operations::Operation;
 use crate::policy::set_required_timer;
+use crate::{LedgerState, TREASURY};
 
 /// No operation has this id.
 pub const DRAIN_TIMER: u64 = crate::hold_check::HOLD_CHECK_TIMER + 1;
@@ -123,6 +123,16 @@ impl PendingOperations {
         }
     }
 
+    /// Keeps the urgent calls of `sender` in order while its calls advance, as they do if `removed_id` was the oldest.
+    fn restart_oldest_delay(&mut self, sender: u64, removed_id: u64) {
+        let oldest_id = self.lanes.find_oldest((Stage::Partitions, ALL_CALLS, sender)).filter(|&id| id > removed_id);
+        if let Some(id) = oldest_id
+            && let Some(PendingOperation { operation: Operation::Call(call), .. }) = self.operations.get_mut(id)
+        {
+            call.restart_delay();
+        }
+    }
+
     fn is_changing_ledger(&self, sender: u64, operation_id: u64) -> bool {
         let lane = (Stage::Partitions, LEDGER_CHANGES, sender);
         self.lanes.has_earlier_call(lane, operation_id) || self.locks.contains_lock(lane, true)
@@ -195,6 +205,9 @@ impl LedgerState {
             self.pending.pulls.remove_call(lane, operation_id);
             self.pending.wake_lane(lane);
         }
+        if scope.stage == Stage::Partitions {
+            self.pending.restart_oldest_delay(scope.sender, operation_id);
+        }
         if let Some(purse) = scope.balance.filter(|_| self.partitions.is_partitioned()) {
             self.pending.wake_purse(purse);
         }
@@ -246,7 +259,7 @@ impl LedgerState {
         let PendingOperation { operation, deadline_us, .. } =
             self.pending.operations.get(operation_id).expect("it was found");
         deadline_us.is_none() && !self.must_wait(operation_id, &scope, operation.get_dependency())
-            || matches!(operation, Operation::Call(call) if self.is_overdue(operation_id, call))
+            || matches!(operation, Operation::Call(call) if self.is_overdue(operation_id, scope.sender, call))
     }
 
     /// Executes the woken operations that wait for nothing any more, until it finds a call that is not decoded.
@@ -258,7 +271,12 @@ impl LedgerState {
         {
             *remaining_weight -= 1;
             let Some(pending) = self.pending.operations.get(operation_id) else { continue };
-            if let Err(error) = self.check_revocations(operation_id, pending.scope) {
+            let revocation = self.check_revocations(operation_id, pending.scope);
+            // Such a call fails by itself, unless it repeats a key. The mint's methods name the treasury without a reference.
+            let has_revoked_reference = revocation.is_err()
+                && matches!(pending.operation, Operation::Call(_))
+                && self.revocations.check_operation(TREASURY, operation_id).is_ok();
+            if let (Err(error), false) = (revocation, has_revoked_reference) {
                 self.fail_pending(operation_id, error);
                 continue;
             }
@@ -270,7 +288,7 @@ impl LedgerState {
                 self.pending.wake_operation(operation_id);
                 break;
             }
-            if !self.update_readiness(operation_id) {
+            if !has_revoked_reference && !self.update_readiness(operation_id) {
                 continue;
             }
             let PendingOperation { account, operation, is_delegated, scope, .. } = self.remove_pending(operation_id)?;

@@ -187,7 +187,7 @@ impl Scenario {
         let all_methods = [ORDERED_METHODS, ORDERED_METHODS, OTHER_METHODS].concat();
         for methods in if has_policy { [ORDERED_METHODS, OTHER_METHODS] } else { [&all_methods[..]; 2] }.repeat(2) {
             (0..40).for_each(|_| self.start_random_call(methods));
-            self.market.advance_time(Duration::from_secs(5));
+            self.market.advance_time(Duration::from_secs(30));
             self.market.call::<()>(self.ledger.mint, "set_frozen", &(false,)).unwrap();
         }
         for (purse, method) in self.purses.iter().flat_map(|&purse| [(purse, "get_balance"), (purse, "get_statement")])

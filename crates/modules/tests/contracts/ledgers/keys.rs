@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use kenvat_interface::{Amount, Data, Handle, NoArguments, Result, Status};
+use kenvat_harness::HarnessOptions;
+use kenvat_interface::{Amount, Data, Handle, NoArguments, OfferView, Outcome, Receipt, Result, Status};
 use kenvat_modules::CURRENCY_ISSUER;
 
 use super::NO_MEMO;
@@ -145,5 +146,39 @@ fn object_of_a_client_is_refused_as_policy() -> Result {
     let mint = market.open_ledger_with_policy(UNITS, Some(policy.root)).mint;
     market.query::<()>(policy.control, "delete");
     assert_error(market.call::<()>(mint, "replace_policy", &(TEST_AGENT,)), Status::InvalidArgument, "not of a client");
+    Ok(())
+}
+
+#[test]
+fn receipts_beyond_the_overdraft_stay_paid_and_count_their_items() -> Result {
+    let mut market = Market::new(HarnessOptions { shard_count: 1, ..HarnessOptions::default() });
+    let (treasury, home) = (market.open_ledger(ITEMS).treasury, market.home);
+    // A token has half of the allowance, which is quicker to fill.
+    let token = market.export_token(home, treasury)?;
+    let purse = market.open_session(token)?;
+    let items = Amount::from_items(u64::MAX - 4095..=u64::MAX);
+    let submit_offer = |market: &mut Market, key: u32, want: &Amount| {
+        market.call::<Data>(purse, "submit_offer", &(key.to_string(), TEST_AGENT, purse, create_terms(0, want.clone())))
+    };
+    let mut offer_ids = Vec::new();
+    for key in 0..120 {
+        submit_offer(&mut market, key, &Amount::Units(0))?;
+        offer_ids.push(market.wait_for_message(purse).arguments.decode::<(Handle, OfferView, Data)>()?.1.id);
+    }
+    let error = (1000..10_000).find_map(|key| submit_offer(&mut market, key, &items).err()).unwrap();
+    assert_error::<()>(Err(error), Status::QuotaExceeded, "idempotency keys");
+    while market.poll_message(purse).is_some() {}
+
+    let mut receipts = Vec::new();
+    for (key, offer_id) in offer_ids.into_iter().enumerate() {
+        let sale = market.open_offer(purse, purse, create_terms(items.clone(), 0));
+        market.call::<()>(sale.escrow, "swap", &(offer_id, sale.view.id))?;
+        market.run_until_idle();
+        receipts.push(market.call::<Receipt>(purse, "wait_for_receipt", &(key.to_string(),))?);
+    }
+    assert!(receipts[..90].iter().all(|receipt| receipt.amount == items));
+    let Receipt { outcome, amount, reason, .. } = receipts.pop().unwrap();
+    assert_eq!((outcome, amount), (Outcome::Paid, Amount::Units(4096)));
+    assert!(reason.is_some_and(|reason| reason.contains("number of items")));
     Ok(())
 }

@@ -6,7 +6,7 @@ use kenvat_harness::{Faults, HarnessOptions};
 use kenvat_interface::{Allocation, Audit, Fee, Handle, LedgerInfo, NoArguments, Receipt, Result, Status};
 use kenvat_modules::LEDGER;
 
-use super::{find_stoppable_partition, open_purse};
+use super::{NO_MEMO, find_stoppable_partition, open_purse};
 use crate::market::{Market, TEST_AGENT, assert_error, create_payout_receipt, create_refund_receipt, create_terms};
 use crate::upgrade::upgrade_system_contract;
 
@@ -150,4 +150,20 @@ fn results_of_an_abandoned_audit_do_not_count_for_the_next() -> Result {
         market.audit_ledger(ledger);
     }
     Ok(())
+}
+
+#[test]
+fn waiting_repeat_gets_its_outcome_although_its_destination_is_revoked() -> Result {
+    let mut market = Market::default();
+    let (ledger, home) = (market.open_partitioned_ledger(4, None), market.home);
+    let (partition, shard) = find_stoppable_partition(&mut market);
+    let [purse, shop, payee] = [0, 0, partition].map(|partition| open_purse(&mut market, ledger, 10, partition));
+    let arguments = (shop, 5, NO_MEMO, "order");
+    market.call::<()>(purse, "transfer", &arguments)?;
+    market.cluster().stop_shard(shard);
+    market.start_call(purse, "transfer", &(payee, 5));
+    let repeat = market.start_call(purse, "transfer", &arguments);
+    market.advance_time(Duration::from_secs(1));
+    market.call::<Handle>(home, "revoke_purse", &(shop,))?;
+    market.wait_for_reply(repeat)
 }
