@@ -8,7 +8,9 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 /// Covers the manifest, the parts and the shard state in them.
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
+/// Version 1 has the same layout. Its shard states lack the records that later releases added.
+const OLDEST_FORMAT_VERSION: u32 = 1;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
@@ -84,8 +86,8 @@ impl Manifest {
         let file: serde_json::Value = serde_json::from_slice(contents).context("it is damaged")?;
         let version = &file["format_version"];
         ensure!(
-            *version == FORMAT_VERSION,
-            "it has format version {version}; this build reads version {FORMAT_VERSION}"
+            (OLDEST_FORMAT_VERSION..=FORMAT_VERSION).any(|supported_version| *version == supported_version),
+            "it has format version {version}; this build reads versions {OLDEST_FORMAT_VERSION} to {FORMAT_VERSION}"
         );
         let file: ManifestFile<Self> = serde_json::from_value(file).context("it is damaged")?;
         ensure!(file.sha256 == file.backup.compute_checksum(), "it is damaged: its checksum does not match");
@@ -109,7 +111,7 @@ mod tests {
         assert_eq!(Manifest::decode(text.replace('\n', "\r\n").as_bytes()).unwrap(), manifest);
         for (old_text, new_text, expected_text) in [
             (": 1234", ": 1235", "checksum"),
-            ("version\": 1", "version\": 2", "format version 2"),
+            ("version\": 2", "version\": 3", "format version 3"),
             ("}", "", "damaged"),
         ] {
             let message = Manifest::decode(text.replace(old_text, new_text).as_bytes()).unwrap_err().to_string();
