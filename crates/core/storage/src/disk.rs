@@ -71,7 +71,14 @@ impl Disk {
     }
 
     pub fn remove_if_present(&self, name: FileName) -> Result<(), StorageError> {
-        ignore_missing_file(name, self.0.remove_file(&name.to_string()))
+        match self.0.remove_file(&name.to_string()) {
+            // No later file gets its name, so it only takes space.
+            Err(error) if crate::error::is_metadata_damaged(&error) => {
+                tracing::error!(file = %name, %error, "cannot remove a damaged file; repair the file system");
+                Ok(())
+            }
+            result => ignore_missing_file(name, result),
+        }
     }
 
     pub fn sync_directory(&self) -> Result<(), StorageError> {

@@ -2,6 +2,8 @@
 
 use std::io;
 
+use rustix::io::Errno;
+
 /// An error that storage returns is fatal: the process stops, and recovers from its disk on the next start.
 #[derive(Debug, thiserror::Error)]
 pub enum StorageError {
@@ -33,7 +35,8 @@ impl StorageError {
     /// Only lost data is damage. An exhausted descriptor limit or a wrong permission must not discard a replica.
     pub(crate) fn from_read(file: impl ToString, error: io::Error) -> Self {
         let is_damage = matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof)
-            || rustix::io::Errno::from_io_error(&error) == Some(rustix::io::Errno::IO);
+            || Errno::from_io_error(&error) == Some(Errno::IO)
+            || is_metadata_damaged(&error);
         if is_damage { Self::from_damage(file, error) } else { Self::Io { file: file.to_string(), error } }
     }
 
@@ -43,4 +46,9 @@ impl StorageError {
             _ => Self::Io { file: file.to_string(), error },
         }
     }
+}
+
+/// Returns whether `error` is how ext4 and XFS report a damaged inode or extent.
+pub(crate) fn is_metadata_damaged(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::UCLEAN | Errno::BADMSG))
 }

@@ -10,7 +10,8 @@ pub struct StorageOptions {
     pub max_segment_bytes: u64,
     /// A log below this size is never truncated.
     pub min_log_bytes: u64,
-    /// A log above this size is truncated regardless of `log_retention`. An open snapshot doubles it.
+    /// A log above this size is truncated regardless of `log_retention`. An open snapshot doubles it, and raises it
+    /// further as it is read.
     pub max_log_bytes: u64,
     /// How long entries stay readable, so that a restarted peer needs no snapshot.
     pub log_retention: Duration,

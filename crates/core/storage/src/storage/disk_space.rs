@@ -14,6 +14,11 @@ impl Storage {
         (free_bytes < self.options.max_index_bytes / 2).then_some(free_bytes * MIN_TABLE_BYTES_PER_INDEX_BYTE)
     }
 
+    /// Returns whether a write has failed for lack of space in the last seconds.
+    pub fn was_disk_full_recently(&self) -> bool {
+        self.health.borrow().has_disk_full_alarm()
+    }
+
     pub(super) fn sum_index_bytes(&self) -> u64 {
         self.replicas.values().flat_map(|replica| &replica.store.tables).map(|table| table.get_resident_bytes()).sum()
     }

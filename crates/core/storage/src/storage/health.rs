@@ -102,6 +102,11 @@ impl Health {
         self.raise_alarm(error.to_string(), DISK_FULL_ALARM_DURATION);
     }
 
+    /// Unlike [`Self::is_disk_full`], this stays true during the retries.
+    pub fn has_disk_full_alarm(&self) -> bool {
+        self.alarms.iter().any(|alarm| alarm.duration == DISK_FULL_ALARM_DURATION)
+    }
+
     pub fn is_disk_full(&self) -> bool {
         self.disk_full_retry_time.is_some()
     }

@@ -72,9 +72,9 @@ impl Storage {
         self.kept_files.incidents.iter().any(|incident| incident.replica.is_none())
     }
 
-    /// Deletes the files of discarded replicas. Call it once every replica has been rebuilt from its peers.
+    /// Deletes the files of discarded replicas. Call it once every replica is rebuilt, or is intact on two peers.
     pub fn release_kept_files(&mut self) {
-        tracing::info!("the discarded replicas are rebuilt; deleting their files");
+        tracing::info!("deleting the files of the discarded replicas, which are intact elsewhere");
         self.kept_files.incidents.clear();
         self.kept_files.save_incidents(&mut self.log);
         let table_numbers = std::mem::take(&mut self.kept_files.table_numbers);

@@ -58,6 +58,8 @@ pub struct Storage {
     prefetch_requests: VecDeque<prefetch::PrefetchRequest>,
     memtable_bytes: usize,
     snapshots: BTreeMap<SnapshotId, (Owner, LogPosition, Snapshot)>,
+    /// The part of the log that snapshots have pinned beyond the usual limits. It delays no commit.
+    pinned_log_bytes: u64,
     installs: BTreeMap<ShardId, (Owner, Install)>,
     /// Merges between two steps. Each is much smaller than the one before it, and the last runs first.
     merges: Vec<(Owner, Merge)>,
@@ -124,6 +126,7 @@ impl Storage {
             prefetch_requests: VecDeque::new(),
             memtable_bytes: 0,
             snapshots: BTreeMap::new(),
+            pinned_log_bytes: 0,
             installs: BTreeMap::new(),
             merges: Vec::new(),
             table_files: TableFiles::default(),

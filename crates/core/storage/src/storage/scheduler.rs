@@ -43,7 +43,8 @@ impl Storage {
 
     /// Returns whether flushes have fallen so far behind that log writes must wait.
     pub(super) fn is_backlogged(&self) -> bool {
-        let excess_log_bytes = self.log.get_sealed_bytes().saturating_sub(3 * self.options.max_log_bytes);
+        let excess_log_bytes =
+            self.log.get_sealed_bytes().saturating_sub(3 * self.options.max_log_bytes + self.pinned_log_bytes);
         self.memtable_bytes > 2 * self.options.total_memtable_bytes
             || excess_log_bytes > 0 && excess_log_bytes > 2 * self.get_irreducible_bytes()
     }

@@ -6,10 +6,20 @@ use kenvat_protocol::state::StateError;
 
 use super::Storage;
 
+/// The further log that a snapshot pins for each byte that has been read from it. A transfer keeps up with its worker's
+/// proposals, and the log also takes those of the two other leaders that place a replica here.
+const PINNED_BYTES_PER_SNAPSHOT_BYTE: u64 = 4;
+/// A snapshot pins that further log only while more than this fraction of the disk is available.
+const MIN_AVAILABLE_SPACE_DIVISOR: u64 = 4;
+
 impl Storage {
     /// Truncates the segments that are due, and returns a replica that must be flushed before the next can be.
     pub(super) fn truncate_log(&mut self) -> Option<ShardId> {
         self.log.rotate_if_damaged();
+        // When a snapshot ends, commits need not wait until the log that it has pinned is truncated.
+        let allowance_bytes = self.pinned_log_bytes.max(self.get_pin_allowance_bytes().unwrap_or(0));
+        self.pinned_log_bytes =
+            allowance_bytes.min(self.log.get_sealed_bytes().saturating_sub(self.options.max_log_bytes));
         while self.is_truncation_due() {
             let segment = self.log.first_segment();
             let dependents =
@@ -33,13 +43,26 @@ impl Storage {
     }
 
     fn is_truncation_due(&self) -> bool {
-        let is_pinned = self.snapshots.values().any(|&(owner, position, _)| {
+        let allowance_bytes = self.get_pin_allowance_bytes();
+        let (is_pinned, exempt_bytes) = (allowance_bytes.is_some(), allowance_bytes.unwrap_or(0));
+        // The first test avoids summing the entries in the usual case.
+        self.log.is_truncation_due(is_pinned, exempt_bytes, &self.options)
+            && self.log.is_truncation_due(is_pinned, exempt_bytes + 2 * self.get_irreducible_bytes(), &self.options)
+    }
+
+    /// If a snapshot needs the first segment, returns by how much the log may exceed its doubled limit.
+    fn get_pin_allowance_bytes(&self) -> Option<u64> {
+        let snapshots = self.snapshots.values().filter(|&&(owner, position, _)| {
             let replica = self.find_replica(owner);
             replica.is_some_and(|replica| replica.has_entry_in_segment(position, self.log.first_segment()))
         });
-        // The first test avoids summing the entries in the usual case.
-        self.log.is_truncation_due(is_pinned, 0, &self.options)
-            && self.log.is_truncation_due(is_pinned, 2 * self.get_irreducible_bytes(), &self.options)
+        let read_bytes = snapshots.map(|(_, _, snapshot)| snapshot.read_bytes).reduce(u64::saturating_add)?;
+        let has_room = || {
+            self.read_space()
+                .is_some_and(|space| space.available_bytes > space.total_bytes / MIN_AVAILABLE_SPACE_DIVISOR)
+        };
+        let is_needed = self.log.get_size_bytes() > 2 * self.options.max_log_bytes;
+        Some(if is_needed && has_room() { PINNED_BYTES_PER_SNAPSHOT_BYTE * read_bytes } else { 0 })
     }
 
     /// Returns the size of the records that truncation can only move. Without an allowance for them, a log that holds

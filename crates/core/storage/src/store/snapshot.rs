@@ -21,11 +21,18 @@ pub struct Snapshot {
     tables: VecDeque<Arc<Table>>,
     next_block: usize,
     batches: VecDeque<Bytes>,
+    /// The table data that has been read.
+    pub read_bytes: u64,
 }
 
 impl Snapshot {
     pub fn new(store: &PageStore) -> Self {
-        Self { tables: store.tables.clone().into(), next_block: 0, batches: store.memtable.batches().to_vec().into() }
+        Self {
+            tables: store.tables.clone().into(),
+            next_block: 0,
+            batches: store.memtable.batches().to_vec().into(),
+            read_bytes: 0,
+        }
     }
 
     pub fn read_chunk(&mut self, files: &mut FileCache, max_bytes: usize) -> Result<Option<Bytes>, StorageError> {
@@ -36,6 +43,7 @@ impl Snapshot {
         table.read_blocks(&file, &mut block_indexes, max_bytes, &mut chunk)?;
         chunk.push(if self.next_block == 0 { CHUNK_STARTS_TABLE } else { CHUNK_CONTINUES_TABLE });
         self.next_block = block_indexes.start;
+        self.read_bytes += chunk.len() as u64;
         if let Some(block) = table.index.blocks.get(self.next_block) {
             file.prefetch_range(block.offset, 2 * chunk.len() as u64);
         } else {

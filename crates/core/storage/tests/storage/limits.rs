@@ -5,7 +5,7 @@ use std::sync::Arc;
 use kenvat_protocol::Timestamp;
 use kenvat_protocol::replica_storage::{LogPosition, ReplicaStorage};
 use kenvat_protocol::state::WriteBatch;
-use kenvat_storage::{DiskQueue, OsFileSystem, Storage, StorageOptions};
+use kenvat_storage::{DiskQueue, DiskSpace, OsFileSystem, Storage, StorageOptions};
 
 use crate::harness::{
     ALL_KEYS, Harness, OTHER_SHARD, SHARD, append_batch, append_put, apply_log, apply_put, create_key, get_metric,
@@ -67,6 +67,25 @@ fn pins_the_log_for_a_snapshot_only_within_a_limit() {
     harness.run_jobs();
     assert!(!harness.storage.is_install_pending(OTHER_SHARD));
     assert!(harness.read_state(OTHER_SHARD).unwrap() == expected_state);
+}
+
+#[test]
+fn pins_the_log_for_as_long_as_a_large_snapshot_makes_progress_and_the_disk_has_room() {
+    for (available_bytes, is_expected_pinned) in [(1 << 30, true), (1 << 20, false)] {
+        let mut harness = Harness::new(0);
+        harness.file_system.set_reported_space(DiskSpace { available_bytes, total_bytes: 1 << 30 });
+        harness.commit_puts(SHARD, 0..3000);
+        let (snapshot, position) = harness.storage.open_snapshot(SHARD).unwrap();
+        while harness.storage.read_snapshot_chunk(snapshot, 8000).unwrap().is_some() {
+            harness.commit_puts(SHARD, 0..3);
+        }
+        assert_eq!(harness.storage.get_replica(SHARD).compacted.index <= position.index, is_expected_pinned);
+        harness.storage.close_snapshot(snapshot);
+        harness.commit_puts(SHARD, 0..3);
+        harness.run_ticks(2);
+        assert!(get_metric(&harness.storage, "log_size_bytes") <= StorageOptions::for_simulation().max_log_bytes);
+        assert_eq!(get_metric(&harness.storage, "storage_backpressure_ticks_total"), 0);
+    }
 }
 
 #[test]

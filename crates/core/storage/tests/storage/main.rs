@@ -1,5 +1,6 @@
 mod compatibility;
 mod damage;
+mod damaged_metadata;
 mod disk_ids;
 mod harness;
 mod kept_files;
