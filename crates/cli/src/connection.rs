@@ -41,9 +41,13 @@ pub struct ConnectionArguments {
 }
 
 impl ConnectionArguments {
+    pub fn find_profile_path(&self, authority: Authority) -> Result<PathBuf> {
+        self.profile.clone().map_or_else(|| find_default_profile(authority), Ok)
+    }
+
     /// Returns the profile with the overrides applied, and its token.
     pub fn load_profile(&self, authority: Authority) -> Result<(Profile, Token)> {
-        let path = self.profile.clone().map_or_else(|| find_default_profile(authority), Ok)?;
+        let path = self.find_profile_path(authority)?;
         let mut profile = Profile::load(&path)?;
         if !self.cluster.is_empty() {
             profile.addresses = self.cluster.iter().map(Address::to_string).collect();

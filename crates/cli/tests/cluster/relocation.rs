@@ -1,4 +1,4 @@
-//! Data directories that start at other addresses, or without their workers' files.
+//! Data directories that start at other addresses, or without some of their files.
 
 use std::fs;
 use std::net::Ipv4Addr;
@@ -9,11 +9,15 @@ use kenvat_client::objects::Home;
 use kenvat_client::{Operator, Profile, Token};
 use kenvat_local_cluster::{ADMIN_PROFILE_PATH, LocalCluster, LocalClusterOptions};
 use kenvat_modules::COUNTER;
+use kenvat_protocol::NodeId;
 use serde_json::json;
 
-use crate::fixture::{BINARY, Fixture, TEST_TIMEOUT, call_method, connect_client, wait_until};
+use crate::fixture::{
+    BINARY, Fixture, ProcessGuard, RunCommand, TEST_TIMEOUT, build_command, call_method, connect_client, wait_until,
+};
 
 const NODE_COUNT: usize = 5;
+const CREDENTIALS: &str = "--join-token-file credentials/join-token --http-listen-address 127.0.0.1:0";
 
 fn build_options(directory: &Path, ip_address: Ipv4Addr) -> LocalClusterOptions {
     let (directory, workers_per_node, timeout) = (Some(directory.to_owned()), Some(1), TEST_TIMEOUT);
@@ -95,5 +99,43 @@ async fn cluster_without_its_worker_directories_waits_for_them() -> Result<()> {
         .try_for_each(|(path, saved_path)| fs::remove_dir_all(path).and_then(|()| fs::rename(saved_path, path)))?;
     (0..3).try_for_each(|node_index| cluster.restart_node(node_index))?;
     assert_eq!(call_method(&counter, "get_count", json!([])).await?, 5);
+    Ok(())
+}
+
+fn start_node(fixture: &Fixture, name: &str, arguments: &str) -> Result<ProcessGuard> {
+    let directory = fixture.cluster.directory();
+    let log = fs::File::options().create(true).append(true).open(directory.join(format!("{name}.log")))?;
+    Ok(ProcessGuard(build_command(directory, &format!("node {CREDENTIALS} {arguments}")).stderr(log).spawn()?))
+}
+
+/// Returns an address for another process. The port is reserved on 127.0.0.1, so no other test uses it at `host`.
+fn get_spare_address(fixture: &Fixture, node_index: usize, host: u8) -> String {
+    format!("127.0.0.{host}:{}", fixture.cluster.addresses()[node_index].port())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn rolled_back_founder_forms_no_second_cluster_with_other_nodes() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let (cluster, founder) = (&fixture.cluster, fixture.find_node(NodeId::FOUNDER));
+    let counter = fixture.spawn_vat(COUNTER, None).await?;
+    assert_eq!(call_method(&counter, "add", json!([5])).await?, 5);
+    cluster.stop_nodes(0..3)?;
+    cluster.wipe_node(founder)?;
+    fs::create_dir(cluster.get_data_directory(founder))?;
+    fs::copy(cluster.get_founding_identity_path(), cluster.get_data_directory(founder).join("identity"))?;
+    cluster.restart_node(founder)?;
+    let start_new_node = |host| {
+        let (seed, address) = (cluster.addresses()[founder], get_spare_address(&fixture, founder, host));
+        let name = format!("new-{host}");
+        start_node(&fixture, &name, &format!("--seed {seed} --address {address} --workers 1 --data-directory {name}"))
+    };
+    let _new_nodes = [start_new_node(2)?, start_new_node(3)?];
+    fixture.wait_for_status_text("3 of 3 nodes have joined").await?;
+    fixture.build_admin_command("cluster form").assert_fails_with("was already formed");
+
+    (0..3).try_for_each(|node_index| cluster.restart_node(node_index))?;
+    fixture.wait_for_status_text("healthy; 5 of 5 nodes are reachable").await?;
+    fixture.build_admin_command("cluster form").assert_prints("The cluster is formed");
+    assert_eq!(call_method(&counter, "add", json!([1])).await?, 6);
     Ok(())
 }

@@ -6,6 +6,7 @@
 use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, ensure};
 use hex::FromHex;
@@ -80,11 +81,12 @@ impl JoinToken {
         hex::encode(self.cluster_id)
     }
 
-    /// Issues a certificate that is valid for `host` and for [`SERVER_NAME`].
+    /// Issues a certificate that is valid for `host` and for [`SERVER_NAME`], also on a machine whose clock was reset.
     pub fn issue_certificate(&self, host: &str) -> Result<TlsMaterial> {
         let authorities: Vec<_> = self.list_secrets().map(Secret::derive_authority).collect::<Result<_>>()?;
         let mut parameters = CertificateParams::new([SERVER_NAME.to_owned(), host.to_owned()])
             .with_context(|| format!("host {host:?} is not valid in a certificate"))?;
+        parameters.not_before = UNIX_EPOCH.into();
         parameters.distinguished_name.push(DnType::CommonName, "kenvat node");
         parameters.use_authority_key_identifier_extension = true;
         parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
@@ -121,6 +123,7 @@ impl Secret {
 
     fn build_authority_parameters(self) -> CertificateParams {
         let mut parameters = CertificateParams::default();
+        parameters.not_before = UNIX_EPOCH.into();
         let name = format!("kenvat authority {}", hex::encode(&self.derive_key("authority name")[..6]));
         parameters.distinguished_name.push(DnType::CommonName, name);
         // The one intermediate is the authority's successor.
@@ -199,4 +202,25 @@ pub fn build_tls_provider() -> Arc<CryptoProvider> {
     #[allow(deprecated, reason = "ring has no post-quantum key exchange")]
     let defaults = rustls::crypto::ring::default_provider();
     Arc::new(CryptoProvider { cipher_suites: vec![cipher_suite::TLS13_AES_128_GCM_SHA256], ..defaults })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use rustls::pki_types::UnixTime;
+
+    use super::*;
+
+    #[test]
+    fn certificates_are_valid_for_a_clock_that_was_reset_to_1970() {
+        let token = JoinToken::generate();
+        let [transitional_token, _] = token.generate_successors().unwrap();
+        let roots = token.issue_certificate("localhost").unwrap().build_roots().unwrap();
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots, build_tls_provider()).build().unwrap();
+        for token in [token, transitional_token] {
+            let chain = token.issue_certificate("localhost").unwrap().certificate_chain;
+            verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::since_unix_epoch(Duration::ZERO)).unwrap();
+        }
+    }
 }

@@ -2,6 +2,7 @@
 
 mod channels;
 mod data_loss;
+mod formation_record;
 mod orphaned_payouts;
 mod time;
 mod tokens;
@@ -17,8 +18,9 @@ use kenvat_protocol::operator::{ControlRequest, OperatorError, OperatorRequest};
 use kenvat_protocol::{NodeId, WorkerId};
 use serde_json::json;
 
+use self::formation_record::{check_formation_record, save_formation_record};
 use super::node::NodeArguments;
-use crate::connection::ConnectionArguments;
+use crate::connection::{Authority, ConnectionArguments};
 use crate::output::Output;
 
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -150,10 +152,24 @@ async fn form_cluster(connection: &ConnectionArguments, output: Output) -> Resul
 pub(super) async fn wait_for_formation(connection: &ConnectionArguments, output: Output) -> Result<()> {
     let operator = connection.connect_operator()?;
     let progress = output.start_progress("Waiting for the founding node", None);
+    let profile_path = connection.find_profile_path(Authority::Administrator)?;
     let request_formation = async {
         loop {
-            match operator.send_request(OperatorRequest::Control(ControlRequest::Form)).await {
-                Ok(_) => return Ok(()),
+            let result = match operator.get_cluster_map().await {
+                Ok((_, map)) => {
+                    check_formation_record(&profile_path, &map)?;
+                    operator.send_request(OperatorRequest::Control(ControlRequest::Form)).await.map(|_| map)
+                }
+                Err(error) => Err(error),
+            };
+            match result {
+                Ok(map) => {
+                    // The profile may be in a read-only directory.
+                    if let Err(error) = save_formation_record(&profile_path, &map) {
+                        eprintln!("warning: {error:#}");
+                    }
+                    return Ok(());
+                }
                 Err(ClientError::Operator(OperatorError::Refused(reason))) => {
                     output.report_waiting_reason(&progress, reason)
                 }

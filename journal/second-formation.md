@@ -1,0 +1,17 @@
+# A repeated `cluster form` formed a second cluster
+
+**Found by** reading the code.
+
+**How it showed.** The founder's disk was rolled back to its first state, the other nodes were unreachable, and two new nodes joined.
+`kenvat cluster form` then created an empty cluster with the same credentials.
+
+**Cause.** The only evidence of the first formation was on nodes that the founder could not reach.
+
+**Fix.** The command records the members' addresses in `PROFILE.formed`. It refuses an unformed cluster with the same administrator token
+that lacks one of them, because that node may still hold the first cluster. If nodes without data have taken all the addresses, nothing of
+the first cluster runs, and the operator may start anew. A field in the profile would have made older clients refuse it.
+
+**Test.** `rolled_back_founder_forms_no_second_cluster_with_other_nodes` failed before.
+
+**What remains.** A profile without that file has no evidence, and neither has any reachable node: this is exactly a first formation.
+Running the command once on a formed cluster writes the file.
