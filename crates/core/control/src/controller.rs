@@ -27,7 +27,7 @@ const MAX_FOUNDING_MAP_VERSION: u64 = 10_000;
 pub struct ControlOptions {
     /// How often workers report, and how often the controller balances.
     pub report_interval: Duration,
-    /// How long a node may be silent before its replicas are replaced.
+    /// How long a node may be silent, or have a stalled disk, before its replicas are replaced.
     pub replacement_timeout: Duration,
     /// Loads are sampled only while some worker runs this many turns per second, so an idle period does not undo the
     /// balance that was found under load.
@@ -51,6 +51,8 @@ pub struct WorkerReport {
     pub incarnation: u64,
     /// `None` until a replica has rejoined, because the worker may run on an empty directory while its volume is not mounted.
     pub disk: Option<DiskId>,
+    /// Whether its writes have been waiting for seconds, so that its replicas store nothing.
+    pub is_disk_stalled: bool,
     pub led_shards: Vec<LeaderReport>,
     /// Nodes that an operator declared lost and that the map does not show as removed yet, each with the generation of
     /// the administrator token that authorized it. A worker with an old map accepts a replaced token.
@@ -91,6 +93,8 @@ pub struct Controller {
     last_contact_times: BTreeMap<NodeId, Timestamp>,
     /// The workers that have reported to this controller, each with its disk.
     incarnations: BTreeMap<WorkerId, (u64, Option<DiskId>)>,
+    /// Since when each worker has reported a stalled disk.
+    disk_stall_times: BTreeMap<WorkerId, Timestamp>,
     shards: Vec<ShardObservation>,
     /// For how many consecutive rounds each worker has had a leadership that should move.
     imbalance_round_counts: BTreeMap<WorkerId, u32>,
@@ -110,6 +114,7 @@ impl Controller {
             started_at: now,
             last_contact_times: BTreeMap::new(),
             incarnations: BTreeMap::new(),
+            disk_stall_times: BTreeMap::new(),
             imbalance_round_counts: BTreeMap::new(),
         }
     }
@@ -177,6 +182,11 @@ impl Controller {
     pub fn handle_report(&mut self, worker: WorkerId, report: &WorkerReport, now: Timestamp) {
         self.last_contact_times.insert(worker.node(), now);
         self.incarnations.insert(worker, (report.incarnation, report.disk));
+        if report.is_disk_stalled {
+            self.disk_stall_times.entry(worker).or_insert(now);
+        } else {
+            self.disk_stall_times.remove(&worker);
+        }
         for &(node, token_generation) in &report.lost_nodes {
             if token_generation >= self.admin_token_generation()
                 && let Err(reason) = membership::set_node_state(&mut self.map, node, NodeState::Removed)
@@ -316,9 +326,11 @@ impl Controller {
         now - time <= self.options.report_interval * RESPONSIVE_INTERVAL_COUNT
     }
 
-    /// Returns the start of the node's current silence.
+    /// Returns the start of the node's current silence. A stalled disk counts as silence.
     fn get_last_contact_time(&self, node: NodeId) -> Timestamp {
-        self.last_contact_times.get(&node).map_or(self.started_at, |&time| time.max(self.started_at))
+        let stalls = self.disk_stall_times.range(WorkerId::new(node, 0)..=WorkerId::new(node, u8::MAX));
+        let times = stalls.map(|(_, time)| time).chain(self.last_contact_times.get(&node));
+        times.min().map_or(self.started_at, |&time| time.max(self.started_at))
     }
 
     fn is_responsive(&self, node: &NodeRecord, now: Timestamp) -> bool {

@@ -114,6 +114,7 @@ impl TestCluster {
                 let report = WorkerReport {
                     incarnation: worker.0.into(),
                     disk: (!self.starting_nodes.contains(&worker.node())).then(Default::default),
+                    is_disk_stalled: false,
                     led_shards,
                     lost_nodes: Vec::new(),
                 };

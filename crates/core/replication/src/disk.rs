@@ -35,13 +35,20 @@ impl DiskMonitor {
         self.pending_writes.pop_front_if(|write| write.sequence <= durable).map(|write| write.shard)
     }
 
+    pub fn is_stalled(&self) -> bool {
+        self.get_age_ticks() >= STALLED_WRITE_TICKS
+    }
+
+    fn get_age_ticks(&self) -> u64 {
+        self.pending_writes.front().map_or(0, |write| self.tick - write.tick)
+    }
+
     pub fn handle_tick(&mut self) -> Fitness {
         self.tick += 1;
-        let age_ticks = self.pending_writes.front().map_or(0, |write| self.tick - write.tick);
-        if age_ticks >= SLOW_WRITE_TICKS {
+        if self.get_age_ticks() >= SLOW_WRITE_TICKS {
             self.slow_until_tick = self.tick + RECOVERY_TICKS;
         }
-        if age_ticks >= STALLED_WRITE_TICKS {
+        if self.is_stalled() {
             Fitness::Resigning
         } else if self.tick < self.slow_until_tick {
             Fitness::SlowDisk

@@ -157,8 +157,10 @@ impl Follower {
         let (worker, membership) = (&context.worker, log.membership());
         let silent_ticks = worker.peers.get_silent_ticks(self.id);
         let is_reachable = worker.peers.is_reachable(self.id);
-        // A replica that only waits for its disk still reports to a rejoin, so its demotion would gain nothing.
-        let is_syncing = is_reachable && worker.peers.get_fitness(self.id) != Fitness::Healthy;
+        // A replica that only waits for its disk or its link still reports to a rejoin, so its demotion would gain nothing.
+        let is_syncing = is_reachable
+            && (worker.peers.get_fitness(self.id) != Fitness::Healthy
+                || worker.peers.is_receiving_long_message(self.id));
         let absent_ticks = if is_syncing { silent_ticks } else { silent_ticks.max(self.unanswered_ticks) };
         // A failed outgoing voter blocks the rejoin of its replacement, and there is no reason to wait for it.
         let is_outgoing = !membership.target.contains(&self.id);

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::context::Context;
 use crate::fencing::EpochList;
 use crate::membership::Membership;
-use crate::message::LogSegment;
+use crate::message::{EntryChecksum, LogSegment};
 
 /// An entry whose data is a write batch of the kernel.
 pub const BATCH_KIND: u8 = 0;
@@ -35,6 +35,8 @@ pub struct ReplicaLog {
     ballot: Ballot,
     /// Whether the replica has finished a rejoin since it was last empty. If not, it may have lost committed entries.
     is_complete: bool,
+    /// The last term in which this replica has led, or 0.
+    led_term: u64,
     last: LogPosition,
     commit_index: u64,
     applied_index: u64,
@@ -53,6 +55,8 @@ impl ReplicaLog {
             log.ballot = reader.read_value()?;
             // Version 1 of the log has no such field.
             log.is_complete = reader.is_empty() || reader.read_value()?;
+            // Version 2 lacks this one.
+            log.led_term = if reader.is_empty() { 0 } else { reader.read_value()? };
         }
         log.reset_to_applied_state(context)?;
         while log.last.index < stored.last.index {
@@ -121,13 +125,17 @@ impl ReplicaLog {
     /// With the only surviving copy of that entry, it could neither campaign nor vote for a replica that needs its vote.
     pub fn get_send_limit(&self, follower: WorkerId) -> u64 {
         match self.unapplied_memberships.last() {
-            Some((index, membership))
-                if membership.transitional == Some(follower) && self.applied_membership.voters.contains(&follower) =>
-            {
-                index - 1
-            }
+            Some((index, membership)) if membership.is_demotion_of(follower, &self.applied_membership) => index - 1,
             _ => self.last.index,
         }
+    }
+
+    /// If the last membership is an unapplied demotion of `peer`, returns the position and the membership before it.
+    pub fn find_end_before_demotion(&self, peer: WorkerId, context: &Context) -> Option<(LogPosition, Membership)> {
+        let ((demotion_index, membership), earlier) = self.unapplied_memberships.split_last()?;
+        let (index, previous) = (demotion_index - 1, earlier.last().map_or(&self.applied_membership, |entry| &entry.1));
+        let position = LogPosition { term: context.storage.get_term(context.shard, index)?, index };
+        membership.is_demotion_of(peer, previous).then(|| (position, previous.clone()))
     }
 
     /// Returns whether this replica is one of two voters, and the other is declared lost.
@@ -157,6 +165,48 @@ impl ReplicaLog {
         if !std::mem::replace(&mut self.is_complete, true) {
             self.save_metadata(context);
         }
+    }
+
+    /// Records that this replica writes the entries of its current term itself.
+    pub fn record_leadership(&mut self, context: &mut Context) {
+        self.led_term = self.ballot.term;
+        self.save_metadata(context);
+    }
+
+    /// Returns the last position, if that entry is unapplied and this replica has written it as the leader.
+    ///
+    /// A position does not identify such an entry: a leader that was resumed from a snapshot uses positions a second time.
+    pub fn get_led_end(&self) -> Option<LogPosition> {
+        Some(self.last).filter(|last| last.term == self.led_term && last.index > self.applied_index)
+    }
+
+    /// Returns the checksum of the last stored entry that has the term of `end` and is not after it.
+    pub fn compute_checksum(&self, end: LogPosition, context: &Context) -> Result<Option<EntryChecksum>, StateError> {
+        let (storage, shard) = (&*context.storage, context.shard);
+        let compacted_index = storage.get_replica(shard).compacted.index;
+        let mut indexes = compacted_index + 1..end.index.min(self.last.index) + 1;
+        // Terms never decrease, so a binary search finds the first entry of a later one.
+        while !indexes.is_empty() {
+            let middle = indexes.start.midpoint(indexes.end);
+            let is_later = storage.get_term(shard, middle).is_none_or(|term| term > end.term);
+            indexes = if is_later { indexes.start..middle } else { middle + 1..indexes.end };
+        }
+        let index = indexes.start - 1;
+        if index == compacted_index || storage.get_term(shard, index) != Some(end.term) {
+            return Ok(None);
+        }
+        let entries = storage.read_entries(shard, index..index + 1, MAX_APPLY_BYTES)?;
+        Ok(entries.first().map(|entry| EntryChecksum { position: entry.position, value: crc32fast::hash(&entry.data) }))
+    }
+
+    /// Fails if this replica, as a leader, has written another entry at the position of a peer's `checksum`.
+    pub fn verify_led_entry(&self, checksum: EntryChecksum, context: &Context) -> Result<(), StateError> {
+        let EntryChecksum { position, value } = checksum;
+        let own_checksum = self.compute_checksum(position, context)?.filter(|own| own.position == position);
+        if position.term == self.led_term && own_checksum.is_some_and(|own| own.value != value) {
+            return Err(StateError(format!("a peer has another entry at {position:?}, as after a resumed snapshot")));
+        }
+        Ok(())
     }
 
     /// Enters `term` with its vote spent, because an earlier incarnation may have voted in it.
@@ -250,8 +300,9 @@ impl ReplicaLog {
     }
 
     fn save_metadata(&mut self, context: &mut Context) {
-        let sequence =
-            context.storage.save_metadata(context.shard, encode_value(&(self.ballot, self.is_complete)).into());
+        let sequence = context
+            .storage
+            .save_metadata(context.shard, encode_value(&(self.ballot, self.is_complete, self.led_term)).into());
         self.record_write(sequence, context);
     }
 

@@ -68,6 +68,10 @@ impl Membership {
         self.voters.iter().filter(|&&id| is_counted(id)).count() > self.voters.len() / 2
     }
 
+    pub fn is_demotion_of(&self, id: WorkerId, previous: &Self) -> bool {
+        self.transitional == Some(id) && previous.voters.contains(&id)
+    }
+
     /// Returns the remaining one of two voters if the other is lost. It was part of every quorum.
     pub fn find_sole_survivor(&self, is_lost: impl Fn(WorkerId) -> bool) -> Option<WorkerId> {
         match *self.voters {

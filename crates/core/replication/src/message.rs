@@ -25,6 +25,8 @@ pub enum Message {
 pub struct Heartbeat {
     /// Whether the sender receives the recipient's messages. It is false in a one-way partition.
     pub is_receiving: bool,
+    /// Whether the sender is in the middle of receiving a long message from the recipient.
+    pub has_partial_message: bool,
     pub fitness: Fitness,
     /// The highest [`Stamp::round`] that the sender has received from the recipient.
     pub peer_round: u64,
@@ -49,10 +51,14 @@ pub enum GroupMessage {
         nonce: u64,
         claim: Claim,
         disk: DiskId,
+        /// The end of the sender's log, if it has written that entry as the leader.
+        led_end: Option<LogPosition>,
     },
     Report {
         nonce: u64,
         report: Box<Report>,
+        /// Of the sender's last entry with the term of the query's `led_end` that is not after it.
+        checksum: Option<EntryChecksum>,
     },
     Fetch(Fetch),
     Fetched {
@@ -63,6 +69,13 @@ pub enum GroupMessage {
     Chunk(Chunk),
     /// Answers a repeated request for a chunk that waits for the catch-up budget.
     ChunkDelayed(ChunkId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EntryChecksum {
+    pub position: LogPosition,
+    /// The CRC-32 of the entry's data.
+    pub value: u32,
 }
 
 /// Part of the state at `position`. The last chunk has no data.

@@ -76,9 +76,13 @@ impl Participant {
         if self.consensus.leader() == Some(peer) {
             self.consensus.become_follower();
         }
-        if self.incarnations.record_nonce(peer, nonce)
-            && let Some(follower) = self.find_follower(peer)
-        {
+        if self.incarnations.record_nonce(peer, nonce) {
+            self.reset_follower(peer, context);
+        }
+    }
+
+    fn reset_follower(&mut self, peer: WorkerId, context: &mut Context) {
+        if let Some(follower) = self.find_follower(peer) {
             follower.release_window(u64::MAX, context);
             *follower = Follower::new(peer);
             self.consensus.reset_progress(peer);
@@ -113,7 +117,12 @@ impl Participant {
                 if (term, StateRole::Leader) == (self.consensus.term(), self.consensus.role())
                     && let Some(follower) = self.leader.as_mut().and_then(|leader| leader.find_follower(from))
                 {
-                    follower.handle_response(message, self.consensus.get_progress_mut(from), context);
+                    let progress = self.consensus.get_progress_mut(from);
+                    follower.handle_response(message, progress, context);
+                    // It has lost acknowledged entries, and has rejoined by a membership that does not name this leader.
+                    if matches!(message, RaftMessage::AppendRejected { hint, .. } if hint.index < progress.matched) {
+                        self.reset_follower(from, context);
+                    }
                 }
             }
             RaftMessage::TimeoutNow { last } if *last == log.last() => self.succession_term = Some(term),
@@ -237,6 +246,7 @@ impl Participant {
         }
         if let Some(position) = self.consensus.take_appended(context) {
             if is_leader {
+                log.record_leadership(context);
                 log.append_entries(&[LogEntry { position, kind: BATCH_KIND, data: Bytes::new() }], context)?;
                 self.leader =
                     Some(Leader::new(std::mem::take(&mut self.election).rival, &mut self.consensus, log, context));

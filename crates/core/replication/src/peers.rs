@@ -25,6 +25,8 @@ pub struct Peers {
 struct Peer {
     silent_ticks: u32,
     is_link_closed: bool,
+    has_sent_message: bool,
+    has_partial_message: bool,
     last_heartbeat: Heartbeat,
     inflight_bytes: usize,
 }
@@ -33,7 +35,15 @@ impl Peer {
     const NEW: Self = Self {
         silent_ticks: 0,
         is_link_closed: false,
-        last_heartbeat: Heartbeat { is_receiving: true, fitness: Fitness::Healthy, peer_round: 0, disk: DiskId(0) },
+        has_sent_message: false,
+        has_partial_message: false,
+        last_heartbeat: Heartbeat {
+            is_receiving: true,
+            has_partial_message: false,
+            fitness: Fitness::Healthy,
+            peer_round: 0,
+            disk: DiskId(0),
+        },
         inflight_bytes: 0,
     };
 
@@ -84,6 +94,15 @@ impl Peers {
         self.get_peer(id).last_heartbeat.fitness
     }
 
+    pub fn has_sent_message(&self, id: WorkerId) -> bool {
+        self.get_peer(id).has_sent_message
+    }
+
+    /// Returns whether the peer is still receiving a long message from this worker, and so cannot respond yet.
+    pub fn is_receiving_long_message(&self, id: WorkerId) -> bool {
+        self.get_peer(id).last_heartbeat.has_partial_message
+    }
+
     pub fn get_silent_ticks(&self, id: WorkerId) -> u32 {
         if self.is_lost(id) { u32::MAX } else { self.get_peer(id).silent_ticks }
     }
@@ -119,11 +138,15 @@ impl Peers {
         self.is_heartbeat_due |= self.get_peer(from).silent_ticks >= self.timeout_ticks;
         self.update_peer(from, |peer| {
             peer.silent_ticks = 0;
-            peer.is_link_closed = false;
+            (peer.is_link_closed, peer.has_sent_message, peer.has_partial_message) = (false, true, false);
             if let Message::Heartbeat(heartbeat) = message {
                 peer.last_heartbeat = *heartbeat;
             }
         });
+    }
+
+    pub fn record_partial_message(&mut self, from: WorkerId) {
+        self.update_peer(from, |peer| (peer.silent_ticks, peer.has_partial_message) = (0, true));
     }
 
     pub fn set_link_closed(&mut self, id: WorkerId, is_closed: bool) {
@@ -150,7 +173,13 @@ impl Peers {
         for (&id, peer) in self.peers.iter().filter(|(id, _)| !self.is_lost(**id)) {
             let is_receiving = peer.silent_ticks < self.timeout_ticks;
             let peer_round = fencing.continuity.get_peer_round(id);
-            let heartbeat = Heartbeat { is_receiving, fitness, peer_round, disk };
+            let heartbeat = Heartbeat {
+                is_receiving,
+                has_partial_message: is_receiving && peer.has_partial_message,
+                fitness,
+                peer_round,
+                disk,
+            };
             outbox.push((id, Message::Heartbeat(heartbeat), Urgency::Immediate));
         }
     }

@@ -20,6 +20,9 @@ use crate::rejoin_rule::{RejoinStep, Report, decide_rejoin_step};
 const FETCH_TIMEOUT_TICKS: u32 = 3;
 /// The ticks after which a wait for lost disks is logged. A shorter one may come from an old report.
 const DISK_WAIT_LOG_TICKS: u32 = 10;
+/// How long a rejoin with only one other elector waits for the first message of a further member, and for its report.
+const WITNESS_CONTACT_TICKS: u32 = 3;
+const WITNESS_REPORT_TICKS: u32 = 20;
 
 pub struct Rejoin {
     nonce: u64,
@@ -33,6 +36,10 @@ pub struct Rejoin {
     pub empty_replicas: WorkerList,
     disk_wait_ticks: u32,
     pub is_data_loss_accepted: bool,
+    /// [`ReplicaLog::get_led_end`], until every elector has had the chance to contradict that entry.
+    pub led_end: Option<LogPosition>,
+    /// The ticks since the rule first allowed the rejoin to finish.
+    witness_wait_ticks: Option<u32>,
     copy: Option<LogCopy>,
 }
 
@@ -60,7 +67,7 @@ pub fn create_report(log: &ReplicaLog, placement: &Placement, context: &Context)
 }
 
 impl Rejoin {
-    pub fn new(reports: Vec<(WorkerId, Report)>, context: &mut Context) -> Self {
+    pub fn new(reports: Vec<(WorkerId, Report)>, led_end: Option<LogPosition>, context: &mut Context) -> Self {
         Self {
             nonce: context.worker.random.random(),
             reports,
@@ -70,6 +77,8 @@ impl Rejoin {
             empty_replicas: WorkerList::new(),
             disk_wait_ticks: 0,
             is_data_loss_accepted: false,
+            led_end,
+            witness_wait_ticks: None,
             copy: None,
         }
     }
@@ -81,7 +90,7 @@ impl Rejoin {
 
     fn send_query(&self, peer: WorkerId, context: &mut Context) {
         let (claim, disk) = (context.worker.fencing.own_claim().clone(), context.storage.get_disk_id());
-        context.send_message(peer, GroupMessage::Query { nonce: self.nonce, claim, disk });
+        context.send_message(peer, GroupMessage::Query { nonce: self.nonce, claim, disk, led_end: self.led_end });
     }
 
     /// Queries `peer` unless that was done before. A stale disk and a stale placement may not name the current members.
@@ -139,6 +148,7 @@ impl Rejoin {
 
     pub fn handle_tick(&mut self, log: &ReplicaLog, context: &mut Context) {
         self.requeried_peers.clear();
+        self.witness_wait_ticks = self.witness_wait_ticks.map(|ticks| ticks.saturating_add(1));
         self.disk_wait_ticks = if self.empty_replicas.is_empty() { 0 } else { self.disk_wait_ticks.saturating_add(1) };
         if self.disk_wait_ticks == DISK_WAIT_LOG_TICKS {
             tracing::error!(
@@ -190,7 +200,12 @@ impl Rejoin {
         self.empty_replicas.clear();
         let own_report = self.create_own_report(log, placement, context);
         let copy = self.copy.take();
-        match decide_rejoin_step(context.worker.id, &own_report, &self.reports, placement, is_lost) {
+        let step = decide_rejoin_step(context.worker.id, &own_report, &self.reports, placement, is_lost);
+        if self.led_end.take_if(|_| !matches!(step, RejoinStep::Await(_))).is_some() {
+            // Fetches may be waiting for this.
+            context.set_timer(context.now);
+        }
+        match step {
             RejoinStep::Await(peers) => self.awaited_peers = peers,
             RejoinStep::AwaitDisks(replicas) => self.empty_replicas = replicas,
             RejoinStep::AwaitAcceptance { lost, survivor, term }
@@ -232,6 +247,7 @@ impl Rejoin {
                     context.send_message(source, GroupMessage::Fetch(copy.request));
                 }
             }
+            RejoinStep::Finish { .. } if self.is_awaiting_witness(log.membership(), context.worker) => {}
             RejoinStep::Finish { term } => {
                 log.adopt_term(term, context);
                 log.mark_complete(context);
@@ -239,6 +255,27 @@ impl Rejoin {
             }
         }
         Ok(false)
+    }
+
+    /// Returns whether two reachable voters have reported complete logs, from which the rule allows a copy.
+    pub fn has_complete_quorum(&self, worker: &WorkerState) -> bool {
+        let sources = self.reports.iter().filter(|(peer, report)| {
+            !report.is_incomplete && report.membership.voters.contains(peer) && worker.peers.is_reachable(*peer)
+        });
+        self.awaited_peers.is_empty() && self.empty_replicas.is_empty() && sources.count() >= MIN_VOTER_COUNT
+    }
+
+    /// The only other elector may be a superseded process, whose successor this disk has forgotten. A member that does not
+    /// vote in that process's membership may know the successor, so it gets the time to say so.
+    fn is_awaiting_witness(&mut self, membership: &Membership, worker: &WorkerState) -> bool {
+        let wait_ticks = *self.witness_wait_ticks.get_or_insert(0);
+        let is_awaited = |&peer: &WorkerId| {
+            let has_sent_message = worker.peers.has_sent_message(peer);
+            worker.peers.is_reachable(peer)
+                && wait_ticks < if has_sent_message { WITNESS_REPORT_TICKS } else { WITNESS_CONTACT_TICKS }
+                && self.reports.iter().all(|(reporter, _)| *reporter != peer)
+        };
+        membership.electors().count() == MIN_VOTER_COUNT && self.queried_peers.iter().any(is_awaited)
     }
 
     fn discard_fenced_reports(&mut self, context: &Context) {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use kenvat_protocol::cluster::Placement;
+use kenvat_protocol::replica_storage::LogPosition;
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::status::{ReplicaRole, ReplicaStatus};
 use kenvat_protocol::{ShardId, WorkerId};
@@ -25,8 +26,8 @@ pub struct Replica {
     phase: Phase,
     source: Source,
     download: Option<Download>,
-    /// The nonce of each peer's latest query, while its report waits for the fence to be durable.
-    pending_queries: BTreeMap<WorkerId, u64>,
+    /// The `nonce` and `led_end` of each peer's latest query, while its report waits for the fence to be durable.
+    pending_queries: BTreeMap<WorkerId, (u64, Option<LogPosition>)>,
 }
 
 enum Phase {
@@ -38,24 +39,27 @@ impl Replica {
     /// Returns an empty replica, on which [`Self::load_log`] is due.
     pub fn new(placement: Placement, context: &mut Context) -> Self {
         let reports = list_initial_reports(context.worker.id, context.worker.fencing.own_epoch(), &placement);
-        let phase = Phase::Rejoining(Box::new(Rejoin::new(reports, context)));
+        let phase = Phase::Rejoining(Box::new(Rejoin::new(reports, None, context)));
         let (log, source, download, pending_queries) = Default::default();
         Self { placement, log, phase, source, download, pending_queries }
     }
 
     pub fn load_log(&mut self, context: &mut Context) -> Result<(), StateError> {
         self.log = ReplicaLog::load(context)?;
+        if let Phase::Rejoining(rejoin) = &mut self.phase {
+            rejoin.led_end = self.log.get_led_end();
+        }
         Ok(())
     }
 
     /// Erases the stored replica, and rejoins as a new, empty incarnation.
     pub fn erase(&mut self, context: &mut Context) {
+        self.log = ReplicaLog::default();
         self.restart_rejoin(context);
         self.source.close(context);
         if let Some(download) = self.download.take() {
             download.close(context);
         }
-        self.log = ReplicaLog::default();
         context.storage.remove_replica(context.shard);
         context.worker.peers.is_stale = true;
     }
@@ -87,11 +91,15 @@ impl Replica {
                 }
             }
             (GroupMessage::Raft(_), Phase::Rejoining(rejoin)) => rejoin.add_peer(from, context),
-            (GroupMessage::Query { nonce, claim, disk }, _) => {
+            (GroupMessage::Query { nonce, claim, disk, led_end }, _) => {
+                self.pending_queries.insert(from, (nonce, led_end));
                 context.worker.fencing.learn_disk(from, disk, context.storage);
                 self.handle_query(from, nonce, claim, context)
             }
-            (GroupMessage::Report { nonce, report }, Phase::Rejoining(rejoin)) => {
+            (GroupMessage::Report { nonce, report, checksum }, Phase::Rejoining(rejoin)) => {
+                if let Some(checksum) = checksum {
+                    self.log.verify_led_entry(checksum, context)?;
+                }
                 rejoin.handle_report(from, nonce, *report, context)
             }
             (GroupMessage::Fetched { request, segment }, Phase::Rejoining(rejoin)) => {
@@ -138,11 +146,13 @@ impl Replica {
 
     pub fn advance(&mut self, context: &mut Context) -> Result<(), StateError> {
         self.advance_download(context)?;
-        self.send_reports(context);
+        self.send_reports(context)?;
         if self.is_installing() {
             return Ok(());
         }
-        self.source.advance(&self.placement, &self.log, context)?;
+        if !matches!(&self.phase, Phase::Rejoining(rejoin) if rejoin.led_end.is_some()) {
+            self.source.advance(&self.placement, &self.log, context)?;
+        }
         if let Phase::Rejoining(rejoin) = &mut self.phase
             && rejoin.advance(&self.placement, &mut self.log, context)?
         {
@@ -169,6 +179,14 @@ impl Replica {
 
     pub fn is_rejoining(&self) -> bool {
         self.participant().is_none()
+    }
+
+    /// Returns whether this replica is complete, or two reachable ones are.
+    pub fn has_sources(&self, worker: &WorkerState) -> bool {
+        match &self.phase {
+            Phase::Rejoining(rejoin) if !self.log.is_complete() => rejoin.has_complete_quorum(worker),
+            _ => true,
+        }
     }
 
     /// Makes a rejoin that waits for lost disks treat this replica as intact.
@@ -270,30 +288,36 @@ impl Replica {
         if let Phase::Participating(participant) = &mut self.phase {
             participant.end_leadership(context);
         }
-        self.phase = Phase::Rejoining(Box::new(Rejoin::new(Vec::new(), context)));
+        self.phase = Phase::Rejoining(Box::new(Rejoin::new(Vec::new(), self.log.get_led_end(), context)));
     }
 
     fn handle_query(&mut self, from: WorkerId, nonce: u64, claim: Claim, context: &mut Context) {
         context.worker.fencing.learn_claim(from, claim);
-        self.pending_queries.insert(from, nonce);
         match &mut self.phase {
             Phase::Rejoining(rejoin) => rejoin.handle_query(from, context),
             Phase::Participating(participant) => participant.handle_query(from, nonce, context),
         }
     }
 
-    fn send_reports(&mut self, context: &mut Context) {
+    fn send_reports(&mut self, context: &mut Context) -> Result<(), StateError> {
         let fencing = &context.worker.fencing;
         if self.pending_queries.is_empty() || !fencing.is_durable() && !fencing.is_sync_stalled() {
-            return;
+            return Ok(());
         }
         let report = match &self.phase {
             Phase::Rejoining(rejoin) => rejoin.create_own_report(&self.log, &self.placement, context),
             Phase::Participating(_) => create_report(&self.log, &self.placement, context),
         };
-        for (peer, nonce) in std::mem::take(&mut self.pending_queries) {
-            context.send_message(peer, GroupMessage::Report { nonce, report: Box::new(report.clone()) });
+        for (peer, (nonce, led_end)) in std::mem::take(&mut self.pending_queries) {
+            let mut report = Box::new(report.clone());
+            // A peer never acknowledges its own demotion before that is committed, so its rejoin need not copy it.
+            if let Some(end) = self.log.find_end_before_demotion(peer, context).filter(|_| !self.is_rejoining()) {
+                (report.last, report.membership) = end;
+            }
+            let checksum = led_end.map(|end| self.log.compute_checksum(end, context)).transpose()?.flatten();
+            context.send_message(peer, GroupMessage::Report { nonce, report, checksum });
         }
+        Ok(())
     }
 
     fn advance_download(&mut self, context: &mut Context) -> Result<(), StateError> {

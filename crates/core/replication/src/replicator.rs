@@ -55,7 +55,8 @@ impl ShardQueue {
 }
 
 impl Replicator {
-    /// `incarnation` must be random, and differ on every start. `record` is the last one stored, if there is one.
+    /// `incarnation` must be random, differ on every start, and be the same for all workers of the process. `record` is the
+    /// last one stored, if there is one.
     pub fn new(
         id: WorkerId,
         incarnation: u64,
@@ -74,6 +75,11 @@ impl Replicator {
             has_new_lost_node: false,
             header_buffer: Vec::new(),
         }
+    }
+
+    /// Makes this worker share its epoch with the others of its process.
+    pub fn set_worker_count(&mut self, worker_count: u8) {
+        self.worker.fencing.set_worker_count(worker_count);
     }
 
     /// Identifies this process in [`Placement::founding_incarnations`].
@@ -209,6 +215,11 @@ impl Replicator {
         self.worker.fencing.continuity.handle_link_opened(peer);
     }
 
+    /// Reports that a part of a long message has arrived, behind which the heartbeats of `peer` wait.
+    pub fn handle_link_progress(&mut self, peer: WorkerId) {
+        self.worker.peers.record_partial_message(peer);
+    }
+
     /// Treats `peer` as failed until its link opens or a message from it arrives.
     pub fn handle_link_closed(&mut self, peer: WorkerId) {
         self.worker.peers.set_link_closed(peer, true);
@@ -290,6 +301,16 @@ impl Replicator {
     pub fn list_sole_survivor_shards(&self) -> BTreeSet<ShardId> {
         let replicas = self.replicas.iter().filter(|(_, replica)| replica.needs_replacement_voter(&self.worker));
         replicas.map(|(&shard, _)| shard).collect()
+    }
+
+    /// Returns whether a write has been waiting for seconds, as on a disk that hangs or is full.
+    pub fn is_disk_stalled(&self) -> bool {
+        self.worker.disk.is_stalled()
+    }
+
+    /// Returns whether this worker has replicas, and each is complete or can be copied from two complete ones.
+    pub fn has_sources_for_all_replicas(&self) -> bool {
+        !self.replicas.is_empty() && self.replicas.values().all(|replica| replica.has_sources(&self.worker))
     }
 
     /// Hands over all leaderships.

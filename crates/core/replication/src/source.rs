@@ -77,7 +77,7 @@ impl Source {
                 GroupMessage::Fetched { request, segment }
             } else {
                 // The target was replaced, lost or compacted, so the peer needs a new one.
-                GroupMessage::Report { nonce, report: Box::new(create_report(log, placement, context)) }
+                GroupMessage::Report { nonce, report: Box::new(create_report(log, placement, context)), checksum: None }
             };
             entry.remove();
             context.send_message(peer, response);

@@ -102,6 +102,7 @@ impl EventLoop {
             match event {
                 NetworkEvent::LinkOpened(peer) => self.worker.handle_link_opened(peer),
                 NetworkEvent::LinkClosed(peer) => self.worker.handle_link_closed(peer, clock),
+                NetworkEvent::LinkProgress(peer) => self.worker.handle_link_progress(peer),
                 NetworkEvent::PeerFrame(peer, frame) => self.worker.handle_peer_frame(peer, frame, clock),
                 NetworkEvent::ClientFrame(connection, frame) => {
                     self.worker.handle_client_frame(connection, frame, clock)

@@ -81,7 +81,6 @@ impl Node {
             Some(identity) => update_descriptor(identity, &config)?,
             None => describe_node(&config)?,
         };
-        limit_client_connections(&mut config, descriptor.worker_count);
         let address: Address = descriptor.address.parse()?;
         let tls_material = Arc::new(join_token.issue_certificate(address.host())?);
         // Binding before the join reports a taken port before the cluster counts on this node. Listening only after it
@@ -101,6 +100,7 @@ impl Node {
             Some(identity) => identity,
             None => join_cluster(&config.seeds, descriptor, join_token, &tls_material, &data_directory)?,
         };
+        limit_client_connections(&mut config, identity.descriptor.worker_count);
         socket.listen(LISTEN_BACKLOG).with_context(describe_listen_error)?;
 
         let start_time_us = read_clock(None).unix_time_us;
@@ -204,8 +204,9 @@ impl Node {
         let memory_limit_mib = MemoryLimit::read().map_or(0, |limit| limit.size_bytes) >> 20;
         info!(node = %id, cluster = %self.identity.cluster_id, %address, %listen_address, worker_count = polls.len(), memory_limit_mib, "starting");
         let spare_cores = SpareCore::assign_cores(self.config.get_core_count(), polls.len());
+        let incarnation = rand::random();
         for ((poll, spare_core), worker_index) in polls.into_iter().zip(spare_cores).zip(0..=u8::MAX) {
-            self.spawn_worker(WorkerId::new(*id, worker_index), poll, spare_core)?;
+            self.spawn_worker(WorkerId::new(*id, worker_index), incarnation, poll, spare_core)?;
         }
         let acceptor = Acceptor::new(*id, listener, tls_material.build_acceptor_config()?, mailboxes.clone())?;
         supervisor.spawn_thread("acceptor", || acceptor.run())?;
@@ -215,7 +216,7 @@ impl Node {
         })
     }
 
-    fn spawn_worker(&self, id: WorkerId, poll: Poll, spare_core: SpareCore) -> Result<()> {
+    fn spawn_worker(&self, id: WorkerId, incarnation: u64, poll: Poll, spare_core: SpareCore) -> Result<()> {
         let NodeHandle { tls_material, mailboxes, supervisor, worker_readiness, .. } = self.handle.clone();
         let directory = self.data_directory.open_worker_directory(id)?;
         let file_system: Arc<dyn FileSystem> = match self.faults.clone() {
@@ -231,6 +232,7 @@ impl Node {
             join_token_hashes: self.join_token_hashes.clone(),
             initial_map: self.identity.initial_map.clone(),
             seed: rand::random(),
+            incarnation,
             options,
         };
         let disk_threads = DiskThreads::spawn(&supervisor, &mailboxes, id.index())?;

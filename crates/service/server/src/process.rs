@@ -1,7 +1,7 @@
 //! Clocks, limits and resource usage of this process.
 
 use std::sync::LazyLock;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 use std::{io, thread};
 
 use kenvat_protocol::status::{Metric, Metrics};
@@ -13,9 +13,11 @@ use rustix::time::{ClockId, clock_gettime};
 
 use crate::Faults;
 
+/// Fencing compares this clock's rate with those of the peers. A time service changes the rate of `Instant` by up to a tenth.
 pub(crate) fn read_monotonic_time() -> Timestamp {
-    static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
-    Timestamp::ZERO + ORIGIN.elapsed()
+    static ORIGIN: LazyLock<Duration> = LazyLock::new(|| read_system_clock(ClockId::MonotonicRaw));
+    let origin = *ORIGIN;
+    Timestamp::ZERO + read_system_clock(ClockId::MonotonicRaw).saturating_sub(origin)
 }
 
 pub(crate) fn read_clock(faults: Option<&Faults>) -> Clock {
@@ -25,10 +27,10 @@ pub(crate) fn read_clock(faults: Option<&Faults>) -> Clock {
 }
 
 pub(crate) fn read_thread_cpu_time() -> Duration {
-    read_cpu_time(ClockId::ThreadCPUTime)
+    read_system_clock(ClockId::ThreadCPUTime)
 }
 
-fn read_cpu_time(clock: ClockId) -> Duration {
+fn read_system_clock(clock: ClockId) -> Duration {
     Duration::try_from(clock_gettime(clock)).unwrap_or_default()
 }
 
@@ -47,7 +49,7 @@ pub(crate) fn get_file_limit() -> usize {
 }
 
 pub(crate) fn collect_process_metrics(metrics: &mut Metrics) {
-    let cpu_time = read_cpu_time(ClockId::ProcessCPUTime);
+    let cpu_time = read_system_clock(ClockId::ProcessCPUTime);
     metrics.add(Metric::ProcessCpuMicrosecondsTotal, cpu_time.as_micros() as u64);
     if let Ok(memory) = StatM::from_file("/proc/self/statm") {
         metrics.add(Metric::ProcessResidentBytes, memory.resident * procfs::page_size());

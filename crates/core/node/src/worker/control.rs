@@ -118,6 +118,7 @@ impl Worker {
         let report = WorkerReport {
             incarnation: self.replicator.epoch().0,
             disk: self.replicator.has_started().then(|| self.storage.get_disk_id()),
+            is_disk_stalled: self.replicator.is_disk_stalled(),
             led_shards: led_shards.collect(),
             lost_nodes: self.list_unremoved_lost_nodes().collect(),
         };

@@ -12,11 +12,17 @@ const RELEASE_DELAY: Duration = Duration::from_secs(5);
 
 impl Worker {
     pub(super) fn release_rebuilt_files(&mut self) {
-        if !self.storage.has_kept_files() || !self.has_rebuilt_replicas() {
+        if !self.storage.has_kept_files() || !self.has_rebuilt_replicas() && !self.needs_space_for_copies() {
             self.rebuilt_since = None;
         } else if self.clock.now - *self.rebuilt_since.get_or_insert(self.clock.now) >= RELEASE_DELAY {
             self.storage.release_kept_files();
         }
+    }
+
+    /// Returns whether the kept files may leave no room for replicas that two other disks hold.
+    fn needs_space_for_copies(&self) -> bool {
+        (self.storage.was_disk_full_recently() || self.disk_reports.get_spare_bytes(self.id) == Some(0))
+            && self.replicator.has_sources_for_all_replicas()
     }
 
     fn has_rebuilt_replicas(&self) -> bool {

@@ -194,8 +194,9 @@ mod tests {
     }
 
     fn start_worker(initial_map: ClusterMap) -> Worker {
-        let (settings, join_token_hashes, seed, options) = Default::default();
-        let config = WorkerConfig { id: FOUNDING_WORKER, settings, join_token_hashes, initial_map, seed, options };
+        let (settings, join_token_hashes, seed, incarnation, options) = Default::default();
+        let config =
+            WorkerConfig { id: FOUNDING_WORKER, settings, join_token_hashes, initial_map, seed, incarnation, options };
         let (engine, clock) = (Engine::new(EngineOptions::default()), Clock { now: Timestamp::ZERO, unix_time_us: 0 });
         Worker::new(config, Arc::new(SimulatedFileSystem::new(0)), engine, clock).unwrap()
     }

@@ -61,6 +61,8 @@ pub struct WorkerConfig {
     pub initial_map: ClusterMap,
     /// Secret, and different on every start.
     pub seed: [u8; 32],
+    /// Random, different on every start, and the same for all workers of the process.
+    pub incarnation: u64,
     pub options: WorkerOptions,
 }
 
@@ -156,9 +158,8 @@ impl Worker {
         engine: Engine,
         clock: Clock,
     ) -> Result<Self, WorkerError> {
-        let WorkerConfig { id, settings, join_token_hashes, initial_map, seed, options } = config;
+        let WorkerConfig { id, settings, join_token_hashes, initial_map, seed, incarnation, options } = config;
         let mut rng = ChaCha12Rng::from_seed(seed);
-        let incarnation = rng.random();
         let system_modules = SystemModules { ledger: Bytes::from_static(kenvat_modules::LEDGER) };
         let mut storage = Storage::open(file_system, options.storage.clone())?;
         storage.assign_disk_id(DiskId(rng.random()))?;
@@ -209,6 +210,8 @@ impl Worker {
             options,
         };
         worker.load_membership(membership, initial_map);
+        let worker_count = worker.cluster_map().get_node(id.node()).map_or(1, |node| node.descriptor.worker_count);
+        worker.replicator.set_worker_count(worker_count);
         Ok(worker)
     }
 
@@ -239,6 +242,11 @@ impl Worker {
             self.send_process_alarm(peer);
             self.replicator.handle_link_opened(peer);
         }
+    }
+
+    /// Reports that a part of a frame has arrived.
+    pub fn handle_link_progress(&mut self, peer: WorkerId) {
+        self.replicator.handle_link_progress(peer);
     }
 
     /// Reports a closed connection or a failed attempt to connect.

@@ -75,6 +75,7 @@ impl Cluster {
                 join_token_hashes,
                 initial_map: map.clone(),
                 seed: [id.node().0 as u8; 32],
+                incarnation: id.0.into(),
                 options,
             };
             Worker::new(config, Arc::new(disk), engine.clone(), clock).unwrap()

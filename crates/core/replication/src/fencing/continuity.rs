@@ -7,6 +7,7 @@
 //!   one. A copy that is behind is never answered in its own round, so it cannot catch up.
 //! - **Its monotonic clock has lost time.** This needs no message after the snapshot, so a peer that was cut off sees it
 //!   too. It is checked only on a new link, because a snapshot keeps no connection, and a slow link delays messages.
+//!   Time that is lost while a link works is accepted, since that link shows the process to be the same.
 //!
 //! If the clock was advanced instead, the process sees a gap between its ticks. It then waits briefly for its peers to repeat
 //! its rounds, so that it commits nothing with one of them before another can object.
@@ -29,7 +30,7 @@ const DRIFT_DIVISOR: i64 = 1000;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp {
     pub epoch: Epoch,
-    /// The sender's monotonic clock, of which only differences have a meaning.
+    /// The sender's monotonic clock, which starts with its process.
     pub time_ms: i64,
     /// The sender's round with the recipient.
     pub round: u64,
@@ -59,6 +60,8 @@ struct PeerHistory {
     /// The other fields describe this process of the peer.
     epoch: Epoch,
     highest_round: u64,
+    /// The local time at which `highest_round` first arrived. The peer starts its next round after that.
+    round_arrival_ms: Option<i64>,
     /// An upper bound of the local clock minus the peer's, and the local time at which it was measured.
     clock_offset: Option<(i64, i64)>,
     /// The peer's time in its last message of this tick, and of the previous tick.
@@ -72,7 +75,7 @@ impl PeerHistory {
     }
 }
 
-fn to_milliseconds(time: Timestamp) -> i64 {
+pub fn to_milliseconds(time: Timestamp) -> i64 {
     (time.0 / 1000).cast_signed()
 }
 
@@ -109,13 +112,21 @@ impl Continuity {
             peer.highest_round = 0;
         }
         if std::mem::replace(&mut peer.epoch, stamp.epoch) != stamp.epoch {
-            (peer.clock_offset, peer.recent_times_ms) = (None, [None; 2]);
+            (peer.clock_offset, peer.recent_times_ms, peer.round_arrival_ms) = (None, [None; 2], None);
         }
         let is_late = !peer.is_link_verified
             && (peer.get_max_offset_ms(now))
                 .is_some_and(|offset_ms| to_milliseconds(now) - stamp.time_ms > offset_ms + MAX_LAG_MS);
         if is_late || stamp.round < peer.highest_round {
             return Err(Discontinuity { stamp, highest_round: peer.highest_round });
+        }
+        if stamp.round > peer.highest_round {
+            let now_ms = to_milliseconds(now);
+            // No delay raises this lower bound of the offset, so only a clock that has lost time disproves the upper one.
+            let min_offset_ms = peer.round_arrival_ms.replace(now_ms).map(|arrival_ms| arrival_ms - stamp.time_ms);
+            if min_offset_ms.zip(peer.get_max_offset_ms(now)).is_some_and(|(min_ms, max_ms)| min_ms > max_ms) {
+                peer.clock_offset = Some((now_ms - stamp.time_ms, now_ms));
+            }
         }
         (peer.highest_round, peer.is_link_verified) = (stamp.round, true);
         peer.recent_times_ms[0] = Some(stamp.time_ms);
@@ -153,5 +164,51 @@ impl Continuity {
         }
         let late_message = self.late_message.take_if(|(_, arrival_time)| *arrival_time < now);
         late_message.is_some_and(|(time_ms, _)| now_ms - time_ms < MAX_LAG_MS * 3 / 4)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PEER: WorkerId = WorkerId(1);
+    const TICK_MS: u64 = 100;
+
+    /// One worker's view of a peer that starts a round with every second heartbeat.
+    #[derive(Default)]
+    struct Observer {
+        continuity: Continuity,
+        tick_count: u64,
+    }
+
+    impl Observer {
+        /// Returns whether a heartbeat is accepted whose stamp is `lag_ms` behind the observer's clock.
+        fn receive_heartbeat(&mut self, lag_ms: i64, round: u64) -> bool {
+            self.tick_count += 1;
+            let now = Timestamp(self.tick_count * TICK_MS * 1000);
+            self.continuity.handle_tick(now);
+            let stamp = Stamp { epoch: Epoch(1), time_ms: to_milliseconds(now) - lag_ms, round };
+            self.continuity.check_stamp(PEER, stamp, now).is_ok()
+        }
+    }
+
+    #[test]
+    fn time_that_a_clock_loses_on_a_working_link_is_not_held_against_the_next_link() {
+        for (further_lag_ms, is_expected_accepted) in [(0, true), (3000, false)] {
+            let mut observer = Observer::default();
+            assert!((0..500).all(|tick| observer.receive_heartbeat(tick as i64 * 8, tick / 2)));
+            observer.continuity.handle_link_opened(PEER);
+            assert_eq!(observer.receive_heartbeat(4000 + further_lag_ms, 250), is_expected_accepted);
+        }
+    }
+
+    #[test]
+    fn delays_of_a_slow_link_excuse_no_lost_time() {
+        let mut observer = Observer::default();
+        assert!((0..10).all(|tick| observer.receive_heartbeat(0, tick / 2)));
+        assert!((0..100).all(|tick| observer.receive_heartbeat(tick * 40, 4)));
+        assert!(observer.receive_heartbeat(4000, 5));
+        observer.continuity.handle_link_opened(PEER);
+        assert!(!observer.receive_heartbeat(3000, 5));
     }
 }

@@ -4,9 +4,11 @@
 //! the messages of lower ones. A process that learns of a higher epoch of its own worker falls silent.
 //!
 //! The rest decides what that process does next. If the other one is known to have outlived its start, it exits. Otherwise
-//! it may be the newer one, on an old or empty disk, so it takes a higher epoch and rejoins.
+//! it may be the newer one, on an old or empty disk, so it takes a higher epoch and rejoins. The workers of a process share
+//! their epoch, so that the same process wins for all of them.
 
 mod continuity;
+mod empty_starts;
 mod epoch;
 
 use std::collections::BTreeMap;
@@ -14,6 +16,7 @@ use std::mem::discriminant;
 
 pub use continuity::Stamp;
 use continuity::{Continuity, Discontinuity};
+use empty_starts::{EmptyStarts, is_younger};
 pub use epoch::{Epoch, EpochList};
 use kenvat_protocol::defect::{Defect, is_injected};
 use kenvat_protocol::replica_storage::{DiskId, ReplicaStorage, WriteSequence};
@@ -77,11 +80,20 @@ pub struct FencingRecord {
 pub enum FencingMessage {
     /// The sender's own claim.
     Claim(Claim),
-    /// The recipient's epoch is lower than that of this claim.
-    Rejected(Claim),
-    /// A process with this lower epoch runs, or has run, as the recipient.
-    Rival(Epoch),
+    /// The recipient's epoch is lower than that of `claim`.
+    Rejected {
+        claim: Claim,
+        /// The age of the newest other process that has started as the recipient on an empty disk.
+        replacement_age_ms: Option<i64>,
+    },
+    /// A process with this lower `epoch` runs, or has run, as the recipient.
+    Rival {
+        epoch: Epoch,
+        replacement_age_ms: Option<i64>,
+    },
     Discontinuity(Discontinuity),
+    /// The claim of another worker of the recipient's process.
+    SiblingClaim(Claim),
 }
 
 pub struct Fencing {
@@ -92,9 +104,15 @@ pub struct Fencing {
     /// answers a message of the higher one.
     rivals: BTreeMap<WorkerId, Epoch>,
     pub continuity: Continuity,
+    empty_starts: EmptyStarts,
+    /// The other workers of this process.
+    siblings: Vec<WorkerId>,
+    /// The claim of a sibling, whose epoch is higher than the own one.
+    sibling_claim: Option<Claim>,
     /// The claim that this process must exceed, and the ticks until it does.
     takeover: Option<(Claim, u32)>,
-    /// Whether the process started on an empty disk, and has neither met a higher claim nor finished a rejoin since.
+    /// Whether the process started on an empty disk, and has since neither met a higher claim, nor finished a rejoin, nor
+    /// been replaced itself.
     is_replacement: bool,
     error: Option<FencingError>,
     is_record_changed: bool,
@@ -116,6 +134,9 @@ impl Fencing {
             peer_claims: record.claims,
             rivals: BTreeMap::new(),
             continuity: Continuity::default(),
+            empty_starts: EmptyStarts::default(),
+            siblings: Vec::new(),
+            sibling_claim: None,
             takeover: None,
             is_replacement: previous_claim.is_none(),
             error: None,
@@ -123,6 +144,17 @@ impl Fencing {
             pending_write: None,
             outbox: Vec::new(),
         }
+    }
+
+    /// All workers of the process must have got the same `random_bits`.
+    pub fn set_worker_count(&mut self, worker_count: u8) {
+        let workers = (0..worker_count).map(|index| WorkerId::new(self.id.node(), index));
+        self.siblings = workers.filter(|&worker| worker != self.id).collect();
+        self.share_claim();
+    }
+
+    fn share_claim(&mut self) {
+        self.outbox.extend(self.siblings.iter().map(|&id| (id, FencingMessage::SiblingClaim(self.own_claim.clone()))));
     }
 
     pub fn own_claim(&self) -> &Claim {
@@ -185,12 +217,14 @@ impl Fencing {
 
     /// Returns whether the message with `stamp` may be handled. Otherwise its sender is told why.
     pub fn admit_message(&mut self, from: WorkerId, stamp: Stamp, now: Timestamp) -> bool {
+        self.empty_starts.record_stamp(from, stamp, now);
         let known_claim = self.peer_claims.get(&from);
         if let Some(claim) = known_claim.filter(|claim| claim.epoch > stamp.epoch) {
             if is_injected(Defect::FencingDisabled) {
                 return true;
             }
-            self.send_notice(from, FencingMessage::Rejected(claim.clone()));
+            let replacement_age_ms = self.empty_starts.get_age_ms(from, stamp.epoch, now);
+            self.send_notice(from, FencingMessage::Rejected { claim: claim.clone(), replacement_age_ms });
             self.rivals.insert(from, stamp.epoch);
             return false;
         }
@@ -208,7 +242,8 @@ impl Fencing {
             if self.peer_claims[&from].has_outlived(rival.nonce()) {
                 self.rivals.remove(&from);
             } else {
-                self.send_notice(from, FencingMessage::Rival(rival));
+                let replacement_age_ms = self.empty_starts.get_age_ms(from, stamp.epoch, now);
+                self.send_notice(from, FencingMessage::Rival { epoch: rival, replacement_age_ms });
             }
         }
         true
@@ -218,8 +253,17 @@ impl Fencing {
     pub fn handle_message(&mut self, from: WorkerId, message: FencingMessage, now: Timestamp) {
         match message {
             FencingMessage::Claim(claim) => self.learn_claim(from, claim),
-            FencingMessage::Rejected(claim) => self.handle_competing_claim(claim),
-            FencingMessage::Rival(epoch) if epoch < self.own_epoch() && !self.is_fenced() => {
+            FencingMessage::Rejected { claim, replacement_age_ms } => {
+                self.is_replacement &= !is_younger(replacement_age_ms, now);
+                self.handle_competing_claim(claim);
+            }
+            // Its epoch is higher than its replacement's by the nonce alone, so it lets that one take over.
+            FencingMessage::Rival { replacement_age_ms, .. }
+                if self.own_epoch().generation() == 0 && is_younger(replacement_age_ms, now) =>
+            {
+                self.is_replacement = false;
+            }
+            FencingMessage::Rival { epoch, .. } if epoch < self.own_epoch() && !self.is_fenced() => {
                 self.is_record_changed |= !self.own_claim.has_outlived(epoch.nonce());
                 self.own_claim.add_predecessors([epoch.nonce()]);
                 self.outbox.push((from, FencingMessage::Claim(self.own_claim.clone())));
@@ -231,7 +275,12 @@ impl Fencing {
                     self.error.get_or_insert(FencingError::ResumedFromSnapshot);
                 }
             }
-            FencingMessage::Rival(_) | FencingMessage::Discontinuity(_) => {}
+            FencingMessage::SiblingClaim(claim) if claim.epoch.nonce() == self.own_epoch().nonce() => {
+                if claim.epoch > self.sibling_claim.as_ref().unwrap_or(&self.own_claim).epoch {
+                    self.sibling_claim = Some(claim);
+                }
+            }
+            FencingMessage::Rival { .. } | FencingMessage::Discontinuity(_) | FencingMessage::SiblingClaim(_) => {}
         }
     }
 
@@ -268,9 +317,19 @@ impl Fencing {
 
     /// Takes a higher epoch if that is due. If so, every replica must start a new rejoin.
     pub fn poll_takeover(&mut self) -> bool {
-        let is_due = |(_, remaining_ticks): &mut (Claim, u32)| *remaining_ticks == 0 && self.error.is_none();
-        let Some((claim, _)) = self.takeover.take_if(is_due) else { return false };
-        self.own_claim.succeed(&claim, self.own_epoch().replace(claim.epoch));
+        if self.error.is_some() {
+            return false;
+        } else if let Some(claim) = self.sibling_claim.take() {
+            self.own_claim.succeed(&claim, claim.epoch);
+            if let Some((predecessor, _)) = self.takeover.take_if(|(predecessor, _)| predecessor.epoch < claim.epoch) {
+                self.own_claim.succeed(&predecessor, claim.epoch);
+            }
+        } else if let Some((claim, _)) = self.takeover.take_if(|(_, remaining_ticks)| *remaining_ticks == 0) {
+            self.own_claim.succeed(&claim, self.own_epoch().replace(claim.epoch));
+            self.share_claim();
+        } else {
+            return false;
+        }
         (self.is_replacement, self.is_record_changed) = (false, true);
         tracing::info!(generation = self.own_epoch().generation(), "superseding an earlier process of this worker");
         true

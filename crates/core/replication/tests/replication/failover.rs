@@ -2,7 +2,7 @@
 
 use rand::Rng;
 
-use crate::harness::{Cluster, SHARD, milliseconds, seconds};
+use crate::harness::{Cluster, SHARD, get_worker_id, milliseconds, seconds};
 
 #[test]
 fn closed_links_cause_one_election_at_once() {
@@ -173,4 +173,21 @@ fn shutdown_of_all_workers_completes() {
     cluster.machines.iter_mut().for_each(|machine| machine.process.as_mut().unwrap().replicator.begin_shutdown());
     cluster.run_for(milliseconds(20));
     assert!((0..3).all(|index| cluster.get_process(index).replicator.is_shutdown_complete()));
+}
+
+#[test]
+fn long_message_on_a_slow_link_causes_no_election_and_no_demotion() {
+    for receivers in [&[1, 2][..], &[2]] {
+        let mut cluster = Cluster::with_one_shard(3);
+        receivers.iter().for_each(|&index| cluster.block_link(0, index));
+        for _ in 0..400 {
+            for &index in receivers {
+                cluster.machines[index].process.as_mut().unwrap().replicator.handle_link_progress(get_worker_id(0));
+            }
+            cluster.run_for(milliseconds(20));
+        }
+        assert_eq!((cluster.history().election_count(), cluster.get_voters(0)), (1, vec![0, 1, 2]));
+        cluster.heal_network();
+        cluster.assert_recovery();
+    }
 }

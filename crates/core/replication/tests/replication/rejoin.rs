@@ -1,5 +1,6 @@
 //! Formation, restarts and damaged disks.
 
+use kenvat_protocol::BatchId;
 use kenvat_protocol::defect::{Defect, inject_defect};
 use kenvat_protocol::status::ReplicaRole;
 
@@ -292,4 +293,58 @@ fn learner_of_an_idle_group_notices_that_its_leader_has_stepped_down() {
     cluster.machines[2].is_paused = false;
     cluster.run_for(seconds(3));
     assert_eq!(cluster.get_status(2).leader, None);
+}
+
+#[test]
+fn rejoin_does_not_take_the_only_copy_of_its_own_demotion() {
+    let mut cluster = Cluster::with_one_shard(4);
+    cluster.move_shard(SHARD, &[0, 1, 3]);
+    while cluster.get_voters(0).len() < 4 {
+        cluster.run_for(std::time::Duration::from_micros(200));
+    }
+    // The promotion is in flight, and the demotion that follows it reaches nobody.
+    [1, 3].into_iter().for_each(|index| cluster.block_link(0, index));
+    cluster.wait_until(|cluster| cluster.get_voters(0) == [0, 1, 3]);
+    cluster.kill_worker(2);
+    cluster.start_worker(2);
+    cluster.wait_until(|cluster| cluster.get_status(2).role != ReplicaRole::Rejoining);
+    cluster.kill_worker(0);
+    assert!(cluster.measure_stall(seconds(10)) < seconds(3));
+    cluster.heal_network();
+    cluster.start_worker(0);
+    cluster.assert_recovery();
+}
+
+/// A leader that is resumed from a snapshot of its memory appends other entries at the positions of committed ones.
+#[test]
+fn leader_that_restarts_with_other_entries_of_its_own_term_discards_them() {
+    // Two clusters with one seed reach the same state.
+    let create_idle_cluster = || {
+        let mut cluster = Cluster::with_one_shard(3);
+        cluster.environment.proposal_interval = None;
+        cluster.wait_until_idle();
+        cluster
+    };
+    for (entry_count, restarted_workers) in [(1, &[0][..]), (100, &[0]), (1, &[0, 1, 2]), (100, &[0, 1, 2])] {
+        let mut fork = create_idle_cluster();
+        (1..3).for_each(|index| fork.block_link(0, index));
+        for batch in (0..entry_count).map(BatchId) {
+            fork.machines[0].process.as_mut().unwrap().replicator.propose(SHARD, batch, Default::default());
+        }
+        fork.run_for(milliseconds(20));
+
+        let mut cluster = create_idle_cluster();
+        cluster.environment.proposal_interval = Some(milliseconds(5));
+        cluster.block_link(0, 2);
+        cluster.run_for(milliseconds(100));
+        restarted_workers.iter().for_each(|&index| cluster.kill_worker(index));
+        cluster.machines[0].disk.restore_image(&fork.machines[0].disk.copy_image());
+        cluster.heal_network();
+        // The former leader hears from its witness last.
+        cluster.block_link(1, 0);
+        cluster.start_all();
+        cluster.run_for(milliseconds(300));
+        cluster.heal_network();
+        cluster.assert_recovery();
+    }
 }

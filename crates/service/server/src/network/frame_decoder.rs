@@ -50,6 +50,11 @@ impl FrameDecoder {
         self.frames.pop_front()
     }
 
+    /// Returns how much of the incomplete frame has arrived.
+    pub fn partial_frame_bytes(&self) -> usize {
+        self.body.len()
+    }
+
     /// Returns the memory that the incomplete frame occupies.
     pub fn buffered_bytes(&self) -> usize {
         self.body.capacity()

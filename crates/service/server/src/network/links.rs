@@ -174,10 +174,17 @@ impl Links {
 
     fn read_link(&mut self, peer: WorkerId, buffer: &mut [u8], now: Timestamp) -> Result<ReadOutcome> {
         let Some(stream) = self.get_stream(peer) else { return Ok(ReadOutcome::Finished) };
+        let partial_bytes = stream.partial_frame_bytes();
         let outcome = stream.read_socket(buffer);
         while let Some(link) = self.links.get_mut(&peer) {
             let Some(stream) = &mut link.stream else { return Ok(ReadOutcome::Finished) };
-            let Some(frame) = stream.pop_frame() else { break };
+            let Some(frame) = stream.pop_frame() else {
+                if link.is_open && stream.partial_frame_bytes() > partial_bytes {
+                    link.last_activity = now;
+                    self.events.push(NetworkEvent::LinkProgress(peer));
+                }
+                break;
+            };
             link.last_activity = now;
             if link.is_open {
                 self.events.push(NetworkEvent::PeerFrame(peer, frame));

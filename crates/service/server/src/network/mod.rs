@@ -53,6 +53,8 @@ pub(crate) enum NetworkEvent {
     LinkOpened(WorkerId),
     /// The link or an attempt to open it failed. Closing an idle link is not reported.
     LinkClosed(WorkerId),
+    /// A part of a frame has arrived.
+    LinkProgress(WorkerId),
     PeerFrame(WorkerId, Bytes),
     ClientFrame(ConnectionId, Bytes),
     ClientClosed(ConnectionId),

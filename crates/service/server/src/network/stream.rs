@@ -95,6 +95,10 @@ impl FrameStream {
         self.unsent_bytes + self.decoder.buffered_bytes()
     }
 
+    pub fn partial_frame_bytes(&self) -> usize {
+        self.decoder.partial_frame_bytes()
+    }
+
     /// After an event, the owner must call [`Self::read_socket`] and [`Self::flush`].
     pub fn handle_event(&mut self, event: &Event) {
         self.is_write_blocked &= !event.is_writable();

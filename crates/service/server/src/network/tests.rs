@@ -169,6 +169,16 @@ fn build_peer_hello() -> PeerHello {
 }
 
 #[test]
+fn reports_the_progress_of_a_long_frame() {
+    let mut cluster = TestCluster::start(build_config(TEST_TIMEOUT));
+    cluster.exchange_frames(b"first");
+    cluster.workers[1].events.clear();
+    cluster.workers[0].network.send_peer_frame(SECOND, &vec![7; 4 * READ_BUFFER_BYTES]);
+    cluster.wait_until(|workers| !workers[1].list_frames().is_empty());
+    assert_eq!(cluster.workers[1].events[0], NetworkEvent::LinkProgress(FIRST));
+}
+
+#[test]
 fn simultaneous_dials_lose_no_frame_and_report_no_failure() {
     let mut cluster = TestCluster::start(build_config(TEST_TIMEOUT));
     for round in 0..30u8 {

@@ -297,7 +297,7 @@ impl<'a> FaultInjector<'a> {
     }
 
     fn wait_until_replicated(&self) -> Result<()> {
-        recovery::wait_until_replicated(self.cluster, &self.profile, &self.operator, None)
+        recovery::wait_until_replicated(self.cluster, &self.profile, &self.operator)
     }
 
     fn choose_delay(&mut self, max_delay_ms: u64) -> Duration {

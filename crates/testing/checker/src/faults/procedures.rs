@@ -5,7 +5,7 @@ use rand::Rng;
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
-use super::recovery::{RECOVERY_TIMEOUT, wait_until_replicated};
+use super::recovery::RECOVERY_TIMEOUT;
 use super::{FaultInjector, FaultKind};
 use crate::history::Entry;
 
@@ -28,10 +28,6 @@ impl FaultInjector<'_> {
         }
         let (operator, node_indexes) = (self.operator.clone(), self.choose_nodes(kind));
         let node = self.cluster.get_node_id(node_indexes[0]).context("the node has no id")?;
-        if kind == FaultKind::DuplicateNode {
-            // Until its first rejoin, a new node is itself a process on an empty directory, and either of the two can win.
-            wait_until_replicated(self.cluster, &self.profile, &self.operator, Some(node))?;
-        }
         self.recorder.write_entry(Entry::FaultInjected(format!("{kind:?} {node_indexes:?}")));
         let requests = match kind {
             FaultKind::AddShard => Some(tokio::spawn(async move { operator.add_shard().await })),

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use kenvat_client::protocol::NodeId;
 use kenvat_client::protocol::cluster::NodeRecord;
 use kenvat_client::protocol::status::ReplicaRole;
 use kenvat_client::{Client, ClientOptions, Profile, Token};
@@ -15,29 +14,25 @@ use crate::operator::RetryingOperator;
 pub const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Also waits until `voting_node` has a replica.
 #[tokio::main(flavor = "current_thread")]
 pub async fn wait_until_replicated(
     cluster: &LocalCluster,
     profile: &Profile,
     operator: &RetryingOperator,
-    voting_node: Option<NodeId>,
 ) -> Result<()> {
     let client = Client::connect_lazily(profile, ClientOptions::default())?;
     let deadline = Instant::now() + RECOVERY_TIMEOUT;
     loop {
         cluster.check_processes()?;
-        match check_replicas(&client, &operator.get_newest_token(), voting_node).await {
+        match check_replicas(&client, &operator.get_newest_token()).await {
             Err(_) if Instant::now() < deadline => tokio::time::sleep(POLL_INTERVAL).await,
             result => return result.with_context(|| format!("no recovery within {RECOVERY_TIMEOUT:?}")),
         }
     }
 }
 
-async fn check_replicas(client: &Client, admin_token: &Token, voting_node: Option<NodeId>) -> Result<()> {
+async fn check_replicas(client: &Client, admin_token: &Token) -> Result<()> {
     let (map, _) = client.get_cluster_map(admin_token).await?;
-    let has_replica = |node| map.placements.iter().flat_map(|shard| &shard.replicas).any(|id| id.node() == node);
-    ensure!(voting_node.is_none_or(has_replica), "node {voting_node:?} has no replica");
     let mut replicas_by_shard = BTreeMap::<_, BTreeMap<_, _>>::new();
     let mut map_versions = BTreeMap::new();
     for worker in map.members().flat_map(NodeRecord::workers) {

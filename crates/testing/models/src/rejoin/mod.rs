@@ -125,6 +125,8 @@ pub enum Action {
     },
     Query {
         peer: usize,
+        /// The peer has not applied the demotion of this replica, and reports its log up to that entry.
+        hides_demotion: bool,
     },
     /// Copies one entry or finishes.
     AdvanceRejoin,
@@ -168,7 +170,8 @@ impl RejoinModel {
         }
         let is_satisfied = matches!(self.rule, Rule::AnyReport | Rule::LeaderReport) && !reports.is_empty();
         own.is_incomplete &= !is_satisfied;
-        match (self.rule, decide_rejoin_step(replica.id(), &own, &reports, &self.placement, |_| is_satisfied)) {
+        let is_ignored = |peer| is_satisfied && peer != replica.id() && reports.iter().all(|(id, _)| *id != peer);
+        match (self.rule, decide_rejoin_step(replica.id(), &own, &reports, &self.placement, is_ignored)) {
             (Rule::NoRejoin, _) => RejoinStep::Finish { term: own.term },
             (Rule::NoCopy, RejoinStep::Copy { term, .. }) => RejoinStep::Finish { term },
             (_, step) => step,
@@ -229,7 +232,9 @@ fn list_actions(rule: Rule, state: &State, index: usize) -> Vec<Action> {
     match replica.role {
         Role::Rejoining { .. } => {
             let sources = peers.filter(|&peer| rule != Rule::LeaderReport || state.replicas[peer].is_leader());
-            actions.extend(sources.map(|peer| Action::Query { peer }).chain([Action::AdvanceRejoin]));
+            let queries =
+                sources.flat_map(|peer| [false, true].map(|hides_demotion| Action::Query { peer, hides_demotion }));
+            actions.extend(queries.chain([Action::AdvanceRejoin]));
         }
         _ => {
             actions.extend(peers.filter_map(|peer| match state.replicas[peer].role {
@@ -354,7 +359,7 @@ impl Model for RejoinModel {
                 state.roll_back_disk(duplicate, length);
                 self.start_process(&mut state, duplicate, FIRST_INCARNATION + 1);
             }
-            Action::Query { peer } => state.query_peer(index, peer, &self.placement)?,
+            Action::Query { peer, hides_demotion } => state.query_peer(index, peer, hides_demotion, &self.placement)?,
             Action::AdvanceRejoin => self.advance_rejoin(&mut state, index)?,
         }
         Some(state)

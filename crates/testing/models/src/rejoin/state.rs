@@ -127,6 +127,14 @@ impl Replica {
         }
     }
 
+    /// Returns a copy whose log ends before its last membership, if that demotes `id` and this replica has rejoined.
+    fn truncate_before_demotion(&self, id: WorkerId) -> Option<Self> {
+        let length = self.log.iter().rposition(|entry| entry.membership.is_some())?;
+        let has_rejoined = !matches!(self.role, Role::Rejoining { .. });
+        let copy = has_rejoined.then(|| Self { log: self.log[..length].to_vec(), ..self.clone() })?;
+        self.membership().is_demotion_of(id, copy.membership()).then_some(copy)
+    }
+
     fn last(&self) -> LogPosition {
         LogPosition { term: self.log.last().map_or(0, |entry| entry.term), index: self.log.len() as u64 }
     }
@@ -361,7 +369,17 @@ impl State {
         replica.peer_epochs = EpochTable::default();
     }
 
-    pub(super) fn query_peer(&mut self, index: usize, peer: usize, placement: &Placement) -> Option<()> {
+    pub(super) fn query_peer(
+        &mut self,
+        index: usize,
+        peer: usize,
+        hides_demotion: bool,
+        placement: &Placement,
+    ) -> Option<()> {
+        let mut reported_log = self.replicas[peer].clone();
+        if hides_demotion {
+            reported_log = Arc::new(reported_log.truncate_before_demotion(self.replicas[index].id())?);
+        }
         self.admit_message(index, peer).then_some(())?;
         self.set_matched_length(peer, index, 0);
         let (id, disk) = (self.replicas[index].id(), self.replicas[index].disk);
@@ -378,7 +396,8 @@ impl State {
         }
         if let Role::Rejoining { reports } = &mut self.get_replica_mut(index).role {
             reports.retain(|(id, _)| *id != reporter.id());
-            reports.push((reporter.id(), reporter.create_report(placement)));
+            let (last, membership) = (reported_log.last(), reported_log.membership().clone());
+            reports.push((reporter.id(), Report { last, membership, ..reporter.create_report(placement) }));
             reports.sort_by_key(|(id, _)| *id);
         }
         Some(())

@@ -67,6 +67,11 @@ fn rule_is_safe_during_the_promotion_of_a_fourth_voter() {
 }
 
 #[test]
+fn rule_is_safe_during_the_demotion_of_a_fourth_voter() {
+    assert_properties(create_model(&[0, 1, 2, 3], &[0, 1, 3], Budget { membership_changes: 1, ..ONE_FAULT }));
+}
+
+#[test]
 fn new_group_is_safe_with_and_without_founders() {
     for founder_count in [0, 3] {
         assert_properties(create_new_group(founder_count, Budget { campaigns: 2, ..ONE_FAULT }));

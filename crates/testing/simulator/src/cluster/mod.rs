@@ -148,11 +148,19 @@ impl Cluster {
         let Some(initial_map) = node.initial_map.clone() else { return Ok(()) };
         tracing::info!(node = ?node.id, "starting");
         node.start_time = self.now;
+        let incarnation = self.random.random();
         for (id, disk) in node.list_workers().zip(node.disks.clone()) {
             let (settings, initial_map, options) = (settings.clone(), initial_map.clone(), worker_options.clone());
             let join_token_hashes = vec![TokenHash::from_secret(&JOIN_SECRET)];
-            let config =
-                WorkerConfig { id, settings, join_token_hashes, initial_map, seed: self.random.random(), options };
+            let config = WorkerConfig {
+                id,
+                settings,
+                join_token_hashes,
+                initial_map,
+                seed: self.random.random(),
+                incarnation,
+                options,
+            };
             match Worker::new(config, std::sync::Arc::new(disk), engine.clone(), node.read_clock(self.now)) {
                 Ok(worker) => node.threads.push(WorkerThread::new(worker)),
                 Err(error) => return self.handle_process_failure(node_index, &error),

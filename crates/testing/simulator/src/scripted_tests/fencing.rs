@@ -9,12 +9,12 @@ use kenvat_protocol::{ShardId, Timestamp};
 use kenvat_storage::{DiskImage, SimulatedFileSystem};
 
 use super::run_script_with_seed;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Partition};
 use crate::configuration::ADMIN_TOKEN;
 use crate::faults::{isolate_nodes, stop_all_nodes};
 use crate::scenario::set_up_workloads;
 use crate::simulation::Simulation;
-use crate::violation::Result;
+use crate::violation::{Result, ensure};
 
 const SEED_COUNT: u64 = 3;
 const SUPERSEDED: &str = "superseded processes";
@@ -95,9 +95,140 @@ fn replaced_directory_takes_over_only_if_its_replacement_is_silent() {
     }
 }
 
+/// Adds node index 3 with `worker_count` workers, and returns as soon as its first process runs.
+async fn add_node(simulation: &Simulation, worker_count: u8) {
+    {
+        let cluster = &mut *simulation.cluster.borrow_mut();
+        cluster.add_node();
+        let node = &mut cluster.nodes[3];
+        (node.descriptor.worker_count, node.was_duplicated) = (worker_count, true);
+        node.disks = (0..worker_count.into()).map(SimulatedFileSystem::new).collect();
+    }
+    simulation.wait_until(|cluster| cluster.nodes[3].is_running()).await;
+}
+
+async fn wait_for_replicas_of_added_node(simulation: &Simulation) {
+    let has_replicas = |cluster: &Cluster| {
+        let mut workers = cluster.iter_workers().filter(|(node, _)| node.id == cluster.nodes[3].id);
+        cluster.is_ready() && workers.all(|(_, worker)| !worker.get_status().replicas.is_empty())
+    };
+    simulation.wait_until(has_replicas).await;
+    sleep_seconds(simulation, 3).await;
+}
+
+/// Runs the two processes of node index 3 in turn, as they would with one address, until one has exited.
+async fn alternate_processes(simulation: &Simulation) {
+    while get_count(simulation, SUPERSEDED) == 0 {
+        simulation.cluster.borrow_mut().swap_processes(3);
+        simulation.sleep(Duration::from_millis(250)).await;
+    }
+    sleep_seconds(simulation, 3).await;
+    assert_eq!(get_count(simulation, SUPERSEDED), 1, "both processes have exited");
+}
+
+#[test]
+fn one_of_two_clones_with_several_workers_keeps_running() {
+    run_script(async |simulation| {
+        let workloads = set_up_workloads(simulation).await?;
+        add_node(simulation, 3).await;
+        wait_for_replicas_of_added_node(simulation).await;
+        {
+            let cluster = &mut *simulation.cluster.borrow_mut();
+            cluster.stop_node(3, false);
+            let images = Vec::from_iter(cluster.nodes[3].disks.iter().map(SimulatedFileSystem::copy_image));
+            cluster.start_duplicate(3, &images);
+        }
+        alternate_processes(simulation).await;
+        simulation.wait_until(Cluster::is_ready).await;
+        workloads[0].run_probe().await
+    });
+}
+
+#[test]
+fn process_that_hangs_before_its_first_rejoin_yields_to_its_replacement() {
+    let get_incarnation = |simulation: &Simulation| {
+        let cluster = simulation.cluster.borrow();
+        let worker = cluster.iter_workers().find(|(node, _)| node.id == cluster.nodes[3].id);
+        worker.map(|(_, worker)| worker.get_status().incarnation)
+    };
+    for (worker_count, is_itself_a_replacement) in [(1, false), (2, false), (1, true)] {
+        run_script(async |simulation| {
+            let (workloads, images) =
+                (set_up_workloads(simulation).await?, vec![DiskImage::new(); worker_count.into()]);
+            add_node(simulation, worker_count).await;
+            if is_itself_a_replacement {
+                wait_for_replicas_of_added_node(simulation).await;
+                simulation.cluster.borrow_mut().start_duplicate(3, &images);
+                simulation.wait_until(|cluster| cluster.nodes[3].is_running()).await;
+            }
+            simulation.cluster.borrow_mut().nodes[3].stopped_until = simulation.now() + Duration::from_secs(3);
+            simulation.cluster.borrow_mut().start_duplicate(3, &images);
+            wait_for_replicas_of_added_node(simulation).await;
+            let expected_incarnation = get_incarnation(simulation);
+            alternate_processes(simulation).await;
+            assert_eq!(get_incarnation(simulation), expected_incarnation, "the replacement has exited");
+            workloads[0].run_probe().await
+        });
+    }
+}
+
+/// Node index 1 hangs while it and node index 0 are the only voters, and is replaced. Node index 2 then returns.
+/// Finally node index 0 loses its disk and the old process wakes, while node index 2 is paused for `witness_pause`.
+fn wake_replaced_voter_beside_an_empty_disk(witness_pause: Duration) {
+    run_script(async |simulation| {
+        let workloads = set_up_workloads(simulation).await?;
+        isolate_nodes(&mut simulation.cluster.borrow_mut(), [2].into(), Timestamp::MAX);
+        sleep_seconds(simulation, 8).await;
+        simulation.cluster.borrow_mut().nodes[1].was_duplicated = true;
+        simulation.cluster.borrow_mut().start_duplicate(1, &[DiskImage::new()]);
+        workloads[0].run_probe().await?;
+        simulation.cluster.borrow_mut().network.partitions.clear();
+        sleep_seconds(simulation, 3).await;
+        simulation.wait_until(Cluster::is_ready).await;
+        {
+            let cluster = &mut *simulation.cluster.borrow_mut();
+            cluster.stop_node(0, false);
+            cluster.nodes[0].disks[0].restore_image(&DiskImage::new());
+            cluster.nodes[0].stopped_until = cluster.now + Duration::from_secs(1);
+            cluster.nodes[2].paused_until = cluster.nodes[0].stopped_until + witness_pause;
+            let end = cluster.nodes[0].stopped_until + witness_pause + Duration::from_secs(3);
+            for (sender, receiver) in [(1, 2), (2, 1)] {
+                cluster.network.partitions.push(Partition {
+                    senders: [sender].into(),
+                    receivers: [receiver].into(),
+                    end,
+                });
+            }
+        }
+        // The old process must not receive the frames that are still in flight to its replacement.
+        simulation.sleep(Duration::from_millis(100)).await;
+        simulation.cluster.borrow_mut().swap_processes(1);
+        simulation.wait_until(|cluster| cluster.nodes[0].is_running()).await;
+        simulation.cluster.borrow_mut().nodes[2].paused_until = simulation.now() + witness_pause;
+        simulation.sleep(witness_pause).await;
+        let replicas = list_replicas(&simulation.cluster.borrow(), 0);
+        let is_waiting = replicas.iter().all(|replica| replica.role == ReplicaRole::Rejoining);
+        ensure!(is_waiting, Durability, "a replica has rejoined through the superseded process");
+        simulation.wait_until(Cluster::is_ready).await;
+        workloads[0].run_probe().await?;
+        workloads[0].verify_final_state().await
+    });
+}
+
+#[test]
+fn rejoin_of_one_of_two_voters_waits_for_a_reachable_third_replica() {
+    wake_replaced_voter_beside_an_empty_disk(Duration::from_millis(180));
+}
+
+#[test]
+#[should_panic(expected = "Durability")]
+fn known_issue_superseded_voter_is_accepted_if_it_alone_answers_an_empty_disk() {
+    wake_replaced_voter_beside_an_empty_disk(Duration::from_secs(5));
+}
+
 /// Takes a snapshot of node index 2, lets it commit with node index 0 alone, and resumes the snapshot. If
-/// `is_clock_restored`, node index 0 is then cut off, so that the snapshot meets only the node that missed those commits.
-fn resume_snapshot(seed: u64, is_clock_restored: bool) {
+/// `is_witness_cut_off`, node index 0 is then cut off, so that the snapshot meets only the node that missed those commits.
+fn resume_snapshot(seed: u64, is_clock_restored: bool, is_witness_cut_off: bool) {
     // A worker cannot be cloned, but a run with the same seed reaches the same state.
     let snapshot = RefCell::new(None);
     run_script_with_seed(3, seed, async |simulation| {
@@ -120,6 +251,8 @@ fn resume_snapshot(seed: u64, is_clock_restored: bool) {
             cluster.network.partitions.clear();
             if is_clock_restored {
                 snapshot.start_time = snapshot.start_time + (cluster.now - snapshot_time);
+            }
+            if is_witness_cut_off {
                 isolate_nodes(cluster, [0].into(), cluster.now + Duration::from_secs(6));
             }
             (cluster.nodes[2].dormant, cluster.nodes[2].was_duplicated) = (Some(snapshot), true);
@@ -139,12 +272,18 @@ fn resume_snapshot(seed: u64, is_clock_restored: bool) {
 
 #[test]
 fn resumed_snapshot_exits_when_it_meets_a_peer_that_saw_its_future() {
-    (0..SEED_COUNT).for_each(|seed| resume_snapshot(seed, false));
+    (0..SEED_COUNT).for_each(|seed| resume_snapshot(seed, false, false));
 }
 
 #[test]
 fn resumed_snapshot_makes_no_quorum_with_a_peer_that_was_cut_off() {
-    (0..SEED_COUNT).for_each(|seed| resume_snapshot(seed, true));
+    (0..SEED_COUNT).for_each(|seed| resume_snapshot(seed, true, true));
+}
+
+#[test]
+#[should_panic(expected = "Durability")]
+fn known_issue_snapshot_with_an_advanced_clock_makes_a_quorum_with_a_peer_that_was_cut_off() {
+    (0..SEED_COUNT).for_each(|seed| resume_snapshot(seed, false, true));
 }
 
 /// Runs node indexes 0 and 1 on empty directories, and requires every replica to wait and to name them.

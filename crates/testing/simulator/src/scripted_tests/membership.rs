@@ -139,3 +139,21 @@ fn declaring_a_node_lost_completes_a_formation_during_which_it_was_destroyed() {
         set_up_workloads(simulation).await?[0].run_probe().await
     });
 }
+
+#[test]
+fn replicas_leave_a_node_whose_disk_stays_stalled() {
+    run_script(4, async |simulation| {
+        let workloads = set_up_workloads(simulation).await?;
+        let stalled_node = simulation.cluster.borrow().nodes[1].id;
+        simulation.cluster.borrow_mut().nodes[1].disk_stalled_until = simulation.now() + Duration::from_secs(3600);
+        workloads[0].run_probe().await?;
+        let is_evacuated = |cluster: &Cluster| {
+            let placements = &cluster.find_newest_map().expect("nodes are running").placements;
+            placements.iter().flat_map(|shard| shard.members()).all(|worker| Some(worker.node()) != stalled_node)
+        };
+        simulation.wait_until(is_evacuated).await;
+        simulation.cluster.borrow_mut().nodes[2].is_decommissioned = true;
+        simulation.cluster.borrow_mut().stop_node(2, true);
+        workloads[0].run_probe().await
+    });
+}

@@ -1,0 +1,24 @@
+# A superseded voter rebuilt the other voter of a two-voter group
+
+**Found by** reading the code, and reproduced in the simulator.
+
+**How it showed.** A and B are the only voters. B hangs and is replaced by B', which commits with A. A then loses its disk, and with it
+the epoch of B'. If B wakes and answers A's rejoin, the two elect a leader that lacks those commits.
+
+**Cause.** By B's membership, B's report is the only one that the rule needs. The rejoin finished at once, even when the report of the
+third replica, which knew B', was a few milliseconds away.
+
+**Fix, in part.** A rejoin with two electors waits for the other members while they are reachable: up to 300 ms for a first message, and
+then up to 2 s for the report. `rejoin_of_one_of_two_voters_waits_for_a_reachable_third_replica` fails without that.
+That test also showed a stall: B then took over, rejoined beside A without reaching the leader, and for good rejected the entries after
+those that B' had acknowledged. A leader now probes a follower anew if a rejection shows its log to be shorter than that.
+
+**Why the rest cannot be fixed.** If only B answers, compare two histories. In one, B was paused and A lost its disk. In the other, B' also
+ran meanwhile. B's memory and A's empty disk are the same in both. The first is one lost disk while the third replica is down, from which a
+shard must recover by itself, so A must finish in the second too. Waiting for the third replica after every start would close the gap,
+since a rolled-back A cannot tell that it has lost anything, but then no node could restart while another is down. Making B' register
+with a third node does not help either, because A cannot reach that node.
+
+`known_issue_superseded_voter_is_accepted_if_it_alone_answers_an_empty_disk` shows it.
+
+**Cost.** A restart in a group with two voters takes up to 300 ms longer, unless the third node refuses connections.
