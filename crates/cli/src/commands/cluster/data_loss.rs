@@ -29,18 +29,20 @@ pub async fn accept_data_loss(arguments: &Arguments, output: Output) -> Result<(
     let waiting_replicas: Vec<_> = replicas.clone().filter(|(_, replica)| !replica.empty_replicas.is_empty()).collect();
     ensure!(!waiting_replicas.is_empty(), "no shard waits for lost disks; see `kenvat status`");
     let shards: BTreeSet<_> = waiting_replicas.iter().map(|(_, replica)| replica.shard).collect();
-    let shards_with_data =
-        replicas.clone().filter(|(_, replica)| replica.last_index > 0).map(|(_, replica)| replica.shard);
-    let empty_shards = &shards - &shards_with_data.collect();
-    ensure!(
-        empty_shards.is_empty(),
+    let shards_with_data: BTreeSet<_> =
+        replicas.clone().filter(|(_, replica)| replica.last_index > 0).map(|(_, replica)| replica.shard).collect();
+    let (shards, empty_shards): (BTreeSet<_>, BTreeSet<_>) =
+        shards.into_iter().partition(|shard| shards_with_data.contains(shard));
+    let empty_message = format!(
         "no replica of shards {} has any data; start the nodes with their intact data directories, or restore a backup",
         format_ids(&empty_shards)
     );
+    ensure!(!shards.is_empty(), empty_message);
     ensure!(
         arguments.yes,
-        "shards {} would continue from their one remaining replica, and lose any turn that it lacks; repeat with --yes",
-        format_ids(&shards)
+        "shards {} would continue from their one remaining replica, and lose any turn that it lacks; repeat with --yes{}",
+        format_ids(&shards),
+        if empty_shards.is_empty() { String::new() } else { format!(". The others cannot continue: {empty_message}") }
     );
     // Any replica may become the leader, also one that does not wait.
     let loss_id = rand::random_range(1..=u64::MAX);
@@ -53,6 +55,7 @@ pub async fn accept_data_loss(arguments: &Arguments, output: Output) -> Result<(
     );
     let requests = waiting_replicas
         .iter()
+        .filter(|(_, replica)| shards.contains(&replica.shard))
         .map(|&(worker, replica)| OperatorRequest::AcceptDataLoss { worker, shard: replica.shard });
     ensure!(
         operator.query_workers(requests).await.iter().all(Option::is_some),
@@ -62,5 +65,7 @@ pub async fn accept_data_loss(arguments: &Arguments, output: Output) -> Result<(
         "Shards {} continue. Run `kenvat status`, which names any stopped channel, and `kenvat audit`.",
         format_ids(&shards)
     );
-    output.print_result(&json!({ "shards": shards }), text)
+    output.print_result(&json!({ "shards": shards }), text)?;
+    ensure!(empty_shards.is_empty(), empty_message);
+    Ok(())
 }
