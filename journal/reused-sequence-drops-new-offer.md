@@ -9,7 +9,7 @@ escrow's shard, and stayed debited. No channel stopped. The same test saw a new 
 skips ids as a restore does, and records each channel's last number. A channel then probes its peer, and sends nothing after that number until it has an
 answer. A peer that sees an acknowledgment go back answers with its own position. Every channel that disagrees therefore stops at once.
 
-A rollback of all of a shard's disks is not announced. Its idle channels are found by `reopen-channels`, which must run before the clients do.
+A rollback of all of a shard's disks is not announced; see [rollback-goes-unnoticed.md](rollback-goes-unnoticed.md).
 
 **Formats.** A new table, a third part of the worker's record, and the request `AnnounceDataLoss`.
 

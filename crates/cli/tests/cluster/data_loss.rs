@@ -7,7 +7,7 @@ use kenvat_modules::COUNTER;
 use kenvat_protocol::ShardId;
 use serde_json::json;
 
-use crate::fixture::{Fixture, RunCommand, call_method, create_account, wait_until, with_timeout};
+use crate::fixture::{Fixture, RunCommand, ShardHealth, call_method, create_account, wait_until, with_timeout};
 
 /// Returns the last shard that shares no node with `other_shard`, and its nodes.
 fn find_disjoint_shard(fixture: &Fixture, other_shard: ShardId) -> Result<(ShardId, Vec<usize>)> {
@@ -49,6 +49,11 @@ fn reopen_all_channels(fixture: &Fixture) -> Result<Vec<String>> {
         outputs.extend(output.status.success().then_some(String::from_utf8(output.stdout)?));
     }
     Ok(outputs)
+}
+
+/// A message that is unacknowledged in a copy, or at the rollback, would reveal the loss when it is sent again.
+async fn wait_for_acknowledgments() {
+    tokio::time::sleep(std::time::Duration::from_secs(4)).await;
 }
 
 fn roll_back_nodes(fixture: &Fixture, node_indexes: &[usize]) -> Result<()> {
@@ -102,8 +107,6 @@ async fn reopening_repairs_an_idle_channel_of_a_rolled_back_shard() -> Result<()
     let fixture = Fixture::start(6).await?;
     let (shard, node_indexes) = find_disjoint_shard(&fixture, fixture.home.0.vat().shard())?;
     let counter = fixture.spawn_vat(COUNTER, Some(shard)).await?;
-    // A message that is unacknowledged in the copy, or at the rollback, would reveal the loss when it is sent again.
-    let wait_for_acknowledgments = || tokio::time::sleep(std::time::Duration::from_secs(4));
     wait_for_acknowledgments().await;
     node_indexes.iter().try_for_each(|&node_index| fixture.cluster.save_data_copy(node_index))?;
     call_method(&counter, "add", json!([1])).await?;
@@ -113,6 +116,88 @@ async fn reopening_repairs_an_idle_channel_of_a_rolled_back_shard() -> Result<()
     reopen_all_channels(&fixture)?;
     fixture.build_admin_command("backup create after").assert_prints("Wrote backup");
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn rolled_back_shard_stops_an_idle_channel_at_once_and_reuses_no_vat_id() -> Result<()> {
+    let fixture = Fixture::start(6).await?;
+    let (shard, node_indexes) = find_disjoint_shard(&fixture, fixture.home.0.vat().shard())?;
+    node_indexes.iter().try_for_each(|&node_index| fixture.cluster.save_data_copy(node_index))?;
+    let lost_vat = fixture.spawn_vat(COUNTER, Some(shard)).await?.vat();
+    wait_for_acknowledgments().await;
+    roll_back_nodes(&fixture, &node_indexes)?;
+    fixture.wait_for_status_text(&format!("`kenvat cluster reopen-channels {shard}`")).await?;
+    reopen_all_channels(&fixture)?;
+    assert_ne!(fixture.spawn_vat(COUNTER, Some(shard)).await?.vat(), lost_vat);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn audit_is_incomplete_until_the_root_shard_lists_its_lost_entries_again() -> Result<()> {
+    let fixture = Fixture::start(6).await?;
+    let (shard, _) = find_disjoint_shard(&fixture, ShardId::ROOT)?;
+    let node_indexes = fixture.wait_until_healthy()?[ShardId::ROOT.0 as usize].list_nodes();
+    // Homes are placed in rotation.
+    let mut name = String::new();
+    let home = loop {
+        name.push('a');
+        let (home, _) = create_account(&fixture.cluster, &fixture.client, &name).await?;
+        if home.0.vat().shard() == shard {
+            break home;
+        }
+    };
+    node_indexes.iter().try_for_each(|&node_index| fixture.cluster.save_data_copy(node_index))?;
+    let mut mints = Vec::new();
+    for _ in 0..12 {
+        mints.push(home.create_ledger(&LedgerOptions::new("coin", Supply::Units(9))).await?.root);
+    }
+    let mint = mints.iter().find(|mint| mint.0.vat().shard() == shard).context("ledgers are placed in rotation")?;
+    home.publish("coin", &mint.0).await?;
+    wait_for_acknowledgments().await;
+    roll_back_nodes(&fixture, &node_indexes)?;
+
+    fixture.wait_for_status_text("`kenvat cluster reopen-channels 1`").await?;
+    fixture.build_admin_command("audit").assert_fails_with("the audit is incomplete");
+    reopen_all_channels(&fixture)?;
+    let audit = fixture.build_admin_command("audit").get_json()?;
+    assert!(audit["ledgers"].as_array().is_some_and(|rows| rows.iter().any(|row| row["vat"] == mint.0.vat().0)));
+    assert_eq!(home.lookup(&format!("{name}/coin")).await?.vat(), mint.0.vat());
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn reopening_ends_although_a_ledger_has_lost_partitions() -> Result<()> {
+    let fixture = Fixture::start(6).await?;
+    let (shard, node_indexes) = find_disjoint_shard(&fixture, ShardId::ROOT)?;
+    let options = LedgerOptions::new("coin", Supply::Units(9)).with_partition_count(12);
+    node_indexes.iter().try_for_each(|&node_index| fixture.cluster.save_data_copy(node_index))?;
+    let ledger = fixture.home.create_ledger(&options).await?.root.0.vat();
+    wait_for_acknowledgments().await;
+    roll_back_nodes(&fixture, &node_indexes)?;
+    fixture.wait_for_status_text("has stopped its channels").await?;
+    reopen_all_channels(&fixture)?;
+    fixture
+        .build_admin_command(&format!("cluster reopen-channels {shard} --yes"))
+        .assert_prints(&format!("{ledger} cannot be reset"));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn shard_without_data_keeps_no_other_from_continuing() -> Result<()> {
+    let fixture = Fixture::start(6).await?;
+    let (_, node_indexes) = find_disjoint_shard(&fixture, ShardId::CONTROL)?;
+    node_indexes.iter().try_for_each(|&node_index| fixture.cluster.wipe_node(node_index))?;
+    node_indexes.iter().try_for_each(|&node_index| fixture.cluster.restart_node(node_index))?;
+    let has_intact_replica = |shard: &ShardHealth| {
+        shard.replicas.iter().any(|worker| !node_indexes.contains(&fixture.find_node(worker.node())))
+    };
+    wait_until(async || {
+        let error = String::from_utf8(fixture.build_admin_command("cluster accept-data-loss --yes").output()?.stderr)?;
+        let shards = fixture.get_shard_health()?;
+        let is_serving = shards.iter().all(|shard| shard.leader.is_some() == has_intact_replica(shard));
+        Ok(is_serving && error.contains("has any data"))
+    })
+    .await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]

@@ -14,7 +14,7 @@ use kenvat_protocol::status::{Metric, ShardStatus};
 use kenvat_protocol::{BatchId, Role, ShardId, Timestamp};
 
 use crate::batch_limits::{DELIVERY_LIMIT_FACTOR, MAX_INPUT_BYTES, MAX_UNCOMMITTED_BYTES, TURN_LIMIT_FACTOR};
-use crate::built_in::BuiltInObjects;
+use crate::built_in::{BuiltInObjects, create_stale_shard_key};
 use crate::channels::{InputState, PacketPart};
 use crate::delivery_queue::DeliveryQueue;
 use crate::flow_control::{
@@ -179,7 +179,23 @@ impl Shard {
         request: ChannelRequest,
         context: &mut Context<'_>,
     ) -> Result<ChannelPosition, StateError> {
+        if self.services.shard == ShardId::ROOT && matches!(request, ChannelRequest::Reopen { .. }) {
+            self.services.overlay.put_record(create_stale_shard_key(peer), &());
+        }
         self.services.router.transport.channels.handle_operator_request(peer, request, context.state)
+    }
+
+    /// Compares the channels with those of the other `shard_count` shards, and stops each that has lost messages. Call it
+    /// directly after [`Self::open`].
+    pub fn verify_channels(&mut self, shard_count: u32) {
+        for peer in (1..=shard_count).map(ShardId).filter(|&peer| peer != self.services.shard) {
+            self.services.router.transport.channels.start_verification(peer);
+        }
+    }
+
+    /// Returns whether a channel has stopped under this leader. The next batch saves that.
+    pub fn has_found_loss(&self) -> bool {
+        self.services.router.transport.channels.has_found_loss
     }
 
     /// Carries out an operator's request, and reports the payouts that this shard's ledgers could not apply.

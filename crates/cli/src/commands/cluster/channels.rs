@@ -1,5 +1,7 @@
 //! `kenvat cluster reopen-channels`: accepts that a shard has lost committed state, and resumes its channels.
 
+mod registry;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -7,15 +9,17 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kenvat_client::audit::list_ledgers;
 use kenvat_client::objects::Administration;
-use kenvat_client::{ClientError, Operator};
+use kenvat_client::{ClientError, Operator, Reference, Status};
 use kenvat_protocol::operator::{ChannelPosition, ChannelRequest, OperatorError, OperatorRequest, OperatorResponse};
 use kenvat_protocol::problem::format_ids;
 use kenvat_protocol::{ShardId, VatId, WorkerId};
 use kenvat_server::health::ClusterHealth;
 use serde::Serialize;
 
+use self::registry::RegistryChanges;
 use super::orphaned_payouts::PayoutList;
 use crate::connection::{Authority, ConnectionArguments};
+use crate::objects::describe_partial_failure;
 use crate::output::{Output, format_table};
 
 pub const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -77,6 +81,10 @@ impl Leaders {
         leader.with_context(|| format!("shard {shard} is unavailable; see `kenvat status`"))
     }
 
+    fn list_shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (1..self.health.shards.len() as u32).map(ShardId)
+    }
+
     /// Follows a change of leader, as when a restarted node gets its leaderships back.
     pub async fn send_to_leader(
         &self,
@@ -116,7 +124,7 @@ impl Leaders {
             let has_loss = position.is_stopped || peer_position.as_ref().is_ok_and(|peer| position.is_behind(*peer));
             has_loss.then(|| anyhow::Ok(ChannelLoss::new(peer, position, peer_position?))).transpose()
         };
-        let peers = (1..self.health.shards.len() as u32).map(ShardId).filter(|&peer| peer != shard);
+        let peers = self.list_shards().filter(|&peer| peer != shard);
         let losses = stream::iter(peers).map(&compare_positions).buffered(MAX_CONCURRENT_CHANNEL_COUNT);
         Ok(losses.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
     }
@@ -145,22 +153,27 @@ impl Leaders {
         shard: ShardId,
         resets: &mut Resets,
     ) -> Result<()> {
+        let mut first_error = None;
         for ledger in list_ledgers(&administration).await?.iter().filter(|ledger| ledger.partitions.is_some()) {
             // A reset passes from the root shard through every partition.
             let shards = BTreeSet::from_iter(ledger.list_vats().map(VatId::shard).chain([ShardId::ROOT]));
             if shards.contains(&shard) {
                 tokio::select! {
-                    result = administration.reset_partitions(ledger.vat) => {
-                        result?;
-                        resets.reset_ledgers.push(VatId(ledger.vat));
-                    }
-                    result = self.wait_for_stopped_shard(&shards) => {
-                        resets.blocking_shards.insert(result?);
-                    }
+                    result = administration.reset_partitions(ledger.vat) => match result {
+                        Ok(()) => resets.reset_ledgers.push(VatId(ledger.vat)),
+                        Err(error) if error.status() == Some(Status::VatDeleted) => {
+                            resets.incomplete_ledgers.push(VatId(ledger.vat));
+                        }
+                        Err(error) => _ = first_error.get_or_insert(error.into()),
+                    },
+                    result = self.wait_for_stopped_shard(&shards) => match result {
+                        Ok(blocking_shard) => _ = resets.blocking_shards.insert(blocking_shard),
+                        Err(error) => _ = first_error.get_or_insert(error),
+                    },
                 }
             }
         }
-        Ok(())
+        first_error.map_or(Ok(()), Err)
     }
 
     async fn reopen_channel(&self, shard: ShardId, loss: &ChannelLoss) -> Result<()> {
@@ -197,6 +210,8 @@ impl Leaders {
 #[derive(Default, Serialize)]
 struct Resets {
     reset_ledgers: Vec<VatId>,
+    /// A shard has lost the creation of one of their partitions.
+    incomplete_ledgers: Vec<VatId>,
     /// Their stopped channels hold up the other resets, which their own reopening repeats.
     blocking_shards: BTreeSet<ShardId>,
 }
@@ -206,6 +221,10 @@ impl Resets {
         let mut text = String::new();
         if !self.reset_ledgers.is_empty() {
             text += &format!("Reset the partitions of ledgers {}.\n", format_ids(&self.reset_ledgers));
+        }
+        if !self.incomplete_ledgers.is_empty() {
+            let ledgers = format_ids(&self.incomplete_ledgers);
+            text += &format!("Ledgers {ledgers} cannot be reset or audited, because they have lost a partition.\n");
         }
         if !self.blocking_shards.is_empty() {
             let shards = format_ids(&self.blocking_shards);
@@ -221,6 +240,8 @@ struct Report {
     channels: Vec<ChannelLoss>,
     #[serde(flatten)]
     payouts: PayoutList,
+    #[serde(flatten)]
+    registry: RegistryChanges,
     #[serde(flatten)]
     resets: Resets,
 }
@@ -239,7 +260,7 @@ pub async fn reopen_channels(arguments: &Arguments, output: Output) -> Result<()
     ensure!(!is_intact || arguments.yes, intact_message);
     peers.extend(own_payouts.blocked_payouts.iter().map(|payout| payout.sender.shard()));
 
-    let mut resets = Resets::default();
+    let (mut registry, mut resets) = (RegistryChanges::default(), Resets::default());
     let mut reopen_all = async || {
         leaders.reopen_channels(shard, &losses, &peers).await?;
         for loss in &losses {
@@ -250,12 +271,17 @@ pub async fn reopen_channels(arguments: &Arguments, output: Output) -> Result<()
             };
             tokio::time::timeout(BACKLOG_TIMEOUT, backlogs).await.unwrap_or(Ok(()))?;
         }
-        arguments
-            .connection
-            .run_in_session(Authority::Administrator, async |root| {
-                leaders.reset_partitions(Administration(root.clone()), shard, &mut resets).await
-            })
-            .await?;
+        let repair_ledgers = async |root: &Reference| {
+            let administration = Administration(root.clone());
+            registry = leaders.reconcile_registry(&administration, shard).await?;
+            leaders.reset_partitions(administration, shard, &mut resets).await
+        };
+        arguments.connection.run_in_session(Authority::Administrator, repair_ledgers).await.map_err(|error| {
+            describe_partial_failure(
+                "the channels are open, but some ledgers were not reset; repeat the command",
+                error,
+            )
+        })?;
         leaders.list_payouts(&peers.iter().copied().chain([shard]).collect()).await
     };
     let result = if arguments.yes {
@@ -267,14 +293,15 @@ pub async fn reopen_channels(arguments: &Arguments, output: Output) -> Result<()
         Err(anyhow!("no channel was reopened; add --yes to accept these losses"))
     };
     let (payouts, result) = match result {
-        Ok(_) if is_intact && resets.format_text().is_empty() => bail!(intact_message),
+        Ok(_) if is_intact && !registry.has_changes() && resets.format_text().is_empty() => bail!(intact_message),
         Ok(payouts) => (payouts, Ok(())),
         Err(error) => (own_payouts, Err(error)),
     };
     // The counters are the only record of the loss, and reopening overwrites them, so they are printed after an error too.
-    let mut sections = vec![format_losses(shard, &losses), payouts.format_text(), resets.format_text()];
+    let mut sections =
+        vec![format_losses(shard, &losses), payouts.format_text(), registry.format_text(), resets.format_text()];
     sections.retain(|section| !section.is_empty());
-    let report = Report { shard, channels: losses, payouts, resets };
+    let report = Report { shard, channels: losses, payouts, registry, resets };
     output.print_result(&report, sections.join("\n\n").trim_end())?;
     result?;
     arguments.connection.limit_duration(leaders.acknowledge_payouts(&report.payouts), "the alarm may remain").await

@@ -36,6 +36,7 @@ use serde::de::DeserializeOwned;
 use self::arguments::{Argument, ArgumentReader};
 use self::peer::{Caller, PeerRequest};
 pub use self::quota_distribution::QuotaDistribution;
+pub use self::registry::create_stale_shard_key;
 pub use self::shard_count::KNOWN_SHARD_COUNT_KEY;
 use crate::Context;
 use crate::failure::Failure;

@@ -8,7 +8,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kenvat_protocol::codec::{decode_value, encode_value};
 use kenvat_protocol::state::{StateError, StateKey};
-use kenvat_protocol::status::ShardStatus;
 use kenvat_protocol::{AccountId, Role, ShardId, VatId};
 use minicbor::decode::Error;
 use serde::{Deserialize, Serialize};
@@ -279,8 +278,6 @@ pub fn list_stale_shards(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) 
     let range = StateKey::get_prefix_range(LEDGERS, &[STALE_SHARD_SCOPE]);
     let records = objects.services.overlay.scan_bytes(objects.context.state, range, usize::MAX)?;
     let reopened_shards = records.iter().map(|(key, _)| key.parts[1] as u32);
-    let mut status = ShardStatus::default();
-    objects.services.router.transport.channels.collect_status(&mut status);
-    let stopped_shards = status.stopped_channels.iter().map(|shard| shard.0);
+    let stopped_shards = objects.services.router.transport.channels.list_stopped_peers().map(|shard| shard.0);
     Ok(Outcome::Reply(Value::from_data(BTreeSet::from_iter(reopened_shards.chain(stopped_shards)))))
 }

@@ -68,7 +68,7 @@ struct Channel {
     needs_save: bool,
     /// A packet in the open batch was ahead of this shard's counters.
     is_regression_suspected: bool,
-    /// After an accepted loss of data, the last message that may be sent until the peer has answered. The peer may have
+    /// After a possible loss of data, the last message that may be sent until the peer has answered. The peer may have
     /// received later numbers, and would drop their new messages as duplicates.
     unverified_sequence: Option<u64>,
     is_stopped: bool,
@@ -122,6 +122,8 @@ pub struct Channels {
     /// The state of this shard's queued input. Every packet reports it, because a large cluster's many channels can overload a
     /// shard without any of them exceeding its implicit credit.
     pub input_state: InputState,
+    /// Whether a channel has stopped under this leader.
+    pub has_found_loss: bool,
     /// Indexed by the peer's shard id.
     channels: Vec<Channel>,
     journal: Journal,
@@ -193,6 +195,21 @@ impl Channels {
             }
         }
         Ok(this)
+    }
+
+    /// Makes the channel with `peer` compare its counters before it sends a new message. It must precede all input.
+    pub fn start_verification(&mut self, peer: ShardId) {
+        let channel = get_channel(&mut self.channels, peer);
+        if channel.unverified_sequence.is_none() && !channel.is_stopped {
+            let sequence = channel.unverified_sequence.insert(channel.sender.committed_sequence);
+            self.chunks.put_record(create_key(UNVERIFIED_CHANNELS, peer.0.into()), sequence);
+            insert_peer(&mut self.dirty_peers, &mut channel.is_dirty, peer);
+            insert_peer(&mut self.ticking_peers, &mut channel.is_ticking, peer);
+        }
+    }
+
+    pub fn list_stopped_peers(&self) -> impl Iterator<Item = ShardId> {
+        (0..).zip(&self.channels).filter(|(_, channel)| channel.is_stopped).map(|(peer, _)| ShardId(peer))
     }
 
     #[inline]
@@ -387,7 +404,7 @@ impl Channels {
             channel.sender.committed_sequence = update.last_sequence;
             channel.receiver.handle_commit(update.feedback);
             if update.is_regression_suspected {
-                (channel.is_stopped, channel.needs_save) = (true, true);
+                (channel.is_stopped, channel.needs_save, self.has_found_loss) = (true, true, true);
                 insert_peer(&mut self.dirty_peers, &mut channel.is_dirty, update.peer);
             }
             if channel.has_output() {
@@ -497,7 +514,6 @@ impl Channels {
         ] {
             status.metrics.add(metric, value);
         }
-        let stopped_channels = (0..).zip(&self.channels).filter(|(_, channel)| channel.is_stopped);
-        status.stopped_channels = stopped_channels.map(|(peer, _)| ShardId(peer)).collect();
+        status.stopped_channels = self.list_stopped_peers().collect();
     }
 }

@@ -566,6 +566,26 @@ fn retires_only_acknowledged_records_early() {
 }
 
 #[test]
+fn verification_finds_a_reused_number_also_after_a_failover() {
+    let mut mesh = Mesh::new(3);
+    mesh.send_messages(0, 1, 1);
+    mesh.run_steps(200);
+    mesh.endpoints[0] = Endpoint::new(0);
+    mesh.unreachable_index = Some(1);
+    for peer in [1, 2] {
+        mesh.endpoints[0].channels.start_verification(ShardId(peer));
+        mesh.send_messages(0, peer as usize, 1);
+    }
+    mesh.run_steps(10);
+    assert_eq!(mesh.endpoints[2].counts.received[&0], 1, "a peer that agrees needs no timeout");
+    mesh.endpoints[0].reopen_channels(mesh.now);
+    mesh.unreachable_index = None;
+    mesh.run_steps(1000);
+    assert_eq!(mesh.endpoints[0].get_status().stopped_channels, [ShardId(1)]);
+    assert_eq!(mesh.endpoints[0].get_status().metrics["outbox_messages"], 1);
+}
+
+#[test]
 fn accepted_loss_stops_only_the_channels_that_disagree_even_if_their_numbers_are_reused() {
     for (from, to, new_count) in [(1, 2, 5), (1, 2, 0), (2, 1, 0)] {
         let mut mesh = Mesh::new(4);

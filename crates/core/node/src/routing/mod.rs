@@ -32,6 +32,8 @@ struct KnownLeader {
     /// `None` if no hint has arrived, in which case the preferred leader is the best guess.
     leader: Option<WorkerId>,
     term: u64,
+    /// Whether the shard is known to have been served, or created, since this process started. A hint can be older.
+    has_run: bool,
     next_query_at: Timestamp,
 }
 
@@ -150,6 +152,14 @@ impl PeerRouter {
     pub fn record_leader(&mut self, hint: LeaderHint) -> bool {
         let known = self.leaders.get_mut(hint.shard.0 as usize).filter(|known| hint.term >= known.term);
         known.map(|known| (known.leader, known.term) = (Some(hint.leader), hint.term)).is_some()
+    }
+
+    pub fn has_shard_run(&self, shard: ShardId) -> bool {
+        self.leaders.get(shard.0 as usize).is_some_and(|known| known.has_run)
+    }
+
+    pub fn record_running_shard(&mut self, shard: ShardId) {
+        self.leaders.get_mut(shard.0 as usize).into_iter().for_each(|known| known.has_run = true);
     }
 
     /// Sends `hint` to all neighbors if this worker is the leader, and otherwise passes it on across the grid.

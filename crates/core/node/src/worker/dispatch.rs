@@ -126,6 +126,7 @@ impl Worker {
             LinkMessage::ClockResponse(response) => self.handle_clock_response(from, response),
             LinkMessage::ProcessAlarm { alarm, duration } => self.record_process_alarm(from.node(), alarm, duration),
             LinkMessage::LeaderAnnouncement(hint) => {
+                self.router.record_running_shard(hint.shard);
                 self.handle_leader_hint(hint);
                 if hint.leader == from {
                     self.router.broadcast_leader(hint);

@@ -22,6 +22,11 @@ use crate::routing::PeerRouter;
 
 pub(super) struct LedShard {
     pub kernel: Box<Shard>,
+    /// Whether the replicas may have been rolled back together before this leadership.
+    may_have_lost_state: bool,
+    /// The kernel has found such a loss, and proposes no more. The next one starts as after an accepted loss of data.
+    is_restarting: bool,
+    term: u64,
     reported_turn_count: u64,
     /// The time that turns and batches have taken since the last report.
     busy_time: Duration,
@@ -134,6 +139,14 @@ impl Worker {
         if !self.backups.withhold_commit(shard, batch) {
             self.report_commit(shard, batch);
         }
+        if let Some(LedShard { is_restarting: true, proposal_times, term, .. }) = self.led_shards.get(&shard)
+            && proposal_times.is_empty()
+        {
+            let term = *term;
+            self.announce_data_loss(shard, self.incarnation.max(1));
+            self.stop_leading(shard);
+            self.start_leading(shard, term);
+        }
     }
 
     /// Makes the kernel release the output of the batches through `batch`.
@@ -155,9 +168,9 @@ impl Worker {
         let max_batch_count = batch_limit.unwrap_or(self.options.max_uncommitted_batches.get());
         let read_time = self.options.read_time.unwrap_or(|| Timestamp::ZERO);
         let (mut previous_shard, mut start) = (ShardId::CONTROL, read_time());
-        while let Some((&shard, _)) = self.led_shards.range(ShardId(previous_shard.0 + 1)..).next() {
+        while let Some((&shard, led_shard)) = self.led_shards.range(ShardId(previous_shard.0 + 1)..).next() {
             previous_shard = shard;
-            let can_propose = self.replicator.get_uncommitted(shard).0 < max_batch_count;
+            let can_propose = !led_shard.is_restarting && self.replicator.get_uncommitted(shard).0 < max_batch_count;
             let mut proposal = None;
             self.call_kernel(shard, |kernel, context, output| {
                 kernel.run(context)?;
@@ -179,6 +192,8 @@ impl Worker {
             led_shard.busy_time += end - std::mem::replace(&mut start, end);
             if let Some((batch, data)) = proposal {
                 led_shard.proposal_times.push_back((batch, self.clock.now));
+                // This batch saves the stop of a channel.
+                led_shard.is_restarting = led_shard.may_have_lost_state && led_shard.kernel.has_found_loss();
                 self.replicator.propose(shard, batch, data);
             }
         }
@@ -246,6 +261,9 @@ impl Worker {
     }
 
     pub(super) fn start_leading(&mut self, shard: ShardId, term: u64) {
+        if self.is_uninitialized(shard) {
+            self.router.record_running_shard(shard);
+        }
         if shard != ShardId::CONTROL && (!self.cluster_clock.is_known() || self.is_uninitialized(shard)) {
             self.deferred_leaderships.insert(shard, term);
             return;
@@ -256,6 +274,7 @@ impl Worker {
         }
         tracing::debug!(worker = %self.id, %shard, term, "serving as leader");
         let hint = LeaderHint { shard, leader: self.id, term };
+        self.router.record_running_shard(shard);
         self.handle_leader_hint(hint);
         self.router.broadcast_leader(hint);
     }
@@ -267,12 +286,20 @@ impl Worker {
         let standby = self.take_standby(shard);
         let (clock, shard_count) = (self.clock, self.router.map().shard_count());
         let state = &mut self.storage.state_reader(shard);
-        let kernel =
+        let mut kernel =
             Shard::open(shard, standby, &mut Context { clock, state, runtime: &mut self.runtime, shard_count })?;
+        // Only a restart can roll a disk back, and a replica that has run throughout would have had the newest turns.
+        let may_have_lost_state = !self.router.has_shard_run(shard);
+        if may_have_lost_state {
+            kernel.verify_channels(shard_count);
+        }
         self.led_shards.insert(
             shard,
             LedShard {
                 kernel: Box::new(kernel),
+                may_have_lost_state,
+                is_restarting: false,
+                term,
                 reported_turn_count: 0,
                 busy_time: Duration::ZERO,
                 turns_per_s: 0,

@@ -1,0 +1,22 @@
+# A shard whose disks were all rolled back reused its numbers and ids
+
+**Found by** reading the code, after an independent test had shown the same for `accept-data-loss`.
+
+**Symptom.** After the nodes of a shard were restored from disk snapshots, `status` was healthy. An idle channel stopped only at
+its next use, and not at all if new messages had taken the lost numbers, which the peer then dropped as duplicates. New vats
+got the ids of lost ones.
+
+**Cause.** Nothing tells a shard of such a loss, so it did not compare its channels as it does after an accepted one.
+
+**Fix.** A rollback needs a restart. A leader therefore verifies every channel unless its process has seen the shard served
+or created. If a channel then stops, the leader saves that, and opens its kernel again as after an accepted loss, which skips
+ids.
+
+**Tests.** `rolled_back_shard_stops_an_idle_channel_at_once_and_reuses_no_vat_id`,
+`verification_finds_a_reused_number_also_after_a_failover`.
+
+**Cost.** The first leadership of a shard after its node's restart usually writes a key and sends a probe for each other shard, and a new message
+to a peer waits for that round trip. An unavailable peer is probed every 400 ms. The delay was not measured.
+
+**What remains.** Ids are not skipped if the lost period left no trace on any channel, or if the leader changes before the peer
+that shows the loss has answered.
