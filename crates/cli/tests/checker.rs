@@ -9,6 +9,8 @@ use kenvat_checker::run::record_local_run;
 use kenvat_checker::workloads::LoadOptions;
 use kenvat_local_cluster::{LocalCluster, LocalClusterOptions};
 
+const FAULTS_PER_KIND: usize = 4;
+
 #[test]
 fn history_under_faults_has_no_violation() -> anyhow::Result<()> {
     use FaultKind::*;
@@ -28,10 +30,11 @@ fn assert_no_violation(node_count: usize, kinds: Vec<FaultKind>) -> anyhow::Resu
         ..LocalClusterOptions::new(env!("CARGO_BIN_EXE_kenvat"), node_count)
     })?);
     let history_path = cluster.directory().join("history.jsonl");
-    let faults = FaultOptions { fault_count: kinds.len(), kinds, seed: 1 };
+    let faults = FaultOptions { fault_count: FAULTS_PER_KIND * kinds.len(), kinds, seed: 1 };
     record_local_run(&cluster, LoadOptions { scale: 2, delay_ms: 20 }, faults, &history_path)?;
 
     let report = check_history(&read_history(&history_path)?);
+    println!("{report}");
     assert!(report.violations.is_empty(), "{report}");
     for name in [
         "faults",
@@ -39,6 +42,8 @@ fn assert_no_violation(node_count: usize, kinds: Vec<FaultKind>) -> anyhow::Resu
         "messages between vats",
         "offers",
         "keyed repeats",
+        "contended transfers: paid",
+        "contended transfers: revoked",
         "refusals",
         "audits",
         "heap verifications",

@@ -96,6 +96,12 @@ pub enum Operation {
         destination: PurseName,
         amount: Amount,
     },
+    /// A step of concurrent transfers from a new purse that holds `initial_unit_count`, to an empty one.
+    Contend {
+        race: u64,
+        initial_unit_count: u64,
+        step: ContentionStep,
+    },
     Offer(Offer),
     Cancel {
         swap: u64,
@@ -168,6 +174,19 @@ impl Amount {
             Self::Items(items) => items.len() as u64,
         }
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ContentionStep {
+    Transfer {
+        unit_count: u64,
+    },
+    /// Revokes the references through which the transfers go.
+    Revoke,
+    /// The reads follow the responses to all other steps.
+    ReadSource,
+    ReadDestination,
 }
 
 /// One side of a swap.

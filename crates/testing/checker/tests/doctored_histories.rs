@@ -2,7 +2,7 @@
 
 use kenvat_checker::check::{Guarantee, check_history};
 use kenvat_checker::history::{
-    AgentKind, Amount, DenialReason, Entry, Line, Offer, Operation, PurseName, Response, read_history,
+    AgentKind, Amount, ContentionStep, DenialReason, Entry, Line, Offer, Operation, PurseName, Response, read_history,
 };
 use serde_json::{Value, json};
 
@@ -468,5 +468,38 @@ fn accepts_an_early_expiry_only_within_a_concurrent_clock_skew() {
     }
     for (line_offset, skews_us) in [(0, &[50_000_000][..]), (0, &[60_000_000, 0]), (2, &[60_000_000])] {
         assert_violation(&create_skewed_history(line_offset, skews_us), Guarantee::Atomicity, "refund's reason");
+    }
+}
+
+#[test]
+fn detects_wrong_outcomes_of_transfers_from_a_contended_purse() {
+    use ContentionStep::*;
+    let steps = [
+        (Transfer { unit_count: 6 }, create_result(())),
+        (Transfer { unit_count: 5 }, create_rejection("InvalidArgument")),
+        (Revoke, create_result(())),
+        (Transfer { unit_count: 1 }, create_rejection("Retired")),
+        (ReadSource, create_result(4)),
+        (ReadDestination, create_result(6)),
+    ];
+    let create_race = |index: usize, replacement: Response| {
+        let mut steps = steps.clone();
+        steps[index].1 = replacement;
+        let entries = steps.into_iter().enumerate().flat_map(|(call_id, (step, response))| {
+            let operation = Operation::Contend { race: 1, initial_unit_count: 10, step };
+            [Entry::Request(call_id, operation, None), Entry::Response(call_id, response)]
+        });
+        Vec::from_iter(entries.chain([Entry::End]).map(|entry| Line { time_us: 0, entry }))
+    };
+    assert!(check_history(&create_race(0, create_result(()))).violations.is_empty());
+    for (index, replacement, guarantee, cause) in [
+        (1, create_result(()), Guarantee::Conservation, "differs from the confirmed transfers"),
+        (0, create_rejection("InvalidArgument"), Guarantee::Liveness, "within the balance"),
+        (1, create_rejection("Retired"), Guarantee::Liveness, "had not been revoked"),
+        (3, create_result(()), Guarantee::Authority, "had been revoked"),
+        (4, create_result(10), Guarantee::Conservation, "differs from the confirmed transfers"),
+        (5, create_result(12), Guarantee::Conservation, "differs from the confirmed transfers"),
+    ] {
+        assert_violation(&create_race(index, replacement), guarantee, cause);
     }
 }

@@ -2,6 +2,7 @@
 
 mod balances;
 mod calls;
+mod contention;
 mod counters;
 mod lifecycle;
 mod monotonic;
@@ -23,6 +24,7 @@ pub fn check_history(lines: &[Line]) -> Report {
     streams::check_streams(&calls, &mut report);
     balances::check_balances(&calls, &mut report);
     repeats::check_repeats(&calls, &mut report);
+    contention::check_contention(&calls, &mut report);
     swaps::check_swaps(&calls, &mut report);
     lifecycle::check_upgrades(&calls, &mut report);
     report.violations.sort_by_key(|violation| violation.line_number);

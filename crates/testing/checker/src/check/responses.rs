@@ -6,7 +6,7 @@ use super::calls::Call;
 use super::lifecycle::Interruptions;
 use super::repeats::has_outcome;
 use super::{Guarantee, Report};
-use crate::history::{DenialReason, Operation, Response};
+use crate::history::{ContentionStep, DenialReason, Operation, Response};
 
 /// Tells the client library's own refusals from the cluster's, for the counts only.
 const LOCAL_REFUSAL_MESSAGE: &str = "the cluster is overloaded; retry later";
@@ -83,6 +83,7 @@ pub fn check_responses(calls: &[Call<'_>], may_disks_fill: bool, report: &mut Re
                 Operation::Offer(_) | Operation::Settle { .. } | Operation::Transfer { .. },
                 Some(Response::Rejected { .. } | Response::Failed(_)),
             ) => {}
+            (Operation::Contend { step: ContentionStep::Transfer { .. }, .. }, Some(Response::Rejected { .. })) => {}
             (Operation::KeyedTransfer { .. }, Some(Response::Rejected { .. })) if has_outcome(call) => {}
             (_, Some(Response::Ok(_))) => {}
             _ => report.add_violation(Guarantee::Liveness, call, "a valid call failed"),

@@ -4,6 +4,7 @@ mod added_shards;
 mod admin_token;
 mod agents;
 mod authority;
+mod contention;
 mod context;
 mod counters;
 mod coverage;
@@ -26,6 +27,7 @@ use futures_util::future::try_join_all;
 
 pub(crate) use self::admin_token::repeat_admin_token_rotations;
 use self::authority::AuthorityProbes;
+use self::contention::ContendedPurses;
 pub(crate) use self::context::Context;
 use self::counters::SharedCounter;
 use self::crashing_client::CrashingClient;
@@ -54,6 +56,7 @@ pub(crate) struct Workloads {
     probes: Vec<AuthorityProbes>,
     streams: Streams,
     market: Market,
+    contended_purses: ContendedPurses,
     large_replies: LargeReplies,
     hostile_account: HostileAccount,
 }
@@ -96,6 +99,7 @@ impl Workloads {
             probes,
             streams,
             market,
+            contended_purses: ContendedPurses::deploy(context).await?,
             large_replies,
             hostile_account,
         })
@@ -112,6 +116,7 @@ impl Workloads {
             try_join_all(self.probes.iter().map(|probes| probes.run_until_stopped(context))),
             self.streams.run_until_stopped(context),
             self.market.run_until_stopped(context),
+            self.contended_purses.run_until_stopped(context),
             self.hostile_account.run_until_stopped(context),
             upgrades::upgrade_system_contracts(context, &ledgers),
             added_shards::run_until_stopped(context),
