@@ -34,7 +34,6 @@ fn assert_no_violation(node_count: usize, kinds: Vec<FaultKind>) -> anyhow::Resu
     record_local_run(&cluster, LoadOptions { scale: 2, delay_ms: 20 }, faults, &history_path)?;
 
     let report = check_history(&read_history(&history_path)?);
-    println!("{report}");
     assert!(report.violations.is_empty(), "{report}");
     for name in [
         "faults",

@@ -316,6 +316,18 @@ mod tests {
         }
     }
 
+    /// The jump shortens every running timeout. Two clocks alone cannot tell which of them is wrong.
+    #[test]
+    #[should_panic(expected = "the time has jumped forward")]
+    fn known_issue_third_clock_causes_no_jump_after_a_start_with_one_slightly_late_clock() {
+        let mut fixture = Fixture::new(-TOLERANCE_US + 1);
+        fixture.query_peer(1, 0, 0);
+        let initial_error_us = fixture.get_error_us();
+        fixture.query_peer(2, 0, 0);
+        let jump_us = initial_error_us.map_or(0, |error_us| fixture.get_error_us().unwrap() - error_us);
+        assert!(jump_us <= 50_000, "the time has jumped forward by {jump_us} us");
+    }
+
     #[test]
     fn starting_worker_breaks_a_tie_with_the_median_of_its_peer() {
         let mut peer = Fixture::new(0);

@@ -44,10 +44,12 @@ async fn run_phases(simulation: &Simulation) -> Result {
     let injector = faults::FaultInjector::new(simulation);
     let early_fault_duration = if configuration.has_early_faults { EARLY_FAULT_DURATION } else { Duration::ZERO };
     simulation.load_end.set(Timestamp::ZERO + early_fault_duration);
+    simulation.is_overload_permitted.set(false);
     let set_up = try_join(set_up_workloads(simulation), injector.inject_faults());
     let (workloads, ()) = run_phase(simulation, "set-up", set_up).await?;
 
     simulation.load_end.set(simulation.now() + configuration.load_duration);
+    simulation.is_overload_permitted.set(true);
     let open_offer_count = Cell::new(0);
     let load = run_concurrently(workloads.iter().map(|workload| workload.run_load(&open_offer_count)));
     match run_phase(simulation, "load", try_join(load, injector.inject_faults())).await {
@@ -63,6 +65,7 @@ async fn run_phases(simulation: &Simulation) -> Result {
     if simulation.random().random_ratio(1, 3) {
         faults::stop_all_nodes(&mut simulation.cluster.borrow_mut(), true);
     }
+    simulation.is_overload_permitted.set(false);
     run_phase(simulation, "verification", run_concurrently(workloads.iter().map(Workload::verify_final_state))).await?;
     run_phase(simulation, "recovery", simulation.wait_until(Cluster::is_ready).map(Ok)).await?;
     run_phase(simulation, "release of replies", wait_for_empty_reply_windows(simulation).map(Ok)).await?;

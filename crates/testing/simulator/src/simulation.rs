@@ -40,6 +40,8 @@ pub struct Simulation {
     pub client: RefCell<Client>,
     /// When the workload and the faults stop starting new operations.
     pub load_end: Cell<Timestamp>,
+    /// Whether the load or faults can cause a backlog that refuses calls.
+    pub is_overload_permitted: Cell<bool>,
     timers: RefCell<EventQueue<oneshot::Sender<()>>>,
 }
 
@@ -61,6 +63,7 @@ impl Simulation {
             cluster: RefCell::new(cluster),
             client: RefCell::new(Client::new(addresses, seed)),
             load_end: Cell::new(Timestamp::MAX),
+            is_overload_permitted: Cell::new(true),
             timers: RefCell::default(),
         }
     }

@@ -18,6 +18,8 @@ use crate::fixture::{BINARY, Fixture, TEST_TIMEOUT};
 use crate::swaps::Market;
 
 const NODE_COUNT: usize = 3;
+/// The sequential swaps that must be paid during an attack. A loaded host reaches 10 under the worst.
+const MIN_SWAP_COUNT: u64 = 3;
 
 fn create_cluster_options() -> LocalClusterOptions {
     let (workers_per_node, shards_per_worker) = (Some(1), Some(2));
@@ -61,5 +63,6 @@ async fn assert_bounded_during(
     };
     println!("peak {} of {} MiB, {swap_count} swaps", peak_bytes >> 20, limit_bytes >> 20);
     result.and(fixture.cluster.check_processes())?;
+    anyhow::ensure!(swap_count >= MIN_SWAP_COUNT, "{swap_count} swaps were paid, expected at least {MIN_SWAP_COUNT}");
     market.assert_conserved().await
 }

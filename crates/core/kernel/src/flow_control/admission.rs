@@ -214,6 +214,19 @@ mod tests {
     }
 
     #[test]
+    fn old_stop_of_a_ledger_admits_a_bounded_number_of_urgent_calls() {
+        let (mut flow_control, channels) = save_unconsumed_reply(1_000);
+        let flow = Flow { target: LEDGER, account: ACCOUNT };
+        flow_control.handle_stop(flow, Some(OverloadCause::InboxShare));
+        for time_s in [2, 12] {
+            flow_control.now = Timestamp(time_s * 1_000_000);
+            let mut admit_call = |is_urgent| flow_control.admit_call(CALLER, flow, is_urgent, &channels);
+            assert_eq!(admit_call(false), Err(OverloadCause::InboxShare));
+            assert_eq!((0..2_000).filter(|_| admit_call(true).is_ok()).count(), 1024);
+        }
+    }
+
+    #[test]
     fn unconsumed_replies_refuse_calls_at_half_of_their_space_and_urgent_calls_at_all_of_it() {
         let results = [400_000, 600_000, 1_100_000].map(|reply_bytes| {
             let (mut flow_control, _) = save_unconsumed_reply(reply_bytes);

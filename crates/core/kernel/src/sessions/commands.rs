@@ -146,7 +146,11 @@ impl ActiveSession<'_, '_> {
         self.services.router.flow_control.admit_request(shedding_account, is_urgent, shedder, self.context.clock)?;
         // A call within the shard has no window that could shrink.
         if target.vat.shard() == self.services.shard && self.services.vats.exceeds_rate(flow) {
-            return Err(self.services.router.flow_control.count_refusal(OverloadCause::WorkRate).into());
+            if !is_urgent {
+                return Err(self.services.router.flow_control.count_refusal(OverloadCause::WorkRate).into());
+            }
+            // It costs what a refusal does, so a flood of urgent calls pauses its sessions.
+            self.charge_work(MESSAGE_COST);
         }
         self.services.router.admit_call(sender, flow, is_urgent)?;
         let reply = Some(ReplyTarget { vat: sender, call_id: sequence, account });

@@ -102,22 +102,6 @@ fn congested_ledger_still_takes_urgent_calls() {
 }
 
 #[test]
-fn cancel_is_admitted_however_long_its_account_has_congested_the_ledger() {
-    let mut harness = create_slow_harness(1);
-    let home = harness.create_account("alice");
-    let mint = harness.create_ledger(home, &LedgerOptions::<Handle>::new("coin", Supply::Units(1))).unwrap();
-    let purse: Handle = harness.call(mint, "get_treasury", &NoArguments).unwrap();
-    (0..80_000).for_each(|_| _ = harness.start_call(purse, "get_balance", &NoArguments));
-    let cancels = [(); 40].map(|()| {
-        harness.advance_time(Duration::from_millis(100));
-        (0..500).for_each(|_| _ = harness.start_call(purse, "get_balance", &NoArguments));
-        harness.start_urgent_call(purse, "cancel_offer", &(1,))
-    });
-    assert!(harness.cluster().sum_metric("overloaded_inbox_share_total") > 0);
-    cancels.into_iter().for_each(|cancel| assert_eq!(harness.wait_for_reply::<()>(cancel), Ok(())));
-}
-
-#[test]
 fn congested_contract_still_takes_its_clients_urgent_calls() {
     let mut harness = create_slow_harness(1);
     let home = harness.create_account("alice");

@@ -188,3 +188,17 @@ fn window_of_a_session_on_another_shard_shrinks_beyond_its_rate() {
     let completed_count = clients.poll_results(calls).iter().flatten().count();
     assert!((1_000..14_000).contains(&completed_count), "{completed_count} of 20,000 calls have completed");
 }
+
+#[test]
+fn cancel_is_admitted_beyond_the_rate_of_its_account() {
+    for is_local in [true, false] {
+        let mut clients = LedgerClients::new(is_local);
+        let cancels = [(); 30].map(|()| {
+            clients.run_flood(100);
+            clients.harness.start_urgent_call(clients.flooder, "cancel_offer", &(1,))
+        });
+        for cancel in cancels {
+            assert_eq!(clients.harness.wait_for_reply::<()>(cancel), Ok(()), "is_local {is_local}");
+        }
+    }
+}

@@ -133,7 +133,7 @@ impl Object<'_> {
         self.session.submit_command(method, command)
     }
 
-    /// Repeats a call that is refused as overloaded, which a backlog from faults can cause. The phase's timeout bounds it.
+    /// Repeats a call that is refused as overloaded, while that is permitted. The phase's timeout bounds it.
     pub async fn call_until_admitted<T: for<'b> Decode<'b>>(
         self,
         method: &'static str,
@@ -141,7 +141,10 @@ impl Object<'_> {
     ) -> Result<T, CallError> {
         loop {
             match self.call(method, arguments).await {
-                Err(error) if error.status() == Some(Status::Overloaded) => {
+                Err(error)
+                    if error.status() == Some(Status::Overloaded)
+                        && self.session.simulation.is_overload_permitted.get() =>
+                {
                     self.session.simulation.sleep(OVERLOAD_RETRY_DELAY).await;
                 }
                 result => return result,

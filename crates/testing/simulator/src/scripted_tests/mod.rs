@@ -6,6 +6,7 @@ mod idle_cost;
 mod membership;
 mod read_errors;
 mod restore;
+mod skipped_sync;
 mod token_rotation;
 
 use kenvat_protocol::Timestamp;
@@ -13,13 +14,16 @@ use kenvat_protocol::Timestamp;
 use crate::scenario::{run_phase, run_supervised};
 use crate::simulation::Simulation;
 use crate::violation::Result;
-use crate::{RunOptions, Simulator};
+use crate::{Report, RunOptions, Simulator};
 
 fn run_script_with_seed(node_count: usize, seed: u64, script: impl AsyncFnOnce(&Simulation) -> Result) {
+    assert_eq!(simulate_script(node_count, seed, script).violation, None, "seed {seed}");
+}
+
+fn simulate_script(node_count: usize, seed: u64, script: impl AsyncFnOnce(&Simulation) -> Result) -> Report {
     let (simulator, options) = (Simulator::default(), RunOptions { node_count: Some(node_count), defect: None });
-    let report = Simulation::new(seed, &options, simulator.engine.clone()).run_to_end(async |simulation| {
+    Simulation::new(seed, &options, simulator.engine.clone()).run_to_end(async |simulation| {
         simulation.load_end.set(Timestamp::ZERO);
         run_supervised(simulation, run_phase(simulation, "script", script(simulation))).await
-    });
-    assert_eq!(report.violation, None, "seed {seed}");
+    })
 }
