@@ -11,6 +11,7 @@ mod budget;
 mod facets;
 mod failures;
 mod hold_check;
+mod id_epoch;
 mod id_table;
 mod idempotency;
 mod item_leaf;
@@ -79,6 +80,8 @@ struct LedgerState {
     pending: PendingOperations,
     budget: Budget,
     last_offer_id: OfferId,
+    /// The last one for which ids were skipped.
+    id_epoch: u32,
     audit: AuditState,
     partitions: Partitions,
     partition: PartitionState,
@@ -102,6 +105,7 @@ impl LedgerState {
             pending: PendingOperations::default(),
             budget: Budget::default(),
             last_offer_id,
+            id_epoch: 0,
             audit: AuditState::default(),
             partitions,
             partition: PartitionState::default(),
@@ -115,11 +119,13 @@ impl LedgerState {
 
     fn insert_purse(&mut self, caller: Caller) -> Result<PurseId> {
         self.budget.reserve_usage(caller, Pool::Purses, 1)?;
+        self.adopt_id_epoch();
         Ok(self.purses.insert_record(caller.account))
     }
 
     fn insert_purse_over_quota(&mut self, account: u64) -> PurseId {
         self.budget.add_usage(account, Pool::Purses, 1);
+        self.adopt_id_epoch();
         self.purses.insert_record(account)
     }
 
@@ -179,6 +185,8 @@ impl Contract for LedgerState {
         let mut random_bytes = [0; 8];
         kenvat::fill_random(&mut random_bytes)?;
         let mut ledger = Self::new(options, u64::from_le_bytes(random_bytes) >> 3, partitions);
+        ledger.id_epoch = kenvat::system::get_id_epoch();
+        ledger.journal.numbering = journal::Numbering::new(ledger.id_epoch);
         if ledger.partitions.own_index() > 0 {
             return Ok(ledger);
         }

@@ -48,6 +48,10 @@ pub struct PurseTable {
     accounts: IdMap<AccountPurses>,
     first_generation: u32,
     generation_step: u32,
+    /// Unless it is 0, lost turns may have used each record's next generations. A record skips those when it is next used.
+    pub skip_seed: u32,
+    /// By `index / 64`, a bit for each record that has skipped. An upgrade forgets them, which only repeats the skip.
+    skipped_records: IdMap<u64>,
 }
 
 #[inline(always)]
@@ -97,6 +101,8 @@ impl PurseTable {
             accounts: IdMap::new(),
             first_generation: partition,
             generation_step: partition_count,
+            skip_seed: 0,
+            skipped_records: IdMap::new(),
         }
     }
 
@@ -154,9 +160,28 @@ impl PurseTable {
         self.record_count += 1;
     }
 
+    pub fn skip_generations(&mut self, skip_seed: u32) {
+        (self.skip_seed, self.skipped_records) = (skip_seed, IdMap::new());
+    }
+
+    /// Returns the id to use in place of `purse`. It skips a fraction of the remaining generations, so that none runs out.
+    #[inline(never)]
+    fn apply_skip(&mut self, purse: PurseId) -> PurseId {
+        let (index, bit) = (get_index(purse), 1 << (purse % 64));
+        let bits = self.skipped_records.get_or_insert_with((index / 64).into(), || 0);
+        if core::mem::replace(bits, *bits | bit) & bit != 0 {
+            return purse;
+        }
+        let remaining_count =
+            (get_generation(MAX_REVOCABLE_PURSE) - 1).saturating_sub(get_generation(purse)) / self.generation_step;
+        let skipped_count = remaining_count / 64 + self.skip_seed % (remaining_count / 8 + 1);
+        purse + (u64::from(skipped_count * self.generation_step) << INDEX_BITS)
+    }
+
     pub fn insert_record(&mut self, account: u64) -> PurseId {
         let free_purse = self.get_id(self.first_free_index);
         let purse = free_purse.unwrap_or(u64::from(self.first_generation) << INDEX_BITS | u64::from(self.record_count));
+        let purse = if self.skip_seed == 0 { purse } else { self.apply_skip(purse) };
         let next_index = core::mem::replace(&mut self.get_account(account).first_index, get_index(purse));
         if next_index != NO_INDEX {
             self[next_index.into()].previous_index = get_index(purse);

@@ -48,6 +48,7 @@ impl Upgrade for LedgerState {
         let Revocations { end_times_us, first_recorded_us, has_shared_auditor, .. } = &self.revocations;
         writer.write_record(&(&self.settings, peers, reset_call_id, remote_calls.last_id)).await;
         writer.write_record(&(first_recorded_us, has_shared_auditor)).await;
+        writer.write_record(&(self.id_epoch, self.purses.skip_seed, &self.journal.numbering)).await;
         writer.write_sequence(end_times_us.iter()).await;
         writer.write_sequence(remote_calls.calls.iter()).await;
     }
@@ -105,6 +106,7 @@ impl Upgrade for LedgerState {
                 last_erased_number,
                 expiry_deadline_us,
                 last_number_by_purse,
+                ..Journal::default()
             };
         }
         if version >= 4 {
@@ -115,6 +117,7 @@ impl Upgrade for LedgerState {
             (ledger.settings, partition.peers, partition.reset_call_id, partition.remote_calls.last_id) =
                 reader.read_record().await?;
             (revocations.first_recorded_us, revocations.has_shared_auditor) = reader.read_record().await?;
+            (ledger.id_epoch, ledger.purses.skip_seed, ledger.journal.numbering) = reader.read_record().await?;
             revocations.end_times_us = reader.read_id_map().await?;
             while let Some((call_id, call)) = reader.read_element().await? {
                 ledger.insert_remote_call(call_id, call);

@@ -3,6 +3,7 @@
 //! Each record names the previous entry of its purse, so a statement needs no index, and an append needs no read.
 
 mod expiry;
+mod numbering;
 mod reading;
 
 use kenvat::rights::limits::{MAX_ENTRY_ITEM_COUNT, MAX_REASON_BYTES, MIN_JOURNAL_AGE_US};
@@ -11,6 +12,7 @@ use kenvat::system::{MAX_RECORD_BYTES, get_steady_time_us, reserve_records, writ
 use kenvat::{Decode, Encode, Encoder, IdMap, Reply, Result, ensure, format_error, get_time_us};
 
 pub use self::expiry::EXPIRY_TIMER;
+pub use self::numbering::Numbering;
 use crate::LedgerState;
 
 /// A reason with its prefix. With the other fields at their largest, a record then has 502 bytes.
@@ -29,6 +31,7 @@ pub struct Journal {
     pub expiry_deadline_us: Option<u64>,
     /// The newest entry of each open purse that has one.
     pub last_number_by_purse: IdMap<u64>,
+    pub numbering: Numbering,
 }
 
 /// What an entry says besides its kind, purse and amount.
@@ -101,6 +104,7 @@ impl LedgerState {
             journal.schedule_expiry(Some(get_steady_time_us()));
         }
         let clock_offset_ms = get_time_us().wrapping_sub(get_steady_time_us()).cast_signed().div_euclid(1000);
+        journal.numbering.adopt_id_epoch(journal.last_number + 1);
         let mut append_entry = |amount| {
             journal.last_number += 1;
             let (number, time_us) = (journal.last_number, get_time_us());

@@ -51,6 +51,7 @@ impl<'a> EntryReader<'a> {
 
     /// Like [`Self::read_record`]. Returns the entry, and the number of its purse's previous one.
     pub fn read_entry(&mut self, expected_number: u64, neighbors: Range<u64>) -> Result<(JournalEntry<&str>, u64)> {
+        let journal = self.journal;
         let Record {
             previous_number,
             number,
@@ -64,6 +65,7 @@ impl<'a> EntryReader<'a> {
             memo,
             ..
         } = self.read_record(expected_number, neighbors)?;
+        let number = journal.numbering.to_visible(number);
         let entry = JournalEntry { number, time_us, kind, purse, amount, balance, counterparty, offer_key, memo };
         Ok((entry, previous_number))
     }
@@ -104,17 +106,25 @@ impl Journal {
     #[inline(never)]
     pub fn send_journal_page(&self, cursor: Option<u64>, reply: &mut Reply<JournalPage>) -> Result {
         self.check_enabled()?;
-        let (cursor, end) = (cursor.unwrap_or(1).max(1), self.last_number + 1);
-        ensure!(cursor <= end, InvalidArgument, "`cursor` {cursor} exceeds the next entry number {end}");
+        let (visible_cursor, end) = (cursor.unwrap_or(1).max(1), self.last_number + 1);
+        let (cursor, visible_end) =
+            (self.numbering.resolve_cursor(visible_cursor, end), self.numbering.to_visible(end));
+        ensure!(
+            cursor <= end,
+            InvalidArgument,
+            "`cursor` {visible_cursor} exceeds the next entry number {visible_end}"
+        );
         let (start, mut buffer) = (cursor.max(self.get_first_number()), RecordBuffer::default());
-        let end = end.min(start + MAX_JOURNAL_PAGE_ENTRY_COUNT as u64);
+        // The numbers of one page are consecutive.
+        let end = self.numbering.find_next_jump(start).unwrap_or(end).min(start + MAX_JOURNAL_PAGE_ENTRY_COUNT as u64);
         send_page(reply, |encoder| {
             let (mut reader, mut number) = (EntryReader::new(self, &mut buffer), start);
             while number < end && encoder.bytes().len() < FULL_PAGE_BYTES {
                 reader.read_entry(number, number..end.min(number + WINDOW_LENGTH))?.0.encode(encoder);
                 number += 1;
             }
-            Ok(((number - start) as usize, ("next", number), ("missed_count", start - cursor)))
+            let next = self.numbering.to_visible(start) + (number - start);
+            Ok(((number - start) as usize, ("next", next), ("missed_count", start - cursor)))
         })
     }
 
@@ -141,9 +151,11 @@ impl Journal {
     ) -> Result<StatementEnd> {
         self.check_enabled()?;
         let last_number = self.last_number_by_purse.get(purse).copied().unwrap_or(0);
-        let mut number = cursor.filter(|&cursor| cursor > 0).unwrap_or(last_number);
+        let cursor = cursor.filter(|&cursor| cursor > 0);
+        let mut number =
+            cursor.map_or(last_number, |cursor| self.numbering.resolve_cursor(cursor, self.last_number + 1));
         let create_cursor_error = || format_error!(InvalidArgument, "`cursor` is not an entry of this purse");
-        if number > last_number {
+        if number > last_number || cursor.is_some_and(|cursor| cursor != self.numbering.to_visible(number)) {
             return Err(create_cursor_error());
         }
         let mut buffer = RecordBuffer::default();
@@ -151,7 +163,7 @@ impl Journal {
         let (mut remaining_count, mut window_length) = (MAX_JOURNAL_PAGE_ENTRY_COUNT, WINDOW_LENGTH);
         while number >= self.get_first_number() {
             if remaining_count == 0 || reader.read_count == MAX_PAGE_READ_COUNT {
-                return Ok(StatementEnd { next: Some(number), is_truncated: false });
+                return Ok(StatementEnd { next: Some(self.numbering.to_visible(number)), is_truncated: false });
             }
             let neighbors = (number + 1).saturating_sub(window_length)..number + 1;
             let (entry, previous_number) = reader.read_entry(number, neighbors)?;

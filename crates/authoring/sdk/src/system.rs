@@ -63,6 +63,12 @@ pub fn get_sender_account() -> u64 {
     get_header().sender_account
 }
 
+/// Returns a random number that changes when the shard is restored or has lost data, and is 0 before that.
+#[inline(always)]
+pub fn get_id_epoch() -> u32 {
+    get_header().id_epoch
+}
+
 /// Calls `function`, whose messages are admitted and charged as those of `account` instead of this turn's account.
 pub fn run_as_account(account: u64, function: impl FnOnce()) {
     invoke_syscall(Syscall::SetAccount, &[account]);

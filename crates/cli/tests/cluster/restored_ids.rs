@@ -1,12 +1,14 @@
 //! No id from after a backup names a new object in a cluster that is restored from it.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use kenvat_client::Token;
-use kenvat_client::objects::Home;
+use kenvat_client::interface::{Amount, LedgerOptions, Supply, Terms};
+use kenvat_client::objects::{Home, Mint};
 use kenvat_local_cluster::{LocalCluster, LocalClusterOptions};
-use kenvat_modules::COUNTER;
+use kenvat_modules::{COUNTER, LEDGER, SDK_FIXTURE};
 use kenvat_protocol::{ShardId, VatId};
 use serde_json::{Value, json};
 
@@ -74,5 +76,78 @@ async fn shards_are_unavailable_until_they_are_restored() -> Result<()> {
     let health: Value =
         serde_json::from_slice(&status.env("KENVAT_PROFILE", cluster.admin_profile_path()).output()?.stdout)?;
     assert_eq!([&health["condition"], &health["shards"][1]["condition"]], ["unavailable"; 2], "{health}");
+    Ok(())
+}
+
+/// Returns the numbers of the journal's entries from `cursor`, and the next cursor.
+async fn follow_journal(mint: &Mint, mut cursor: u64) -> Result<(Vec<u64>, u64)> {
+    let (auditor, mut numbers) = (mint.get_auditor().await?, Vec::new());
+    loop {
+        let page = auditor.read_journal(0, Some(cursor)).await?;
+        assert_eq!(page.missed_count, 0);
+        let page_numbers = Vec::from_iter(page.entries.iter().map(|entry| entry.number));
+        assert_eq!(page_numbers, Vec::from_iter(page.next - page_numbers.len() as u64..page.next));
+        if page_numbers.is_empty() {
+            return Ok((numbers, page.next));
+        }
+        numbers.extend(page_numbers);
+        cursor = page.next;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn restored_ledger_gives_other_ids_to_purses_offers_and_journal_entries() -> Result<()> {
+    let (mut fixture, directory) = (Fixture::start(3).await?, tempfile::tempdir()?);
+    let location = directory.path().join("backup").display().to_string();
+    let mint = fixture.home.create_ledger(&LedgerOptions::new("coin", Supply::Units(1000))).await?.root;
+    mint.enable_journal(1000, None).await?;
+    let (treasury, empty) = (mint.get_treasury().await?, Amount::Units(0));
+    // The backup has one open purse that is closed later, and one free record.
+    let (open_purse, closed_purse) = (treasury.withdraw(&empty).await?, treasury.withdraw(&empty).await?);
+    closed_purse.close().await?;
+    treasury.withdraw(&Amount::Units(1)).await?.transfer(&treasury, &Amount::Units(1), None).await?;
+    treasury.withdraw(&empty).await?.close().await?;
+    fixture.home.set_reference("mint", &mint.0).await?;
+    fixture.home.set_reference("purse", &open_purse.0).await?;
+    let (saved_numbers, _) = follow_journal(&mint, 1).await?;
+    fixture.build_admin_command(&format!("backup create {location}")).assert_prints("Wrote backup");
+
+    let (mut ids, mut lost_cursor) = (Vec::new(), None);
+    for restore_count in 0..3 {
+        if restore_count > 0 {
+            fixture = restore_cluster(&location, fixture.token).await?;
+        }
+        let mint = Mint(fixture.home.get_reference("mint").await?);
+        let treasury = mint.get_treasury().await?;
+        if let Some(cursor) = lost_cursor {
+            assert_eq!(follow_journal(&mint, cursor).await?.0, [0u64; 0]);
+        }
+        call_method(&fixture.home.get_reference("purse").await?, "close", json!([])).await?;
+        for purse_index in 0..4 {
+            ids.push(("purse", treasury.withdraw(&Amount::Units(1)).await?.get_id().await?));
+            if purse_index == 0 {
+                // An empty custom section changes the module's hash.
+                std::fs::write(fixture.cluster.directory().join("new.wasm"), [LEDGER, &[0, 2, 1, b'2']].concat())?;
+                fixture
+                    .build_admin_command(&format!("vat upgrade {} new.wasm", mint.0.vat()))
+                    .assert_prints("upgraded");
+            }
+        }
+        let (agent, terms) =
+            (fixture.spawn_vat(SDK_FIXTURE, None).await?, Terms::new(1, 1).with_timeout(Duration::from_secs(600)));
+        let _offer = treasury.make_offer(1, &agent, &treasury, &terms);
+        ids.push(("offer", treasury.inspect_offer(1).await?.and_then(|offer| offer.id).context("no open offer")?));
+
+        let (numbers, next_cursor) = follow_journal(&mint, 1).await?;
+        let new_numbers = numbers.strip_prefix(&*saved_numbers).context("the saved entries have other numbers")?;
+        assert_eq!(
+            follow_journal(&mint, *lost_cursor.get_or_insert(next_cursor)).await?.0,
+            &new_numbers[..new_numbers.len() * restore_count.min(1)]
+        );
+        let cursor = treasury.get_statement(None).await?.entries[1].number;
+        assert_eq!(treasury.get_statement(Some(cursor)).await?.entries[0].number, cursor);
+        ids.extend(new_numbers.iter().map(|&number| ("entry", number)));
+    }
+    assert_eq!(BTreeSet::from_iter(&ids).len(), ids.len(), "{ids:?}");
     Ok(())
 }

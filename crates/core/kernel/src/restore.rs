@@ -18,6 +18,8 @@ use crate::vats::LAST_VAT_INDEX_KEY;
 const LAST_ENDED_SESSION_KEY: StateKey = create_key(LAST_SERIAL, 1);
 /// The id of the last accepted loss of data for which the shard's state has been prepared.
 const LAST_LOSS_KEY: StateKey = create_key(LAST_SERIAL, 2);
+/// The `id_epoch` of the ledgers' inputs. A ledger skips ids of its own when that changes.
+const ID_EPOCH_KEY: StateKey = create_key(LAST_SERIAL, 3);
 /// The lower bound exceeds the ids that a shard is likely to have lost. The random excess separates two restores of one
 /// backup, which cannot know of each other. The upper bound keeps vat ids below 2^53 for at least seven restores in a row.
 const SKIPPED_ID_COUNTS: std::ops::Range<u64> = 1 << 20..1 << 26;
@@ -37,6 +39,7 @@ pub fn build_id_skip_batch(state: &mut dyn StateReader, rng: &mut impl Rng) -> R
     for key in [create_key(LAST_SERIAL, 0), LAST_VAT_INDEX_KEY, create_key(ACCOUNT_COUNT, 0)] {
         batch.put(key, &encode_value(&(read_counter(state, key)? + rng.random_range(SKIPPED_ID_COUNTS))));
     }
+    batch.put(ID_EPOCH_KEY, &encode_value(&rng.random_range(1..=u32::MAX)));
     // Partitioned ledgers have few serial numbers, so they skip a fraction of those that are left.
     let key = create_key(LEDGER_PARTITIONS, 0);
     let serial = read_counter(state, key)?;
@@ -71,6 +74,10 @@ pub fn build_loss_batch(
 
 pub fn is_prepared_for_loss(loss_id: u64, state: &mut dyn StateReader) -> Result<bool, StateError> {
     Ok(read_counter(state, LAST_LOSS_KEY)? == loss_id)
+}
+
+pub(crate) fn read_id_epoch(state: &mut dyn StateReader) -> Result<u32, StateError> {
+    Ok(read_counter(state, ID_EPOCH_KEY)? as u32)
 }
 
 pub(crate) fn read_last_ended_session(state: &mut dyn StateReader) -> Result<u64, StateError> {

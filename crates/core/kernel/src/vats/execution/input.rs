@@ -77,14 +77,14 @@ impl<'a> Input<'a> {
     }
 
     /// Fills `output` with an [`InputHeader`] and the content. `handles` starts with the right to reply.
-    pub fn encode(&self, vat: VatId, time_us: u64, handles: &[Handle], output: &mut [u8]) {
+    pub fn encode(&self, vat: VatId, time_us: u64, id_epoch: u32, handles: &[Handle], output: &mut [u8]) {
         let join_halves = |low: usize, high: usize| low as u64 | (high as u64) << 32;
         let sender = match (is_system_contract(vat), is_system_contract(self.sender)) {
             (true, _) => self.sender.0,
             (false, true) => self.sender.get_ledger_vat().0,
             (false, false) => 0,
         };
-        let account = if is_system_contract(vat) { self.account.0 } else { 0 };
+        let (account, id_epoch) = if is_system_contract(vat) { (self.account.0, id_epoch) } else { (0, 0) };
         let header: [u64; size_of::<InputHeader>() / 8] = [
             join_halves(self.kind as usize, self.status as usize),
             self.id,
@@ -95,7 +95,7 @@ impl<'a> Input<'a> {
             time_us,
             vat.0,
             join_halves(self.references.len(), self.method.len()),
-            join_halves(self.payload.len(), 0),
+            join_halves(self.payload.len(), id_epoch as usize),
         ];
         let mut remaining = output;
         let mut append_bytes = |bytes: &[u8]| {

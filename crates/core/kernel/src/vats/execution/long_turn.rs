@@ -217,6 +217,7 @@ impl Dispatcher<'_, '_> {
             time,
             timer_offset_us: 0,
             steady_time_us: self.shared.clock.get_steady_time_us(),
+            id_epoch: self.shared.id_epoch,
             pending_call_count,
             limits,
             max_syscall_fuel,

@@ -169,6 +169,7 @@ impl Dispatcher<'_, '_> {
             time,
             timer_offset_us: self.shared.clock.get_timer_offset_us(self.vat.id),
             steady_time_us: self.shared.clock.get_steady_time_us(),
+            id_epoch: self.shared.id_epoch,
             pending_call_count,
             limits,
             max_syscall_fuel: None,

@@ -146,6 +146,7 @@ pub struct TurnHost<'a> {
     /// What is added to the deadline of each timer.
     pub timer_offset_us: u64,
     pub steady_time_us: u64,
+    pub id_epoch: u32,
     pub input: &'a Input<'a>,
     pub clist: &'a mut CList,
     pub initial_clist_weight: u64,
@@ -254,7 +255,7 @@ impl TurnHost<'_> {
 
     fn read_input(&self, [pointer]: [u64; 1], guest: &mut Guest) -> SyscallResult {
         let output = guest.prepare_write(pointer, self.input.get_encoded_length() as u64)?;
-        self.input.encode(self.vat, self.time.time_us, &self.effects.input_handles, output);
+        self.input.encode(self.vat, self.time.time_us, self.id_epoch, &self.effects.input_handles, output);
         Ok(0)
     }
 
