@@ -128,7 +128,10 @@ impl ActiveSession<'_, '_> {
         check_size("reference count", handles.len(), MAX_REFERENCE_COUNT)?;
         let (sender, account) = (self.session.id, self.session.record.token.account);
         let flow = Flow { target: target.vat, account };
-        self.check_slot_count(is_urgent)?;
+        // The answer to a cancel contains no reference.
+        if target.vat.role() != Some(Role::Ledger) || method != "cancel_offer" {
+            self.check_slot_count(is_urgent)?;
+        }
         self.check_pending_call_quota(target.vat, is_urgent)?;
         if handles.len() > FREE_LOOKUP_COUNT {
             self.charge_work(LOOKUP_COST * handles.len() as u32);

@@ -169,3 +169,17 @@ fn known_issue_empty_journal_takes_its_whole_size_from_the_disks() {
     market.call::<()>(ledger.mint, "enable_journal", &(16_000_000,)).unwrap();
     assert!(market.cluster().sum_metric("granted_disk_bytes") < 1 << 30, "an empty journal has taken disk space");
 }
+
+#[test]
+fn session_with_many_references_can_cancel_on_a_nearly_full_disk() -> Result {
+    let mut market = Market::default();
+    let purse = market.open_ledger(UNITS).treasury;
+    let offer = market.open_offer(purse, purse, create_terms(1, 1)).made;
+    for _ in 0..60 {
+        let calls = Vec::from_iter((0..500).map(|_| market.start_call(purse, "get_deposit_facet", &NoArguments)));
+        calls.into_iter().try_for_each(|call| market.wait_for_reply::<Handle>(call).map(drop))?;
+    }
+    market.cluster().set_storage_allowance(StorageAllowance { spare_bytes: Some(0), shard_reserve_bytes: 0 });
+    assert_error(market.call::<u64>(purse, "get_id", &NoArguments), Status::QuotaExceeded, "references");
+    market.cancel_offer(offer)
+}
