@@ -94,6 +94,27 @@ fn colluding_callee_cannot_fill_an_unconfirmed_session() {
     assert_eq!(request_large_reply(&mut harness, target, callee), Ok(REPLY_BYTES));
 }
 
+/// `source` stands for the contract whose replies `callee` relays.
+#[test]
+#[should_panic(expected = "another account's result waits")]
+fn known_issue_caller_that_consumes_nothing_delays_no_other_result_from_the_same_source() {
+    let mut harness = create_harness();
+    let [alice, bob] = ["alice", "bob"].map(|name| harness.create_account(name));
+    set_quota(&mut harness, "max_session_event_bytes", QUOTA_BYTES as u64);
+    let callee = spawn_hostile(&mut harness, bob, 1).root;
+    let target = harness.share_reference(callee, alice).unwrap();
+    let token = harness.export_token(alice, target).unwrap();
+    call_without_confirming(&mut harness, token, SessionKey([0; 16]), ("withhold_reply", &NoArguments), 300, 299);
+    let source = harness.export_token(bob, callee).and_then(|token| harness.open_session(token)).unwrap();
+    answer_all_calls(&mut harness, source).expect("the callee cannot save all results");
+
+    let call = harness.start_call(callee, "withhold_reply", &NoArguments);
+    harness.advance_time(Duration::from_millis(100));
+    harness.start_call(source, "answer_calls", &(1, 1));
+    harness.advance_time(Duration::from_secs(10));
+    assert!(harness.poll_reply::<ByteString>(call).is_some(), "another account's result waits");
+}
+
 #[test]
 fn replies_to_a_suspended_contract_are_bounded_across_failovers() {
     let mut harness = create_harness();

@@ -168,3 +168,15 @@ fn deferred_calls_of_the_owner_do_not_stop_the_large_replies_that_its_tasks_awai
     (0..40).for_each(|_| _ = harness.run_message(call.clone()));
     assert_eq!(harness.find_stop(vat, ALICE), None);
 }
+
+/// Version 0.1.0 recorded no awaited calls, and code built with its SDK does not report its tasks.
+#[test]
+#[should_panic(expected = "the upgrade dropped a task")]
+fn known_issue_upgrade_waits_for_a_call_that_was_sent_under_the_first_release() {
+    let (mut harness, _) = start_upgrade(4);
+    harness.take_batch();
+    while harness.commit_batch() {}
+    harness.state.stored.values.retain(|key, _| key.table != kenvat_protocol::tables::AWAITED_CALLS);
+    harness.fail_over();
+    assert!(harness.run_until_idle().is_empty(), "the upgrade dropped a task");
+}
