@@ -20,7 +20,8 @@ async fn long_turns_of_other_accounts_pass_an_endless_one() -> Result<()> {
     const LOOP: &str = "(loop (br_if 0 (i32.lt_u (local.tee $index (i32.add (local.get $index) (i32.const 1))) \
                         (i32.const 3000000)))) unreachable";
     // Each address depends on the previous load.
-    const ENDLESS_LOOP: &str = "(loop (local.set $index (i32.add (i32.mul (local.get $index) (i32.const 1664525)) \
+    const ENDLESS_LOOP: &str = "(local.set $index (i32.const 1)) \
+                                (loop (local.set $index (i32.add (i32.mul (local.get $index) (i32.const 1664525)) \
                                 (i32.load8_u (i32.shr_u (local.get $index) (i32.const 5))))) (br 0))";
     let fixture = Fixture::start(3).await?;
     let client = connect_client(&fixture.cluster)?;
