@@ -11,7 +11,7 @@ use kenvat_sandbox::{Engine, Executor};
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 
-use super::execution::crash_defense::{ActivityRecorder, CrashSuspects};
+use super::execution::crash_defense::{Activity, ActivityRecorder, CrashSuspects};
 use super::execution::syscalls::TurnEffects;
 use super::residency::eviction::MemoryBudget;
 use super::scheduling::fuel_limiter::FuelLimiter;
@@ -49,6 +49,8 @@ pub struct VatOptions {
     /// Is told what each thread runs for a third party. A server sets it, to find `crash_suspects` for its next start.
     pub record_activity: Option<ActivityRecorder>,
     pub crash_suspects: CrashSuspects,
+    /// What was in progress at any of the node's recent deaths.
+    pub interrupted_activities: Vec<Activity>,
     /// Is told of each failed turn, such as a contract's panic. The test harness sets it.
     pub report_failure: Option<fn(kenvat_protocol::VatId, &str)>,
 }
@@ -68,6 +70,7 @@ impl Default for VatOptions {
             read_cpu_time: None,
             record_activity: None,
             crash_suspects: CrashSuspects::default(),
+            interrupted_activities: Vec::new(),
             report_failure: None,
         }
     }

@@ -117,3 +117,24 @@ fn new_modules_of_upgrades_count_towards_the_memory_budget() {
     let statuses = Vec::from_iter(get_replies(&harness.output).into_iter().map(|(_, status)| status));
     assert!(statuses.len() >= 20 && statuses.iter().all(|&status| status == Status::Overloaded), "{statuses:?}");
 }
+
+/// The times are virtual, so they show only the pacing.
+#[test]
+fn upgrade_beside_another_account_is_paced_at_a_higher_rate() {
+    let export = Program::new().call_kernel(Syscall::WriteState, &[&[Literal(HEAP_ADDRESS), Literal(8), Literal(1)]]);
+    let [call_step_count, upgrade_step_count] = [false, true].map(|is_upgrade| {
+        let mut harness = Harness::new();
+        let (vat, neighbor) =
+            (harness.spawn_contract(&[(InputKind::Export, export.clone())]), harness.spawn_for_account(BOB));
+        if is_upgrade {
+            request_upgrade(&mut harness, vat, build_module(&[(InputKind::Import, create_growth(40))])).unwrap();
+        } else {
+            harness.deliver(create_call(vat, &create_growth(40)));
+        }
+        (1..10_000).find(|_| {
+            harness.advance_time(10_000);
+            !harness.run_message(create_call(neighbor, &Program::new()).without_reply()).is_empty()
+        })
+    });
+    assert!(4 * upgrade_step_count.unwrap() < call_step_count.unwrap(), "{upgrade_step_count:?}, {call_step_count:?}");
+}

@@ -11,17 +11,21 @@ use kenvat_protocol::{AccountId, Clock, CodeHash, ShardId, Status, VatId, tables
 use serde::{Deserialize, Serialize};
 
 use super::input::Input;
+use super::trigger::Turn;
 use crate::overlay::StateOverlay;
 use crate::vats::scheduling::dispatch::Dispatcher;
-use crate::vats::state::keys::{decode_vat, get_vat_key};
+use crate::vats::state::epochs::Epoch;
+use crate::vats::state::keys::{decode_vat, encode_vat, get_vat_key};
 use crate::vats::state::logs::LEVEL_ERROR;
 use crate::vats::state::vat::{VatRecord, VatState, is_system_contract};
 use crate::vats::{Refusal, Shared};
 
 pub const CRASH_CAUSE: &str = "a node has died repeatedly while it loaded or ran this code";
 
-/// Work on untrusted code. It is equal for every attempt at the same work, so that deaths during a busy vat's different
-/// turns do not add up.
+const SUSPICION_DURATION_US: u64 = 600_000_000;
+
+/// Work on untrusted code. It is equal for every attempt at the same work, but also for the turns of a periodic timer or of a
+/// stream of one-way messages, which [`Dispatcher::find_recorder`] tells apart.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Activity {
     /// Zero for the load of a module.
@@ -73,6 +77,12 @@ pub struct CrashSuspects {
 }
 
 impl CrashSuspects {
+    /// `unix_time_us` is when the node found them.
+    pub fn new(activities: Vec<Activity>, unix_time_us: u64) -> Self {
+        let expiry_unix_time_us = if activities.is_empty() { 0 } else { unix_time_us + SUSPICION_DURATION_US };
+        Self { activities, expiry_unix_time_us }
+    }
+
     pub(in crate::vats) fn contains_module(&self, hash: CodeHash, clock: Clock) -> bool {
         clock.unix_time_us < self.expiry_unix_time_us && self.activities.contains(&Activity::from_module(hash))
     }
@@ -89,18 +99,31 @@ impl CrashSuspects {
     }
 }
 
-/// The vats that were suspended as suspects, with their accounts.
-pub struct CrashSuspensions(BTreeMap<VatId, AccountId>);
+pub struct CrashSuspensions {
+    /// The vats that were suspended as suspects, with their accounts.
+    accounts: BTreeMap<VatId, AccountId>,
+    /// The activities that earlier deaths have interrupted and that this leader has completed, each with the first epoch
+    /// in which it did.
+    completion_epochs: BTreeMap<Activity, Epoch>,
+}
+
+/// Returns the key of the time at which an operator last resumed `vat` from such a suspension.
+fn get_resumption_key(vat: VatId) -> StateKey {
+    StateKey::new(tables::CRASH_SUSPENSIONS, [encode_vat(vat), 1, 0])
+}
 
 impl CrashSuspensions {
     pub fn open(shard: ShardId, state: &mut dyn StateReader) -> Result<Self, StateError> {
         let range = StateKey::get_prefix_range(tables::CRASH_SUSPENSIONS, &[]);
         let records = StateOverlay::default().scan_records(state, range, usize::MAX)?;
-        Ok(Self(records.into_iter().map(|(key, account)| (decode_vat(shard, key.parts[0]), account)).collect()))
+        let suspensions = records.into_iter().filter(|(key, _)| key.parts[1] == 0);
+        let accounts =
+            suspensions.map(|(key, account)| (decode_vat(shard, key.parts[0]), AccountId(account))).collect();
+        Ok(Self { accounts, completion_epochs: BTreeMap::new() })
     }
 
     pub fn list_alarms(&self) -> impl Iterator<Item = Alarm> {
-        self.0.iter().map(|(vat, account)| {
+        self.accounts.iter().map(|(vat, account)| {
             let remedy = format!(
                 "keep the node's log for a bug report, then run `kenvat vat delete {vat}`, or `kenvat vat resume {vat}` \
                  if the deaths had another cause"
@@ -111,20 +134,63 @@ impl CrashSuspensions {
 }
 
 impl Shared {
-    /// Ends the alarm for a vat that is resumed or deleted.
-    pub fn remove_crash_suspension(&mut self, vat: VatId) {
-        if self.crash_suspensions.0.remove(&vat).is_some() {
+    /// Ends the alarm for a vat that is resumed. The evidence that other nodes hold by now then no longer counts.
+    pub fn end_crash_suspension(&mut self, vat: VatId, clock: Clock) {
+        if self.crash_suspensions.accounts.remove(&vat).is_some() {
+            self.overlay.delete(get_vat_key(tables::CRASH_SUSPENSIONS, vat));
+            self.overlay.put_record(get_resumption_key(vat), &clock.unix_time_us);
+        }
+    }
+
+    pub fn delete_crash_records(&mut self, vat: VatId, state: &mut dyn StateReader) -> Result<(), StateError> {
+        if self.crash_suspensions.accounts.remove(&vat).is_some() {
             self.overlay.delete(get_vat_key(tables::CRASH_SUSPENSIONS, vat));
         }
+        if self.overlay.read_bytes(state, get_resumption_key(vat))?.is_some() {
+            self.overlay.delete(get_resumption_key(vat));
+        }
+        Ok(())
     }
 }
 
 impl Dispatcher<'_, '_> {
+    /// Returns the recorder for `activity`, unless this leader has committed an equal one. A deadly input is never consumed, so
+    /// a death in this one would not continue an earlier series.
+    #[inline]
+    pub fn find_recorder(&self, activity: impl FnOnce() -> Activity) -> Option<ActivityRecorder> {
+        let epochs = &self.shared.crash_suspensions.completion_epochs;
+        let is_cleared =
+            !epochs.is_empty() && epochs.get(&activity()).is_some_and(|&epoch| self.shared.epochs.is_committed(epoch));
+        self.context.runtime.options.record_activity.filter(|_| !is_cleared)
+    }
+
+    /// Must follow each turn that has ended. It also shows that the vat can be loaded.
+    #[inline]
+    pub fn record_completion(&mut self, turn: &Turn) {
+        let (id, interrupted_activities) = (self.vat.id, &self.context.runtime.options.interrupted_activities);
+        for &activity in interrupted_activities.iter().filter(|activity| activity.vat == id) {
+            let input = turn.to_input(id, self.vat.get_charged_account());
+            if activity == Activity::from_load(id) || activity == Activity::from_turn(id, &input) {
+                self.shared
+                    .crash_suspensions
+                    .completion_epochs
+                    .entry(activity)
+                    .or_insert(self.shared.epochs.get_current());
+            }
+        }
+    }
+
     /// Suspends the vat, or refuses its creation, before any of its code is loaded.
     #[cold]
     pub fn stop_suspect(&mut self) -> Result<(), StateError> {
         let (id, account) = (self.vat.id, self.vat.record.account);
         if self.is_stopped() || is_system_contract(id) || self.vat.wait.is_some() {
+            return Ok(());
+        }
+        let resumption_us = self.shared.overlay.read_record::<u64>(self.context.state, get_resumption_key(id))?;
+        let expiry_us = self.context.runtime.options.crash_suspects.expiry_unix_time_us;
+        if resumption_us.is_some_and(|time_us| time_us.saturating_add(SUSPICION_DURATION_US) > expiry_us) {
+            self.context.runtime.options.crash_suspects.remove_vat(id, &self.vat.record);
             return Ok(());
         }
         if self.vat.record.state == VatState::Starting {
@@ -133,7 +199,7 @@ impl Dispatcher<'_, '_> {
         self.vat.record.is_suspended = true;
         self.shared.save_record(self.vat);
         self.shared.append_log(self.vat, LEVEL_ERROR, format!("the vat was suspended, because {CRASH_CAUSE}"));
-        self.shared.crash_suspensions.0.insert(id, account);
+        self.shared.crash_suspensions.accounts.insert(id, account);
         self.shared.overlay.put_record(get_vat_key(tables::CRASH_SUSPENSIONS, id), &account);
         Ok(())
     }

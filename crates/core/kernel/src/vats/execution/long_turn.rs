@@ -21,6 +21,7 @@ use kenvat_sandbox::{Executor, TurnFailure, TurnLimits};
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 
+use super::crash_defense::Activity;
 use super::guest_call::{GuestCall, GuestEnvironment, TimedOutcome};
 use super::large_checkpoint::{LargeCheckpoint, MAX_SINGLE_BATCH_BYTES};
 use super::syscalls::TurnEffects;
@@ -222,7 +223,7 @@ impl Dispatcher<'_, '_> {
             limits,
             max_syscall_fuel,
             read_cpu_time,
-            record_activity: self.context.runtime.options.record_activity,
+            record_activity: self.find_recorder(|| Activity::from_turn(vat, &long_turn.turn.to_input(vat, account))),
         };
         let mut accounts = self.shared.accounts.copy_account(account);
         let mut rng = ChaCha12Rng::from_rng(&mut self.context.runtime.rng);

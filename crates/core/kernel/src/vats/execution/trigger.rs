@@ -85,6 +85,7 @@ impl Dispatcher<'_, '_> {
     /// Consumes the trigger of a turn that has ended, or keeps it for a retry.
     #[inline]
     pub fn finish_turn(&mut self, turn: &Turn, result: Result<(), TurnFailure>) -> Result<(), StateError> {
+        self.record_completion(turn);
         match result {
             Ok(()) => self.consume_trigger(&turn.trigger, turn.cleanup_reason.clone().map_or(Ok(()), Err)),
             Err(failure) => self.handle_failure(turn, &failure),

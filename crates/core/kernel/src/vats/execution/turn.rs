@@ -6,6 +6,7 @@ use kenvat_protocol::{AccountId, Role, Timestamp};
 use kenvat_sandbox::limits::MAX_HEAP_BYTES;
 use kenvat_sandbox::{TurnFailure, TurnLimits, TurnOutcome};
 
+use super::crash_defense::Activity;
 use super::guest_call::{GuestCall, GuestEnvironment, TimedOutcome};
 use super::input::Input;
 use super::long_turn::MAX_LONG_LANE_FUEL;
@@ -159,11 +160,12 @@ impl Dispatcher<'_, '_> {
         limits: TurnLimits,
         is_timed: bool,
     ) -> Result<TimedOutcome, StateError> {
+        let record_activity = self.find_recorder(|| Activity::from_turn(self.vat.id, input));
         let VatRuntime { executor, effects, rng, options, .. } = &mut *self.context.runtime;
         let (time, read_cpu_time) = (self.shared.clock.time().clone(), options.read_cpu_time.filter(|_| is_timed));
         let pending_call_count = self.vat.get_pending_call_count();
         let call = GuestCall {
-            record_activity: options.record_activity,
+            record_activity,
             vat: self.vat.id,
             account,
             time,
@@ -259,13 +261,16 @@ impl Dispatcher<'_, '_> {
 
     pub fn pace_account(&mut self, account: AccountId, cost: TurnCost) {
         if account != SYSTEM_ACCOUNT {
-            let fuel_per_second = self.shared.accounts.get_quotas(account).fuel_per_second;
+            let mut fuel_per_second = self.shared.accounts.get_quotas(account).fuel_per_second;
             let is_system = is_system_contract(self.vat.id);
             let fuel_limiter = if is_system {
                 &mut self.shared.scheduling.system_fuel_limiter
             } else {
                 &mut self.context.runtime.fuel_limiter
             };
+            if !is_system && self.vat.upgrade.is_some() && self.vat.drain.is_none() {
+                fuel_per_second = fuel_limiter.get_upgrade_rate(account, cost, fuel_per_second, self.context.clock.now);
+            }
             fuel_limiter.charge_turn(account, cost, fuel_per_second, self.context.clock.now);
         }
     }

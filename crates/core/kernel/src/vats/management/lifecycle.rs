@@ -188,7 +188,7 @@ impl Vats {
             check_is_started(vat)?;
             vat.record.is_suspended = is_suspended;
             if !is_suspended {
-                shared.remove_crash_suspension(id);
+                shared.end_crash_suspension(id, context.clock);
                 context.runtime.options.crash_suspects.remove_vat(id, &vat.record);
             }
             shared.save_record(vat);
@@ -310,7 +310,7 @@ impl Shared {
         self.save_pending_call_count(vat, 0);
         self.update_owed_reply_count(vat, 0);
         self.update_vat_count(vat.record.account, -1);
-        self.remove_crash_suspension(vat.id);
+        self.delete_crash_records(vat.id, context.state)?;
         self.overlay.delete(get_vat_key(tables::VAT_RECORDS, vat.id));
         self.scheduling.wakeups.remove_vat(vat.id, &mut self.overlay);
         vat.record.state = VatState::Deleted;

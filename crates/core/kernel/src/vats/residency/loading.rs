@@ -53,8 +53,8 @@ impl Dispatcher<'_, '_> {
     pub fn ensure_resident(&mut self) -> Result<bool, StateError> {
         // While a job maps the heap, the instance holds a placeholder, and what a step read into that would be lost.
         if !self.vat.is_resident() && self.vat.wait.is_none() {
-            Activity::from_load(self.vat.id)
-                .run_recorded(self.context.runtime.options.record_activity, || self.run_load_step())?;
+            let activity = Activity::from_load(self.vat.id);
+            activity.run_recorded(self.find_recorder(|| activity), || self.run_load_step())?;
         }
         Ok(self.vat.is_resident())
     }
@@ -113,7 +113,7 @@ impl Dispatcher<'_, '_> {
         let mut heap = std::mem::replace(&mut instance.heap, placeholder);
         let lane = if is_system_contract(id) { JobLane::Short } else { JobLane::Long };
         let cost = JobCost { lane, account, estimated_fuel: heap.size_bytes(), held_bytes: heap.size_bytes() as usize };
-        let recorder = self.context.runtime.options.record_activity;
+        let recorder = self.find_recorder(|| Activity::from_load(id));
         self.shared.jobs.start_job(cost, move |_| {
             Activity::from_load(id).run_recorded(recorder, || heap.map_if_large());
             JobOutcome::MappedHeap(id, heap)

@@ -42,6 +42,12 @@ const BUSY_UNPENALIZED_FUEL: u64 = 16_000_000;
 /// A throttled account keeps at least one part in this many of its rate and its burst for ordinary turns.
 const MAX_FUEL_FACTOR: u64 = 4;
 const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_millis(10);
+/// An upgrade blocks its vat while it rewrites the whole heap, so it may run at this multiple of its account's rate.
+const UPGRADE_RATE_FACTOR: u64 = 8;
+/// That applies to this much of the ordinary rate, which covers a heap of the default `max_heap_bytes`.
+const UPGRADE_ALLOWANCE: Duration = Duration::from_secs(240);
+/// The allowance returns this many times more slowly, so constant upgrades gain an account only a sixteenth of its rate.
+const UPGRADE_RECOVERY_FACTOR: u32 = 16;
 
 /// Returns what a turn counts in addition to its `fuel`. It cannot be preempted, so the delay that it causes others
 /// grows with the square of its length.
@@ -53,6 +59,10 @@ pub fn get_long_turn_penalty(fuel: u64) -> u64 {
 /// receivers for far longer than the turn occupies its worker.
 pub fn get_effect_penalty(effect_count: u64) -> u64 {
     effect_count.saturating_sub(FREE_EFFECT_COUNT) * EFFECT_PENALTY_FUEL
+}
+
+fn get_pause_ns(fuel: u64, fuel_per_second: u64) -> u64 {
+    (fuel.saturating_mul(1_000_000_000) / fuel_per_second.max(1)).min(MAX_PAUSE_NS)
 }
 
 #[derive(Clone, Copy, Default)]
@@ -106,6 +116,8 @@ pub struct FuelLimiter {
     /// The fuel of light accounts. It loses an eighth at each expiry check.
     unpenalized_fuel: u64,
     next_expiry_check: Timestamp,
+    /// When each account that has upgraded a contract has its whole [`UPGRADE_ALLOWANCE`] again.
+    upgrade_recovery_times: HashMap<AccountId, Timestamp>,
     last_turn: Option<(AccountId, Timestamp)>,
     /// When an account other than that of `last_turn` last ran a turn.
     other_turn_at: Option<Timestamp>,
@@ -117,6 +129,23 @@ impl FuelLimiter {
         Timestamp(
             self.rate_states.get(&account).map_or(0, |state| state.fuel_paid_ns.max(state.penalties_paid_ns) / 1000),
         )
+    }
+
+    /// Returns the rate at which `account` pays `cost` for the transfer of a contract's state.
+    pub fn get_upgrade_rate(
+        &mut self,
+        account: AccountId,
+        cost: TurnCost,
+        fuel_per_second: u64,
+        now: Timestamp,
+    ) -> u64 {
+        let recovery_time = self.upgrade_recovery_times.entry(account).or_default();
+        if *recovery_time - now >= UPGRADE_ALLOWANCE * UPGRADE_RECOVERY_FACTOR {
+            return fuel_per_second;
+        }
+        let pause_ns = get_pause_ns(cost.fuel.saturating_add(cost.scale_penalties(1, false)), fuel_per_second);
+        *recovery_time = now.max(*recovery_time) + Duration::from_nanos(pause_ns) * UPGRADE_RECOVERY_FACTOR;
+        fuel_per_second.saturating_mul(UPGRADE_RATE_FACTOR)
     }
 
     /// A throttled account, and any account while light ones keep the worker busy, pays `penalty` twice more for each
@@ -139,8 +168,7 @@ impl FuelLimiter {
             self.next_expiry_check = now + EXPIRY_CHECK_INTERVAL;
         }
         let add_cost = |paid_ns: &mut u64, fuel: u64| {
-            let pause_ns = (fuel.saturating_mul(1_000_000_000) / fuel_per_second.max(1)).min(MAX_PAUSE_NS);
-            *paid_ns = burst_start_ns.max(*paid_ns).saturating_add(pause_ns);
+            *paid_ns = burst_start_ns.max(*paid_ns).saturating_add(get_pause_ns(fuel, fuel_per_second));
         };
         let state = self.rate_states.entry(account).or_default();
         state.is_throttled &= state.fuel_paid_ns.max(state.penalties_paid_ns) > burst_start_ns;
@@ -192,6 +220,14 @@ mod tests {
             limiter.charge_turn(account, long_turn, RATE, now);
         }
         limiter.get_resume_time(account) - now
+    }
+
+    #[test]
+    fn constant_upgrades_gain_a_bounded_part_of_the_rate() {
+        let (mut limiter, cost) = (FuelLimiter::default(), TurnCost::from_fuel(RATE));
+        let is_boosted =
+            |&second: &u64| limiter.get_upgrade_rate(AccountId(1), cost, RATE, Timestamp(second * 1_000_000)) > RATE;
+        assert!((240..=240 + 16_000 / 16).contains(&(0..16_000).filter(is_boosted).count()));
     }
 
     #[test]
