@@ -6,10 +6,11 @@ use std::path::Path;
 
 use anyhow::Result;
 use kenvat_client::objects::Home;
-use kenvat_client::{Operator, Profile, Token};
+use kenvat_client::{Client, ClientOptions, Operator, Profile, Token};
 use kenvat_local_cluster::{ADMIN_PROFILE_PATH, LocalCluster, LocalClusterOptions};
 use kenvat_modules::COUNTER;
 use kenvat_protocol::NodeId;
+use kenvat_protocol::cluster::{ClusterMap, NodeState};
 use serde_json::json;
 
 use crate::fixture::{
@@ -111,6 +112,77 @@ fn start_node(fixture: &Fixture, name: &str, arguments: &str) -> Result<ProcessG
 /// Returns an address for another process. The port is reserved on 127.0.0.1, so no other test uses it at `host`.
 fn get_spare_address(fixture: &Fixture, node_index: usize, host: u8) -> String {
     format!("127.0.0.{host}:{}", fixture.cluster.addresses()[node_index].port())
+}
+
+async fn wait_for_map(fixture: &Fixture, node_index: usize, is_expected: impl Fn(&ClusterMap) -> bool) -> Result<()> {
+    let addresses = vec![fixture.cluster.addresses()[node_index].to_string()];
+    let profile = Profile { addresses, ..fixture.cluster.admin_profile() };
+    wait_until(async || {
+        let client = Client::connect_lazily(&profile, ClientOptions::default())?;
+        let operator = Operator { client, token: profile.token.expect("the profile has a token") };
+        Ok(is_expected(&operator.get_cluster_map().await?.1))
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn node_without_its_identity_takes_the_settings_of_its_first_join_instead_of_the_defaults() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let (cluster, addresses) = (&fixture.cluster, fixture.cluster.addresses());
+    cluster.kill_node(2)?;
+    fs::write(cluster.get_data_directory(2).join("identity"), "")?;
+    let directory = cluster.get_data_directory(2);
+    let arguments =
+        format!("--seed {} --address {} --data-directory {}", addresses[0], addresses[2], directory.display());
+    for (setting, expected_text) in [("--machine other", "joined with local-2"), ("--workers 2", "joined with 1")] {
+        let mut command = build_command(cluster.directory(), &format!("node {CREDENTIALS} {arguments} {setting}"));
+        command.assert_fails_with(expected_text);
+    }
+    let _node = start_node(&fixture, "returned", &format!("{arguments} --cores 4"))?;
+    fixture.wait_for_status_text("healthy; 3 of 3 nodes are reachable").await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn outdated_seed_gives_away_the_id_of_no_lost_or_moved_node() -> Result<()> {
+    for has_moved in [false, true] {
+        let fixture = Fixture::start(5).await?;
+        let (cluster, control_indexes) = (&fixture.cluster, fixture.wait_until_healthy()?[0].list_nodes());
+        let other_indexes = Vec::from_iter((0..5).filter(|index| !control_indexes.contains(index)));
+        let (seed_index, node_index, control_index) = (other_indexes[0], other_indexes[1], control_indexes[0]);
+        let (addresses, node) = (cluster.addresses(), cluster.get_node_id(node_index).expect("the node was ready"));
+        cluster.partition_nodes(&[seed_index], false)?;
+        cluster.kill_node(node_index)?;
+        // The seed must not learn of the move from the moved process either, which no partition covers.
+        cluster.pause_node(seed_index)?;
+        if has_moved {
+            let (address, directory) =
+                (get_spare_address(&fixture, node_index, 2), cluster.get_data_directory(node_index));
+            let arguments = format!(
+                "--seed {} --address {address} --data-directory {}",
+                addresses[control_index],
+                directory.display()
+            );
+            let _moved_node = start_node(&fixture, "moved", &arguments)?;
+            wait_for_map(&fixture, control_index, |map| map.get_node(node).unwrap().descriptor.address == address)
+                .await?;
+        } else {
+            let arguments = format!("cluster declare-lost {node} --yes --cluster {}", addresses[control_index]);
+            fixture.build_admin_command(&arguments).output()?;
+            wait_for_map(&fixture, control_index, |map| map.get_node(node).unwrap().state == NodeState::Removed)
+                .await?;
+        }
+        cluster.resume_node(seed_index)?;
+        let arguments = format!(
+            "--seed {} --address {} --machine local-{node_index} --workers 1 --data-directory empty",
+            addresses[seed_index], addresses[node_index]
+        );
+        let _empty_node = start_node(&fixture, "empty", &arguments)?;
+        let log_path = cluster.directory().join("empty.log");
+        wait_until(async || Ok(fs::read_to_string(&log_path)?.contains("starting node="))).await?;
+        let log = fs::read_to_string(&log_path)?;
+        assert!(log.contains("starting node=6"), "{log}");
+    }
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]

@@ -12,7 +12,7 @@ use kenvat_protocol::cluster::ClusterMap;
 use kenvat_protocol::codec::{DecodeError, Reader, encode_value, write_bytes, write_varint};
 use kenvat_protocol::operator::{ControlRequest, OperatorRequest};
 use kenvat_protocol::problem::Alarm;
-use kenvat_protocol::{ConnectionId, ShardId, WorkerId};
+use kenvat_protocol::{ConnectionId, NodeId, ShardId, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster_clock::{ClockRequest, ClockResponse};
@@ -92,6 +92,11 @@ pub(crate) enum LinkMessage {
     ProcessAlarm {
         alarm: Alarm,
         duration: Duration,
+    },
+    /// `node` was declared lost on the sender, and the map does not show it as removed yet.
+    LostNode {
+        node: NodeId,
+        token_generation: u64,
     },
 }
 

@@ -27,6 +27,9 @@ pub enum OperatorRequest {
     Control(ControlRequest),
     /// Is answered by `worker`, if it leads `shard`, with the payouts that the shard's ledgers could not apply.
     Payouts { worker: WorkerId, shard: ShardId, request: PayoutRequest },
+    /// Is sent with the join token, by a process that a seed with the map `map_version` has recognized as `node`. The
+    /// connected worker refuses it if it knows that `node` is fenced, or has left `address`.
+    ConfirmJoin { node: NodeId, address: String, map_version: u64 },
     /// Tells `worker` that `shard` may continue without committed turns. It precedes [`Self::AcceptDataLoss`], on every
     /// replica, so that the next leader prepares the state for that. `loss_id` is random and positive.
     AnnounceDataLoss { worker: WorkerId, shard: ShardId, loss_id: u64 },
@@ -43,7 +46,7 @@ impl OperatorRequest {
             | Self::Channel { worker, .. }
             | Self::Payouts { worker, .. } => Some(worker),
             Self::ResetTime { worker, .. } | Self::Backup { worker, .. } => Some(worker),
-            Self::GetClusterMap | Self::Control(_) => None,
+            Self::GetClusterMap | Self::Control(_) | Self::ConfirmJoin { .. } => None,
         }
     }
 }

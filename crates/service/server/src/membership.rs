@@ -1,14 +1,19 @@
 //! The two ways to an identity: creating a cluster, which only an explicit command does, and joining one.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use kenvat_client::{Client, ClientError, ClientOptions, Profile};
-use kenvat_protocol::cluster::{ClusterSettings, NodeDescriptor};
+use kenvat_protocol::cluster::{ClusterMap, ClusterSettings, NodeDescriptor};
 use kenvat_protocol::operator::{ControlRequest, OperatorError, OperatorRequest, OperatorResponse};
 use kenvat_protocol::{NodeId, ShardId, Token};
 use serde::Serialize;
+use tokio::net::TcpStream;
+use tokio::time::timeout;
 use tracing::{info, warn};
 
 use crate::data_directory::{DataDirectory, Identity, write_private_file};
@@ -18,6 +23,8 @@ use crate::{Address, DEFAULT_PORT, JoinToken, NodeConfig, TlsMaterial};
 const JOIN_ATTEMPT_DURATION: Duration = Duration::from_secs(5);
 /// How often a node repeats its join until the cluster is formed.
 const FORMATION_POLL_INTERVAL: Duration = Duration::from_millis(150);
+/// How long a joining node waits for a member that may object to its id.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The files that [`create_cluster`] wrote.
 #[derive(Debug, Serialize)]
@@ -112,13 +119,13 @@ pub fn rotate_join_token(
 
 /// Asks `seeds` for an identity until one answers for a formed cluster, and saves it.
 pub(crate) fn join_cluster(
-    seeds: &[Address],
+    config: &NodeConfig,
     descriptor: NodeDescriptor,
     join_token: &JoinToken,
     tls_material: &TlsMaterial,
     data_directory: &DataDirectory,
 ) -> Result<Identity> {
-    let addresses = list_other_seeds(seeds, &descriptor);
+    let addresses = list_other_seeds(&config.seeds, &descriptor);
     ensure!(
         !addresses.is_empty(),
         "the data directory has no identity; set --seed to another node, or run `kenvat cluster create` for a new cluster"
@@ -126,15 +133,71 @@ pub(crate) fn join_cluster(
     info!(seeds = addresses.join(","), address = descriptor.address, "joining the cluster");
     let profile = Profile { addresses, token: None, ca_certificate: tls_material.ca_certificate_pem.clone() };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let response = runtime.block_on(request_join(&profile, join_token, &descriptor));
+    let response = runtime.block_on(request_confirmed_join(profile, join_token, &descriptor));
     // Dropping the runtime would wait for the lookup of a seed whose name service is down.
     runtime.shutdown_background();
     let OperatorResponse::Joined { node, settings, map } = response.context("cannot join the cluster")? else {
         bail!("a seed answered the join request with another kind of response");
     };
+    let descriptor = map.get_node(node).context("the seed's map lacks this node")?.descriptor.clone();
+    check_fixed_settings(&descriptor, config)?;
     let identity = Identity { cluster_id: join_token.cluster_id(), node, descriptor, settings, initial_map: map };
     data_directory.save_identity(&identity)?;
     Ok(identity)
+}
+
+/// Any seed recognizes a member by its address, even one that has missed the member's move or removal. If another node
+/// objects, the join is repeated through that one.
+async fn request_confirmed_join(
+    mut profile: Profile,
+    join_token: &JoinToken,
+    descriptor: &NodeDescriptor,
+) -> Result<OperatorResponse> {
+    loop {
+        let response = request_join(&profile, join_token, descriptor).await?;
+        let OperatorResponse::Joined { node, map, .. } = &response else { return Ok(response) };
+        let request =
+            OperatorRequest::ConfirmJoin { node: *node, address: descriptor.address.clone(), map_version: map.version };
+        let confirmations = FuturesUnordered::new();
+        for address in list_witnesses(map, *node) {
+            let witness_profile = Profile { addresses: vec![address], ..profile.clone() };
+            confirmations.push(find_objection(witness_profile, join_token, &request));
+        }
+        let objections: Vec<Option<Vec<String>>> = confirmations.collect().await;
+        let addresses = Vec::from_iter(objections.into_iter().flatten().flatten());
+        if addresses.is_empty() {
+            return Ok(response);
+        }
+        warn!(%node, objecting_nodes = addresses.join(","), "still joining; the seed's cluster map is outdated");
+        profile.addresses = addresses;
+        tokio::time::sleep(FORMATION_POLL_INTERVAL).await;
+    }
+}
+
+/// Returns the addresses of the other nodes that share a shard with `node` or are in the control group. During the
+/// formation there are none, because no node has an earlier process yet.
+fn list_witnesses(map: &ClusterMap, node: NodeId) -> BTreeSet<String> {
+    let shards = map.shards().filter(|(shard, placement)| {
+        placement.is_initialized && (*shard == ShardId::CONTROL || placement.members().any(|id| id.node() == node))
+    });
+    let nodes = shards.flat_map(|(_, placement)| placement.members()).filter_map(|worker| map.get_node(worker.node()));
+    nodes.filter(|record| record.id != node).map(|record| record.descriptor.address.clone()).collect()
+}
+
+/// Returns the addresses of `profile` if their node refuses `request`. A node that does not answer has no objection.
+async fn find_objection(profile: Profile, join_token: &JoinToken, request: &OperatorRequest) -> Option<Vec<String>> {
+    // The client would wait for a stopped node to start, or to end its own join.
+    timeout(CONFIRMATION_TIMEOUT, TcpStream::connect(profile.addresses.first()?)).await.ok()?.ok()?;
+    let options = ClientOptions { request_timeout: CONFIRMATION_TIMEOUT, ..ClientOptions::default() };
+    let client = Client::connect_lazily(&profile, options).ok()?;
+    for secret in join_token.derive_request_secrets() {
+        match client.send_operator_request(secret, request.clone()).await {
+            Err(ClientError::Operator(OperatorError::Unauthorized)) => {}
+            Err(ClientError::Operator(OperatorError::Refused(_))) => return Some(profile.addresses),
+            _ => break,
+        }
+    }
+    None
 }
 
 async fn request_join(
@@ -191,10 +254,8 @@ pub(crate) fn describe_node(config: &NodeConfig) -> Result<NodeDescriptor> {
     })
 }
 
-/// Returns the descriptor of a node that has joined, with its current address. Refuses other explicit settings that differ
-/// from those of the join, because placement depends on them.
-pub(crate) fn update_descriptor(identity: &Identity, config: &NodeConfig) -> Result<NodeDescriptor> {
-    let stored = &identity.descriptor;
+/// Refuses explicit settings that differ from those of the node's first join, because placement depends on them.
+fn check_fixed_settings(stored: &NodeDescriptor, config: &NodeConfig) -> Result<()> {
     for (key, stored_value, configured_value) in [
         ("machine", &stored.machine, config.machine.clone()),
         ("workers", &stored.worker_count.to_string(), config.workers.map(|count| count.to_string())),
@@ -206,6 +267,13 @@ pub(crate) fn update_descriptor(identity: &Identity, config: &NodeConfig) -> Res
             );
         }
     }
+    Ok(())
+}
+
+/// Returns the descriptor of a node that has joined, with its current address.
+pub(crate) fn update_descriptor(identity: &Identity, config: &NodeConfig) -> Result<NodeDescriptor> {
+    let stored = &identity.descriptor;
+    check_fixed_settings(stored, config)?;
     let stored_address: Address = stored.address.parse()?;
     let is_member =
         |seed: &Address| identity.initial_map.members().any(|node| node.descriptor.address == seed.to_string());

@@ -98,7 +98,7 @@ impl Node {
                 data_directory.save_identity(&identity).map(|()| identity)?
             }
             Some(identity) => identity,
-            None => join_cluster(&config.seeds, descriptor, join_token, &tls_material, &data_directory)?,
+            None => join_cluster(&config, descriptor, join_token, &tls_material, &data_directory)?,
         };
         limit_client_connections(&mut config, identity.descriptor.worker_count);
         socket.listen(LISTEN_BACKLOG).with_context(describe_listen_error)?;

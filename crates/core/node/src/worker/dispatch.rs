@@ -122,6 +122,7 @@ impl Worker {
             LinkMessage::SuccessorPrepared { shard } => self.replicator.confirm_successor(shard, from),
             LinkMessage::DiskNearlyFull { spare_bytes } => self.record_disk_report(from, spare_bytes),
             LinkMessage::GrantedDiskSpace { shard, granted_bytes } => self.record_grant(from, shard, granted_bytes),
+            LinkMessage::LostNode { node, token_generation } => self.adopt_declaration(node, token_generation),
             LinkMessage::ClockRequest(request) => self.handle_clock_request(from, request),
             LinkMessage::ClockResponse(response) => self.handle_clock_response(from, response),
             LinkMessage::ProcessAlarm { alarm, duration } => self.record_process_alarm(from.node(), alarm, duration),

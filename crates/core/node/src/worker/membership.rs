@@ -10,6 +10,7 @@ use kenvat_replication::FencingRecord;
 use kenvat_storage::Storage;
 
 use super::Worker;
+use crate::frame::LinkMessage;
 use crate::routing::FOUNDING_WORKER;
 
 /// The cluster map and the worker's `lost_nodes`.
@@ -109,6 +110,24 @@ impl Worker {
         self.fence_node(node);
         self.output_barrier = self.save_membership();
         Ok(())
+    }
+
+    /// A peer that was down or has lost its disk would otherwise wait for the lost nodes, and the control group with it.
+    pub(super) fn send_declarations(&mut self, peer: WorkerId) {
+        for (node, token_generation) in Vec::from_iter(self.list_unremoved_lost_nodes()) {
+            if node != peer.node() {
+                self.router.links.send_link_message(peer, &LinkMessage::LostNode { node, token_generation });
+            }
+        }
+    }
+
+    pub(super) fn adopt_declaration(&mut self, node: NodeId, token_generation: u64) {
+        if !self.fenced_nodes.contains(&node)
+            && token_generation >= self.cluster_map().admin_token.generation
+            && let Err(reason) = self.declare_lost(node, token_generation)
+        {
+            tracing::warn!(worker = %self.id, %node, reason, "ignoring a peer's declaration of a lost node");
+        }
     }
 
     /// Returns the nodes of the control group's replicas if fewer than two are neither fenced nor `excluded_node`, and

@@ -240,6 +240,7 @@ impl Worker {
             self.router.links.send_probe(peer);
             self.request_first_clock_reading(peer);
             self.send_process_alarm(peer);
+            self.send_declarations(peer);
             self.replicator.handle_link_opened(peer);
         }
     }

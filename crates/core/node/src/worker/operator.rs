@@ -48,9 +48,8 @@ impl Worker {
     ) {
         let token_hash = TokenHash::from_secret(secret);
         let is_authorized = match request {
-            OperatorRequest::Control(ControlRequest::Join(_) | ControlRequest::ChangeAddress { .. }) => {
-                self.join_token_hashes.contains(&token_hash)
-            }
+            OperatorRequest::Control(ControlRequest::Join(_) | ControlRequest::ChangeAddress { .. })
+            | OperatorRequest::ConfirmJoin { .. } => self.join_token_hashes.contains(&token_hash),
             _ if token_hash == self.cluster_map().admin_token.hash => true,
             // The token may be newer than this worker's map. The client repeats its request through another worker.
             _ if self.may_have_outdated_map() => return,
@@ -112,6 +111,15 @@ impl Worker {
                 return self.handle_backup_request(Requester { client, request_id }, shard, request);
             }
             OperatorRequest::ResetTime { shard, generation, .. } => self.reset_shard_time(shard, generation),
+            OperatorRequest::ConfirmJoin { node, address, map_version } => {
+                let has_moved = map.version > map_version
+                    && map.get_node(node).is_some_and(|record| record.descriptor.address != address);
+                if has_moved || self.fenced_nodes.contains(&node) {
+                    Err(OperatorError::Refused(format!("address {address} no longer belongs to node {node}")))
+                } else {
+                    Ok(OperatorResponse::Done)
+                }
+            }
             OperatorRequest::Control(request) => match self.find_returning_node(&request) {
                 Some(node) => Ok(self.build_join_response(node)),
                 None => {
@@ -173,10 +181,12 @@ impl Worker {
     }
 
     /// Recognizes the join of a member whose disk was erased. Any worker answers it, because the control group may
-    /// itself be waiting for that node's replica.
+    /// itself be waiting for that node's replica. The node compares its other settings with the map itself, since only it
+    /// knows which of them are defaults.
     fn find_returning_node(&self, request: &ControlRequest) -> Option<NodeId> {
         let ControlRequest::Join(descriptor) = request else { return None };
-        let node = self.cluster_map().list_started_members().find(|node| node.descriptor == *descriptor)?.id;
+        let mut members = self.cluster_map().list_started_members();
+        let node = members.find(|node| node.descriptor.address == descriptor.address)?.id;
         (!self.fenced_nodes.contains(&node)).then_some(node)
     }
 }
