@@ -7,9 +7,9 @@ use kenvat_protocol::defect::{Defect, is_injected};
 use kenvat_protocol::operator::{OperatorError, OperatorResponse};
 use kenvat_protocol::problem::{Alarm, ProblemKind, format_duration, format_ids};
 use kenvat_protocol::status::ShardStatus;
-use kenvat_protocol::{Clock, ShardId, WorkerId};
+use kenvat_protocol::{Clock, NodeId, ShardId, WorkerId};
 
-use super::Worker;
+use super::{TICK_INTERVAL, Worker};
 use crate::cluster_clock::{CLOCK_TOLERANCE, ClockRequest, ClockResponse};
 use crate::frame::LinkMessage;
 
@@ -34,11 +34,19 @@ impl Worker {
         let placements = self.router.map().placements.iter();
         let own_placements = placements.filter(|placement| placement.members().any(|member| member == self.id));
         let peers = own_placements.flat_map(|placement| placement.members()).map(|peer| (peer.node(), peer));
-        for (node, peer) in BTreeMap::from_iter(peers) {
+        for (node, peer) in BTreeMap::from_iter(self.choose_tie_breaker().into_iter().chain(peers)) {
             if node != self.id.node() && !self.fenced_nodes.contains(&node) {
                 self.router.links.send_link_message(peer, &LinkMessage::ClockRequest(request));
             }
         }
+    }
+
+    /// Returns another node at each tick, while the own clock and that of the only peer disagree.
+    fn choose_tie_breaker(&self) -> Option<(NodeId, WorkerId)> {
+        self.cluster_clock.find_tied_node()?;
+        let (nodes, tick) = (&self.cluster_map().nodes, self.clock.now.0 / TICK_INTERVAL.as_micros() as u64);
+        let node = nodes[tick as usize % nodes.len()].id;
+        Some((node, WorkerId::new(node, 0)))
     }
 
     /// Spares a starting worker the wait for its next tick.

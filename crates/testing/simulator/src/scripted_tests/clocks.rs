@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use kenvat_protocol::ShardId;
 use kenvat_protocol::operator::{OperatorRequest, OperatorResponse};
 use kenvat_protocol::problem::ProblemKind;
 
@@ -9,7 +10,7 @@ use super::run_script_with_seed;
 use crate::cluster::Cluster;
 use crate::configuration::ADMIN_TOKEN;
 use crate::faults::stop_all_nodes;
-use crate::scenario::set_up_workloads;
+use crate::scenario::{form_cluster, set_up_workloads};
 use crate::simulation::Simulation;
 
 const YEAR_US: i64 = 365 * 86_400_000_000;
@@ -90,5 +91,42 @@ fn reset_of_shards_that_are_ahead_survives_a_power_loss() {
         assert_true_shard_times(&simulation.cluster.borrow());
         assert_eq!(list_alarm_summaries(simulation, ProblemKind::ShardTimeAhead), [""; 0]);
         workloads[0].run_probe().await
+    });
+}
+
+#[test]
+fn two_starting_replicas_whose_clocks_disagree_ask_a_node_outside_their_shards() {
+    run_script_with_seed(9, 0, async |simulation| {
+        form_cluster(simulation).await;
+        simulation.wait_until(Cluster::is_ready).await;
+        simulation.sleep(Duration::from_secs(2)).await;
+        let map = simulation.cluster.borrow().find_newest_map().expect("nodes are running").clone();
+        let (replicas, find_index) =
+            (&map.placements[1].replicas, |worker| simulation.cluster.borrow().find_node_index(worker).unwrap());
+        let stop_node = |node_index: usize| {
+            simulation.cluster.borrow_mut().nodes[node_index].is_decommissioned = true;
+            simulation.cluster.borrow_mut().stop_node(node_index, false);
+        };
+        stop_node(find_index(replicas[2]));
+        simulation.sleep(Duration::from_secs(7)).await;
+        let shards = map.placements.iter().filter(|shard| shard.members().any(|id| replicas[..2].contains(&id)));
+        let peers = shards.flat_map(|shard| shard.members()).filter(|peer| !replicas.contains(peer));
+        peers.map(find_index).for_each(stop_node);
+        for (node_index, clock_offset_us) in [(find_index(replicas[0]), 0), (find_index(replicas[1]), 60_000_000)] {
+            let cluster = &mut *simulation.cluster.borrow_mut();
+            cluster.nodes[node_index].clock_offset_us = clock_offset_us;
+            cluster.stop_node(node_index, false);
+        }
+        // Their first answers are too slow to be used.
+        let pause_end = simulation.now() + Duration::from_millis(1500);
+        let mut other_nodes = Vec::from_iter(0..9);
+        other_nodes.retain(|&node_index| replicas.iter().all(|&replica| find_index(replica) != node_index));
+        other_nodes.into_iter().for_each(|index| simulation.cluster.borrow_mut().nodes[index].paused_until = pause_end);
+        let is_served = |cluster: &Cluster| {
+            let mut shards = cluster.iter_workers().flat_map(|(_, worker)| worker.get_status().shards);
+            shards.any(|status| status.shard == ShardId(1))
+        };
+        simulation.wait_until(is_served).await;
+        Ok(())
     });
 }
