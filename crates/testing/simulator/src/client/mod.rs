@@ -9,6 +9,7 @@ use futures::channel::oneshot;
 use kenvat_client::ClientError;
 use kenvat_client::sans_io::{Endpoint, EndpointEvent, LinkAction, LinkId, SessionEvent};
 use kenvat_protocol::client::ClientResponse;
+use kenvat_protocol::cluster::NodeState;
 use kenvat_protocol::codec::Reader;
 use kenvat_protocol::operator::OperatorResult;
 use kenvat_protocol::session::{Event, EventKind, SessionResponse};
@@ -80,6 +81,8 @@ impl Client {
                 EndpointEvent::Operator { request_id, result } => {
                     complete_request(&mut self.pending_operator_requests, request_id, result);
                 }
+                // The endpoint continues through another node.
+                EndpointEvent::ProtocolError { reason } if is_refusal_of_removed_node(&reason, cluster) => {}
                 EndpointEvent::ProtocolError { reason } => return Err(Violation::from_unexpected(reason)),
             }
         }
@@ -159,4 +162,10 @@ fn complete_request<T>(requests: &mut HashMap<u64, oneshot::Sender<T>>, request_
     if let Some(sender) = requests.remove(&request_id) {
         _ = sender.send(result);
     }
+}
+
+fn is_refusal_of_removed_node(reason: &str, cluster: &Cluster) -> bool {
+    let nodes = cluster.iter_workers().flat_map(|(_, worker)| &worker.cluster_map().nodes);
+    let mut removed_nodes = nodes.filter(|node| node.state == NodeState::Removed);
+    removed_nodes.any(|node| reason == format!("node {} is removed from the cluster", node.id))
 }
