@@ -4,6 +4,7 @@ use std::fs;
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result};
+use kenvat_client::{Client, Profile};
 use kenvat_modules::COUNTER;
 use kenvat_protocol::{NodeId, ShardId};
 use serde_json::json;
@@ -94,6 +95,10 @@ async fn removed_node_is_not_ready_and_answers_no_token() -> Result<()> {
     fixture.build_admin_command(&format!("cluster drain {node}")).assert_prints("is drained");
     fixture.build_admin_command(&format!("cluster remove {node}")).assert_prints("is removed");
     wait_until_not_ready(&fixture, 1).await?;
+    // A client would count an open connection as a way into the cluster.
+    let profile =
+        Profile { addresses: vec![fixture.cluster.addresses()[1].to_string()], ..fixture.cluster.admin_profile() };
+    wait_until(async || Ok(Client::connect(&profile).await.is_err())).await?;
     let status = format!("status --cluster {}", fixture.cluster.addresses()[1]);
     fixture.build_admin_command(&status).assert_fails_with("the cluster is unavailable");
     for _ in 0..5 {

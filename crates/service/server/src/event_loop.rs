@@ -15,7 +15,7 @@ use kenvat_sandbox::Engine;
 use self::rounds::Rounds;
 use crate::Faults;
 use crate::mailbox::{Input, Wakeup};
-use crate::network::{Network, NetworkEvent};
+use crate::network::{Network, NetworkEvent, NetworkInput};
 use crate::pacer::LoopPacer;
 use crate::process::{collect_process_metrics, read_clock, read_monotonic_time};
 use crate::readiness::Readiness;
@@ -179,6 +179,8 @@ impl EventLoop {
 
     fn handle_input(&mut self, input: Input, clock: Clock) -> Result<()> {
         match input {
+            // The hello is not sent yet, so the client never counts this node as a way into the cluster.
+            Input::Network(NetworkInput::ClientConnection(_)) if self.worker.is_own_node_removed() => {}
             Input::Network(input) => self.network.handle_input(input, clock.now),
             Input::LocalFrame { from, frame } => self.worker.handle_peer_frame(from, frame, clock),
             Input::DiskCompletion(completion) => self.worker.handle_disk_completion(completion)?,

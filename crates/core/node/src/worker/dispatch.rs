@@ -18,6 +18,11 @@ impl Worker {
         self.clients.get_party(connection)
     }
 
+    /// Returns whether the map shows this worker's node as removed. It then serves no client.
+    pub fn is_own_node_removed(&self) -> bool {
+        self.is_removed(self.id.node())
+    }
+
     pub fn handle_peer_frame(&mut self, from: WorkerId, frame: Bytes, clock: Clock) {
         self.set_clock(clock);
         if let Err(error) = self.dispatch_frame(from, &frame) {
@@ -32,8 +37,8 @@ impl Worker {
         while !reader.is_empty() {
             match read_client_request(&mut reader) {
                 // The map of a removed node is never updated, so it may hold a replaced token. The client sees a failed node.
-                Ok(ClientRequest::Ping) if self.is_removed(self.id.node()) => {}
-                Ok(_) if self.is_removed(self.id.node()) => {
+                Ok(ClientRequest::Ping) if self.is_own_node_removed() => {}
+                Ok(_) if self.is_own_node_removed() => {
                     let reason = format!("node {} is removed from the cluster", self.id.node());
                     return self.clients.send_response(connection, &ClientResponse::ProtocolError { reason });
                 }
@@ -61,7 +66,7 @@ impl Worker {
             }
             return Ok(());
         }
-        if self.is_removed(self.id.node()) {
+        if self.is_own_node_removed() {
             return Ok(());
         }
         self.router.request_newer_map(from, header, self.clock.now);
