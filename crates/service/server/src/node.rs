@@ -9,7 +9,6 @@ use std::time::{Duration, Instant};
 use std::{io, iter};
 
 use anyhow::{Context, Result};
-use kenvat_kernel::vats::CrashSuspects;
 use kenvat_node::{Worker, WorkerConfig};
 use kenvat_protocol::cluster::ClusterMap;
 use kenvat_protocol::problem::Alarm;
@@ -21,7 +20,7 @@ use mio::Poll;
 use socket2::{Domain, Socket, Type};
 use tracing::{error_span, info, warn};
 
-use crate::crash_activity::{record_activity, start_recording};
+use crate::crash_activity::{CrashEvidence, record_activity, start_recording, stop_recording};
 use crate::data_directory::{DataDirectory, Identity};
 use crate::event_loop::EventLoop;
 use crate::faults::SlowDisk;
@@ -54,7 +53,7 @@ pub struct Node {
     run_history: RunHistory,
     /// If this start continues a crash loop, its alarm and that alarm's duration.
     crash_loop: Option<(Alarm, Duration)>,
-    crash_suspects: CrashSuspects,
+    crash_evidence: CrashEvidence,
     faults: Option<Arc<Faults>>,
 }
 
@@ -107,7 +106,7 @@ impl Node {
         let (run_history, crash_loop) =
             RunHistory::record_start(config.get_data_directory()?, identity.node, start_time_us);
         run_history.record_panics();
-        let crash_suspects = start_recording(config.get_data_directory()?, start_time_us);
+        let crash_evidence = start_recording(config.get_data_directory()?, start_time_us);
 
         let polls: Vec<Poll> = (0..identity.descriptor.worker_count).map(|_| Poll::new()).collect::<io::Result<_>>()?;
         let (supervisor, lifecycle_events) = Supervisor::new();
@@ -134,7 +133,7 @@ impl Node {
             engine,
             run_history,
             crash_loop,
-            crash_suspects,
+            crash_evidence,
             faults,
         };
         node.spawn_threads(socket.into(), polls)?;
@@ -188,6 +187,7 @@ impl Node {
                 }
             }
         }
+        stop_recording(self.config.get_data_directory()?);
         info!("node stopped");
         Ok(())
     }
@@ -225,7 +225,8 @@ impl Node {
         };
         let mut options = self.config.build_worker_options(self.identity.descriptor.worker_count)?;
         options.kernel.vats.record_activity = Some(record_activity);
-        options.kernel.vats.crash_suspects = self.crash_suspects.clone();
+        options.kernel.vats.crash_suspects = self.crash_evidence.suspects.clone();
+        options.kernel.vats.interrupted_activities = self.crash_evidence.interrupted_activities.clone();
         let worker_config = WorkerConfig {
             id,
             settings: self.identity.settings.clone(),
