@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use kenvat_protocol::message::Message;
+use kenvat_protocol::message::{Expiry, Message};
 use kenvat_protocol::state::{StateError, StateKey};
 use kenvat_protocol::{AccountId, Status, VatId};
 
@@ -40,6 +40,8 @@ pub trait Host {
     fn get_offer_quota(&mut self, account: AccountId) -> Result<u64, StateError>;
 
     fn get_agent_state(&mut self, agent: VatId) -> Result<AgentState, StateError>;
+
+    fn has_expired(&self, expiry: &Expiry) -> bool;
 
     /// Returns whether `account` may send a new call to `agent` now.
     fn can_call_agent(&mut self, account: AccountId, agent: VatId) -> bool;

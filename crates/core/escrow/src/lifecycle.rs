@@ -35,6 +35,19 @@ pub fn create_failure_report(message: &Message, cause: &str) -> Option<Message> 
     Some(Call::to_peer(message.sender, "decline", &arguments).into_message(target.vat, message.account))
 }
 
+impl Offer {
+    /// Returns the reference through which the escrow calls the agent. An offer that could be announced must also end with
+    /// the agent's knowledge, so the maker's restriction applies only to the offer's acceptance.
+    #[inline]
+    pub fn get_agent_target(&self) -> ObjectReference {
+        let methods = self.agent.restriction.as_ref().and_then(|restriction| restriction.methods.as_ref());
+        if methods.is_some_and(|methods| !methods.iter().any(|method| method == OFFER_METHOD)) {
+            return self.agent.clone();
+        }
+        ObjectReference::new(self.agent.vat, self.agent.object_id)
+    }
+}
+
 impl Operation<'_> {
     #[inline]
     pub fn add_offer(&mut self, message: &Message, has_journal: bool) -> MethodResult {
@@ -68,7 +81,7 @@ impl Operation<'_> {
         let (give_ledger, want_ledger) = (offer.get_give_ledger().0, offer.get_want_ledger().0);
         let is_cancellable = is_cancellable != Some(false);
         let view = (id, account, give_ledger, &offer.give, want_ledger, &offer.want, offer.deadline_us, is_cancellable);
-        let call = Call::new(offer.agent.clone(), OFFER_METHOD, &(NEXT_REFERENCE, view, &offer.data));
+        let call = Call::new(offer.get_agent_target(), OFFER_METHOD, &(NEXT_REFERENCE, view, &offer.data));
         let call = call.with_object(ObjectReference::new(self.escrow.id, ROOT_OBJECT));
         self.send_call(offer.account, Call { is_pre_admitted: false, ..call });
         Ok(())
@@ -123,6 +136,8 @@ impl Operation<'_> {
         let limit = limit >> u32::from(offer.is_delegated());
         Ok(Some(if offer.deadline_us <= self.time_us {
             "expired".into()
+        } else if offer.agent.restriction.as_ref().is_some_and(|limits| self.host.has_expired(&limits.expiry)) {
+            "declined: the agent's reference has expired".into()
         } else if offers.contains_id(offer.id, self.host)? {
             // Each ledger counts from a random base, so ids collide only by a very rare accident.
             "declined: the offer's id is in use; retry".into()
@@ -160,7 +175,7 @@ impl Operation<'_> {
             return self.refund_offer(stored, &format!("declined: agent {} was deleted", offer.agent.vat));
         }
         self.refund_offer(stored, reason);
-        let call = Call::new(offer.agent.clone(), "handle_offer_closed", &(offer.id, close_reason, &offer.data));
+        let call = Call::new(offer.get_agent_target(), "handle_offer_closed", &(offer.id, close_reason, &offer.data));
         self.send_call(offer.account, call);
     }
 

@@ -295,7 +295,7 @@ impl Operation<'_> {
         // Otherwise an agent could fill its own inbox without bound, by repeating a bad proposal.
         let is_pre_admitted = !stored.offer.is_refusal_sent;
         if is_pre_admitted || self.host.can_call_agent(message.account, message.sender) {
-            let call = Call::new(stored.offer.agent.clone(), REFUSAL_METHOD, &(open_offer_ids, error.message()));
+            let call = Call::new(stored.offer.get_agent_target(), REFUSAL_METHOD, &(open_offer_ids, error.message()));
             self.send_call(message.account, Call { is_pre_admitted, ..call });
         }
         if is_pre_admitted {

@@ -44,6 +44,10 @@ pub struct TestHost {
 }
 
 impl Host for TestHost {
+    fn has_expired(&self, expiry: &kenvat_protocol::message::Expiry) -> bool {
+        expiry.get_time_us().is_some_and(|expiry_us| expiry_us <= self.time_us)
+    }
+
     fn get_time_us(&self) -> u64 {
         self.time_us
     }

@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use kenvat_escrow::{AgentState, Escrow, Host};
 use kenvat_protocol::abi::ATTEST_METHOD;
-use kenvat_protocol::message::{Message, MessageKind, Reference};
+use kenvat_protocol::message::{Expiry, Message, MessageKind, Reference, ShardTime};
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
 use kenvat_protocol::status::{Metric, ShardStatus};
 use kenvat_protocol::{AccountId, CodeHash, Role, ShardId, Status, Timestamp, VatId, tables};
@@ -64,7 +64,7 @@ impl EscrowRunner {
 
 struct EscrowHost<'a> {
     id: VatId,
-    time_us: u64,
+    time: &'a ShardTime,
     steady_time_us: u64,
     overlay: &'a mut StateOverlay,
     accounts: &'a mut Accounts,
@@ -75,7 +75,11 @@ struct EscrowHost<'a> {
 
 impl Host for EscrowHost<'_> {
     fn get_time_us(&self) -> u64 {
-        self.time_us
+        self.time.time_us
+    }
+
+    fn has_expired(&self, expiry: &Expiry) -> bool {
+        expiry.has_passed(self.time)
     }
 
     fn get_steady_time_us(&self) -> u64 {
@@ -151,13 +155,14 @@ impl Shared {
         sink: &mut dyn MessageSink,
         operation: impl FnOnce(&mut Escrow, &mut dyn Host) -> T,
     ) -> T {
-        let (escrow, time_us) = (&mut self.escrow.escrow, self.clock.update_time(context.clock));
+        self.clock.update_time(context.clock);
+        let (escrow, time) = (&mut self.escrow.escrow, self.clock.time());
         let (id, overlay, accounts) = (escrow.id(), &mut self.overlay, &mut self.accounts);
         let is_expiring = self.escrow.is_expiring;
         let steady_time_us = self.clock.get_steady_time_us();
         operation(
             escrow,
-            &mut EscrowHost { is_expiring, id, time_us, steady_time_us, overlay, accounts, state: context.state, sink },
+            &mut EscrowHost { is_expiring, id, time, steady_time_us, overlay, accounts, state: context.state, sink },
         )
     }
 
