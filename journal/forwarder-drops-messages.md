@@ -16,8 +16,12 @@ but a one-way call was consumed with a warning in the forwarder's log. Every met
   call waits in its account's own flow like any other.
 
 **Fix.** The third, with the flag `SEND_FORWARDED`. Only at the limit of the flow's space is the turn undone and retried,
-which fills the inbox and stops the original sender. A cycle of forwarders that reaches that limit (256 MiB for one
-target) can still block itself; `kenvat status` then shows the vat as blocked.
+which fills the inbox and stops the original sender. A cycle of forwarders that reaches that limit (128 MiB for one
+shard) can still block itself; `kenvat status` then shows the vat as blocked.
+
+An independent test of that fix found two gaps. A relay was still refused at `max_pending_calls`; its turn now waits too
+(`relay_at_the_quota_of_pending_calls_passes_on_every_call`, 261 of 500 before). And a flood through another account's
+forwarder could fill that account's whole space for the shard, so forwarded calls now get a quarter of it.
 
 **Tests.** `forwarder_passes_on_every_accepted_call_in_order` (527 of 4,000 calls arrived without the fix) and
 `forwarder_to_its_own_vat_passes_on_a_backlog`, in `crates/modules/tests/contracts/one_way_calls.rs`.

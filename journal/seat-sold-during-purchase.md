@@ -4,7 +4,8 @@
 
 **Cause.** `get_seat_state` answered from the reservation, which a failed purchase releases.
 
-**Fix.** During a purchase, the query waits for the outcome. The tutorial's `redeem_ticket` also closes the purse that it
+**Fix.** During a purchase, the query waits for the outcome, and a competing offer is told to retry, not that the seat is
+sold (found by an independent test of the first fix). The tutorial's `redeem_ticket` also closes the purse that it
 created if the deposit fails; it used to leave one behind for each attempt.
 
 **Test.** `seat_is_sold_only_if_its_purchase_succeeds`. **Cost:** such a query takes as long as the purchase.

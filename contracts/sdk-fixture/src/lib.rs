@@ -165,6 +165,11 @@ impl Fixture {
         (0..count).map_while(|_| target.add(1).send().ok()).count()
     }
 
+    /// Has `relay` add 1 to `target`, in `count` one-way calls.
+    pub fn send_relayed_increments(&self, relay: Reference, target: Reference, count: usize) -> Result {
+        (0..count).try_for_each(|_| relay.create_request::<_, u64>("add_and_double", (&target, 1)).send())
+    }
+
     /// Makes `count` offers of one unit, and ignores their receipts.
     pub fn make_offers(&self, purse: PurseRef, agent: Reference, first_key: u64, count: u64) -> Result {
         let terms = Terms::new(1, 1).with_timeout(Duration::from_secs(30 * 24 * 3600));

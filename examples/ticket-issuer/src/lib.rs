@@ -28,6 +28,10 @@ impl Sales {
         let seat_count = self.seat_count_by_account.get(&account).unwrap_or(&0) + seats.len() as u64;
         ensure!(seat_count <= limit, "{seat_count} seats exceed the limit of {limit} for one account");
         for seat in seats {
+            ensure!(
+                !self.pending_seats.contains_key(seat),
+                "another purchase of seat {seat} is in progress; retry later"
+            );
             ensure!(!self.seats.contains_key(seat), "seat {seat} is sold");
         }
         self.seat_count_by_account.insert(account, seat_count);

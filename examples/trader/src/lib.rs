@@ -14,20 +14,15 @@ use kenvat::rights::{Amount, Outcome, PurseRef, Receipt, Terms};
 use kenvat::{CallSet, Contract, Encoded, Error, IdMap, List, Page, Reference, Reply, Response, Result, Role, Shared};
 use kenvat::{ensure, format_error};
 
-/// An object that does not exist. A reference to it reserves a key while `open_purses` waits for the purse.
-const PLACEHOLDER_OBJECT: u64 = 1;
-
 /// The key, status code and message of an entry that `open_purses` did not open.
 type Failure = (u64, u32, String);
 
 #[derive(Default)]
 struct Trader {
     purses: IdMap<PurseRef>,
+    /// The keys that are reserved while `open_purses` waits for their purses.
+    opening_keys: IdMap<()>,
     paid_count: u64,
-}
-
-fn is_placeholder(purse: &PurseRef) -> bool {
-    purse.get_vat() == kenvat::get_own_vat()
 }
 
 fn describe_failure(key: u64, error: &Error) -> Failure {
@@ -118,7 +113,7 @@ impl Trader {
             let mut trader = this.borrow_mut();
             match trader.check_new_purse(key, &source).and_then(|()| calls.start_call(source.withdraw(amount))) {
                 Ok(_) => {
-                    trader.purses.insert(key, PurseRef(Reference::from_own_object(PLACEHOLDER_OBJECT)));
+                    trader.opening_keys.insert(key, ());
                     keys.push(key);
                 }
                 Err(error) => failures.push(describe_failure(key, &error)),
@@ -126,11 +121,12 @@ impl Trader {
         }
         kenvat::spawn(async move {
             while let Some((index, result)) = calls.receive_result().await {
-                let purses = &mut this.borrow_mut().purses;
-                match result.inspect_err(|error| failures.push(describe_failure(keys[index], error))) {
-                    Ok(purse) => purses.insert(keys[index], purse),
-                    Err(_) => purses.remove(keys[index]),
-                };
+                let mut trader = this.borrow_mut();
+                trader.opening_keys.remove(keys[index]);
+                match result {
+                    Ok(purse) => _ = trader.purses.insert(keys[index], purse),
+                    Err(error) => failures.push(describe_failure(keys[index], &error)),
+                }
             }
             reply.send_value(failures);
         });
@@ -148,9 +144,6 @@ impl Trader {
     }
 
     pub fn remove_purse(&mut self, key: u64) -> Result<PurseRef> {
-        if is_placeholder(self.get_purse(key)?) {
-            return Err(create_key_error(key));
-        }
         self.purses.remove(key).ok_or_else(|| create_key_error(key))
     }
 
@@ -165,7 +158,7 @@ impl Trader {
         max_count: usize,
         reply: &mut Reply<Page<(u64, Amount)>>,
     ) -> Result {
-        let mut purses = self.purses.iter_from(cursor.unwrap_or(0)).filter(|(_, purse)| !is_placeholder(purse));
+        let mut purses = self.purses.iter_from(cursor.unwrap_or(0));
         let (mut calls, mut keys) = (CallSet::default(), Vec::new());
         for (key, purse) in purses.by_ref().take(max_count.clamp(1, MAX_PAGE_ENTRY_COUNT)) {
             calls.start_call(purse.get_balance())?;
@@ -188,7 +181,8 @@ impl Trader {
     }
 
     fn check_new_purse(&self, key: u64, purse: &PurseRef) -> Result {
-        ensure!(!self.purses.contains_key(key), InvalidArgument, "key {key} is in use");
+        let is_used = self.purses.contains_key(key) || self.opening_keys.contains_key(key);
+        ensure!(!is_used, InvalidArgument, "key {key} is in use");
         ensure!(purse.has_role(Role::Ledger), InvalidArgument, "the purse for key {key} is not in a genuine ledger");
         Ok(())
     }

@@ -71,8 +71,11 @@ fn trader_has_no_purse_under_a_key_that_it_is_still_opening() -> Result {
     let (treasury, trader) = (market.open_ledger(UNITS).treasury, market.spawn_example(TRADER).root);
     let opening = market.start_call(trader, "open_purses", &([(1, treasury, 10)],));
     let listing = market.start_call(trader, "get_balances", &(0, 10));
+    let lookup = market.start_call(trader, "get_purse", &(1,));
     let removal = market.start_call(trader, "remove_purse", &(1,));
-    assert_error(market.wait_for_reply::<Handle>(removal), Status::InvalidArgument, "no purse with key 1");
+    for call in [lookup, removal] {
+        assert_error(market.wait_for_reply::<Handle>(call), Status::InvalidArgument, "no purse with key 1");
+    }
     assert_eq!(market.wait_for_reply::<Page<(u64, Amount)>>(listing)?.entries, []);
     assert_eq!(market.wait_for_reply::<Vec<Failure>>(opening)?, []);
     assert_eq!(market.call(trader, "get_balance", &(1,)), Ok(10));

@@ -79,6 +79,28 @@ fn order_book_finds_the_best_orders_that_add_up() {
     }
 }
 
+#[test]
+fn agent_hears_of_the_end_of_an_offer_through_a_restricted_reference() -> Result {
+    let mut exchange = Exchange::new(0);
+    let (book, expiry_us) = (exchange.book, exchange.market.get_time_us() + 1_000_000);
+    let mut offers = Vec::new();
+    for (methods, expiry_us) in [(Some(&["handle_offer"][..]), None), (None, Some(expiry_us))] {
+        exchange.book = exchange.market.attenuate(book, methods, expiry_us)?;
+        offers.push(exchange.place_sell_order(1, 10));
+    }
+    exchange.market.advance_time(Duration::from_secs(2));
+    let late_offer = exchange.place_sell_order(1, 10);
+    exchange.book = book;
+    assert_eq!(exchange.list_orders("sell").len(), 2);
+    offers.into_iter().try_for_each(|offer| exchange.market.cancel_offer(offer))?;
+    assert_eq!(exchange.list_orders("sell"), []);
+    assert_eq!(
+        exchange.market.wait_for_receipt(late_offer)?.reason.unwrap(),
+        "declined: the agent's reference has expired"
+    );
+    Ok(())
+}
+
 #[derive(Encode)]
 #[value(crate = kenvat_interface)]
 enum AuctionRequest {
@@ -167,6 +189,9 @@ fn seat_is_sold_only_if_its_purchase_succeeds() -> Result {
     for (index, (veto_reason, expected_state)) in [(Some("no"), None), (None, Some("sold"))].into_iter().enumerate() {
         let purchase = market.make_offer(money.treasury, issuer, seats, create_terms(50, [7]));
         market.advance_time(Duration::from_millis(100));
+        let competing_purchase = market.make_offer(money.treasury, issuer, seats, create_terms(50, [7]));
+        let reason = market.wait_for_receipt(competing_purchase)?.reason.unwrap();
+        assert_eq!(reason, "rejected: another purchase of seat 7 is in progress; retry later");
         let query = market.start_call(issuer, "get_seat_state", &(7,));
         market.advance_time(Duration::from_millis(100));
         market.call::<()>(policy, "answer_policy_request", &(index, veto_reason))?;

@@ -73,7 +73,8 @@ fn forwarder_passes_on_every_accepted_call_in_order() -> Result {
     let target_shard = market.cluster().shard_ids().find(|&shard| shard != home_shard).unwrap();
     let [sender, receiver] = [home_shard, target_shard]
         .map(|shard| market.spawn_with_options(home, SEQUENCE_CHECKER, &NoArguments, on_shard(shard)).unwrap().root);
-    let owner = market.spawn_with_options(home, FIXTURE, &(0,), on_shard(home_shard))?.root;
+    let [owner, other_target] = [home_shard, target_shard]
+        .map(|shard| market.spawn_with_options(home, FIXTURE, &(0,), on_shard(shard)).unwrap().root);
     let forwarder: Handle = market.call(owner, "create_forwarder", &(receiver,))?;
 
     market.cluster().stop_shard(target_shard);
@@ -83,11 +84,23 @@ fn forwarder_passes_on_every_accepted_call_in_order() -> Result {
         market.advance_time(Duration::from_millis(100));
     }
     assert!(sent_count >= 2000, "only {sent_count} calls were accepted");
+    assert_eq!(market.call(owner, "send_increments", &(other_target, 1)), Ok(1), "the owner's own call was refused");
     market.crash_shard_of(owner);
     market.cluster().start_shard(target_shard);
     market.advance_time(Duration::from_secs(60));
     let expected_counts = Counts { received_count: sent_count, violation_count: 0 };
     assert_eq!(market.query::<Counts>(receiver, "get_counts"), expected_counts);
+    Ok(())
+}
+
+#[test]
+fn relay_at_the_quota_of_pending_calls_passes_on_every_call() -> Result {
+    let mut market = Market::default();
+    market.set_quota("alice", "max_pending_calls", 100);
+    let [sender, relay, target] = [(); 3].map(|()| market.spawn_fixture().root);
+    market.call::<()>(sender, "send_relayed_increments", &(relay, target, 500))?;
+    market.advance_time(Duration::from_secs(30));
+    assert_eq!(market.call(target, "add", &(0,)), Ok(500));
     Ok(())
 }
 

@@ -159,9 +159,10 @@ impl FlowControl {
         self.queues.has_space(SpaceOwner::from_reply(vat, account, target), self.get_waiting_limit(), 1)
     }
 
-    /// Returns whether a forwarded one-way call can wait in `flow`. If not, its turn is undone and runs later.
+    /// Returns whether a forwarded one-way call can wait in `flow`. If not, its turn is undone and runs later. Other accounts
+    /// cause such calls, so they get only a quarter of the space that the account's own calls can use.
     pub fn has_call_space(&self, flow: Flow) -> bool {
-        self.queues.has_space(SpaceOwner::from_call(flow), self.get_waiting_limit(), 2)
+        self.queues.has_space(SpaceOwner::from_call(flow), self.get_waiting_limit(), 8)
     }
 
     /// Returns whether system contracts have overdrawn `flow`, to a shard that answers. The inputs that would add to it are

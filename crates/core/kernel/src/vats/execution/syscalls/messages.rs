@@ -59,7 +59,13 @@ impl TurnHost<'_> {
             self.sink.admit_call(self.vat, flow, is_urgent).map_err(|cause| self.record_overload(cause))?;
         }
         if call_id != 0 && !is_system_contract(self.vat) {
-            self.reserve_reply(is_urgent, message.receiver().role() == Some(Role::Ledger))?;
+            match self.reserve_reply(is_urgent, message.receiver().role() == Some(Role::Ledger)) {
+                Err(_) if is_forwarded => {
+                    let reason = "its account has too many unanswered calls or waiting messages to relay a call";
+                    return Err(TurnFailure::Postponed(reason.into()).into());
+                }
+                result => result?,
+            }
         }
         if is_forwarded {
             self.effects.forwarded_call_index = Some(self.effects.messages.len());
