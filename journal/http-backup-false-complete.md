@@ -7,4 +7,4 @@ An independent test of the operator's tools moved the backup `nightly` to an arc
 **Fix.** Only the store says that a backup is complete. The last job says only that one is running, or why it failed. A backup to a
 directory also checks that all its parts are still there before it writes the manifest.
 
-**Test.** `request_for_a_backup_that_was_moved_away_writes_a_new_one`.
+**Tests.** `request_for_a_backup_that_was_moved_away_writes_a_new_one`, `backup_fails_if_its_directory_was_moved_away_meanwhile`.

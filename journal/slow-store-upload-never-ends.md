@@ -9,4 +9,5 @@ does not expose more of its progress, so the wait for a store that takes a reque
 upload is repeated five times, over more than 31 s. Parts are deleted one by one, because reading the library showed that a bulk delete panics
 on an unexpected key in the response.
 
-**Tests.** `backup_completes_although_one_upload_takes_40_s`, `backup_continues_after_an_outage_of_the_store`.
+**Tests.** `backup_completes_although_one_upload_takes_40_s`, `backup_continues_after_an_outage_of_the_store`. The store of
+`backup_does_not_replace_one_that_completes_just_before_it` gives that response to a bulk delete.

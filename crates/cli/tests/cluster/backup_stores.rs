@@ -16,6 +16,11 @@ use crate::fixture::{Fixture, ProcessGuard, RunCommand, TEST_TIMEOUT, build_comm
 use crate::http::api::{Api, Caller};
 use crate::interposer::Interposer;
 
+const LIST_RESPONSE: &str = "<ListBucketResult><Contents><Key>daily/part</Key><Size>1</Size>\
+     <LastModified>2024-01-01T00:00:00Z</LastModified></Contents></ListBucketResult>";
+const BULK_DELETE_RESPONSE: &str =
+    "<DeleteResult><Error><Key>other</Key><Code>AccessDenied</Code><Message>denied</Message></Error></DeleteResult>";
+
 /// Decides a `PUT` before it is stored, from its path and whether it is conditional. A returned status refuses it.
 type PutHook = dyn FnMut(&str, bool, &mut HashMap<String, Vec<u8>>) -> Option<u16> + Send;
 
@@ -39,6 +44,9 @@ fn start_object_store(upload_bytes_per_s: usize, put_hook: Box<PutHook>) -> Resu
                 let refusal = refusal.or((is_conditional && objects.contains_key(path)).then_some(412));
                 (refusal.unwrap_or_else(|| (objects.insert(path.to_owned(), body), 200).1), &[][..])
             }
+            // A client that deletes the listed key in bulk gets an error for another key.
+            ["GET", path, _] if path.contains("list-type=2") => (200, LIST_RESPONSE.as_bytes()),
+            ["POST", _, _] => (200, BULK_DELETE_RESPONSE.as_bytes()),
             [_, path, _] => objects.get(path).map_or((404, &[][..]), |body| (200, &body[..])),
             _ => (400, &[][..]),
         };

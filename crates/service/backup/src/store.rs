@@ -264,6 +264,20 @@ mod tests {
         assert!(check_credentials(&AmazonS3Builder::new().with_access_key_id("key")).is_ok());
     }
 
+    #[tokio::test]
+    async fn backup_fails_if_its_directory_was_moved_away_meanwhile() {
+        let (directory, id) = (tempfile::tempdir().unwrap(), [7; 8]);
+        let location = directory.path().join("backup");
+        let store = BackupStore::create(location.to_str().unwrap()).unwrap();
+        let first_part = store.write_part(id, ShardId(1), 0, vec![1]).await.unwrap();
+        std::fs::rename(&location, directory.path().join("archive")).unwrap();
+        let parts = vec![first_part, store.write_part(id, ShardId(1), 1, vec![2]).await.unwrap()];
+        let shards = vec![ShardManifest { position: Default::default(), parts }];
+        let manifest =
+            Manifest { id, kenvat_version: String::new(), unix_time_s: 0, admin_token_generation: 0, shards };
+        assert!(store.write_manifest(&manifest).await.unwrap_err().to_string().contains("shard-00001.000000"));
+    }
+
     #[test]
     fn names_an_invalid_location() {
         for location in ["ftp://host/path", "s3://", "/missing/directory"] {
