@@ -9,8 +9,8 @@ use super::feedback::GrantRequest;
 
 /// A request counts for this long, and a grant lasts as long.
 pub const GRANT_LIFETIME: Duration = Duration::from_millis(500);
-/// The accounts that ask for more than the smallest share divide the budget equally, into this many shares. Even one of them
-/// gets only a part, or it would lengthen every iteration of the worker.
+/// The accounts that ask for more than the smallest share divide the largest share equally, down to the smallest. Even together
+/// they get only a part of the budget, or they would lengthen every iteration of the worker.
 pub const SHARE_COUNTS: RangeInclusive<u64> = 4..=16;
 const UPDATE_INTERVAL: Duration = Duration::from_millis(10);
 /// A grant is at most this multiple of the window that it replaces, so that the first of many senders does not get the
@@ -98,7 +98,7 @@ impl GrantBudget {
     fn update_share(&mut self) {
         let min_share_bytes = self.budget_bytes / SHARE_COUNTS.end();
         let heavy_count = self.demands.values().filter(|account| account.total_bytes > min_share_bytes).count() as u64;
-        self.share_bytes = self.budget_bytes / heavy_count.clamp(*SHARE_COUNTS.start(), *SHARE_COUNTS.end());
+        self.share_bytes = (self.budget_bytes / SHARE_COUNTS.start() / heavy_count.max(1)).max(min_share_bytes);
     }
 }
 
@@ -133,8 +133,10 @@ mod tests {
     fn more_senders_and_larger_demands_gain_no_share() {
         for shard_count in [1, 400] {
             assert_eq!(sum_grants([u64::MAX], shard_count, true, false), [250_000]);
+            let round_down = |share_bytes: u64| share_bytes - share_bytes % u64::from(shard_count);
+            assert_eq!(sum_grants([u64::MAX, 900_000], shard_count, true, false), [round_down(125_000); 2]);
             let demands = [u64::MAX, 900_000, 800_000, 700_000, 600_000];
-            assert_eq!(sum_grants(demands, shard_count, true, false), [200_000; 5]);
+            assert_eq!(sum_grants(demands, shard_count, true, false), [round_down(62_500); 5]);
         }
     }
 

@@ -55,18 +55,18 @@ fn flood_of_offers_slows_only_its_account() {
 }
 
 #[test]
-fn floods_that_together_saturate_the_ledger_get_no_honest_call_refused() {
+fn floods_that_only_together_saturate_the_ledger_slow_only_their_accounts() {
     let fleet = run_hostile_behaviors(&["ledger_flood", "cheating_agent", "cancel_flood", "shared_deadline"]);
     fleet.assert_nothing_refused();
     fleet.assert_p99_at_most_doubles(Stream::Cold, 1);
+    // In the first second, the windows that need no grant admit 60 ms of work at once.
+    fleet.assert_p99_at_most_doubles(Stream::Hot, 2);
 }
 
 #[test]
 #[should_panic(expected = "the p99 has more than doubled for Hot")]
-fn known_issue_floods_that_only_together_saturate_the_ledger_slow_only_their_accounts() {
-    let fleet = run_hostile_behaviors(&["ledger_flood", "cheating_agent", "cancel_flood", "shared_deadline"]);
-    // In the first second, the windows that need no grant admit 60 ms of work at once.
-    fleet.assert_p99_at_most_doubles(Stream::Hot, 2);
+fn known_issue_eight_colluding_accounts_slow_only_themselves_from_the_start() {
+    run_hostile_behavior("ledger_flood", 8).assert_p99_at_most_doubles(Stream::Hot, 1);
 }
 
 #[test]
