@@ -17,7 +17,8 @@ impl<T: Debug + Clone + PartialEq + Send + Sync> Value for T {}
 
 /// Visits every reachable state, and prints their count.
 fn assert_properties(model: impl Model<State: Value + Hash, Action: Value> + Send + Sync + 'static) {
-    let checker = model.checker().threads(2).spawn_dfs().join();
+    let thread_count = std::thread::available_parallelism().map_or(0, |count| count.get() / 3).max(2);
+    let checker = model.checker().threads(thread_count).spawn_dfs().join();
     checker.assert_properties();
     println!("{}: {} states", std::thread::current().name().unwrap(), checker.unique_state_count());
 }

@@ -104,7 +104,7 @@ fn rule_is_safe_with_two_empty_disks() {
 }
 
 #[test]
-#[ignore = "takes several minutes"]
+#[ignore = "run by scripts/test-large"]
 fn duplicated_process_is_safe_within_larger_bounds() {
     assert_properties(create_model(ALL, ALL, Budget { proposals: 1, restarts: 1, ..ONE_DUPLICATE }));
     assert_properties(create_model(ALL, ALL, Budget { proposals: 1, disk_faults: 1, ..ONE_DUPLICATE }));
@@ -113,7 +113,7 @@ fn duplicated_process_is_safe_within_larger_bounds() {
 }
 
 #[test]
-#[ignore = "takes several minutes"]
+#[ignore = "run by scripts/test-large"]
 fn new_group_is_safe_within_larger_bounds() {
     assert_properties(create_new_group(3, Budget { campaigns: 2, restarts: 1, ..ONE_FAULT }));
     assert_properties(create_new_group(3, Budget { campaigns: 2, disk_faults: 2, ..ONE_FAULT }));
@@ -121,7 +121,7 @@ fn new_group_is_safe_within_larger_bounds() {
 }
 
 #[test]
-#[ignore = "takes several minutes"]
+#[ignore = "run by scripts/test-large"]
 fn rule_is_safe_within_larger_bounds() {
     assert_properties(create_model(ALL, ALL, Budget { campaigns: 2, proposals: 1, restarts: 1, ..ONE_FAULT }));
     assert_properties(create_model(ALL, ALL, Budget { proposals: 1, restarts: 2, ..ONE_FAULT }));
@@ -187,7 +187,7 @@ fn accepting_a_superseded_process_elects_two_leaders() {
 }
 
 #[test]
-#[ignore = "takes several minutes"]
+#[ignore = "run by scripts/test-large"]
 fn reports_without_epochs_lose_entries() {
     let model = create_model(ALL, ALL, Budget { proposals: 1, disk_faults: 1, ..ONE_DUPLICATE });
     assert_violation(RejoinModel { rule: Rule::NoEpochsInReports, ..model }, KEEPS_COMMITTED_ENTRIES);
