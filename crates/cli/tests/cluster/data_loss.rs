@@ -168,17 +168,24 @@ async fn audit_is_incomplete_until_the_root_shard_lists_its_lost_entries_again()
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn reopening_ends_although_a_ledger_has_lost_partitions() -> Result<()> {
     let fixture = Fixture::start(6).await?;
-    let (shard, node_indexes) = find_disjoint_shard(&fixture, ShardId::ROOT)?;
+    let (_, node_indexes) = find_disjoint_shard(&fixture, ShardId::ROOT)?;
     let options = LedgerOptions::new("coin", Supply::Units(9)).with_partition_count(12);
     node_indexes.iter().try_for_each(|&node_index| fixture.cluster.save_data_copy(node_index))?;
     let ledger = fixture.home.create_ledger(&options).await?.root.0.vat();
     wait_for_acknowledgments().await;
     roll_back_nodes(&fixture, &node_indexes)?;
     fixture.wait_for_status_text("has stopped its channels").await?;
-    reopen_all_channels(&fixture)?;
-    fixture
-        .build_admin_command(&format!("cluster reopen-channels {shard} --yes"))
-        .assert_prints(&format!("{ledger} cannot be reset"));
+    let outputs = reopen_all_channels(&fixture)?;
+    assert!(outputs.iter().any(|output| output.contains(&format!("{ledger} cannot be reset"))), "{outputs:?}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn reopening_resets_no_ledger_of_a_cluster_that_has_lost_nothing() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    fixture.home.create_ledger(&LedgerOptions::new("coin", Supply::Units(9)).with_partition_count(6)).await?;
+    fixture.wait_until_healthy()?;
+    assert_eq!(reopen_all_channels(&fixture)?, [""; 0]);
     Ok(())
 }
 

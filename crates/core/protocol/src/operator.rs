@@ -99,6 +99,8 @@ pub struct PayoutReport {
     pub discarded: Vec<OrphanedPayout>,
     /// Whether the request and all discarded payouts have committed. The client repeats the request until then.
     pub is_committed: bool,
+    /// Whether an operator has ever accepted a loss of state on one of the shard's channels.
+    pub has_accepted_loss: bool,
 }
 
 /// A payout or refund for which its ledger has no hold. It is stored in this encoding.

@@ -97,7 +97,7 @@ define_tables! {
     CHANNEL_COUNTERS = 33;
     /// `[peer shard, chunk index]`: consecutive unacknowledged messages.
     OUTBOX_CHUNKS = 34;
-    /// `[peer shard]`: a channel's last sequence number at an accepted loss of data, until the peer has confirmed it.
+    /// `[peer shard]`: a channel's last sequence number at a possible loss of data, until the peer has confirmed it.
     UNVERIFIED_CHANNELS = 120;
     /// In format version 1 only: the sizes of a flow's unreleased and held replies.
     VERSION_1_REPLY_WINDOWS = 36;
@@ -164,6 +164,7 @@ define_tables! {
     /// On the root shard, `[0, path hash; 2]`: a published reference.
     DIRECTORY = 58;
     /// On the root shard, `[0, u64::MAX, serial]`, or from 0.1.0 `[0, vat]`: a ledger and the account that created it.
+    /// `[1, vat]`: the key of that entry. `[2, shard]`: the lists may lack that shard's entries. `[3]`: every entry is indexed.
     LEDGERS = 59;
     /// `[account, name hash; 2]`: the home's copy of a directory entry.
     PUBLISHED_REFERENCES = 60;

@@ -15,6 +15,7 @@ mod idempotency;
 mod large_upgrade;
 mod ledger;
 mod ledgers;
+mod lost_state;
 mod market;
 mod marketplace_examples;
 mod one_way_calls;

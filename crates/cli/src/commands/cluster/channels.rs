@@ -153,6 +153,10 @@ impl Leaders {
         shard: ShardId,
         resets: &mut Resets,
     ) -> Result<()> {
+        // A reset abandons the calls between partitions that are in progress.
+        if !self.has_accepted_loss(shard).await? {
+            return Ok(());
+        }
         let mut first_error = None;
         for ledger in list_ledgers(&administration).await?.iter().filter(|ledger| ledger.partitions.is_some()) {
             // A reset passes from the root shard through every partition.

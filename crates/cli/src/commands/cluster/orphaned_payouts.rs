@@ -41,6 +41,10 @@ impl Leaders {
         Ok(())
     }
 
+    pub async fn has_accepted_loss(&self, shard: ShardId) -> Result<bool> {
+        Ok(self.request_payouts(shard, PayoutRequest::default()).await?.has_accepted_loss)
+    }
+
     pub async fn list_payouts(&self, shards: &BTreeSet<ShardId>) -> Result<PayoutList> {
         let mut list = PayoutList::default();
         for &shard in shards {

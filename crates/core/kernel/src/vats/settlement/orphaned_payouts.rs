@@ -110,7 +110,9 @@ impl Vats {
             discarded.push(decode_value(value)?);
             Ok(())
         })?;
+        let accepted_losses = overlay.scan_bytes(state, StateKey::get_prefix_range(tables::ACCEPTED_LOSSES, &[]), 1)?;
         Ok(PayoutReport {
+            has_accepted_loss: !accepted_losses.is_empty(),
             blocked: payouts.blocked.values().take(MAX_REPORTED_COUNT).cloned().collect(),
             discarded,
             is_committed: is_committed && read_counters(state)? == payouts.counters,
