@@ -3,7 +3,7 @@
 mod registry;
 
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -25,10 +25,12 @@ use crate::output::{Output, format_table};
 pub const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// How long the command waits for the messages that one stopped channel has kept.
 const BACKLOG_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long the command waits for every shard to have a leader, before it continues with those that do.
+const ELECTION_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_REDIRECT_COUNT: usize = 250;
 const MAX_CONCURRENT_CHANNEL_COUNT: usize = 64;
-/// How often a reset of partitions that has not ended is checked for a channel that blocks it.
-const RESET_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// How often the status is read while the command waits for leaders, or for a step that a stopped channel may block.
+const STATUS_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -75,6 +77,19 @@ pub struct Leaders {
 }
 
 impl Leaders {
+    /// Waits briefly for the shards that have no leader, because leaderships move for a while after a restart.
+    async fn discover(operator: Operator) -> Result<Self> {
+        let start = Instant::now();
+        loop {
+            let (settings, map, statuses) = operator.get_cluster_status().await?;
+            let health = ClusterHealth::diagnose(&settings, &map, &statuses);
+            if health.shards.iter().all(|shard| shard.leader.is_some()) || start.elapsed() > ELECTION_TIMEOUT {
+                return Ok(Self { operator, health });
+            }
+            tokio::time::sleep(STATUS_INTERVAL).await;
+        }
+    }
+
     pub fn find_leader(&self, shard: ShardId) -> Result<WorkerId> {
         let health = self.health.shards.get(shard.0 as usize);
         let leader = health.with_context(|| format!("the cluster has no shard {shard}"))?.leader;
@@ -135,7 +150,7 @@ impl Leaders {
         let workers =
             BTreeSet::from_iter(shards.iter().flat_map(|shard| &self.health.shards[shard.0 as usize].replicas));
         loop {
-            tokio::time::sleep(RESET_CHECK_INTERVAL).await;
+            tokio::time::sleep(STATUS_INTERVAL).await;
             let statuses = self.operator.get_worker_statuses(workers.iter().map(|&&worker| worker)).await;
             for status in statuses.iter().flat_map(|status| &status.shards) {
                 if shards.contains(&status.shard) && status.stopped_channels.iter().any(|peer| shards.contains(peer)) {
@@ -251,9 +266,8 @@ struct Report {
 }
 
 pub async fn reopen_channels(arguments: &Arguments, output: Output) -> Result<()> {
-    let (shard, operator) = (ShardId(arguments.shard), arguments.connection.connect_operator()?);
-    let (settings, map, statuses) = operator.get_cluster_status().await?;
-    let leaders = Leaders { operator, health: ClusterHealth::diagnose(&settings, &map, &statuses) };
+    let (shard, leaders) =
+        (ShardId(arguments.shard), Leaders::discover(arguments.connection.connect_operator()?).await?);
     leaders.find_leader(shard)?;
     let losses = leaders.list_losses(shard).await?;
     let mut peers = BTreeSet::from_iter(losses.iter().map(|loss| loss.peer));
