@@ -112,8 +112,6 @@ impl BuiltInObjects<'_, '_> {
         if !matches!(vat.role(), Some(Role::Kernel | Role::Account | Role::Session | Role::Escrow)) {
             let VatDescription { account, code_hash, is_upgradable, state, heap_bytes, inbox_message_count, .. } =
                 self.get_vat_description(vat)?;
-            let is_awaiting_module = has_details && state == "running" && self.has_upgrade_request(vat)?;
-            let state = if is_awaiting_module { "upgrading" } else { state };
             description.code_hash = Some(code_hash.to_string());
             description.upgradable = is_upgradable;
             description.interface = self.services.vats.read_interface(code_hash, &mut self.context.as_vat_context())?;

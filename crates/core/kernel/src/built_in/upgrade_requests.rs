@@ -32,10 +32,6 @@ pub fn create_busy_error(kind: &str, vat: VatId) -> Failure {
 }
 
 impl BuiltInObjects<'_, '_> {
-    pub(super) fn has_upgrade_request(&mut self, vat: VatId) -> Result<bool, StateError> {
-        self.has_record(create_request_key(vat))
-    }
-
     /// Fails while an earlier request to upgrade `vat` is unanswered, and replaces one that has timed out.
     pub(super) fn admit_upgrade(&mut self, vat: VatId) -> Result<(), Failure> {
         let Some(request) = self.read_record::<UpgradeRequest>(create_request_key(vat))? else { return Ok(()) };
@@ -57,6 +53,7 @@ impl BuiltInObjects<'_, '_> {
         let call_id = self.await_request(call, home_shard, request, Continuation::Upgrade(vat));
         let start_us = self.context.clock.unix_time_us;
         self.services.overlay.put_record(create_request_key(vat), &UpgradeRequest { call_id, start_us });
+        self.services.vats.begin_module_wait(vat, &mut self.context.as_vat_context())?;
         Ok(Outcome::Deferred)
     }
 
@@ -91,6 +88,7 @@ impl BuiltInObjects<'_, '_> {
     ) -> Result<(), StateError> {
         if self.is_current_request(vat, call_id)? {
             self.services.overlay.delete(create_request_key(vat));
+            self.services.vats.end_module_wait(vat);
         }
         self.forward_error(caller, status, reply);
         Ok(())

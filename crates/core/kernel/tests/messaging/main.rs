@@ -7,6 +7,7 @@ mod delivery;
 mod early_replies;
 mod full_sessions;
 mod large_replies;
+mod module_wait;
 mod old_cluster_maps;
 mod overload;
 mod predicted_ids;

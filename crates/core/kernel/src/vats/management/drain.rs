@@ -68,7 +68,7 @@ impl Vat {
 }
 
 impl Shared {
-    /// Continues the drain of an earlier leader.
+    /// Continues the drain of an earlier leader, or a wait for the module.
     pub fn resume_drain(&mut self, vat: &mut Vat, policy: DrainPolicy, now: Timestamp) {
         self.begin_drain(vat, policy, now);
         // A drain defers no reply, so an inbox with one is older, and tasks may await it.
@@ -108,12 +108,18 @@ impl Vats {
 }
 
 impl Dispatcher<'_, '_> {
+    /// Returns the vat's drain, unless that has timed out or the vat is stopped. Must precede each input during one.
+    pub fn refresh_drain(&mut self) -> Option<&Drain> {
+        let (is_stopped, is_empty) = (self.is_stopped(), self.vat.find_inbox(InboxKind::Deferred).is_none());
+        let drain = self.vat.drain.as_mut()?;
+        drain.is_deferring |= is_empty;
+        (!is_stopped && self.context.clock.now < drain.deadline).then_some(drain)
+    }
+
     /// Returns whether the vat's upgrade lets it run an ordinary input.
     pub fn is_waiting_for_tasks(&mut self) -> bool {
-        let (is_stopped, is_empty) = (self.is_stopped(), self.vat.find_inbox(InboxKind::Deferred).is_none());
-        let Some(drain) = &mut self.vat.drain else { return false };
-        drain.is_deferring |= is_empty;
-        !is_stopped && drain.busy_turn_count == Some(self.vat.turn_count) && self.context.clock.now < drain.deadline
+        let turn_count = self.vat.turn_count;
+        self.refresh_drain().is_some_and(|drain| drain.busy_turn_count == Some(turn_count))
     }
 
     /// Runs a trial in the resident vat, or ends the drain if the last trial is current and the timeout has passed.

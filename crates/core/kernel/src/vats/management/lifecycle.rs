@@ -65,7 +65,7 @@ impl VatDescription {
         let state = match vat.record.state {
             VatState::Starting => "starting",
             _ if vat.record.is_suspended => "suspended",
-            _ if vat.upgrade.is_some() => "upgrading",
+            _ if vat.upgrade.is_some() || vat.is_awaiting_module() => "upgrading",
             _ => "running",
         };
         let inbox_message_count = vat.get_message_count();

@@ -3,5 +3,6 @@
 pub mod awaited_calls;
 pub mod drain;
 pub mod lifecycle;
+mod module_wait;
 pub mod reclamation;
 pub mod upgrade;

@@ -64,10 +64,16 @@ impl Vats {
             Err(refusal) => return Ok(Err(refusal)),
         };
         Ok(shared.retain_module(code_hash, context)?.map(|()| {
+            let has_deferred_calls = vat.is_awaiting_module() && vat.is_deferring();
+            shared.end_module_wait(vat);
             let upgrade = vat.upgrade.insert(Box::new(PendingUpgrade { code_hash, reply, heap_section: None }));
             shared.overlay.put_record(get_vat_key(tables::UPGRADES, id), upgrade);
             shared.overlay.put_record(get_vat_key(tables::DRAIN_POLICIES, id), &policy);
-            shared.begin_drain(vat, policy, context.clock.now);
+            if has_deferred_calls {
+                shared.resume_drain(vat, policy, context.clock.now);
+            } else {
+                shared.begin_drain(vat, policy, context.clock.now);
+            }
         }))
     }
 
@@ -81,11 +87,11 @@ impl Vats {
             shared.resume_drain(vat, policy.unwrap_or_default(), context.clock.now);
             shared.schedule_vat(vat);
         }
-        Ok(())
+        self.open_module_waits(context)
     }
 }
 
-fn check_is_upgradable(vat: &Vat) -> Result<(), Refusal> {
+pub fn check_is_upgradable(vat: &Vat) -> Result<(), Refusal> {
     if !vat.record.is_upgradable && !is_system_contract(vat.id) {
         return Err(Refusal::new(Status::Forbidden, format!("vat {} was not created as upgradable", vat.id)));
     }

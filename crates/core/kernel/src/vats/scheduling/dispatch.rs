@@ -189,6 +189,9 @@ impl Dispatcher<'_, '_> {
         if self.vat.record.state == VatState::Starting {
             return self.start_vat();
         }
+        if self.vat.is_awaiting_module() && self.refresh_drain().is_none() {
+            self.shared.end_module_wait(self.vat);
+        }
         if self.vat.upgrade.is_some() && !self.is_waiting_for_tasks() {
             return self.run_upgrade_step();
         }

@@ -74,7 +74,7 @@ pub struct Vat {
     /// Indexed by [`InboxKind`].
     pub inboxes: [Option<Box<Inbox>>; 2],
     pub upgrade: Option<Box<PendingUpgrade>>,
-    /// `Some` while the upgrade waits for tasks.
+    /// `Some` while the upgrade waits for tasks, or for its module.
     pub drain: Option<Box<Drain>>,
     /// It runs before any other turn.
     pub long_turn: Option<Box<LongTurn>>,
@@ -130,6 +130,7 @@ impl Vat {
         self.instance.is_none()
             && !(self.is_scheduled || self.is_dirty || self.has_due_timers)
             && self.upgrade.is_none()
+            && self.drain.is_none()
             && self.long_turn.is_none()
             && self.wait.is_none()
             && self.inboxes.iter().all(Option::is_none)
