@@ -23,6 +23,7 @@ use rand_chacha::ChaCha8Rng;
 use self::Kind::*;
 use self::Parameter::*;
 use crate::market::{ITEMS, UNITS};
+use crate::relay::build_relay;
 
 const DEFAULT_SEEDS: Range<u64> = 0..100;
 const SHARD_COUNT: u32 = 3;
@@ -240,35 +241,6 @@ struct Run {
     max_vat_index: u64,
 }
 
-/// Returns a contract that passes each call on to its last reference. It puts the right to reply in place of the reference at
-/// `replaced_index`, if there is one, because a session cannot pass such a right.
-fn build_relay(replaced_index: u32) -> Vec<u8> {
-    let text = format!(
-        r#"(import "kenvat_v1" "syscall" (func $syscall (param i32 i32) (result i64)))
-        (memory (export "memory") 4)
-        (func (export "kenvat_turn") (param i32) (local $count i32) (local $method i32)
-          (i64.store (i32.const 0) (i64.const 1024))
-          (drop (call $syscall (i32.const 1) (i32.const 0)))
-          (br_if 0 (i32.ne (i32.load (i32.const 1024)) (i32.const 2)))
-          (local.set $count (i32.sub (i32.load (i32.const 1088)) (i32.const 1)))
-          (local.set $method (i32.add (i32.const 1120) (i32.mul (local.get $count) (i32.const 16))))
-          (memory.fill (i32.const 0) (i32.const 0) (i32.const 96))
-          (memory.copy (i32.const 0) (i32.sub (local.get $method) (i32.const 16)) (i32.const 16))
-          (i32.store (i32.const 16) (local.get $method))
-          (i32.store (i32.const 24) (i32.load (i32.const 1092)))
-          (i32.store (i32.const 32) (i32.add (local.get $method) (i32.load (i32.const 1092))))
-          (i32.store (i32.const 40) (i32.load (i32.const 1096)))
-          (i32.store (i32.const 48) (i32.const 1104))
-          (i32.store (i32.const 56) (local.get $count))
-          (memory.copy
-            (select (i32.const {}) (i32.const 72) (i32.gt_u (local.get $count) (i32.const {replaced_index})))
-            (i32.const 1040) (i32.const 16))
-          (if (i64.lt_s (call $syscall (i32.const 2) (i32.const 0)) (i64.const 0)) (then unreachable)))"#,
-        1104 + 16 * replaced_index
-    );
-    wat::parse_str(text).unwrap()
-}
-
 fn get_weight(&(_, name, ..): &Method) -> u32 {
     match name {
         _ if RARE_METHODS.contains(&name) => 1,
@@ -292,7 +264,7 @@ impl Run {
         let mut harness = Harness::new(options);
         let mut clients = Vec::from(ACCOUNT_NAMES.map(|name| {
             let home = harness.create_account(name);
-            let relays = (0..2).map(|index| harness.spawn(home, &build_relay(index), &NoArguments).unwrap().root);
+            let relays = (0..2).map(|index| harness.spawn(home, &build_relay(Some(index)), &NoArguments).unwrap().root);
             let (relays, mut references) = (relays.collect(), vec![(Home, home)]);
             references.push((Contract, harness.spawn(home, SWAP_AGENT, &NoArguments).unwrap().root));
             for partition_count in [1, 3] {

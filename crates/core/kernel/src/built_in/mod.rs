@@ -13,6 +13,7 @@ mod directory;
 mod exported_tokens;
 mod home;
 mod ledger_recovery;
+mod one_way_calls;
 mod paging;
 mod partitions;
 mod peer;
@@ -141,9 +142,10 @@ impl BuiltInObjects<'_, '_> {
             }
             MessageKind::Call { target, method, reply, .. } => (target, method, *reply),
         };
+        let report_target = self.allocate_report_target(&message);
         let call = Call {
             target,
-            caller: Caller { account: message.account, reply },
+            caller: Caller { account: message.account, reply: reply.or(report_target) },
             payload: &message.payload.to_bytes(),
             references: &message.references,
             signature: ("", ""),
@@ -152,8 +154,12 @@ impl BuiltInObjects<'_, '_> {
         let is_peer_request = target.object_id == KERNEL_PEER_OBJECT && message.sender.role() == Some(Role::Kernel);
         let result = if is_peer_request { self.handle_peer_request(&call) } else { self.call_method(method, call) };
         match result {
-            Ok(Outcome::Reply(value)) => self.answer_caller(call.caller, &value),
-            Ok(Outcome::Deferred) => {}
+            Ok(Outcome::Reply(value)) => self.answer_caller(Caller { reply, ..call.caller }, &value),
+            Ok(Outcome::Deferred) => {
+                if let Some(target) = report_target {
+                    self.await_one_way_outcome(&call, &message, target);
+                }
+            }
             Err(failure) => self.services.router.refuse_message(message, &failure.into_refusal()?),
         }
         Ok(())

@@ -1,6 +1,7 @@
 //! Requests between the kernels of two shards. They are ordinary messages, so each runs once and in order. A request
 //! to the own shard runs directly after the method that made it.
 
+use bytes::Bytes;
 use kenvat_protocol::codec::{decode_value, encode_value};
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, ReplyTarget};
 use kenvat_protocol::state::StateError;
@@ -101,13 +102,15 @@ pub enum Continuation {
     Upgrade(VatId),
     /// Waits for the shard of this token.
     Revocation(AccountId, TokenHash),
+    /// Waits for the outcome of this encoded call, whose sender has requested no reply.
+    OneWayCall(Bytes),
 }
 
 /// A built-in method that waits for replies.
 #[derive(Serialize, Deserialize)]
 pub struct PendingCall {
     caller: Caller,
-    continuation: Continuation,
+    pub continuation: Continuation,
 }
 
 impl PendingCall {
@@ -313,6 +316,7 @@ impl BuiltInObjects<'_, '_> {
                 self.finish_revocation(*account, *hash, call_id)?;
                 self.forward_error(pending_call.caller, status, reply);
             }
+            Continuation::OneWayCall(encoded_call) => self.report_one_way_outcome(encoded_call, status, reply)?,
             Continuation::UsageQuery(query) => {
                 if !self.continue_usage_query(query, pending_call.caller, &reply.payload) {
                     self.save_pending_call(call_id, &pending_call);

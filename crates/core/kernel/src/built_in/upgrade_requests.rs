@@ -5,11 +5,11 @@ use kenvat_protocol::state::{StateError, StateKey};
 use kenvat_protocol::{OverloadCause, Role, ShardId, Status, VatId};
 use serde::{Deserialize, Serialize};
 
-use super::peer::{Caller, Continuation};
+use super::peer::{Caller, Continuation, PendingCall};
 use super::{BuiltInObjects, Call, MethodResult, Outcome, PeerRequest};
 use crate::failure::Failure;
 use crate::object_ids::get_kernel_vat;
-use crate::tables::{UPGRADE_REQUESTS, create_key};
+use crate::tables::{PENDING_CALLS, UPGRADE_REQUESTS, create_key};
 use crate::vats::Refusal;
 
 /// An upgrade stops excluding others after this long, because a shard that lost committed state may never reply.
@@ -72,6 +72,10 @@ impl BuiltInObjects<'_, '_> {
             && target.vat == get_kernel_vat(self.services.shard)
             && vat.role() == Some(Role::Contract)
             && !self.is_current_request(vat, target.call_id)?
+            && !matches!(
+                self.read_record(create_key(PENDING_CALLS, target.call_id))?,
+                Some(PendingCall { continuation: Continuation::OneWayCall(_), .. })
+            )
         {
             let reason = format!("the module took more than an hour to arrive, and vat {vat} has had a later upgrade");
             return Ok(Err(Refusal::new(Status::LimitExceeded, reason)));
