@@ -16,8 +16,8 @@ use crate::protocol::{EscrowPeerRef, HoldKey, LedgerPeer};
 
 /// No operation has this id.
 pub const HOLD_CHECK_TIMER: u64 = 1 << 60;
-/// One step visits at most this many purse records and this many holds.
-const STEP_PURSE_COUNT: u32 = 4096;
+/// One step visits at most this many purse records and this many holds, which takes no longer than a step of an audit.
+const STEP_PURSE_COUNT: u32 = 2048;
 const STEP_HOLD_COUNT: usize = 64;
 /// Leaves the ledger and the escrows to their callers.
 const STEP_INTERVAL_US: u64 = 2_000;
@@ -45,8 +45,12 @@ impl LedgerState {
         let HoldCursor(first_index, mut position) = self.hold_cursor;
         let mut visited_count = 0;
         for index in first_index..first_index + STEP_PURSE_COUNT {
+            let (offers, position) = (&self.purses.get_record(index)?.offers, core::mem::take(&mut position));
+            if offers.is_empty() {
+                continue;
+            }
             let purse = self.purses.get_id(index)?;
-            for (offer_key, entry) in self.purses[purse].offers.iter_from(core::mem::take(&mut position)) {
+            for (offer_key, entry) in offers.iter_from(position) {
                 if visited_count == STEP_HOLD_COUNT {
                     return Some(HoldCursor(index, IdMap::<()>::get_position(offer_key)));
                 }

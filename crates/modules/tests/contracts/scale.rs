@@ -1,6 +1,6 @@
 //! Large ledgers and escrows. Cost is compared in fuel, which does not depend on the machine.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use kenvat_interface::{Amount, Handle, Result};
 use kenvat_modules::{LEDGER, SWAP_AGENT};
@@ -100,4 +100,23 @@ fn cost_is_logarithmic_in_the_items_of_a_purse() {
     }
     let large_fuel = measure_transfers(&mut market);
     assert!(large_fuel < 2 * small_fuel, "fuel {small_fuel} with 1 item, {large_fuel} with 100,001 items");
+}
+
+#[test]
+fn check_of_holds_after_an_upgrade_has_short_turns() -> Result {
+    let mut market = Market::default();
+    let (ledger, sender) = (market.open_ledger(ITEMS), market.spawn_fixture().root);
+    for _ in 0..500 {
+        market.call::<()>(sender, "send_one_way", &(ledger.public_facet, "create_purse", CALLS_PER_TURN))?;
+        market.run_until_idle();
+    }
+    upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
+    let read_counters =
+        |market: &mut Market| ["fuel_total", "turns_total"].map(|name| market.cluster().sum_metric(name));
+    let before = read_counters(&mut market);
+    market.advance_time(Duration::from_secs(10));
+    let after = read_counters(&mut market);
+    let fuel_per_turn = (after[0] - before[0]) / (after[1] - before[1]);
+    assert!(fuel_per_turn < 500_000, "a turn takes {fuel_per_turn} fuel");
+    Ok(())
 }
