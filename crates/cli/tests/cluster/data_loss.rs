@@ -133,6 +133,39 @@ async fn rolled_back_shard_stops_an_idle_channel_at_once_and_reuses_no_vat_id() 
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn rolled_back_shard_reuses_no_vat_id_if_its_second_leader_finds_the_loss() -> Result<()> {
+    let fixture = Fixture::start(6).await?;
+    let (shard, node_indexes) = find_disjoint_shard(&fixture, fixture.home.0.vat().shard())?;
+    let other_nodes = Vec::from_iter((0..6).filter(|node_index| !node_indexes.contains(node_index)));
+    let cluster = &fixture.cluster;
+    wait_for_acknowledgments().await;
+    node_indexes.iter().try_for_each(|&node_index| cluster.save_data_copy(node_index))?;
+    let lost_vat = fixture.spawn_vat(COUNTER, Some(shard)).await?.vat();
+    wait_for_acknowledgments().await;
+    node_indexes.iter().try_for_each(|&node_index| cluster.roll_back_node(node_index))?;
+    // The shard of the home, which alone can show the loss, keeps one replica.
+    other_nodes[1..].iter().try_for_each(|&node_index| cluster.kill_node(node_index))?;
+    node_indexes.iter().try_for_each(|&node_index| cluster.restart_node(node_index))?;
+    let mut first_leader = None;
+    wait_until(async || {
+        first_leader = fixture.get_shard_health().ok().and_then(|shards| shards[shard.0 as usize].leader);
+        Ok(first_leader.is_some())
+    })
+    .await?;
+    // The first leader compares its channels with every shard that has a leader.
+    wait_for_acknowledgments().await;
+    let first_node = fixture.find_node(first_leader.context("the shard has a leader")?.node());
+    cluster.stop_nodes([first_node])?;
+    other_nodes[1..].iter().try_for_each(|&node_index| cluster.restart_node(node_index))?;
+    fixture.wait_for_status_text(&format!("`kenvat cluster reopen-channels {shard}`")).await?;
+    cluster.restart_node(first_node)?;
+    fixture.build_admin_command("status --wait replicated").capture_output(true)?;
+    reopen_all_channels(&fixture)?;
+    assert_ne!(fixture.spawn_vat(COUNTER, Some(shard)).await?.vat(), lost_vat);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn audit_is_incomplete_until_the_root_shard_lists_its_lost_entries_again() -> Result<()> {
     let fixture = Fixture::start(6).await?;
     let (shard, _) = find_disjoint_shard(&fixture, ShardId::ROOT)?;
@@ -158,6 +191,7 @@ async fn audit_is_incomplete_until_the_root_shard_lists_its_lost_entries_again()
 
     fixture.wait_for_status_text("`kenvat cluster reopen-channels 1`").await?;
     fixture.build_admin_command("audit").assert_fails_with("the audit is incomplete");
+    fixture.build_admin_command("account create bob --output-profile bob.toml").assert_fails_with("reopen-channels 1");
     reopen_all_channels(&fixture)?;
     let audit = fixture.build_admin_command("audit").get_json()?;
     assert!(audit["ledgers"].as_array().is_some_and(|rows| rows.iter().any(|row| row["vat"] == mint.0.vat().0)));

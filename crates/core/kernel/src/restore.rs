@@ -18,8 +18,10 @@ use crate::vats::LAST_VAT_INDEX_KEY;
 const LAST_ENDED_SESSION_KEY: StateKey = create_key(LAST_SERIAL, 1);
 /// The id of the last accepted loss of data for which the shard's state has been prepared.
 const LAST_LOSS_KEY: StateKey = create_key(LAST_SERIAL, 2);
-/// The `id_epoch` of the ledgers' inputs. A ledger skips ids of its own when that changes.
+/// The `id_epoch` of all inputs. A contract skips ids of its own when that changes.
 const ID_EPOCH_KEY: StateKey = create_key(LAST_SERIAL, 3);
+/// Exists from the stop of a channel, which proves a loss of data, until the state has been prepared for that loss.
+pub(crate) const FOUND_LOSS_KEY: StateKey = create_key(LAST_SERIAL, 4);
 /// The lower bound exceeds the ids that a shard is likely to have lost. The random excess separates two restores of one
 /// backup, which cannot know of each other. The upper bound keeps vat ids below 2^53 for at least seven restores in a row.
 const SKIPPED_ID_COUNTS: std::ops::Range<u64> = 1 << 20..1 << 26;
@@ -40,6 +42,7 @@ pub fn build_id_skip_batch(state: &mut dyn StateReader, rng: &mut impl Rng) -> R
         batch.put(key, &encode_value(&(read_counter(state, key)? + rng.random_range(SKIPPED_ID_COUNTS))));
     }
     batch.put(ID_EPOCH_KEY, &encode_value(&rng.random_range(1..=u32::MAX)));
+    batch.delete(FOUND_LOSS_KEY);
     // Partitioned ledgers have few serial numbers, so they skip a fraction of those that are left.
     let key = create_key(LEDGER_PARTITIONS, 0);
     let serial = read_counter(state, key)?;
@@ -48,20 +51,22 @@ pub fn build_id_skip_batch(state: &mut dyn StateReader, rng: &mut impl Rng) -> R
     Ok(batch)
 }
 
-/// Returns the writes that prepare a state that may lack committed turns, or `None` if `loss_id` has had them.
+/// Returns the writes that prepare a state that may lack committed turns, or `None` if it needs none. It needs them once for
+/// the `loss_id` that an operator has accepted, and once for a loss that a leader has found.
 ///
 /// Each channel then sends no new message until its peer has shown that it has not received that message's number.
 pub fn build_loss_batch(
     (shard, shard_count): (ShardId, u32),
-    loss_id: u64,
+    loss_id: Option<u64>,
     state: &mut dyn StateReader,
     rng: &mut impl Rng,
 ) -> Result<Option<WriteBatch>, StateError> {
-    if is_prepared_for_loss(loss_id, state)? {
+    let is_prepared = loss_id.map_or(Ok(true), |loss_id| is_prepared_for_loss(loss_id, state))?;
+    if is_prepared && state.read_value(FOUND_LOSS_KEY)?.is_none() {
         return Ok(None);
     }
     let mut batch = build_id_skip_batch(state, rng)?;
-    batch.put(LAST_LOSS_KEY, &encode_value(&loss_id));
+    loss_id.inspect(|loss_id| batch.put(LAST_LOSS_KEY, &encode_value(loss_id)));
     for (peer, position) in (1..).zip(read_channel_positions(shard, shard_count, state)?) {
         let key = create_key(UNVERIFIED_CHANNELS, peer);
         // The messages since an earlier loss may have reused numbers too.

@@ -487,6 +487,9 @@ impl Shard {
             "immediate messages are delivered in the batch that sent them"
         );
         let batch_id = gate.seal_batch();
+        if router.transport.channels.has_found_loss {
+            batch.put(crate::restore::FOUND_LOSS_KEY, &[]);
+        }
         vats.write_changes(batch, batch_id, &mut context.as_vat_context());
         router.transport.channels.write_changes(batch, batch_id, context.clock.now);
         router.flow_control.write_changes(batch, batch_id);

@@ -118,7 +118,7 @@ define_tables! {
     /// `[token serial]`: what the sessions of a token use.
     TOKEN_USAGE = 18;
     /// `[]`: the last serial number given to a session, token or pending call. `[1]`: the last one before a restore.
-    /// `[2]`: the id of the last accepted loss of data. `[3]`: the ledgers' id epoch.
+    /// `[2]`: the id of the last accepted loss of data. `[3]`: the id epoch. `[4]`: a loss that a channel has revealed.
     LAST_SERIAL = 35;
     /// `[token hash; 3]`: a token's target.
     TOKENS = 40;

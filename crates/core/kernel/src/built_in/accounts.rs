@@ -177,6 +177,13 @@ impl BuiltInObjects<'_, '_> {
 
 pub fn create_account(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
     let (Name(name), token_hash) = call.decode_arguments()?;
+    if let Some(shard) = objects.read_stale_shards()?.first() {
+        return Err(Failure::new_invalid_argument(format!(
+            "the list of accounts may lack those of shard {shard}, so the name {name:?} may be taken; run `kenvat cluster \
+             reopen-channels {}` first",
+            ShardId::ROOT
+        )));
+    }
     allocate_account(objects, call, name, token_hash)
 }
 

@@ -125,6 +125,14 @@ impl BuiltInObjects<'_, '_> {
         }
     }
 
+    pub(super) fn read_stale_shards(&mut self) -> Result<BTreeSet<u32>, StateError> {
+        let range = StateKey::get_prefix_range(LEDGERS, &[STALE_SHARD_SCOPE]);
+        let records = self.services.overlay.scan_bytes(self.context.state, range, usize::MAX)?;
+        let reopened_shards = records.iter().map(|(key, _)| key.parts[1] as u32);
+        let stopped_shards = self.services.router.transport.channels.list_stopped_peers().map(|shard| shard.0);
+        Ok(reopened_shards.chain(stopped_shards).collect())
+    }
+
     fn send_registry_request(&mut self, shard: ShardId, request: RegistryRequest) {
         self.send_request(OPERATOR_ACCOUNT, shard, &PeerRequest::Registry(request), None);
     }
@@ -275,9 +283,5 @@ pub fn reconcile_registry(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>)
 /// Returns the shards whose ledgers, accounts and paths the lists may lack.
 pub fn list_stale_shards(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
     let () = call.decode_arguments()?;
-    let range = StateKey::get_prefix_range(LEDGERS, &[STALE_SHARD_SCOPE]);
-    let records = objects.services.overlay.scan_bytes(objects.context.state, range, usize::MAX)?;
-    let reopened_shards = records.iter().map(|(key, _)| key.parts[1] as u32);
-    let stopped_shards = objects.services.router.transport.channels.list_stopped_peers().map(|shard| shard.0);
-    Ok(Outcome::Reply(Value::from_data(BTreeSet::from_iter(reopened_shards.chain(stopped_shards)))))
+    Ok(Outcome::Reply(Value::from_data(objects.read_stale_shards()?)))
 }

@@ -122,8 +122,10 @@ pub struct Channels {
     /// The state of this shard's queued input. Every packet reports it, because a large cluster's many channels can overload a
     /// shard without any of them exceeding its implicit credit.
     pub input_state: InputState,
-    /// Whether a channel has stopped under this leader.
+    /// Whether a channel has stopped under this leader because of a loss that no earlier stop has revealed.
     pub has_found_loss: bool,
+    /// Whether the replicas may have been rolled back since the last stop of a channel.
+    may_have_lost_state: bool,
     /// Indexed by the peer's shard id.
     channels: Vec<Channel>,
     journal: Journal,
@@ -199,6 +201,7 @@ impl Channels {
 
     /// Makes the channel with `peer` compare its counters before it sends a new message. It must precede all input.
     pub fn start_verification(&mut self, peer: ShardId) {
+        self.may_have_lost_state = true;
         let channel = get_channel(&mut self.channels, peer);
         if channel.unverified_sequence.is_none() && !channel.is_stopped {
             let sequence = channel.unverified_sequence.insert(channel.sender.committed_sequence);
@@ -400,11 +403,15 @@ impl Channels {
     /// Opens the output gate for the batches through `batch`.
     pub fn release_output(&mut self, batch: BatchId) {
         while let Some(update) = self.gated_updates.pop_front_if(|update| update.batch <= batch) {
+            // One loss stops many channels, and each skip of ids uses up a part of their range.
+            if update.is_regression_suspected && (self.may_have_lost_state || self.list_stopped_peers().next().is_none()) {
+                self.has_found_loss = true;
+            }
             let channel = &mut self.channels[update.peer.0 as usize];
             channel.sender.committed_sequence = update.last_sequence;
             channel.receiver.handle_commit(update.feedback);
             if update.is_regression_suspected {
-                (channel.is_stopped, channel.needs_save, self.has_found_loss) = (true, true, true);
+                (channel.is_stopped, channel.needs_save) = (true, true);
                 insert_peer(&mut self.dirty_peers, &mut channel.is_dirty, update.peer);
             }
             if channel.has_output() {

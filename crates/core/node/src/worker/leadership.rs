@@ -22,9 +22,7 @@ use crate::routing::PeerRouter;
 
 pub(super) struct LedShard {
     pub kernel: Box<Shard>,
-    /// Whether the replicas may have been rolled back together before this leadership.
-    may_have_lost_state: bool,
-    /// The kernel has found such a loss, and proposes no more. The next one starts as after an accepted loss of data.
+    /// The kernel has found a loss of committed state, and proposes no more. The next one starts as after an accepted loss of data.
     is_restarting: bool,
     term: u64,
     reported_turn_count: u64,
@@ -143,7 +141,6 @@ impl Worker {
             && proposal_times.is_empty()
         {
             let term = *term;
-            self.announce_data_loss(shard, self.incarnation.max(1));
             self.stop_leading(shard);
             self.start_leading(shard, term);
         }
@@ -193,7 +190,7 @@ impl Worker {
             if let Some((batch, data)) = proposal {
                 led_shard.proposal_times.push_back((batch, self.clock.now));
                 // This batch saves the stop of a channel.
-                led_shard.is_restarting = led_shard.may_have_lost_state && led_shard.kernel.has_found_loss();
+                led_shard.is_restarting = led_shard.kernel.has_found_loss();
                 self.replicator.propose(shard, batch, data);
             }
         }
@@ -289,15 +286,13 @@ impl Worker {
         let mut kernel =
             Shard::open(shard, standby, &mut Context { clock, state, runtime: &mut self.runtime, shard_count })?;
         // Only a restart can roll a disk back, and a replica that has run throughout would have had the newest turns.
-        let may_have_lost_state = !self.router.has_shard_run(shard);
-        if may_have_lost_state {
+        if !self.router.has_shard_run(shard) {
             kernel.verify_channels(shard_count);
         }
         self.led_shards.insert(
             shard,
             LedShard {
                 kernel: Box::new(kernel),
-                may_have_lost_state,
                 is_restarting: false,
                 term,
                 reported_turn_count: 0,

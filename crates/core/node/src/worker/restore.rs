@@ -42,13 +42,12 @@ impl Worker {
                 batch.iter_mut().for_each(|batch| batch.put(RESTORE_PROGRESS_KEY, &progress));
                 batch
             }
-            (_, Some(loss_id)) => {
+            (_, loss_id) => {
                 match build_loss_batch((shard, shard_count), loss_id, &mut self.storage.state_reader(shard), rng)? {
                     None => return Ok(false),
                     batch => batch,
                 }
             }
-            (_, None) => return Ok(false),
         };
         let is_preparing = preparation.is_some();
         let restoring_shard =
