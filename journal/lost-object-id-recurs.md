@@ -1,14 +1,21 @@
-# A reference to a contract's lost object can reach a new one (open)
+# A reference to a contract's lost object reached a new one
 
 **Found by** reading the code.
 
 **Symptom.** A shard loses the turn in which a contract exported an object. The contract's next object gets the same id, so
-whoever holds the old reference on an intact shard can call it.
+whoever holds the old reference on an intact shard can call it. Likewise, the reply to a lost call answered the contract's next call.
 
-**Cause.** A contract numbers its objects itself, and that counter goes back with its heap.
+**Cause.** A contract numbers its objects and calls itself, and those counters go back with its heap.
 
-**What was considered.** The kernel skips its own ids after a loss, and a ledger skips those of its purses and offers. The kernel cannot do that for
-another contract, whose ids are opaque to it. It cannot refuse the old references either: a reference does not say when it was
-made, and those from before the lost period must keep working. That would need an epoch in every stored reference.
+**Fix.** Every contract's input now has the shard's `id_epoch`, as a ledger's had. When that changes, the SDK skips more than 2^32 ids
+of objects, and of awaited calls and timers.
 
-**Test.** `known_issue_reference_to_a_lost_object_reaches_no_new_one`, which is expected to fail.
+**Tests.** `reference_to_a_lost_object_reaches_no_new_one` and `reply_to_a_lost_call_answers_no_new_one` failed before.
+
+**Cost.** One comparison for each new object and awaited call. The header's last field, which was always zero for a contract, is not after a
+restore or a loss.
+
+**What remains.** A contract that was built with an earlier SDK, or that chooses its own ids and ignores the epoch, still reuses them. The kernel
+cannot skip ids that are opaque to it, nor refuse the old references: it keeps no list of a vat's objects, a reference does not say when it
+was made, and those from before the lost period must keep working. `known_issue_reference_to_a_lost_object_of_an_old_contract_reaches_no_new_one`
+shows it. An upgrade to a rebuilt module protects the objects that are created afterwards.

@@ -1,13 +1,8 @@
 //! Keeps the ids that were issued after a backup, or in lost turns, from naming new purses, offers and journal entries.
 
-use kenvat::system::get_id_epoch;
+use kenvat::system::{count_skipped_ids, get_id_epoch};
 
 use crate::LedgerState;
-
-/// Returns how many offer ids or entry numbers the ledger skips at the start of `id_epoch`. It is at most 2^41.
-pub fn count_skipped_ids(id_epoch: u32) -> u64 {
-    (1 << 32) + (u64::from(id_epoch) << 8)
-}
 
 impl LedgerState {
     /// Must precede every new purse id and offer id.

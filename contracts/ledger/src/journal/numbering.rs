@@ -4,10 +4,8 @@
 
 use alloc::vec::Vec;
 
-use kenvat::system::get_id_epoch;
+use kenvat::system::{count_skipped_ids, get_id_epoch};
 use kenvat::{Decode, Encode};
-
-use crate::id_epoch::count_skipped_ids;
 
 #[derive(Default, Encode, Decode)]
 #[value(positional)]

@@ -210,7 +210,7 @@ pub struct InputHeader {
     pub handle_count: u32,
     pub method_length: u32,
     pub payload_length: u32,
-    /// Zero unless the receiver is a system contract. It changes at random when the shard is restored or has lost data.
+    /// Zero at first. It changes at random when the shard is restored or has lost data.
     pub id_epoch: u32,
 }
 

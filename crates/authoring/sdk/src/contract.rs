@@ -199,6 +199,7 @@ fn handle_other_input<T: Contract>(
 #[inline(never)]
 fn start_contract<T: Contract>(root: &Root<T>, input: Input<'_>) {
     install_panic_hook();
+    crate::id_epoch::ID_EPOCH.set(input.header.id_epoch);
     let arguments = decode_payload(input.payload, input.handles).map_err(|error| error.add_context("start arguments"));
     set_root(root, arguments.and_then(T::start));
 }

@@ -35,6 +35,7 @@ mod call_id;
 mod context;
 mod contract;
 mod forwarder;
+mod id_epoch;
 mod id_map;
 mod input;
 mod local;

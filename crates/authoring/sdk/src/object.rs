@@ -9,6 +9,7 @@ use core::ops::Deref;
 
 use kenvat_abi::{Handle, InputKind};
 
+use crate::id_epoch::adopt_id_epoch;
 use crate::input::{self, Input};
 use crate::local::VatLocal;
 use crate::reply::fail_call;
@@ -157,6 +158,7 @@ pub(crate) fn check_pending_objects() -> Result {
 
 impl<T: Object> Exported<T> {
     pub fn new(value: T) -> Self {
+        adopt_id_epoch();
         LAST_OBJECT_ID.set(LAST_OBJECT_ID.get() + 1);
         Self::with_id(LAST_OBJECT_ID.get(), value)
     }

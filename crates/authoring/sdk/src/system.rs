@@ -69,6 +69,11 @@ pub fn get_id_epoch() -> u32 {
     get_header().id_epoch
 }
 
+/// Returns how many ids a counter skips at the start of `id_epoch`. It is at most 2^41.
+pub fn count_skipped_ids(id_epoch: u32) -> u64 {
+    (1 << 32) + (u64::from(id_epoch) << 8)
+}
+
 /// Calls `function`, whose messages are admitted and charged as those of `account` instead of this turn's account.
 pub fn run_as_account(account: u64, function: impl FnOnce()) {
     invoke_syscall(Syscall::SetAccount, &[account]);

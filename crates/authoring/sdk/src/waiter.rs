@@ -10,6 +10,7 @@ use core::task::{Context, Poll, Waker};
 use kenvat_abi::InputKind;
 
 use crate::call_id::encode_waiter_id;
+use crate::id_epoch::adopt_id_epoch;
 use crate::input::Input;
 use crate::local::VatLocal;
 use crate::task::{self, TaskId};
@@ -67,6 +68,7 @@ pub struct Waiter<T> {
 impl<T: DecodeOwned> Waiter<T> {
     /// `id_count` is 1 or [`MAX_ID_COUNT`].
     pub fn new(id_count: u64) -> Self {
+        adopt_id_epoch();
         let first_id = (LAST_ID.get() + 1).next_multiple_of(id_count);
         LAST_ID.set(first_id + id_count - 1);
         let queue = Queue { id_count: id_count as u32, results: VecDeque::new(), waker: None, task: None };

@@ -1,31 +1,79 @@
 //! Contracts whose shard has lost committed turns.
 
-use kenvat_interface::Handle;
+use std::time::Duration;
+
+use kenvat_harness::SpawnOptions;
+use kenvat_interface::{Handle, Status};
+use kenvat_kernel::restore::build_id_skip_batch;
 use kenvat_protocol::tables;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
 
-use crate::market::Market;
+use crate::market::{FIXTURE, Market, assert_error};
 
-/// A contract numbers its objects itself, and its counter goes back with its heap.
-#[test]
-#[should_panic(expected = "the reference to a lost object reached a new one")]
-fn known_issue_reference_to_a_lost_object_reaches_no_new_one() {
-    let mut market = Market::default();
-    let root = market.spawn_fixture().root;
+const RELEASED_FIXTURE: &[u8] = include_bytes!("../released/sdk-fixture-0.1.0.wasm");
+
+/// Makes the shard of `root` lose the changes of `run_turns` to its heaps, and prepares it as after an accepted loss.
+fn lose_turns<T>(market: &mut Market, root: Handle, seed: u64, run_turns: impl FnOnce(&mut Market) -> T) -> T {
     let shard = market.get_vat_id(root).shard();
-    market.run_until_idle();
+    market.advance_time(Duration::from_secs(1));
     let mut old_values = market.cluster().get_state(shard).values.clone();
     old_values.retain(|key, _| key.table == tables::VAT_DATA);
-    let lost_cell: Handle = market.call(root, "create_cell", &(1,)).unwrap();
+    let result = run_turns(market);
 
-    market.run_until_idle();
+    market.advance_time(Duration::from_secs(1));
     market.cluster().stop_shard(shard);
-    let values = &mut market.cluster().get_state(shard).values;
-    values.retain(|key, _| key.table != tables::VAT_DATA);
-    values.extend(old_values);
+    let state = market.cluster().get_state(shard);
+    state.values.retain(|key, _| key.table != tables::VAT_DATA);
+    state.values.extend(old_values);
+    let batch = build_id_skip_batch(state, &mut ChaCha8Rng::seed_from_u64(seed)).unwrap();
+    state.apply_batch(&batch.into_bytes()).unwrap();
     market.cluster().start_shard(shard);
-    market.call::<u64>(lost_cell, "add", &(0,)).unwrap_err();
+    result
+}
 
-    market.call::<Handle>(root, "create_cell", &(2,)).unwrap();
-    let result = market.call::<u64>(lost_cell, "add", &(0,));
-    assert!(result.is_err(), "the reference to a lost object reached a new one, with total {result:?}");
+fn assert_lost_objects_stay_retired(module: &[u8], is_upgraded: bool) {
+    let mut market = Market::default();
+    let (home, options) = (market.home, SpawnOptions { is_upgradable: true, ..SpawnOptions::default() });
+    let vat = market.spawn_with_options(home, module, &(0,), options).unwrap();
+    let create_cell = |market: &mut Market| market.call::<Handle>(vat.root, "create_cell", &(1,)).unwrap();
+    let kept_cell = create_cell(&mut market);
+    for seed in 0..2 {
+        let lost_cell = lose_turns(&mut market, vat.root, seed, create_cell);
+        assert_error(market.call::<u64>(lost_cell, "add", &(0,)), Status::Retired, "retired");
+        if is_upgraded {
+            market.upgrade_vat(vat.control, FIXTURE).unwrap();
+        }
+        create_cell(&mut market);
+        let result = market.call::<u64>(lost_cell, "add", &(0,));
+        assert!(result.is_err(), "the reference to a lost object reached a new one, with total {result:?}");
+        assert_eq!(market.call::<u64>(kept_cell, "add", &(0,)).unwrap(), 1);
+    }
+}
+
+#[test]
+fn reference_to_a_lost_object_reaches_no_new_one() {
+    assert_lost_objects_stay_retired(FIXTURE, false);
+    assert_lost_objects_stay_retired(FIXTURE, true);
+}
+
+/// A contract numbers its objects itself, and the SDK of 0.2.0 or earlier ignores `id_epoch`.
+#[test]
+#[should_panic(expected = "the reference to a lost object reached a new one")]
+fn known_issue_reference_to_a_lost_object_of_an_old_contract_reaches_no_new_one() {
+    assert_lost_objects_stay_retired(RELEASED_FIXTURE, false);
+}
+
+#[test]
+fn reply_to_a_lost_call_answers_no_new_one() {
+    let mut market = Market::default();
+    let (root, target) = (market.spawn_fixture().root, market.spawn_fixture().root);
+    let target_shard = market.get_vat_id(target).shard();
+    assert_ne!(market.get_vat_id(root).shard(), target_shard);
+    market.cluster().set_commits_paused(target_shard, true);
+    lose_turns(&mut market, root, 0, |market| market.start_call(root, "relay_add", &(target, 1, 0)));
+    let call = market.start_call(root, "relay_add", &(target, 10, 0));
+    market.advance_time(Duration::from_secs(1));
+    market.cluster().set_commits_paused(target_shard, false);
+    assert_eq!(market.wait_for_reply::<u64>(call).unwrap(), 11);
 }

@@ -404,7 +404,9 @@ impl Channels {
     pub fn release_output(&mut self, batch: BatchId) {
         while let Some(update) = self.gated_updates.pop_front_if(|update| update.batch <= batch) {
             // One loss stops many channels, and each skip of ids uses up a part of their range.
-            if update.is_regression_suspected && (self.may_have_lost_state || self.list_stopped_peers().next().is_none()) {
+            if update.is_regression_suspected
+                && (self.may_have_lost_state || self.list_stopped_peers().next().is_none())
+            {
                 self.has_found_loss = true;
             }
             let channel = &mut self.channels[update.peer.0 as usize];

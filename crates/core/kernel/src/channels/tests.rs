@@ -593,7 +593,8 @@ fn accepted_loss_stops_only_the_channels_that_disagree_even_if_their_numbers_are
         mesh.run_steps(200);
         mesh.endpoints[1] = Endpoint::new(1);
         let (endpoint, rng) = (&mut mesh.endpoints[1], &mut ChaCha8Rng::seed_from_u64(0));
-        let batch = crate::restore::build_loss_batch((ShardId(1), 3), Some(7), &mut endpoint.state, rng).unwrap().unwrap();
+        let batch =
+            crate::restore::build_loss_batch((ShardId(1), 3), Some(7), &mut endpoint.state, rng).unwrap().unwrap();
         endpoint.state.apply_batch(&batch.into_bytes()).unwrap();
         endpoint.reopen_channels(mesh.now);
 

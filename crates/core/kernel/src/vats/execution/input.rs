@@ -84,7 +84,7 @@ impl<'a> Input<'a> {
             (false, true) => self.sender.get_ledger_vat().0,
             (false, false) => 0,
         };
-        let (account, id_epoch) = if is_system_contract(vat) { (self.account.0, id_epoch) } else { (0, 0) };
+        let account = if is_system_contract(vat) { self.account.0 } else { 0 };
         let header: [u64; size_of::<InputHeader>() / 8] = [
             join_halves(self.kind as usize, self.status as usize),
             self.id,

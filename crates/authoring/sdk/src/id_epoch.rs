@@ -1,0 +1,28 @@
+//! Keeps the ids that were issued after a backup, or in lost turns, from naming new objects and calls.
+
+use core::cell::Cell;
+
+use crate::local::VatLocal;
+use crate::object::LAST_OBJECT_ID;
+use crate::system::{count_skipped_ids, get_id_epoch};
+use crate::waiter::LAST_ID;
+
+/// The epoch of the id counters. An upgrade resets it, so new code skips ids once more on a shard that has had a loss.
+pub static ID_EPOCH: VatLocal<Cell<u32>> = VatLocal::new(Cell::new(0));
+
+/// Must precede every new object id and call id.
+#[inline(always)]
+pub fn adopt_id_epoch() {
+    if ID_EPOCH.get() != get_id_epoch() {
+        skip_ids();
+    }
+}
+
+#[cold]
+#[inline(never)]
+fn skip_ids() {
+    ID_EPOCH.set(get_id_epoch());
+    for last_id in [&LAST_OBJECT_ID, &LAST_ID] {
+        last_id.set(last_id.get() + count_skipped_ids(ID_EPOCH.get()));
+    }
+}
