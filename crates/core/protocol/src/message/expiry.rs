@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::ShardId;
 
+/// Bounds the size of an expiry that is shortened on many shards.
+const MAX_GENERATION_LIMIT_COUNT: usize = 8;
+
 /// Where and when an expiry was set.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ExpiryOrigin {
@@ -35,7 +38,7 @@ pub enum Expiry {
     #[default]
     Never,
     WithoutOrigin(u64),
-    /// At most one for each generation.
+    /// Those of one generation have ascending shards and descending times.
     Limits(Vec<ExpiryLimit>),
 }
 
@@ -97,12 +100,15 @@ impl Expiry {
             return;
         }
         let mut limits = Vec::from_iter(self.iter_limits());
-        match limits.iter_mut().find(|other| other.origin.generation == limit.origin.generation) {
-            Some(other) => {
-                (other.time_us, other.origin.shard) = (limit.time_us, other.origin.shard.min(limit.origin.shard))
-            }
-            None => limits.push(limit),
+        let is_same_generation = |other: &ExpiryLimit| other.origin.generation == limit.origin.generation;
+        // A limit from a lower shard can be older than a reset that the new limit's shard, which was added later, has not seen.
+        limits.retain(|other| !is_same_generation(other) || other.origin.shard < limit.origin.shard);
+        let indexes = Vec::from_iter((0..limits.len()).filter(|&index| is_same_generation(&limits[index])));
+        if indexes.len() >= MAX_GENERATION_LIMIT_COUNT {
+            // The result passes no later than either of the two.
+            limits[indexes[0]].time_us = limits.remove(indexes[1]).time_us;
         }
+        limits.push(limit);
         *self = Self::Limits(limits);
     }
 }
@@ -116,6 +122,27 @@ mod tests {
     fn decodes_the_expiry_of_earlier_versions() {
         for expiry_us in [None, Some(7), Some(u64::MAX)] {
             assert_eq!(decode_value::<Expiry>(&encode_value(&expiry_us)).unwrap().get_time_us(), expiry_us);
+        }
+    }
+
+    /// Returns the expiry that results from limits of generation 0, each with its time and shard.
+    fn create_expiry(limits: impl IntoIterator<Item = (u64, u32)>) -> Expiry {
+        let mut expiry = Expiry::Never;
+        for (time_us, shard) in limits {
+            expiry.add_limit(ExpiryLimit { time_us, origin: ExpiryOrigin { shard: ShardId(shard), generation: 0 } });
+        }
+        expiry
+    }
+
+    #[test]
+    fn limit_from_an_added_shard_neither_expires_nor_revives_an_older_reference() {
+        let reset = TimeReset { generation: 1, shard_count: 30, previous_time_us: 1000 };
+        let time = ShardTime { time_us: 10, origin: ExpiryOrigin::default(), resets: Some([reset].into()) };
+        for (first_time_us, is_expired) in [(2000, false), (1010, true)] {
+            let old_limits = (1..=30).map(|shard| (first_time_us - u64::from(shard), shard));
+            let expiry = create_expiry(old_limits.chain([(40, 32), (30, 31), (20, 33)]));
+            assert_eq!((expiry.has_passed(&time), expiry.get_time_us()), (is_expired, Some(20)));
+            assert_eq!(expiry.iter_limits().count(), MAX_GENERATION_LIMIT_COUNT);
         }
     }
 
