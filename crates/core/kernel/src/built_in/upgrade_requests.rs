@@ -50,10 +50,10 @@ impl BuiltInObjects<'_, '_> {
         home_shard: ShardId,
         request: &PeerRequest,
     ) -> MethodResult {
+        self.services.vats.begin_module_wait(vat, &mut self.context.as_vat_context())??;
         let call_id = self.await_request(call, home_shard, request, Continuation::Upgrade(vat));
         let start_us = self.context.clock.unix_time_us;
         self.services.overlay.put_record(create_request_key(vat), &UpgradeRequest { call_id, start_us });
-        self.services.vats.begin_module_wait(vat, &mut self.context.as_vat_context())?;
         Ok(Outcome::Deferred)
     }
 

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use kenvat_harness::interface::ByteString;
-use kenvat_harness::{Handle, Harness, NoArguments, PendingCall, ShardId, SpawnOptions};
+use kenvat_harness::{Handle, Harness, NoArguments, PendingCall, ShardId, SpawnOptions, Status};
 use kenvat_modules::REGISTRY;
 
-use crate::support::{append_custom_section, create_map};
+use crate::support::{append_custom_section, assert_error, create_map};
 
 /// Returns an upgrade that waits for the home's shard, which is stopped, a later call, and the new module's hash.
 fn start_upgrade(harness: &mut Harness) -> (ShardId, PendingCall, PendingCall, String) {
@@ -45,6 +45,25 @@ fn calls_wait_for_the_new_code_while_its_module_is_fetched() {
         assert_eq!(harness.wait_for_reply::<Attestation>(call).unwrap().code_hash, hash);
         harness.wait_for_reply::<()>(upgrade).unwrap();
     }
+}
+
+#[test]
+fn upgrade_by_hash_is_refused_while_an_inline_one_runs() {
+    let mut harness = Harness::default();
+    let home = harness.create_account("alice");
+    let home_shard = harness.get_vat_id(home).shard();
+    let options = SpawnOptions { shard: Some(ShardId(home_shard.0 % 3 + 1)), is_upgradable: true };
+    let vat = harness.spawn_with_options(home, REGISTRY, &NoArguments, options).unwrap();
+    let hash: String = harness.call(home, "upload", &(ByteString(REGISTRY.into()),)).unwrap();
+    let control = harness.export_token(home, vat.control).and_then(|token| harness.open_session(token)).unwrap();
+    // The first upgrade then ends before the module of the second can arrive.
+    harness.cluster().set_commits_paused(home_shard, true);
+    let module = ByteString(append_custom_section(REGISTRY, "new", &[]));
+    let first_upgrade = harness.start_call(control, "upgrade", &(create_map([("code", &module)]),));
+    let second_upgrade = harness.start_call(control, "upgrade", &(create_map([("code", &hash)]),));
+    harness.wait_for_reply::<()>(first_upgrade).unwrap();
+    harness.cluster().set_commits_paused(home_shard, false);
+    assert_error(harness.wait_for_reply::<()>(second_upgrade), Status::Overloaded, "already being upgraded");
 }
 
 #[test]

@@ -10,7 +10,7 @@ use super::drain::DrainPolicy;
 use super::upgrade::check_is_upgradable;
 use crate::vats::state::keys::{decode_vat, encode_vat};
 use crate::vats::state::vat::Vat;
-use crate::vats::{Shared, VatContext, Vats};
+use crate::vats::{Refusal, Shared, VatContext, Vats};
 
 /// No vat has the first part of these keys.
 fn get_wait_key(vat: VatId) -> StateKey {
@@ -25,18 +25,16 @@ impl Vat {
 }
 
 impl Vats {
-    /// Does nothing if the upgrade of `id` would be refused.
-    pub fn begin_module_wait(&mut self, id: VatId, context: &mut VatContext) -> Result<(), StateError> {
-        if let Ok((vat, shared)) = self.find_vat(id, context)?
-            && check_is_upgradable(vat).is_ok()
-            && vat.drain.is_none()
-        {
-            shared.begin_drain(vat, DrainPolicy::default(), context.clock.now);
-            if vat.is_awaiting_module() {
+    /// Fails if an upgrade of `id` cannot start now. It could otherwise start later, after calls that it has not deferred.
+    pub fn begin_module_wait(&mut self, id: VatId, context: &mut VatContext) -> Result<Result<(), Refusal>, StateError> {
+        Ok(self.find_vat(id, context)?.and_then(|(vat, shared)| {
+            check_is_upgradable(vat)?;
+            if vat.drain.is_none() {
+                shared.begin_drain(vat, DrainPolicy::default(), context.clock.now);
                 shared.overlay.put_record(get_wait_key(id), &());
             }
-        }
-        Ok(())
+            Ok(())
+        }))
     }
 
     /// Must follow the outcome of the request for the module.
