@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use kenvat_harness::{Faults, Harness, HarnessOptions, PendingCall, ShardId, VatId, create_own_handle};
 use kenvat_interface::{
-    Audit, ByteString, Data, Decode, DecodeOwned, Encode, Handle, LedgerOptions, NoArguments, Page, Result, Status,
+    Allocation, Fee, OfferView, Audit, ByteString, Data, Decode, DecodeOwned, Encode, Handle, LedgerOptions, NoArguments, Page, Result, Status,
     encode_payload,
 };
 use kenvat_modules::{COUNTER, CURRENCY_ISSUER, LEDGER, REGISTRY, SWAP_AGENT};
@@ -29,6 +29,8 @@ const DEFAULT_SEEDS: Range<u64> = 0..100;
 const SHARD_COUNT: u32 = 3;
 const ROUND_COUNT: usize = 40;
 const ACCOUNT_NAMES: [&str; 2] = ["alice", "bob"];
+/// The index of the operator's client.
+const OPERATOR: usize = ACCOUNT_NAMES.len();
 const MODULES: [&[u8]; 4] = [COUNTER, REGISTRY, SWAP_AGENT, CURRENCY_ISSUER];
 /// Each with its range of limits.
 const QUOTAS: [(&str, Range<u64>); 4] =
@@ -47,6 +49,9 @@ enum Kind {
     Ledger,
     Auditor,
     Purse,
+    /// The facet that an agent gets with an offer.
+    Escrow,
+    Inspection,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -71,6 +76,15 @@ enum Parameter {
     LedgerCode,
     CreationOptions,
     Terms,
+    /// Mostly that of an offer to the calling session.
+    OfferId,
+    Allocations,
+    Fees,
+    Shard,
+    /// That of a client's account.
+    AccountName,
+    /// That of an account without a client, whose token can be replaced.
+    SpareAccountName,
     Null,
 }
 
@@ -124,11 +138,14 @@ const METHODS: &[Method] = &[
     (Ledger, "create_purse", &[OptionalNumber], Some(Purse)),
     (Ledger, "get_item_metadata", &[Number], None),
     (Ledger, "audit", &[OptionalNumber], None),
+    (Auditor, "get_info", &[], None),
+    (Auditor, "audit", &[OptionalNumber], None),
     (Auditor, "list_holds", &[Number], None),
     (Auditor, "inspect_offer", &[Number, Number], None),
     (Auditor, "get_usage", &[Number], None),
     (Auditor, "list_purses", &[Number], None),
     (Auditor, "read_journal", &[Number], None),
+    (Purse, "get_id", &[], None),
     (Purse, "get_ledger", &[], Some(Ledger)),
     (Purse, "get_balance", &[], None),
     (Purse, "list_items", &[], None),
@@ -149,6 +166,29 @@ const METHODS: &[Method] = &[
     (Purse, "get_spending_limit", &[], None),
     (Purse, "set_listener", &[Reference(Contract)], None),
     (Purse, "close", &[], None),
+    (Escrow, "swap", &[OfferId, OfferId], None),
+    (Escrow, "settle", &[Allocations, Fees], None),
+    (Escrow, "reject", &[OfferId, Key], None),
+    (Inspection, "list_offers", &[], None),
+    (Inspection, "inspect_offer", &[OfferId], None),
+    (Inspection, "refund_offer", &[OfferId], None),
+    (Inspection, "get_usage", &[Number], None),
+    (Administration, "create_account", &[SpareAccountName, TokenHash], None),
+    (Administration, "rotate_token", &[SpareAccountName, TokenHash, Flag], None),
+    (Administration, "find_account", &[PredictedId(Role::Account)], None),
+    (Administration, "list_accounts", &[], None),
+    (Administration, "get_usage", &[AccountName], None),
+    (Administration, "list_vats", &[AccountName, PredictedId(Role::Contract)], None),
+    (Administration, "get_vat_logs", &[PredictedId(Role::Contract)], None),
+    (Administration, "list_ledgers", &[], None),
+    (Administration, "list_stale_shards", &[], None),
+    (Administration, "reconcile_registry", &[Shard], None),
+    (Administration, "get_escrow", &[Shard], Some(Inspection)),
+    (Administration, "upload", &[Module], None),
+    (Administration, "remove_upload", &[ModuleHash], None),
+    (Administration, "export_token", &[Reference(Inspection), TokenHash], None),
+    (Administration, "revoke_token", &[TokenHash], None),
+    (Administration, "list_tokens", &[], None),
     (Administration, "describe_vat", &[PredictedId(Role::Ledger)], None),
     (Administration, "suspend_vat", &[PredictedId(Role::Contract)], None),
     (Administration, "resume_vat", &[PredictedId(Role::Contract)], None),
@@ -156,6 +196,9 @@ const METHODS: &[Method] = &[
     (Administration, "set_ledger_frozen", &[PredictedId(Role::Ledger), Flag], None),
     (Administration, "upgrade_system_contract", &[PredictedId(Role::Ledger), LedgerCode], None),
 ];
+
+/// `set_quotas` is called separately, so that its results can be checked. `reset_partitions` gives up transfers in progress.
+const UNLISTED_METHODS: [&str; 2] = ["set_quotas", "reset_partitions"];
 
 /// Most calls would fail if these were as frequent as the others.
 const RARE_METHODS: [&str; 7] = [
@@ -175,6 +218,12 @@ type Value = Box<dyn Encode>;
 struct CreatedVat {
     root: Handle,
     control: Option<Handle>,
+}
+
+#[derive(Decode)]
+#[value(crate = kenvat_interface, extensible)]
+struct EscrowLocation {
+    inspection: Handle,
 }
 
 #[derive(Decode)]
@@ -218,6 +267,8 @@ struct UsageReport {
 struct Client {
     references: Vec<(Kind, Handle)>,
     relays: Vec<Handle>,
+    /// The offers that have named the session as their agent.
+    offers: Vec<OfferView>,
     /// The quotas that were last requested for its account.
     quotas: BTreeMap<&'static str, u64>,
 }
@@ -244,7 +295,7 @@ struct Run {
 fn get_weight(&(_, name, ..): &Method) -> u32 {
     match name {
         _ if RARE_METHODS.contains(&name) => 1,
-        "make_offer" | "transfer" | "withdraw" | "issue" | "get_treasury" | "spawn" | "upgrade" => 24,
+        "swap" | "settle" | "make_offer" | "transfer" | "withdraw" | "issue" | "get_treasury" | "spawn" | "upgrade" => 24,
         _ => 6,
     }
 }
@@ -264,8 +315,8 @@ impl Run {
         let mut harness = Harness::new(options);
         let mut clients = Vec::from(ACCOUNT_NAMES.map(|name| {
             let home = harness.create_account(name);
-            let relays = (0..2).map(|index| harness.spawn(home, &build_relay(Some(index)), &NoArguments).unwrap().root);
-            let (relays, mut references) = (relays.collect(), vec![(Home, home)]);
+            let relays = [Some(0), Some(1), None].map(|index| harness.spawn(home, &build_relay(index), &NoArguments).unwrap().root);
+            let (relays, mut references) = (relays.into(), vec![(Home, home)]);
             references.push((Contract, harness.spawn(home, SWAP_AGENT, &NoArguments).unwrap().root));
             for partition_count in [1, 3] {
                 let options = LedgerOptions::<Handle>::new("test", UNITS).with_partition_count(partition_count);
@@ -291,6 +342,13 @@ impl Run {
         candidates.choose(&mut self.rng).map_or(references[0].1, |entry| entry.1)
     }
 
+    /// Returns one of the latest offers to any client, if `client` is the operator, and otherwise to that one.
+    fn choose_offer(&mut self, client: usize) -> Option<OfferView> {
+        let agent = if client == OPERATOR { self.rng.random_range(0..OPERATOR) } else { client };
+        let offers = &self.clients[agent].offers;
+        offers[offers.len().saturating_sub(3)..].choose(&mut self.rng).cloned()
+    }
+
     fn predict_id(&mut self, role: Role) -> u64 {
         let shard = self.rng.random_range(1..=SHARD_COUNT);
         if role == Role::Ledger && self.rng.random_ratio(1, 3) {
@@ -309,7 +367,7 @@ impl Run {
         let (number, module) = (self.rng.random_range(0..4_u64), *MODULES.choose(&mut self.rng).unwrap());
         let is_present = self.rng.random_ratio(1, 3);
         match parameter {
-            Reference(Contract) if self.rng.random_ratio(1, 5) => Box::new(create_own_handle(1)),
+            Reference(Contract) if self.rng.random_ratio(1, 3) => Box::new(create_own_handle(1)),
             Reference(kind) => Box::new(self.choose_reference(client, kind, Some(vat))),
             Amount if self.rng.random_ratio(1, 8) => Box::new(vec![number]),
             Amount => Box::new(*[0, 1, 5, 5, 20, 2000, u64::MAX].choose(&mut self.rng).unwrap()),
@@ -337,6 +395,17 @@ impl Run {
                     LedgerOptions { policy, ..LedgerOptions::new("test", if number == 0 { ITEMS } else { UNITS }) };
                 Box::new(options.with_partition_count(number.max(1) as u32))
             }
+            OfferId => Box::new(self.choose_offer(client).map_or(number, |offer| offer.id)),
+            Allocations => Box::new(Vec::from_iter((0..=number / 2).filter_map(|_| {
+                let OfferView { id, give, .. } = self.choose_offer(client)?;
+                Some(Allocation { offer_id: id, payout: if is_present { 0_u64.into() } else { give }, change: None })
+            }))),
+            Fees => Box::new(Vec::from_iter(
+                is_present.then(|| Fee { destination: self.choose_reference(client, Purse, None), amount: 5_u64.into() }),
+            )),
+            Shard => Box::new(number),
+            AccountName => Box::new(ACCOUNT_NAMES[number as usize / 2]),
+            SpareAccountName => Box::new(format!("spare-{number}")),
             Terms => create_map(vec![
                 ("give", self.create_value(client, vat, Amount)),
                 ("want", Box::new(self.rng.random_range(0..2_u64))),
@@ -350,7 +419,7 @@ impl Run {
     fn start_random_call(&mut self) {
         let method @ (kind, name, parameters, _) = *METHODS.choose_weighted(&mut self.rng, get_weight).unwrap();
         let client =
-            if kind == Administration { ACCOUNT_NAMES.len() } else { self.rng.random_range(0..ACCOUNT_NAMES.len()) };
+            if matches!(kind, Administration | Inspection) { OPERATOR } else { self.rng.random_range(0..ACCOUNT_NAMES.len()) };
         let target = self.choose_reference(client, kind, None);
         let (vat, mut arguments) = (self.harness.get_vat_id(target), Vec::new());
         for &parameter in parameters.iter().chain(self.rng.random_ratio(1, 40).then_some(&Number)) {
@@ -370,7 +439,8 @@ impl Run {
             _ => ClientHandle::Slot(handle.value),
         }));
         let (method_name, payload) = (name.into(), payload.into());
-        let command = Command::Call { target_slot, method: method_name, payload, handles, is_urgent: false };
+        let is_urgent = self.rng.random_ratio(1, 10);
+        let command = Command::Call { target_slot, method: method_name, payload, handles, is_urgent };
         let call = self.harness.submit_command(target, command);
         self.pending_calls.push(RandomCall { call, client, target, method, description });
     }
@@ -393,6 +463,9 @@ impl Run {
             ("spawn" | "create_ledger", Some(kind)) => harness.poll_reply(call)?.map(|CreatedVat { root, control }| {
                 Vec::from_iter([(kind, root)].into_iter().chain(control.map(|control| (Control, control))))
             }),
+            ("get_escrow", Some(kind)) => {
+                harness.poll_reply(call)?.map(|EscrowLocation { inspection }| vec![(kind, inspection)])
+            }
             ("recover_purses", Some(Purse)) => harness
                 .poll_reply(call)?
                 .map(|page: Page<Handle>| page.entries.into_iter().map(|purse| (Purse, purse)).collect()),
@@ -427,6 +500,34 @@ impl Run {
         }
     }
 
+    fn collect_offers(&mut self) {
+        for client in &mut self.clients {
+            while let Some(message) = self.harness.poll_message(client.references[0].1) {
+                if let ("handle_offer", Ok((escrow, offer, _))) =
+                    (message.method.as_str(), message.arguments.decode::<(Handle, OfferView, Data)>())
+                {
+                    client.references.retain(|entry| entry.0 != Escrow);
+                    client.references.push((Escrow, escrow));
+                    client.offers.push(offer);
+                }
+            }
+        }
+    }
+
+    /// Adds a copy of a reference that expires soon, or that permits only some of its methods.
+    fn add_restricted_reference(&mut self) {
+        let client = &mut self.clients[self.rng.random_range(0..OPERATOR)];
+        let (kind, reference) = *client.references.choose(&mut self.rng).unwrap();
+        let names = METHODS.iter().filter(|method| method.0 == kind && self.rng.random()).map(|method| method.1);
+        let names = Vec::from_iter(names);
+        let result = if self.rng.random() {
+            self.harness.attenuate(reference, Some(&names), None)
+        } else {
+            self.harness.attenuate(reference, None, Some(self.harness.get_time_us() + 300_000))
+        };
+        client.references.extend(result.map(|reference| (kind, reference)));
+    }
+
     fn run_round(&mut self) {
         let shard = ShardId(self.rng.random_range(1..=SHARD_COUNT));
         match self.rng.random_range(0..8) {
@@ -441,6 +542,7 @@ impl Run {
                 let (client, limit) = (self.rng.random_range(0..ACCOUNT_NAMES.len()), self.rng.random_range(limits));
                 self.set_quota(client, name, limit);
             }
+            4 => self.add_restricted_reference(),
             _ => {}
         }
         // The other shards' messages to it then arrive in one packet.
@@ -452,6 +554,7 @@ impl Run {
         self.harness.advance_time(Duration::from_millis(*[1, 3, 20, 300].choose(&mut self.rng).unwrap()));
         self.harness.cluster().set_commits_paused(shard, false);
         self.collect_replies();
+        self.collect_offers();
     }
 
     fn list_items<T: DecodeOwned>(&mut self, target: Handle, method: &str) -> Vec<T> {
@@ -530,6 +633,29 @@ fn read_seeds() -> Range<u64> {
     let Ok(text) = std::env::var("KENVAT_TEST_SEEDS") else { return DEFAULT_SEEDS };
     let (first, end) = text.split_once("..").expect("KENVAT_TEST_SEEDS has the form FIRST..END");
     first.parse().unwrap()..end.parse().unwrap()
+}
+
+#[test]
+fn random_calls_include_every_method() {
+    let Run { mut harness, clients, .. } = Run::new(0);
+    let (home, administration) = (clients[0].references[0].1, harness.administration());
+    let mint = clients[0].references.iter().find(|entry| entry.0 == Mint).unwrap().1;
+    let mut targets = vec![(Home, home), (Administration, administration), (Mint, mint)];
+    targets.push((Control, harness.spawn(home, COUNTER, &NoArguments).unwrap().control));
+    targets.push((Inspection, harness.call::<EscrowLocation>(administration, "get_escrow", &(1,)).unwrap().inspection));
+    for (kind, method) in [(Ledger, "get_ledger"), (Auditor, "get_auditor"), (Purse, "get_treasury")] {
+        targets.push((kind, harness.call(mint, method, &NoArguments).unwrap()));
+    }
+    for (kind, target) in targets {
+        let error = harness.call::<()>(target, "missing", &NoArguments).unwrap_err();
+        let mut signatures = error.message().split_once("expected one of").unwrap().1.to_owned();
+        while let Some((start, end)) = signatures.find('(').zip(signatures.find(')')) {
+            signatures.drain(start..=end);
+        }
+        let names = signatures.split([':', ',', ' ']).filter(|name| !name.is_empty() && !UNLISTED_METHODS.contains(name));
+        let listed_names = METHODS.iter().filter(|method| method.0 == kind).map(|method| method.1);
+        assert_eq!(BTreeSet::from_iter(names), BTreeSet::from_iter(listed_names), "{kind:?}");
+    }
 }
 
 #[test]
