@@ -4,7 +4,7 @@ use kenvat_kernel::StorageAllowance;
 use kenvat_kernel::vats::Quotas;
 use kenvat_protocol::Status;
 use kenvat_protocol::abi::InputKind;
-use kenvat_protocol::message::{Message, ReplyTarget};
+use kenvat_protocol::message::{Message, Reference, ReplyTarget};
 
 use crate::harness::*;
 use crate::program::*;
@@ -75,4 +75,19 @@ fn input_that_traps_after_a_full_disk_has_refused_its_call_is_kept() {
     harness.vats.set_storage_allowance(StorageAllowance::default());
     harness.advance_time(SECOND_US);
     assert_error(&harness.run_until_idle(), Status::TurnFailed, "a call was refused");
+}
+
+#[test]
+#[should_panic(expected = "the replies can exceed the granted space")]
+fn known_issue_rights_to_reply_in_an_inbox_count_as_granted_space() {
+    let mut harness = Harness::new();
+    let vat = harness.spawn_contract(&[]);
+    harness.apply(|vats, context| vats.set_suspended(vat, true, context)).unwrap();
+    for index in 0..100 {
+        let create_right = |offset| ReplyTarget { vat: CALLER, call_id: 1 + 1000 * index + offset, account: ALICE };
+        let references = (0..1000).map(create_right).map(Reference::Reply).collect();
+        assert_eq!(harness.run_message(Message { references, ..create_report_message(vat, index) }), []);
+    }
+    // 100,000 small replies take 55 MiB, of which the disk's reserve covers 8.
+    assert!(harness.get_metric("granted_disk_bytes") > 40 << 20, "the replies can exceed the granted space");
 }
