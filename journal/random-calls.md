@@ -8,8 +8,10 @@ have random faults. All hand shards over to standbys.
 It then checks that every call was answered, no alarm remains, every ledger is listed, balances and has no hold, the quotas
 are those that were set, every listed upload can be spawned on every shard, and each home's count of vats is exact.
 
-With the built-in objects and the standby of 0.2.0, 77 of its 100 seeds fail. With the fixes, seeds 0 to 2,999 pass:
+`random_calls_include_every_method` keeps its list complete. It omits only `reset_partitions`, which gives up transfers on purpose.
+
+With the built-in objects and the standby of 0.2.0, 77 of the 100 seeds of its first version failed. With the fixes, seeds 0 to 9,999 pass:
 
 ```sh
-KENVAT_TEST_SEEDS=0..3000 cargo test --workspace --test contracts random_calls
+KENVAT_TEST_SEEDS=0..10000 cargo test --workspace --test contracts random_calls
 ```

@@ -8,7 +8,7 @@ use kenvat_protocol::{Clock, ShardId, Status};
 use rand::Rng;
 
 use crate::Context;
-use crate::built_in::{KNOWN_SHARD_COUNT_KEY, QuotaDistribution};
+use crate::built_in::{KNOWN_SHARD_COUNT_KEY, QuotaCopy, QuotaDistribution};
 use crate::channels::Channels;
 use crate::flow_control::{FlowControl, Transport};
 use crate::gate::OutputGate;
@@ -37,6 +37,7 @@ pub struct Services {
     /// It can exceed the count in the worker's cluster map.
     pub known_shard_count: u32,
     pub quota_distribution: QuotaDistribution,
+    pub quota_copy: QuotaCopy,
     pub token_usages: TokenUsages,
     /// The shard of the last vat that a home on this shard has placed. It starts at random.
     pub placement_cursor: u32,
@@ -49,9 +50,13 @@ impl Services {
         let channels = Channels::open(shard, context.state, context.clock.now)?;
         let mut flow_control = FlowControl::open(context.state, &context.runtime.options, context.clock.now)?;
         flow_control.set_shard_count(context.shard_count, &context.runtime.options);
+        let quota_copy = QuotaCopy::open(shard, &overlay, context.state)?;
+        let mut vats = Vats::open(shard, standby, &mut context.as_vat_context())?;
+        vats.set_starts_held(quota_copy.is_in_progress());
         Ok(Self {
             shard,
-            vats: Vats::open(shard, standby, &mut context.as_vat_context())?,
+            vats,
+            quota_copy,
             router: Router { flow_control, transport: Transport::new(shard, channels) },
             gate: OutputGate::default(),
             batch: WriteBatch::default(),

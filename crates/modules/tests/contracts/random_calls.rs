@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use kenvat_harness::{Faults, Harness, HarnessOptions, PendingCall, ShardId, VatId, create_own_handle};
 use kenvat_interface::{
-    Allocation, Fee, OfferView, Audit, ByteString, Data, Decode, DecodeOwned, Encode, Handle, LedgerOptions, NoArguments, Page, Result, Status,
-    encode_payload,
+    Allocation, Audit, ByteString, Data, Decode, DecodeOwned, Encode, Fee, Handle, LedgerOptions, NoArguments,
+    OfferView, Page, Result, Status, encode_payload,
 };
 use kenvat_modules::{COUNTER, CURRENCY_ISSUER, LEDGER, REGISTRY, SWAP_AGENT};
 use kenvat_protocol::abi::create_partition_vat_id;
@@ -295,7 +295,9 @@ struct Run {
 fn get_weight(&(_, name, ..): &Method) -> u32 {
     match name {
         _ if RARE_METHODS.contains(&name) => 1,
-        "swap" | "settle" | "make_offer" | "transfer" | "withdraw" | "issue" | "get_treasury" | "spawn" | "upgrade" => 24,
+        "swap" | "settle" | "make_offer" | "transfer" | "withdraw" | "issue" | "get_treasury" | "spawn" | "upgrade" => {
+            24
+        }
         _ => 6,
     }
 }
@@ -315,7 +317,8 @@ impl Run {
         let mut harness = Harness::new(options);
         let mut clients = Vec::from(ACCOUNT_NAMES.map(|name| {
             let home = harness.create_account(name);
-            let relays = [Some(0), Some(1), None].map(|index| harness.spawn(home, &build_relay(index), &NoArguments).unwrap().root);
+            let relays = [Some(0), Some(1), None]
+                .map(|index| harness.spawn(home, &build_relay(index), &NoArguments).unwrap().root);
             let (relays, mut references) = (relays.into(), vec![(Home, home)]);
             references.push((Contract, harness.spawn(home, SWAP_AGENT, &NoArguments).unwrap().root));
             for partition_count in [1, 3] {
@@ -401,7 +404,8 @@ impl Run {
                 Some(Allocation { offer_id: id, payout: if is_present { 0_u64.into() } else { give }, change: None })
             }))),
             Fees => Box::new(Vec::from_iter(
-                is_present.then(|| Fee { destination: self.choose_reference(client, Purse, None), amount: 5_u64.into() }),
+                is_present
+                    .then(|| Fee { destination: self.choose_reference(client, Purse, None), amount: 5_u64.into() }),
             )),
             Shard => Box::new(number),
             AccountName => Box::new(ACCOUNT_NAMES[number as usize / 2]),
@@ -418,8 +422,11 @@ impl Run {
 
     fn start_random_call(&mut self) {
         let method @ (kind, name, parameters, _) = *METHODS.choose_weighted(&mut self.rng, get_weight).unwrap();
-        let client =
-            if matches!(kind, Administration | Inspection) { OPERATOR } else { self.rng.random_range(0..ACCOUNT_NAMES.len()) };
+        let client = if matches!(kind, Administration | Inspection) {
+            OPERATOR
+        } else {
+            self.rng.random_range(0..ACCOUNT_NAMES.len())
+        };
         let target = self.choose_reference(client, kind, None);
         let (vat, mut arguments) = (self.harness.get_vat_id(target), Vec::new());
         for &parameter in parameters.iter().chain(self.rng.random_ratio(1, 40).then_some(&Number)) {
@@ -652,7 +659,8 @@ fn random_calls_include_every_method() {
         while let Some((start, end)) = signatures.find('(').zip(signatures.find(')')) {
             signatures.drain(start..=end);
         }
-        let names = signatures.split([':', ',', ' ']).filter(|name| !name.is_empty() && !UNLISTED_METHODS.contains(name));
+        let names =
+            signatures.split([':', ',', ' ']).filter(|name| !name.is_empty() && !UNLISTED_METHODS.contains(name));
         let listed_names = METHODS.iter().filter(|method| method.0 == kind).map(|method| method.1);
         assert_eq!(BTreeSet::from_iter(names), BTreeSet::from_iter(listed_names), "{kind:?}");
     }

@@ -17,6 +17,7 @@ mod one_way_calls;
 mod paging;
 mod partitions;
 mod peer;
+mod quota_copy;
 mod quota_distribution;
 mod registry;
 mod shard_count;
@@ -36,6 +37,7 @@ use serde::de::DeserializeOwned;
 
 use self::arguments::{Argument, ArgumentReader};
 use self::peer::{Caller, PeerRequest};
+pub use self::quota_copy::QuotaCopy;
 pub use self::quota_distribution::QuotaDistribution;
 pub use self::registry::create_stale_shard_key;
 pub use self::shard_count::KNOWN_SHARD_COUNT_KEY;

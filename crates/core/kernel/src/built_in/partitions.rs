@@ -190,6 +190,7 @@ impl BuiltInObjects<'_, '_> {
         }));
         let reply = self.allocate_reply_target();
         for partition in 1..partition_count {
+            self.offer_quota_copy(parameters.layout.get_vat(partition).shard())?;
             self.request_start(Caller { reply: Some(reply), ..call.caller }, &parameters, &references, partition);
         }
         let task = PartitionTask::StartOthers { parameters, references, missing_reply_count: partition_count - 1 };

@@ -14,9 +14,10 @@ use super::control::VatOperation;
 use super::directory::NamedReference;
 use super::paging::Cursor;
 use super::partitions::{PartitionRequest, PartitionTask};
+use super::quota_copy::QuotaCopyRequest;
 use super::registry::RegistryRequest;
 use super::spawn::VatParameters;
-use super::usage::UsageQuery;
+use super::usage::{QueryScope, UsageQuery};
 use super::{BuiltInObjects, Call, MethodResult, Outcome, REPLY_NULL};
 use crate::failure::Failure;
 use crate::flow_control::Flow;
@@ -62,6 +63,7 @@ pub enum PeerRequest {
     ListVatsWithShardCount { account: AccountId, start: VatId, shard_count: u32 },
     RetryAccount { existing_account: AccountId, existing_name: String, name: String, token_hash: TokenHash },
     Registry(RegistryRequest),
+    QuotaCopy(QuotaCopyRequest),
 }
 
 /// Returns whether no shard has changed anything for `request` yet. The homes of all shards can send an account's requests
@@ -80,6 +82,16 @@ fn is_refusable(request: &PeerRequest) -> bool {
                 _,
                 VatOperation::Attest(_) | VatOperation::DescribeInDetail | VatOperation::GetLogs { .. }
             )
+    )
+}
+
+fn creates_vat_or_account(request: &PeerRequest) -> bool {
+    matches!(
+        request,
+        PeerRequest::CreateHome { .. }
+            | PeerRequest::UseCode(_, CodeUse::Spawn(_))
+            | PeerRequest::StartLedger(_)
+            | PeerRequest::Partition(PartitionRequest::StartAll(_))
     )
 }
 
@@ -104,6 +116,8 @@ pub enum Continuation {
     Revocation(AccountId, TokenHash),
     /// Waits for the outcome of this encoded call, whose sender has requested no reply.
     OneWayCall(Bytes),
+    /// Like `UsageQuery`, which only version 0.2.0 or earlier has saved, but it extends to the shards that the answers reveal.
+    UsageQueryWithScope(UsageQuery, QueryScope),
 }
 
 /// A built-in method that waits for replies.
@@ -157,6 +171,9 @@ impl BuiltInObjects<'_, '_> {
 
     /// Sends `request` with the references of `call` and its right to reply.
     pub(super) fn forward_call(&mut self, call: &Call<'_>, shard: ShardId, request: &PeerRequest) -> MethodResult {
+        if creates_vat_or_account(request) {
+            self.offer_quota_copy(shard)?;
+        }
         let message = self.create_request_message(call.caller, shard, request);
         self.send_request_message(Message { references: call.references.clone(), ..message });
         Ok(Outcome::Deferred)
@@ -224,7 +241,12 @@ impl BuiltInObjects<'_, '_> {
             self.check_reply_space(call)?;
         }
         match request {
-            PeerRequest::CreateHome { account, name, token_hash } => self.create_home(call, account, name, token_hash),
+            PeerRequest::CreateHome { account, name, token_hash } => {
+                // The sessions of a home can be agents, whose offers count towards their makers' quotas.
+                let outcome = self.create_home(call, account, name, token_hash)?;
+                Ok(self.hold_reply_during_copy(call, outcome))
+            }
+            PeerRequest::QuotaCopy(request) => self.handle_quota_copy_request(request),
             PeerRequest::RotateToken { account, token_hash } => self.replace_home_tokens(call, account, token_hash),
             PeerRequest::StoreToken { account, hash, target, serial } => {
                 self.store_token(account, hash, target, serial)
@@ -317,6 +339,12 @@ impl BuiltInObjects<'_, '_> {
                 self.forward_error(pending_call.caller, status, reply);
             }
             Continuation::OneWayCall(encoded_call) => self.report_one_way_outcome(encoded_call, status, reply)?,
+            Continuation::UsageQueryWithScope(query, scope) => {
+                self.extend_usage_query(query, scope, pending_call.caller, (target, &reply.payload))?;
+                if !self.continue_usage_query(query, pending_call.caller, &reply.payload) {
+                    self.save_pending_call(call_id, &pending_call);
+                }
+            }
             Continuation::UsageQuery(query) => {
                 if !self.continue_usage_query(query, pending_call.caller, &reply.payload) {
                     self.save_pending_call(call_id, &pending_call);

@@ -8,7 +8,7 @@ use crate::overlay::StateOverlay;
 use crate::tables::QUOTA_OVERRIDES;
 
 const COVERED_SHARD_COUNT_KEY: StateKey = StateKey::new(QUOTA_OVERRIDES, [0, 1, 0]);
-const FIRST_ACCOUNT: AccountId = AccountId(1);
+pub(super) const FIRST_ACCOUNT: AccountId = AccountId(1);
 /// One step sends at most this many requests, or those of one account.
 const STEP_REQUEST_COUNT: u32 = 256;
 

@@ -1,5 +1,6 @@
 //! Usage and quotas. Every shard counts and enforces its own; the home adds them up and distributes changes.
 
+use kenvat_protocol::message::ReplyTarget;
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{AccountId, ShardId};
 use serde::{Deserialize, Serialize};
@@ -11,6 +12,9 @@ use crate::quotas::{AccountQuotas, NamedValues, QuotaOverrides};
 use crate::value::Value;
 use crate::work_budget::MESSAGE_COST;
 
+/// Beside its usage, a shard answers with the number of shards that it knows of.
+const SHARD_COUNT_FIELD: &str = "shard_count";
+
 /// A home's exchange with every shard, in which it sends its quotas and receives the usage.
 #[derive(Serialize, Deserialize)]
 pub struct UsageQuery {
@@ -20,12 +24,23 @@ pub struct UsageQuery {
     quotas: QuotaOverrides,
 }
 
+#[derive(Serialize, Deserialize)]
+pub struct QueryScope {
+    account: AccountId,
+    /// The shards through this id have been asked.
+    shard_count: u32,
+}
+
+fn decode_answer(payload: &[u8]) -> NamedValues {
+    minicbor_serde::from_slice(payload).unwrap_or_default()
+}
+
 impl BuiltInObjects<'_, '_> {
     pub(super) fn get_quotas(&mut self, account: AccountId) -> Result<AccountQuotas, StateError> {
         self.services.vats.get_account_quotas(account, &mut self.context.as_vat_context())
     }
 
-    fn get_overrides(&mut self, account: AccountId) -> Result<QuotaOverrides, StateError> {
+    pub(super) fn get_overrides(&mut self, account: AccountId) -> Result<QuotaOverrides, StateError> {
         self.services.vats.get_quota_overrides(account, &mut self.context.as_vat_context())
     }
 
@@ -43,7 +58,7 @@ impl BuiltInObjects<'_, '_> {
         Ok(())
     }
 
-    fn set_overrides(&mut self, account: AccountId, quotas: &QuotaOverrides) -> Result<(), StateError> {
+    pub(super) fn set_overrides(&mut self, account: AccountId, quotas: &QuotaOverrides) -> Result<(), StateError> {
         self.services.vats.set_quota_overrides(account, quotas, &mut self.context.as_vat_context())
     }
 
@@ -54,6 +69,7 @@ impl BuiltInObjects<'_, '_> {
         let mut usage = vat_usage.list_values();
         let module_bytes = self.services.vats.read_module_bytes(account, &mut self.context.as_vat_context())?;
         usage.insert("module_bytes".into(), module_bytes);
+        usage.insert(SHARD_COUNT_FIELD.into(), self.services.known_shard_count.into());
         Ok(Outcome::Reply(Value::from_data(usage)))
     }
 
@@ -83,19 +99,50 @@ impl BuiltInObjects<'_, '_> {
     fn start_usage_query(&mut self, call: &Call<'_>, account: AccountId, usage: Option<NamedValues>) -> MethodResult {
         self.charge_work(call, MESSAGE_COST * call.shard_count);
         let (quotas, target) = (self.get_overrides(account)?, self.allocate_reply_target());
-        let request = PeerRequest::ExchangeQuotas { account, quotas: quotas.clone() };
-        for shard in (1..=call.shard_count).map(ShardId) {
-            self.send_request(call.caller.account, shard, &request, Some(target));
-        }
-        let query = UsageQuery { missing_reply_count: call.shard_count, usage, quotas };
-        self.save_pending_call(target.call_id, &PendingCall::new(call, Continuation::UsageQuery(query)));
+        let mut query = UsageQuery { missing_reply_count: 0, usage, quotas };
+        let mut scope = QueryScope { account, shard_count: 0 };
+        self.query_further_shards(&mut query, &mut scope, call.caller, target)?;
+        self.save_pending_call(
+            target.call_id,
+            &PendingCall::new(call, Continuation::UsageQueryWithScope(query, scope)),
+        );
         Ok(Outcome::Deferred)
+    }
+
+    /// Asks the known shards that are not in `scope` yet.
+    fn query_further_shards(
+        &mut self,
+        query: &mut UsageQuery,
+        scope: &mut QueryScope,
+        caller: Caller,
+        target: ReplyTarget,
+    ) -> Result<(), StateError> {
+        let request =
+            PeerRequest::ExchangeQuotas { account: scope.account, quotas: self.get_overrides(scope.account)? };
+        while scope.shard_count < self.services.known_shard_count {
+            scope.shard_count += 1;
+            query.missing_reply_count += 1;
+            self.send_request(caller.account, ShardId(scope.shard_count), &request, Some(target));
+        }
+        Ok(())
+    }
+
+    /// Includes the shards of which an answer tells, because its sender may have [copied](super::quota_copy) older quotas to them.
+    pub(super) fn extend_usage_query(
+        &mut self,
+        query: &mut UsageQuery,
+        scope: &mut QueryScope,
+        caller: Caller,
+        (target, payload): (ReplyTarget, &[u8]),
+    ) -> Result<(), StateError> {
+        self.record_shard_count(decode_answer(payload).get(SHARD_COUNT_FIELD).map_or(0, |&count| count as u32));
+        self.query_further_shards(query, scope, caller, target)
     }
 
     /// Adds one shard's answer, and returns whether it was the last.
     pub(super) fn continue_usage_query(&mut self, query: &mut UsageQuery, caller: Caller, payload: &[u8]) -> bool {
         if let Some(usage) = &mut query.usage {
-            for (name, value) in minicbor_serde::from_slice::<NamedValues>(payload).unwrap_or_default() {
+            for (name, value) in decode_answer(payload).into_iter().filter(|(name, _)| name != SHARD_COUNT_FIELD) {
                 let sum = usage.entry(name).or_default();
                 *sum = sum.saturating_add(value);
             }

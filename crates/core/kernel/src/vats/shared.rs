@@ -2,6 +2,8 @@
 //!
 //! Each part has one job, and is defined in the module that does that job.
 
+use std::collections::BTreeSet;
+
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{Role, ShardId, VatId};
 
@@ -44,6 +46,8 @@ pub struct Shared {
     pub escrow: EscrowRunner,
     pub orphaned_payouts: OrphanedPayouts,
     pub counters: Counters,
+    /// `Some` while no `Start` turn may run, with the vats that wait for that.
+    pub held_starts: Option<BTreeSet<VatId>>,
 }
 
 impl Shared {
@@ -69,6 +73,7 @@ impl Shared {
             escrow,
             orphaned_payouts: OrphanedPayouts::open(state)?,
             counters: Counters::default(),
+            held_starts: None,
         })
     }
 

@@ -1,7 +1,9 @@
 //! The quotas that the operator has set apply on every shard, under every leader.
 
+use std::time::Duration;
+
 use kenvat_harness::interface::{LedgerOptions, Supply};
-use kenvat_harness::{Handle, Harness, NoArguments, ShardId, SpawnOptions, Status};
+use kenvat_harness::{Faults, Handle, Harness, HarnessOptions, NoArguments, ShardId, SpawnOptions, Status};
 use kenvat_modules::{COUNTER, CURRENCY_ISSUER};
 use kenvat_protocol::codec::encode_value;
 use kenvat_protocol::tables;
@@ -97,14 +99,63 @@ fn first_leader_after_an_update_sends_the_quotas_to_every_shard() {
     assert_eq!(fill_purses(&mut harness, home), MAX_PURSE_COUNT);
 }
 
-#[test]
-#[should_panic(expected = "the added shard applies the default quotas")]
-fn known_issue_quotas_apply_on_an_added_shard_before_the_home_has_learned_of_it() {
-    let mut harness = Harness::default();
-    set_shard_count(&mut harness, 2);
+/// Returns the home of an account with [`MAX_PURSE_COUNT`], whose shard alone has not learned of [`ADDED_SHARD`].
+fn add_shard_unknown_to_home(harness: &mut Harness, other_account_count: usize) -> Handle {
+    set_shard_count(harness, 2);
     harness.crash_all_shards();
+    for name in (0..other_account_count).map(|index| format!("other-{index}")) {
+        harness.create_account(&name);
+        let changes = NamedValues::from([("max_names".into(), 1)]);
+        harness.call::<NamedValues>(harness.administration(), "set_quotas", &(name, changes)).unwrap();
+    }
     let home = harness.create_account("alice");
-    set_quota(&mut harness, "max_purses", MAX_PURSE_COUNT as u64);
+    assert_eq!(harness.get_vat_id(home).shard(), ShardId(2));
+    set_quota(harness, "max_purses", MAX_PURSE_COUNT as u64);
     [ShardId::ROOT, ADDED_SHARD].into_iter().for_each(|shard| harness.cluster().set_known_shard_count(shard, 3));
+    home
+}
+
+#[test]
+fn quotas_apply_on_an_added_shard_before_the_home_has_learned_of_it() {
+    let mut harness = Harness::default();
+    let home = add_shard_unknown_to_home(&mut harness, 0);
     assert_eq!(fill_purses(&mut harness, home), MAX_PURSE_COUNT, "the added shard applies the default quotas");
+}
+
+#[test]
+fn change_of_a_quota_reaches_an_added_shard_that_only_other_shards_know() {
+    let mut harness = Harness::default();
+    let home = add_shard_unknown_to_home(&mut harness, 0);
+    let other_homes = ["bob", "carol", "dave"].map(|name| harness.create_account(name));
+    assert!(other_homes.iter().any(|&home| harness.get_vat_id(home).shard() == ADDED_SHARD));
+    harness.cluster().stop_shard(ADDED_SHARD);
+    let changes = NamedValues::from([("max_purses".into(), 2)]);
+    let call = harness.start_call(harness.administration(), "set_quotas", &("alice", changes));
+    harness.advance_time(Duration::from_secs(5));
+    assert_eq!(harness.poll_reply::<NamedValues>(call), None);
+    harness.cluster().start_shard(ADDED_SHARD);
+    harness.wait_for_reply::<NamedValues>(call).unwrap();
+    assert_eq!(fill_purses(&mut harness, home), 2);
+}
+
+#[test]
+fn added_shard_confirms_no_vat_or_account_before_it_has_copied_many_quotas() {
+    for (seed, creates_account) in (0..6).zip([false, true].into_iter().cycle()) {
+        let mut harness = Harness::new(HarnessOptions { seed, ..HarnessOptions::default() });
+        let home = add_shard_unknown_to_home(&mut harness, 2050);
+        let key = tables::create_key(tables::QUOTA_OVERRIDES, harness.get_vat_id(home).0);
+        let root_home = harness.create_account("bob");
+        assert_eq!(harness.get_vat_id(root_home).shard(), ShardId::ROOT);
+        if seed >= 2 {
+            harness.cluster().set_faults(Faults { crash_probability: 0.05, ..Faults::FREQUENT });
+        }
+        if creates_account {
+            let other_homes = ["carol", "dave"].map(|name| harness.create_account(name));
+            assert_eq!(harness.get_vat_id(other_homes[1]).shard(), ADDED_SHARD);
+        } else {
+            let options = SpawnOptions { shard: Some(ADDED_SHARD), ..Default::default() };
+            harness.spawn_with_options(root_home, COUNTER, &NoArguments, options).unwrap();
+        }
+        assert!(harness.cluster().get_state(ADDED_SHARD).values.contains_key(&key), "seed {seed}");
+    }
 }

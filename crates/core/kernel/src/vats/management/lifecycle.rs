@@ -124,6 +124,19 @@ impl Vats {
         Ok(Ok(id))
     }
 
+    /// Stops or resumes the `Start` turns of all vats. Each leader must set it.
+    pub fn set_starts_held(&mut self, is_held: bool) {
+        if is_held {
+            self.shared.held_starts.get_or_insert_default();
+            return;
+        }
+        for id in self.shared.held_starts.take().unwrap_or_default() {
+            if let Some(vat) = self.table.get_mut(&id) {
+                self.shared.schedule_vat(vat);
+            }
+        }
+    }
+
     fn check_spawn_queue(
         &mut self,
         account: AccountId,
@@ -370,6 +383,10 @@ impl Shared {
 impl Dispatcher<'_, '_> {
     /// Runs the `Start` turn. Returns false if the vat must wait.
     pub fn start_vat(&mut self) -> Result<bool, StateError> {
+        if let Some(held_starts) = &mut self.shared.held_starts {
+            held_starts.insert(self.vat.id);
+            return Ok(false);
+        }
         if !self.ensure_resident()? {
             return Ok(false);
         }

@@ -26,7 +26,11 @@ impl Vat {
 
 impl Vats {
     /// Fails if an upgrade of `id` cannot start now. It could otherwise start later, after calls that it has not deferred.
-    pub fn begin_module_wait(&mut self, id: VatId, context: &mut VatContext) -> Result<Result<(), Refusal>, StateError> {
+    pub fn begin_module_wait(
+        &mut self,
+        id: VatId,
+        context: &mut VatContext,
+    ) -> Result<Result<(), Refusal>, StateError> {
         Ok(self.find_vat(id, context)?.and_then(|(vat, shared)| {
             check_is_upgradable(vat)?;
             if vat.drain.is_none() {

@@ -1,0 +1,166 @@
+//! Gives a shard the quota overrides of all accounts before anything on it can be called.
+//!
+//! The homes [send theirs](super::quota_distribution) only once they know of the shard. So a shard that creates a vat or an
+//! account on another first sends the overrides that it has itself. It knows of that shard from then on, and tells each
+//! home that changes a quota.
+
+use kenvat_protocol::message::Message;
+use kenvat_protocol::state::{StateError, StateKey, StateReader};
+use kenvat_protocol::{AccountId, HashSet, ShardId};
+use serde::{Deserialize, Serialize};
+
+use super::quota_distribution::FIRST_ACCOUNT;
+use super::{BuiltInObjects, Call, MethodResult, Outcome, PeerRequest, REPLY_NULL};
+use crate::object_ids::{OPERATOR_ACCOUNT, get_kernel_vat};
+use crate::overlay::StateOverlay;
+use crate::quotas::QuotaOverrides;
+use crate::tables::QUOTA_OVERRIDES;
+use crate::vats::MessageSink;
+
+const PROGRESS_KEY: StateKey = StateKey::new(QUOTA_OVERRIDES, [0, 2, 0]);
+/// The first two parts of the keys of the replies that wait for the last page.
+const HELD_REPLY_PREFIX: [u64; 2] = [0, 3];
+const PAGE_ACCOUNT_COUNT: usize = 256;
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+enum Progress {
+    /// No shard that has created something here had any overrides then.
+    NotStarted,
+    Running,
+    Complete,
+}
+
+pub struct QuotaCopy {
+    progress: Progress,
+    /// The shards to which this leader has sent the first page, or for which it had none.
+    offered_shards: HashSet<ShardId>,
+}
+
+impl QuotaCopy {
+    pub fn open(shard: ShardId, overlay: &StateOverlay, state: &mut dyn StateReader) -> Result<Self, StateError> {
+        // Every change reaches the root shard.
+        let initial_progress = if shard == ShardId::ROOT { Progress::Complete } else { Progress::NotStarted };
+        let progress = overlay.read_record(state, PROGRESS_KEY)?.unwrap_or(initial_progress);
+        Ok(Self { progress, offered_shards: HashSet::default() })
+    }
+
+    pub fn is_in_progress(&self) -> bool {
+        self.progress == Progress::Running
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum QuotaCopyRequest {
+    /// Asks for the page that starts at `first_account` to be sent to `receiver`.
+    SendPage {
+        receiver: ShardId,
+        first_account: AccountId,
+    },
+    StorePage {
+        source: ShardId,
+        overrides: Vec<(AccountId, QuotaOverrides)>,
+        next_account: Option<AccountId>,
+    },
+}
+
+impl BuiltInObjects<'_, '_> {
+    /// Must precede each request that creates a vat or an account on `shard`.
+    pub(super) fn offer_quota_copy(&mut self, shard: ShardId) -> Result<(), StateError> {
+        self.record_shard_count(shard.0);
+        if [ShardId::ROOT, self.services.shard].contains(&shard)
+            || !self.services.quota_copy.offered_shards.insert(shard)
+        {
+            return Ok(());
+        }
+        if self.services.quota_copy.is_in_progress() {
+            let request = QuotaCopyRequest::StorePage {
+                source: ShardId::ROOT,
+                overrides: Vec::new(),
+                next_account: Some(FIRST_ACCOUNT),
+            };
+            self.send_copy_request(shard, request);
+            return Ok(());
+        }
+        self.send_quota_page(shard, FIRST_ACCOUNT, false)
+    }
+
+    pub(super) fn handle_quota_copy_request(&mut self, request: QuotaCopyRequest) -> MethodResult {
+        match request {
+            QuotaCopyRequest::SendPage { .. } if self.services.quota_copy.is_in_progress() => {
+                self.send_copy_request(ShardId::ROOT, request);
+            }
+            QuotaCopyRequest::SendPage { receiver, first_account } => {
+                self.record_shard_count(receiver.0);
+                self.send_quota_page(receiver, first_account, true)?;
+            }
+            QuotaCopyRequest::StorePage { .. } if self.services.quota_copy.progress == Progress::Complete => {}
+            QuotaCopyRequest::StorePage { source, overrides, next_account } => {
+                for (account, quotas) in overrides {
+                    // Overrides are never removed, and those that the home has sent are at least as new.
+                    if self.get_overrides(account)?.0.is_empty() {
+                        self.set_overrides(account, &quotas)?;
+                    }
+                }
+                if let Some(first_account) = next_account {
+                    self.save_copy_progress(Progress::Running);
+                    let receiver = self.services.shard;
+                    self.send_copy_request(source, QuotaCopyRequest::SendPage { receiver, first_account });
+                } else {
+                    self.finish_quota_copy()?;
+                }
+            }
+        }
+        REPLY_NULL
+    }
+
+    /// Delays the successful `outcome` of `call` until this shard has all overrides.
+    pub(super) fn hold_reply_during_copy(&mut self, call: &Call<'_>, outcome: Outcome) -> Outcome {
+        let (Outcome::Reply(value), Some(target), true) =
+            (&outcome, call.caller.reply, self.services.quota_copy.is_in_progress())
+        else {
+            return outcome;
+        };
+        let mut encoded = Vec::new();
+        value.to_reply(get_kernel_vat(self.services.shard), call.caller.account, target).encode(&mut encoded);
+        let parts = [HELD_REPLY_PREFIX[0], HELD_REPLY_PREFIX[1], self.services.allocate_serial()];
+        self.services.overlay.put_bytes(StateKey::new(QUOTA_OVERRIDES, parts), encoded.into());
+        Outcome::Deferred
+    }
+
+    fn send_quota_page(
+        &mut self,
+        receiver: ShardId,
+        first_account: AccountId,
+        is_requested: bool,
+    ) -> Result<(), StateError> {
+        let context = &mut self.context.as_vat_context();
+        let mut overrides = self.services.vats.list_quota_overrides(first_account, PAGE_ACCOUNT_COUNT + 1, context)?;
+        let next_account = overrides.get(PAGE_ACCOUNT_COUNT).map(|&(account, _)| account);
+        overrides.truncate(PAGE_ACCOUNT_COUNT);
+        if is_requested || !overrides.is_empty() {
+            let source = self.services.shard;
+            self.send_copy_request(receiver, QuotaCopyRequest::StorePage { source, overrides, next_account });
+        }
+        Ok(())
+    }
+
+    fn send_copy_request(&mut self, shard: ShardId, request: QuotaCopyRequest) {
+        self.send_request(OPERATOR_ACCOUNT, shard, &PeerRequest::QuotaCopy(request), None);
+    }
+
+    fn save_copy_progress(&mut self, progress: Progress) {
+        self.services.quota_copy.progress = progress;
+        self.services.overlay.put_record(PROGRESS_KEY, &progress);
+        self.services.vats.set_starts_held(progress == Progress::Running);
+    }
+
+    fn finish_quota_copy(&mut self) -> Result<(), StateError> {
+        self.save_copy_progress(Progress::Complete);
+        let range = StateKey::get_prefix_range(QUOTA_OVERRIDES, &HELD_REPLY_PREFIX);
+        for (key, encoded) in self.services.overlay.scan_bytes(self.context.state, range, usize::MAX)? {
+            self.services.overlay.delete(key);
+            self.services.router.send(Message::decode(&encoded)?);
+        }
+        Ok(())
+    }
+}
