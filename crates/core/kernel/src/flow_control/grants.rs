@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use kenvat_protocol::{AccountId, HashMap, ShardId, Timestamp, VatId};
 
+use super::EXPIRY_ACCOUNT;
 use super::feedback::GrantRequest;
 
 /// A request counts for this long, and a grant lasts as long.
@@ -97,7 +98,9 @@ impl GrantBudget {
 
     fn update_share(&mut self) {
         let min_share_bytes = self.budget_bytes / SHARE_COUNTS.end();
-        let heavy_count = self.demands.values().filter(|account| account.total_bytes > min_share_bytes).count() as u64;
+        // Each refund counts towards its own account too, which would otherwise divide its share with itself.
+        let demands = self.demands.iter().filter(|&(&account, _)| account != EXPIRY_ACCOUNT);
+        let heavy_count = demands.filter(|(_, demand)| demand.total_bytes > min_share_bytes).count() as u64;
         self.share_bytes = (self.budget_bytes / SHARE_COUNTS.start() / heavy_count.max(1)).max(min_share_bytes);
     }
 }
