@@ -12,7 +12,7 @@ policy's queue, so a waiting offer looked as if it awaited a policy.
 that waits is stored as it arrived, and later served by the same code as any other, so no method can tell the difference.
 Typed operations for every method were rejected: each check would have had to run twice, in the right order.
 
-A cancel of a hold and a freeze must not depend on an unavailable shard, so they overtake after 3 s without progress. With 1 s, failovers reordered 2 of 1,500 random runs. One difference remains: a
+A cancel and a freeze must not depend on an unavailable shard, so they overtake after 3 s without progress. With 1 s, failovers reordered 2 of 1,500 random runs. One difference remains: a
 key that is reused with other arguments gets `Conflict` while its first call is still at another partition, even if that call then
 fails without consuming the key.
 
@@ -21,4 +21,4 @@ through crashes, and compares results, errors with their messages, notifications
 `ledgers::mixed_versions` cover unavailable partitions and upgrades.
 
 **Cost.** While a partition has a transfer in flight, it reads the arguments of each debit twice. A call that has waited runs in a
-timer's turn. The cancel of an offer that is not funded yet waits with it. The ledger's state has version 5.
+timer's turn. The ledger's state has version 5.

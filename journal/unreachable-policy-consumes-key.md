@@ -6,6 +6,7 @@
 
 **Cause.** Every error of `approve` was a veto.
 
-**Fix.** `Overloaded` keeps its status. The other refusals still give `Forbidden`, but leave the key unused.
+**Fix.** `Overloaded` keeps its status. The other refusals still give `Forbidden`, but leave the key unused. They are recognized
+by the kernel's text, which names the policy's vat: an independent test found that a policy can veto with the same statuses.
 
-**Test.** `overloaded_policy_gives_overloaded_and_leaves_the_key_unused`, `policy_that_cannot_be_called_leaves_the_key_unused`.
+**Test.** `veto_with_the_status_of_a_refusal_consumes_the_key`, `overloaded_policy_gives_overloaded_and_leaves_the_key_unused`, `policy_that_cannot_be_called_leaves_the_key_unused`.

@@ -76,6 +76,7 @@ impl LedgerState {
 
     /// Checks the arguments of `issue`.
     pub fn create_issue(&self, destination: &PurseRef, amount: Amount, metadata: Option<&str>) -> Result<Transfer> {
+        self.check_treasury_revocation()?;
         let source = Access { purse: TREASURY, spending_facet: None };
         let transfer = Transfer::new(source, self.resolve_destination(destination)?, amount, None);
         metadata.map(|text| self.metadata.check_insertion(transfer.amount.items(), text)).transpose()?;
@@ -117,6 +118,7 @@ impl Mint for LedgerState {
     }
 
     fn redeem(&mut self, source: PurseRef, amount: Amount, reply: &mut Reply) -> Result {
+        self.check_treasury_revocation()?;
         let (source_object, destination) =
             (get_source_object(&source)?, (TREASURY, self.revocations.get_epoch(TREASURY)));
         if self.find_remote_source(source_object).is_some() {

@@ -130,7 +130,14 @@ impl LedgerState {
                     reply.send_value(create_refund_receipt(request.terms.give, "cancelled"));
                 }
             }
-            None => {}
+            None => {
+                if let Some((operation_id, call)) = self.pending.find_waiting_offer(caller.purse, offer_key) {
+                    check_facet(call.get_spending_facet())?;
+                    call.is_cancelled = true;
+                    self.pending.wake_operation(operation_id);
+                    self.pending.schedule_drain();
+                }
+            }
         }
         Ok(())
     }

@@ -46,7 +46,8 @@ pub enum Operation {
     CreateRemotePurse(u32, Reply<PurseRef>),
     /// Only a state up to version 4 has it.
     Close(PurseId, Reply),
-    /// Asks another partition for a transfer into a purse of this one. The last field is the sender of the call.
+    /// Asks another partition for a transfer into a purse of this one. The last field is the sender of the call, which a state
+    /// up to version 4 lacks.
     Deposit(DepositRequest, Reply, Option<u64>),
     /// The transfer of a `Deposit`, with the vat that waits for its end.
     Pull(Transfer, u64, Reply),
@@ -86,7 +87,7 @@ impl Operation {
     pub fn get_dependency(&self) -> Dependency<'_> {
         match self {
             Self::Call(call) => call.get_dependency(),
-            Self::ReadBalance(..) | Self::Close(..) => Dependency::Balance,
+            Self::ReadBalance(..) | Self::Close(..) | Self::Deposit(.., None) => Dependency::Balance,
             _ => self.get_debit().map_or(Dependency::None, |(source, amount)| Dependency::Funds(source, amount)),
         }
     }
@@ -95,6 +96,8 @@ impl Operation {
     pub fn get_purse(&self) -> Option<PurseId> {
         match self {
             Self::ReadBalance(purse, _) | Self::Close(purse, _) => Some(*purse),
+            // Without a sender, only the lane of the balance keeps its order.
+            Self::Deposit(request, _, None) => Some(request.destination),
             _ => self.get_debit().map(|(source, _)| source.purse),
         }
     }

@@ -3,6 +3,8 @@
 //! Each request goes to the policy at once, but an approved operation waits for the earlier ones of its purses. An
 //! operation that is vetoed, cancelled or timed out has no effect, so it leaves its queue immediately.
 
+use alloc::format;
+
 use kenvat::rights::limits::MAX_REASON_BYTES;
 use kenvat::rights::{self, PolicyRef, PolicyRequest};
 use kenvat::{Error, Result, Role, Status, ensure, format_error, get_sender_vat, get_time_us};
@@ -14,7 +16,7 @@ use crate::failures::FinalFailure;
 use crate::offers::OfferEntry;
 use crate::operations::Operation;
 use crate::policy_replacement::check_deletion;
-use crate::queue::{ANY_SENDER, CallKind, Scope, Stage};
+use crate::queue::{CallKind, Scope, Stage};
 
 /// Sets a timer on which a pending operation depends. The kernel does not refuse a ledger's timer.
 pub fn set_required_timer(timer_id: u64, deadline_us: u64) {
@@ -49,8 +51,8 @@ fn convert_policy_error(error: Error) -> Error {
     let reason = &error.message()[..error.message().floor_char_boundary(MAX_REASON_BYTES)];
     match error.status() {
         Status::Overloaded => Error::new(Status::Overloaded, reason),
-        // The call has not reached the policy.
-        Status::QuotaExceeded | Status::VatDeleted | Status::VatSuspended => {
+        // The call has not reached the policy. A policy that passes on the error of its own call names another vat.
+        Status::VatDeleted | Status::VatSuspended if reason.starts_with(&format!("vat {} ", get_sender_vat())) => {
             format_error!(Forbidden, "no verdict, because the vat of the issuer's policy refused the call: {reason}")
         }
         _ => FinalFailure::PolicyVeto.create_error(format_args!("{reason}")),
@@ -70,9 +72,12 @@ impl LedgerState {
 
     #[inline(never)]
     fn submit_to_policy(&mut self, operation: Operation) {
-        // The policy may read a purse to decide on its own transfer.
-        let sender = Some(get_sender_vat()).filter(|&vat| Some(vat) != self.get_policy_vat()).unwrap_or(ANY_SENDER);
-        let scope = Scope { sender, ..self.create_scope(&operation) };
+        let scope = match self.create_scope(&operation) {
+            scope if Some(get_sender_vat()) != self.get_policy_vat() => self.complete_scope(scope, get_sender_vat()),
+            // The policy may read a purse to decide on a transfer for which other calls of that purse wait.
+            scope @ Scope { balance: Some(_), .. } => Scope { kind: CallKind::Pull, ..scope },
+            scope => scope,
+        };
         self.enqueue_operation(Caller::from_sender(), operation, scope);
     }
 
@@ -85,12 +90,13 @@ impl LedgerState {
                 (CallKind::Ordinary, (balance, Some(transfer.destination)))
             }
             Operation::Pull(..) => (CallKind::Pull, (balance, None)),
-            Operation::Deposit(request, ..) => {
-                (CallKind::RemoteDeposit, (Some(request.destination), Some(request.get_source_record())))
-            }
+            Operation::Deposit(request, ..) => (
+                CallKind::from_remote_source(request.source_object),
+                (Some(request.destination), Some(request.get_source_record())),
+            ),
             _ => (CallKind::Ordinary, (balance, None)),
         };
-        Scope { stage, kind, sender: ANY_SENDER, follows_change: false, balance, purses }
+        Scope { stage, kind, balance, purses, ..Scope::default() }
     }
 
     #[inline(never)]
@@ -143,7 +149,7 @@ impl LedgerState {
         if let Some(deadline_us) = pending.deadline_us.take() {
             kenvat::cancel_timer(operation_id, deadline_us);
         }
-        if let Some(purse) = pending.operation.get_purse().filter(|_| self.partitions.is_partitioned()) {
+        if let Some(purse) = pending.operation.get_purse() {
             self.pending.wake_purse(purse);
         }
         self.pending.wake_operation(operation_id);

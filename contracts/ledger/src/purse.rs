@@ -14,6 +14,7 @@ use crate::facets::{
 use crate::offers::OfferRequest;
 use crate::operations::{Operation, Transfer};
 use crate::partitions::DepositRequest;
+use crate::payouts::create_refund_receipt;
 use crate::{LedgerState, TREASURY, check_text_size};
 
 impl LedgerState {
@@ -131,6 +132,10 @@ impl Purse for LedgerState {
         ensure!(is_unused, InvalidArgument, "the purse already has an open offer with offer_key {}", { offer_key });
         let request = OfferRequest { source, offer_key, agent, destination, terms };
         request.check_arguments()?;
+        if self.pending.served_call.is_some_and(|call| call.is_cancelled) {
+            reply.send_value(create_refund_receipt(request.terms.give, "cancelled"));
+            return Ok(());
+        }
         // Building an `Operation` would copy the request twice.
         if self.options.policy.is_none() {
             return self.create_hold(Caller::from_sender(), request, reply);

@@ -144,7 +144,7 @@ impl LedgerState {
             return Err(self.revocations.create_freeze_error());
         }
         let (caller, reserved_weight) = (Caller::from_sender(), BASE_RESERVED_WEIGHT + item_weight);
-        if self.pending.is_serving_deferred_call {
+        if self.pending.served_call.is_some() {
             check_ledger_bytes(caller)?;
         }
         // The record and its first waiter weigh 1 each.

@@ -15,7 +15,7 @@ use crate::facets::{Access, Epoch, create_full_facet, get_record_id};
 use crate::journal::Details;
 use crate::operations::{Operation, Transfer};
 use crate::protocol::send_required;
-use crate::queue::{ALL_CALLS, ANY_SENDER, CallKind, Lock, Scope, Stage};
+use crate::queue::{ALL_CALLS, CallKind, Lock, Scope, Stage, get_facet_deposits};
 
 /// The transfers of one purse whose outcome its partition does not know yet.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Encode, Decode)]
@@ -151,7 +151,7 @@ impl LedgerState {
     }
 
     /// Asks the partition of the source for the transfer. Until it has ended, the later calls of `sender` that name one of
-    /// its purses wait.
+    /// its purses wait. For [`crate::queue::ANY_SENDER`], those are the calls that need the balance of the destination.
     pub fn execute_deposit(
         &mut self,
         caller: Caller,
@@ -168,12 +168,14 @@ impl LedgerState {
         let has_policy = self.options.policy.is_some();
         // As in an ordinary ledger, only the operations that a policy can delay wait for its approval.
         let stages = [(Stage::Partitions, !(has_policy && request.needs_approval)), (Stage::Policy, has_policy)];
-        let purses =
-            [(request.destination, is_order_visible), (request.get_source_record(), false), (ALL_CALLS, false)];
-        let locks =
-            stages.into_iter().filter(|&(_, is_locked)| is_locked && sender != ANY_SENDER).flat_map(|(stage, _)| {
-                purses.map(|(purse, is_exclusive)| Lock { lane: (stage, purse, sender), is_exclusive })
-            });
+        let source = match CallKind::from_remote_source(request.source_object) {
+            CallKind::FacetDeposit => get_facet_deposits(partition),
+            _ => request.get_source_record(),
+        };
+        let purses = [(request.destination, is_order_visible), (source, false), (ALL_CALLS, false)];
+        let locks = stages.into_iter().filter(|&(_, is_locked)| is_locked).flat_map(|(stage, _)| {
+            purses.map(|(purse, is_exclusive)| Lock { lane: (stage, purse, sender), is_exclusive })
+        });
         self.start_remote_call((caller.account, Purpose::Deposit), 1, locks.collect(), reply.take());
         Ok(())
     }

@@ -4,14 +4,14 @@ use kenvat::rights::{Amount, PurseId, PurseRef, Terms};
 use kenvat::system::{Handle, StoredCall};
 use kenvat::{Call, Decode, Decoder, Encode, Result, ensure, get_sender_vat, get_time_us};
 
-use super::{ALL_CALLS, CallKind, Dependency, PendingOperation, Scope, Stage};
+use super::{ALL_CALLS, CallKind, Dependency, PendingOperation, PendingOperations, Scope, URGENT_CALLS};
 use crate::budget::{Caller, Pool};
 use crate::facets::{Access, Facet, find_argument_object, get_record_id, is_purse_object};
 use crate::operations::Operation;
 use crate::policy::set_required_timer;
 use crate::{LedgerState, TREASURY};
 
-/// A cancel of a hold, or a change of the whole ledger, must not depend on an unavailable partition. It keeps its order
+/// A cancel, or a change of the whole ledger, must not depend on an unavailable partition. It keeps its order
 /// with its sender's other calls until the oldest of those has waited for this long, which outlasts a failover.
 pub const MAX_URGENT_DELAY_US: u64 = 3_000_000;
 /// No method has larger valid arguments.
@@ -28,9 +28,6 @@ enum Requirement {
     None,
     Balance,
     Funds(Access, Amount),
-    /// It is urgent once this offer of this purse has a hold.
-    Cancel(PurseId, u64),
-    LedgerChange,
 }
 
 #[derive(Encode, Decode)]
@@ -40,18 +37,16 @@ pub struct DeferredCall {
     requirement: Requirement,
     /// [`MAX_URGENT_DELAY_US`] after it arrived, or became the oldest call of its sender.
     overdue_us: u64,
+    /// Whether it makes an offer that has been cancelled. It then waits for nothing.
+    pub is_cancelled: bool,
 }
 
 impl Requirement {
-    fn has_deadline(&self) -> bool {
-        matches!(self, Self::Cancel(..) | Self::LedgerChange)
-    }
-
     fn get_dependency(&self) -> Dependency<'_> {
         match self {
             Self::Balance => Dependency::Balance,
             Self::Funds(source, amount) => Dependency::Funds(*source, amount),
-            Self::None | Self::Cancel(..) | Self::LedgerChange => Dependency::None,
+            Self::None => Dependency::None,
         }
     }
 }
@@ -68,6 +63,12 @@ impl DeferredCall {
     pub fn get_weight(&self) -> u32 {
         let read_weight = if self.reads_journal() { JOURNAL_READ_WEIGHT } else { 0 };
         (self.call.get_payload().len() / 16 + self.call.count_slots() * SLOT_WEIGHT + read_weight) as u32
+    }
+
+    /// Returns the spending facet that was called, if it was one.
+    pub fn get_spending_facet(&self) -> Option<PurseId> {
+        let object_id = self.call.get_object_id();
+        (Facet::from_object(object_id) == Facet::Spending).then(|| get_record_id(object_id))
     }
 
     pub(super) fn restart_delay(&mut self) {
@@ -128,26 +129,23 @@ impl LedgerState {
             InvalidArgument,
             "no method of a ledger takes {reference_count} references and {size_bytes} bytes"
         );
-        let (mut scope, requirement) = match object_id {
+        let (scope, requirement) = match object_id {
             _ if is_purse_object(object_id) => self.classify_purse_call(object_id, call),
             _ if object_id == self.revocations.get_mint_object() => self.classify_mint_call(call),
             _ => None,
         }
         .unwrap_or_default();
-        let operation_id = self.pending.last_id + 1;
-        scope.sender = get_sender_vat();
-        scope.follows_change =
-            scope.kind != CallKind::LedgerChange && self.pending.is_changing_ledger(scope.sender, operation_id);
+        let (operation_id, scope) = (self.pending.last_id + 1, self.complete_scope(scope, get_sender_vat()));
         if !self.must_wait(operation_id, &scope, requirement.get_dependency()) {
             return Ok(false);
         }
-        let (caller, is_urgent) = (Caller::from_sender(), self.is_urgent(&requirement));
-        if is_urgent && self.budget.check_usage(caller, Pool::DeferredCalls, 2).is_err() {
+        let (caller, has_deadline) = (Caller::from_sender(), scope.kind.is_urgent());
+        if has_deadline && self.budget.check_usage(caller, Pool::DeferredCalls, 2).is_err() {
             return Ok(false);
         }
-        let has_deadline = requirement.has_deadline();
         let overdue_us = get_time_us() + MAX_URGENT_DELAY_US;
-        let operation = Operation::Call(DeferredCall { call: StoredCall::take_from(call), requirement, overdue_us });
+        let call = StoredCall::take_from(call);
+        let operation = Operation::Call(DeferredCall { call, requirement, overdue_us, is_cancelled: false });
         match self.budget.reserve_usage(caller, Pool::DeferredCalls, operation.get_weight()) {
             Ok(()) if has_deadline => {
                 set_required_timer(operation_id, overdue_us);
@@ -159,32 +157,24 @@ impl LedgerState {
         Ok(true)
     }
 
-    fn is_urgent(&self, requirement: &Requirement) -> bool {
-        match *requirement {
-            Requirement::Cancel(purse, offer_key) => self.has_hold(purse, offer_key),
-            Requirement::LedgerChange => true,
-            Requirement::None | Requirement::Balance | Requirement::Funds(..) => false,
-        }
-    }
-
-    /// Returns whether `call` of `sender` must run although earlier calls still wait. If it may have to later, this sets
-    /// its timer again.
-    pub(super) fn is_overdue(&self, operation_id: u64, sender: u64, call: &DeferredCall) -> bool {
-        let time_us = get_time_us();
-        if time_us < call.overdue_us || !call.requirement.has_deadline() {
+    /// Returns whether `call` must run although earlier calls still wait. If it may have to later, this sets its timer again,
+    /// or the end of the previous urgent call wakes it.
+    pub(super) fn is_overdue(&self, operation_id: u64, scope: &Scope, call: &DeferredCall) -> bool {
+        let PendingOperations { lanes, operations, .. } = &self.pending;
+        if !scope.kind.is_urgent() || lanes.has_earlier_call((scope.stage, URGENT_CALLS, scope.sender), operation_id) {
             return false;
         }
-        let oldest_id = self.pending.lanes.find_oldest((Stage::Partitions, ALL_CALLS, sender));
-        let overdue_us = match oldest_id.and_then(|id| self.pending.operations.get(id)) {
-            // Its offer still waits, and can get a hold while the cancel is behind another call.
-            _ if !self.is_urgent(&call.requirement) => (time_us + 1).next_multiple_of(MAX_URGENT_DELAY_US),
-            Some(PendingOperation { operation: Operation::Call(oldest), .. }) => oldest.overdue_us,
-            _ => time_us,
+        let overdue_us = match lanes
+            .find_oldest((scope.stage, ALL_CALLS, scope.sender))
+            .and_then(|id| operations.get(id))
+        {
+            Some(PendingOperation { operation: Operation::Call(oldest), .. }) => oldest.overdue_us.max(call.overdue_us),
+            _ => call.overdue_us,
         };
-        if overdue_us > time_us {
+        if overdue_us > get_time_us() {
             set_required_timer(operation_id, overdue_us);
         }
-        overdue_us <= time_us
+        overdue_us <= get_time_us()
     }
 
     /// Returns `None` for a call that fails, or is repeated, whatever the waiting calls will do.
@@ -192,6 +182,7 @@ impl LedgerState {
         let (arguments, facet) = (ArgumentReader(call), Facet::from_object(object_id));
         let resolve_target = |facet| self.resolve_object(object_id, facet).ok();
         let has_method = |names: &[&str]| names.iter().any(|name| call.has_method(name));
+        let read_offer_key = |method| call.has_method(method).then(|| arguments.read_argument(0)).flatten();
         let classify_read = |facet| {
             let purse = resolve_target(facet)?.purse;
             let is_queued_again = self.options.policy.is_some() && call.has_method("get_balance");
@@ -205,7 +196,9 @@ impl LedgerState {
         } else if call.has_method("withdraw") {
             classify_debit(None, arguments.read_amount(0))
         } else if has_method(&["make_offer", "submit_offer"]) {
-            classify_debit(None, arguments.read_argument::<Terms>(3).map_or(Amount::Units(0), |terms| terms.give))
+            let amount = arguments.read_argument::<Terms>(3).map_or(Amount::Units(0), |terms| terms.give);
+            let (scope, requirement) = classify_debit(None, amount)?;
+            Some((Scope { offer_key: read_offer_key("make_offer"), ..scope }, requirement))
         } else if call.has_method("deposit") {
             Some(self.classify_deposit(resolve_target(Facet::Deposit)?.purse, &arguments))
         } else if has_method(&["get_balance", "get_statement"]) {
@@ -216,11 +209,9 @@ impl LedgerState {
             classify_read(Facet::Full)
         } else {
             let purse = resolve_target(facet)?.purse;
-            let offer_key = call.has_method("cancel_offer").then(|| arguments.read_argument(0)).flatten();
-            Some((
-                create_scope(purse, None),
-                offer_key.map_or(Requirement::None, |key| Requirement::Cancel(purse, key)),
-            ))
+            let offer_key = read_offer_key("cancel_offer");
+            let kind = if offer_key.is_some() { CallKind::Cancel } else { CallKind::Ordinary };
+            Some((Scope { kind, offer_key, ..create_scope(purse, None) }, Requirement::None))
         }
     }
 
@@ -233,7 +224,7 @@ impl LedgerState {
         } else if call.has_method("redeem") {
             Some(self.classify_deposit(TREASURY, &arguments))
         } else if call.has_method("set_frozen") || call.has_method("enable_journal") {
-            Some((Scope { kind: CallKind::LedgerChange, ..Scope::default() }, Requirement::LedgerChange))
+            Some((Scope { kind: CallKind::LedgerChange, ..Scope::default() }, Requirement::None))
         } else {
             None
         }
@@ -249,8 +240,13 @@ impl LedgerState {
     fn classify_deposit(&self, destination: PurseId, arguments: &ArgumentReader<'_, '_>) -> (Scope, Requirement) {
         let source_object = arguments.read_purse(Facet::Spending, "transfer");
         if let Some(object_id) = source_object.filter(|&object_id| self.find_remote_source(object_id).is_some()) {
-            let scope = create_scope(destination, Some(get_record_id(object_id)));
-            return (Scope { kind: CallKind::RemoteDeposit, ..scope }, Requirement::None);
+            let kind = CallKind::from_remote_source(object_id);
+            let scope = Scope { kind, ..create_scope(destination, Some(get_record_id(object_id))) };
+            // Its `end_deposit` would count for one of the deposits that the code of 0.2.0 has started.
+            if self.partition.in_flight.get(destination).is_some_and(|counts| counts.deposit_count > 0) {
+                return (Scope { balance: Some(destination), ..scope }, Requirement::Balance);
+            }
+            return (scope, Requirement::None);
         }
         match source_object.and_then(|object_id| self.resolve_source(object_id).ok()) {
             Some(source) => self.classify_debit(source, Some(destination), arguments.read_amount(1)),

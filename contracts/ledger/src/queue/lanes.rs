@@ -5,12 +5,28 @@ use alloc::collections::{BTreeMap, BTreeSet};
 use kenvat::rights::PurseId;
 use kenvat::{Decode, Encode};
 
+use crate::facets::Facet;
+
 /// The sender of the lane that all callers share, and of a call that keeps no order with its sender's others.
 pub const ANY_SENDER: u64 = 0;
+/// In place of a sender: the calls that are not yet in the shared lane of their balance.
+pub const DETACHED: u64 = 1;
 /// In place of a purse: the calls that change the whole ledger, and those that wait for one.
 pub const LEDGER_CHANGES: PurseId = u64::MAX;
 /// In place of a purse: all calls of the sender.
 pub const ALL_CALLS: PurseId = u64::MAX - 1;
+/// In place of a purse: the calls of the sender that stop waiting after a timeout.
+pub const URGENT_CALLS: PurseId = u64::MAX - 2;
+
+/// In place of a purse: the calls that name any purse of `partition`.
+fn get_partition_calls(partition: u32) -> PurseId {
+    URGENT_CALLS - 1 - 2 * u64::from(partition)
+}
+
+/// In place of a purse: each [`CallKind::FacetDeposit`] from `partition`, and the calls that wait for one.
+pub fn get_facet_deposits(partition: u32) -> PurseId {
+    get_partition_calls(partition) - 1
+}
 
 /// A call passes the first stage before it is decoded, and the second one only in a ledger with a policy.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
@@ -20,6 +36,8 @@ pub enum Stage {
     Partitions,
     /// It waits for the policy too.
     Policy,
+    /// No call is in this stage. Its lanes have an offer key in place of the sender.
+    Offers,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Encode, Decode)]
@@ -30,8 +48,24 @@ pub enum CallKind {
     LedgerChange,
     /// A `deposit` or `redeem` whose source is in another partition.
     RemoteDeposit,
-    /// The debit of such a deposit, at its source.
+    /// The debit of such a deposit at its source, or a call of the policy. Calls of its purse may be waiting for its end.
     Pull,
+    /// A remote deposit from a spending facet. Only its partition knows its purse, so it keeps its order with all calls of
+    /// its sender that name a purse there.
+    FacetDeposit,
+    Cancel,
+}
+
+impl CallKind {
+    /// Returns whether the call must not depend on an unavailable partition.
+    pub fn is_urgent(self) -> bool {
+        matches!(self, Self::Cancel | Self::LedgerChange)
+    }
+
+    /// Returns the kind of a deposit whose source is object `source_object` of another partition.
+    pub fn from_remote_source(source_object: u64) -> Self {
+        if Facet::from_object(source_object) == Facet::Spending { Self::FacetDeposit } else { Self::RemoteDeposit }
+    }
 }
 
 /// What a call concerns.
@@ -45,8 +79,16 @@ pub struct Scope {
     pub follows_change: bool,
     /// The purse whose balance the call reads or debits.
     pub balance: Option<PurseId>,
+    /// Whether it waits for a call that does not concern `balance`. The other callers of that purse then do not wait for it.
+    pub is_detached: bool,
     /// The purses that the call names. They can be in other partitions.
     pub purses: (Option<PurseId>, Option<PurseId>),
+    /// The partition of the second purse, unless that is this one.
+    pub remote_partition: Option<u32>,
+    /// Like `follows_change`, for a [`CallKind::FacetDeposit`] from `remote_partition`.
+    pub follows_facet_deposit: bool,
+    /// The offer of the first purse that the call makes or cancels.
+    pub offer_key: Option<u64>,
 }
 
 /// A purse and a sender.
@@ -62,9 +104,39 @@ impl Scope {
         let Self { stage, sender, .. } = *self;
         let changes = (self.kind == CallKind::LedgerChange || self.follows_change).then_some(LEDGER_CHANGES);
         let all_calls = (stage == Stage::Partitions).then_some(ALL_CALLS);
-        let sender_lanes = self.iterate_purses().chain(changes).chain(all_calls).filter(move |_| sender != ANY_SENDER);
-        let balance_lane = self.balance.map(|purse| (stage, purse, ANY_SENDER));
-        sender_lanes.map(move |purse| (stage, purse, sender)).chain(balance_lane)
+        let is_in_facet_lane = self.kind == CallKind::FacetDeposit || self.follows_facet_deposit;
+        let facet_deposits = self.remote_partition.filter(|_| is_in_facet_lane).map(get_facet_deposits);
+        let urgent_calls = self.kind.is_urgent().then_some(URGENT_CALLS);
+        let groups = [changes, all_calls, urgent_calls, self.remote_partition.map(get_partition_calls), facet_deposits];
+        let sender_lanes =
+            self.iterate_purses().chain(groups.into_iter().flatten()).filter(move |_| sender != ANY_SENDER);
+        sender_lanes
+            .map(move |purse| (stage, purse, sender))
+            .chain(self.get_balance_lane())
+            .chain(self.get_offer_lane())
+    }
+
+    /// Iterates over the lanes whose earlier calls the call waits for. It is in the others so that later calls can.
+    pub fn iterate_awaited_lanes(&self) -> impl Iterator<Item = Lane> + use<> {
+        let (kind, partition_calls) = (self.kind, self.remote_partition.map(get_partition_calls));
+        self.iterate_lanes().filter(move |&(stage, purse, sender)| match purse {
+            URGENT_CALLS => false,
+            _ if sender == DETACHED && stage != Stage::Offers => false,
+            ALL_CALLS => kind == CallKind::LedgerChange,
+            _ => Some(purse) != partition_calls || kind == CallKind::FacetDeposit,
+        })
+    }
+
+    pub fn get_balance_lane(&self) -> Option<Lane> {
+        Some((self.stage, self.balance?, if self.is_detached { DETACHED } else { ANY_SENDER }))
+    }
+
+    pub fn get_offer_lane(&self) -> Option<Lane> {
+        Some((Stage::Offers, self.purses.0?, self.offer_key?))
+    }
+
+    pub fn get_facet_lane(&self) -> Option<Lane> {
+        Some((self.stage, get_facet_deposits(self.remote_partition?), self.sender))
     }
 }
 
@@ -88,6 +160,15 @@ impl Lanes {
 
     pub fn find_oldest(&self, lane: Lane) -> Option<u64> {
         self.find_from(lane).filter(|(found_lane, _)| *found_lane == lane).map(|(_, id)| id)
+    }
+
+    /// Returns the newest call of `lane` before `id`.
+    pub fn find_predecessor(&self, lane: Lane, id: u64) -> Option<u64> {
+        self.0.range((lane, 0)..(lane, id)).next_back().map(|&(_, id)| id)
+    }
+
+    pub fn find_successor(&self, lane: Lane, id: u64) -> Option<u64> {
+        self.0.range((lane, id + 1)..=(lane, u64::MAX)).next().map(|&(_, id)| id)
     }
 
     pub fn has_earlier_call(&self, lane: Lane, id: u64) -> bool {

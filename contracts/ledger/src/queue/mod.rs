@@ -2,7 +2,7 @@
 //!
 //! - A call waits for its sender's earlier calls that name one of the same purses, or that change the whole ledger.
 //! - A call that reads or debits a balance also waits for anyone's earlier such calls, and until no transfer that may yet
-//!   return can change its result.
+//!   return can change its result. In a partition it overtakes those that wait for their sender's calls of other purses.
 //!
 //! A partition applies the rule before it decodes a call, and serves a call that has waited as if it had just arrived. It
 //! therefore gives the answers of an ordinary ledger. A ledger with a policy applies the rule again to the decoded
@@ -18,11 +18,10 @@ use kenvat::system::{StoredCall, run_as_account};
 use kenvat::{Decode, Encode, Error, IdMap, Result, Shared, get_time_us};
 
 pub use self::calls::{DeferredCall, MAX_URGENT_DELAY_US};
-pub use self::lanes::{ALL_CALLS, ANY_SENDER, CallKind, LEDGER_CHANGES, Lane, Lock, Scope, Stage};
-use self::lanes::{Lanes, Locks};
+pub use self::lanes::{ALL_CALLS, ANY_SENDER, CallKind, LEDGER_CHANGES, Lane, Lock, Scope, Stage, get_facet_deposits};
+use self::lanes::{DETACHED, Lanes, Locks, URGENT_CALLS};
 use crate::budget::{Caller, Pool};
 use crate::facets::Access;
-use crate::offers::OfferEntry;
 use crate::operations::Operation;
 use crate::policy::set_required_timer;
 use crate::{LedgerState, TREASURY};
@@ -54,6 +53,14 @@ pub enum Dependency<'a> {
     Funds(Access, &'a Amount),
 }
 
+/// The call that is being served after it has waited.
+#[derive(Clone, Copy)]
+pub struct ServedCall {
+    pub operation_id: u64,
+    /// Whether it makes an offer that was cancelled meanwhile.
+    pub is_cancelled: bool,
+}
+
 /// An operation's id is also the id of its call to the policy and of its timer. Ids ascend and are never reused.
 #[derive(Default)]
 pub struct PendingOperations {
@@ -62,11 +69,13 @@ pub struct PendingOperations {
     lanes: Lanes,
     /// The entries of the balances' lanes that are a [`CallKind::Pull`].
     pulls: Lanes,
+    /// The entries of the offers' lanes that make the offer.
+    offers: Lanes,
     pub locks: Locks,
     /// The operations that may have stopped waiting.
     candidates: BTreeSet<u64>,
     is_drain_scheduled: bool,
-    pub is_serving_deferred_call: bool,
+    pub served_call: Option<ServedCall>,
 }
 
 impl PendingOperations {
@@ -78,12 +87,17 @@ impl PendingOperations {
                 self.pulls.insert_call(lane, operation_id);
             }
         }
+        if let Some(lane) = scope.get_offer_lane().filter(|_| scope.balance.is_some()) {
+            self.offers.insert_call(lane, operation_id);
+        }
         self.operations.insert(operation_id, pending);
     }
 
     /// Returns whether a debit or a read of `purse` waits in the policy's stage.
     pub fn has_operations(&self, purse: PurseId) -> bool {
-        self.lanes.find_oldest((Stage::Policy, purse, ANY_SENDER)).is_some()
+        [ANY_SENDER, DETACHED]
+            .into_iter()
+            .any(|sender| self.lanes.find_oldest((Stage::Policy, purse, sender)).is_some())
     }
 
     pub fn wake_operation(&mut self, operation_id: u64) {
@@ -123,28 +137,76 @@ impl PendingOperations {
         }
     }
 
-    /// Keeps the urgent calls of `sender` in order while its calls advance, as they do if `removed_id` was the oldest.
-    fn restart_oldest_delay(&mut self, sender: u64, removed_id: u64) {
-        let oldest_id = self.lanes.find_oldest((Stage::Partitions, ALL_CALLS, sender)).filter(|&id| id > removed_id);
-        if let Some(id) = oldest_id
+    /// Keeps the urgent calls of `sender` in order while its calls advance, as they do if `ready_id` is the oldest.
+    fn restart_next_delay(&mut self, sender: u64, ready_id: u64) {
+        let lane = (Stage::Partitions, ALL_CALLS, sender);
+        if !self.lanes.has_earlier_call(lane, ready_id)
+            && let Some(id) = self.lanes.find_successor(lane, ready_id)
             && let Some(PendingOperation { operation: Operation::Call(call), .. }) = self.operations.get_mut(id)
         {
             call.restart_delay();
         }
     }
 
-    fn is_changing_ledger(&self, sender: u64, operation_id: u64) -> bool {
-        let lane = (Stage::Partitions, LEDGER_CHANGES, sender);
-        self.lanes.has_earlier_call(lane, operation_id) || self.locks.contains_lock(lane, true)
+    /// Moves an operation into the shared lane of its balance, or out of it.
+    fn toggle_detachment(&mut self, operation_id: u64, scope: &mut Scope) {
+        if let Some(lane) = scope.get_balance_lane() {
+            self.lanes.remove_call(lane, operation_id);
+            self.wake_lane(lane);
+        }
+        scope.is_detached = !scope.is_detached;
+        scope.get_balance_lane().into_iter().for_each(|lane| self.lanes.insert_call(lane, operation_id));
+    }
+
+    /// Returns whether `lane` has an unfinished call from before `operation_id`.
+    fn is_occupied(&self, lane: Lane, operation_id: u64) -> bool {
+        self.lanes.has_earlier_call(lane, operation_id)
+            || [true, false].into_iter().any(|is_exclusive| self.locks.contains_lock(lane, is_exclusive))
+    }
+
+    /// Takes an operation out of `lane` and returns true, unless it still follows another one there.
+    fn try_leave_lane(&mut self, lane: Lane, operation_id: u64) -> bool {
+        let can_leave = !self.is_occupied(lane, operation_id);
+        if can_leave {
+            self.lanes.remove_call(lane, operation_id);
+            self.wake_lane(lane);
+        }
+        can_leave
+    }
+
+    /// Returns the id of the oldest waiting `make_offer` of `purse` with `offer_key` that precedes the current call.
+    pub fn find_waiting_offer(&mut self, purse: PurseId, offer_key: u64) -> Option<(u64, &mut DeferredCall)> {
+        let current_id = self.served_call.map_or(u64::MAX, |call| call.operation_id);
+        let operation_id = self.offers.find_oldest((Stage::Offers, purse, offer_key)).filter(|&id| id < current_id)?;
+        match &mut self.operations.get_mut(operation_id)?.operation {
+            Operation::Call(call) => Some((operation_id, call)),
+            _ => None,
+        }
     }
 }
 
 impl LedgerState {
+    /// Completes the scope of the next operation with what depends on its `sender`.
+    pub fn complete_scope(&self, mut scope: Scope, sender: u64) -> Scope {
+        let is_occupied = |lane| self.pending.is_occupied(lane, self.pending.last_id + 1);
+        scope.sender = sender;
+        scope.remote_partition = scope.purses.1.and_then(|purse| self.partitions.find_remote_partition(purse));
+        scope.follows_change =
+            scope.kind != CallKind::LedgerChange && is_occupied((scope.stage, LEDGER_CHANGES, sender));
+        scope.follows_facet_deposit =
+            scope.kind != CallKind::FacetDeposit && scope.get_facet_lane().is_some_and(is_occupied);
+        scope
+    }
+
+    /// Fails if the current call has waited, and the treasury was revoked meanwhile. The mint's methods name it without a
+    /// reference.
+    pub fn check_treasury_revocation(&self) -> Result {
+        self.pending.served_call.map_or(Ok(()), |call| self.revocations.check_operation(TREASURY, call.operation_id))
+    }
+
     /// Returns whether the operation with this id, `scope` and `dependency` must wait for another. It need not be queued yet.
     pub fn must_wait(&self, operation_id: u64, scope: &Scope, dependency: Dependency<'_>) -> bool {
-        let PendingOperations { lanes, locks, .. } = &self.pending;
-        let is_covered =
-            || matches!(dependency, Dependency::Funds(source, amount) if self.check_debit(source, amount).is_ok());
+        let lanes = &self.pending.lanes;
         if let Some(purse) = scope.balance {
             let counts = self.partition.in_flight.get(purse).copied().unwrap_or_default();
             if scope.kind == CallKind::Pull {
@@ -154,24 +216,47 @@ impl LedgerState {
                     return true;
                 }
             }
-            if counts != Default::default() && !matches!(dependency, Dependency::None) && !is_covered() {
+            if counts != Default::default() && !matches!(dependency, Dependency::None) && !self.is_covered(dependency) {
                 return true;
             }
         }
-        let is_change = scope.kind == CallKind::LedgerChange;
-        scope.iterate_lanes().filter(|&(_, purse, _)| purse != ALL_CALLS || is_change).any(|lane @ (_, purse, _)| {
-            // Deposits commute with each other, and with a debit that does not need them.
-            let is_independent = || {
-                scope.kind == CallKind::RemoteDeposit
-                    || self.partitions.find_remote_partition(purse).is_none() && is_covered()
-            };
-            lanes.has_earlier_call(lane, operation_id)
-                || locks.contains_lock(lane, true)
-                || locks.contains_lock(lane, false) && !is_independent()
-        })
+        let mut awaited_lanes = scope.iterate_awaited_lanes();
+        awaited_lanes.any(|lane| lanes.has_earlier_call(lane, operation_id) || self.is_locked(lane, scope, dependency))
     }
 
-    /// Two purses can deposit from each other, so the oldest pull overtakes an operation that waits for a deposit.
+    fn is_covered(&self, dependency: Dependency<'_>) -> bool {
+        matches!(dependency, Dependency::Funds(source, amount) if self.check_debit(source, amount).is_ok())
+    }
+
+    /// Returns whether an operation must wait for a call in `lane` that another partition has yet to finish.
+    fn is_locked(&self, lane: Lane, scope: &Scope, dependency: Dependency<'_>) -> bool {
+        // Deposits commute with each other, with a refund, and with a debit that does not need them.
+        let is_independent = || {
+            let is_remote =
+                Some(lane) == scope.get_facet_lane() || self.partitions.find_remote_partition(lane.1).is_some();
+            matches!(scope.kind, CallKind::RemoteDeposit | CallKind::FacetDeposit)
+                || !is_remote && (scope.kind == CallKind::Cancel || self.is_covered(dependency))
+        };
+        let locks = &self.pending.locks;
+        locks.contains_lock(lane, true) || locks.contains_lock(lane, false) && !is_independent()
+    }
+
+    /// Returns [`Scope::is_detached`]. Without it, an outage would spread to every purse that a waiting caller names.
+    fn must_detach(&self, operation_id: u64, scope: &Scope, dependency: Dependency<'_>) -> bool {
+        let PendingOperations { lanes, operations, .. } = &self.pending;
+        let is_in_other_lane = |id| {
+            let earlier_scope = operations.get(id).and_then(|pending| pending.scope).unwrap_or_default();
+            earlier_scope.is_detached || earlier_scope.balance != scope.balance
+        };
+        let is_blocking = |lane| {
+            lanes.find_predecessor(lane, operation_id).is_some_and(is_in_other_lane)
+                || Some(lane) != scope.get_balance_lane() && self.is_locked(lane, scope, dependency)
+        };
+        self.partitions.is_partitioned() && scope.balance.is_some() && scope.iterate_awaited_lanes().any(is_blocking)
+    }
+
+    /// Two purses can deposit from each other, and a policy can read a purse before it answers. The oldest pull therefore
+    /// overtakes an operation that waits for anything but its own approval.
     fn can_pull(&self, operation_id: u64, lane: Lane) -> bool {
         let PendingOperations { lanes, pulls, operations, .. } = &self.pending;
         let oldest = lanes.find_oldest(lane).and_then(|oldest_id| operations.get(oldest_id));
@@ -179,7 +264,8 @@ impl LedgerState {
     }
 
     /// Queues an operation whose weight is reserved, under the next id.
-    pub fn push_pending(&mut self, caller: Caller, operation: Operation, scope: Scope, deadline_us: Option<u64>) {
+    pub fn push_pending(&mut self, caller: Caller, operation: Operation, mut scope: Scope, deadline_us: Option<u64>) {
+        scope.is_detached = self.must_detach(self.pending.last_id + 1, &scope, operation.get_dependency());
         let (account, is_delegated, scope) = (caller.account, caller.is_delegated.then_some(true), Some(scope));
         self.pending.last_id += 1;
         let pending = PendingOperation { account, operation, deadline_us, is_delegated, scope };
@@ -203,10 +289,8 @@ impl LedgerState {
         for lane in scope.iterate_lanes() {
             self.pending.lanes.remove_call(lane, operation_id);
             self.pending.pulls.remove_call(lane, operation_id);
+            self.pending.offers.remove_call(lane, operation_id);
             self.pending.wake_lane(lane);
-        }
-        if scope.stage == Stage::Partitions {
-            self.pending.restart_oldest_delay(scope.sender, operation_id);
         }
         if let Some(purse) = scope.balance.filter(|_| self.partitions.is_partitioned()) {
             self.pending.wake_purse(purse);
@@ -249,33 +333,41 @@ impl LedgerState {
         let Some(mut scope) = self.pending.operations.get(operation_id).and_then(|pending| pending.scope) else {
             return false;
         };
-        if scope.follows_change && !self.pending.is_changing_ledger(scope.sender, operation_id) {
-            let lane = (Stage::Partitions, LEDGER_CHANGES, scope.sender);
-            self.pending.lanes.remove_call(lane, operation_id);
-            self.pending.wake_lane(lane);
-            scope.follows_change = false;
-            self.pending.operations.get_mut(operation_id).expect("it was found").scope = Some(scope);
+        let mut leave_lane = |lane| self.pending.try_leave_lane(lane, operation_id);
+        scope.follows_change = scope.follows_change && !leave_lane((scope.stage, LEDGER_CHANGES, scope.sender));
+        scope.follows_facet_deposit = scope.follows_facet_deposit && !scope.get_facet_lane().is_some_and(leave_lane);
+        let operation = &self.pending.operations.get(operation_id).expect("it was found").operation;
+        if scope.is_detached != self.must_detach(operation_id, &scope, operation.get_dependency()) {
+            self.pending.toggle_detachment(operation_id, &mut scope);
         }
+        self.pending.operations.get_mut(operation_id).expect("it was found").scope = Some(scope);
         let PendingOperation { operation, deadline_us, .. } =
             self.pending.operations.get(operation_id).expect("it was found");
-        deadline_us.is_none() && !self.must_wait(operation_id, &scope, operation.get_dependency())
-            || matches!(operation, Operation::Call(call) if self.is_overdue(operation_id, scope.sender, call))
+        if deadline_us.is_none() && !self.must_wait(operation_id, &scope, operation.get_dependency()) {
+            if scope.stage == Stage::Partitions {
+                self.pending.restart_next_delay(scope.sender, operation_id);
+            }
+            return true;
+        }
+        matches!(operation, Operation::Call(call) if call.is_cancelled || self.is_overdue(operation_id, &scope, call))
     }
 
     /// Executes the woken operations that wait for nothing any more, until it finds a call that is not decoded.
     ///
     /// It returns that call if `initial_entry_number` is the number of the journal's last entry when the turn began.
-    fn advance_queue(&mut self, remaining_weight: &mut u32, initial_entry_number: Option<u64>) -> Option<StoredCall> {
+    fn advance_queue(
+        &mut self,
+        remaining_weight: &mut u32,
+        initial_entry_number: Option<u64>,
+    ) -> Option<(ServedCall, StoredCall)> {
         while *remaining_weight > 0
             && let Some(operation_id) = self.pending.candidates.pop_first()
         {
             *remaining_weight -= 1;
             let Some(pending) = self.pending.operations.get(operation_id) else { continue };
             let revocation = self.check_revocations(operation_id, pending.scope);
-            // Such a call fails by itself, unless it repeats a key. The mint's methods name the treasury without a reference.
-            let has_revoked_reference = revocation.is_err()
-                && matches!(pending.operation, Operation::Call(_))
-                && self.revocations.check_operation(TREASURY, operation_id).is_ok();
+            // Such a call fails by itself, unless it repeats a key.
+            let has_revoked_reference = revocation.is_err() && matches!(pending.operation, Operation::Call(_));
             if let (Err(error), false) = (revocation, has_revoked_reference) {
                 self.fail_pending(operation_id, error);
                 continue;
@@ -294,7 +386,9 @@ impl LedgerState {
             let PendingOperation { account, operation, is_delegated, scope, .. } = self.remove_pending(operation_id)?;
             *remaining_weight = remaining_weight.saturating_sub(operation.get_weight());
             match operation {
-                Operation::Call(call) => return Some(call.into_call()),
+                Operation::Call(call) => {
+                    return Some((ServedCall { operation_id, is_cancelled: call.is_cancelled }, call.into_call()));
+                }
                 _ if scope.and_then(|scope| scope.balance).is_some_and(|purse| !self.purses.contains_purse(purse)) => {
                     operation.send_error(crate::facets::create_closed_error());
                 }
@@ -317,14 +411,10 @@ impl LedgerState {
         this.borrow_mut().pending.is_drain_scheduled = false;
         let (mut remaining_weight, entry_number) = (DRAIN_WEIGHT_PER_TURN, this.borrow().journal.last_number);
         let mut take_call = || this.borrow_mut().advance_queue(&mut remaining_weight, Some(entry_number));
-        while let Some(call) = take_call() {
-            this.borrow_mut().pending.is_serving_deferred_call = true;
+        while let Some((served_call, call)) = take_call() {
+            this.borrow_mut().pending.served_call = Some(served_call);
             call.serve_call(|object_id, call| Self::dispatch_object(this, object_id, call));
-            this.borrow_mut().pending.is_serving_deferred_call = false;
+            this.borrow_mut().pending.served_call = None;
         }
-    }
-
-    fn has_hold(&self, purse: PurseId, offer_key: u64) -> bool {
-        matches!(self.purses[purse].offers.get(offer_key), Some(OfferEntry::Held(_)))
     }
 }

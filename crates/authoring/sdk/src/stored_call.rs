@@ -34,6 +34,10 @@ impl StoredCall {
         self.method.0 == name.as_bytes()
     }
 
+    pub fn get_object_id(&self) -> u64 {
+        self.object_id
+    }
+
     pub fn get_payload(&self) -> &[u8] {
         &self.payload.0
     }

@@ -207,20 +207,17 @@ fn only_what_depends_on_a_transfer_waits_for_its_partition() -> Result {
 
     let failing_transfer = market.start_call(source, "transfer", &(remote_purse, 6));
     market.transfer(source, local_purse, 3)?;
-    let unfunded_offer = market.make_offer(source, TEST_AGENT, source, create_terms(8, 1));
-    let cancel = market.start_urgent_call(source, "cancel_offer", &(unfunded_offer.key,));
+    let waiting_offer = market.make_offer(source, TEST_AGENT, source, create_terms(5, 1));
     let [waiting_transfer, close] =
         [market.start_call(source, "transfer", &(local_purse, 7)), market.start_call(source, "close", &NoArguments)];
-    market.cancel_offer(open_offer)?;
-    assert_eq!(market.wait_for_receipt(open_offer)?, create_refund_receipt(1, "cancelled"));
-    assert!(
-        [failing_transfer, cancel, waiting_transfer, close].iter().all(|&call| market.poll_reply::<()>(call).is_none())
-    );
+    for (offer, amount) in [(open_offer, 1), (waiting_offer, 5)] {
+        market.cancel_offer(offer)?;
+        assert_eq!(market.wait_for_receipt(offer)?, create_refund_receipt(amount, "cancelled"));
+    }
+    assert!([failing_transfer, waiting_transfer, close].iter().all(|&call| market.poll_reply::<()>(call).is_none()));
 
     market.cluster().start_shard(partitions[remote_partition].shard());
     assert_error(market.wait_for_reply::<()>(failing_transfer), Status::Retired, "`destination`");
-    assert_error(market.wait_for_receipt(unfunded_offer), Status::InvalidArgument, "insufficient funds");
-    market.wait_for_reply::<()>(cancel)?;
     market.wait_for_reply::<()>(waiting_transfer)?;
     market.wait_for_reply::<()>(close)?;
     market.assert_balance(local_purse, 10);

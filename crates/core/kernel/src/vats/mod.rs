@@ -20,7 +20,9 @@ use std::collections::hash_map::Entry;
 
 use kenvat_protocol::message::{Message, MessageKind, ReplyTarget};
 use kenvat_protocol::state::{StateError, StateKey, WriteBatch};
-use kenvat_protocol::{AccountId, BatchId, Clock, HashMap, OverloadCause, Role, ShardId, Timestamp, VatId, tables};
+use kenvat_protocol::{
+    AccountId, BatchId, Clock, HashMap, OverloadCause, Role, ShardId, Status, Timestamp, VatId, tables,
+};
 
 pub use self::code::module_loading::Validation;
 use self::delivery::refusal;
@@ -131,7 +133,9 @@ impl Vats {
         let (vat, shared) = self.load_vat(message.receiver(), context)?;
         shared.delivery.delivered_count += 1;
         if refusal::is_refusal_report(&message) {
-            if vat.record.state != VatState::Deleted {
+            // An escrow answers the one-way calls that a ledger has passed on to it, also if they succeed.
+            let is_success = matches!(message.kind, MessageKind::Reply { status: Status::Ok, .. });
+            if vat.record.state != VatState::Deleted && !is_success {
                 shared.append_log(vat, logs::LEVEL_ERROR, String::from_utf8_lossy(&message.payload).into_owned());
             }
             shared.schedule_vat(vat);

@@ -14,7 +14,9 @@ use proptest::prelude::RngExt;
 use proptest::test_runner::{RngAlgorithm, TestRng};
 
 use super::open_purse;
+use super::quotas::open_token_session;
 use crate::market::{ITEMS, Ledger, Market, TEST_AGENT};
+use crate::policy::answer_request;
 
 const PARTITION_COUNT: u32 = 4;
 const SEED_COUNT: u8 = 64;
@@ -71,12 +73,14 @@ struct Scenario {
     purse_ids: Vec<PurseId>,
     /// A spending facet of each purse that the pipelines call.
     facets: Vec<Handle>,
+    /// A deposit facet and a spending facet of each purse, if the pipelines pass facets as arguments.
+    argument_facets: Vec<[Handle; 2]>,
     calls: Vec<(&'static str, PendingCall)>,
     last_offer: (usize, u64),
 }
 
 impl Scenario {
-    fn new(partition_count: u32, has_policy: bool, seed: u8) -> Result<Self> {
+    fn new(partition_count: u32, has_policy: bool, passes_facets: bool, seed: u8) -> Result<Self> {
         let mut market = Market::new(HarnessOptions { seed: seed.into(), ..HarnessOptions::default() });
         let policy = has_policy.then(|| market.spawn_example(CURRENCY_ISSUER).root);
         let (ledger, home) = (market.open_partitioned_ledger(partition_count, policy), market.home);
@@ -88,6 +92,9 @@ impl Scenario {
         let purse_ids = purses.map(|purse| market.query(purse, "get_id")).into();
         let facets = (0..LOCAL_COUNT).map(|index| market.call(purses[index], "create_spending_facet", &(25,)));
         let facets = facets.collect::<Result<_>>()?;
+        let argument_facets = Vec::from_iter(purses.into_iter().filter(|_| passes_facets).map(|purse| {
+            [market.query(purse, "get_deposit_facet"), market.call(purse, "create_spending_facet", &(40,)).unwrap()]
+        }));
         for index in [1, 5] {
             market.call::<()>(purses[index], "set_listener", &(create_own_handle(7),))?;
         }
@@ -101,6 +108,7 @@ impl Scenario {
             purses: purses.into(),
             purse_ids,
             facets,
+            argument_facets,
             calls: Vec::new(),
             last_offer: (0, 0),
         })
@@ -116,13 +124,19 @@ impl Scenario {
         // Equal keys have equal arguments, because the answer to a conflict depends on whether the first call has ended.
         let key = random.random_ratio(1, 3).then(|| format!("{method} {other_index}"));
         let amount = if key.is_some() { other_index as u64 } else { amount };
+        let is_source = matches!(method, "deposit" | "redeem");
+        let other = match self.argument_facets.get(other_index) {
+            Some(facets) if key.is_none() && random.random_ratio(2, 3) => facets[usize::from(is_source)],
+            _ => other,
+        };
+        let payee = self.argument_facets.get(index).filter(|_| random.random()).map_or(purse, |facets| facets[0]);
         // The refund of a cancelled hold would race the later calls, even in an ordinary ledger.
         let terms = Terms::new(amount / 2, 1).with_timeout(Duration::from_secs(86_400)).forbid_cancel();
         let (offer_purse, offer_key) = (self.purses[self.last_offer.0], self.last_offer.1);
         let (target, arguments): (_, Box<dyn Encode>) = match method {
             "transfer" if key.is_some() => (spender, Box::new((other, amount, "keyed", key))),
             "transfer" => (spender, Box::new((other, amount, memo))),
-            "deposit" => (purse, Box::new((other, amount, memo))),
+            "deposit" => (payee, Box::new((other, amount, memo))),
             "withdraw" => (spender, Box::new((amount / 2, None::<u32>, key))),
             "make_offer" => {
                 self.last_offer = (index, self.calls.len() as u64);
@@ -218,11 +232,12 @@ impl Scenario {
     }
 }
 
-fn compare_ledgers(has_policy: bool) -> Result {
+fn compare_ledgers(has_policy: bool, passes_facets: bool) -> Result {
     for seed in 0..SEED_COUNT {
         let faults = if seed % 4 < 2 { Faults::FREQUENT } else { Faults::default() };
-        let expected_lines = Scenario::new(1, has_policy, seed)?.run_pipelines(has_policy, Faults::default());
-        let lines = Scenario::new(PARTITION_COUNT, has_policy, seed)?.run_pipelines(has_policy, faults);
+        let expected_lines =
+            Scenario::new(1, has_policy, passes_facets, seed)?.run_pipelines(has_policy, Faults::default());
+        let lines = Scenario::new(PARTITION_COUNT, has_policy, passes_facets, seed)?.run_pipelines(has_policy, faults);
         lines
             .iter()
             .zip(&expected_lines)
@@ -234,12 +249,39 @@ fn compare_ledgers(has_policy: bool) -> Result {
 
 #[test]
 fn partition_answers_every_pipeline_as_an_ordinary_ledger() -> Result {
-    compare_ledgers(false)
+    compare_ledgers(false, false)
 }
 
 #[test]
 fn partition_with_a_policy_answers_every_pipeline_as_an_ordinary_ledger() -> Result {
-    compare_ledgers(true)
+    compare_ledgers(true, false)
+}
+
+#[test]
+fn partition_answers_pipelines_with_facets_as_an_ordinary_ledger() -> Result {
+    compare_ledgers(false, true)
+}
+
+#[test]
+fn partition_with_a_policy_answers_pipelines_with_facets_as_an_ordinary_ledger() -> Result {
+    compare_ledgers(true, true)
+}
+
+#[test]
+fn deposit_from_a_remote_spending_facet_follows_the_payment_into_its_purse() -> Result {
+    for has_policy in [false, true] {
+        let mut market = Market::default();
+        let policy = has_policy.then(|| market.spawn_example(CURRENCY_ISSUER).root);
+        let ledger = market.open_partitioned_ledger(3, policy);
+        let [payer, till, wallet, shop] = [(10, 0), (0, 0), (0, 1), (0, 2)]
+            .map(|(amount, partition)| open_purse(&mut market, ledger, amount, partition));
+        let facet: Handle = market.call(wallet, "create_spending_facet", &(5,))?;
+        market.start_call(payer, "transfer", &(shop, 1));
+        market.start_call(payer, "get_balance", &NoArguments);
+        market.start_call(payer, "transfer", &(wallet, 5));
+        market.call::<()>(till, "deposit", &(facet, 5))?;
+    }
+    Ok(())
 }
 
 #[test]
@@ -281,6 +323,36 @@ fn purses_that_deposit_from_each_other_under_a_policy_do_not_deadlock() -> Resul
     }
     calls.into_iter().try_for_each(|call| market.wait_for_reply::<Data>(call).map(drop))?;
     purses.into_iter().zip([0, 10, 0, 10]).for_each(|(purse, unit_count)| market.assert_balance(purse, unit_count));
+    Ok(())
+}
+
+/// The test plays the policy, and reads through a forwarder in its vat.
+#[test]
+fn policy_can_read_a_purse_whose_calls_wait_for_its_verdict() -> Result {
+    for partition_count in [1, 2] {
+        let mut market = Market::default();
+        let policy = market.spawn_fixture().root;
+        let ledger = market.open_partitioned_ledger(partition_count, Some(policy));
+        let creation = market.start_call(ledger.public_facet, "create_purse", &(0,));
+        answer_request(&mut market, policy, 0, None);
+        let purse: Handle = market.wait_for_reply(creation)?;
+        let forwarder: Handle = market.call(policy, "create_forwarder", &(purse,))?;
+        let other_session = open_token_session(&mut market, purse)?;
+        market.start_call(ledger.treasury, "transfer", &(purse, 5));
+        let balance = market.start_call(purse, "get_balance", &NoArguments);
+        market.start_call(purse, "transfer", &(ledger.treasury, 1));
+        market.run_until_idle();
+        market.start_call(other_session, "get_balance", &NoArguments);
+        market.run_until_idle();
+        market.assert_balance(forwarder, 0);
+        answer_request(&mut market, policy, 1, None);
+        assert_eq!(market.wait_for_reply(balance), Ok(5));
+
+        // The policy's read still follows a debit that it has yet to approve.
+        let read = market.start_call(forwarder, "get_balance", &NoArguments);
+        answer_request(&mut market, policy, 2, None);
+        assert_eq!(market.wait_for_reply(read), Ok(4));
+    }
     Ok(())
 }
 

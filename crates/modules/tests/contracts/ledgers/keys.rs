@@ -91,19 +91,38 @@ fn policy_that_cannot_be_called_leaves_the_key_unused() -> Result {
 #[test]
 fn overloaded_policy_gives_overloaded_and_leaves_the_key_unused() -> Result {
     let mut market = Market::default();
-    let (home, module) = (market.home, wat::parse_str(OVERLOADED_POLICY).unwrap());
-    let policy = market.spawn(home, &module, &NoArguments)?.root;
+    let policy = spawn_failing_policy(&mut market, Status::Overloaded)?;
     let purse = market.open_ledger_with_policy(UNITS, Some(policy)).treasury;
     let mut transfer_once = || market.call::<()>(purse, "transfer", &(purse, 1, NO_MEMO, "rent"));
     assert_error(transfer_once(), Status::Overloaded, "");
     transfer_once()
 }
 
-/// Answers its first call with `Overloaded`, as its kernel could, and approves the later ones.
-const OVERLOADED_POLICY: &str = r#"(module
+#[test]
+fn veto_with_the_status_of_a_refusal_consumes_the_key() -> Result {
+    for status in [Status::QuotaExceeded, Status::VatDeleted, Status::VatSuspended] {
+        let mut market = Market::default();
+        let policy = spawn_failing_policy(&mut market, status)?;
+        let purse = market.open_ledger_with_policy(UNITS, Some(policy)).treasury;
+        for _ in 0..2 {
+            let result = market.call::<()>(purse, "transfer", &(purse, 1, NO_MEMO, "rent"));
+            assert_error(result, Status::Forbidden, "the issuer's policy refused");
+        }
+    }
+    Ok(())
+}
+
+/// Returns a policy that answers its first call with `status`, and approves the later ones.
+fn spawn_failing_policy(market: &mut Market, status: Status) -> Result<Handle> {
+    let module = wat::parse_str(FAILING_POLICY.replace("STATUS", &format!("{:02x}", status as u32))).unwrap();
+    let home = market.home;
+    Ok(market.spawn(home, &module, &NoArguments)?.root)
+}
+
+const FAILING_POLICY: &str = r#"(module
     (import "kenvat_v1" "syscall" (func $syscall (param i32 i32) (result i64)))
     (memory (export "memory") 2)
-    (data (i32.const 65536) "\03")
+    (data (i32.const 65536) "\STATUS")
     (func (export "kenvat_turn") (param i32)
         (i64.store (i32.const 0) (i64.const 1024))
         (drop (call $syscall (i32.const 1) (i32.const 0)))

@@ -143,3 +143,45 @@ fn revocation_of_the_mint_ends_an_auditor_facet_of_the_first_release() -> Result
     let operators_auditor = market.query::<LedgerPage>(administration, "list_ledgers").items[0].audit;
     market.call::<Data>(operators_auditor, "list_purses", &(0,)).map(drop)
 }
+
+#[test]
+fn deposit_that_waited_in_the_old_code_keeps_its_position() -> Result {
+    let mut market = open_released_market();
+    let ledger = market.open_partitioned_ledger(4, None);
+    let (partition, shard) = find_stoppable_partition(&mut market);
+    let [purse, payee, payer] = [3, partition, 0].map(|partition| open_purse(&mut market, ledger, 10, partition));
+    let vat = list_partitions(&mut market)[3].0;
+    market.cluster().stop_shard(shard);
+    let balances = [("transfer", payee, 1), ("deposit", payer, 5)].map(|(method, other_purse, amount)| {
+        market.start_call(purse, method, &(other_purse, amount));
+        market.start_call(purse, "get_balance", &NoArguments)
+    });
+    market.advance_time(Duration::from_secs(1));
+    let upgrade = start_upgrade(&mut market, vat);
+    market.wait_for_reply::<()>(upgrade)?;
+    market.advance_time(Duration::from_secs(1));
+    market.cluster().start_shard(shard);
+    assert_eq!(balances.map(|call| market.wait_for_reply(call)), [Ok(9), Ok(14)]);
+    Ok(())
+}
+
+#[test]
+fn new_deposit_does_not_end_the_wait_for_one_of_the_old_code() -> Result {
+    let mut market = open_released_market();
+    let ledger = market.open_partitioned_ledger(4, None);
+    let (partition, shard) = find_stoppable_partition(&mut market);
+    let [purse, old_payer, new_payer] =
+        [3, partition, 0].map(|partition| open_purse(&mut market, ledger, 10, partition));
+    let vat = list_partitions(&mut market)[3].0;
+    market.cluster().stop_shard(shard);
+    market.start_call(purse, "deposit", &(old_payer, 5));
+    let balance = market.start_call(purse, "get_balance", &NoArguments);
+    market.advance_time(Duration::from_secs(1));
+    let upgrade = start_upgrade(&mut market, vat);
+    market.wait_for_reply::<()>(upgrade)?;
+    let deposit = market.start_call(purse, "deposit", &(new_payer, 1));
+    market.advance_time(Duration::from_secs(1));
+    market.cluster().start_shard(shard);
+    assert_eq!(market.wait_for_reply(balance), Ok(15));
+    market.wait_for_reply(deposit)
+}

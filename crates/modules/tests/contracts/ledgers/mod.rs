@@ -6,6 +6,7 @@ mod mixed_versions;
 mod outages;
 mod payees;
 mod quotas;
+mod reports;
 
 use kenvat_interface::Handle;
 use kenvat_protocol::ShardId;

@@ -2,13 +2,23 @@
 
 use std::time::Duration;
 
-use kenvat_harness::{Faults, HarnessOptions};
-use kenvat_interface::{Allocation, Audit, Fee, Handle, LedgerInfo, NoArguments, Receipt, Result, Status};
-use kenvat_modules::LEDGER;
+use kenvat_harness::{Faults, HarnessOptions, SpawnOptions};
+use kenvat_interface::{Allocation, Audit, Data, Fee, Handle, LedgerInfo, NoArguments, Receipt, Result, Status};
+use kenvat_modules::{CURRENCY_ISSUER, LEDGER};
+use proptest::prelude::RngExt;
+use proptest::test_runner::{RngAlgorithm, TestRng};
 
+use super::quotas::open_token_session;
 use super::{NO_MEMO, find_stoppable_partition, open_purse};
 use crate::market::{Market, TEST_AGENT, assert_error, create_payout_receipt, create_refund_receipt, create_terms};
 use crate::upgrade::upgrade_system_contract;
+
+/// Returns a policy on the shard of the test's sessions, which also gets the first partition.
+fn spawn_available_policy(market: &mut Market) -> Handle {
+    let home = market.home;
+    let options = SpawnOptions { shard: Some(market.get_vat_id(home).shard()), ..SpawnOptions::default() };
+    market.spawn_with_options(home, CURRENCY_ISSUER, &NoArguments, options).unwrap().root
+}
 
 #[test]
 fn freeze_reaches_the_available_partitions_and_is_reported_once_it_is_complete() -> Result {
@@ -166,4 +176,198 @@ fn waiting_repeat_gets_its_outcome_although_its_destination_is_revoked() -> Resu
     market.advance_time(Duration::from_secs(1));
     market.call::<Handle>(home, "revoke_purse", &(shop,))?;
     market.wait_for_reply(repeat)
+}
+
+#[test]
+fn waiting_repeats_get_their_outcomes_although_the_treasury_is_revoked() -> Result {
+    let mut market = Market::default();
+    let (ledger, home) = (market.open_partitioned_ledger(4, None), market.home);
+    let (partition, shard) = find_stoppable_partition(&mut market);
+    let [purse, payee] = [0, partition].map(|partition| open_purse(&mut market, ledger, 10, partition));
+    let (payment, redemption) = ((ledger.treasury, 4, NO_MEMO, "order"), (purse, 1, "fee"));
+    market.call::<()>(purse, "transfer", &payment)?;
+    market.call::<()>(ledger.mint, "redeem", &redemption)?;
+    market.cluster().stop_shard(shard);
+    market.start_call(purse, "transfer", &(payee, 5));
+    let repeats =
+        [market.start_call(purse, "transfer", &payment), market.start_call(ledger.mint, "redeem", &redemption)];
+    let first_calls = ["issue", "redeem"].map(|method| market.start_call(ledger.mint, method, &(purse, 0)));
+    market.advance_time(Duration::from_secs(1));
+    market.call::<Handle>(home, "revoke_purse", &(ledger.treasury,))?;
+    for call in first_calls {
+        assert_error(market.wait_for_reply::<()>(call), Status::Retired, "revoked");
+    }
+    repeats.into_iter().try_for_each(|call| market.wait_for_reply(call))
+}
+
+#[test]
+fn cancel_of_a_waiting_offer_keeps_its_order_through_a_short_outage() -> Result {
+    let mut market = Market::default();
+    let ledger = market.open_partitioned_ledger(4, None);
+    let (partition, shard) = find_stoppable_partition(&mut market);
+    let [purse, payee] = [0, partition].map(|partition| open_purse(&mut market, ledger, 10, partition));
+    market.cluster().stop_shard(shard);
+    market.start_call(purse, "transfer", &(payee, 6));
+    let unfunded_offer = market.make_offer(purse, TEST_AGENT, purse, create_terms(8, 1));
+    let cancel = market.start_urgent_call(purse, "cancel_offer", &(unfunded_offer.key,));
+    market.advance_time(Duration::from_secs(1));
+    market.cluster().start_shard(shard);
+    assert_error(market.wait_for_receipt(unfunded_offer), Status::InvalidArgument, "insufficient funds");
+    market.wait_for_reply(cancel)
+}
+
+#[test]
+fn cancel_ends_only_an_earlier_waiting_offer_that_its_facet_may_cancel() -> Result {
+    let mut market = Market::default();
+    let ledger = market.open_partitioned_ledger(4, None);
+    let (partition, shard) = find_stoppable_partition(&mut market);
+    let [purse, payee] = [0, partition].map(|partition| open_purse(&mut market, ledger, 10, partition));
+    let facet = market.call(purse, "create_spending_facet", &(10,))?;
+    let [other_purse, other_facet] = [purse, facet].map(|handle| open_token_session(&mut market, handle).unwrap());
+    market.cluster().stop_shard(shard);
+    market.start_call(purse, "transfer", &(payee, 6));
+    market.start_call(purse, "get_balance", &NoArguments);
+    let early_cancel = market.start_call(purse, "cancel_offer", &(7,));
+    let offer = market.start_call(purse, "make_offer", &(7, TEST_AGENT, purse, create_terms(3, 1)));
+    market.wait_for_reply::<()>(early_cancel)?;
+    assert_error(market.call::<()>(other_facet, "cancel_offer", &(7,)), Status::Forbidden, "this spending facet");
+    market.advance_time(Duration::from_secs(1));
+    assert_eq!(market.poll_reply::<Receipt>(offer), None);
+    market.call::<()>(other_purse, "cancel_offer", &(7,))?;
+    assert_eq!(market.wait_for_reply(offer), Ok(create_refund_receipt(3, "cancelled")));
+    Ok(())
+}
+
+#[test]
+fn cancel_does_not_wait_for_a_deposit_from_an_unavailable_partition() -> Result {
+    let mut market = Market::default();
+    let ledger = market.open_partitioned_ledger(4, None);
+    let (partition, shard) = find_stoppable_partition(&mut market);
+    let [purse, payer] = [0, partition].map(|partition| open_purse(&mut market, ledger, 10, partition));
+    let offer = market.open_offer(purse, purse, create_terms(1, 1)).made;
+    market.cluster().stop_shard(shard);
+    market.start_call(purse, "deposit", &(payer, 5));
+    market.start_urgent_call(purse, "cancel_offer", &(offer.key,));
+    market.advance_time(Duration::from_secs(1));
+    assert_eq!(market.poll_reply(offer.call), Some(Ok(create_refund_receipt(1, "cancelled"))));
+    Ok(())
+}
+
+#[test]
+fn deposit_from_an_unavailable_spending_facet_delays_no_payment_to_another_partition() -> Result {
+    let mut market = Market::default();
+    let ledger = market.open_partitioned_ledger(4, None);
+    let (partition, shard) = find_stoppable_partition(&mut market);
+    let [till, purse, payer, payee] =
+        [0, 0, partition, 3].map(|partition| open_purse(&mut market, ledger, 10, partition));
+    let facet: Handle = market.call(payer, "create_spending_facet", &(5,))?;
+    market.cluster().stop_shard(shard);
+    market.start_call(till, "deposit", &(facet, 5));
+    market.transfer(purse, payee, 1)
+}
+
+#[test]
+fn call_that_waits_for_another_purse_delays_no_other_caller_of_its_own() -> Result {
+    for (has_policy, first_method) in [(false, "deposit"), (false, "transfer"), (true, "deposit"), (true, "transfer")] {
+        let mut market = Market::default();
+        let policy = has_policy.then(|| spawn_available_policy(&mut market));
+        let ledger = market.open_partitioned_ledger(4, policy);
+        market.call::<()>(ledger.mint, "enable_journal", &(1000,))?;
+        let (partition, shard) = find_stoppable_partition(&mut market);
+        let [till, wallet, remote_purse] =
+            [0, 0, partition].map(|partition| open_purse(&mut market, ledger, 10, partition));
+        let customer = open_token_session(&mut market, wallet)?;
+        market.cluster().stop_shard(shard);
+        market.start_call(till, first_method, &(remote_purse, 1));
+        market.start_call(till, "get_balance", &NoArguments);
+        let charges = [(); 2].map(|()| market.start_call(till, "deposit", &(wallet, 2)));
+        let balance = market.start_call(wallet, "get_balance", &NoArguments);
+        market.advance_time(Duration::from_secs(1));
+        market.call::<Handle>(customer, "withdraw", &(3, 0))?;
+        market.assert_balance(customer, 7);
+        market.cluster().start_shard(shard);
+        charges.into_iter().try_for_each(|call| market.wait_for_reply::<()>(call))?;
+        assert_eq!(market.wait_for_reply(balance), Ok(3));
+    }
+    Ok(())
+}
+
+#[test]
+fn all_cancels_and_freezes_behind_an_unavailable_partition_run_in_order_after_one_delay() -> Result {
+    for first_method in ["deposit", "transfer"] {
+        let mut market = Market::default();
+        let ledger = market.open_partitioned_ledger(4, None);
+        market.call::<()>(ledger.mint, "enable_journal", &(1000,))?;
+        let (partition, shard) = find_stoppable_partition(&mut market);
+        let [purse, remote_purse] = [0, partition].map(|partition| open_purse(&mut market, ledger, 10, partition));
+        let mut offers = Vec::from_iter((0..5).map(|_| market.open_offer(purse, purse, create_terms(1, 1)).made));
+        market.cluster().stop_shard(shard);
+        market.start_call(purse, first_method, &(remote_purse, 5));
+        offers.extend((0..5).map(|_| market.make_offer(purse, TEST_AGENT, purse, create_terms(1, 1))));
+        offers.iter().for_each(|offer| _ = market.start_urgent_call(purse, "cancel_offer", &(offer.key,)));
+        let unfreeze = market.start_call(ledger.mint, "set_frozen", &(false,));
+        market.advance_time(Duration::from_secs(1));
+        let freeze = market.start_call(ledger.mint, "set_frozen", &(true,));
+        market.advance_time(Duration::from_secs(3));
+        for offer in offers {
+            assert_eq!(market.poll_reply(offer.call), Some(Ok(create_refund_receipt(1, "cancelled"))));
+        }
+        assert_error(market.transfer(ledger.treasury, ledger.treasury, 1), Status::Forbidden, "frozen");
+        market.cluster().start_shard(shard);
+        [unfreeze, freeze].into_iter().try_for_each(|call| market.wait_for_reply::<()>(call))?;
+        assert_eq!(market.query::<LedgerInfo>(ledger.public_facet, "get_info").is_frozen, Some(true));
+    }
+    Ok(())
+}
+
+#[test]
+fn random_calls_of_several_callers_are_all_answered_after_an_outage() -> Result {
+    for seed in 0..24_u8 {
+        let mut random = TestRng::from_seed(RngAlgorithm::ChaCha, &[seed; 32]);
+        let mut market = Market::default();
+        let policy = (seed % 2 == 1).then(|| spawn_available_policy(&mut market));
+        let (ledger, home) = (market.open_partitioned_ledger(4, policy), market.home);
+        if seed % 4 < 2 {
+            market.call::<()>(ledger.mint, "enable_journal", &(1000,))?;
+        }
+        let (partition, shard) = find_stoppable_partition(&mut market);
+        let purses = [0, 0, 0, 3, 3, partition].map(|partition| open_purse(&mut market, ledger, 10, partition));
+        let facets = purses.map(|purse| market.call::<Handle>(purse, "create_spending_facet", &(100,)).unwrap());
+        let mut callers = Vec::new();
+        for _ in 0..3 {
+            let session = open_token_session(&mut market, home)?;
+            let mut share = |handle| market.share_reference(handle, session).unwrap();
+            callers.push((share(ledger.mint), purses.map(&mut share), facets.map(&mut share)));
+        }
+        let mut calls = Vec::new();
+        for step in 0..300 {
+            match step {
+                100 => market.cluster().stop_shard(shard),
+                200 => market.cluster().start_shard(shard),
+                _ if step % 20 == 0 => market.advance_time(Duration::from_secs(1)),
+                _ => {}
+            }
+            let (mint, purses, facets) = callers[random.random_range(0..callers.len())];
+            let [index, other_index] = [(); 2].map(|()| random.random_range(0..purses.len()));
+            let (purse, amount) = (purses[index], random.random_range(0..8_u64));
+            let terms = create_terms(amount, 1).with_timeout(Duration::from_secs(5));
+            calls.push(match random.random_range(0..16) {
+                0..3 => market.start_call(purse, "transfer", &(purses[other_index], amount)),
+                3..5 => market.start_call(purse, "deposit", &(purses[other_index], amount)),
+                5..7 => market.start_call(purse, "deposit", &(facets[other_index], amount)),
+                7..10 => market.start_call(purse, "get_balance", &NoArguments),
+                10 | 11 => market.start_call(purse, "make_offer", &(amount % 2, TEST_AGENT, purse, terms)),
+                12 => market.start_call(purse, "cancel_offer", &(amount % 2,)),
+                13 => market.start_call(mint, "issue", &(purse, amount)),
+                14 => market.start_call(mint, "redeem", &(facets[index], amount)),
+                _ => market.start_call(mint, "set_frozen", &(false,)),
+            });
+        }
+        market.advance_time(Duration::from_secs(20));
+        let unanswered_count = calls.into_iter().filter(|&call| market.poll_reply::<Data>(call).is_none()).count();
+        assert_eq!(unanswered_count, 0, "seed {seed}");
+        assert_eq!(market.audit_ledger(ledger).hold_count, 0);
+        market.assert_no_turn_failed();
+    }
+    Ok(())
 }

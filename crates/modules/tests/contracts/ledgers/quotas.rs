@@ -9,7 +9,7 @@ use super::{NO_MEMO, open_purse};
 use crate::market::{ITEMS, Market, TEST_AGENT, UNITS, assert_error, create_refund_receipt, create_terms};
 
 /// Returns `purse` as the session of a new token for it holds it.
-fn open_token_session(market: &mut Market, purse: Handle) -> Result<Handle> {
+pub fn open_token_session(market: &mut Market, purse: Handle) -> Result<Handle> {
     let home = market.home;
     let token = market.export_token(home, purse)?;
     market.open_session(token)

@@ -1,7 +1,7 @@
 //! How a request is refused.
 
 use kenvat_protocol::message::{Message, MessageKind, Reference, ReplyTarget};
-use kenvat_protocol::{Role, Status};
+use kenvat_protocol::{AccountId, Role, Status, VatId};
 
 use crate::flow_control::MAX_SMALL_REPLY_BYTES;
 
@@ -37,13 +37,24 @@ pub fn report_one_way_error(message: &Message, error: &Refusal, mut send: impl F
         && message.sender.role() == Some(Role::Contract)
         && message.sender != message.receiver()
     {
-        let target = ReplyTarget { vat: message.sender, call_id: REPORT_CALL_ID, account: message.account };
-        let (receiver, method) = (message.receiver(), String::from_utf8_lossy(method));
-        let outcome = if error.status == Status::Application { "failed" } else { "had no effect" };
-        let mut text = format!("one-way call of {method} to vat {receiver} {outcome}: {}", error.reason);
-        text.truncate(text.floor_char_boundary(MAX_SMALL_REPLY_BYTES as usize));
+        let (receiver, target) = (message.receiver(), create_report_target(message.sender, message.account));
+        let text = format_report(receiver, Some(method), error);
         send(Message::new_error_reply(receiver, message.account, target, error.status, text));
     }
+}
+
+/// Returns the right to report the failure of a one-way call to `sender`.
+pub fn create_report_target(sender: VatId, account: AccountId) -> ReplyTarget {
+    ReplyTarget { vat: sender, call_id: REPORT_CALL_ID, account }
+}
+
+/// Returns the log entry for a one-way call of `receiver` that has ended with `error`.
+pub fn format_report(receiver: VatId, method: Option<&[u8]>, error: &Refusal) -> String {
+    let method = method.map_or(String::new(), |method| format!(" of {}", String::from_utf8_lossy(method)));
+    let outcome = if error.status == Status::Application { "failed" } else { "had no effect" };
+    let mut text = format!("one-way call{method} to vat {receiver} {outcome}: {}", error.reason);
+    text.truncate(text.floor_char_boundary(MAX_SMALL_REPLY_BYTES as usize));
+    text
 }
 
 /// Consumes `message` and answers every right to reply in it, so that no caller waits for ever. A contract that has

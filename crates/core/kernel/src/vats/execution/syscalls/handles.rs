@@ -3,13 +3,14 @@
 use bytes::Bytes;
 use kenvat_protocol::abi::{Handle, MAX_METHOD_BYTES, MAX_RESTRICTION_METHODS};
 use kenvat_protocol::message::{Message, ObjectReference, Reference, ReplyTarget};
-use kenvat_protocol::{AccountId, Status, VatId};
+use kenvat_protocol::{AccountId, Role, Status, VatId};
 use kenvat_sandbox::Guest;
 
 use super::{
     MESSAGE_FUEL, REFERENCE_FUEL, SyscallResult, TurnHost, charge_reference, check_condition, get_restriction_bytes,
 };
 use crate::vats::SYSTEM_ACCOUNT;
+use crate::vats::delivery::refusal::create_report_target;
 use crate::vats::state::vat::is_system_contract;
 
 /// In a right to reply that system contracts hold or pass between them, stands for the account that caused the operation.
@@ -21,12 +22,23 @@ impl TurnHost<'_> {
     pub fn import_references(&mut self) {
         self.effects.input_handles.clear();
         (self.effects.forwarded_call_index, self.effects.reported_error) = (None, None);
-        let reply = self.input.reply.map_or(Handle::NONE, |target| self.create_handle(&Reference::Reply(target)));
+        let reply = self.input.reply.or_else(|| self.get_report_target());
+        let reply = reply.map_or(Handle::NONE, |target| self.create_handle(&Reference::Reply(target)));
         self.effects.input_handles.push(reply);
         for reference in self.input.references {
             let handle = self.create_handle(reference);
             self.effects.input_handles.push(handle);
         }
+    }
+
+    /// A ledger can fail a call in a later turn or in another partition. For a contract's one-way call it therefore gets
+    /// a right to reply, whose error becomes an entry in that contract's log.
+    #[inline]
+    pub(super) fn get_report_target(&self) -> Option<ReplyTarget> {
+        let is_reported = self.input.is_one_way_call()
+            && self.vat.role() == Some(Role::Ledger)
+            && self.input.sender.role() == Some(Role::Contract);
+        is_reported.then(|| create_report_target(self.input.sender, self.input.account))
     }
 
     fn create_handle(&mut self, reference: &Reference) -> Handle {

@@ -15,6 +15,7 @@ use super::{
 };
 use crate::flow_control::{Charge, Class, Flow};
 use crate::storage_allowance::QUEUED_MESSAGE_BYTES;
+use crate::vats::delivery::refusal::{Refusal, format_report, is_refusal_report};
 use crate::vats::state::vat::is_system_contract;
 
 /// The most message bytes that one turn can send, whatever its fuel.
@@ -113,6 +114,10 @@ impl TurnHost<'_> {
             target.account = self.account;
         }
         let message = self.read_message(MessageKind::Reply { target, status }, body, guest)?;
+        if is_refusal_report(&message) && target.vat.role() == Some(Role::Contract) {
+            self.send_report(message, target, status);
+            return Ok(0);
+        }
         // A system contract's results are bounded by the calls that it was allowed to run.
         if !is_system_contract(self.vat)
             && Charge::from_message(&message).class == Class::Stoppable
@@ -123,6 +128,17 @@ impl TurnHost<'_> {
         }
         self.effects.messages.push(message);
         Ok(0)
+    }
+
+    /// Converts a ledger's answer to a one-way call into the report for its sender. A success needs none.
+    fn send_report(&mut self, mut message: Message, target: ReplyTarget, status: Status) {
+        if status != Status::Ok {
+            let method = (self.get_report_target() == Some(target)).then_some(self.input.method);
+            let error = Refusal::new(status, String::from_utf8_lossy(&message.payload));
+            let text = format_report(self.vat.get_ledger_vat(), method, &error);
+            message.payload = Payload::copy_from_slice(text.as_bytes());
+            self.effects.messages.push(message);
+        }
     }
 
     fn read_message(&mut self, kind: MessageKind, body: [u64; 4], guest: &mut Guest) -> SyscallResult<Message> {

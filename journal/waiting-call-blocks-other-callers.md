@@ -1,0 +1,16 @@
+# A call that waited for one purse blocked the other callers of another
+
+**Found by** an independent test of the ledger. The [order of one caller's calls](partition-reorders-calls.md) had introduced it.
+
+**Symptom.** A shop's deposit from an unavailable partition waited. Each customer whom the shop then charged, or whose balance it
+read, could not use their own purse. Likewise, a policy that read a transfer's destination timed out if the caller had pipelined a read of it.
+
+**Cause.** A call that waited only for its own caller was also in the lane that all callers of its balance share.
+
+**Fix.** In a partition, a call joins that lane only once it waits for nothing outside it. In any ledger, the policy's calls overtake
+an operation that waits for anything but its own approval, as deposits between two partitions already did.
+
+**Tests.** `call_that_waits_for_another_purse_delays_no_other_caller_of_its_own`, `policy_can_read_a_purse_whose_calls_wait_for_its_verdict`,
+`random_calls_of_several_callers_are_all_answered_after_an_outage`.
+
+**Cost.** In a partitioned ledger, another caller's later call of a purse can overtake such a call.
