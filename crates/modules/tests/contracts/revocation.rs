@@ -2,7 +2,7 @@
 
 use kenvat_harness::create_own_handle;
 use kenvat_interface::{Decode, Handle, LedgerInfo, NoArguments, Page, PurseInfo, Result, Status};
-use kenvat_modules::{LEDGER, SWAP_AGENT};
+use kenvat_modules::{COUNTER, CURRENCY_ISSUER, LEDGER, SWAP_AGENT};
 
 use crate::market::{
     Market, TEST_AGENT, UNITS, assert_error, create_payout_receipt, create_refund_receipt, create_terms,
@@ -232,4 +232,43 @@ fn contract_revokes_a_mint_together_with_its_auditor_but_not_the_operators() -> 
         }
     }
     Ok(())
+}
+
+/// Rotates the token of the first account, and returns its new home.
+fn rotate_token(market: &mut Market) -> Result<Handle> {
+    let administration = market.administration();
+    let token = market.request_token(administration, "rotate_token", &"alice")?;
+    market.open_session(token)
+}
+
+#[test]
+fn operator_and_issuer_replace_the_policy_that_a_thief_has_set() -> Result {
+    let mut market = Market::default();
+    let (policy, thief) = (market.spawn_example(CURRENCY_ISSUER), market.create_account("mallory"));
+    let ledger = market.open_partitioned_ledger(2, Some(policy.root));
+    let (vat, leaked_mint) = (market.get_vat_id(ledger.mint).0, market.share_reference(ledger.mint, thief)?);
+    let hostile_policy = market.spawn(thief, COUNTER, &NoArguments)?.root;
+    market.query::<()>(policy.control, "delete");
+    market.call::<()>(leaked_mint, "replace_policy", &(hostile_policy,))?;
+
+    let (home, administration) = (rotate_token(&mut market)?, market.administration());
+    let mint: Handle = market.call(home, "revoke_mint", &(vat,))?;
+    let (treasury, public_facet) = (market.query(mint, "get_treasury"), market.query(mint, "get_ledger"));
+    assert_error(market.transfer(treasury, treasury, 1), Status::Forbidden, "policy refused");
+    let policy_vat = market.query::<LedgerInfo>(public_facet, "get_info").policy;
+    market.call::<()>(administration, "delete_vat", &(policy_vat,))?;
+    let new_policy = market.spawn(home, CURRENCY_ISSUER, &NoArguments)?.root;
+    market.call::<()>(mint, "replace_policy", &(new_policy,))?;
+    let purse = market.call(treasury, "withdraw", &(5, 1))?;
+    market.transfer(purse, treasury, 5)
+}
+
+#[test]
+#[should_panic(expected = "the thief has deleted the contract")]
+fn known_issue_control_reference_survives_a_rotation() {
+    let mut market = Market::default();
+    let (contract, thief) = (market.spawn_fixture(), market.create_account("mallory"));
+    let leaked_control = market.share_reference(contract.control, thief).unwrap();
+    rotate_token(&mut market).unwrap();
+    assert!(market.call::<()>(leaked_control, "delete", &NoArguments).is_err(), "the thief has deleted the contract");
 }

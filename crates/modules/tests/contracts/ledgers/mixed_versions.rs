@@ -3,13 +3,17 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kenvat_harness::{Faults, HarnessOptions};
-use kenvat_interface::{Allocation, ByteString, Data, Decode, Fee, Handle, LedgerInfo, NoArguments, Result, Status};
+use kenvat_harness::{Faults, HarnessOptions, SpawnOptions};
+use kenvat_interface::{
+    Allocation, ByteString, Data, Decode, Fee, Handle, LedgerInfo, LedgerOptions, NoArguments, Result, Status,
+    encode_payload,
+};
 use kenvat_modules::{CURRENCY_ISSUER, LEDGER};
+use kenvat_protocol::{Role, ShardId, VatId};
 
 use super::{NO_MEMO, find_stoppable_partition, open_purse};
 use crate::escrow::stranded_holds::open_released_market;
-use crate::market::{Market, UNITS, assert_error, create_payout_receipt, create_terms};
+use crate::market::{Ledger, Market, UNITS, assert_error, create_payout_receipt, create_terms};
 use crate::partitions::list_partitions;
 use crate::policy::{answer_request, open_governed_ledger};
 use crate::upgrade::upgrade_system_contract;
@@ -184,4 +188,58 @@ fn new_deposit_does_not_end_the_wait_for_one_of_the_old_code() -> Result {
     market.cluster().start_shard(shard);
     assert_eq!(market.wait_for_reply(balance), Ok(15));
     market.wait_for_reply(deposit)
+}
+
+/// Returns a ledger of 0.2.0 that lists itself as both of its partitions. A home no longer passes on such a list, so this
+/// rewrites the start arguments while they wait for the ledger's shard.
+fn open_ledger_with_duplicate_partitions(market: &mut Market) -> Result<Ledger> {
+    let (home, home_shard) = (market.home, market.get_vat_id(market.home).shard());
+    let shard = market.cluster().shard_ids().find(|shard| ![home_shard, ShardId::ROOT].contains(shard)).unwrap();
+    let spawn_options = SpawnOptions { shard: Some(shard), ..SpawnOptions::default() };
+    let policy = market.spawn_with_options(home, CURRENCY_ISSUER, &NoArguments, spawn_options)?.root;
+    let vat = VatId::new(shard, Role::Ledger, market.get_vat_id(policy).index() + 1).0;
+    let create_options = |name: &str| LedgerOptions { policy: Some(policy), ..LedgerOptions::new(name, UNITS) };
+    let forged_bytes = encode_payload(&(create_options(&"x".repeat(24)).with_partition_count(2), [vat; 2])).0;
+    let padded_options = (24..256).map(|length| create_options(&"x".repeat(length)));
+    let (options, bytes) = padded_options
+        .map(|options| (options.clone(), encode_payload(&(options,)).0))
+        .find(|(_, bytes)| bytes.len() == forged_bytes.len())
+        .unwrap();
+
+    market.cluster().stop_shard(shard);
+    let creation = market.start_call(home, "create_ledger", &(options,));
+    market.advance_time(Duration::from_secs(1));
+    market.cluster().stop_shard(home_shard);
+    for value in market.cluster().get_state(home_shard).values.values_mut() {
+        if let Some(offset) = value.windows(bytes.len()).position(|window| window == &bytes[..]) {
+            value[offset..][..bytes.len()].copy_from_slice(&forged_bytes);
+        }
+    }
+    [home_shard, shard].into_iter().for_each(|shard| market.cluster().start_shard(shard));
+    market.wait_for_reply::<Data>(creation).ok();
+    let mint = market.call(home, "recover_mint", &(vat,))?;
+    Ok(Ledger { mint, treasury: market.query(mint, "get_treasury"), public_facet: market.query(mint, "get_ledger") })
+}
+
+#[test]
+fn upgrade_repairs_a_ledger_with_duplicate_partitions() -> Result {
+    let mut market = open_released_market();
+    let ledger = open_ledger_with_duplicate_partitions(&mut market)?;
+    let get_info = |market: &mut Market| market.query::<LedgerInfo>(ledger.public_facet, "get_info");
+    assert_eq!(get_info(&mut market).partition_count, Some(2));
+    let purses = [0, 1].map(|partition| open_purse(&mut market, ledger, 100, partition));
+    let freeze = market.start_call(ledger.mint, "set_frozen", &(true,));
+    market.advance_time(Duration::from_secs(1));
+    assert_eq!(market.poll_reply::<()>(freeze), None, "the old code passes the freeze to itself without end");
+
+    upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
+    market.wait_for_reply::<()>(freeze)?;
+    assert_eq!(get_info(&mut market).partition_count, None);
+    market.call::<()>(ledger.mint, "set_frozen", &(false,))?;
+    market.transfer(purses[0], purses[1], 30)?;
+    market.assert_balance(purses[1], 130);
+    assert_eq!(market.audit_ledger(ledger).purse_total, 1000);
+    market.run_until_idle();
+    market.assert_no_turn_failed();
+    Ok(())
 }
