@@ -17,4 +17,8 @@ can know that it exists.
 | All calls go through the first partition. | That is the single thread that partitions remove. |
 | The sender's kernel tells the partition of each purse among a call's arguments to expect a payment, and that partition makes the sender's later calls of the purse wait. | It is the only one that keeps other purses working. But every way in which the first call can end, including each refusal by a kernel and old ledger code, must release the purse exactly once, and a timeout would only make the error rarer. It adds two messages to each payment, and orders no freeze. |
 
+A variant of the last design avoids its release problem: a third message follows the call to its partition, waits there behind it, and
+then releases the purse, however the call has ended. It needs both extra messages exempt from flow control in every send path, and a
+fallback for partitions with old code, and it still orders no freeze. It has not been built or model-checked.
+
 **Test.** `known_issue_calls_to_different_partitions_are_not_ordered` is expected to fail.
