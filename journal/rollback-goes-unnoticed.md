@@ -13,7 +13,11 @@ or created. If a channel then stops, the leader saves that with a mark of the lo
 one, which skips ids. The first version kept that knowledge in the verifying leader's memory, so a successor that found the loss
 skipped nothing. Now any leader marks the first stop, and any leader that finds the mark skips the ids.
 
-**Tests.** `rolled_back_shard_stops_an_idle_channel_at_once_and_reuses_no_vat_id`,
+An independent test then found that a third replica, which had been cut off and never restarted, led without verifying. A replica now also
+verifies, under a running kernel too, when a peer rejoins and no third voter has stayed reachable.
+
+**Tests.** `leader_that_was_cut_off_finds_the_rollback_of_the_other_replicas`,
+`rolled_back_shard_stops_an_idle_channel_at_once_and_reuses_no_vat_id`,
 `rolled_back_shard_reuses_no_vat_id_if_its_second_leader_finds_the_loss`, which failed in two of three runs with the first version, and
 `verification_finds_a_reused_number_also_after_a_failover`.
 

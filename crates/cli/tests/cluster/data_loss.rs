@@ -1,10 +1,12 @@
 //! A cluster after its operator has accepted the loss of committed state.
 
 use anyhow::{Context, Result};
+use kenvat_client::Operator;
 use kenvat_client::interface::{Amount, LedgerOptions, Supply};
 use kenvat_client::objects::Purse;
 use kenvat_modules::COUNTER;
 use kenvat_protocol::ShardId;
+use kenvat_protocol::operator::{ChannelRequest, OperatorRequest};
 use serde_json::json;
 
 use crate::fixture::{Fixture, RunCommand, ShardHealth, call_method, create_account, wait_until, with_timeout};
@@ -54,6 +56,10 @@ fn reopen_all_channels(fixture: &Fixture) -> Result<Vec<String>> {
 /// A message that is unacknowledged in a copy, or at the rollback, would reveal the loss when it is sent again.
 async fn wait_for_acknowledgments() {
     tokio::time::sleep(std::time::Duration::from_secs(4)).await;
+}
+
+fn create_operator(fixture: &Fixture) -> Result<Operator> {
+    Ok(Operator { client: fixture.client.clone(), token: fixture.cluster.admin_profile().token.context("no token")? })
 }
 
 fn roll_back_nodes(fixture: &Fixture, node_indexes: &[usize]) -> Result<()> {
@@ -166,6 +172,59 @@ async fn rolled_back_shard_reuses_no_vat_id_if_its_second_leader_finds_the_loss(
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn leader_that_was_cut_off_finds_the_rollback_of_the_other_replicas() -> Result<()> {
+    let fixture = Fixture::start(6).await?;
+    let (shard, mut node_indexes) = find_disjoint_shard(&fixture, fixture.home.0.vat().shard())?;
+    let leader_index = fixture.wait_until_healthy()?[shard.0 as usize].leader;
+    node_indexes.retain(|&node_index| node_index != leader_index);
+    wait_for_acknowledgments().await;
+    node_indexes.iter().try_for_each(|&node_index| fixture.cluster.save_data_copy(node_index))?;
+    let partition = fixture.cluster.partition_nodes(&[leader_index], false)?;
+    let lost_vat = fixture.spawn_vat(COUNTER, Some(shard)).await?.vat();
+    wait_for_acknowledgments().await;
+    node_indexes.iter().try_for_each(|&node_index| fixture.cluster.roll_back_node(node_index))?;
+    fixture.cluster.heal_partition(partition)?;
+    node_indexes.iter().try_for_each(|&node_index| fixture.cluster.restart_node(node_index))?;
+    fixture.wait_for_status_text(&format!("`kenvat cluster reopen-channels {shard}`")).await?;
+    fixture.build_admin_command("status --wait replicated").output()?;
+    reopen_all_channels(&fixture)?;
+    assert_ne!(fixture.spawn_vat(COUNTER, Some(shard)).await?.vat(), lost_vat);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn nodes_follow_the_leaders_of_a_shard_that_has_lost_later_terms() -> Result<()> {
+    let fixture = Fixture::start(6).await?;
+    let (shard, node_indexes) = find_disjoint_shard(&fixture, fixture.home.0.vat().shard())?;
+    let counter = fixture.spawn_vat(COUNTER, Some(shard)).await?;
+    wait_for_acknowledgments().await;
+    node_indexes.iter().try_for_each(|&node_index| fixture.cluster.save_data_copy(node_index))?;
+    for _ in 0..6 {
+        let leader_index = fixture.wait_until_healthy()?[shard.0 as usize].leader;
+        fixture.cluster.stop_nodes([leader_index])?;
+        fixture.cluster.restart_node(leader_index)?;
+    }
+    fixture.wait_until_healthy()?;
+    let read_term = async || {
+        let (_, _, statuses) = create_operator(&fixture)?.get_cluster_status().await?;
+        let replicas = statuses.iter().flat_map(|status| &status.replicas).filter(|replica| replica.shard == shard);
+        anyhow::Ok(replicas.map(|replica| replica.term).max())
+    };
+    let lost_term = read_term().await?;
+    roll_back_nodes(&fixture, &node_indexes)?;
+    // The other nodes ignore every leader of an earlier term.
+    wait_until(async || Ok(read_term().await? >= lost_term)).await?;
+    reopen_all_channels(&fixture)?;
+    for (expected_count, node_index) in (1..).zip(node_indexes) {
+        fixture.cluster.kill_node(node_index)?;
+        assert_eq!(call_method(&counter, "add", json!([1])).await?, expected_count);
+        fixture.cluster.restart_node(node_index)?;
+        fixture.cluster.wait_until_ready()?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn audit_is_incomplete_until_the_root_shard_lists_its_lost_entries_again() -> Result<()> {
     let fixture = Fixture::start(6).await?;
     let (shard, _) = find_disjoint_shard(&fixture, ShardId::ROOT)?;
@@ -263,6 +322,16 @@ async fn partitions_are_reset_after_several_shards_are_reopened_and_by_a_repeat(
 
     let outputs = reopen_all_channels(&fixture)?;
     assert!(outputs.iter().filter(|output| output.contains("FORGOTTEN")).count() > 1, "{outputs:?}");
+    // A reset would abandon the calls that are in progress, so only an interrupted command leaves one to its repeat.
+    let outputs = reopen_all_channels(&fixture)?;
+    assert!(outputs.iter().all(|output| !output.contains("Reset the partitions")), "{outputs:?}");
+    let operator = create_operator(&fixture)?;
+    wait_until(async || {
+        let Some(worker) = fixture.get_shard_health()?[shard.0 as usize].leader else { return Ok(false) };
+        let (peer, request) = (ShardId::ROOT, ChannelRequest::Reopen { peer_position: Default::default() });
+        Ok(operator.send_request(OperatorRequest::Channel { worker, shard, peer, request }).await.is_ok())
+    })
+    .await?;
     let repeat = fixture.build_admin_command(&format!("cluster reopen-channels {shard} --yes")).get_json()?;
     assert_eq!(repeat["reset_ledgers"].as_array().map(Vec::len), Some(1), "{repeat}");
     Ok(())

@@ -179,14 +179,16 @@ impl Shard {
         request: ChannelRequest,
         context: &mut Context<'_>,
     ) -> Result<ChannelPosition, StateError> {
-        if self.services.shard == ShardId::ROOT && matches!(request, ChannelRequest::Reopen { .. }) {
-            self.services.overlay.put_record(create_stale_shard_key(peer), &());
+        if let ChannelRequest::Reopen { .. } = request {
+            self.services.vats.request_partition_reset();
+            if self.services.shard == ShardId::ROOT {
+                self.services.overlay.put_record(create_stale_shard_key(peer), &());
+            }
         }
         self.services.router.transport.channels.handle_operator_request(peer, request, context.state)
     }
 
-    /// Compares the channels with those of the other `shard_count` shards, and stops each that has lost messages. Call it
-    /// directly after [`Self::open`].
+    /// Compares the channels with those of the other `shard_count` shards, and stops each that has lost messages.
     pub fn verify_channels(&mut self, shard_count: u32) {
         for peer in (1..=shard_count).map(ShardId).filter(|&peer| peer != self.services.shard) {
             self.services.router.transport.channels.start_verification(peer);

@@ -115,10 +115,11 @@ pub(crate) enum WorkerMessage {
         token_generation: u64,
         request: OperatorRequest,
     },
-    /// Asks a replica for a hint, if it knows a term after `known_term`.
+    /// Asks a replica for a hint, if it knows a term after `known_term` or `has_leader` is false.
     LeaderQuery {
         shard: ShardId,
         known_term: u64,
+        has_leader: bool,
     },
     LeaderHint(LeaderHint),
 }

@@ -90,6 +90,8 @@ pub struct PayoutRequest {
     pub acknowledged_count: u64,
     /// The index of the first discarded payout to report.
     pub first_index: u64,
+    /// Ends [`PayoutReport::is_reset_due`].
+    pub has_reset_partitions: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,8 +101,8 @@ pub struct PayoutReport {
     pub discarded: Vec<OrphanedPayout>,
     /// Whether the request and all discarded payouts have committed. The client repeats the request until then.
     pub is_committed: bool,
-    /// Whether an operator has ever accepted a loss of state on one of the shard's channels.
-    pub has_accepted_loss: bool,
+    /// Whether a channel was reopened since the ledgers with a partition on the shard were last reset.
+    pub is_reset_due: bool,
 }
 
 /// A payout or refund for which its ledger has no hold. It is stored in this encoding.

@@ -67,7 +67,8 @@ define_tables! {
     VALIDATIONS = 27;
     /// `[vat, index]`: a record that a ledger keeps outside its heap.
     LEDGER_RECORDS = 30;
-    /// `[peer shard]`: the operator has accepted that this shard or the peer has lost committed state.
+    /// `[peer shard]`: the operator has accepted that this shard or the peer has lost committed state. `[0, 1]`: a reset of
+    /// partitions is due.
     ACCEPTED_LOSSES = 96;
     /// `[index]`: a payout that was discarded because of such a loss.
     DISCARDED_PAYOUTS = 97;

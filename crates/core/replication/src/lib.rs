@@ -52,4 +52,7 @@ pub enum Event {
     SuccessorChosen { shard: ShardId, successor: WorkerId },
     /// The local replica has learned that `leader`, which may be this worker, leads `shard` in `term`.
     LeaderChanged { shard: ShardId, leader: WorkerId, term: u64 },
+    /// A peer rejoins, and no third voter has stayed reachable. If both were rolled back, commits that the local replica has
+    /// missed are lost.
+    UnwitnessedRejoin { shard: ShardId },
 }

@@ -81,6 +81,20 @@ impl Participant {
         }
     }
 
+    /// Makes a leader resign and adopt `term`, if that is later than its own.
+    pub fn adopt_later_term(
+        &mut self,
+        term: u64,
+        log: &mut ReplicaLog,
+        context: &mut Context,
+    ) -> Result<(), StateError> {
+        if self.leader.is_none() || term <= self.consensus.term() {
+            return Ok(());
+        }
+        self.consensus.start_term(term);
+        self.store_changes(&[], log, context)
+    }
+
     fn reset_follower(&mut self, peer: WorkerId, context: &mut Context) {
         if let Some(follower) = self.find_follower(peer) {
             follower.release_window(u64::MAX, context);

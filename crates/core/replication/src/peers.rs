@@ -24,6 +24,8 @@ pub struct Peers {
 
 struct Peer {
     silent_ticks: u32,
+    /// The ticks since it was last unreachable.
+    reachable_ticks: u32,
     is_link_closed: bool,
     has_sent_message: bool,
     has_partial_message: bool,
@@ -34,6 +36,7 @@ struct Peer {
 impl Peer {
     const NEW: Self = Self {
         silent_ticks: 0,
+        reachable_ticks: u32::MAX,
         is_link_closed: false,
         has_sent_message: false,
         has_partial_message: false,
@@ -84,6 +87,10 @@ impl Peers {
 
     pub fn is_reachable(&self, id: WorkerId) -> bool {
         !self.is_lost(id) && self.get_peer(id).get_fitness(self.timeout_ticks).is_some()
+    }
+
+    pub fn get_reachable_ticks(&self, id: WorkerId) -> u32 {
+        if self.is_reachable(id) { self.get_peer(id).reachable_ticks } else { 0 }
     }
 
     pub fn count_unreachable(&self) -> usize {
@@ -157,6 +164,7 @@ impl Peers {
     pub fn handle_tick(&mut self) {
         for peer in self.peers.values_mut() {
             peer.silent_ticks = peer.silent_ticks.saturating_add(1);
+            peer.reachable_ticks = peer.reachable_ticks.saturating_add(1);
             self.has_changed |= peer.silent_ticks == self.timeout_ticks;
         }
         self.is_heartbeat_due = true;
@@ -191,6 +199,9 @@ impl Peers {
     fn update_peer(&mut self, id: WorkerId, update: impl FnOnce(&mut Peer)) {
         if let Some(peer) = self.peers.get_mut(&id) {
             let previous_fitness = peer.get_fitness(self.timeout_ticks);
+            if previous_fitness.is_none() {
+                peer.reachable_ticks = 0;
+            }
             update(peer);
             self.has_changed |= peer.get_fitness(self.timeout_ticks) != previous_fitness;
         }

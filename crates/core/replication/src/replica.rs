@@ -8,6 +8,7 @@ use kenvat_protocol::state::StateError;
 use kenvat_protocol::status::{ReplicaRole, ReplicaStatus};
 use kenvat_protocol::{ShardId, WorkerId};
 
+use crate::Event;
 use crate::consensus::StateRole;
 use crate::context::{Context, WorkerState};
 use crate::fencing::Claim;
@@ -20,6 +21,9 @@ use crate::rejoin_rule::list_initial_reports;
 use crate::snapshot::{Download, DownloadState};
 use crate::source::Source;
 
+/// A peer that has been reachable for a shorter time may have restarted, and not have sent its query yet.
+const MIN_WITNESS_TICKS: u32 = 20;
+
 pub struct Replica {
     pub placement: Placement,
     log: ReplicaLog,
@@ -28,6 +32,8 @@ pub struct Replica {
     download: Option<Download>,
     /// The `nonce` and `led_end` of each peer's latest query, while its report waits for the fence to be durable.
     pending_queries: BTreeMap<WorkerId, (u64, Option<LogPosition>)>,
+    /// The nonce of each peer's last rejoin for which [`Event::UnwitnessedRejoin`] was emitted.
+    unwitnessed_nonces: BTreeMap<WorkerId, u64>,
 }
 
 enum Phase {
@@ -40,8 +46,8 @@ impl Replica {
     pub fn new(placement: Placement, context: &mut Context) -> Self {
         let reports = list_initial_reports(context.worker.id, context.worker.fencing.own_epoch(), &placement);
         let phase = Phase::Rejoining(Box::new(Rejoin::new(reports, None, context)));
-        let (log, source, download, pending_queries) = Default::default();
-        Self { placement, log, phase, source, download, pending_queries }
+        let (log, source, download, pending_queries, unwitnessed_nonces) = Default::default();
+        Self { placement, log, phase, source, download, pending_queries, unwitnessed_nonces }
     }
 
     pub fn load_log(&mut self, context: &mut Context) -> Result<(), StateError> {
@@ -196,6 +202,13 @@ impl Replica {
         }
     }
 
+    pub fn adopt_later_term(&mut self, term: u64, context: &mut Context) -> Result<(), StateError> {
+        match &mut self.phase {
+            Phase::Participating(participant) => participant.adopt_later_term(term, &mut self.log, context),
+            Phase::Rejoining(_) => Ok(()),
+        }
+    }
+
     pub fn leader(&self) -> Option<&Leader> {
         self.participant()?.leader.as_ref()
     }
@@ -293,6 +306,15 @@ impl Replica {
 
     fn handle_query(&mut self, from: WorkerId, nonce: u64, claim: Claim, context: &mut Context) {
         context.worker.fencing.learn_claim(from, claim);
+        let (membership, WorkerState { id, peers, .. }) = (self.log.membership(), &*context.worker);
+        let is_witness =
+            |&voter: &WorkerId| ![from, *id].contains(&voter) && peers.get_reachable_ticks(voter) >= MIN_WITNESS_TICKS;
+        if membership.electors().any(|elector| elector == from)
+            && !membership.voters.iter().any(is_witness)
+            && self.unwitnessed_nonces.insert(from, nonce) != Some(nonce)
+        {
+            context.emit_event(Event::UnwitnessedRejoin { shard: context.shard });
+        }
         match &mut self.phase {
             Phase::Rejoining(rejoin) => rejoin.handle_query(from, context),
             Phase::Participating(participant) => participant.handle_query(from, nonce, context),

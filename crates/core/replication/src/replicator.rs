@@ -119,6 +119,13 @@ impl Replicator {
         }
     }
 
+    /// Reports that some worker has seen `term` of `shard`. A local leader of an earlier term resigns. Either it has been
+    /// deposed, or the group has lost that term with its data and must elect a leader in a later one.
+    pub fn handle_known_term(&mut self, shard: ShardId, term: u64, now: Timestamp, storage: &mut dyn ReplicaStorage) {
+        self.run_replica(shard, now, storage, |replica, context| replica.adopt_later_term(term, context));
+        self.ready_shards.push(shard);
+    }
+
     /// Starts the local replica of `shard` if it is not running, and sets the placement to which its group converges.
     ///
     /// `replicas` and `version` must not change before `is_initialized`, since every replica writes the first entry.

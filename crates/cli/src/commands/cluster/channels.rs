@@ -169,7 +169,7 @@ impl Leaders {
         resets: &mut Resets,
     ) -> Result<()> {
         // A reset abandons the calls between partitions that are in progress.
-        if !self.has_accepted_loss(shard).await? {
+        if !self.is_reset_due(shard).await? {
             return Ok(());
         }
         let mut first_error = None;
@@ -192,7 +192,8 @@ impl Leaders {
                 }
             }
         }
-        first_error.map_or(Ok(()), Err)
+        first_error.map_or(Ok(()), Err)?;
+        self.record_reset(shard).await
     }
 
     async fn reopen_channel(&self, shard: ShardId, loss: &ChannelLoss) -> Result<()> {

@@ -41,8 +41,13 @@ impl Leaders {
         Ok(())
     }
 
-    pub async fn has_accepted_loss(&self, shard: ShardId) -> Result<bool> {
-        Ok(self.request_payouts(shard, PayoutRequest::default()).await?.has_accepted_loss)
+    pub async fn is_reset_due(&self, shard: ShardId) -> Result<bool> {
+        Ok(self.request_payouts(shard, PayoutRequest::default()).await?.is_reset_due)
+    }
+
+    pub async fn record_reset(&self, shard: ShardId) -> Result<()> {
+        let request = PayoutRequest { has_reset_partitions: true, ..PayoutRequest::default() };
+        self.request_payouts(shard, request).await.map(drop)
     }
 
     pub async fn list_payouts(&self, shards: &BTreeSet<ShardId>) -> Result<PayoutList> {

@@ -199,13 +199,16 @@ impl Channels {
         Ok(this)
     }
 
-    /// Makes the channel with `peer` compare its counters before it sends a new message. It must precede all input.
+    /// Makes the channel with `peer` compare its counters before it sends a new message.
     pub fn start_verification(&mut self, peer: ShardId) {
         self.may_have_lost_state = true;
         let channel = get_channel(&mut self.channels, peer);
         if channel.unverified_sequence.is_none() && !channel.is_stopped {
             let sequence = channel.unverified_sequence.insert(channel.sender.committed_sequence);
             self.chunks.put_record(create_key(UNVERIFIED_CHANNELS, peer.0.into()), sequence);
+            for update in self.gated_updates.iter_mut().filter(|update| update.peer == peer) {
+                update.last_sequence = *sequence;
+            }
             insert_peer(&mut self.dirty_peers, &mut channel.is_dirty, peer);
             insert_peer(&mut self.ticking_peers, &mut channel.is_ticking, peer);
         }

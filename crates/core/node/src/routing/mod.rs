@@ -32,7 +32,8 @@ struct KnownLeader {
     /// `None` if no hint has arrived, in which case the preferred leader is the best guess.
     leader: Option<WorkerId>,
     term: u64,
-    /// Whether the shard is known to have been served, or created, since this process started. A hint can be older.
+    /// Whether the shard is known to have been served, or created, since this process started and since the other replicas
+    /// last restarted together. Only a restart can roll a disk back. A hint can be older.
     has_run: bool,
     next_query_at: Timestamp,
 }
@@ -158,8 +159,8 @@ impl PeerRouter {
         self.leaders.get(shard.0 as usize).is_some_and(|known| known.has_run)
     }
 
-    pub fn record_running_shard(&mut self, shard: ShardId) {
-        self.leaders.get_mut(shard.0 as usize).into_iter().for_each(|known| known.has_run = true);
+    pub fn set_has_run(&mut self, shard: ShardId, has_run: bool) {
+        self.leaders.get_mut(shard.0 as usize).into_iter().for_each(|known| known.has_run = has_run);
     }
 
     /// Sends `hint` to all neighbors if this worker is the leader, and otherwise passes it on across the grid.
@@ -178,7 +179,7 @@ impl PeerRouter {
             return;
         };
         known.next_query_at = now + LEADER_QUERY_INTERVAL;
-        let query = WorkerMessage::LeaderQuery { shard, known_term: known.leader.map_or(0, |_| known.term) };
+        let query = WorkerMessage::LeaderQuery { shard, known_term: known.term, has_leader: known.leader.is_some() };
         for replica in self.map.placements[shard.0 as usize].replicas.clone() {
             self.send_to_worker(replica, &query);
         }

@@ -132,8 +132,12 @@ impl Worker {
             LinkMessage::ClockResponse(response) => self.handle_clock_response(from, response),
             LinkMessage::ProcessAlarm { alarm, duration } => self.record_process_alarm(from.node(), alarm, duration),
             LinkMessage::LeaderAnnouncement(hint) => {
-                self.router.record_running_shard(hint.shard);
+                self.router.set_has_run(hint.shard, true);
                 self.handle_leader_hint(hint);
+                // The query tells the leader of the later term for which its announcement was ignored.
+                if self.router.get_leader_hint(hint.shard) != Some(hint) {
+                    self.router.query_leader(hint.shard, self.clock.now);
+                }
                 if hint.leader == from {
                     self.router.broadcast_leader(hint);
                 }
@@ -194,8 +198,11 @@ impl Worker {
                     self.execute_operator_request(client, request_id, token_generation, request);
                 }
             }
-            WorkerMessage::LeaderQuery { shard, known_term } => {
-                if let Some(hint) = self.router.get_leader_hint(shard).filter(|hint| hint.term > known_term) {
+            WorkerMessage::LeaderQuery { shard, known_term, has_leader } => {
+                self.replicator.handle_known_term(shard, known_term, self.clock.now, &mut self.storage);
+                if let Some(hint) =
+                    self.router.get_leader_hint(shard).filter(|hint| !has_leader || hint.term > known_term)
+                {
                     self.router.send_to_worker(origin, &WorkerMessage::LeaderHint(hint));
                 }
             }

@@ -117,12 +117,21 @@ impl Worker {
                 Event::Committed { shard: ShardId::CONTROL, .. } => self.handle_control_commit(),
                 Event::Committed { shard, batch } => self.handle_shard_commit(shard, batch),
                 Event::SuccessorChosen { shard, successor } => self.prepare_successor(shard, successor),
+                Event::UnwitnessedRejoin { shard } => self.suspect_rollback(shard),
                 Event::LeaderChanged { shard, leader, term } => {
                     let hint = LeaderHint { shard, leader, term };
                     self.router.record_leader(hint);
                     self.elections.record_leader(hint, self.clock.now);
                 }
             }
+        }
+    }
+
+    /// Makes the running kernel and the next one compare the channels of `shard` with its peers.
+    fn suspect_rollback(&mut self, shard: ShardId) {
+        self.router.set_has_run(shard, false);
+        if let Some(led_shard) = self.led_shards.get_mut(&shard) {
+            led_shard.kernel.verify_channels(self.router.map().shard_count());
         }
     }
 
@@ -259,7 +268,7 @@ impl Worker {
 
     pub(super) fn start_leading(&mut self, shard: ShardId, term: u64) {
         if self.is_uninitialized(shard) {
-            self.router.record_running_shard(shard);
+            self.router.set_has_run(shard, true);
         }
         if shard != ShardId::CONTROL && (!self.cluster_clock.is_known() || self.is_uninitialized(shard)) {
             self.deferred_leaderships.insert(shard, term);
@@ -271,7 +280,7 @@ impl Worker {
         }
         tracing::debug!(worker = %self.id, %shard, term, "serving as leader");
         let hint = LeaderHint { shard, leader: self.id, term };
-        self.router.record_running_shard(shard);
+        self.router.set_has_run(shard, true);
         self.handle_leader_hint(hint);
         self.router.broadcast_leader(hint);
     }
@@ -285,7 +294,6 @@ impl Worker {
         let state = &mut self.storage.state_reader(shard);
         let mut kernel =
             Shard::open(shard, standby, &mut Context { clock, state, runtime: &mut self.runtime, shard_count })?;
-        // Only a restart can roll a disk back, and a replica that has run throughout would have had the newest turns.
         if !self.router.has_shard_run(shard) {
             kernel.verify_channels(shard_count);
         }

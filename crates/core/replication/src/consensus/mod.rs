@@ -128,6 +128,11 @@ impl Consensus {
         self.raft.become_follower(self.raft.term, INVALID_ID);
     }
 
+    /// Becomes a follower without a leader or a vote in `term`, which must be later than the current one.
+    pub fn start_term(&mut self, term: u64) {
+        self.raft.become_follower(term, INVALID_ID);
+    }
+
     /// Extends the leader's log by one entry, and returns its position.
     pub fn append_entry(&mut self, context: &Context) -> LogPosition {
         assert!(self.raft.append_entry(&mut [Entry::default()]), "an entry without data exceeds no limit");

@@ -27,6 +27,8 @@ use crate::vats::{Refusal, Vats};
 
 /// The most payouts in each list of a report.
 const MAX_REPORTED_COUNT: usize = 256;
+/// Exists from the reopening of a channel until the operator has reset the ledgers that have a partition on the shard.
+const DUE_RESET_KEY: StateKey = StateKey::new(tables::ACCEPTED_LOSSES, [0, 1, 0]);
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 struct Counters {
@@ -85,6 +87,10 @@ impl OrphanedPayouts {
 }
 
 impl Vats {
+    pub fn request_partition_reset(&mut self) {
+        self.shared.overlay.put_record(DUE_RESET_KEY, &());
+    }
+
     /// Carries out an operator's request. The report lists only discarded payouts that have committed.
     pub fn handle_payout_request(
         &mut self,
@@ -99,6 +105,10 @@ impl Vats {
                 is_committed = false;
             }
         }
+        if request.has_reset_partitions && state.read_value(DUE_RESET_KEY)?.is_some() {
+            overlay.delete(DUE_RESET_KEY);
+            is_committed = false;
+        }
         let acknowledged_count = request.acknowledged_count.min(payouts.counters.discarded_count);
         if acknowledged_count > payouts.counters.acknowledged_count {
             payouts.counters.acknowledged_count = acknowledged_count;
@@ -110,9 +120,8 @@ impl Vats {
             discarded.push(decode_value(value)?);
             Ok(())
         })?;
-        let accepted_losses = overlay.scan_bytes(state, StateKey::get_prefix_range(tables::ACCEPTED_LOSSES, &[]), 1)?;
         Ok(PayoutReport {
-            has_accepted_loss: !accepted_losses.is_empty(),
+            is_reset_due: overlay.read_bytes(state, DUE_RESET_KEY)?.is_some(),
             blocked: payouts.blocked.values().take(MAX_REPORTED_COUNT).cloned().collect(),
             discarded,
             is_committed: is_committed && read_counters(state)? == payouts.counters,

@@ -164,6 +164,7 @@ impl Process {
                         history.record_commit(leadership.initial_value_count + offset, leadership.term, now);
                     }
                 }
+                Event::UnwitnessedRejoin { .. } => {}
                 Event::SuccessorChosen { .. } if !environment.confirms_successors => {}
                 Event::SuccessorChosen { shard, successor } => self.replicator.confirm_successor(shard, successor),
                 Event::LeaderChanged { shard, leader, term } => {
