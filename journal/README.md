@@ -1,6 +1,7 @@
 # Journal
 
 Each entry records one design decision: the problem, the options with their measurements, the wrong guesses and the choice.
+Those under [Bugs](#bugs) record how a bug was found, its cause, its fix and its test.
 Sections are in order of time, so a later one can overturn an earlier one. Figures belong to the code of their time.
 [Architecture](../docs/architecture.md) describes the present design, and [Performance](../docs/performance.md) has the
 current figures.
@@ -124,3 +125,179 @@ current figures.
 | [library-assumptions](library-assumptions.md) | What the code assumes of its libraries and of Linux |
 | [code-structure](code-structure.md) | The directories, the registries of tables, metrics and quotas, and the test markets |
 | [design-review](design-review.md) | A review of structure, dead code, names and input files |
+
+## Bugs
+
+| Entry | Subject |
+|---|---|
+| [added-shard-ignores-quotas](added-shard-ignores-quotas.md) | An account's quotas did not apply on added shards |
+| [aligned-allocations-leak-heap](aligned-allocations-leak-heap.md) | The allocator leaked blocks with alignment 16 |
+| [approvals-charged-to-issuer](approvals-charged-to-issuer.md) | A policy's approvals counted for the issuer, whose quota then blocked them all |
+| [auction-refunded-bid](auction-refunded-bid.md) | A refunded bid decided an auction |
+| [audit-omits-unregistered-ledger](audit-omits-unregistered-ledger.md) | After a loss on shard 1, `audit` omitted ledgers and reported success |
+| [audit-trusts-imitation-ledger](audit-trusts-imitation-ledger.md) | `kenvat audit` believed an imitation ledger |
+| [auditor-of-first-release](auditor-of-first-release.md) | `revoke_mint` left an auditor facet of 0.1.0 valid |
+| [backup-directory-not-synced](backup-directory-not-synced.md) | A backup was confirmed before its directory was durable |
+| [bench-reuse-false-violations](bench-reuse-false-violations.md) | The benchmark reported violations on a reused deployment |
+| [busy-contract-suspended-by-restarts](busy-contract-suspended-by-restarts.md) | Restarts of a node suspended an honest busy contract |
+| [call-save-rejected](call-save-rejected.md) | Commands reported "no effect" after a step that had one |
+| [calls-to-different-partitions](calls-to-different-partitions.md) | Calls to different partitions are not ordered (open) |
+| [cancel-escapes-postponement](cancel-escapes-postponement.md) | An unused reference exempted a cancel from postponement |
+| [cancel-refused-for-references](cancel-refused-for-references.md) | A session with many references could not cancel on a nearly full disk |
+| [certificates-before-1975](certificates-before-1975.md) | A clock that was reset to 1970 ended a node's links |
+| [cgroup-ancestor-limit-ignored](cgroup-ancestor-limit-ignored.md) | A node ignored the memory limit of its cgroup's parent |
+| [client-as-policy](client-as-policy.md) | A client's object as policy approved everything |
+| [clock-jump-forgets-keys](clock-jump-forgets-keys.md) | A step of the clocks erased idempotency keys and journal entries |
+| [clock-tie-at-start](clock-tie-at-start.md) | Two starting nodes with disagreeing clocks waited although other machines ran |
+| [cloned-node-both-exit](cloned-node-both-exit.md) | Two clones of a node both exited |
+| [colluding-floods](colluding-floods.md) | Colluding accounts still delay others (open) |
+| [combined-floods-fill-ledger-queue](combined-floods-fill-ledger-queue.md) | Four floods together tripled the latency at a ledger |
+| [concurrent-backups-overwrite](concurrent-backups-overwrite.md) | Two backups to one location both succeeded |
+| [confirmed-reply-hangs](confirmed-reply-hangs.md) | A client waited for ever for a reply that was confirmed |
+| [console-hidden-ledgers](console-hidden-ledgers.md) | The console's audit hid most ledgers |
+| [console-late-rates](console-late-rates.md) | A late answer distorted the console's rates |
+| [console-stale-offer](console-stale-offer.md) | The console showed a cancelled offer as open |
+| [control-rollback-drops-intact-shards](control-rollback-drops-intact-shards.md) | An accepted loss in the control group later removed intact shards |
+| [converted-offer-of-ended-session](converted-offer-of-ended-session.md) | An offer to a session that ended under 0.1.0 was never refunded |
+| [damaged-metadata-stops-node](damaged-metadata-stops-node.md) | Damaged file-system metadata stopped the node at every start |
+| [deferred-inbox-blocks-others](deferred-inbox-blocks-others.md) | A deferred inbox held up unrelated messages |
+| [delete-keeps-names](delete-keeps-names.md) | `vat delete` could not free the names of a deleted vat |
+| [dev-reset-erases-first](dev-reset-erases-first.md) | `dev --reset` erased the cluster before it could fail |
+| [drain-runs-old-code](drain-runs-old-code.md) | Calls that waited for an upgrade ran on the old code |
+| [empty-shard-blocks-data-loss](empty-shard-blocks-data-loss.md) | One shard without data made `accept-data-loss` refuse all others |
+| [ended-leadership-keeps-memory-charges](ended-leadership-keeps-memory-charges.md) | The vats of an ended leadership still counted as their owners' memory |
+| [event-handler-deadlock](event-handler-deadlock.md) | An event handler's call deadlocked a full session |
+| [failed-handle-offer-keeps-hold](failed-handle-offer-keeps-hold.md) | An offer stayed open although `handle_offer` had failed |
+| [failover-parks-shared-queue](failover-parks-shared-queue.md) | After a failover, one account's stop held other accounts' messages |
+| [fee-follows-receipts](fee-follows-receipts.md) | A fee could reach its purse after the receipts |
+| [fenced-reply-hangs](fenced-reply-hangs.md) | `getReply` hung for a number that an earlier resume had skipped |
+| [forwarder-drops-messages](forwarder-drops-messages.md) | A forwarder dropped accepted one-way calls |
+| [freeze-consumes-key](freeze-consumes-key.md) | A freeze consumed the key of a waiting operation |
+| [frozen-partition-still-debits](frozen-partition-still-debits.md) | A ledger reported `is_frozen` while later partitions still debited |
+| [gateway-backlog-exceeds-cache](gateway-backlog-exceeds-cache.md) | A session's backlog could exceed a node's HTTP cache |
+| [gateway-stale-cache](gateway-stale-cache.md) | A node served a session from a stale cache |
+| [hidden-proxy-refusal](hidden-proxy-refusal.md) | A proxy's refusal without a status blocked a TypeScript session |
+| [http-backup-false-complete](http-backup-false-complete.md) | A backup request answered `complete` and wrote nothing |
+| [idle-channel-blocks-backups](idle-channel-blocks-backups.md) | An idle channel that had lost state blocked every backup |
+| [invalid-amount-consumes-key](invalid-amount-consumes-key.md) | An amount of the wrong type consumed its key |
+| [issue-overtakes-treasury-debits](issue-overtakes-treasury-debits.md) | Under a policy, `issue` overtook earlier debits of the treasury |
+| [journal-reservation-takes-disk](journal-reservation-takes-disk.md) | One `enable_journal` made empty disks nearly full for good (partly open) |
+| [keep-sessions-renews-wrong-token](keep-sessions-renews-wrong-token.md) | `--keep-sessions` could renew a token that the account had exported |
+| [kept-files-fill-disk](kept-files-fill-disk.md) | Kept files left no room for a repair |
+| [killed-compiler-never-retried](killed-compiler-never-retried.md) | A killed compiler process counted as the module's fault |
+| [large-entry-deposes-leaders](large-entry-deposes-leaders.md) | A large entry on a slow link caused elections |
+| [large-upgrade-blocks-its-vat](large-upgrade-blocks-its-vat.md) | The upgrade of a large heap silenced its contract for minutes |
+| [late-clock-shortens-timeouts](late-clock-shortens-timeouts.md) | One slightly late clock can shorten timeouts (open) |
+| [leak-runbook-leaves-home](leak-runbook-leaves-home.md) | A copy of the home survived the whole leak runbook |
+| [ledger-with-duplicate-partitions](ledger-with-duplicate-partitions.md) | A second argument of `create_ledger` chose the partitions of the ledger |
+| [long-turn-blocks-other-accounts](long-turn-blocks-other-accounts.md) | An endless turn blocked the long turns of all other accounts |
+| [long-turn-memory](long-turn-memory.md) | Finished long turns held uncounted memory |
+| [long-turns-exceed-quotas](long-turns-exceed-quotas.md) | Concurrent long turns each got the account's whole unused quota |
+| [lookup-before-spawn](lookup-before-spawn.md) | A lookup of the next vat id broke its spawn, and later lookups stopped the shard |
+| [lost-node-cannot-be-removed](lost-node-cannot-be-removed.md) | The steps after `declare-lost` did not work |
+| [lost-object-id-recurs](lost-object-id-recurs.md) | A reference to a contract's lost object can reach a new one (open) |
+| [lost-pipelined-command](lost-pipelined-command.md) | The TypeScript client did not repeat a lost command while events arrived |
+| [mass-expiry-of-many-accounts](mass-expiry-of-many-accounts.md) | Expiries of many accounts flooded a ledger |
+| [mass-rejection-floods-ledger](mass-rejection-floods-ledger.md) | Agents that decide many offers at once flood a ledger (open) |
+| [metrics-plain-text](metrics-plain-text.md) | `/metrics` labelled OpenMetrics as plain text |
+| [moved-node-cannot-rejoin](moved-node-cannot-rejoin.md) | A moved node without its identity could not join again |
+| [new-account-inherits-home](new-account-inherits-home.md) | After a loss of state, a new account got another's home |
+| [offer-list-waits-for-shard](offer-list-waits-for-shard.md) | `offer list` waited without limit for an unavailable shard |
+| [offer-to-revoked-destination](offer-to-revoked-destination.md) | A revoked reference still received the payouts of new offers |
+| [old-admin-token-declares-lost](old-admin-token-declares-lost.md) | A replaced administrator token fenced a running node for good |
+| [old-map-omits-added-shards](old-map-omits-added-shards.md) | A shard with an old cluster map omitted an account's vats on added shards |
+| [one-way-call-to-session-dropped](one-way-call-to-session-dropped.md) | A full session dropped accepted one-way calls |
+| [one-way-refusal-not-reported](one-way-refusal-not-reported.md) | One-way calls that a contract refused were not reported |
+| [operator-queries-skip-output-gate](operator-queries-skip-output-gate.md) | An operator's query of a kernel revealed uncommitted state |
+| [order-book-missed-match](order-book-missed-match.md) | One small order kept equal orders from matching |
+| [order-book-retry-price](order-book-retry-price.md) | The order book traded at the newer order's limit |
+| [outdated-node-refuses-new-token](outdated-node-refuses-new-token.md) | A node that had missed a rotation refused the new administrator token |
+| [outdated-seed-reuses-node-id](outdated-seed-reuses-node-id.md) | An outdated seed gave away the id of a lost or moved node |
+| [paid-offer-stores-error](paid-offer-stores-error.md) | A paid keyed offer stored an error |
+| [parallel-puts-stall](parallel-puts-stall.md) | Parallel requests through several nodes ran at ten calls per second |
+| [partition-error-precedence](partition-error-precedence.md) | A partition reported missing funds where a ledger reports a closed destination |
+| [partition-pipeline-answers](partition-pipeline-answers.md) | Pipelined calls of a partitioned purse got wrong answers |
+| [partition-read-refused-at-quota](partition-read-refused-at-quota.md) | A partitioned ledger refused `get_balance` at `max_open_offers` |
+| [partition-reorders-calls](partition-reorders-calls.md) | One caller's calls to one partition took effect out of order |
+| [partitioned-node-keeps-client](partitioned-node-keeps-client.md) | A busy TypeScript client never left a partitioned node |
+| [pinned-node-takes-all-memory](pinned-node-takes-all-memory.md) | A pinned node budgeted the whole machine's memory |
+| [placeholder-imitation](placeholder-imitation.md) | A contract's error could pass for `NeverArrived` |
+| [random-calls](random-calls.md) | Random pipelines of built-in and ledger calls |
+| [raw-value-key](raw-value-key.md) | serde_json's parser bypassed two limits of the HTTP API |
+| [recovery-call-starts-ledger](recovery-call-starts-ledger.md) | Any account's `recover_purses` could start another's ledger |
+| [recurring-id-replaces-partition](recurring-id-replaces-partition.md) | After a loss of state, a new ledger replaced an intact partition |
+| [refused-call-shares-number](refused-call-shares-number.md) | A locally refused TypeScript call shared its number with the next |
+| [rejoin-copies-own-demotion](rejoin-copies-own-demotion.md) | A rejoin took the only copy of its own demotion |
+| [removed-node-stays-ready](removed-node-stays-ready.md) | A removed node stayed ready, and answered from its old map |
+| [reopen-channels-hangs](reopen-channels-hangs.md) | `reopen-channels` hung, and a repeat never reset the partitions |
+| [reopening-resets-intact-ledgers](reopening-resets-intact-ledgers.md) | `reopen-channels --yes` reset the ledgers of an intact shard |
+| [repeated-revocation-answers-early](repeated-revocation-answers-early.md) | A repeated `revoke_token` denied a token that still worked |
+| [replacement-exits-superseded](replacement-exits-superseded.md) | The replacement of a new node exited instead of the old process |
+| [reply-as-agent-strands-hold](reply-as-agent-strands-hold.md) | A right to reply as an offer's agent stranded its hold |
+| [reset-time-revives-references](reset-time-revives-references.md) | `reset-time` revived expired references, and made offers end late |
+| [restored-ledgers-reuse-ids](restored-ledgers-reuse-ids.md) | A restored ledger reused the ids of purses, offers and journal entries |
+| [restores-reuse-ids](restores-reuse-ids.md) | A second restore, and a shard added after a restore, reused ids |
+| [restricted-agent-hears-no-refund](restricted-agent-hears-no-refund.md) | A restricted reference hid an offer's end from its agent |
+| [resume-full-session](resume-full-session.md) | `resumeSession` deadlocked on a full session |
+| [resume-without-fence](resume-without-fence.md) | `resume_session` sent no fence if the client still had the session |
+| [resumed-snapshot-diverges](resumed-snapshot-diverges.md) | A resumed memory snapshot evaded fencing |
+| [resumed-vat-suspended-again](resumed-vat-suspended-again.md) | Another node suspended a vat again after the operator had resumed it |
+| [reuploaded-module-lost](reuploaded-module-lost.md) | A repeated upload lost its module, and its spawn stopped the shard |
+| [reused-sequence-drops-new-offer](reused-sequence-drops-new-offer.md) | After an accepted loss, a new message was dropped as a duplicate |
+| [revocation-fails-at-quota](revocation-fails-at-quota.md) | At `max_shard_ledger_bytes`, an owner could not revoke or read |
+| [revocation-waits-for-policy](revocation-waits-for-policy.md) | Revocation did not end the operations that await a policy |
+| [revoke-mint-overwrites-name](revoke-mint-overwrites-name.md) | `ledger revoke-mint` replaced the name of a purse |
+| [rollback-goes-unnoticed](rollback-goes-unnoticed.md) | A shard whose disks were all rolled back reused its numbers and ids |
+| [rolled-back-session](rolled-back-session.md) | A client waited for ever after its session had lost data |
+| [rotation-misses-foreign-token](rotation-misses-foreign-token.md) | A rotation missed another account's token for the home |
+| [rust-dropped-call](rust-dropped-call.md) | Dropping a call together with its `Session` cancelled it |
+| [rust-large-drop-hang](rust-large-drop-hang.md) | A large `drop_slots` freed nothing and blocked the session |
+| [rust-shared-session-hang](rust-shared-session-hang.md) | `wait_for_reply` hung after another process had submitted the command |
+| [rust-slow-transfer](rust-slow-transfer.md) | A slow transfer never ended in the Rust client |
+| [rust-unsent-calls](rust-unsent-calls.md) | Some Rust calls were sent only when polled |
+| [save-reference-order](save-reference-order.md) | `--save` named references in another order than it printed them |
+| [seat-sold-during-purchase](seat-sold-during-purchase.md) | The ticket issuer called a seat sold before it was |
+| [second-formation](second-formation.md) | A repeated `cluster form` formed a second cluster |
+| [session-call-overtakes-replies](session-call-overtakes-replies.md) | A session's call overtook its own replies |
+| [shard-forms-again-empty](shard-forms-again-empty.md) | A shard with a confirmed turn formed again, empty |
+| [slewed-clock-stalls-shards](slewed-clock-stalls-shards.md) | A slewed clock made running nodes rejoin |
+| [slow-retry-after-consumed-replies](slow-retry-after-consumed-replies.md) | A callee stayed blocked after its replies were consumed |
+| [slow-start-of-a-burst](slow-start-of-a-burst.md) | The first second of a burst stays below its floor (open) |
+| [slow-store-upload-never-ends](slow-store-upload-never-ends.md) | A slow upload was abandoned every 30 s |
+| [snapshot-outrun-by-log](snapshot-outrun-by-log.md) | A large snapshot never caught up with the log |
+| [spilled-messages-starve](spilled-messages-starve.md) | Postponed senders starved an inbox's spilled messages |
+| [stale-audit-results](stale-audit-results.md) | Results from before a reset counted for the next audit |
+| [stalled-backup-mount-blocks-http](stalled-backup-mount-blocks-http.md) | A stalled backup location stopped all HTTP |
+| [stalled-disk-never-evacuated](stalled-disk-never-evacuated.md) | A node whose disk stayed stalled kept its replicas |
+| [standby-loses-quotas](standby-loses-quotas.md) | A leader that adopted a standby forgot an account's quotas |
+| [statement-json-controls](statement-json-controls.md) | JSON statements printed a payer's control characters |
+| [statement-memo-newline](statement-memo-newline.md) | A memo could add a line or a formula to a statement |
+| [statement-since-unsorted](statement-since-unsorted.md) | `statement --since` assumed sorted times |
+| [status-needs-a-node-of-its-profile](status-needs-a-node-of-its-profile.md) | `status` depended on the first nodes of its profile |
+| [store-outage-reports-missing-backup](store-outage-reports-missing-backup.md) | An outage of the store made an intact backup missing, and then failed |
+| [storefront-concurrent-open](storefront-concurrent-open.md) | The storefront's `close-sale` deleted the wrong contract |
+| [storefront-forgotten-keys](storefront-forgotten-keys.md) | The storefront paid a late repeat again |
+| [superseded-voter-of-two](superseded-voter-of-two.md) | A superseded voter rebuilt the other voter of a two-voter group |
+| [suspend-account-skips-starting-contracts](suspend-account-skips-starting-contracts.md) | `vat suspend --account` skipped the contracts that were starting |
+| [suspension-holds-drained-calls](suspension-holds-drained-calls.md) | A suspension left the calls of a drain unanswered |
+| [token-fills-escrow-quota](token-fills-escrow-quota.md) | A token could use its account's whole quota in an escrow |
+| [token-fills-ledger-bytes](token-fills-ledger-bytes.md) | A token could use its account's whole `max_shard_ledger_bytes` |
+| [token-fills-purse-quota](token-fills-purse-quota.md) | A token could use its account's whole `max_purses` |
+| [token-survives-rotation](token-survives-rotation.md) | A token that was exported just before a rotation survived it |
+| [tokens-share-ledger-quotas](tokens-share-ledger-quotas.md) | One token can use up what an account's other tokens have in a ledger (open) |
+| [trader-placeholder-purse](trader-placeholder-purse.md) | The example trader gave out a placeholder as a purse |
+| [transfer-before-partition-starts](transfer-before-partition-starts.md) | A transfer into a partition that had not started destroyed its units |
+| [transfer-to-missing-partition](transfer-to-missing-partition.md) | A transfer to a partition that does not exist destroyed its units |
+| [two-declared-lost-nodes](two-declared-lost-nodes.md) | A second `declare-lost` made the third replica unusable |
+| [typescript-slow-download](typescript-slow-download.md) | A slow transfer never ended in the TypeScript client |
+| [typescript-token-call-order](typescript-token-call-order.md) | Later TypeScript calls overtook the creation of a token |
+| [unconsumed-results-block-a-relay](unconsumed-results-block-a-relay.md) | A caller that consumes no results can block a relaying contract (open) |
+| [unreachable-policy-consumes-key](unreachable-policy-consumes-key.md) | A policy that was never asked counted as a veto |
+| [unrestored-shards-count-as-available](unrestored-shards-count-as-available.md) | `status` called shards available that ran no kernel |
+| [upgrade-by-hash-runs-old-code](upgrade-by-hash-runs-old-code.md) | Calls ran on the old code while an upgrade fetched its module |
+| [upgrade-linked-objects](upgrade-linked-objects.md) | Objects that held each other could not be upgraded |
+| [upgrade-misses-old-tasks](upgrade-misses-old-tasks.md) | An upgrade can miss a task of the first SDK (open) |
+| [upgrade-module-memory](upgrade-module-memory.md) | The new modules of upgrades were outside the memory budget |
+| [upgrades-reordered](upgrades-reordered.md) | Two pipelined upgrades took effect in reverse order |
+| [upload-aborted-by-next-call](upload-aborted-by-next-call.md) | A queued call kept aborting a slow TypeScript upload |
+| [urgent-cancel-refused-in-backlog](urgent-cancel-refused-in-backlog.md) | A backlog refused urgent cancels |
