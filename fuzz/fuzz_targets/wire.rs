@@ -104,7 +104,8 @@ impl Cluster {
         let settings = ClusterSettings { initial_node_count: NODE_COUNT as u32, shards_per_worker: 1, restore: None };
         let options = WorkerOptions { storage: StorageOptions::for_simulation(), ..WorkerOptions::default() };
         let (id, seed) = (get_worker_id(index), [index as u8; 32]);
-        let config = WorkerConfig { id, settings, join_token_hashes, initial_map, seed, incarnation: index as u64, options };
+        let config =
+            WorkerConfig { id, settings, join_token_hashes, initial_map, seed, incarnation: index as u64, options };
         let file_system = Arc::new(SimulatedFileSystem::new(0));
         self.workers.push(Worker::new(config, file_system, ENGINE.clone(), self.clock).unwrap());
     }
