@@ -7,7 +7,8 @@ no entry in their sender's log. Nor did a one-way call that a ledger refused.
 wrote the error to the receiver's log, which can belong to another account.
 
 **Fix.** The syscall `ReportError` reports the error of the turn's call, and the SDK uses it for every error of the
-dispatch or of a method that is not `async`. `Reject` would not do: it undoes the turn, but a method's error commits, and
+dispatch, of a plain method, or of an `async` one that has not been suspended yet. A later error belongs to another turn, and
+stays in the receiver's log. `Reject` would not do: it undoes the turn, but a method's error commits, and
 a ledger stores some errors under their idempotency keys.
 
 **Test.** `sender_finds_each_failed_call_in_its_log`.

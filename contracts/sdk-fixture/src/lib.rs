@@ -151,6 +151,10 @@ impl Fixture {
         Ok((target.get_vat(), code_hash, is_upgradable))
     }
 
+    pub async fn fail_before_await(_this: Shared<Self>) -> Result {
+        Err(format_error!("the method has failed at once"))
+    }
+
     /// Makes this an agent that decides nothing.
     pub fn handle_offer(&self, _escrow: Reference, _offer: Data, _data: Data) {}
 

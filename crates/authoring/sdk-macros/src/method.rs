@@ -142,7 +142,10 @@ impl Method {
                 let send = if has_reply_parameter { quote!(send_if_error) } else { quote!(send_result) };
                 quote! {
                     let (this, mut reply) = (this.clone(), call.take_reply());
-                    ::kenvat::spawn(async move { let result = #result; reply.#send(result); });
+                    ::kenvat::spawn(async move {
+                        let result = ::kenvat::__private::run_async_method(::core::pin::pin!(async { #result })).await;
+                        reply.#send(result);
+                    });
                 }
             }
         }

@@ -81,6 +81,6 @@ pub mod __private {
 
     pub use crate::contract::{Root, convert_method_error, run_turn};
     pub use crate::object::{answer_call, run_method};
-    pub use crate::reply::fail_call;
+    pub use crate::reply::{fail_call, run_async_method};
     pub use crate::upgrade::{refuse_upgrade, run_upgrade_turn};
 }

@@ -1,7 +1,10 @@
 //! The right to answer a call.
 
+use core::future::poll_fn;
 use core::marker::PhantomData;
 use core::mem;
+use core::pin::Pin;
+use core::task::Poll;
 
 use kenvat_abi::{Handle, InputKind, Syscall};
 
@@ -96,11 +99,30 @@ impl<T: Encode> Reply<T> {
 #[cold]
 #[inline(never)]
 pub fn fail_call<T>(reply: &mut Reply<T>, error: Error) {
+    report_error(&error);
+    reply.send_error(error);
+}
+
+/// Runs the body of an `async` method. Its first poll is in the turn of its call, so an error at that point is reported like
+/// that of any other method.
+pub fn run_async_method<T>(mut body: Pin<&mut impl Future<Output = Result<T>>>) -> impl Future<Output = Result<T>> {
+    let mut is_first_poll = true;
+    poll_fn(move |context| {
+        let poll = body.as_mut().poll(context);
+        if let (true, Poll::Ready(Err(error))) = (mem::take(&mut is_first_poll), &poll) {
+            report_error(error);
+        }
+        poll
+    })
+}
+
+#[cold]
+#[inline(never)]
+fn report_error(error: &Error) {
     if input::get_header().reply.kind == Handle::NONE.kind {
         let text = error.message().as_bytes();
         invoke_syscall(Syscall::ReportError, &[error.status() as u64, get_address(text), text.len() as u64]);
     }
-    reply.send_error(error);
 }
 
 #[inline(always)]
