@@ -6,6 +6,7 @@
 
 **Cause:** Each batch ended the wait of the previous one with 200, so no request ever failed.
 
-**Fix:** A command that is not admitted within 3 s is sent to the next node, whatever the answers.
+**Fix:** A command that is not admitted within 3 s is sent to the next node, whatever the answers. A session blames only the node that it
+used: in a first fix, three sessions each left the current node, and so returned to the first.
 
-**Test:** "a busy session leaves a node that answers but is cut off from the cluster".
+**Tests:** "a busy session leaves a node that answers but is cut off from the cluster" and "sessions that lose commands at one node blame only that node".

@@ -139,8 +139,14 @@ export class NodePool {
     }
   }
 
-  /** Moves to the next node, although the present one answers. */
-  leaveNode(reason: string): void {
+  /** Changes whenever the pool moves to another node. */
+  get rotationCount(): number {
+    return this.#rotationCount;
+  }
+
+  /** Moves on from the node of `rotationCount`, although it answers, unless the pool has left it already. */
+  leaveNode(rotationCount: number, reason: string): void {
+    if (rotationCount !== this.#rotationCount) return;
     const message = `${this.#urls[this.#rotationCount++ % this.#urls.length]}: ${reason}`;
     this.#options.onRetry?.(new KenvatError({ outcome: "unknown", code: "Unavailable", message }));
   }

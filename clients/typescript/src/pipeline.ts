@@ -88,6 +88,8 @@ export class Pipeline {
   #fenceSequence?: number;
   /** When the first unadmitted command is sent to another node, if no request carries it. */
   #resendTimeMs = Infinity;
+  /** Identifies the node that was in use when `#resendTimeMs` was set. */
+  #timedRotationCount = 0;
   /** The failures of the first unadmitted command that its size may explain. */
   #connectionFailureCount = 0;
   #positionCheckTimeMs = 0;
@@ -267,12 +269,15 @@ export class Pipeline {
     if (sequence > this.#sentSequence || [...this.#requests].some(carriesCommand)) return;
     this.#startAdmissionTimer();
     if (performance.now() < this.#resendTimeMs) return;
-    this.#nodes.leaveNode(`command ${sequence} was not admitted within ${ADMISSION_TIMEOUT_MS} ms`);
+    const reason = `command ${sequence} was not admitted within ${ADMISSION_TIMEOUT_MS} ms`;
+    this.#nodes.leaveNode(this.#timedRotationCount, reason);
     this.#rewindCommands();
   }
 
   #startAdmissionTimer(): void {
-    this.#resendTimeMs = Math.min(this.#resendTimeMs, performance.now() + ADMISSION_TIMEOUT_MS);
+    if (this.#resendTimeMs !== Infinity) return;
+    this.#resendTimeMs = performance.now() + ADMISSION_TIMEOUT_MS;
+    this.#timedRotationCount = this.#nodes.rotationCount;
   }
 
   /** Makes the unadmitted commands after `sequence` unsent. */

@@ -192,6 +192,25 @@ test("a busy session leaves a node that answers but is cut off from the cluster"
   await withTimeout(home.getAccount(), REPLY_TIMEOUT_MS).finally(() => clearInterval(timer));
 });
 
+test("sessions that lose commands at one node blame only that node", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context);
+  const send = createNodeTransport(cluster.options.caCertificate);
+  let isolatedOrigin: string | undefined;
+  const transport: Transport = async (url, request) => {
+    if (url.includes("/calls?")) isolatedOrigin ??= new URL(url).origin;
+    if (new URL(url).origin !== isolatedOrigin) return send(url, request);
+    await new Promise((resolve) => globalThis.setTimeout(resolve, 100));
+    return { status: 200, text: '{"events":[],"admitted_sequence":0}' };
+  };
+  const messages: string[] = [];
+  const client = new Client({ ...cluster.options, transport, onRetry: ({ message }) => messages.push(message) });
+  const sessions = await Promise.all([0, 1, 2].map(() => client.openSession(cluster.token)));
+  await withTimeout(Promise.all(sessions.map((session) => session.root.call("get_account"))), REPLY_TIMEOUT_MS);
+  await Promise.all(sessions.map((session) => session.close()));
+  const blamedOrigins = messages.filter((text) => text.includes("not admitted")).map((text) => text.split(": ")[0]);
+  assert.deepEqual(blamedOrigins, [isolatedOrigin]);
+});
+
 test("a call fails if only its own request keeps failing without a status", TEST_OPTIONS, async (context) => {
   const cluster = await startCluster(context);
   const send = createNodeTransport(cluster.options.caCertificate);
