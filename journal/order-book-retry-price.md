@@ -5,10 +5,13 @@
 **Cause.** The makers of an unanswered settlement were absent from the book, so a newer order rested. After the refusal they
 came back as takers, and traded at its price.
 
-**Fix.** Orders are matched one at a time, and makers stay in the book until their settlement is answered. Every result is
-thus that of a serial order of the requests. A settlement that is refused as `Overloaded` is repeated, where it used to
+**Fix.** A trade has the price of its older order, whichever of the two is matched again. A settlement that is refused as `Overloaded` is repeated, where it used to
 reject its resting orders; that part was only read, and has no test.
 
-**Test.** `order_book_trades_at_the_resting_price_after_a_cancel_beats_a_match`.
+A first fix matched one order at a time. An independent test showed that a book then managed only 400 to 800 orders per second, so
+that a third or more of a burst of 12,000 matching orders expired.
 
-**Cost.** One book has one settlement in flight. Its escrow is on the same shard.
+**Tests.** `order_book_trades_at_the_resting_price_after_a_cancel_beats_a_match` and
+`order_book_starts_a_settlement_while_an_earlier_one_is_unanswered`.
+
+**Cost.** None.

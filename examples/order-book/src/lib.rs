@@ -4,9 +4,10 @@
 //! completely or not at all: a new order trades with the best resting orders whose quantities add up to its own, at their
 //! prices. Buyers pay the fee, and get back what they did not spend.
 //!
-//! Orders are matched one at a time. A new one waits for the settlement before it, which a cancel can still beat.
+//! An order leaves the book while it is being settled. If a cancel beats that settlement, the other orders are matched again, and
+//! may then meet newer ones. A trade therefore has the price of its older order.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kenvat::rights::limits::MAX_SETTLEMENT_ENTRY_COUNT;
@@ -17,7 +18,7 @@ use kenvat::{Contract, Decode, Reference, Result, Role, Shared, Status, ensure, 
 /// Bounds the fuel of one turn, whatever the size of the book.
 const MAX_SCANNED_ORDER_COUNT: usize = 256;
 /// Bounds the search for a combination of orders. A single order of the required quantity is found regardless.
-const MAX_COMBINATION_COUNT: usize = 2048;
+const MAX_COMBINATION_COUNT: usize = 32_768;
 const OVERLOAD_DELAY: Duration = Duration::from_millis(10);
 const BASIS_POINTS_PER_UNIT: u64 = 10_000;
 /// Keeps all sums and fees within 64 bits.
@@ -62,11 +63,11 @@ struct CombinationSearch {
 
 impl CombinationSearch {
     fn find_orders(&mut self, orders: &[Order], total: u64, max_count: usize) -> Option<Vec<Order>> {
+        self.combination_count += 1;
         let max_count = max_count.min(orders.len());
         if self.failed_totals.get(&total).is_some_and(|&limits| orders.len() <= limits.0 && max_count <= limits.1) {
             return None;
         }
-        self.combination_count += 1;
         for (index, order) in orders.iter().enumerate() {
             if order.quantity == total {
                 return Some(vec![*order]);
@@ -90,12 +91,10 @@ struct Book {
     /// A purse of the quote currency.
     fee_purse: PurseRef,
     fee_basis_points: u64,
-    /// The resting and the new orders.
+    /// The resting orders, and those in a settlement that the escrow has not answered.
     open_orders: BTreeMap<OfferId, Order>,
     /// By side and priority.
     resting_orders: [BTreeMap<(u64, u64), Order>; 2],
-    /// The orders that have not been matched yet, oldest first. A task matches them while there are any.
-    new_orders: VecDeque<Order>,
     last_sequence: u64,
 }
 
@@ -129,12 +128,24 @@ impl Book {
         get_time_us() < order.deadline_us && self.open_orders.contains_key(&order.offer_id)
     }
 
-    /// Returns the resting orders that fill `taker`, if there are any.
-    fn find_makers(&self, taker: &Order) -> Option<Vec<Order>> {
+    /// Removes and returns the resting orders that fill `taker`, if there are any.
+    fn take_makers(&mut self, taker: &Order) -> Option<Vec<Order>> {
         let resting_orders = self.resting_orders[1 - taker.side as usize].values().take(MAX_SCANNED_ORDER_COUNT);
-        let candidates = resting_orders.take_while(|maker| taker.accepts_price(maker.price));
-        let candidates = Vec::from_iter(candidates.filter(|maker| self.is_open(maker)).copied());
-        CombinationSearch::default().find_orders(&candidates, taker.quantity, MAX_SETTLEMENT_ENTRY_COUNT - 1)
+        let (mut candidates, mut total, time_us) = (Vec::new(), 0, get_time_us());
+        for maker in resting_orders.filter(|maker| time_us < maker.deadline_us) {
+            // No later order is needed if the best ones add up.
+            if !taker.accepts_price(maker.price)
+                || total == taker.quantity && candidates.len() < MAX_SETTLEMENT_ENTRY_COUNT
+            {
+                break;
+            }
+            total += maker.quantity;
+            candidates.push(*maker);
+        }
+        let makers =
+            CombinationSearch::default().find_orders(&candidates, taker.quantity, MAX_SETTLEMENT_ENTRY_COUNT - 1)?;
+        makers.iter().for_each(|maker| _ = self.resting_orders[maker.side as usize].remove(&maker.get_priority()));
+        Some(makers)
     }
 
     fn remove_order(&mut self, offer_id: OfferId) {
@@ -145,7 +156,8 @@ impl Book {
 
     /// Returns each order's share of a trade, and the fee.
     fn allocate_trade(&self, taker: &Order, makers: &[Order]) -> (Vec<Allocation>, Fee) {
-        let mut values = Vec::from_iter(makers.iter().map(|maker| (maker, maker.quantity * maker.price)));
+        let get_price = |maker: &Order| if maker.sequence < taker.sequence { maker.price } else { taker.price };
+        let mut values = Vec::from_iter(makers.iter().map(|maker| (maker, maker.quantity * get_price(maker))));
         values.push((taker, values.iter().map(|(_, value)| value).sum()));
         let (mut allocations, mut total_fee) = (Vec::new(), 0);
         for (order, value) in values {
@@ -165,38 +177,34 @@ impl Book {
     }
 }
 
-async fn match_new_orders(book: Shared<Book>) {
-    let get_next_order = || book.borrow().new_orders.front().copied();
-    while let Some(taker) = get_next_order() {
-        match_order(&book, taker).await;
-        book.borrow_mut().new_orders.pop_front();
-        // One turn has the fuel for one search.
-        if get_next_order().is_some() {
-            _ = kenvat::sleep(Duration::ZERO).await;
-        }
+/// Starts to settle `taker` against resting orders, or else makes it a resting order.
+fn match_order(book: &Shared<Book>, taker: Order) {
+    let makers = book.borrow_mut().take_makers(&taker);
+    match makers {
+        Some(makers) => kenvat::spawn(settle_trade(book.clone(), taker, makers)),
+        None => _ = book.borrow_mut().resting_orders[taker.side as usize].insert(taker.get_priority(), taker),
     }
 }
 
-/// Settles `taker` against resting orders, or else makes it a resting order.
-async fn match_order(book: &Shared<Book>, taker: Order) {
-    while book.borrow().is_open(&taker) {
-        let Some(mut orders) = book.borrow().find_makers(&taker) else {
-            book.borrow_mut().resting_orders[taker.side as usize].insert(taker.get_priority(), taker);
-            return;
-        };
-        let (allocations, fee) = book.borrow().allocate_trade(&taker, &orders);
-        orders.push(taker);
-        let result = async { settle_offers(&allocations, &[fee])?.await }.await;
-        if let Err(error) = &result {
-            // The escrow reports a cancel before it answers the settlement that the cancel has beaten.
-            let has_closed_order = !orders.iter().all(|order| book.borrow().is_open(order));
-            if has_closed_order || (error.status() == Status::Overloaded && kenvat::sleep(OVERLOAD_DELAY).await.is_ok())
-            {
-                continue;
-            }
-            orders.iter().for_each(|order| reject_offer(order.offer_id, error.message()));
+async fn settle_trade(book: Shared<Book>, taker: Order, mut orders: Vec<Order>) {
+    let (allocations, fee) = book.borrow().allocate_trade(&taker, &orders);
+    let result = async { settle_offers(&allocations, &[fee])?.await }.await;
+    orders.push(taker);
+    let is_overloaded = result.as_ref().is_err_and(|error| error.status() == Status::Overloaded);
+    // The escrow reports a cancel before it answers the settlement that the cancel has beaten.
+    let is_retried = result.is_err() && !orders.iter().all(|order| book.borrow().is_open(order))
+        || is_overloaded && kenvat::sleep(OVERLOAD_DELAY).await.is_ok();
+    for order in orders {
+        if is_retried && book.borrow().is_open(&order) {
+            match_order(&book, order);
+            // One turn has the fuel for one search.
+            _ = kenvat::sleep(Duration::ZERO).await;
+            continue;
         }
-        orders.iter().for_each(|order| book.borrow_mut().remove_order(order.offer_id));
+        book.borrow_mut().open_orders.remove(&order.offer_id);
+        if let Err(error) = &result {
+            reject_offer(order.offer_id, error.message());
+        }
     }
 }
 
@@ -216,14 +224,10 @@ impl Agent for OrderBook {
     type Data = u64;
 
     fn handle_offer(&mut self, offer: Offer, price: u64) {
-        let mut book = self.0.borrow_mut();
-        match book.register_order(&offer, price) {
-            Ok(order) => book.new_orders.push_back(order),
-            Err(error) => return offer.reject(error.message()),
-        }
-        if book.new_orders.len() == 1 {
-            drop(book);
-            kenvat::spawn(match_new_orders(self.0.clone()));
+        let order = self.0.borrow_mut().register_order(&offer, price);
+        match order {
+            Ok(order) => match_order(&self.0, order),
+            Err(error) => offer.reject(error.message()),
         }
     }
 
@@ -240,9 +244,8 @@ impl Contract for OrderBook {
         let base_ledger = base.get_vat();
         ensure!(base_ledger != fee_purse.get_vat(), "`base` and `fee_purse` are both in ledger {base_ledger}");
         ensure!(fee_basis_points <= BASIS_POINTS_PER_UNIT, "fee_basis_points {fee_basis_points} exceeds 100%");
-        let (open_orders, resting_orders, new_orders, last_sequence) = Default::default();
-        let book =
-            Book { base_ledger, fee_purse, fee_basis_points, open_orders, resting_orders, new_orders, last_sequence };
+        let (open_orders, resting_orders, last_sequence) = Default::default();
+        let book = Book { base_ledger, fee_purse, fee_basis_points, open_orders, resting_orders, last_sequence };
         Ok(Self(Shared::new(book.into())))
     }
 }

@@ -2,10 +2,14 @@
 //!
 //! A ticket is an item of a ledger, so its holder can resell it through any agent. The root object is safe to publish.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use kenvat::rights::{Agent, Amount, CloseReason, Offer, OfferId, PurseRef, fill_offer};
-use kenvat::{Contract, Encode, Reply, Result, Role, Shared, ensure};
+use kenvat::{Contract, Encode, Result, Role, Shared, ensure};
+
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Encode)]
 enum SeatState {
@@ -18,8 +22,8 @@ enum SeatState {
 struct Sales {
     seats: BTreeMap<u64, SeatState>,
     seat_count_by_account: BTreeMap<u64, u64>,
-    /// The seats whose purchase can still fail, and the queries that wait for its outcome.
-    pending_seats: BTreeMap<u64, Vec<Reply<Option<SeatState>>>>,
+    /// The seats whose purchase can still fail.
+    pending_seats: BTreeSet<u64>,
 }
 
 impl Sales {
@@ -28,15 +32,11 @@ impl Sales {
         let seat_count = self.seat_count_by_account.get(&account).unwrap_or(&0) + seats.len() as u64;
         ensure!(seat_count <= limit, "{seat_count} seats exceed the limit of {limit} for one account");
         for seat in seats {
-            ensure!(
-                !self.pending_seats.contains_key(seat),
-                "another purchase of seat {seat} is in progress; retry later"
-            );
             ensure!(!self.seats.contains_key(seat), "seat {seat} is sold");
         }
         self.seat_count_by_account.insert(account, seat_count);
         self.seats.extend(seats.iter().map(|&seat| (seat, SeatState::Sold)));
-        self.pending_seats.extend(seats.iter().map(|&seat| (seat, Vec::new())));
+        self.pending_seats.extend(seats);
         Ok(())
     }
 
@@ -46,14 +46,16 @@ impl Sales {
             self.seats.remove(seat);
         }
     }
+}
 
-    fn finish_purchase(&mut self, seats: &[u64]) {
-        for seat in seats {
-            for mut reply in self.pending_seats.remove(seat).into_iter().flatten() {
-                reply.send_value(self.seats.get(seat).copied());
-            }
-        }
+/// Returns once none of `seats` is being purchased. It polls, because one turn has no fuel to resume any number of tasks.
+async fn wait_for_purchases(sales: &Shared<Sales>, seats: &[u64]) -> Result {
+    let mut interval = MIN_POLL_INTERVAL;
+    while seats.iter().any(|seat| sales.borrow().pending_seats.contains(seat)) {
+        kenvat::sleep(interval).await?;
+        interval = MAX_POLL_INTERVAL.min(2 * interval);
     }
+    Ok(())
 }
 
 struct TicketIssuer {
@@ -67,12 +69,10 @@ struct TicketIssuer {
 #[kenvat::object(Agent)]
 impl TicketIssuer {
     /// Returns `sold`, `redeemed`, or null for an unsold seat. During a purchase of the seat, it waits for the outcome.
-    pub fn get_seat_state(&self, seat: u64, reply: &mut Reply<Option<SeatState>>) {
-        let mut sales = self.sales.borrow_mut();
-        match sales.pending_seats.get_mut(&seat) {
-            Some(replies) => replies.push(reply.take()),
-            None => reply.send_value(sales.seats.get(&seat).copied()),
-        }
+    pub async fn get_seat_state(this: Shared<Self>, seat: u64) -> Result<Option<SeatState>> {
+        let sales = this.borrow().sales.clone();
+        wait_for_purchases(&sales, &[seat]).await?;
+        Ok(sales.borrow().seats.get(&seat).copied())
     }
 
     /// Takes the ticket for `seat` out of `purse`. The door admits the visitor only if its own call succeeds.
@@ -94,16 +94,17 @@ impl Agent for TicketIssuer {
 
     fn handle_offer(&mut self, offer: Offer, (): ()) {
         let (account, seats) = (offer.account, offer.want.items().to_vec());
-        if let Err(error) = self.sales.borrow_mut().reserve_seats(account, &seats, self.max_seats_per_account) {
-            return offer.reject(error.message());
-        }
-        let price = self.seat_price * seats.len() as u64;
+        let (seat_price, limit) = (self.seat_price, self.max_seats_per_account);
         let (treasury, proceeds, sales) = (self.treasury.clone(), self.proceeds.clone(), self.sales.clone());
         kenvat::spawn(async move {
-            if fill_offer(offer, &treasury, &proceeds, price).await.is_err() {
+            let result = wait_for_purchases(&sales, &seats).await;
+            if let Err(error) = result.and_then(|()| sales.borrow_mut().reserve_seats(account, &seats, limit)) {
+                return offer.reject(error.message());
+            }
+            if fill_offer(offer, &treasury, &proceeds, seat_price * seats.len() as u64).await.is_err() {
                 sales.borrow_mut().release_seats(account, &seats);
             }
-            sales.borrow_mut().finish_purchase(&seats);
+            seats.iter().for_each(|seat| _ = sales.borrow_mut().pending_seats.remove(seat));
         });
     }
 

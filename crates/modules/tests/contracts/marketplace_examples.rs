@@ -62,6 +62,20 @@ fn order_book_trades_at_the_resting_price_after_a_cancel_beats_a_match() -> Resu
 }
 
 #[test]
+fn order_book_starts_a_settlement_while_an_earlier_one_is_unanswered() -> Result {
+    let mut exchange = Exchange::new(0);
+    (0..200).for_each(|_| _ = exchange.place_sell_order(5, 10));
+    let (administration, vat) = (exchange.market.administration(), exchange.market.get_vat_id(exchange.book).0);
+    exchange.market.call::<()>(administration, "suspend_vat", &(vat,))?;
+    (0..200).for_each(|_| _ = exchange.start_buy_order(5, 10));
+    exchange.market.run_until_idle();
+    let resumption = exchange.market.start_call(administration, "resume_vat", &(vat,));
+    exchange.market.wait_for_reply::<()>(resumption)?;
+    assert_eq!(exchange.market.call::<Vec<(u64, u64)>>(exchange.book, "list_orders", &("sell",))?, []);
+    Ok(())
+}
+
+#[test]
 fn order_book_finds_the_best_orders_that_add_up() {
     let many_small_orders = [[1; 20].as_slice(), &[160, 140]].concat();
     let cases: [(&[u64], u64, &[u64]); 4] = [
@@ -189,14 +203,24 @@ fn seat_is_sold_only_if_its_purchase_succeeds() -> Result {
     for (index, (veto_reason, expected_state)) in [(Some("no"), None), (None, Some("sold"))].into_iter().enumerate() {
         let purchase = market.make_offer(money.treasury, issuer, seats, create_terms(50, [7]));
         market.advance_time(Duration::from_millis(100));
-        let competing_purchase = market.make_offer(money.treasury, issuer, seats, create_terms(50, [7]));
-        let reason = market.wait_for_receipt(competing_purchase)?.reason.unwrap();
-        assert_eq!(reason, "rejected: another purchase of seat 7 is in progress; retry later");
         let query = market.start_call(issuer, "get_seat_state", &(7,));
         market.advance_time(Duration::from_millis(100));
         market.call::<()>(policy, "answer_policy_request", &(index, veto_reason))?;
         assert_eq!(market.wait_for_reply::<Option<String>>(query)?.as_deref(), expected_state);
         assert_eq!(market.wait_for_receipt(purchase)? == create_payout_receipt([7]), veto_reason.is_none());
     }
+    // A competing offer waits too, and gets the seat only if the first purchase fails.
+    let [_, second_purchase, third_purchase] = [(); 3].map(|()| {
+        let purchase = market.make_offer(money.treasury, issuer, seats, create_terms(50, [8]));
+        market.advance_time(Duration::from_millis(100));
+        purchase
+    });
+    for (index, veto_reason) in [(2, Some("no")), (3, None)] {
+        market.call::<()>(policy, "answer_policy_request", &(index, veto_reason))?;
+        market.advance_time(Duration::from_secs(2));
+    }
+    let mut reasons = [second_purchase, third_purchase].map(|offer| market.wait_for_receipt(offer).unwrap().reason);
+    reasons.sort();
+    assert_eq!(reasons, [None, Some("rejected: seat 8 is sold".into())]);
     Ok(())
 }
