@@ -19,9 +19,11 @@ but a one-way call was consumed with a warning in the forwarder's log. Every met
 which fills the inbox and stops the original sender. A cycle of forwarders that reaches that limit (128 MiB for one
 shard) can still block itself; `kenvat status` then shows the vat as blocked.
 
-An independent test of that fix found two gaps. A relay was still refused at `max_pending_calls`; its turn now waits too
+An independent test of that fix found two gaps. A relay was still refused at `max_pending_calls`
 (`relay_at_the_quota_of_pending_calls_passes_on_every_call`, 261 of 500 before). And a flood through another account's
 forwarder could fill that account's whole space for the shard, so forwarded calls now get a quarter of it.
+Both remedies had faults of their own: [relay-deadlocks-at-quota](relay-deadlocks-at-quota.md) and
+[stopped-target-blocks-forwarder](stopped-target-blocks-forwarder.md).
 
 **Tests.** `forwarder_passes_on_every_accepted_call_in_order` (527 of 4,000 calls arrived without the fix) and
 `forwarder_to_its_own_vat_passes_on_a_backlog`, in `crates/modules/tests/contracts/one_way_calls.rs`.

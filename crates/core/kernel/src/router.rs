@@ -65,8 +65,8 @@ impl MessageSink for Router {
         self.flow_control.admit_turn(call.receiver(), account, target, call.is_urgent())
     }
 
-    fn has_call_space(&self, flow: Flow) -> bool {
-        self.flow_control.has_call_space(flow)
+    fn has_call_space(&self, sender: VatId, flow: Flow) -> bool {
+        self.flow_control.has_call_space(sender, flow)
     }
 
     fn has_reply_space(&self, vat: VatId, account: AccountId, target: ReplyTarget) -> bool {

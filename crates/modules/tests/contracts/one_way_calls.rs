@@ -28,6 +28,7 @@ fn sender_finds_each_failed_call_in_its_log() -> Result {
     let calls = [
         (root, "subtract", "had no effect: unknown method"),
         (root, "add", "a value is required"),
+        (root, "fail_before_await", "the method has failed at once"),
         (cell, "add", "is retired"),
         (forwarder, "add", "is retired"),
         (treasury, "close", "one-way call of close"),
@@ -101,6 +102,50 @@ fn relay_at_the_quota_of_pending_calls_passes_on_every_call() -> Result {
     market.call::<()>(sender, "send_relayed_increments", &(relay, target, 500))?;
     market.advance_time(Duration::from_secs(30));
     assert_eq!(market.call(target, "add", &(0,)), Ok(500));
+    Ok(())
+}
+
+/// The relay's account is at its quota, and only the replies behind the relayed call can free it.
+#[test]
+fn relay_at_a_quota_blocks_no_reply_of_its_sender() -> Result {
+    let mut market = Market::default();
+    let [producer, relay, target] = [(); 3].map(|()| market.spawn_fixture().root);
+    (0..28).for_each(|_| _ = market.start_call(relay, "add_with_timeout", &(producer, 5000, 600_000)));
+    market.advance_time(Duration::from_secs(1));
+    ["max_pending_calls", "max_queued_messages"].into_iter().for_each(|quota| market.set_quota("alice", quota, 5));
+    market.call::<()>(producer, "send_relayed_increments", &(relay, target, 1))?;
+    market.advance_time(Duration::from_secs(30));
+    assert_eq!(market.call(target, "add", &(0,)), Ok(1));
+    Ok(())
+}
+
+#[test]
+fn stopped_target_blocks_no_forwarded_call_to_another_vat_of_its_shard() -> Result {
+    let mut options = HarnessOptions::default();
+    options.kernel.max_waiting_bytes = 1 << 20;
+    let mut market = Market::new(options);
+    let (home, home_shard) = (market.home, market.get_vat_id(market.home).shard());
+    let on_shard = |shard: ShardId| SpawnOptions { shard: Some(shard), ..SpawnOptions::default() };
+    let target_shard = market.cluster().shard_ids().find(|&shard| shard != home_shard).unwrap();
+    let [sender, receiver] = [home_shard, target_shard]
+        .map(|shard| market.spawn_with_options(home, SEQUENCE_CHECKER, &NoArguments, on_shard(shard)).unwrap().root);
+    let [owner, other_sender, other_target] =
+        [("bob", home_shard), ("carol", home_shard), ("dave", target_shard)].map(|(account, shard)| {
+            let other_home = market.create_account(account);
+            let root = market.spawn_with_options(other_home, FIXTURE, &(0,), on_shard(shard)).unwrap().root;
+            market.share_reference(root, home).unwrap()
+        });
+    let [forwarder, other_forwarder] =
+        [receiver, other_target].map(|target| market.call::<Handle>(owner, "create_forwarder", &(target,)).unwrap());
+    let (administration, vat) = (market.administration(), market.get_vat_id(receiver).0);
+    market.call::<()>(administration, "suspend_vat", &(vat,))?;
+    for _ in 0..400 {
+        market.call::<u64>(sender, "send_messages", &(forwarder, 0, 5, 50_000))?;
+        market.advance_time(Duration::from_millis(200));
+    }
+    assert_eq!(market.call(other_sender, "send_increments", &(other_forwarder, 1)), Ok(1));
+    market.advance_time(Duration::from_secs(10));
+    assert_eq!(market.call(other_target, "add", &(0,)), Ok(1));
     Ok(())
 }
 

@@ -112,7 +112,7 @@ impl MessageSink for PresumedAdmission {
         self.refused_calls.get(&(flow.target, is_urgent)).or(any_cause).map_or(Ok(()), |&cause| Err(cause))
     }
 
-    fn has_call_space(&self, flow: Flow) -> bool {
+    fn has_call_space(&self, _sender: VatId, flow: Flow) -> bool {
         !self.full_targets.contains(&flow.target)
     }
 
@@ -137,7 +137,7 @@ impl PresumedAdmission {
                     is_admitted = false;
                 }
             } else if effects.forwarded_call_index == Some(index) {
-                if !sink.has_call_space(flow) {
+                if !sink.has_call_space(message.sender, flow) {
                     self.full_targets.insert(flow.target);
                     is_admitted = false;
                 }

@@ -1,5 +1,6 @@
 //! The syscalls that send calls and replies.
 
+use bytes::Bytes;
 use kenvat_protocol::abi::{
     Handle, MAX_MESSAGE_REFERENCES, MAX_METHOD_BYTES, MAX_PAYLOAD_BYTES, SEND_ADMIT_NOW, SEND_FORWARDED,
     SEND_PRE_ADMITTED, SEND_URGENT, SYSTEM_LIMIT_FACTOR,
@@ -50,9 +51,9 @@ impl TurnHost<'_> {
             is_pre_admitted,
             is_urgent,
         };
-        let message = self.read_message(kind, body, guest)?;
+        let mut message = self.read_message(kind, body, guest)?;
         let flow = Flow { target: message.receiver(), account: self.account };
-        if is_forwarded && !self.sink.has_call_space(flow) {
+        if is_forwarded && !self.sink.has_call_space(self.vat, flow) {
             let reason = format!("too many of the calls that it has forwarded wait for vat {}", flow.target);
             return Err(TurnFailure::Postponed(reason).into());
         }
@@ -60,11 +61,12 @@ impl TurnHost<'_> {
             self.sink.admit_call(self.vat, flow, is_urgent).map_err(|cause| self.record_overload(cause))?;
         }
         if call_id != 0 && !is_system_contract(self.vat) {
+            // A relayed call's reply replaces the input that this turn consumes.
+            if !is_forwarded {
+                self.check_queue_quota()?;
+            }
             match self.reserve_reply(is_urgent, message.receiver().role() == Some(Role::Ledger)) {
-                Err(_) if is_forwarded => {
-                    let reason = "its account has too many unanswered calls or waiting messages to relay a call";
-                    return Err(TurnFailure::Postponed(reason.into()).into());
-                }
+                Err(_) if is_forwarded => self.abandon_reply(&mut message),
                 result => result?,
             }
         }
@@ -75,13 +77,25 @@ impl TurnHost<'_> {
         Ok(0)
     }
 
+    /// Makes `call` one-way, and answers it here. Waiting for the quota could block the replies that would free it.
+    #[cold]
+    fn abandon_reply(&mut self, call: &mut Message) {
+        if let MessageKind::Call { reply, .. } = &mut call.kind
+            && let Some(target) = reply.take()
+        {
+            let text = Bytes::from_static(b"the call was sent, but max_pending_calls leaves no room for its reply");
+            self.effects.messages.push(Message::new_reply(self.vat, self.account, target, Status::Abandoned, text));
+            self.effects.call_count += 1;
+            self.lowered_quota = None;
+        }
+    }
+
     fn record_overload(&mut self, cause: OverloadCause) -> Status {
         self.overload_cause = Some(cause);
         Status::Overloaded
     }
 
-    /// A small reply is never refused, so its call is.
-    fn reserve_reply(&mut self, is_urgent: bool, is_for_ledger: bool) -> Result<(), Status> {
+    fn check_queue_quota(&mut self) -> Result<(), Status> {
         let (usage, quotas) = (self.accounts.get_usage(self.account), self.accounts.get_quotas(self.account));
         // The factor leaves a margin for contracts whose callers fill the quota.
         if usage.queued_message_count / 4 > quotas.max_queued_messages {
@@ -90,6 +104,12 @@ impl TurnHost<'_> {
             self.sink.count_refusal(OverloadCause::QueueQuota);
             return Err(self.record_overload(OverloadCause::QueueQuota));
         }
+        Ok(())
+    }
+
+    /// A small reply is never refused, so its call is.
+    fn reserve_reply(&mut self, is_urgent: bool, is_for_ledger: bool) -> Result<(), Status> {
+        let (usage, quotas) = (self.accounts.get_usage(self.account), self.accounts.get_quotas(self.account));
         // A vat gets half of what the account's others leave, so one whose callees never answer stops no other.
         let call_count = (usage.contract_call_count + self.pending_call_count) / 2 + self.effects.call_count;
         let call_count = call_count >> u32::from(is_urgent);
