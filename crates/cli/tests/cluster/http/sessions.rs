@@ -10,7 +10,7 @@ use kenvat_protocol::session::MAX_FENCED_SEQUENCE_COUNT;
 use serde_json::{Value, json};
 
 use super::api::{Api, Caller};
-use crate::fixture::ProcessGuard;
+use crate::fixture::{ProcessGuard, RunCommand};
 
 /// Uses sequence number 1.
 fn spawn_counter(session: &Caller<'_>) -> Result<Value> {
@@ -252,6 +252,21 @@ async fn batch_gets_200_only_once_it_is_admitted() -> Result<()> {
     session.send_request(1, "POST /calls", json!({ "first_sequence": 5, "commands": commands }), 200)?;
     let page = session.send_request(1, "POST /calls?wait_ms=0", create_batch(2000), 202)?;
     assert_eq!(page["events"].as_array().map(Vec::len), Some(1024), "a blocked batch still yields a full page");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn batch_at_the_event_quota_gets_the_events_that_block_it() -> Result<()> {
+    let api = Api::start().await?;
+    api.fixture.build_admin_command("account quotas tester max_session_event_bytes=1").capture_output(true)?;
+    let (session, command) = (api.open_session()?, json!({ "target": 99, "method": "a" }));
+    let batch = json!({ "first_sequence": 1, "commands": vec![&command; 1000] });
+    let page = session.send_request(0, "POST /calls", batch, 202)?;
+    let last_index = page["events"].as_array().context("no events")?.len();
+    assert!((1..1000).contains(&last_index), "the page has {last_index} events");
+
+    let batch = json!({ "first_sequence": last_index + 1, "commands": [command] });
+    session.send_request(0, &format!("POST /calls?confirm={last_index}"), batch, 200)?;
     Ok(())
 }
 

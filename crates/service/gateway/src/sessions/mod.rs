@@ -33,7 +33,7 @@ pub const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key
 const IDEMPOTENCY_KEY_LENGTHS: RangeInclusive<usize> = 32..=255;
 const DEFAULT_WAIT_MS: u64 = 20_000;
 const MAX_WAIT_MS: u64 = 60_000;
-/// After this time without its admission, a batch is answered with a full page of events, if there is one.
+/// After this time without its admission, a batch is answered with a page of the events that may block it.
 const FULL_SESSION_DELAY: Duration = Duration::from_secs(1);
 
 /// The session that a request names, and the parameters that all such requests take. The key is not yet verified.
@@ -296,18 +296,27 @@ pub async fn submit_batch(request: SessionRequest, Extension(body): Extension<Re
         };
         if needs_admission && session.position().admitted_sequence < last_sequence {
             // A session with too many unconfirmed events admits nothing until the client has read some.
-            let wait_for_full_page = async {
+            let wait_for_blocking_events = async {
                 loop {
-                    sleep(FULL_SESSION_DELAY).await;
-                    if is_full_page(&list_page_events(session, after_index)) {
-                        return;
+                    // A shard that answers has had time to admit the batch.
+                    sleep(FULL_SESSION_DELAY / 2).await;
+                    session.synchronize().await?;
+                    sleep(FULL_SESSION_DELAY / 2).await;
+                    // At the account's quota, a single event can be too many.
+                    let events = list_page_events(session, after_index);
+                    let has_gap = session.position().admitted_sequence + 1 < first_sequence;
+                    if is_full_page(&events) || !(events.is_empty() || has_gap) {
+                        return ApiResult::Ok(());
                     }
                 }
             };
             tokio::select! {
                 biased;
                 result = wait_for_admission(session, last_sequence) => result?,
-                () = wait_for_full_page => return request.build_event_page(StatusCode::ACCEPTED, session, after_index).await,
+                result = wait_for_blocking_events => {
+                    result?;
+                    return request.build_event_page(StatusCode::ACCEPTED, session, after_index).await;
+                }
             }
         }
         if after_index != u64::MAX {
