@@ -16,5 +16,6 @@ reply. Of the calls that 0.2.0 admitted, only the count is known, so those are r
 skipped number and for a confirmed reply".
 
 **Cost:** A session's progress record has up to 16 more words. An older unanswered call takes a record for each 64
-numbers, which its reply reads and writes. A waiting numbered command sends a small query, at least every 20 s.
+numbers, which its reply reads and writes. A waiting numbered command sends a small query, and repeats it with a backoff of up to 20 s
+while the session changes.
 Throughput was not measured.

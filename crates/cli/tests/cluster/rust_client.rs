@@ -174,6 +174,52 @@ async fn wait_for_a_reply_that_cannot_come_fails() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn query_wakes_no_other_waiter() -> Result<()> {
+    const QUERY_COUNT: usize = 1000;
+    let fixture = Fixture::start(3).await?;
+    let counter = fixture.spawn_vat(COUNTER, None).await?;
+    let session = fixture.client.open_session(&fixture.home.create_token(&counter, None).await?).await?;
+    session.submit_numbered_command(1, create_call(0, "add_later", json!([1, 3_600_000]))?)?;
+    let (poll_count, other_session) = (Arc::new(AtomicUsize::new(0)), session.clone());
+    let waiter = tokio::spawn({
+        let poll_count = poll_count.clone();
+        async move {
+            let mut reply = std::pin::pin!(other_session.wait_for_reply(1));
+            std::future::poll_fn(|context| {
+                poll_count.fetch_add(1, Ordering::Relaxed);
+                reply.as_mut().poll(context)
+            })
+            .await
+        }
+    });
+    for _ in 0..QUERY_COUNT {
+        assert_eq!(session.query_answer(1).await?, None);
+    }
+    waiter.abort();
+    let poll_count = poll_count.load(Ordering::Relaxed);
+    assert!(poll_count < QUERY_COUNT / 2, "{QUERY_COUNT} queries woke the waiter {poll_count} times");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn wait_fails_once_another_client_has_confirmed_the_reply() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let counter = fixture.spawn_vat(COUNTER, None).await?;
+    let session = fixture.client.open_session(&fixture.home.create_token(&counter, None).await?).await?;
+    let mut reply = std::pin::pin!(session.wait_for_reply(1));
+    assert!(tokio::time::timeout(Duration::from_secs(1), &mut reply).await.is_err());
+
+    let other_session = connect_client(&fixture.cluster)?.resume_session(&session.save()).await?;
+    other_session.submit_numbered_command(1, create_call(0, "add", json!([1]))?)?;
+    other_session.confirm_events(other_session.wait_for_reply(1).await?.index);
+    other_session.synchronize().await?;
+    session.synchronize().await?;
+    let error = with_timeout(reply).await?.unwrap_err();
+    assert!(error.to_string().contains("was confirmed"), "{error}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn resume_fences_earlier_processes_although_the_client_still_has_the_session() -> Result<()> {
     let fixture = Fixture::start(3).await?;
     let counter = fixture.spawn_vat(COUNTER, None).await?;

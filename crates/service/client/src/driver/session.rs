@@ -192,49 +192,79 @@ impl Session {
         let options = &self.0.shared.options.session;
         let mut delay =
             if sequence <= self.position().admitted_sequence { Duration::ZERO } else { options.resume_delay };
-        // Another process can receive and confirm the reply at any time.
+        // Another process can receive and confirm the reply at any time. The session's periodic `Resume` reveals that.
         let poll_shard = async {
+            let mut queried_progress = None;
             loop {
                 if !delay.is_zero() {
                     sleep(delay).await;
                 }
-                if let Some(answer) = self.query_answer(sequence).await? {
+                let progress = Some(self.read_state(|state| (state.position(), state.get_confirmable_event())));
+                if std::mem::replace(&mut queried_progress, progress) != progress
+                    && let Some(answer) = self.request_answer(sequence).await?
+                {
                     return Ok(answer);
                 }
                 delay = (2 * delay).max(options.resume_delay).min(options.max_resume_delay);
             }
         };
-        let mut after_index = 0;
         tokio::select! {
             biased;
-            answer = self.wait_until(|state| find_answer(state, sequence, &mut after_index)) => answer,
+            answer = self.wait_for_local_answer(sequence) => answer,
             answer = poll_shard => answer,
         }
     }
 
     /// Asks the shard for the answer to command `sequence`. Returns `None` if that is still to come.
     pub async fn query_answer(&self, sequence: u64) -> Result<Option<CallAnswer>, ClientError> {
-        let send_query = || self.update_table(|table, now| table.query_call(self.id(), sequence, now));
-        let (query_id, options, mut after_index) = (send_query(), &self.0.shared.options.session, 0);
-        let mut find_result = |state: &SessionState<ReplySender>| {
-            find_answer(state, sequence, &mut after_index).map(Some).or(
-                match state.get_call_state(sequence, query_id) {
-                    Some(CallState::Unanswered) => Some(None),
-                    Some(CallState::Replyless) => Some(Some(CallAnswer::NoReply)),
-                    Some(CallState::Answered { last_event }) if last_event <= state.received_event() => {
-                        Some(Some(CallAnswer::Confirmed))
-                    }
-                    _ => None,
-                },
-            )
+        tokio::select! {
+            biased;
+            answer = self.wait_for_local_answer(sequence) => answer.map(Some),
+            answer = self.request_answer(sequence) => answer,
+        }
+    }
+
+    /// Waits until this client's copy of the session has the answer to command `sequence`, or the session ends.
+    async fn wait_for_local_answer(&self, sequence: u64) -> Result<CallAnswer, ClientError> {
+        let mut after_index = 0;
+        self.wait_until(|state| find_answer(state, sequence, &mut after_index)).await
+    }
+
+    /// Must run beside [`Self::wait_for_local_answer`], since an ended session sends no query.
+    async fn request_answer(&self, sequence: u64) -> Result<Option<CallAnswer>, ClientError> {
+        let last_event = match self.request_call_state(sequence).await {
+            CallState::Unanswered => return Ok(None),
+            CallState::Replyless => return Ok(Some(CallAnswer::NoReply)),
+            CallState::Answered { last_event } => last_event,
         };
-        let mut delay = options.probe_delay;
+        let mut after_index = 0;
+        let mut find_result = |state: &SessionState<ReplySender>| {
+            find_answer(state, sequence, &mut after_index)
+                .or((last_event <= state.received_event()).then_some(CallAnswer::Confirmed))
+        };
+        // The reply to a tagged command advances `received_event` without a notification.
         loop {
-            if let Ok(result) = timeout(delay, self.wait_until(&mut find_result)).await {
-                return result;
+            if let Ok(answer) =
+                timeout(self.0.shared.options.session.probe_delay, self.wait_until(&mut find_result)).await
+            {
+                return answer.map(Some);
             }
-            send_query();
-            delay = (2 * delay).min(options.max_resume_delay);
+        }
+    }
+
+    /// Repeats one query until its report arrives, which wakes no other waiter of the session.
+    async fn request_call_state(&self, sequence: u64) -> CallState {
+        let (shared, (sender, mut receiver)) = (&self.0.shared, oneshot::channel());
+        let query_id = self.update_table(|table, _| table.allocate_query_id());
+        shared.state.lock().query_waiters.insert(query_id, sender);
+        scopeguard::defer!(drop(shared.state.lock().query_waiters.remove(&query_id)));
+        let mut delay = shared.options.session.probe_delay;
+        loop {
+            self.update_table(|table, now| table.query_call(self.id(), sequence, query_id, now));
+            if let Ok(state) = timeout(delay, &mut receiver).await {
+                return state.expect("only this function drops an unused sender");
+            }
+            delay = (2 * delay).min(shared.options.session.max_resume_delay);
         }
     }
 

@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant, SystemTime};
 
 use kenvat_protocol::operator::OperatorResult;
-use kenvat_protocol::session::{AdmissionWindow, Event};
+use kenvat_protocol::session::{AdmissionWindow, CallState, Event};
 use kenvat_protocol::{HashMap, Timestamp, VatId};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -49,6 +49,7 @@ pub(super) struct State {
     pub endpoint: Endpoint<ReplySender>,
     pub open_waiters: HashMap<u64, OpenSender>,
     pub operator_waiters: HashMap<u64, oneshot::Sender<OperatorResult>>,
+    pub query_waiters: HashMap<u64, oneshot::Sender<CallState>>,
     pub session_users: HashMap<VatId, SessionUsers>,
     pub last_connection_error: Option<String>,
     /// The address of a node whose certificate was refused.
@@ -79,6 +80,7 @@ impl Shared {
             endpoint: Endpoint::new(addresses, session_options, routing_options, rand::random(), Timestamp::ZERO),
             open_waiters: HashMap::default(),
             operator_waiters: HashMap::default(),
+            query_waiters: HashMap::default(),
             session_users: HashMap::default(),
             last_connection_error: None,
             untrusted_address: None,
@@ -188,6 +190,11 @@ fn dispatch_session_event(state: &mut State, event: SessionEvent<ReplySender>) {
         }
         SessionEvent::Opened { request_id, session, root_vat } => finish_open(request_id, Ok((session, root_vat))),
         SessionEvent::OpenRefused { request_id, error } => finish_open(request_id, Err(error)),
+        SessionEvent::CallReported { query_id, state: call_state } => {
+            if let Some(waiter) = state.query_waiters.remove(&query_id) {
+                _ = waiter.send(call_state);
+            }
+        }
         SessionEvent::Changed { session } => {
             if let Some(users) = state.session_users.get(&session) {
                 users.changed.notify_waiters();

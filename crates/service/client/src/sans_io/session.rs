@@ -18,8 +18,6 @@ use super::timers::Timer;
 const MAX_REORDERED_EVENT_COUNT: usize = 65_536;
 /// Beyond this size, events are confirmed without waiting for a command to carry the confirmation.
 const MAX_UNCONFIRMED_BYTES: usize = 256 << 10;
-/// The answers to queries are forgotten at this count. A caller that misses its answer asks again.
-const MAX_CALL_REPORT_COUNT: usize = 4096;
 const EVENT_OVERHEAD_BYTES: usize = 64;
 /// Limits the rate of resends, however often a caller asks for the position or repeats a command.
 const RESEND_TIME_PER_BYTE: Duration = Duration::from_nanos(16);
@@ -117,8 +115,6 @@ pub struct SessionState<T> {
     /// From the report with the highest admitted sequence, which is `reported_sequence`.
     replyless: ReplylessSequences,
     reported_sequence: u64,
-    /// By sequence, the id of the newest answered query and its answer.
-    call_reports: BTreeMap<u64, (u64, CallState)>,
     /// Is anonymous until a `Resume` has been answered.
     pub(super) party: Party,
     /// Answers to lower probe ids belong to an earlier attachment, which may have had another key.
@@ -176,7 +172,6 @@ impl<T> SessionState<T> {
             position,
             replyless: ReplylessSequences::default(),
             reported_sequence: 0,
-            call_reports: BTreeMap::new(),
             party: Party::ANONYMOUS,
             first_probe_id: context.last_request_id + 1,
             probe: None,
@@ -220,11 +215,6 @@ impl<T> SessionState<T> {
     /// Returns whether the shard has reported that command `sequence` will never have a reply.
     pub fn is_replyless(&self, sequence: u64) -> bool {
         self.replyless.contains(sequence)
-    }
-
-    /// Returns the answer to [`super::SessionTable::query_call`] with `query_id`, or to a later query for `sequence`.
-    pub fn get_call_state(&self, sequence: u64, query_id: u64) -> Option<CallState> {
-        self.call_reports.get(&sequence).filter(|(answered_id, _)| *answered_id >= query_id).map(|&(_, state)| state)
     }
 
     pub fn party(&self) -> Party {
@@ -497,23 +487,11 @@ impl<T> SessionState<T> {
         }
     }
 
-    pub(super) fn handle_call_report(
-        &mut self,
-        sequence: u64,
-        query_id: u64,
-        state: CallState,
-        context: &mut SessionContext<T>,
-    ) {
-        if self.call_reports.len() >= MAX_CALL_REPORT_COUNT {
-            self.call_reports.clear();
-        }
+    pub(super) fn handle_call_report(&mut self, query_id: u64, state: CallState, context: &mut SessionContext<T>) {
         if let (Some(position), CallState::Answered { last_event }) = (&mut self.position, state) {
             position.last_event = position.last_event.max(last_event);
         }
-        if self.get_call_state(sequence, query_id).is_none() {
-            self.call_reports.insert(sequence, (query_id, state));
-            context.events.push_back(SessionEvent::Changed { session: self.credential.session });
-        }
+        context.events.push_back(SessionEvent::CallReported { query_id, state });
     }
 
     pub(super) fn handle_event(&mut self, event: Event, context: &mut SessionContext<T>) {
@@ -578,7 +556,8 @@ impl<T> SessionState<T> {
         self.timer.limit_deadline(now + delay);
     }
 
-    fn get_confirmable_event(&self) -> u64 {
+    /// Returns the index through which all events have arrived and are not in the inbox.
+    pub fn get_confirmable_event(&self) -> u64 {
         self.inbox.front().map_or(self.received_event, |event| event.index - 1)
     }
 

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kenvat_protocol::session::{
-    AdmissionWindow, Command, Event, EventKind, MAX_BUILT_IN_PAYLOAD_BYTES, MAX_DROPPED_SLOT_COUNT,
+    AdmissionWindow, CallState, Command, Event, EventKind, MAX_BUILT_IN_PAYLOAD_BYTES, MAX_DROPPED_SLOT_COUNT,
     MAX_FENCED_SEQUENCE_COUNT, SessionCredential, SessionKey, SessionRequest, SessionResponse,
 };
 use kenvat_protocol::{HashMap, ShardId, Status, Timestamp, Token, VatId};
@@ -48,6 +48,11 @@ pub enum SessionEvent<T> {
     Unanswered {
         tag: T,
         reason: String,
+    },
+    /// An answer to [`SessionTable::query_call`].
+    CallReported {
+        query_id: u64,
+        state: CallState,
     },
     /// The session's inbox, position or end reason changed.
     Changed {
@@ -224,17 +229,18 @@ impl<T> SessionTable<T> {
         Ok(())
     }
 
-    /// Asks once whether a reply to command `sequence` can still come, and returns the id for
-    /// [`SessionState::get_call_state`].
-    pub fn query_call(&mut self, session: VatId, sequence: u64, now: Timestamp) -> u64 {
-        let query_id = self.context.allocate_request_id();
+    pub fn allocate_query_id(&mut self) -> u64 {
+        self.context.allocate_request_id()
+    }
+
+    /// Asks once whether a reply to command `sequence` can still come. A repeat may use the same `query_id`.
+    pub fn query_call(&mut self, session: VatId, sequence: u64, query_id: u64, now: Timestamp) {
         self.update_session(session, now, |state, context| {
             state.set_listening(true);
             let request = SessionRequest::QueryCall { credential: state.credential(), query_id, sequence };
             context.requests.push_back((session.shard(), request));
         });
         self.expect_response(session.shard(), now);
-        query_id
     }
 
     /// Removes the events through `last_index` from the inbox, and lets the shard discard them.
@@ -309,9 +315,9 @@ impl<T> SessionTable<T> {
                     state.handle_resumed(probe_id, position, replyless, now, context)
                 });
             }
-            SessionResponse::CallReported { session, query_id, sequence, state: call_state } => {
+            SessionResponse::CallReported { session, query_id, state: call_state, .. } => {
                 self.update_session(session, now, |state, context| {
-                    state.handle_call_report(sequence, query_id, call_state, context)
+                    state.handle_call_report(query_id, call_state, context)
                 });
             }
             SessionResponse::Opened { request_id, session, root_vat, .. } => {

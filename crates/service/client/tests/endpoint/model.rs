@@ -189,7 +189,7 @@ impl Model {
                 }
                 EndpointEvent::Link(LinkAction::Flush { link }) => self.send_frames(link),
                 EndpointEvent::Link(LinkAction::Close { link }) => _ = self.links.remove(&link),
-                EndpointEvent::Session(SessionEvent::Changed { .. }) => {}
+                EndpointEvent::Session(SessionEvent::Changed { .. } | SessionEvent::CallReported { .. }) => {}
                 EndpointEvent::Session(event) => self.client_events.push(event),
                 other => panic!("unexpected {other:?}"),
             }

@@ -152,7 +152,7 @@ impl Client {
             SessionEvent::Unanswered { reason, .. } => {
                 return Err(Violation::new(Check::Durability, format!("an open session ended: {reason}")));
             }
-            SessionEvent::Changed { .. } => {}
+            SessionEvent::Changed { .. } | SessionEvent::CallReported { .. } => {}
         }
         Ok(())
     }
