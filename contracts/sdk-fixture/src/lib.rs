@@ -56,6 +56,8 @@ struct Fixture {
 
 /// The total that makes `import_state` fail.
 const UNIMPORTABLE_TOTAL: u64 = 13;
+/// The import of this total spawns a task.
+const SPAWNING_TOTAL: u64 = 1717;
 
 impl Account for Fixture {
     fn add(&mut self, amount: u64) -> u64 {
@@ -271,6 +273,9 @@ impl Upgrade for Fixture {
         ensure!(fixture.total != UNIMPORTABLE_TOTAL, "cannot import total {UNIMPORTABLE_TOTAL}");
         if fixture.ring.is_some() {
             reader.read_objects::<Link>().await?;
+        }
+        if fixture.total == SPAWNING_TOTAL {
+            kenvat::spawn(async { kenvat::log!("the import's task has run") });
         }
         Ok(fixture)
     }

@@ -15,12 +15,14 @@ use kenvat_abi::{EXPORT_TRIAL, Handle, InputKind, Syscall};
 use kenvat_interface::decode_payload;
 
 use crate::agent::ESCROW;
+use crate::call_id::encode_waiter_id;
 use crate::contract::{Root, set_root};
 use crate::input::Input;
 use crate::local::VatLocal;
 use crate::log::{abort_turn, install_panic_hook};
 use crate::object::{LAST_OBJECT_ID, check_pending_objects, find_object_from};
 use crate::syscall::{check_result, get_address, invoke_syscall};
+use crate::timer::set_kernel_timer;
 use crate::waiter::LAST_ID;
 use crate::{
     DecodeOwned, Decoder, Encode, Encoder, Exported, Forwarder, IdMap, Object, Reference, Result, Shared, ensure, task,
@@ -42,6 +44,7 @@ pub trait Upgrade: crate::Contract {
     async fn export_state(&self, writer: &mut StateWriter);
 
     /// Runs in the new code instead of [`crate::Contract::start`]. It must read every record, and cannot send messages.
+    /// The tasks that it spawns and the timers that it sets start after the upgrade.
     async fn import_state(reader: &mut StateReader) -> Result<Self>;
 }
 
@@ -218,6 +221,10 @@ fn import_chunk<T: Upgrade>(root: &'static Root<T>, input: &Input<'_>) -> Result
     let is_finished = root.get().is_some() || poll_transfer(|| async move { set_root(root, import_vat().await) });
     ensure!(!has_unread_record(), "import_state did not read every record that export_state wrote");
     ensure!(is_finished || input.header.status == 0, "import_state reads more records than export_state wrote");
+    if input.header.status != 0 && task::has_tasks() {
+        // An import cannot run the tasks that it has spawned. No waiter has this id, so the timer's turn only runs those.
+        set_kernel_timer(encode_waiter_id(0), 0)?;
+    }
     Ok(())
 }
 

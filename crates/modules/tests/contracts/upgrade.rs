@@ -106,6 +106,20 @@ fn call_that_has_timed_out_does_not_delay_an_upgrade() -> Result {
 }
 
 #[test]
+fn task_that_the_import_spawns_runs_without_a_call() -> Result {
+    let mut market = Market::default();
+    let vat = market.spawn_fixture();
+    market.call::<u64>(vat.root, "add", &(1717,))?;
+    for upgrade_count in 1..=2 {
+        market.upgrade_vat(vat.control, FIXTURE)?;
+        market.crash_all_shards();
+        market.run_until_idle();
+        assert_eq!(market.read_logs(vat.control)?, vec!["the import's task has run"; upgrade_count]);
+    }
+    Ok(())
+}
+
+#[test]
 fn failed_upgrade_changes_nothing() -> Result {
     let mut market = Market::default();
     let (vat, target) = (market.spawn_fixture(), market.spawn_fixture().root);

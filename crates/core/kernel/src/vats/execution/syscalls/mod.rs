@@ -217,8 +217,8 @@ impl TurnHost<'_> {
     fn run_syscall(&mut self, operation: u32, arguments: u64, guest: &mut Guest) -> SyscallResult {
         let is_upgrading = matches!(self.input.kind, InputKind::Export | InputKind::Import);
         match Syscall::from_code(operation).ok_or(Status::UnknownMethod)? {
-            // A ledger checks its holds after an upgrade, without waiting for a call.
-            Syscall::SetTimer if self.input.kind == InputKind::Import && is_system_contract(self.vat) => {
+            // The new code can then continue without waiting for a call.
+            Syscall::SetTimer if self.input.kind == InputKind::Import => {
                 self.update_timer(guest.read_words(arguments)?, true, guest)
             }
             Syscall::Send | Syscall::Reply | Syscall::SetTimer | Syscall::Attenuate if is_upgrading => {
