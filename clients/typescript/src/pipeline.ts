@@ -11,7 +11,11 @@ const WINDOW_COMMAND_COUNT = 1024;
 export const MAX_BATCH_LENGTH = 1 << 20;
 /** Failures shrink batches down to this length, because some proxies answer a large body by closing the connection. */
 const MIN_BATCH_LENGTH = 4 << 10;
-const WINDOW_LENGTH = 8 << 20;
+const MAX_WINDOW_LENGTH = 8 << 20;
+/** A request that takes longer may have shared a slow link with too many others. */
+const SLOW_REQUEST_MS = 1500;
+/** The window grows by these fractions of the length of each fast and each slow batch that succeeds. */
+const [FAST_WINDOW_GROWTH, SLOW_WINDOW_GROWTH] = [1 / 2, 1 / 16];
 /** A short wait finds a silent node soon while commands are unconfirmed. */
 const SUBMIT_WAIT_MS = 1000;
 const POLL_WAIT_MS = 10_000;
@@ -80,6 +84,8 @@ export class Pipeline {
   #highestSentSequence: number;
   /** The length of the commands from `#admittedSequence` to `#sentSequence`. */
   #sentLength = 0;
+  /** Limits `#sentLength`. It starts again from `MIN_BATCH_LENGTH` when a slow request fails. */
+  #windowLength = MAX_WINDOW_LENGTH;
   /** Is below the length of every batch that was refused as too large. */
   #maxBatchLength = MAX_BATCH_LENGTH;
   /** Halves after a failure, and grows back to `#maxBatchLength` as requests succeed. */
@@ -160,7 +166,9 @@ export class Pipeline {
   }
 
   #isWindowFull(): boolean {
-    return this.#sentSequence - this.#admittedSequence >= WINDOW_COMMAND_COUNT || this.#sentLength >= WINDOW_LENGTH;
+    return (
+      this.#sentSequence - this.#admittedSequence >= WINDOW_COMMAND_COUNT || this.#sentLength >= this.#windowLength
+    );
   }
 
   #needsRequest(): boolean {
@@ -216,15 +224,24 @@ export class Pipeline {
       this.scheduleRequests();
     }, BATCH_DELAY_MS);
     this.#requests.add(request);
+    const startMs = performance.now();
+    const isSlow = () => performance.now() - startMs > SLOW_REQUEST_MS;
     try {
       const secret = this.#owner.exposeSecret();
       const page = await this.#nodes.sendRequest<EventPage>(
         { method: "POST", path, secret, body: batch.body, waitMs, onProgress: () => (request.isReceiving = true) },
         request.controller,
       );
+      if (batch.commandCount > 0) {
+        const addedLength = batch.body.length * (isSlow() ? SLOW_WINDOW_GROWTH : FAST_WINDOW_GROWTH);
+        this.#windowLength = Math.min(this.#windowLength + addedLength, MAX_WINDOW_LENGTH);
+      }
       if (this.#requests.delete(request)) this.#handlePage(page);
       if (page.admitted_sequence < knownSequence) void this.#checkPosition();
     } catch (error) {
+      // Otherwise the repeats would starve each other like the requests before them.
+      if (isSlow() && this.#requests.has(request) && this.#sentLength > MIN_BATCH_LENGTH)
+        this.#windowLength = MIN_BATCH_LENGTH;
       const failure = await this.#diagnoseFailure(error as KenvatError, batch);
       if (this.#requests.delete(request)) this.#handleFailure(failure, batch);
     }

@@ -46,6 +46,8 @@ export class Session {
   /** The event index of each retained reply by sequence number, in ascending order of index. */
   readonly #retainedIndexes = new Map<number, number>();
   readonly #inbox = new Map<number, SessionEvent>();
+  /** The last number that was admitted before the resume, and those of `getReply` up to it in descending order. */
+  readonly #earlierCalls = { lastSequence: 0, sequences: [] as number[], isChecking: false, needsCheck: false };
   #inboxWaiters: (() => void)[] = [];
   #pipeline: Pipeline;
   #endError?: KenvatError;
@@ -203,7 +205,10 @@ export class Session {
     // An earlier process may have numbered calls behind a fence that was never admitted.
     enqueuePlaceholders(maxSequence);
 
-    void this.#rejectMissingReplies(sequences.filter((sequence) => sequence <= admittedSequence));
+    const earlierSequences = sequences.filter((sequence) => sequence <= admittedSequence);
+    this.#earlierCalls.lastSequence = admittedSequence;
+    this.#earlierCalls.sequences = [...earlierSequences].sort((left, right) => right - left);
+    void this.#rejectMissingReplies(earlierSequences);
     await new Promise<void>((resolve, reject) => {
       let isReturned = false;
       this.#handleFenceAttempt = (error) => {
@@ -232,6 +237,26 @@ export class Session {
         break;
       }
     }
+  }
+
+  /**
+   * The cluster reports every call that version 0.2.0 has admitted as unanswered until it has answered the last of them.
+   * So after a reply to an earlier call, this asks again for the oldest numbers, until one is still unanswered.
+   */
+  async #recheckEarlierCalls(): Promise<void> {
+    const calls = this.#earlierCalls;
+    calls.needsCheck = true;
+    if (calls.isChecking) return;
+    calls.isChecking = true;
+    while (calls.needsCheck) {
+      calls.needsCheck = false;
+      for (; calls.sequences.length > 0; calls.sequences.pop()) {
+        const sequence = calls.sequences.at(-1)!;
+        await this.#rejectMissingReplies([sequence]);
+        if (this.#pendingReplies.has(sequence)) break;
+      }
+    }
+    calls.isChecking = false;
   }
 
   #createPipeline(admittedSequence: number): Pipeline {
@@ -278,6 +303,7 @@ export class Session {
 
   #handleReply({ index, result: json, error: errorBody }: EventBody, sequence: number): void {
     const pendingReply = this.#takePendingReply(sequence);
+    if (sequence <= this.#earlierCalls.lastSequence) void this.#recheckEarlierCalls();
     if (errorBody?.code === "InvalidReference" && errorBody.message.endsWith(`slot ${this.#placeholderSlot}`)) {
       if (!pendingReply) return;
       if (pendingReply.refusal) return pendingReply.reject(pendingReply.refusal);

@@ -156,6 +156,59 @@ test("getReply fails for a skipped number and for a confirmed reply", TEST_OPTIO
   await resumed.close();
 });
 
+test("getReply fails for a confirmed reply of 0.2.0 once all its calls are answered", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context);
+  const session = await new Client(cluster.options).openSession(cluster.token);
+  const { agent, alice } = await createMarket(new Home(session.root));
+  const offer = alice.gold.makeOffer(agent, alice.tickets, { give: 1n, want: [3n], data: 1, timeout_us: 600e6 });
+  offer.receipt.catch(() => undefined);
+  const confirmedSequence = session.nextSequence;
+  await offer.inspect();
+  await session.detach();
+
+  // The cluster knows only how many of the calls of 0.2.0 are unanswered.
+  const send = createNodeTransport(cluster.options.caCertificate);
+  let [isOfferOpen, isQueried] = [true, false];
+  const transport: Transport = async (url, request) => {
+    if (!isOfferOpen || !url.includes(`/calls/${confirmedSequence}?`)) return send(url, request);
+    isQueried = true;
+    return { status: 202, text: "{}" };
+  };
+  const sequences = [confirmedSequence, offer.sequence];
+  const resumed = await new Client({ ...cluster.options, transport }).resumeSession(session.exposeSecret(), {
+    sequences,
+  });
+  assert.ok(isQueried);
+  isOfferOpen = false;
+  await resumed.restoreReference(alice.gold.reference.toJSON()).call("cancel_offer", offer.key);
+  const reply = withTimeout(resumed.getReply(confirmedSequence), REPLY_TIMEOUT_MS);
+  await assert.rejects(reply, { code: "ReplyConfirmed" }).finally(() => resumed.close());
+});
+
+test("pipelined calls pass a link on which parallel uploads starve each other", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context);
+  const send = createNodeTransport(cluster.options.caCertificate);
+  let [uploadLength, isCongested] = [0, false];
+  // Beyond this length in flight, no request gets through until all have been aborted.
+  const maxUploadLength = 300_000;
+  const transport: Transport = async (url, request) => {
+    const length = request.body?.length ?? 0;
+    uploadLength += length;
+    isCongested ||= uploadLength > maxUploadLength;
+    try {
+      await setTimeout(length / 1000, undefined, { signal: request.signal });
+      if (isCongested) await setTimeout(REPLY_TIMEOUT_MS, undefined, { signal: request.signal });
+    } finally {
+      uploadLength -= length;
+      isCongested &&= uploadLength > 0;
+    }
+    return send(url, request);
+  };
+  const { root: registry } = await (await cluster.openHome({ transport })).spawn({ code: readModule("registry") });
+  const calls = Array.from({ length: 16 }, () => registry.call("remove", "x".repeat(50_000)));
+  await withTimeout(Promise.all(calls), REPLY_TIMEOUT_MS);
+});
+
 test("a session that has lost admitted commands ends", TEST_OPTIONS, async (context) => {
   const cluster = await startCluster(context);
   const send = createNodeTransport(cluster.options.caCertificate);
