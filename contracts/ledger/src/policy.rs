@@ -16,7 +16,7 @@ use crate::failures::FinalFailure;
 use crate::offers::OfferEntry;
 use crate::operations::Operation;
 use crate::policy_replacement::check_deletion;
-use crate::queue::{CallKind, Scope, Stage};
+use crate::queue::{ANY_SENDER, CallKind, Scope, Stage};
 
 /// Sets a timer on which a pending operation depends. The kernel does not refuse a ledger's timer.
 pub fn set_required_timer(timer_id: u64, deadline_us: u64) {
@@ -72,12 +72,16 @@ impl LedgerState {
 
     #[inline(never)]
     fn submit_to_policy(&mut self, operation: Operation) {
-        let scope = match self.create_scope(&operation) {
-            scope if Some(get_sender_vat()) != self.get_policy_vat() => self.complete_scope(scope, get_sender_vat()),
-            // The policy may read a purse to decide on a transfer for which other calls of that purse wait.
-            scope @ Scope { balance: Some(_), .. } => Scope { kind: CallKind::Pull, ..scope },
-            scope => scope,
-        };
+        let (mut scope, mut sender) = (self.create_scope(&operation), get_sender_vat());
+        if Some(sender) == self.get_policy_vat() && scope.balance.is_some() {
+            // The policy may read a purse to decide on a transfer, even its own, for which other calls of that purse wait.
+            (scope.kind, sender) = match operation {
+                Operation::ReadBalance(..) => (CallKind::Pull, ANY_SENDER),
+                Operation::Issue(..) => (CallKind::PolicyIssue, sender),
+                _ => (CallKind::Pull, sender),
+            };
+        }
+        let scope = self.complete_scope(scope, sender);
         self.enqueue_operation(Caller::from_sender(), operation, scope);
     }
 

@@ -50,6 +50,8 @@ pub enum CallKind {
     RemoteDeposit,
     /// The debit of such a deposit at its source, or a call of the policy. Calls of its purse may be waiting for its end.
     Pull,
+    /// An `issue` by the policy. It is a pull that waits for no other caller's approval, since its reads would overtake it.
+    PolicyIssue,
     /// A remote deposit from a spending facet. Only its partition knows its purse, so it keeps its order with all calls of
     /// its sender that name a purse there.
     FacetDeposit,
@@ -57,6 +59,10 @@ pub enum CallKind {
 }
 
 impl CallKind {
+    pub fn is_pull(self) -> bool {
+        matches!(self, Self::Pull | Self::PolicyIssue)
+    }
+
     /// Returns whether the call must not depend on an unavailable partition.
     pub fn is_urgent(self) -> bool {
         matches!(self, Self::Cancel | Self::LedgerChange)

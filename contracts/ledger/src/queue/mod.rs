@@ -81,16 +81,18 @@ pub struct PendingOperations {
 impl PendingOperations {
     pub fn insert_operation(&mut self, operation_id: u64, pending: PendingOperation) {
         let scope = pending.scope.unwrap_or_default();
-        for lane @ (_, _, sender) in scope.iterate_lanes() {
-            self.lanes.insert_call(lane, operation_id);
-            if scope.kind == CallKind::Pull && sender == ANY_SENDER {
-                self.pulls.insert_call(lane, operation_id);
-            }
-        }
+        self.join_lanes(operation_id, &scope);
         if let Some(lane) = scope.get_offer_lane().filter(|_| scope.balance.is_some()) {
             self.offers.insert_call(lane, operation_id);
         }
         self.operations.insert(operation_id, pending);
+    }
+
+    fn join_lanes(&mut self, operation_id: u64, scope: &Scope) {
+        scope.iterate_lanes().for_each(|lane| self.lanes.insert_call(lane, operation_id));
+        if let Some(lane) = scope.get_balance_lane().filter(|_| scope.kind.is_pull() && !scope.is_detached) {
+            self.pulls.insert_call(lane, operation_id);
+        }
     }
 
     /// Returns whether a debit or a read of `purse` waits in the policy's stage.
@@ -152,10 +154,11 @@ impl PendingOperations {
     fn toggle_detachment(&mut self, operation_id: u64, scope: &mut Scope) {
         if let Some(lane) = scope.get_balance_lane() {
             self.lanes.remove_call(lane, operation_id);
+            self.pulls.remove_call(lane, operation_id);
             self.wake_lane(lane);
         }
         scope.is_detached = !scope.is_detached;
-        scope.get_balance_lane().into_iter().for_each(|lane| self.lanes.insert_call(lane, operation_id));
+        self.join_lanes(operation_id, scope);
     }
 
     /// Returns whether `lane` has an unfinished call from before `operation_id`.
@@ -207,21 +210,43 @@ impl LedgerState {
     /// Returns whether the operation with this id, `scope` and `dependency` must wait for another. It need not be queued yet.
     pub fn must_wait(&self, operation_id: u64, scope: &Scope, dependency: Dependency<'_>) -> bool {
         let lanes = &self.pending.lanes;
+        let mut skips_balance_lane = scope.kind == CallKind::PolicyIssue;
         if let Some(purse) = scope.balance {
             let counts = self.partition.in_flight.get(purse).copied().unwrap_or_default();
-            if scope.kind == CallKind::Pull {
-                if counts.outgoing_count == 0 {
-                    return !self.can_pull(operation_id, (scope.stage, purse, ANY_SENDER));
-                } else if lanes.has_earlier_call((Stage::Partitions, purse, ANY_SENDER), operation_id) {
-                    return true;
-                }
+            if scope.kind == CallKind::Pull
+                && matches!(dependency, Dependency::Balance)
+                && self.follows_policy_debit(operation_id, purse)
+            {
+                return true;
             }
-            if counts != Default::default() && !matches!(dependency, Dependency::None) && !self.is_covered(dependency) {
+            let is_free_pull = scope.kind.is_pull() && counts.outgoing_count == 0;
+            skips_balance_lane |= is_free_pull;
+            if skips_balance_lane && !self.can_pull(operation_id, scope.kind, (scope.stage, purse, ANY_SENDER)) {
+                return true;
+            }
+            let is_uncertain = || {
+                counts != Default::default() && !matches!(dependency, Dependency::None) && !self.is_covered(dependency)
+            };
+            let follows_call = || {
+                scope.kind == CallKind::Pull
+                    && lanes.has_earlier_call((Stage::Partitions, purse, ANY_SENDER), operation_id)
+            };
+            if !is_free_pull && (follows_call() || is_uncertain()) {
                 return true;
             }
         }
-        let mut awaited_lanes = scope.iterate_awaited_lanes();
+        let skipped_lane = scope.get_balance_lane().filter(|_| skips_balance_lane);
+        let mut awaited_lanes = scope.iterate_awaited_lanes().filter(|&lane| Some(lane) != skipped_lane);
         awaited_lanes.any(|lane| lanes.has_earlier_call(lane, operation_id) || self.is_locked(lane, scope, dependency))
+    }
+
+    /// Returns whether the policy's oldest operation that names `purse` is a debit from before `operation_id`. If it is a
+    /// payment into `purse` instead, its verdict may depend on that operation.
+    fn follows_policy_debit(&self, operation_id: u64, purse: PurseId) -> bool {
+        let oldest_id =
+            self.get_policy_vat().and_then(|vat| self.pending.lanes.find_oldest((Stage::Policy, purse, vat)));
+        let oldest = oldest_id.filter(|&id| id < operation_id).and_then(|id| self.pending.operations.get(id)?.scope);
+        oldest.is_some_and(|scope| scope.balance == Some(purse))
     }
 
     fn is_covered(&self, dependency: Dependency<'_>) -> bool {
@@ -241,7 +266,8 @@ impl LedgerState {
         locks.contains_lock(lane, true) || locks.contains_lock(lane, false) && !is_independent()
     }
 
-    /// Returns [`Scope::is_detached`]. Without it, an outage would spread to every purse that a waiting caller names.
+    /// Returns [`Scope::is_detached`]. Without it, an outage would spread to every purse that a waiting caller names, and the
+    /// policy's reads would wait for its debits that wait for it.
     fn must_detach(&self, operation_id: u64, scope: &Scope, dependency: Dependency<'_>) -> bool {
         let PendingOperations { lanes, operations, .. } = &self.pending;
         let is_in_other_lane = |id| {
@@ -249,18 +275,24 @@ impl LedgerState {
             earlier_scope.is_detached || earlier_scope.balance != scope.balance
         };
         let is_blocking = |lane| {
-            lanes.find_predecessor(lane, operation_id).is_some_and(is_in_other_lane)
-                || Some(lane) != scope.get_balance_lane() && self.is_locked(lane, scope, dependency)
+            Some(lane) != scope.get_balance_lane()
+                && (lanes.find_predecessor(lane, operation_id).is_some_and(is_in_other_lane)
+                    || self.is_locked(lane, scope, dependency))
         };
-        self.partitions.is_partitioned() && scope.balance.is_some() && scope.iterate_awaited_lanes().any(is_blocking)
+        let can_detach = self.partitions.is_partitioned() || scope.kind.is_pull();
+        can_detach
+            && scope.sender != ANY_SENDER
+            && scope.balance.is_some()
+            && scope.iterate_awaited_lanes().any(is_blocking)
     }
 
     /// Two purses can deposit from each other, and a policy can read a purse before it answers. The oldest pull therefore
     /// overtakes an operation that waits for anything but its own approval.
-    fn can_pull(&self, operation_id: u64, lane: Lane) -> bool {
+    fn can_pull(&self, operation_id: u64, kind: CallKind, lane: Lane) -> bool {
         let PendingOperations { lanes, pulls, operations, .. } = &self.pending;
         let oldest = lanes.find_oldest(lane).and_then(|oldest_id| operations.get(oldest_id));
-        !pulls.has_earlier_call(lane, operation_id) && oldest.is_none_or(|oldest| oldest.deadline_us.is_none())
+        let follows_approval = kind == CallKind::Pull && oldest.is_some_and(|oldest| oldest.deadline_us.is_some());
+        !pulls.has_earlier_call(lane, operation_id) && !follows_approval
     }
 
     /// Queues an operation whose weight is reserved, under the next id.
@@ -292,7 +324,7 @@ impl LedgerState {
             self.pending.offers.remove_call(lane, operation_id);
             self.pending.wake_lane(lane);
         }
-        if let Some(purse) = scope.balance.filter(|_| self.partitions.is_partitioned()) {
+        if let Some(purse) = scope.balance {
             self.pending.wake_purse(purse);
         }
         for purse in scope.iterate_purses() {

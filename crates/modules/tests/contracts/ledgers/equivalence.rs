@@ -356,6 +356,49 @@ fn policy_can_read_a_purse_whose_calls_wait_for_its_verdict() -> Result {
     Ok(())
 }
 
+/// The test plays the policy, and calls through forwarders in its vat.
+#[test]
+fn issuer_that_is_the_policy_keeps_the_order_of_its_payments() -> Result {
+    for partition_count in [1, 2] {
+        let mut market = Market::default();
+        let policy = market.spawn_fixture().root;
+        let ledger = market.open_partitioned_ledger(partition_count, Some(policy));
+        let creation = market.start_call(ledger.public_facet, "create_purse", &(0,));
+        answer_request(&mut market, policy, 0, None);
+        let purse: Handle = market.wait_for_reply(creation)?;
+        let [mint, treasury, wallet] = [ledger.mint, ledger.treasury, purse]
+            .map(|target| market.call::<Handle>(policy, "create_forwarder", &(target,)).unwrap());
+
+        // Its `issue` does not wait for the approval of another caller's debit.
+        market.start_call(ledger.treasury, "withdraw", &(1, 0));
+        market.run_until_idle();
+        market.start_call(mint, "issue", &(purse, 5));
+        market.assert_balance(wallet, 5);
+        market.call::<()>(mint, "redeem", &(purse, 5))?;
+        answer_request(&mut market, policy, 1, None);
+
+        // Its debits follow its own payment, and a read for the verdict on that payment does not.
+        market.start_call(treasury, "transfer", &(purse, 7));
+        market.start_call(mint, "issue", &(purse, 2));
+        let redemption = market.start_call(mint, "redeem", &(purse, 9));
+        market.assert_balance(wallet, 0);
+        answer_request(&mut market, policy, 2, None);
+        market.wait_for_reply::<()>(redemption)?;
+        market.assert_balance(treasury, 999);
+
+        // Its read follows its own debit, although that waits for a payment from another purse.
+        let creation = market.start_call(ledger.public_facet, "create_purse", &(0,));
+        answer_request(&mut market, policy, 3, None);
+        let shop: Handle = market.wait_for_reply(creation)?;
+        market.call::<()>(mint, "issue", &(purse, 5))?;
+        [treasury, wallet].into_iter().for_each(|source| _ = market.start_call(source, "transfer", &(shop, 1)));
+        let balance = market.start_call(wallet, "get_balance", &NoArguments);
+        [5, 4].into_iter().for_each(|index| answer_request(&mut market, policy, index, None));
+        assert_eq!(market.wait_for_reply(balance), Ok(4));
+    }
+    Ok(())
+}
+
 /// The two calls take different channels, and neither partition knows of the other's.
 #[test]
 #[should_panic(expected = "the transfer has overtaken the issue")]
