@@ -11,7 +11,8 @@
 that lacks one of them, because that node may still hold the first cluster. If nodes without data have taken all the addresses, nothing of
 the first cluster runs, and the operator may start anew. A field in the profile would have made older clients refuse it.
 
-**Test.** `rolled_back_founder_forms_no_second_cluster_with_other_nodes` failed before.
+**Test.** `rolled_back_founder_forms_no_second_cluster_with_other_nodes` failed before. It then failed once under load: the record
+came from a map that was read before the last nodes had joined. The command now reads the map again after the formation.
 
 **What remains.** A profile without that file has no evidence, and neither has any reachable node: this is exactly a first formation.
 Running the command once on a formed cluster writes the file.

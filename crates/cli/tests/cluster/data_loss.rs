@@ -224,6 +224,65 @@ async fn nodes_follow_the_leaders_of_a_shard_that_has_lost_later_terms() -> Resu
     Ok(())
 }
 
+/// Makes a shard lose turns in several terms, by a rollback or an accepted loss. After a later turn, one of its nodes
+/// starts with a copy of the directory that has the lost turns.
+async fn return_directory_with_lost_turns(is_rolled_back: bool) -> Result<()> {
+    let fixture = Fixture::start(6).await?;
+    let (shard, mut node_indexes) = find_disjoint_shard(&fixture, fixture.home.0.vat().shard())?;
+    node_indexes.sort_unstable();
+    let (cluster, counter) = (&fixture.cluster, fixture.spawn_vat(COUNTER, Some(shard)).await?);
+    let (returning_index, directory) = (node_indexes[1], cluster.get_data_directory(node_indexes[1]));
+    let lost_directory = cluster.directory().join("lost");
+    wait_for_acknowledgments().await;
+    node_indexes.iter().try_for_each(|&node_index| cluster.save_data_copy(node_index))?;
+    for _ in 0..6 {
+        let leader_index = fixture.wait_until_healthy()?[shard.0 as usize].leader;
+        cluster.stop_nodes([leader_index])?;
+        cluster.restart_node(leader_index)?;
+        call_method(&counter, "add", json!([1])).await?;
+    }
+    fixture.wait_until_healthy()?;
+    node_indexes.iter().try_for_each(|&node_index| cluster.kill_node(node_index))?;
+    std::fs::rename(&directory, &lost_directory)?;
+    // Running nodes would tell the shard of the lost terms.
+    let other_indexes = Vec::from_iter((0..6).filter(|node_index| !node_indexes.contains(node_index)));
+    cluster.stop_nodes(other_indexes.iter().copied())?;
+    other_indexes.iter().try_for_each(|&node_index| cluster.restart_node(node_index))?;
+    if is_rolled_back {
+        roll_back_nodes(&fixture, &node_indexes)?;
+    } else {
+        cluster.roll_back_node(node_indexes[0])?;
+        lose_changes(&fixture, &node_indexes, async { Ok(()) }).await?;
+    }
+    fixture.wait_for_status_text(&format!("`kenvat cluster reopen-channels {shard}`")).await?;
+    reopen_all_channels(&fixture)?;
+    assert_eq!(call_method(&counter, "add", json!([1000])).await?, 1000);
+
+    fixture.wait_until_healthy()?;
+    cluster.stop_nodes(0..6)?;
+    cluster.wipe_node(returning_index)?;
+    std::fs::rename(&lost_directory, &directory)?;
+    (0..6).try_for_each(|node_index| cluster.restart_node(node_index))?;
+    fixture.wait_until_healthy()?;
+    for node_index in node_indexes {
+        cluster.stop_nodes([node_index])?;
+        assert_eq!(call_method(&counter, "get_count", json!([])).await?, 1000);
+        cluster.restart_node(node_index)?;
+        cluster.wait_until_ready()?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn directory_that_returns_after_an_accepted_loss_replaces_no_later_turn() -> Result<()> {
+    return_directory_with_lost_turns(false).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn directory_that_returns_after_a_rollback_and_a_reopening_replaces_no_later_turn() -> Result<()> {
+    return_directory_with_lost_turns(true).await
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn audit_is_incomplete_until_the_root_shard_lists_its_lost_entries_again() -> Result<()> {
     let fixture = Fixture::start(6).await?;

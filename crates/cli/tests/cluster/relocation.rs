@@ -143,6 +143,28 @@ async fn node_without_its_identity_takes_the_settings_of_its_first_join_instead_
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn node_at_the_address_of_a_stopped_member_joins_again_with_its_own_id() -> Result<()> {
+    let fixture = Fixture::start(5).await?;
+    let (cluster, addresses) = (&fixture.cluster, fixture.cluster.addresses());
+    let control_indexes = fixture.wait_until_healthy()?[0].list_nodes();
+    let mut other_indexes = Vec::from_iter((0..5).filter(|index| !control_indexes.contains(index)));
+    other_indexes.sort_by_key(|&index| cluster.get_node_id(index));
+    let (stopped_index, moved_index, seed_index) = (other_indexes[0], other_indexes[1], control_indexes[0]);
+    let (node, directory) = (cluster.get_node_id(moved_index).unwrap(), cluster.get_data_directory(moved_index));
+    cluster.stop_nodes(other_indexes)?;
+    let address = addresses[stopped_index].to_string();
+    let arguments =
+        format!("--seed {} --address {address} --data-directory {}", addresses[seed_index], directory.display());
+    let moved_node = start_node(&fixture, "moved", &arguments)?;
+    wait_for_map(&fixture, seed_index, |map| map.get_node(node).unwrap().descriptor.address == address).await?;
+    drop(moved_node);
+
+    fs::remove_file(directory.join("identity"))?;
+    let (_node, log_path) = (start_node(&fixture, "returned", &arguments)?, cluster.directory().join("returned.log"));
+    wait_until(async || Ok(fs::read_to_string(&log_path)?.contains(&format!("starting node={node}")))).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn outdated_seed_gives_away_the_id_of_no_lost_or_moved_node() -> Result<()> {
     for has_moved in [false, true] {
         let fixture = Fixture::start(5).await?;

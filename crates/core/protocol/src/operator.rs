@@ -19,7 +19,8 @@ pub enum OperatorRequest {
     Channel { worker: WorkerId, shard: ShardId, peer: ShardId, request: ChannelRequest },
     /// Makes `worker`, if it leads `shard`, move that shard's time back to the cluster's.
     ResetTime { worker: WorkerId, shard: ShardId, generation: u32 },
-    /// Makes the replica of `shard` on `worker` count as intact, if it waits for disks that will not return.
+    /// Makes the replica of `shard` on `worker` count as intact, if it waits for disks that will not return. Such a
+    /// replica, or a leader, starts the [next era](crate::replica_storage::get_next_era_term).
     AcceptDataLoss { worker: WorkerId, shard: ShardId },
     /// Is answered by `worker`, for its replica of `shard`.
     Backup { worker: WorkerId, shard: ShardId, request: BackupRequest },

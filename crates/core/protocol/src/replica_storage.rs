@@ -8,6 +8,15 @@ use serde::{Deserialize, Serialize};
 use crate::state::StateError;
 use crate::{ShardId, WorkerId};
 
+/// The terms of one era. A group starts the next era when an operator accepts that it has lost committed entries, so that
+/// every lost entry has an earlier term than the entries that replace it.
+const ERA_TERM_COUNT: u64 = 1 << 32;
+
+/// Returns the first term of the era after that of `term`.
+pub fn get_next_era_term(term: u64) -> u64 {
+    (term / ERA_TERM_COUNT + 1).saturating_mul(ERA_TERM_COUNT)
+}
+
 /// Ordered as Raft compares logs: by term, then by index.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LogPosition {

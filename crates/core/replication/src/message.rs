@@ -167,12 +167,13 @@ impl LogSegment {
         check_position(self.previous)?;
         let mut headers = SmallVec::<[_; 8]>::new();
         for _ in 0..reader.read_varint()? {
-            headers.push((reader.read_varint_u32()?, reader.read_u8()?, reader.read_varint_u32()?));
+            headers.push((reader.read_varint()?, reader.read_u8()?, reader.read_varint_u32()?));
         }
         let mut position = self.previous;
         self.entries.reserve_exact(headers.len());
         for (term_increase, kind, length) in headers {
-            position = LogPosition { term: position.term + u64::from(term_increase), index: position.index + 1 };
+            position = LogPosition { term: position.term.saturating_add(term_increase), index: position.index + 1 };
+            check_position(position)?;
             self.entries.push(LogEntry { position, kind, data: input.slice_ref(reader.read_exact(length as usize)?) });
         }
         Ok(())

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use kenvat_protocol::WorkerId;
 use kenvat_protocol::cluster::Placement;
 use kenvat_protocol::defect::{Defect, is_injected};
-use kenvat_protocol::replica_storage::{LogEntry, LogPosition};
+use kenvat_protocol::replica_storage::{LogEntry, LogPosition, get_next_era_term};
 use kenvat_protocol::state::StateError;
 use rand::Rng;
 
@@ -35,7 +35,10 @@ pub struct Rejoin {
     /// The replicas whose disks the rejoin waits for, and the ticks since it began to.
     pub empty_replicas: WorkerList,
     disk_wait_ticks: u32,
-    pub is_data_loss_accepted: bool,
+    /// The least term in which the group continues, once an operator has accepted the loss of those disks.
+    accepted_term: Option<u64>,
+    /// The term of the last entry of the log that this process has found on its disk.
+    pub loaded_term: Option<u64>,
     /// [`ReplicaLog::get_led_end`], until every elector has had the chance to contradict that entry.
     pub led_end: Option<LogPosition>,
     /// The ticks since the rule first allowed the rejoin to finish.
@@ -76,7 +79,8 @@ impl Rejoin {
             awaited_peers: WorkerList::new(),
             empty_replicas: WorkerList::new(),
             disk_wait_ticks: 0,
-            is_data_loss_accepted: false,
+            accepted_term: None,
+            loaded_term: None,
             led_end,
             witness_wait_ticks: None,
             copy: None,
@@ -85,7 +89,25 @@ impl Rejoin {
 
     pub fn create_own_report(&self, log: &ReplicaLog, placement: &Placement, context: &Context) -> Report {
         let report = create_report(log, placement, context);
-        Report { is_incomplete: report.is_incomplete && !self.is_data_loss_accepted, ..report }
+        match self.accepted_term {
+            Some(term) => Report { is_incomplete: false, term: term.max(report.term), ..report },
+            None => report,
+        }
+    }
+
+    pub fn accept_data_loss(&mut self, log: &ReplicaLog) {
+        if !self.empty_replicas.is_empty() {
+            let terms = self.reports.iter().map(|(_, report)| report.last.term);
+            self.accepted_term.get_or_insert(get_next_era_term(terms.fold(log.last().term, u64::max)));
+        }
+    }
+
+    /// Fails if the loaded log may have entries that the group of `report` has given up. They may already be applied.
+    pub fn check_era(&self, report: &Report) -> Result<(), StateError> {
+        match self.loaded_term.filter(|&term| get_next_era_term(term) <= report.last.term) {
+            Some(term) => Err(StateError(format!("its log ends in term {term}, before an accepted loss of data"))),
+            None => Ok(()),
+        }
     }
 
     fn send_query(&self, peer: WorkerId, context: &mut Context) {
@@ -209,7 +231,7 @@ impl Rejoin {
             RejoinStep::Await(peers) => self.awaited_peers = peers,
             RejoinStep::AwaitDisks(replicas) => self.empty_replicas = replicas,
             RejoinStep::AwaitAcceptance { lost, survivor, term }
-                if self.is_data_loss_accepted && survivor == context.worker.id =>
+                if self.accepted_term.is_some() && survivor == context.worker.id =>
             {
                 let voters = WorkerList::from_slice(&[survivor, lost[0]]);
                 let membership = Membership { voters, transitional: None, ..log.membership().clone() };

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use kenvat_protocol::cluster::Placement;
-use kenvat_protocol::replica_storage::LogPosition;
+use kenvat_protocol::replica_storage::{LogPosition, get_next_era_term};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::status::{ReplicaRole, ReplicaStatus};
 use kenvat_protocol::{ShardId, WorkerId};
@@ -54,6 +54,7 @@ impl Replica {
         self.log = ReplicaLog::load(context)?;
         if let Phase::Rejoining(rejoin) = &mut self.phase {
             rejoin.led_end = self.log.get_led_end();
+            rejoin.loaded_term = Some(self.log.last()).filter(|last| last.index > 0).map(|last| last.term);
         }
         Ok(())
     }
@@ -106,6 +107,7 @@ impl Replica {
                 if let Some(checksum) = checksum {
                     self.log.verify_led_entry(checksum, context)?;
                 }
+                rejoin.check_era(&report)?;
                 rejoin.handle_report(from, nonce, *report, context)
             }
             (GroupMessage::Fetched { request, segment }, Phase::Rejoining(rejoin)) => {
@@ -195,11 +197,12 @@ impl Replica {
         }
     }
 
-    /// Makes a rejoin that waits for lost disks treat this replica as intact.
-    pub fn accept_data_loss(&mut self) {
+    /// Makes a rejoin that waits for lost disks treat this replica as intact, or a leader start the next era.
+    pub fn accept_data_loss(&mut self, context: &mut Context) -> Result<(), StateError> {
         if let Phase::Rejoining(rejoin) = &mut self.phase {
-            rejoin.is_data_loss_accepted |= !rejoin.empty_replicas.is_empty();
+            rejoin.accept_data_loss(&self.log);
         }
+        self.adopt_later_term(get_next_era_term(self.log.ballot().term), context)
     }
 
     pub fn adopt_later_term(&mut self, term: u64, context: &mut Context) -> Result<(), StateError> {

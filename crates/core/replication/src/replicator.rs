@@ -111,12 +111,11 @@ impl Replicator {
         }
     }
 
-    /// Lets `shard` continue from the data that is left, if its replica waits for disks that will not return.
-    pub fn accept_data_loss(&mut self, shard: ShardId) {
-        if let Some(replica) = self.replicas.get_mut(&shard) {
-            replica.accept_data_loss();
-            self.ready_shards.push(shard);
-        }
+    /// Lets `shard` continue from the data that is left, if its replica waits for disks that will not return, or leads.
+    /// A replica that returns with the lost entries is then discarded.
+    pub fn accept_data_loss(&mut self, shard: ShardId, now: Timestamp, storage: &mut dyn ReplicaStorage) {
+        self.run_replica(shard, now, storage, Replica::accept_data_loss);
+        self.ready_shards.push(shard);
     }
 
     /// Reports that some worker has seen `term` of `shard`. A local leader of an earlier term resigns. Either it has been

@@ -83,8 +83,16 @@ impl DataDirectory {
     }
 
     /// The name holds the cluster and the worker, so that even without the identity file no worker opens another's log.
+    fn get_worker_path(&self, worker: WorkerId) -> PathBuf {
+        self.path.join(format!("{WORKER_PREFIX}{}-{worker}", self.cluster_id))
+    }
+
+    pub fn has_worker(&self, worker: WorkerId) -> bool {
+        self.get_worker_path(worker).is_dir()
+    }
+
     pub fn open_worker_directory(&self, worker: WorkerId) -> io::Result<OsFileSystem> {
-        let directory = OsFileSystem::new(self.path.join(format!("{WORKER_PREFIX}{}-{worker}", self.cluster_id)))?;
+        let directory = OsFileSystem::new(self.get_worker_path(worker))?;
         // A killed process may have left this name, or that of the identity file, only in the page cache.
         self.root.sync_directory()?;
         Ok(directory)

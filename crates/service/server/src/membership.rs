@@ -8,9 +8,9 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use kenvat_client::{Client, ClientError, ClientOptions, Profile};
-use kenvat_protocol::cluster::{ClusterMap, ClusterSettings, NodeDescriptor};
+use kenvat_protocol::cluster::{ClusterMap, ClusterSettings, NodeDescriptor, NodeRecord};
 use kenvat_protocol::operator::{ControlRequest, OperatorError, OperatorRequest, OperatorResponse};
-use kenvat_protocol::{NodeId, ShardId, Token};
+use kenvat_protocol::{NodeId, ShardId, Token, WorkerId};
 use serde::Serialize;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -139,6 +139,11 @@ pub(crate) fn join_cluster(
     let OperatorResponse::Joined { node, settings, map } = response.context("cannot join the cluster")? else {
         bail!("a seed answered the join request with another kind of response");
     };
+    // Of several members with this address, only the directory shows which one has moved here.
+    let is_stored = |record: &&NodeRecord| {
+        record.descriptor.address == descriptor.address && data_directory.has_worker(WorkerId::new(record.id, 0))
+    };
+    let node = map.members().filter(is_stored).min_by_key(|record| record.id != node).map_or(node, |record| record.id);
     let descriptor = map.get_node(node).context("the seed's map lacks this node")?.descriptor.clone();
     check_fixed_settings(&descriptor, config)?;
     let identity = Identity { cluster_id: join_token.cluster_id(), node, descriptor, settings, initial_map: map };

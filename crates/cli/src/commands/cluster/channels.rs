@@ -12,6 +12,8 @@ use kenvat_client::objects::Administration;
 use kenvat_client::{ClientError, Operator, Reference, Status};
 use kenvat_protocol::operator::{ChannelPosition, ChannelRequest, OperatorError, OperatorRequest, OperatorResponse};
 use kenvat_protocol::problem::format_ids;
+use kenvat_protocol::replica_storage::get_next_era_term;
+use kenvat_protocol::status::ReplicaRole;
 use kenvat_protocol::{ShardId, VatId, WorkerId};
 use kenvat_server::health::ClusterHealth;
 use serde::Serialize;
@@ -214,7 +216,29 @@ impl Leaders {
         Ok(())
     }
 
+    /// Makes `shard` elect a leader in its next era, so that no disk with the lost turns can replace the later ones.
+    async fn start_era(&self, shard: ShardId) -> Result<()> {
+        let mut first_term = None;
+        loop {
+            let (_, _, statuses) = self.operator.get_cluster_status().await?;
+            let replicas =
+                statuses.iter().flat_map(|status| status.replicas.iter().map(|replica| (status.worker, replica)));
+            let replicas =
+                replicas.filter(|(_, replica)| replica.shard == shard && replica.role == ReplicaRole::Leader);
+            if let Some((term, worker)) = replicas.map(|(worker, replica)| (replica.term, worker)).max() {
+                if term >= *first_term.get_or_insert(get_next_era_term(term)) {
+                    return Ok(());
+                }
+                self.operator.send_request(OperatorRequest::AcceptDataLoss { worker, shard }).await?;
+            }
+            tokio::time::sleep(STATUS_INTERVAL).await;
+        }
+    }
+
     async fn reopen_channels(&self, shard: ShardId, losses: &[ChannelLoss], peers: &BTreeSet<ShardId>) -> Result<()> {
+        if !losses.is_empty() {
+            self.start_era(shard).await?;
+        }
         // Either side can have a payout without a hold: the shard has lost the hold, or repeats a decision.
         self.accept_losses(shard, peers).await?;
         for &peer in peers {

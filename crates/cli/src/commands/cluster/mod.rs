@@ -164,6 +164,8 @@ pub(super) async fn wait_for_formation(connection: &ConnectionArguments, output:
             };
             match result {
                 Ok(map) => {
+                    // The last nodes may have joined since `map` was read.
+                    let map = operator.get_cluster_map().await.map_or(map, |(_, map)| map);
                     // The profile may be in a read-only directory.
                     if let Err(error) = save_formation_record(&profile_path, &map) {
                         eprintln!("warning: {error:#}");

@@ -98,7 +98,7 @@ impl Worker {
                 Ok(OperatorResponse::Done)
             }
             OperatorRequest::AcceptDataLoss { shard, .. } => {
-                self.replicator.accept_data_loss(shard);
+                self.replicator.accept_data_loss(shard, self.clock.now, &mut self.storage);
                 Ok(OperatorResponse::Done)
             }
             OperatorRequest::Channel { shard, peer, request, .. } => self.query_kernel(shard, |kernel, context| {
@@ -185,8 +185,10 @@ impl Worker {
     /// knows which of them are defaults.
     fn find_returning_node(&self, request: &ControlRequest) -> Option<NodeId> {
         let ControlRequest::Join(descriptor) = request else { return None };
-        let mut members = self.cluster_map().list_started_members();
-        let node = members.find(|node| node.descriptor.address == descriptor.address)?.id;
-        (!self.fenced_nodes.contains(&node)).then_some(node)
+        // A node may have moved to the address of a stopped member.
+        let members = self.cluster_map().list_started_members();
+        let members = members
+            .filter(|node| node.descriptor.address == descriptor.address && !self.fenced_nodes.contains(&node.id));
+        members.min_by_key(|node| node.descriptor.machine != descriptor.machine).map(|node| node.id)
     }
 }

@@ -1,0 +1,21 @@
+# A returning directory erased the turns that followed an accepted loss
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** Two nodes started without their volumes, and the operator ran `accept-data-loss`. When one volume was mounted again later,
+counters that had been confirmed at 1000 read 50, and `status` was healthy. If only that node restarted, its shards stayed unavailable.
+
+**Cause.** The survivor continued from its own term, so the log that the operator had given up could still compare as the highest.
+
+**Fix.** A group whose loss is accepted continues at the next multiple of 2^32 terms. `reopen-channels --yes` does the same after a
+rollback of disks. A starting replica whose log ends in an earlier such era than a peer's is discarded, since it may have applied lost entries.
+Keeping an intact one would need the point at which the logs diverge, which compaction erases.
+
+**Tests.** `directory_that_returns_after_an_accepted_loss_replaces_no_later_turn` and
+`directory_that_returns_after_a_rollback_and_a_reopening_replaces_no_later_turn` failed before.
+
+**Cost.** `reopen-channels --yes` causes one election. A replica that was down meanwhile is copied whole. Such terms take four more bytes
+in each message and log record.
+
+**What remains.** A loss that version 0.2.0 accepted started no era, nor does a rollback until its channels are reopened. Two directories
+that return together are a rollback of a majority.
