@@ -8,8 +8,7 @@
 
 **Fix.** An offer carries the time of its hold, through the escrow to its payout, and a ledger records when each epoch ended. A
 later offer or fee is paid as if its purse were closed. Asking the destination's ledger first would add a round trip to every
-offer. The two times can come from different shards, so an offer within their clocks' difference of the revocation can go
-either way; its units reach its account in both cases. Offers of ledgers that are not upgraded are paid as before.
+offer. The two times can come from different shards, so they are [corrected](reset-time-diverts-payout.md) for wrong clocks. Offers of ledgers that are not upgraded are paid as before.
 
 **Test.** `revoked_reference_receives_only_the_offers_that_were_open_before`.
 

@@ -53,8 +53,8 @@ use crate::items::ItemTable;
 use crate::journal::{EXPIRY_TIMER, Journal};
 use crate::mint::MetadataTable;
 use crate::partitions::{
-    PartitionChoice, PartitionPeer, PartitionState, PartitionedAuditor, PartitionedLedger, Partitions, Repair,
-    UNLOCK_FLAG,
+    PartitionChoice, PartitionPeer, PartitionState, PartitionedAuditor, PartitionedLedger, Partitions, REVOCATION_FLAG,
+    Repair, UNLOCK_FLAG,
 };
 use crate::protocol::{LedgerPeer, OPERATOR_OBJECT};
 use crate::purse_table::PurseTable;
@@ -213,6 +213,7 @@ impl Contract for LedgerState {
                 self.advance_hold_check();
             }
             UNLOCK_FLAG.. => self.release_locks(timer_id - UNLOCK_FLAG),
+            REVOCATION_FLAG.. => self.fail_revoked_deposits(timer_id - REVOCATION_FLAG),
             operation_id => self.handle_operation_timer(operation_id),
         }
     }

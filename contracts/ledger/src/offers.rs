@@ -77,7 +77,7 @@ impl LedgerState {
             .add(
                 (offer_id, HoldKey(source.purse, offer_key), account),
                 (&agent, &destination, &terms),
-                OfferOrigin { time_us: get_time_us(), is_delegated: caller.is_delegated },
+                OfferOrigin { time_us: get_time_us(), is_delegated: caller.is_delegated, age_us: None },
                 self.journal.capacity > 0,
             )
             .admit_once()

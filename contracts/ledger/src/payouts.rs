@@ -80,8 +80,7 @@ impl LedgerState {
     ) -> Receipt {
         let mut receipt = Receipt { outcome: Outcome::Paid, amount, change: None, reason: None, purse: None };
         // Revocation leaves the offers intact that were open then.
-        let was_valid =
-            |purse| payee.is_none_or(|(epoch, origin)| self.revocations.was_valid(purse, epoch, origin.time_us));
+        let was_valid = |purse| payee.is_none_or(|(epoch, origin)| self.revocations.was_valid(purse, epoch, &origin));
         let is_delegated = payee.is_some_and(|(_, origin)| origin.is_delegated);
         let purse = match destination.filter(|&purse| self.purses.contains_purse(purse) && was_valid(purse)) {
             Some(purse) => purse,

@@ -8,7 +8,7 @@ use alloc::vec::Vec;
 
 use kenvat::rights::{Amount, OfferId, OfferInfo, PurseId, PurseRef, Receipt, Terms};
 use kenvat::system::{PEER_OBJECT, create_direct_reference};
-use kenvat::{Decode, Encode, Reference, Reply, Request};
+use kenvat::{Decode, Encode, Reference, Reply, Request, get_time_us};
 
 /// The object of a ledger or an escrow that the kernel gives to the operator.
 pub const OPERATOR_OBJECT: u64 = 1;
@@ -23,6 +23,15 @@ pub struct HoldKey(pub PurseId, pub u64);
 pub struct OfferOrigin {
     pub time_us: u64,
     pub is_delegated: bool,
+    /// For how long the offer was open, in steady time. The escrow adds it to a payout.
+    pub age_us: Option<u64>,
+}
+
+impl OfferOrigin {
+    /// Returns `time_us`, or an earlier time if the offer's age shows that its shards are ahead of this one.
+    pub fn estimate_time_us(&self) -> u64 {
+        self.time_us.min(get_time_us().saturating_sub(self.age_us.unwrap_or(0)))
+    }
 }
 
 /// A purse that receives part of a settlement.

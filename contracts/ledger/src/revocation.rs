@@ -4,14 +4,40 @@
 //! revoke is the account's, through its home, because whoever holds a leaked reference must not be able to use it.
 
 use kenvat::rights::{MintRef, PurseId, PurseRef};
-use kenvat::system::get_sender_account;
+use kenvat::system::{get_sender_account, get_steady_time_us};
 use kenvat::{Decode, Encode, Error, IdMap, Page, Reference, Reply, Result, Role, ensure, format_error, get_time_us};
 
 use crate::facets::{
     AUDITOR_FLAGS, Epoch, Facet, MAX_EPOCH, MAX_REVOCABLE_PURSE, MINT_FLAG, create_closed_error, get_full_object,
     get_record_id,
 };
+use crate::protocol::OfferOrigin;
 use crate::{LedgerState, TREASURY};
+
+/// The steady time of a shard whose time is right runs ahead of it by at most this plus one part in [`DRIFT_DIVISOR`].
+const MAX_CLOCK_JITTER_US: u64 = 1_000_000;
+const DRIFT_DIVISOR: u64 = 1000;
+
+/// A past instant of this shard.
+#[derive(Clone, Copy, Default, Encode, Decode)]
+#[value(positional)]
+pub struct RecordedTime {
+    time_us: u64,
+    steady_time_us: u64,
+}
+
+impl RecordedTime {
+    pub fn read_clocks() -> Self {
+        Self { time_us: get_time_us(), steady_time_us: get_steady_time_us() }
+    }
+
+    /// Returns `time_us`, or an earlier time if its age shows that the shard was ahead then.
+    fn estimate_time_us(&self) -> u64 {
+        let age_us = get_steady_time_us().saturating_sub(self.steady_time_us);
+        let time_us = get_time_us().saturating_sub(age_us - age_us / DRIFT_DIVISOR);
+        if time_us + MAX_CLOCK_JITTER_US < self.time_us { time_us } else { self.time_us }
+    }
+}
 
 #[derive(Clone, Copy, Encode, Decode)]
 #[value(positional)]
@@ -36,9 +62,9 @@ pub struct Revocations {
     /// A bit for each [`Authority`] that has frozen the ledger.
     pub freeze_bits: u8,
     /// When each epoch ended, by [`get_epoch_key`].
-    pub end_times_us: IdMap<u64>,
-    /// The epochs that are not in `end_times_us` ended before this time.
-    pub first_recorded_us: u64,
+    pub end_times: IdMap<RecordedTime>,
+    /// The epochs that are not in `end_times` ended before this time.
+    pub first_recorded_time: RecordedTime,
     /// Whether the code of 0.1.0 may have given out the operator's auditor facet.
     pub has_shared_auditor: bool,
 }
@@ -58,16 +84,22 @@ impl Revocations {
         if self.get_epoch(purse) == epoch { Ok(()) } else { Err(create_revoked_error()) }
     }
 
-    /// Returns whether a reference to `purse` from `epoch` was still valid at `time_us`.
+    /// Returns whether a reference to `purse` from `epoch` was still valid at the `origin` of an offer.
     #[inline(always)]
-    pub fn was_valid(&self, purse: PurseId, epoch: Epoch, time_us: u64) -> bool {
-        self.get_epoch(purse) == epoch
-            || time_us <= self.end_times_us.get(get_epoch_key(purse, epoch)).copied().unwrap_or(self.first_recorded_us)
+    pub fn was_valid(&self, purse: PurseId, epoch: Epoch, origin: &OfferOrigin) -> bool {
+        self.get_epoch(purse) == epoch || self.precedes_revocation(purse, epoch, origin)
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn precedes_revocation(&self, purse: PurseId, epoch: Epoch, origin: &OfferOrigin) -> bool {
+        let end_time = self.end_times.get(get_epoch_key(purse, epoch)).unwrap_or(&self.first_recorded_time);
+        origin.estimate_time_us() <= end_time.estimate_time_us()
     }
 
     pub fn remove_purse(&mut self, purse: PurseId) {
         let epoch_count = self.by_purse.remove(purse).map_or(0, |revocation| revocation.epoch);
-        (0..epoch_count).for_each(|epoch| _ = self.end_times_us.remove(get_epoch_key(purse, epoch)));
+        (0..epoch_count).for_each(|epoch| _ = self.end_times.remove(get_epoch_key(purse, epoch)));
     }
 
     /// Returns the id of the last operation that was requested before `purse` was revoked.
@@ -162,9 +194,10 @@ impl LedgerState {
         self.revocations
             .by_purse
             .insert(purse, Revocation { epoch: epoch + 1, last_operation_id: self.pending.last_id });
-        self.revocations.end_times_us.insert(get_epoch_key(purse, epoch), get_time_us());
+        self.revocations.end_times.insert(get_epoch_key(purse, epoch), RecordedTime::read_clocks());
         self.pending.wake_revoked_operation(purse, self.pending.last_id);
         self.pending.schedule_drain();
+        self.schedule_deposit_failures(purse);
         // The holder of a revoked reference may have set it.
         self.listeners.remove(purse);
         Ok(())

@@ -13,7 +13,7 @@ use crate::offers::OfferEntry;
 use crate::partitions::{PartitionState, Partitions, Peers};
 use crate::policy::set_required_timer;
 use crate::queue::{DRAIN_TIMER, PendingOperation};
-use crate::revocation::Revocations;
+use crate::revocation::{RecordedTime, Revocations};
 
 /// Version 1 lacks the partitions and the records at the end. Version 2 lacks the journal, version 3 the idempotency
 /// keys, and version 4 the scopes of pending operations and the records after the keys.
@@ -45,11 +45,11 @@ impl Upgrade for LedgerState {
         writer.write_sequence(self.journal.last_number_by_purse.iter()).await;
         self.keys.export_state(writer).await;
         let PartitionState { peers, reset_call_id, remote_calls, .. } = &self.partition;
-        let Revocations { end_times_us, first_recorded_us, has_shared_auditor, .. } = &self.revocations;
+        let Revocations { end_times, first_recorded_time, has_shared_auditor, .. } = &self.revocations;
         writer.write_record(&(&self.settings, peers, reset_call_id, remote_calls.last_id)).await;
-        writer.write_record(&(first_recorded_us, has_shared_auditor)).await;
+        writer.write_record(&(first_recorded_time, has_shared_auditor)).await;
         writer.write_record(&(self.id_epoch, self.purses.skip_seed, &self.journal.numbering)).await;
-        writer.write_sequence(end_times_us.iter()).await;
+        writer.write_sequence(end_times.iter()).await;
         writer.write_sequence(remote_calls.calls.iter()).await;
     }
 
@@ -116,16 +116,16 @@ impl Upgrade for LedgerState {
             let (partition, revocations) = (&mut ledger.partition, &mut ledger.revocations);
             (ledger.settings, partition.peers, partition.reset_call_id, partition.remote_calls.last_id) =
                 reader.read_record().await?;
-            (revocations.first_recorded_us, revocations.has_shared_auditor) = reader.read_record().await?;
+            (revocations.first_recorded_time, revocations.has_shared_auditor) = reader.read_record().await?;
             (ledger.id_epoch, ledger.purses.skip_seed, ledger.journal.numbering) = reader.read_record().await?;
-            revocations.end_times_us = reader.read_id_map().await?;
+            revocations.end_times = reader.read_id_map().await?;
             while let Some((call_id, call)) = reader.read_element().await? {
                 ledger.insert_remote_call(call_id, call);
             }
         } else {
             ledger.settings.confirmed_freeze_bits = ledger.revocations.freeze_bits;
             ledger.partition.peers = Peers::assume_outdated(&ledger.partitions);
-            ledger.revocations.first_recorded_us = get_time_us();
+            ledger.revocations.first_recorded_time = RecordedTime::read_clocks();
             // The code of 0.2.0 did not record whether it had imported a ledger of 0.1.0, which had no partitions.
             ledger.revocations.has_shared_auditor = !ledger.partitions.is_partitioned();
         }

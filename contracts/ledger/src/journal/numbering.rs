@@ -1,11 +1,12 @@
 //! Translates between the journal's consecutive numbers and those that readers see, which jump with each id epoch.
 //!
-//! A cursor from after a backup thus lies before all entries of the restored ledger.
+//! A jump ends at the time in microseconds, which advances faster than any journal. A cursor from after a backup thus lies before
+//! all new entries of the restored ledger, also if it comes from an earlier restore, of which that ledger knows nothing.
 
 use alloc::vec::Vec;
 
 use kenvat::system::{count_skipped_ids, get_id_epoch};
-use kenvat::{Decode, Encode};
+use kenvat::{Decode, Encode, get_time_us};
 
 #[derive(Default, Encode, Decode)]
 #[value(positional)]
@@ -31,7 +32,11 @@ impl Numbering {
 
     fn find_due_jump(&self, next_number: u64) -> Option<(u64, u64)> {
         let (id_epoch, offset) = (get_id_epoch(), self.jumps.last().map_or(0, |&(_, offset)| offset));
-        (id_epoch != self.id_epoch).then(|| (next_number, offset + count_skipped_ids(id_epoch)))
+        (id_epoch != self.id_epoch).then(|| {
+            // The time is too low only if the clocks have been set back since the previous jump.
+            let time_offset = get_time_us().checked_sub(next_number).filter(|&time_offset| time_offset > offset);
+            (next_number, time_offset.unwrap_or(offset + count_skipped_ids(id_epoch)))
+        })
     }
 
     /// Returns what readers see of `number`.

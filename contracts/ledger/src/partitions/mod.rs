@@ -23,7 +23,7 @@ pub use self::payouts::ChangeRoute;
 use self::payouts::PooledSettlement;
 pub use self::peers::Peers;
 use self::remote_calls::RemoteCalls;
-pub use self::remote_calls::{Purpose, UNLOCK_FLAG};
+pub use self::remote_calls::{Purpose, REVOCATION_FLAG, UNLOCK_FLAG};
 pub use self::transfers::{DepositRequest, Destination, InFlightCounts};
 use crate::LedgerState;
 use crate::budget::Caller;

@@ -1,19 +1,25 @@
 //! Calls that other partitions finish, and whose end this partition must learn. Their right to reply leads back here.
 
+use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
 
-use kenvat::rights::Receipt;
-use kenvat::system::{REQUIRED_REPLY_FLAG, create_own_reply, get_sender_account, run_as_account};
+use kenvat::rights::{PurseId, Receipt};
+use kenvat::system::{REQUIRED_REPLY_FLAG, create_own_reply, get_own_call_id, get_sender_account, run_as_account};
 use kenvat::{Decode, Encode, IdMap, Reply, Response, get_sender_vat, get_time_us};
 
 use crate::LedgerState;
 use crate::budget::Pool;
+use crate::facets::Epoch;
 use crate::policy::set_required_timer;
 use crate::queue::{LEDGER_CHANGES, Lock, MAX_URGENT_DELAY_US, Stage};
-use crate::revocation::Authority;
+use crate::revocation::{Authority, create_revoked_error};
 
 /// Marks the timer that releases the locks of a remote call. Its low bits are that call's id.
 pub const UNLOCK_FLAG: u64 = 1 << 59;
+/// Marks the timer that fails the deposits into a revoked purse. Its low bits are that purse's id.
+pub const REVOCATION_FLAG: u64 = 1 << 58;
+/// The deposits that one turn of that timer fails.
+const MAX_FAILED_DEPOSIT_COUNT: u32 = 32;
 /// The low bits of a reply's call id are 0, or the number of a [`HeldReceipt`] from 1.
 const RECEIPT_BITS: u32 = 7;
 
@@ -37,8 +43,8 @@ pub struct HeldReceipt {
 
 #[derive(Encode, Decode)]
 pub enum Purpose {
-    /// It weighs 1 in [`Pool::DeferredCalls`].
-    Deposit,
+    /// With its destination, until that is credited. It weighs 1 in [`Pool::DeferredCalls`].
+    Deposit(Option<(PurseId, Epoch)>),
     /// With the authority whose freeze it starts, if it does.
     Setting(Option<Authority>),
     /// The partitions reset one after another.
@@ -63,11 +69,29 @@ pub struct RemoteCall {
 pub struct RemoteCalls {
     pub calls: IdMap<RemoteCall>,
     pub last_id: u64,
+    /// The destination and the id of each [`Purpose::Deposit`] that is not credited.
+    open_deposits: BTreeSet<((PurseId, Epoch), u64)>,
+}
+
+/// Returns the id of the remote call that a reply with `reply_id` belongs to, if it belongs to one.
+fn get_call_id(reply_id: u64) -> u64 {
+    (reply_id & !REQUIRED_REPLY_FLAG) >> RECEIPT_BITS
 }
 
 impl RemoteCalls {
     pub fn get_next_id(&self) -> RemoteCallId {
         RemoteCallId(self.last_id + 1)
+    }
+
+    /// Keeps a revocation from failing the deposit that `reply` answers, if it answers one.
+    #[inline]
+    pub fn record_credit<T>(&mut self, reply: &Reply<T>) {
+        if let Some(call_id) = get_own_call_id(reply).map(get_call_id)
+            && let Some(RemoteCall { purpose: Purpose::Deposit(destination), .. }) = self.calls.get_mut(call_id)
+            && let Some(destination) = destination.take()
+        {
+            self.open_deposits.remove(&(destination, call_id));
+        }
     }
 }
 
@@ -88,7 +112,8 @@ impl LedgerState {
 
     pub fn insert_remote_call(&mut self, call_id: u64, call: RemoteCall) {
         call.locks.iter().for_each(|&lock| self.pending.locks.acquire_lock(lock));
-        if let Purpose::Deposit = call.purpose {
+        if let Purpose::Deposit(destination) = call.purpose {
+            self.partition.remote_calls.open_deposits.extend(destination.map(|destination| (destination, call_id)));
             self.budget.add_usage(call.account, Pool::DeferredCalls, 1);
         }
         self.partition.remote_calls.calls.insert(call_id, call);
@@ -111,6 +136,29 @@ impl LedgerState {
             self.pending.wake_lane(lock.lane);
         }
         self.pending.schedule_drain();
+    }
+
+    fn find_revoked_deposit(&self, purse: PurseId) -> Option<u64> {
+        let keys = ((purse, 0), 0)..((purse, self.revocations.get_epoch(purse)), 0);
+        self.partition.remote_calls.open_deposits.range(keys).next().map(|&(_, call_id)| call_id)
+    }
+
+    pub fn schedule_deposit_failures(&self, purse: PurseId) {
+        if self.find_revoked_deposit(purse).is_some() {
+            set_required_timer(REVOCATION_FLAG | purse, get_time_us());
+        }
+    }
+
+    /// Fails deposits that were requested through a revoked reference to `purse`, without waiting for their sources. If their
+    /// units still arrive, they are returned like those of any transfer to that reference.
+    pub fn fail_revoked_deposits(&mut self, purse: PurseId) {
+        for _ in 0..MAX_FAILED_DEPOSIT_COUNT {
+            let Some(call_id) = self.find_revoked_deposit(purse) else { return };
+            let call = self.partition.remote_calls.calls.get_mut(call_id).expect("an open deposit has a call");
+            run_as_account(call.account, || call.reply.send_error(create_revoked_error()));
+            self.finish_remote_call(call_id);
+        }
+        self.schedule_deposit_failures(purse);
     }
 
     /// Stops waiting for messages that a shard has lost. A reply that still arrives is passed on.
@@ -138,7 +186,7 @@ impl LedgerState {
 
     /// Returns `response` if it does not belong to a remote call.
     pub fn handle_remote_reply<'a>(&mut self, reply_id: u64, response: Response<'a>) -> Option<Response<'a>> {
-        let (call_id, number) = ((reply_id & !REQUIRED_REPLY_FLAG) >> RECEIPT_BITS, reply_id % (1 << RECEIPT_BITS));
+        let (call_id, number) = (get_call_id(reply_id), reply_id % (1 << RECEIPT_BITS));
         let Some(call) = self.partition.remote_calls.calls.get_mut(call_id) else { return Some(response) };
         match (&mut call.purpose, number.checked_sub(1)) {
             (Purpose::Fees(receipts), Some(index)) => {
@@ -165,7 +213,12 @@ impl LedgerState {
         self.release_locks(call_id);
         let Some(mut call) = self.partition.remote_calls.calls.remove(call_id) else { return };
         match &mut call.purpose {
-            Purpose::Deposit => self.budget.release_usage(call.account, Pool::DeferredCalls, 1),
+            Purpose::Deposit(destination) => {
+                if let Some(destination) = *destination {
+                    self.partition.remote_calls.open_deposits.remove(&(destination, call_id));
+                }
+                self.budget.release_usage(call.account, Pool::DeferredCalls, 1);
+            }
             Purpose::Setting(None) => {}
             Purpose::Setting(Some(authority)) => self.settings.confirm_freeze(*authority, call_id),
             Purpose::Reset => return self.flush_after_reset(call_id, call.reply),

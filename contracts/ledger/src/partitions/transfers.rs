@@ -104,6 +104,7 @@ impl LedgerState {
         match result {
             Ok(purse) => {
                 self.apply_credit(purse, &amount);
+                self.partition.remote_calls.record_credit(reply);
                 let details = Details::from_transfer(Some(source.purse), memo.as_deref());
                 self.record_entry(EntryKind::Credit, purse, &amount, details);
                 reply.send_value(matches!(destination, Destination::NewPurse(_)).then(|| create_full_facet(purse)));
@@ -176,7 +177,8 @@ impl LedgerState {
         let locks = stages.into_iter().filter(|&(_, is_locked)| is_locked).flat_map(|(stage, _)| {
             purses.map(|(purse, is_exclusive)| Lock { lane: (stage, purse, sender), is_exclusive })
         });
-        self.start_remote_call((caller.account, Purpose::Deposit), 1, locks.collect(), reply.take());
+        let purpose = Purpose::Deposit(Some((request.destination, request.destination_epoch)));
+        self.start_remote_call((caller.account, purpose), 1, locks.collect(), reply.take());
         Ok(())
     }
 

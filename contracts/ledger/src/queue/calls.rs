@@ -1,8 +1,8 @@
 //! Finds what a call of a partition concerns, and keeps the call if it must wait.
 
 use kenvat::rights::{Amount, PurseId, PurseRef, Terms};
-use kenvat::system::{Handle, StoredCall};
-use kenvat::{Call, Decode, Decoder, Encode, Result, ensure, get_sender_vat, get_time_us};
+use kenvat::system::{Handle, StoredCall, estimate_deadline_us, get_steady_time_us};
+use kenvat::{Call, Decode, Decoder, Encode, Result, ensure, get_sender_vat};
 
 use super::{ALL_CALLS, CallKind, Dependency, PendingOperation, PendingOperations, Scope, URGENT_CALLS};
 use crate::budget::{Caller, Pool};
@@ -35,7 +35,7 @@ enum Requirement {
 pub struct DeferredCall {
     call: StoredCall,
     requirement: Requirement,
-    /// [`MAX_URGENT_DELAY_US`] after it arrived, or became the oldest call of its sender.
+    /// The steady time [`MAX_URGENT_DELAY_US`] after it arrived, or became the oldest call of its sender.
     overdue_us: u64,
     /// Whether it makes an offer that has been cancelled. It then waits for nothing.
     pub is_cancelled: bool,
@@ -72,7 +72,7 @@ impl DeferredCall {
     }
 
     pub(super) fn restart_delay(&mut self) {
-        self.overdue_us = get_time_us() + MAX_URGENT_DELAY_US;
+        self.overdue_us = get_steady_time_us() + MAX_URGENT_DELAY_US;
     }
 
     pub fn into_call(self) -> StoredCall {
@@ -143,12 +143,12 @@ impl LedgerState {
         if has_deadline && self.budget.check_usage(caller, Pool::DeferredCalls, 2).is_err() {
             return Ok(false);
         }
-        let overdue_us = get_time_us() + MAX_URGENT_DELAY_US;
+        let overdue_us = get_steady_time_us() + MAX_URGENT_DELAY_US;
         let call = StoredCall::take_from(call);
         let operation = Operation::Call(DeferredCall { call, requirement, overdue_us, is_cancelled: false });
         match self.budget.reserve_usage(caller, Pool::DeferredCalls, operation.get_weight()) {
             Ok(()) if has_deadline => {
-                set_required_timer(operation_id, overdue_us);
+                set_required_timer(operation_id, estimate_deadline_us(overdue_us));
                 self.push_pending(caller, operation, scope, None);
             }
             Ok(()) => self.push_pending(caller, operation, scope, None),
@@ -171,10 +171,11 @@ impl LedgerState {
             Some(PendingOperation { operation: Operation::Call(oldest), .. }) => oldest.overdue_us.max(call.overdue_us),
             _ => call.overdue_us,
         };
-        if overdue_us > get_time_us() {
-            set_required_timer(operation_id, overdue_us);
+        let is_overdue = overdue_us <= get_steady_time_us();
+        if !is_overdue {
+            set_required_timer(operation_id, estimate_deadline_us(overdue_us));
         }
-        overdue_us <= get_time_us()
+        is_overdue
     }
 
     /// Returns `None` for a call that fails, or is repeated, whatever the waiting calls will do.

@@ -9,7 +9,7 @@ use kenvat_protocol::{AccountId, Role, VatId};
 
 use crate::AgentState;
 use crate::arguments::{decode_arguments, resolve_object};
-use crate::offer::{HoldKey, Offer, Origin};
+use crate::offer::{HoldKey, Offer, Origin, ShardTimes};
 use crate::operation::{ARCHIVE_FUEL, MethodResult, Operation, get_reply_target};
 use crate::outgoing::{Call, NEXT_REFERENCE};
 use crate::store::StoredOffer;
@@ -50,8 +50,13 @@ impl Offer {
 
 impl Operation<'_> {
     #[inline]
+    pub fn get_times(&self) -> ShardTimes {
+        (self.time_us, self.host.get_steady_time_us())
+    }
+
+    #[inline]
     pub fn add_offer(&mut self, message: &Message, has_journal: bool) -> MethodResult {
-        decode_arguments!(message, "add", id: OfferId, hold: HoldKey, account: u64, agent: Handle, destination: Handle, terms: Terms, origin: Option<Origin>);
+        decode_arguments!(message, "add", id: OfferId, hold: HoldKey, account: u64, agent: Handle, destination: Handle, terms: Terms, origin: Option<(u64, bool)>);
         let Terms { give, want, data, deadline_us, timeout_us, is_cancellable } = terms;
         let timeout_deadline_us = self.time_us.saturating_add(timeout_us.unwrap_or(u64::MAX));
         let offer = Offer {
@@ -70,7 +75,7 @@ impl Operation<'_> {
             is_refusal_sent: false,
             is_agent_deleted: false,
             has_journal,
-            origin,
+            origin: origin.map(|origin| Origin::new(origin, self.get_times())),
         };
         if let Some(reason) = self.prepare_offer(&offer)? {
             self.send_refund(&offer, &reason);

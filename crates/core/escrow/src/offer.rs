@@ -20,8 +20,46 @@ const FLAG_HAS_TIMEOUT: u8 = 1 << 7;
 /// A purse id and an offer key, which name a hold within its vat.
 pub type HoldKey = (u64, u64);
 
-/// When an offer was funded or a fee was allocated, and whether a token for less than its whole account did that.
-pub type Origin = (u64, bool);
+/// When an offer was funded, and whether a token for less than its whole account did that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Origin {
+    /// By the shard of the hold.
+    pub time_us: u64,
+    /// By the escrow's shard.
+    pub steady_time_us: u64,
+    pub is_delegated: bool,
+}
+
+/// An [`Origin`] as a payout carries it: the time, `is_delegated`, and the age in microseconds.
+pub type PayoutOrigin = (u64, bool, u64);
+
+/// The shard's time and its steady time at one instant.
+pub type ShardTimes = (u64, u64);
+
+impl Origin {
+    pub fn new((time_us, is_delegated): (u64, bool), (now_us, steady_now_us): ShardTimes) -> Self {
+        Self { time_us, steady_time_us: steady_now_us.saturating_sub(now_us.saturating_sub(time_us)), is_delegated }
+    }
+
+    /// The age corrects a time that was ahead. It cannot replace the time, because a restart can lose steady time.
+    pub fn to_payout_origin(self, (now_us, steady_now_us): ShardTimes) -> PayoutOrigin {
+        let age_us = steady_now_us.saturating_sub(self.steady_time_us);
+        (self.time_us.min(now_us.saturating_sub(age_us)), self.is_delegated, age_us)
+    }
+
+    /// The two times are usually close, so the second is stored as a zigzag-encoded difference.
+    fn encode(self, output: &mut Vec<u8>) {
+        let offset_us = self.time_us.wrapping_sub(self.steady_time_us).cast_signed();
+        write_varint(output, self.time_us << 1 | u64::from(self.is_delegated));
+        write_varint(output, (offset_us << 1 ^ offset_us >> 63).cast_unsigned());
+    }
+
+    fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let (value, encoded_offset) = (reader.read_varint()?, reader.read_varint()?);
+        let (time_us, offset_us) = (value >> 1, encoded_offset >> 1 ^ (encoded_offset & 1).wrapping_neg());
+        Ok(Self { time_us, steady_time_us: time_us.wrapping_sub(offset_us), is_delegated: value & 1 != 0 })
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Offer {
@@ -66,7 +104,7 @@ impl Offer {
     }
 
     pub fn is_delegated(&self) -> bool {
-        self.origin.is_some_and(|(_, is_delegated)| is_delegated)
+        self.origin.is_some_and(|origin| origin.is_delegated)
     }
 
     /// Appends the record. It ends with `data`, so the container must record its length.
@@ -93,9 +131,7 @@ impl Offer {
         if let Some(ReplyTarget { vat, call_id, account }) = self.receipt {
             [vat.0, call_id, account.0].into_iter().for_each(|value| write_varint(output, value));
         }
-        self.origin
-            .into_iter()
-            .for_each(|(time_us, is_delegated)| write_varint(output, time_us << 1 | u64::from(is_delegated)));
+        self.origin.inspect(|origin| origin.encode(output));
         encode_amount(&self.give, output);
         encode_amount(&self.want, output);
         output.extend_from_slice(self.data.as_bytes());
@@ -116,8 +152,7 @@ impl Offer {
             agent: ObjectReference::decode(reader)?,
             destination: ObjectReference::decode(reader)?,
             receipt: has_flag(FLAG_HAS_RECEIPT).then(|| decode_reply_target(reader)).transpose()?,
-            origin: (has_flag(FLAG_HAS_ORIGIN).then(|| reader.read_varint()).transpose()?)
-                .map(|value| (value >> 1, value & 1 != 0)),
+            origin: has_flag(FLAG_HAS_ORIGIN).then(|| Origin::decode(reader)).transpose()?,
             give: decode_amount(has_flag(FLAG_GIVES_ITEMS), reader)?,
             want: decode_amount(has_flag(FLAG_WANTS_ITEMS), reader)?,
             data: decode_payload(reader.remaining(), &mut []).map_err(create_data_error)?,

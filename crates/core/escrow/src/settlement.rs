@@ -11,7 +11,7 @@ use kenvat_protocol::{AccountId, VatId};
 use smallvec::SmallVec;
 
 use crate::arguments::{decode_arguments, resolve_object};
-use crate::offer::{HoldKey, Offer, Origin};
+use crate::offer::{HoldKey, Offer, PayoutOrigin, ShardTimes};
 use crate::operation::{Failure, MethodResult, Operation, get_reply_target, require};
 use crate::outgoing::{Call, NEXT_REFERENCE};
 use crate::store::StoredOffer;
@@ -51,7 +51,7 @@ struct Credit {
     /// The key of the payee's offer. Only a ledger with a journal gets it.
     offer_key: Option<u64>,
     /// Only a ledger that sends origins gets it.
-    origin: Option<Origin>,
+    origin: Option<PayoutOrigin>,
 }
 
 /// The arguments of `pay`. The optional ones are as in [`Credit`].
@@ -62,7 +62,7 @@ struct Payout {
     destination: Handle,
     account: u64,
     offer_key: Option<u64>,
-    origin: Option<Origin>,
+    origin: Option<PayoutOrigin>,
 }
 
 /// Unlike an `Option`, it is never omitted from the end of an array.
@@ -183,7 +183,8 @@ impl Operation<'_> {
     /// The payee is charged, because it chose the destination and gets the receipt.
     #[inline]
     fn send_payout(&mut self, payer: &Offer, payee: &Offer) {
-        let (offer_key, origin) = (payer.has_journal.then_some(payee.hold.1), payer.origin.and(payee.origin));
+        let offer_key = payer.has_journal.then_some(payee.hold.1);
+        let origin = payer.origin.and(payee.origin).map(|origin| origin.to_payout_origin(self.get_times()));
         let arguments =
             Payout { hold: payer.hold, destination: NEXT_REFERENCE, account: payee.account.0, offer_key, origin };
         let call = Call::to_peer(payer.hold_vat, "pay", &arguments);
@@ -229,7 +230,7 @@ impl Operation<'_> {
             require!(is_first, InvalidArgument, "offer {offer_id} is listed twice");
             let stored = self.get_decidable_offer(*offer_id, message.sender)?;
             item_count += stored.offer.give.items().len();
-            settlement.add_allocation(stored, allocation)?;
+            settlement.add_allocation(stored, allocation, self.get_times())?;
             require!(item_count <= MAX_ITEM_COUNT, LimitExceeded, "a settlement is limited to {MAX_ITEM_COUNT} items");
         }
         for Fee { destination, amount } in fees {
@@ -239,7 +240,7 @@ impl Operation<'_> {
             let create_error = || format_error!(InvalidArgument, "a fee goes to vat {ledger}, which no offer names");
             let distribution = settlement.distributions.get_mut(&ledger).ok_or_else(create_error)?;
             let (account, amount, receipt) = (message.account.0, amount.clone(), NullableHandle(None));
-            let origin = Some((self.time_us, is_delegated_session_id(message.sender.0)));
+            let origin = Some((self.time_us, is_delegated_session_id(message.sender.0), 0));
             distribution.account = Some(message.account);
             distribution.add_credit(
                 destination,
@@ -307,7 +308,12 @@ impl Operation<'_> {
 
 impl Settlement {
     /// Checks one offer's share, and adds it to the distributions of its two ledgers.
-    fn add_allocation(&mut self, stored: StoredOffer, Allocation { payout, change, .. }: &Allocation) -> MethodResult {
+    fn add_allocation(
+        &mut self,
+        stored: StoredOffer,
+        Allocation { payout, change, .. }: &Allocation,
+        times: ShardTimes,
+    ) -> MethodResult {
         let offer = &stored.offer;
         check_payout(offer, offer.get_want_ledger(), payout)?;
         let is_covered = change.as_ref().is_none_or(|change| offer.give.covers(change));
@@ -321,7 +327,7 @@ impl Settlement {
             receipt: NullableHandle(offer.receipt.map(|_| NEXT_REFERENCE)),
             change: change.map(|change| (offer.hold_vat.0, change.clone())),
             offer_key: Some(offer.hold.1),
-            origin: offer.origin,
+            origin: offer.origin.map(|origin| origin.to_payout_origin(times)),
         };
         let distribution = self.distributions.entry(offer.get_want_ledger()).or_default();
         distribution.account.get_or_insert(offer.account);

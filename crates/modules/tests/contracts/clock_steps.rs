@@ -11,7 +11,7 @@ const MINUTE: Duration = Duration::from_secs(60);
 const TWO_DAYS_US: i64 = 48 * 3_600_000_000;
 
 /// Sets the clocks two days ahead for 4 s.
-fn jump_ahead(market: &mut Market, has_failover: bool, while_ahead: impl FnOnce(&mut Market)) {
+pub fn jump_ahead(market: &mut Market, has_failover: bool, while_ahead: impl FnOnce(&mut Market)) {
     market.cluster().set_clock_offset(TWO_DAYS_US);
     if has_failover {
         market.crash_all_shards();
@@ -53,7 +53,7 @@ fn step_of_the_clocks_shortens_no_retention_of_a_key_or_a_journal_entry() -> Res
     Ok(())
 }
 
-fn reset_time(market: &mut Market) {
+pub fn reset_time(market: &mut Market) {
     market.cluster().reset_time();
     market.advance_time(Duration::from_millis(100));
 }

@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use kenvat_harness::SpawnOptions;
-use kenvat_interface::{Handle, Status};
+use kenvat_interface::{Handle, JournalPage, Status};
 use kenvat_kernel::restore::build_id_skip_batch;
 use kenvat_protocol::tables;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use crate::market::{FIXTURE, Market, assert_error};
+use crate::market::{FIXTURE, Market, UNITS, assert_error};
 
 const RELEASED_FIXTURE: &[u8] = include_bytes!("../released/sdk-fixture-0.1.0.wasm");
 
@@ -76,4 +76,25 @@ fn reply_to_a_lost_call_answers_no_new_one() {
     market.advance_time(Duration::from_secs(1));
     market.cluster().set_commits_paused(target_shard, false);
     assert_eq!(market.wait_for_reply::<u64>(call).unwrap(), 11);
+}
+
+#[test]
+fn journal_cursor_continues_after_each_return_to_one_state() {
+    let mut market = Market::default();
+    let ledger = market.open_ledger(UNITS);
+    let auditor: Handle = market.query(ledger.mint, "get_auditor");
+    market.call::<()>(ledger.mint, "enable_journal", &(1000,)).unwrap();
+    let mut cursor = None;
+    let mut follow_transfer = |market: &mut Market| {
+        market.transfer(ledger.treasury, ledger.treasury, 1).unwrap();
+        let page: JournalPage = market.call(auditor, "read_journal", &(0, cursor)).unwrap();
+        assert_eq!((page.entries.len(), page.missed_count), (2, 0));
+        assert!(cursor <= Some(page.entries[0].number) && page.next < 1 << 53, "{page:?}");
+        cursor = Some(page.next);
+    };
+    // From the second round on, the state itself has had a jump.
+    for round in 0..3 {
+        (0..6).for_each(|index| lose_turns(&mut market, ledger.mint, round * 6 + index, &mut follow_transfer));
+        follow_transfer(&mut market);
+    }
 }

@@ -10,6 +10,7 @@ use proptest::test_runner::{RngAlgorithm, TestRng};
 
 use super::quotas::open_token_session;
 use super::{NO_MEMO, find_stoppable_partition, open_purse};
+use crate::clock_steps::{jump_ahead, reset_time};
 use crate::market::{Market, TEST_AGENT, assert_error, create_payout_receipt, create_refund_receipt, create_terms};
 use crate::upgrade::upgrade_system_contract;
 
@@ -369,5 +370,80 @@ fn random_calls_of_several_callers_are_all_answered_after_an_outage() -> Result 
         assert_eq!(market.audit_ledger(ledger).hold_count, 0);
         market.assert_no_turn_failed();
     }
+    Ok(())
+}
+
+#[test]
+fn reset_of_the_time_does_not_delay_a_waiting_cancel() -> Result {
+    let mut market = Market::default();
+    let ledger = market.open_partitioned_ledger(4, None);
+    let (partition, shard) = find_stoppable_partition(&mut market);
+    let ([purse, payee], mut offer) = ([0, partition].map(|index| open_purse(&mut market, ledger, 10, index)), None);
+    market.cluster().stop_shard(shard);
+    jump_ahead(&mut market, false, |market| {
+        offer = Some(market.open_offer(purse, purse, create_terms(1, 1)).made);
+        market.start_call(purse, "transfer", &(payee, 9));
+        market.start_call(purse, "get_balance", &NoArguments);
+    });
+    reset_time(&mut market);
+    let offer = offer.unwrap();
+    market.start_urgent_call(purse, "cancel_offer", &(offer.key,));
+    market.advance_time(Duration::from_secs(4));
+    assert_eq!(market.poll_reply(offer.call), Some(Ok(create_refund_receipt(1, "cancelled"))));
+    Ok(())
+}
+
+#[test]
+fn revocation_ends_the_deposits_from_an_unavailable_partition() -> Result {
+    for (has_policy, method) in [(false, "deposit"), (true, "deposit"), (false, "redeem")] {
+        let mut market = Market::default();
+        let policy = has_policy.then(|| spawn_available_policy(&mut market));
+        let (ledger, home) = (market.open_partitioned_ledger(4, policy), market.home);
+        let (partition, shard) = find_stoppable_partition(&mut market);
+        let payer = open_purse(&mut market, ledger, 500, partition);
+        let target = if method == "redeem" { ledger.mint } else { ledger.treasury };
+        market.cluster().stop_shard(shard);
+        let deposits = Vec::from_iter((0..100).map(|_| market.start_call(target, method, &(payer, 1))));
+        market.advance_time(Duration::from_secs(1));
+        let treasury = market.call(home, "revoke_purse", &(ledger.treasury,))?;
+        let balance = market.start_call(treasury, "get_balance", &NoArguments);
+        let later_deposit = market.start_call(treasury, "deposit", &(payer, 7));
+        market.advance_time(Duration::from_millis(500));
+        for call in deposits {
+            assert_error(market.poll_reply::<()>(call).expect("a deposit still waits"), Status::Retired, "revoked");
+        }
+        assert_eq!(market.poll_reply(balance), Some(Ok(500)));
+        market.cluster().start_shard(shard);
+        market.wait_for_reply::<()>(later_deposit)?;
+        [(payer, 493), (treasury, 507)].into_iter().for_each(|(purse, amount)| market.assert_balance(purse, amount));
+        market.audit_ledger(ledger);
+        market.assert_no_turn_failed();
+    }
+    Ok(())
+}
+
+#[test]
+fn deposits_that_race_with_a_revocation_report_their_effect() -> Result {
+    let mut partial_count = 0;
+    for seed in 0..40 {
+        let mut market = Market::new(HarnessOptions { seed, ..HarnessOptions::default() });
+        let (ledger, home) = (market.open_partitioned_ledger(3, None), market.home);
+        let [purse, payer] = [(0, 1), (500, 2)].map(|(amount, index)| open_purse(&mut market, ledger, amount, index));
+        market.cluster().set_faults(Faults::FREQUENT);
+        let (mut deposits, mut revocation) = (Vec::new(), None);
+        for step in 0..60 {
+            if step == seed + 20 {
+                revocation = Some(market.start_call(home, "revoke_purse", &(purse,)));
+            }
+            deposits.extend([(); 5].map(|()| market.start_call(purse, "deposit", &(payer, 1))));
+            market.advance_time(Duration::from_millis(2));
+        }
+        let paid_count = deposits.into_iter().filter(|&call| market.wait_for_reply::<()>(call).is_ok()).count() as u64;
+        let purse = market.wait_for_reply(revocation.unwrap())?;
+        market.assert_balance(purse, paid_count);
+        market.assert_balance(payer, 500 - paid_count);
+        partial_count += u32::from((1..300).contains(&paid_count));
+    }
+    assert!(partial_count > 0, "no revocation came between two deposits");
     Ok(())
 }

@@ -1,10 +1,13 @@
 //! Payouts to a reference that has been revoked.
 
+use std::time::Duration;
+
 use kenvat_interface::{Allocation, Fee, Handle, Result};
 use kenvat_modules::LEDGER;
 
-use super::open_purse;
-use crate::market::{Market, create_terms};
+use super::{find_stoppable_partition, open_purse};
+use crate::clock_steps::{jump_ahead, reset_time};
+use crate::market::{Market, OpenOffer, create_terms};
 use crate::upgrade::upgrade_system_contract;
 
 #[test]
@@ -37,5 +40,61 @@ fn revoked_reference_receives_only_the_offers_that_were_open_before() -> Result 
         }
         market.audit_ledger(tokens);
     }
+    Ok(())
+}
+
+/// Returns an offer of `source` that outlasts the steps of the clocks.
+fn open_lasting_offer(market: &mut Market, source: Handle, destination: Handle) -> OpenOffer {
+    market.open_offer(source, destination, create_terms(1, 1).with_timeout(Duration::from_secs(7 * 86_400)))
+}
+
+/// Settles `offer` against a new one of `source`, and returns whether its payout went to its destination.
+fn pay_offer(market: &mut Market, offer: OpenOffer, source: Handle) -> Result<bool> {
+    let sale = open_lasting_offer(market, source, source);
+    market.call::<()>(offer.escrow, "swap", &(offer.view.id, sale.view.id))?;
+    Ok(market.wait_for_receipt(offer.made)?.purse.is_none())
+}
+
+#[test]
+fn reset_keeps_the_order_of_offers_and_revocations() -> Result {
+    // The steps before `ahead_index` precede the jump, and those from `reset_index` follow the reset.
+    for (ahead_index, reset_index) in [(0, 1), (0, 2), (0, 3), (1, 1), (1, 2), (1, 3), (2, 2), (2, 3), (3, 3)] {
+        let mut market = Market::default();
+        let (ledger, home) = (market.open_partitioned_ledger(3, None), market.home);
+        let (purse, mut offers) = (open_purse(&mut market, ledger, 0, 2), Vec::new());
+        let mut run_steps = |market: &mut Market, indexes: std::ops::Range<u32>| {
+            for index in indexes {
+                match index {
+                    1 => _ = market.call::<Handle>(home, "revoke_purse", &(purse,)).unwrap(),
+                    _ => offers.push((open_lasting_offer(market, ledger.treasury, purse), index == 0)),
+                }
+                market.advance_time(Duration::from_millis(100));
+            }
+        };
+        run_steps(&mut market, 0..ahead_index);
+        jump_ahead(&mut market, false, |market| run_steps(market, ahead_index..reset_index));
+        reset_time(&mut market);
+        run_steps(&mut market, reset_index..3);
+        upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
+        market.crash_all_shards();
+        for (offer, is_early) in offers {
+            assert_eq!(pay_offer(&mut market, offer, ledger.treasury)?, is_early, "{ahead_index}, {reset_index}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn offer_from_a_shard_that_is_ahead_is_paid_after_a_revocation() -> Result {
+    let mut market = Market::default();
+    let (ledger, home) = (market.open_partitioned_ledger(4, None), market.home);
+    let (partition, shard) = find_stoppable_partition(&mut market);
+    let (purse, mut offer) = (open_purse(&mut market, ledger, 0, partition), None);
+    market.cluster().stop_shard(shard);
+    jump_ahead(&mut market, false, |market| offer = Some(open_lasting_offer(market, ledger.treasury, purse)));
+    market.cluster().start_shard(shard);
+    let purse = market.call(home, "revoke_purse", &(purse,))?;
+    assert!(pay_offer(&mut market, offer.unwrap(), ledger.treasury)?, "the payout went to a new purse");
+    market.assert_balance(purse, 1);
     Ok(())
 }
