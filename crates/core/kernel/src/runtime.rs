@@ -1,5 +1,7 @@
 //! What the shards of one worker share, and the inputs of every kernel operation.
 
+use std::time::Duration;
+
 use kenvat_protocol::cluster::AdminToken;
 use kenvat_protocol::state::StateReader;
 use kenvat_protocol::{Clock, TokenHash};
@@ -46,6 +48,10 @@ impl Default for KernelOptions {
     }
 }
 
+const LOAD_SAMPLE_WEIGHT: f64 = 0.5;
+/// A worker that is busy for less of its time has time to spare.
+const MAX_SPARE_BUSY_FRACTION: f64 = 0.7;
+
 /// The state that all shards of one worker share. None of it is durable.
 pub struct Runtime {
     pub(crate) options: KernelOptions,
@@ -54,6 +60,8 @@ pub struct Runtime {
     pub(crate) grants: GrantBudget,
     pub(crate) load_shedder: LoadShedder,
     pub(crate) rng: ChaCha12Rng,
+    /// The recent part of its time in which the worker has not waited for events.
+    busy_fraction: f64,
     vats: VatRuntime,
 }
 
@@ -77,6 +85,7 @@ impl Runtime {
             options,
             admin_token,
             rng,
+            busy_fraction: 1.0,
             vats,
         }
     }
@@ -90,6 +99,17 @@ impl Runtime {
     #[inline]
     pub fn observe_clock(&mut self, clock: Clock) {
         self.vats.clock_continuity.observe_clock(clock);
+    }
+
+    /// Records that the worker ran for `busy_time` of the last `period`. Without that, only short slices show spare time.
+    pub fn record_load(&mut self, busy_time: Duration, period: Duration) {
+        self.busy_fraction += LOAD_SAMPLE_WEIGHT * (busy_time.div_duration_f64(period).min(1.0) - self.busy_fraction);
+        self.credit.has_spare_time = self.has_spare_time();
+    }
+
+    /// Returns whether the worker often waits for events. Its slices can still be long, since slow commits release input in bursts.
+    pub(crate) fn has_spare_time(&self) -> bool {
+        self.busy_fraction < MAX_SPARE_BUSY_FRACTION
     }
 
     pub fn vats(&self) -> &VatRuntime {

@@ -74,8 +74,9 @@ impl EventLoop {
             if next_report <= clock.now {
                 next_report = clock.now + REPORT_INTERVAL;
                 self.publish_metrics(&statistics);
-                self.spare_core.record_load(statistics.busy_time - reported_busy_time, REPORT_INTERVAL);
-                reported_busy_time = statistics.busy_time;
+                let busy_time = statistics.busy_time - std::mem::replace(&mut reported_busy_time, statistics.busy_time);
+                self.spare_core.record_load(busy_time, REPORT_INTERVAL);
+                self.worker.record_load(busy_time, REPORT_INTERVAL);
                 self.readiness.record_sample(self.worker.is_ready(), clock.now);
             }
             self.report_changed_map();

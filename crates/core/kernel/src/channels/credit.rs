@@ -48,6 +48,8 @@ pub struct CreditBudget {
     /// The slices of this period, and the messages delivered for them.
     slice_count: u64,
     delivered_count: u64,
+    /// Whether the worker has measured spare time, however long its slices are.
+    pub has_spare_time: bool,
     period: u64,
     /// Indexed by age in periods.
     totals: [PeriodTotal; 2],
@@ -60,6 +62,7 @@ impl CreditBudget {
             budget_bytes,
             slice_count: 0,
             delivered_count: 0,
+            has_spare_time: false,
             period: 0,
             totals: Default::default(),
         }
@@ -77,7 +80,7 @@ impl CreditBudget {
     /// Doubles a budget that is in demand while the worker has time to spare, because slow disks or links then hold the
     /// credit. Halves it once the worker is busy, or most of it is unused.
     fn adapt_budget(&mut self) {
-        let is_busy = self.delivered_count >= BUSY_SLICE_MESSAGE_COUNT * self.slice_count;
+        let is_busy = !self.has_spare_time && self.delivered_count >= BUSY_SLICE_MESSAGE_COUNT * self.slice_count;
         (self.slice_count, self.delivered_count) = (0, 0);
         let used_percent = self.get_used_percent();
         if is_busy || used_percent < MIN_USED_PERCENT {
@@ -167,6 +170,18 @@ mod tests {
             budget.get_share_bytes(&demand) / 1_000
         });
         assert_eq!(Vec::from_iter(shares), [1, 2, 4, 8, 8, 4, 2, 1, 1]);
+    }
+
+    #[test]
+    fn budget_grows_despite_long_slices_while_the_worker_measures_spare_time() {
+        let (mut budget, mut demand) = (CreditBudget::new(1_000), Demand::default());
+        let shares = [true, true, true, true, false].into_iter().zip(0..).map(|(has_spare_time, period)| {
+            budget.has_spare_time = has_spare_time;
+            budget.record_slice(600);
+            budget.record_request(&mut demand, u32::MAX, Timestamp(period * PERIOD_US));
+            budget.get_share_bytes(&demand) / 1_000
+        });
+        assert_eq!(Vec::from_iter(shares), [1, 2, 4, 8, 4]);
     }
 
     #[test]

@@ -9,12 +9,9 @@ use super::credit::{IMPLICIT_CREDIT_BYTES, MESSAGE_OVERHEAD_BYTES};
 use super::journal::Journal;
 use super::outbox::Outbox;
 use super::packet::{PacketHeader, Segment};
-use crate::flow_control::{Backlog, Pressure, compute_pressure};
+use crate::flow_control::{Backlog, MAX_WAIT_ROUND_TRIP_COUNT, MIN_ROUND_TRIP_LENGTH, Pressure, compute_pressure};
 use crate::overlay::StateOverlay;
 
-/// A backlog of at most this many grants is sent within as many round trips. It is slow only because they are, and refusing
-/// calls does not shorten them.
-const MIN_BACKLOG_GRANT_COUNT: u64 = 2;
 /// The time without an answer before the first probe.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(200);
 /// The time between further probes. It stays short, because each hop of a swap can wait this long after an outage.
@@ -115,7 +112,8 @@ impl Sender {
     pub fn is_backlog_too_long(&self, factor: u64) -> bool {
         let length = self.count_unsent_messages();
         self.backlog.as_ref().is_some_and(|backlog| backlog.is_too_long(length, factor))
-            && length * u64::from(self.mean_message_bytes) > MIN_BACKLOG_GRANT_COUNT * u64::from(self.granted_bytes)
+            && length * u64::from(self.mean_message_bytes) > MAX_WAIT_ROUND_TRIP_COUNT * u64::from(self.granted_bytes)
+            && length > MAX_WAIT_ROUND_TRIP_COUNT * MIN_ROUND_TRIP_LENGTH
     }
 
     fn count_unsent_messages(&self) -> u64 {

@@ -329,8 +329,8 @@ fn pressure_includes_the_receivers_queued_input_and_ends_when_that_is_unavailabl
 }
 
 #[test]
-fn slow_round_trips_refuse_only_a_backlog_of_more_than_two_grants() {
-    for (message_count, expected_is_refused) in [(1_000, false), (5_000, true)] {
+fn slow_round_trips_refuse_only_a_backlog_of_more_than_four_grants() {
+    for (message_count, expected_is_refused) in [(1_000, false), (3_000, false), (5_000, true)] {
         let (mut mesh, mut is_refused) = (Mesh::new(2), false);
         for step in 0..60 {
             mesh.send_messages(0, 1, message_count - mesh.sum_metric("outbox_messages"));

@@ -120,11 +120,10 @@ impl FlowControl {
             return Some(OverloadCause::UnconsumedReplies);
         }
         if can_wait
-            && let Some(waiting) = self.windows.find_waiting(flow.widen_to_shard())
-            && let length = waiting.length
-            && waiting.update_backlog(flow, channels, now).is_too_long(length, (OWN_WAIT_FACTOR * factor).into())
+            && self.windows.is_wait_too_long(flow.widen_to_shard(), (OWN_WAIT_FACTOR * factor).into(), channels, now)
             && !(is_urgent && self.urgent_reserve.take_call(flow, now))
         {
+            self.windows.record_refusal(flow.widen_to_shard());
             return Some(OverloadCause::FlowQueue);
         }
         // A call of a system contract continues work that has been admitted. The account's window bounds what its urgent calls

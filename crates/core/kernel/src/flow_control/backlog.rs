@@ -6,6 +6,9 @@ use kenvat_protocol::Timestamp;
 
 /// A queue may hold what its receiver takes in this time. Any burst is admitted for as long.
 pub const MAX_WAIT: Duration = Duration::from_millis(500);
+/// A queue may also hold what this many round trips send. It is then slow only because they are, and refusing calls does not
+/// shorten them.
+pub const MAX_WAIT_ROUND_TRIP_COUNT: u64 = 4;
 
 /// Exists while a queue is not empty, and measures how fast it drains. Lengths count messages.
 pub struct Backlog {
@@ -15,11 +18,21 @@ pub struct Backlog {
     drain_limit: Option<u64>,
     /// The shortest length since the receiver was last unavailable. An outage is not congestion.
     outage_length: u64,
+    /// The calls that the length has refused in this period and in the previous one.
+    refusal_counts: [u64; 2],
 }
 
 impl Backlog {
     pub fn new(now: Timestamp) -> Self {
-        Self { period_start: now, drained_count: 0, drain_limit: None, outage_length: 0 }
+        Self { period_start: now, drained_count: 0, drain_limit: None, outage_length: 0, refusal_counts: [0; 2] }
+    }
+
+    pub fn record_refusal(&mut self) {
+        self.refusal_counts[0] += 1;
+    }
+
+    pub fn count_recent_refusals(&self) -> u64 {
+        self.refusal_counts.iter().sum()
     }
 
     pub fn record_drained(&mut self, count: u64) {
@@ -33,7 +46,8 @@ impl Backlog {
             *self = Self { outage_length: length, ..Self::new(now) };
         } else if elapsed_time >= MAX_WAIT {
             let drain_limit = (self.drained_count as f64 * MAX_WAIT.div_duration_f64(elapsed_time)).ceil() as u64;
-            *self = Self { drain_limit: Some(drain_limit), outage_length: self.outage_length, ..Self::new(now) };
+            let (outage_length, refusal_counts) = (self.outage_length, [0, self.refusal_counts[0]]);
+            *self = Self { drain_limit: Some(drain_limit), outage_length, refusal_counts, ..Self::new(now) };
         }
         self.outage_length = self.outage_length.min(length);
     }

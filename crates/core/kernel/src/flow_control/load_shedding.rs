@@ -25,7 +25,7 @@ const ENFORCED_PRESSURE: u64 = 300;
 const BUSY_PRESSURE: u64 = ADVISED_PRESSURE / 3;
 const MAX_PRESSURE: Pressure = 8 * ENFORCED_PRESSURE as Pressure;
 /// A round trip is assumed to take at least this many messages, because a few large ones are no overload.
-const MIN_ROUND_TRIP_LENGTH: u64 = 32;
+pub const MIN_ROUND_TRIP_LENGTH: u64 = 32;
 /// The shortest assumed round trip. A queue must outlast the closed part of an admission period, or its receiver idles.
 const MIN_ROUND_TRIP_US: u64 = AdmissionWindow::PERIOD_US * 6 / 5;
 /// Each update halves the sums, so they cover about two intervals.

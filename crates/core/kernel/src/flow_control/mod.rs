@@ -31,12 +31,12 @@ use kenvat_protocol::status::{Metric, ShardStatus};
 use kenvat_protocol::{AccountId, BatchId, HashMap, OverloadCause, Role, ShardId, Timestamp};
 
 pub use self::admission::create_overload_refusal;
-pub use self::backlog::Backlog;
+pub use self::backlog::{Backlog, MAX_WAIT_ROUND_TRIP_COUNT};
 use self::feedback::{Feedback, GrantRequest};
 pub use self::feedback::{decode_feedback, is_feedback};
 pub use self::flow::{Charge, Class, Flow, MAX_SMALL_REPLY_BYTES};
 pub use self::grants::GrantBudget;
-pub use self::load_shedding::{LoadShedder, Pressure, UPDATE_INTERVAL, compute_pressure};
+pub use self::load_shedding::{LoadShedder, MIN_ROUND_TRIP_LENGTH, Pressure, UPDATE_INTERVAL, compute_pressure};
 use self::migration::Migration;
 use self::queues::{Pair, WaitingQueues};
 pub use self::receiver::FlowReceiver;

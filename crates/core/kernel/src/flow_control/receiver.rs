@@ -38,8 +38,9 @@ impl FlowReceiver<'_, '_> {
     }
 
     /// Answers the requests since the last call together, so that the first do not get the shares of the others.
-    /// `is_congested` means that the shard has no time to spare.
-    pub fn answer_requests(&mut self, is_congested: bool) {
+    /// `is_slice_long` means that the shard has no time to spare, unless the worker has measured some.
+    pub fn answer_requests(&mut self, is_slice_long: bool) {
+        let is_congested = is_slice_long && !self.context.runtime.has_spare_time();
         let (grants, flow_control) = (&mut self.context.runtime.grants, &mut self.services.router.flow_control);
         if flow_control.received_requests.is_empty() {
             return;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use kenvat_protocol::{AccountId, HashMap, Role, ShardId, Timestamp};
 
 use super::Flow;
-use super::backlog::Backlog;
+use super::backlog::{Backlog, MAX_WAIT_ROUND_TRIP_COUNT};
 use super::feedback::GrantRequest;
 use super::flow::MESSAGE_OVERHEAD_BYTES;
 use super::grants::GRANT_LIFETIME;
@@ -19,6 +19,9 @@ use crate::channels::Channels;
 const REQUEST_INTERVAL: Duration = Duration::from_millis(10);
 /// A request without an answer is repeated after this time.
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(200);
+/// How long a grant outlasts a request for the next, or waiting messages that will cause one. A round trip can take longer
+/// than [`GRANT_LIFETIME`], and the window would then shrink just when it must be large.
+const RENEWAL_TIMEOUT: Duration = Duration::from_secs(2);
 /// Beyond this many unacknowledged messages to one shard, which only an outage causes, an overdraft is not recorded.
 const MAX_OVERDRAFT_COUNT: usize = 1 << 16;
 /// A window takes a few round trips to grow, so a wait for it counts less than one in a channel.
@@ -35,7 +38,12 @@ pub struct Waiting {
 }
 
 impl Waiting {
-    pub fn update_backlog(&mut self, flow: Flow, channels: &Channels, now: Timestamp) -> &Backlog {
+    /// Refusals keep a queue short, so only with them does it tell a flood from a busy account.
+    fn estimate_demand_bytes(&self) -> u64 {
+        (self.length + self.backlog.count_recent_refusals()) * self.message_bytes
+    }
+
+    fn update_backlog(&mut self, flow: Flow, channels: &Channels, now: Timestamp) -> &Backlog {
         self.backlog.update_length(self.length, channels.is_recovering(flow.target.shard(), now), now);
         &self.backlog
     }
@@ -56,6 +64,12 @@ impl Window {
     #[inline]
     fn get_size_bytes(&self, implicit_bytes: u64, now: Timestamp) -> u64 {
         if now < self.grant_expiry { self.granted_bytes } else { implicit_bytes }
+    }
+
+    fn extend_grant(&mut self, now: Timestamp) {
+        if now < self.grant_expiry {
+            self.grant_expiry = now + RENEWAL_TIMEOUT;
+        }
     }
 
     fn is_idle(&self, now: Timestamp) -> bool {
@@ -114,6 +128,23 @@ impl Windows {
         self.windows.get_mut(&flow)?.waiting.as_deref_mut()
     }
 
+    /// Returns whether a new message of `flow` would wait for its window more than `factor` times as long as in a channel.
+    #[inline]
+    pub fn is_wait_too_long(&mut self, flow: Flow, factor: u64, channels: &Channels, now: Timestamp) -> bool {
+        let Some(window) = self.windows.get_mut(&flow) else { return false };
+        let window_bytes = window.get_size_bytes(self.implicit_bytes, now).max(self.implicit_bytes);
+        window.waiting.as_mut().is_some_and(|waiting| {
+            let (length, round_trip_length) = (waiting.length, window_bytes.div_ceil(waiting.message_bytes));
+            waiting.update_backlog(flow, channels, now).is_too_long(length, factor)
+                && length > MAX_WAIT_ROUND_TRIP_COUNT * round_trip_length
+        })
+    }
+
+    /// Counts a call that the wait for the window of `flow` has refused.
+    pub fn record_refusal(&mut self, flow: Flow) {
+        self.find_waiting(flow).into_iter().for_each(|waiting| waiting.backlog.record_refusal());
+    }
+
     pub fn is_overdrawn(&self, flow: Flow) -> bool {
         self.windows.get(&flow).is_some_and(|window| window.is_overdrawn)
     }
@@ -151,6 +182,7 @@ impl Windows {
         let is_half_full = 2 * window.in_flight_bytes > window_bytes;
         if window.next_request <= now && (is_half_full || window.grant_expiry <= now + GRANT_LIFETIME / 2) {
             window.next_request = now + REQUEST_TIMEOUT;
+            window.extend_grant(now);
             self.requesting_flows.push(flow);
         }
         if !can_wait && !window.is_overdrawn && window.in_flight_bytes >= get_overdraft_limit(flow, window_bytes) {
@@ -169,7 +201,7 @@ impl Windows {
         let (windows, implicit_bytes) = (&self.windows, self.implicit_bytes);
         self.requesting_flows.drain(..).filter_map(move |flow| {
             let window = windows.get(&flow)?;
-            let waiting_bytes = window.waiting.as_ref().map_or(0, |waiting| waiting.length * waiting.message_bytes);
+            let waiting_bytes = window.waiting.as_deref().map_or(0, Waiting::estimate_demand_bytes);
             let window_bytes = window.get_size_bytes(implicit_bytes, now);
             Some(GrantRequest { flow, demand_bytes: window.in_flight_bytes + waiting_bytes, window_bytes })
         })
@@ -230,6 +262,9 @@ impl Windows {
         let window = self.windows.entry(flow).or_default();
         (window.granted_bytes, window.grant_expiry) = (window_bytes.max(1), now + GRANT_LIFETIME);
         window.next_request = now + REQUEST_INTERVAL;
+        if window.waiting.is_some() || window.is_overdrawn {
+            window.extend_grant(now);
+        }
         mark_due(flow, window, &mut self.due_flows);
     }
 
@@ -283,5 +318,63 @@ fn get_overdraft_limit(flow: Flow, window_bytes: u64) -> u64 {
 fn mark_due(flow: Flow, window: &mut Window, due_flows: &mut VecDeque<Flow>) {
     if window.waiting.is_some() && !std::mem::replace(&mut window.is_due, true) {
         due_flows.push_back(flow);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kenvat_protocol::VatId;
+
+    use super::*;
+
+    const FLOW: Flow = Flow { target: VatId::new(ShardId(1), Role::Ledger, 0), account: AccountId(2) };
+    const PAIR: Pair = (VatId::new(ShardId(2), Role::Contract, 1), FLOW.target);
+    const MESSAGE_BYTES: u64 = 500;
+
+    fn create_timestamp(time_ms: u64) -> Timestamp {
+        Timestamp(time_ms * 1000)
+    }
+
+    /// Without a grant, ten messages fit.
+    fn create_windows() -> Windows {
+        Windows { implicit_bytes: 10 * MESSAGE_BYTES, ..Windows::default() }
+    }
+
+    #[test]
+    fn grant_outlasts_the_slow_round_trip_of_its_renewal() {
+        for (is_requested, is_waiting) in [(false, false), (true, false), (false, true)] {
+            let mut windows = create_windows();
+            windows.charge_message(FLOW, 1, 20 * MESSAGE_BYTES, true, Timestamp::ZERO);
+            if is_waiting {
+                windows.schedule_pair(FLOW, PAIR, 1, MESSAGE_BYTES, Timestamp::ZERO);
+            }
+            windows.handle_grant(FLOW, 40 * MESSAGE_BYTES, create_timestamp(100));
+            if is_requested {
+                windows.charge_message(FLOW, 2, MESSAGE_BYTES, true, create_timestamp(200));
+            }
+            let results = [1_500, 2_500].map(|time_ms| windows.has_room(FLOW, create_timestamp(time_ms)));
+            assert_eq!(results, [is_requested || is_waiting, false]);
+        }
+    }
+
+    #[test]
+    fn slow_round_trips_refuse_only_a_queue_of_more_than_four_windows() {
+        let results = [40, 41].map(|length| {
+            let mut windows = create_windows();
+            windows.schedule_pair(FLOW, PAIR, length, MESSAGE_BYTES, Timestamp::ZERO);
+            windows.find_waiting(FLOW).unwrap().backlog.record_drained(10);
+            windows.is_wait_too_long(FLOW, 2, &Channels::default(), create_timestamp(1_000))
+        });
+        assert_eq!(results, [false, true]);
+    }
+
+    #[test]
+    fn refused_calls_count_as_demand() {
+        let mut windows = create_windows();
+        windows.charge_message(FLOW, 1, 10 * MESSAGE_BYTES, true, Timestamp::ZERO);
+        windows.schedule_pair(FLOW, PAIR, 50, MESSAGE_BYTES, Timestamp::ZERO);
+        (0..1_000).for_each(|_| windows.record_refusal(FLOW));
+        let demands = Vec::from_iter(windows.take_requests(Timestamp::ZERO).map(|request| request.demand_bytes));
+        assert_eq!(demands, [1_060 * MESSAGE_BYTES]);
     }
 }

@@ -235,6 +235,11 @@ impl Worker {
         self.router.links.pacer.get_next_step(self.clock.now)
     }
 
+    /// Records that the worker ran for `busy_time` of the last `period`.
+    pub fn record_load(&mut self, busy_time: Duration, period: Duration) {
+        self.runtime.record_load(busy_time, period);
+    }
+
     pub fn handle_link_opened(&mut self, peer: WorkerId) {
         if !self.is_removed(peer.node()) {
             self.router.links.send_probe(peer);
