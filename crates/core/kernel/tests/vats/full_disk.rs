@@ -3,8 +3,8 @@
 use kenvat_kernel::StorageAllowance;
 use kenvat_kernel::vats::Quotas;
 use kenvat_protocol::Status;
-use kenvat_protocol::abi::InputKind;
-use kenvat_protocol::message::{Message, Reference, ReplyTarget};
+use kenvat_protocol::abi::{InputKind, SEND_FORWARDED};
+use kenvat_protocol::message::{Message, MessageKind, Reference, ReplyTarget};
 
 use crate::harness::*;
 use crate::program::*;
@@ -75,6 +75,21 @@ fn input_that_traps_after_a_full_disk_has_refused_its_call_is_kept() {
     harness.vats.set_storage_allowance(StorageAllowance::default());
     harness.advance_time(SECOND_US);
     assert_error(&harness.run_until_idle(), Status::TurnFailed, "a call was refused");
+}
+
+#[test]
+fn relay_keeps_its_right_to_reply_on_a_full_disk() {
+    let mut harness = Harness::new();
+    let vat = harness.spawn_contract(&[]);
+    let call = || Send { call_id: 1, ..Send::to(create_own_handle(Literal(0))) };
+    harness.run_program(vat, Program::new().send_call(call()).repeat(600));
+    harness.vats.set_storage_allowance(FULL_DISK);
+    let relay = Program::new().send_call(Send { flags: SEND_FORWARDED, ..call() });
+    assert_eq!(harness.run_message(create_call(vat, &relay).without_reply()), []);
+    harness.vats.set_storage_allowance(StorageAllowance::default());
+    harness.advance_time(SECOND_US);
+    let output = harness.run_until_idle();
+    assert!(matches!(output[..], [Message { kind: MessageKind::Call { reply: Some(_), .. }, .. }]), "{output:?}");
 }
 
 #[test]

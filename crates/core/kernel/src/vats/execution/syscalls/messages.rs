@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 
 use super::handles::IMPLIED_ACCOUNT;
 use super::{
-    MESSAGE_FUEL, PAYLOAD_BYTE_FUEL, SyscallResult, TurnHost, charge_reference, check_condition, get_restriction_bytes,
+    MESSAGE_FUEL, PAYLOAD_BYTE_FUEL, SyscallResult, TurnHost, charge_reference, check_condition, create_disk_failure, get_restriction_bytes,
 };
 use crate::flow_control::{Charge, Class, Flow};
 use crate::storage_allowance::QUEUED_MESSAGE_BYTES;
@@ -66,6 +66,10 @@ impl TurnHost<'_> {
                 self.check_queue_quota()?;
             }
             match self.reserve_reply(is_urgent, message.receiver().role() == Some(Role::Ledger)) {
+                // Freed disk space ends this wait, whatever the vat does.
+                Err(_) if is_forwarded && let Some(quota) = self.lowered_quota => {
+                    return Err(create_disk_failure(quota).into());
+                }
                 Err(_) if is_forwarded => self.abandon_reply(&mut message),
                 result => result?,
             }
@@ -86,7 +90,6 @@ impl TurnHost<'_> {
             let text = Bytes::from_static(b"the call was sent, but max_pending_calls leaves no room for its reply");
             self.effects.messages.push(Message::new_reply(self.vat, self.account, target, Status::Abandoned, text));
             self.effects.call_count += 1;
-            self.lowered_quota = None;
         }
     }
 
