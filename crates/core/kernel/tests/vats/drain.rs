@@ -56,6 +56,25 @@ fn reply_does_not_overtake_the_deferred_calls_of_its_sender() {
 }
 
 #[test]
+fn reply_of_a_session_lets_none_of_its_deferred_calls_reach_the_old_code() {
+    let session = VatId::new(ShardId(9), Role::Session, 1);
+    for has_failover in [false, true] {
+        let (mut harness, vat) = start_upgrade(4);
+        let create_session_call =
+            |value| create_call(vat, &Program::new().report_word(Literal(value))).with_sender(session);
+        (1..=2).for_each(|value| assert!(harness.run_message(create_session_call(value)).is_empty()));
+        if has_failover {
+            harness.fail_over();
+        }
+        harness.deliver(create_reply(session, vat, 4));
+        let output = harness.run_message(create_session_call(3));
+        assert_eq!(get_reports(&output), [OLD_REPLY_REPORT, 3]);
+        assert_eq!(get_replies(&output[..2]), [(1, Status::Overloaded); 2]);
+        assert_eq!(get_replies(&output[3..4]), [(2, Status::Ok)]);
+    }
+}
+
+#[test]
 fn timeout_names_the_call_and_releases_the_deferred_calls() {
     let (mut harness, vat) = start_upgrade(4);
     assert!(harness.run_message(create_report_message(vat, 1)).is_empty());

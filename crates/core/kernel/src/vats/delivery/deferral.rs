@@ -2,9 +2,11 @@
 
 use kenvat_protocol::message::{Message, MessageKind};
 use kenvat_protocol::state::StateError;
+use kenvat_protocol::{OverloadCause, Role, Status};
 
 use super::inbox::{Inbox, SenderHead};
 use super::queues::READ_BYTES;
+use crate::vats::Refusal;
 use crate::vats::management::lifecycle::create_suspended_refusal;
 use crate::vats::scheduling::dispatch::Dispatcher;
 use crate::vats::state::vat::{InboxKind, is_system_contract};
@@ -44,6 +46,7 @@ impl Dispatcher<'_, '_> {
     }
 
     /// A task may await `message`, which must not overtake the deferred calls of its sender. Those therefore run first.
+    /// A client has no say in its session's replies, so its calls are refused instead of reaching the old code.
     #[cold]
     fn release_earlier_message(
         &mut self,
@@ -54,7 +57,16 @@ impl Dispatcher<'_, '_> {
             SenderHead::Absent => return Ok(Some((message, source))),
             SenderHead::Ready(earlier_message) => {
                 self.shared.retain_message(self.vat, source, &message);
-                return Ok(Some((earlier_message, Some(InboxKind::Deferred))));
+                let is_call = matches!(earlier_message.kind, MessageKind::Call { .. });
+                if !is_call || message.sender.role() != Some(Role::Session) {
+                    return Ok(Some((earlier_message, Some(InboxKind::Deferred))));
+                }
+                self.shared.consume_message(self.vat, Some(InboxKind::Deferred), earlier_message.account);
+                self.sink.count_refusal(OverloadCause::VatBusy);
+                let (cause, id) = (OverloadCause::VatBusy, self.vat.id);
+                let reason =
+                    format!("{cause}: the upgrade of vat {id} waits for a later reply of this session; retry later");
+                self.refuse_message(earlier_message, &Refusal::new(Status::Overloaded, reason));
             }
             SenderHead::Blocked => self.shared.block_message(self.vat, source, &message),
             SenderHead::Uncommitted => {

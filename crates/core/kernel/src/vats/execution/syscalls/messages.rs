@@ -12,7 +12,8 @@ use smallvec::SmallVec;
 
 use super::handles::IMPLIED_ACCOUNT;
 use super::{
-    MESSAGE_FUEL, PAYLOAD_BYTE_FUEL, SyscallResult, TurnHost, charge_reference, check_condition, create_disk_failure, get_restriction_bytes,
+    MESSAGE_FUEL, PAYLOAD_BYTE_FUEL, SyscallResult, TurnHost, charge_reference, check_condition, create_disk_failure,
+    get_restriction_bytes,
 };
 use crate::flow_control::{Charge, Class, Flow};
 use crate::storage_allowance::QUEUED_MESSAGE_BYTES;
