@@ -10,7 +10,8 @@ cancels or freezes behind a deposit, and a third one then overtook it: `set_froz
 timeout without setting its timer again.
 
 **Fix.** Every cancel has the timeout, and then ends the waiting offer. A caller's urgent calls keep their own order, and only a call
-that ran in order counts as progress. A cancel no longer waits for a deposit whose order nobody can observe.
+that ran in order counts as progress. A cancel no longer waits for a deposit whose order nobody can observe. The `close` of
+a spending facet, which had waited while its holder kept spending, now counts as a cancel.
 
 **Why a cancel waits at all.** In 0.2.0 it never did. But after `transfer`, `make_offer`, `cancel_offer`, an ordinary ledger answers
 "insufficient funds" or "cancelled" depending on whether the transfer returns, and an earlier `get_balance` never sees the

@@ -7,6 +7,7 @@ use kenvat::system::{
 use kenvat::{Decode, Encode, Error, Page, Reference, Result, format_error, get_own_vat, get_target_object};
 
 use crate::LedgerState;
+use crate::purse_table::get_index;
 use crate::revocation::create_revoked_error;
 
 /// The object through which an account's home recovers that account's purses. Only the kernel can name it.
@@ -68,6 +69,12 @@ pub fn get_epoch(object_id: u64) -> Epoch {
 #[inline(always)]
 pub fn is_purse_object(object_id: u64) -> bool {
     object_id >= FIRST_PURSE_OBJECT && object_id & MINT_FLAG == 0
+}
+
+/// Returns a short hash of `purse` that is never 0. The reference to a spending facet has it in place of an epoch, so that
+/// other partitions can tell which calls may concern the facet's purse.
+pub fn get_purse_tag(purse: PurseId) -> Epoch {
+    (get_index(purse) % u32::from(MAX_EPOCH)) as Epoch + 1
 }
 
 /// Returns the first reference to a new purse.
@@ -215,6 +222,12 @@ impl LedgerState {
         facet.create_reference(purse, self.revocations.get_epoch(purse))
     }
 
+    /// Returns the reference to the spending facet whose record is `facet`.
+    pub fn create_spending_reference(&self, facet: PurseId, purse: PurseId) -> PurseRef {
+        let has_tag = self.partitions.is_partitioned() && facet <= MAX_REVOCABLE_PURSE;
+        Facet::Spending.create_reference(facet, if has_tag { get_purse_tag(purse) } else { 0 })
+    }
+
     /// Returns an open purse of this partition, or any purse of another, with the epoch of the reference.
     #[inline]
     pub fn resolve_destination(&self, destination: &PurseRef) -> Result<(PurseId, Epoch)> {
@@ -248,8 +261,11 @@ impl LedgerState {
             || format_error!(InvalidArgument, "the purse at `cursor` was closed; start again without it");
         let purses = self.purses.iterate_account(account, cursor).ok_or_else(create_error)?;
         Ok(Page::from_entries(purses.map(|purse| {
-            let facet = if self.spending_limits.contains_key(purse) { Facet::Spending } else { Facet::Full };
-            (purse, self.create_facet(facet, purse), 1)
+            let reference = match self.spending_limits.get(purse) {
+                Some(limit) => self.create_spending_reference(purse, limit.purse),
+                None => self.create_facet(Facet::Full, purse),
+            };
+            (purse, reference, 1)
         })))
     }
 }

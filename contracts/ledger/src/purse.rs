@@ -163,7 +163,7 @@ impl Purse for LedgerState {
             facet,
             SpendingLimit { purse, remaining_count: limit, epoch: Some(self.revocations.get_epoch(purse)) },
         );
-        Ok(Facet::Spending.create_reference(facet, 0))
+        Ok(self.create_spending_reference(facet, purse))
     }
 
     fn get_spending_limit(&self) -> Result<u64> {

@@ -15,7 +15,7 @@ use crate::facets::{Access, Epoch, create_full_facet, get_record_id};
 use crate::journal::Details;
 use crate::operations::{Operation, Transfer};
 use crate::protocol::send_required;
-use crate::queue::{ALL_CALLS, CallKind, Lock, Scope, Stage, get_facet_deposits};
+use crate::queue::{ALL_CALLS, CallKind, Lock, PurseGroup, Scope, Stage};
 
 /// The transfers of one purse whose outcome its partition does not know yet.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Encode, Decode)]
@@ -170,7 +170,7 @@ impl LedgerState {
         // As in an ordinary ledger, only the operations that a policy can delay wait for its approval.
         let stages = [(Stage::Partitions, !(has_policy && request.needs_approval)), (Stage::Policy, has_policy)];
         let source = match CallKind::from_remote_source(request.source_object) {
-            CallKind::FacetDeposit => get_facet_deposits(partition),
+            CallKind::FacetDeposit(tag) => PurseGroup(partition, tag).get_facet_deposits(),
             _ => request.get_source_record(),
         };
         let purses = [(request.destination, is_order_visible), (source, false), (ALL_CALLS, false)];

@@ -211,7 +211,8 @@ impl LedgerState {
         } else {
             let purse = resolve_target(facet)?.purse;
             let offer_key = read_offer_key("cancel_offer");
-            let kind = if offer_key.is_some() { CallKind::Cancel } else { CallKind::Ordinary };
+            let is_cancel = offer_key.is_some() || call.has_method("close") && facet == Facet::Spending;
+            let kind = if is_cancel { CallKind::Cancel } else { CallKind::Ordinary };
             Some((Scope { kind, offer_key, ..create_scope(purse, None) }, Requirement::None))
         }
     }

@@ -5,7 +5,7 @@ use alloc::collections::{BTreeMap, BTreeSet};
 use kenvat::rights::PurseId;
 use kenvat::{Decode, Encode};
 
-use crate::facets::Facet;
+use crate::facets::{Epoch, Facet, get_epoch, get_purse_tag};
 
 /// The sender of the lane that all callers share, and of a call that keeps no order with its sender's others.
 pub const ANY_SENDER: u64 = 0;
@@ -18,14 +18,20 @@ pub const ALL_CALLS: PurseId = u64::MAX - 1;
 /// In place of a purse: the calls of the sender that stop waiting after a timeout.
 pub const URGENT_CALLS: PurseId = u64::MAX - 2;
 
-/// In place of a purse: the calls that name any purse of `partition`.
-fn get_partition_calls(partition: u32) -> PurseId {
-    URGENT_CALLS - 1 - 2 * u64::from(partition)
-}
+/// The purses of another partition that have one [`get_purse_tag`], or all of them if the tag is 0.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct PurseGroup(pub u32, pub Epoch);
 
-/// In place of a purse: each [`CallKind::FacetDeposit`] from `partition`, and the calls that wait for one.
-pub fn get_facet_deposits(partition: u32) -> PurseId {
-    get_partition_calls(partition) - 1
+impl PurseGroup {
+    /// In place of a purse: the calls that name a purse of the group.
+    fn get_all_calls(self) -> PurseId {
+        URGENT_CALLS - 1 - 2 * (u64::from(self.0) << Epoch::BITS | u64::from(self.1))
+    }
+
+    /// In place of a purse: each [`CallKind::FacetDeposit`] from the group, and the calls that wait for one.
+    pub fn get_facet_deposits(self) -> PurseId {
+        self.get_all_calls() - 1
+    }
 }
 
 /// A call passes the first stage before it is decoded, and the second one only in a ledger with a policy.
@@ -53,8 +59,9 @@ pub enum CallKind {
     /// An `issue` by the policy. It is a pull that waits for no other caller's approval, since its reads would overtake it.
     PolicyIssue,
     /// A remote deposit from a spending facet. Only its partition knows its purse, so it keeps its order with all calls of
-    /// its sender that name a purse there.
-    FacetDeposit,
+    /// its sender that name a purse of the [`PurseGroup`] with this tag. A facet that the code of 0.2.0 made has the tag 0.
+    FacetDeposit(Epoch),
+    /// The cancel of an offer, or the `close` of a spending facet.
     Cancel,
 }
 
@@ -70,7 +77,11 @@ impl CallKind {
 
     /// Returns the kind of a deposit whose source is object `source_object` of another partition.
     pub fn from_remote_source(source_object: u64) -> Self {
-        if Facet::from_object(source_object) == Facet::Spending { Self::FacetDeposit } else { Self::RemoteDeposit }
+        if Facet::from_object(source_object) == Facet::Spending {
+            Self::FacetDeposit(get_epoch(source_object))
+        } else {
+            Self::RemoteDeposit
+        }
     }
 }
 
@@ -91,8 +102,8 @@ pub struct Scope {
     pub purses: (Option<PurseId>, Option<PurseId>),
     /// The partition of the second purse, unless that is this one.
     pub remote_partition: Option<u32>,
-    /// Like `follows_change`, for a [`CallKind::FacetDeposit`] from `remote_partition`.
-    pub follows_facet_deposit: bool,
+    /// Like `follows_change`, for a [`CallKind::FacetDeposit`] from each of [`Self::get_groups`].
+    pub follows_facet_deposit: (bool, bool),
     /// The offer of the first purse that the call makes or cancels.
     pub offer_key: Option<u64>,
 }
@@ -110,12 +121,14 @@ impl Scope {
         let Self { stage, sender, .. } = *self;
         let changes = (self.kind == CallKind::LedgerChange || self.follows_change).then_some(LEDGER_CHANGES);
         let all_calls = (stage == Stage::Partitions).then_some(ALL_CALLS);
-        let is_in_facet_lane = self.kind == CallKind::FacetDeposit || self.follows_facet_deposit;
-        let facet_deposits = self.remote_partition.filter(|_| is_in_facet_lane).map(get_facet_deposits);
+        let (own_group, follows) = (self.get_facet_group(), <[bool; 2]>::from(self.follows_facet_deposit));
+        let group_lanes = self.get_groups().into_iter().zip(follows).flat_map(move |(group, is_follower)| {
+            let facet_group = group.filter(|_| is_follower || group == own_group);
+            [group.map(PurseGroup::get_all_calls), facet_group.map(PurseGroup::get_facet_deposits)]
+        });
         let urgent_calls = self.kind.is_urgent().then_some(URGENT_CALLS);
-        let groups = [changes, all_calls, urgent_calls, self.remote_partition.map(get_partition_calls), facet_deposits];
-        let sender_lanes =
-            self.iterate_purses().chain(groups.into_iter().flatten()).filter(move |_| sender != ANY_SENDER);
+        let groups = [changes, all_calls, urgent_calls].into_iter().chain(group_lanes);
+        let sender_lanes = self.iterate_purses().chain(groups.flatten()).filter(move |_| sender != ANY_SENDER);
         sender_lanes
             .map(move |purse| (stage, purse, sender))
             .chain(self.get_balance_lane())
@@ -124,12 +137,13 @@ impl Scope {
 
     /// Iterates over the lanes whose earlier calls the call waits for. It is in the others so that later calls can.
     pub fn iterate_awaited_lanes(&self) -> impl Iterator<Item = Lane> + use<> {
-        let (kind, partition_calls) = (self.kind, self.remote_partition.map(get_partition_calls));
+        let kind = self.kind;
+        let other_groups = self.get_other_groups().map(|group| group.map(PurseGroup::get_all_calls));
         self.iterate_lanes().filter(move |&(stage, purse, sender)| match purse {
             URGENT_CALLS => false,
             _ if sender == DETACHED && stage != Stage::Offers => false,
             ALL_CALLS => kind == CallKind::LedgerChange,
-            _ => Some(purse) != partition_calls || kind == CallKind::FacetDeposit,
+            _ => !other_groups.contains(&Some(purse)),
         })
     }
 
@@ -141,8 +155,24 @@ impl Scope {
         Some((Stage::Offers, self.purses.0?, self.offer_key?))
     }
 
-    pub fn get_facet_lane(&self) -> Option<Lane> {
-        Some((self.stage, get_facet_deposits(self.remote_partition?), self.sender))
+    /// Returns the group from which the call is a [`CallKind::FacetDeposit`].
+    fn get_facet_group(&self) -> Option<PurseGroup> {
+        if let CallKind::FacetDeposit(tag) = self.kind { Some(PurseGroup(self.remote_partition?, tag)) } else { None }
+    }
+
+    /// Returns the groups that contain the second purse: its whole partition, and those with its tag.
+    fn get_groups(&self) -> [Option<PurseGroup>; 2] {
+        let tag = self.get_facet_group().map(|group| group.1).or(self.purses.1.map(get_purse_tag));
+        [Some(0), tag.filter(|&tag| tag != 0)].map(|tag| Some(PurseGroup(self.remote_partition?, tag?)))
+    }
+
+    fn get_other_groups(&self) -> [Option<PurseGroup>; 2] {
+        self.get_groups().map(|group| group.filter(|_| group != self.get_facet_group()))
+    }
+
+    /// Returns the lanes of the facet deposits that the call can follow, in the order of `follows_facet_deposit`.
+    pub fn get_facet_lanes(&self) -> [Option<Lane>; 2] {
+        self.get_other_groups().map(|group| Some((self.stage, group?.get_facet_deposits(), self.sender)))
     }
 }
 

@@ -18,7 +18,7 @@ use kenvat::system::{StoredCall, run_as_account};
 use kenvat::{Decode, Encode, Error, IdMap, Result, Shared, get_time_us};
 
 pub use self::calls::{DeferredCall, MAX_URGENT_DELAY_US};
-pub use self::lanes::{ALL_CALLS, ANY_SENDER, CallKind, LEDGER_CHANGES, Lane, Lock, Scope, Stage, get_facet_deposits};
+pub use self::lanes::{ALL_CALLS, ANY_SENDER, CallKind, LEDGER_CHANGES, Lane, Lock, PurseGroup, Scope, Stage};
 use self::lanes::{DETACHED, Lanes, Locks, URGENT_CALLS};
 use crate::budget::{Caller, Pool};
 use crate::facets::Access;
@@ -196,8 +196,7 @@ impl LedgerState {
         scope.remote_partition = scope.purses.1.and_then(|purse| self.partitions.find_remote_partition(purse));
         scope.follows_change =
             scope.kind != CallKind::LedgerChange && is_occupied((scope.stage, LEDGER_CHANGES, sender));
-        scope.follows_facet_deposit =
-            scope.kind != CallKind::FacetDeposit && scope.get_facet_lane().is_some_and(is_occupied);
+        scope.follows_facet_deposit = scope.get_facet_lanes().map(|lane| lane.is_some_and(is_occupied)).into();
         scope
     }
 
@@ -257,9 +256,9 @@ impl LedgerState {
     fn is_locked(&self, lane: Lane, scope: &Scope, dependency: Dependency<'_>) -> bool {
         // Deposits commute with each other, with a refund, and with a debit that does not need them.
         let is_independent = || {
-            let is_remote =
-                Some(lane) == scope.get_facet_lane() || self.partitions.find_remote_partition(lane.1).is_some();
-            matches!(scope.kind, CallKind::RemoteDeposit | CallKind::FacetDeposit)
+            let is_remote = scope.get_facet_lanes().contains(&Some(lane))
+                || self.partitions.find_remote_partition(lane.1).is_some();
+            matches!(scope.kind, CallKind::RemoteDeposit | CallKind::FacetDeposit(_))
                 || !is_remote && (scope.kind == CallKind::Cancel || self.is_covered(dependency))
         };
         let locks = &self.pending.locks;
@@ -365,9 +364,13 @@ impl LedgerState {
         let Some(mut scope) = self.pending.operations.get(operation_id).and_then(|pending| pending.scope) else {
             return false;
         };
+        let facet_lanes = scope.get_facet_lanes();
         let mut leave_lane = |lane| self.pending.try_leave_lane(lane, operation_id);
         scope.follows_change = scope.follows_change && !leave_lane((scope.stage, LEDGER_CHANGES, scope.sender));
-        scope.follows_facet_deposit = scope.follows_facet_deposit && !scope.get_facet_lane().is_some_and(leave_lane);
+        let flags = [&mut scope.follows_facet_deposit.0, &mut scope.follows_facet_deposit.1];
+        for (is_follower, lane) in flags.into_iter().zip(facet_lanes) {
+            *is_follower = *is_follower && !lane.is_some_and(&mut leave_lane);
+        }
         let operation = &self.pending.operations.get(operation_id).expect("it was found").operation;
         if scope.is_detached != self.must_detach(operation_id, &scope, operation.get_dependency()) {
             self.pending.toggle_detachment(operation_id, &mut scope);

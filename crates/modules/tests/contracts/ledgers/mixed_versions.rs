@@ -243,3 +243,21 @@ fn upgrade_repairs_a_ledger_with_duplicate_partitions() -> Result {
     market.assert_no_turn_failed();
     Ok(())
 }
+
+#[test]
+fn deposit_from_a_spending_facet_of_the_old_code_keeps_its_order() -> Result {
+    let mut market = open_released_market();
+    let ledger = market.open_partitioned_ledger(3, None);
+    let [payer, till, wallet, shop] =
+        [(10, 0), (0, 0), (0, 1), (0, 2)].map(|(amount, partition)| open_purse(&mut market, ledger, amount, partition));
+    let old_facet: Handle = market.call(wallet, "create_spending_facet", &(9,))?;
+    upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
+    let new_facet: Handle = market.call(wallet, "create_spending_facet", &(9,))?;
+    market.start_call(payer, "transfer", &(shop, 1));
+    market.start_call(payer, "get_balance", &NoArguments);
+    market.start_call(payer, "transfer", &(wallet, 5));
+    let deposits = [(till, old_facet), (ledger.treasury, new_facet)]
+        .map(|(destination, source)| market.start_call(destination, "deposit", &(source, 4)));
+    assert_eq!(deposits.map(|call| market.wait_for_reply::<()>(call).is_ok()), [true, false]);
+    Ok(())
+}

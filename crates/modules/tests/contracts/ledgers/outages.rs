@@ -447,3 +447,35 @@ fn deposits_that_race_with_a_revocation_report_their_effect() -> Result {
     assert!(partial_count > 0, "no revocation came between two deposits");
     Ok(())
 }
+
+#[test]
+fn waiting_deposit_from_a_spending_facet_delays_no_payment_to_another_purse() -> Result {
+    let mut market = Market::default();
+    let ledger = market.open_partitioned_ledger(4, None);
+    market.call::<()>(ledger.mint, "enable_journal", &(1000,))?;
+    let (partition, shard) = find_stoppable_partition(&mut market);
+    let [till, purse, payer, customer, payee] =
+        [0, 0, partition, 3, 3].map(|partition| open_purse(&mut market, ledger, 10, partition));
+    let facet: Handle = market.call(customer, "create_spending_facet", &(5,))?;
+    market.cluster().stop_shard(shard);
+    [payer, facet].into_iter().for_each(|source| _ = market.start_call(till, "deposit", &(source, 5)));
+    market.transfer(purse, payee, 1)
+}
+
+#[test]
+fn close_of_a_spending_facet_does_not_depend_on_an_unavailable_partition() -> Result {
+    for first_method in ["deposit", "transfer"] {
+        let mut market = Market::default();
+        let ledger = market.open_partitioned_ledger(4, None);
+        let (partition, shard) = find_stoppable_partition(&mut market);
+        let [purse, remote_purse] = [0, partition].map(|partition| open_purse(&mut market, ledger, 10, partition));
+        let facet = market.call(purse, "create_spending_facet", &(5,))?;
+        let holder = open_token_session(&mut market, facet)?;
+        market.cluster().stop_shard(shard);
+        market.start_call(purse, first_method, &(remote_purse, 1));
+        market.start_call(purse, "get_balance", &NoArguments);
+        market.query::<()>(facet, "close");
+        assert_error(market.call::<Handle>(holder, "withdraw", &(5, 0)), Status::Retired, "closed");
+    }
+    Ok(())
+}
