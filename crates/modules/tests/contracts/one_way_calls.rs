@@ -119,9 +119,9 @@ fn relay_at_a_quota_blocks_no_reply_of_its_sender() -> Result {
     Ok(())
 }
 
-#[test]
-fn stopped_target_blocks_no_forwarded_call_to_another_vat_of_its_shard() -> Result {
-    let mut options = HarnessOptions::default();
+/// Fills a hub's space with calls for a suspended vat, and then sends `call_count` calls through it to a running one of the same
+/// shard. Returns how many have arrived after `duration`.
+fn forward_beside_stopped_target(mut options: HarnessOptions, call_count: u64, duration: Duration) -> Result<u64> {
     options.kernel.max_waiting_bytes = 1 << 20;
     let mut market = Market::new(options);
     let (home, home_shard) = (market.home, market.get_vat_id(market.home).shard());
@@ -143,10 +143,21 @@ fn stopped_target_blocks_no_forwarded_call_to_another_vat_of_its_shard() -> Resu
         market.call::<u64>(sender, "send_messages", &(forwarder, 0, 5, 50_000))?;
         market.advance_time(Duration::from_millis(200));
     }
-    assert_eq!(market.call(other_sender, "send_increments", &(other_forwarder, 1)), Ok(1));
-    market.advance_time(Duration::from_secs(10));
-    assert_eq!(market.call(other_target, "add", &(0,)), Ok(1));
-    Ok(())
+    assert_eq!(market.call(other_sender, "send_increments", &(other_forwarder, call_count)), Ok(call_count));
+    market.advance_time(duration);
+    market.call(other_target, "add", &(0,))
+}
+
+#[test]
+fn stopped_target_blocks_no_forwarded_call_to_another_vat_of_its_shard() {
+    assert_eq!(forward_beside_stopped_target(HarnessOptions::default(), 1, Duration::from_secs(10)), Ok(1));
+}
+
+#[test]
+fn stopped_target_throttles_no_forwarded_calls_that_exceed_a_window() {
+    let mut options = HarnessOptions::default();
+    options.kernel.receive_credit_bytes = 32 << 10;
+    assert_eq!(forward_beside_stopped_target(options, 300, Duration::from_millis(900)), Ok(300));
 }
 
 /// The vat's own inbox is full of the calls that it forwards, so waiting for space there would never end.

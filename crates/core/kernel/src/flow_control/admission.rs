@@ -159,11 +159,12 @@ impl FlowControl {
     }
 
     /// Returns whether a forwarded one-way call can wait in `flow`. If not, its turn is undone and runs later. Other accounts
-    /// cause such calls, so they get only a quarter of the space that the account's own calls can use. A target for which nothing
+    /// cause such calls, so they get only a quarter of the space that the account's own calls can use. A target for which little
     /// waits gets half of it, so that one stopped vat does not block the others of its shard.
     pub fn has_call_space(&self, sender: VatId, flow: Flow) -> bool {
-        let divisor = if self.queues.get_length((sender, flow.target)) == 0 { 4 } else { 8 };
-        self.queues.has_space(SpaceOwner::from_call(flow), self.get_waiting_limit(), divisor)
+        let limit_bytes = self.get_waiting_limit();
+        let divisor = if self.queues.is_short((sender, flow.target), limit_bytes) { 4 } else { 8 };
+        self.queues.has_space(SpaceOwner::from_call(flow), limit_bytes, divisor)
     }
 
     /// Returns whether system contracts have overdrawn `flow`, to a shard that answers. The inputs that would add to it are

@@ -20,6 +20,8 @@ use crate::vats::SYSTEM_ACCOUNT;
 const CHUNK_BYTES: usize = 16 << 10;
 /// What a queue counts besides its messages, which bounds the memory for queues.
 const QUEUE_OVERHEAD_BYTES: u64 = 4096;
+/// The most that a queue can hold and still be [short](WaitingQueues::is_short).
+const MAX_SHORT_QUEUE_BYTES: u64 = 1 << 20;
 
 /// A sender and a receiver.
 pub type Pair = (VatId, VatId);
@@ -75,7 +77,10 @@ struct Queue {
     /// The messages of the open batch that are in no chunk yet.
     open_chunk: Vec<u8>,
     is_dirty: bool,
-    has_sent_large_reply: bool,
+    /// Whether inputs may be waiting for its end, because it has sent a large reply or has not been short.
+    has_delayed_inputs: bool,
+    /// `None` for a queue of an earlier leader.
+    size_bytes: Option<u64>,
 }
 
 fn create_chunk_key((sender, receiver): Pair, index: u64) -> StateKey {
@@ -87,6 +92,10 @@ fn create_pair_key((sender, receiver): Pair) -> StateKey {
 }
 
 impl Queue {
+    fn new(record: QueueRecord, size_bytes: Option<u64>) -> Self {
+        Self { record, open_chunk: Vec::new(), is_dirty: false, has_delayed_inputs: false, size_bytes }
+    }
+
     fn seal_chunk(&mut self, pair: Pair, overlay: &mut StateOverlay) {
         if !self.open_chunk.is_empty() {
             overlay
@@ -128,7 +137,7 @@ impl Space {
 #[derive(Default)]
 pub struct WaitingQueues {
     pub overlay: StateOverlay,
-    /// Set when a queue that has held a large reply becomes empty.
+    /// Set when a queue that has held a large reply or many bytes becomes empty.
     pub has_freed_reply_space: bool,
     queues: HashMap<Pair, Queue>,
     space: Space,
@@ -144,8 +153,7 @@ impl WaitingQueues {
         let (mut this, get_range) = (Self::default(), |table| StateKey::get_prefix_range(table, &[]));
         for (key, record) in this.overlay.scan_records(state, get_range(WAITING_PAIRS), usize::MAX)? {
             let pair = (VatId(key.parts[0]), VatId(key.parts[1]));
-            this.queues
-                .insert(pair, Queue { record, open_chunk: Vec::new(), is_dirty: false, has_sent_large_reply: false });
+            this.queues.insert(pair, Queue::new(record, None));
         }
         for (key, size_bytes) in this.overlay.scan_records::<u64>(state, get_range(WAITING_BYTES), usize::MAX)? {
             let [account, target, callee] = key.parts;
@@ -168,6 +176,12 @@ impl WaitingQueues {
     #[inline]
     pub fn get_length(&self, pair: Pair) -> u64 {
         self.queues.get(&pair).map_or(0, |queue| queue.record.message_count)
+    }
+
+    /// Returns whether what waits for `pair` is a small part of an account's `limit_bytes`.
+    pub fn is_short(&self, pair: Pair, limit_bytes: u64) -> bool {
+        let max_bytes = MAX_SHORT_QUEUE_BYTES.min(limit_bytes / 64);
+        self.queues.get(&pair).is_none_or(|queue| queue.size_bytes.is_some_and(|size_bytes| size_bytes <= max_bytes))
     }
 
     pub fn count_messages(&self) -> u64 {
@@ -193,7 +207,7 @@ impl WaitingQueues {
         let queue = self.queues.entry(pair).or_insert_with(|| {
             self.space.change_size(owner, QUEUE_OVERHEAD_BYTES as i64);
             let record = QueueRecord { owner, first_index: 0, end_index: 0, offset: 0, message_count: 0 };
-            Queue { record, open_chunk: Vec::new(), is_dirty: false, has_sent_large_reply: false }
+            Queue::new(record, Some(0))
         });
         message.encode(&mut self.buffer);
         if queue.open_chunk.len() + self.buffer.len() > CHUNK_BYTES {
@@ -204,6 +218,8 @@ impl WaitingQueues {
         write_bytes(&mut queue.open_chunk, &self.buffer);
         self.open_bytes += queue.open_chunk.len();
         queue.record.message_count += 1;
+        queue.size_bytes = queue.size_bytes.map(|size_bytes| size_bytes + self.buffer.len() as u64);
+        queue.has_delayed_inputs |= queue.size_bytes > Some(MAX_SHORT_QUEUE_BYTES);
         queue.mark_dirty(pair, &mut self.dirty_pairs);
         self.space.change_size(owner, self.buffer.len() as i64);
         self.buffer.clear();
@@ -239,13 +255,14 @@ impl WaitingQueues {
             self.space.change_size(owner, -(encoded.len() as i64));
             queue.record.offset = (chunk.len() - reader.remaining().len()) as u32;
             queue.record.message_count -= 1;
-            queue.has_sent_large_reply |= is_large_reply;
+            queue.size_bytes = queue.size_bytes.map(|size_bytes| size_bytes - encoded.len() as u64);
+            queue.has_delayed_inputs |= is_large_reply;
             queue.mark_dirty(pair, &mut self.dirty_pairs);
         }
         self.overlay.delete(key);
         (queue.record.first_index, queue.record.offset) = (queue.record.first_index + 1, 0);
         if queue.record.message_count == 0 {
-            self.has_freed_reply_space |= queue.has_sent_large_reply;
+            self.has_freed_reply_space |= queue.has_delayed_inputs;
             self.space.change_size(entry.remove().record.owner, -(QUEUE_OVERHEAD_BYTES as i64));
         }
         Ok(())
