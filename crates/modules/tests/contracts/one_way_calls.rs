@@ -160,6 +160,39 @@ fn stopped_target_throttles_no_forwarded_calls_that_exceed_a_window() {
     assert_eq!(forward_beside_stopped_target(options, 300, Duration::from_millis(900)), Ok(300));
 }
 
+/// Each call passes through both hubs twice. Suspending them in turn fills both inboxes and both queues.
+#[test]
+#[should_panic(expected = "the hubs block each other")]
+fn known_issue_contracts_that_forward_to_each_other_pass_on_a_backlog() {
+    let mut options = HarnessOptions::default();
+    options.kernel.max_waiting_bytes = 8 << 20;
+    let mut market = Market::new(options);
+    let (home, administration) = (market.home, market.administration());
+    let on_shard = |shard| SpawnOptions { shard: Some(ShardId(shard)), ..SpawnOptions::default() };
+    let hubs = [1, 2].map(|shard| market.spawn_with_options(home, FIXTURE, &(0,), on_shard(shard)).unwrap().root);
+    let [sender, receiver] =
+        [(); 2].map(|()| market.spawn_with_options(home, SEQUENCE_CHECKER, &NoArguments, on_shard(3)).unwrap().root);
+    let vats = hubs.map(|hub| market.get_vat_id(hub).0);
+    let forwarders = [[1, 0, 1, 0], [0, 1, 0, 1]].map(|reversed_route| {
+        let add_hop = |target: Handle, hub: usize| market.call(hubs[hub], "create_forwarder", &(target,)).unwrap();
+        reversed_route.into_iter().fold(receiver, add_hop)
+    });
+    let mut sent_count = 0;
+    for stream in [0, 1, 0] {
+        let forwarder = forwarders[stream];
+        market.call::<()>(administration, "suspend_vat", &(vats[1 - stream],)).unwrap();
+        market.call::<()>(administration, "resume_vat", &(vats[stream],)).unwrap();
+        for _ in 0..100 {
+            sent_count += market.call::<u64>(sender, "send_messages", &(forwarder, stream, 2, 500_000)).unwrap();
+            market.advance_time(Duration::from_millis(100));
+        }
+    }
+    market.call::<()>(administration, "resume_vat", &(vats[1],)).unwrap();
+    market.advance_time(Duration::from_secs(120));
+    let expected_counts = Counts { received_count: sent_count, violation_count: 0 };
+    assert_eq!(market.call(receiver, "get_counts", &NoArguments), Ok(expected_counts), "the hubs block each other");
+}
+
 /// The vat's own inbox is full of the calls that it forwards, so waiting for space there would never end.
 #[test]
 fn forwarder_to_its_own_vat_passes_on_a_backlog() -> Result {
