@@ -116,6 +116,25 @@ async fn backup_reaches_a_store_without_conditional_writes() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn only_one_of_two_overlapping_backups_succeeds_without_conditional_writes() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    for conditional_status in [Some(501), None] {
+        // Each manifest is accepted but stays invisible, like one whose upload is still in progress.
+        let delay_manifests = move |path: &str, is_conditional, objects: &mut HashMap<_, _>| {
+            // The store ignores the condition.
+            if conditional_status.is_none() {
+                objects.remove(path);
+            }
+            conditional_status.filter(|_| is_conditional).or(path.ends_with("manifest.json").then_some(200))
+        };
+        let endpoint = start_object_store(usize::MAX, Box::new(delay_manifests))?;
+        build_store_command(&fixture, &endpoint, "create").assert_prints("Wrote backup");
+        build_store_command(&fixture, &endpoint, "create").assert_fails_with("another backup has claimed");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn backup_continues_after_an_outage_of_the_store() -> Result<()> {
     let mut refusal_counts = HashMap::<String, u32>::new();
     let refuse_first_uploads = move |path: &str, _, _: &mut HashMap<_, _>| {

@@ -20,6 +20,10 @@ use crate::manifest::{Manifest, Part, ShardManifest};
 use crate::upload::{RESPONSE_TIMEOUT, is_not_implemented, upload_object};
 
 const MANIFEST_NAME: &str = "manifest.json";
+/// In an object store, the id of the last backup that was about to write the manifest.
+const CANDIDATE_NAME: &str = "candidate";
+/// In an object store without conditional writes, it exists once a backup may have written the manifest.
+const LOCK_NAME: &str = "lock";
 
 pub struct BackupStore {
     objects: Arc<dyn ObjectStore>,
@@ -110,6 +114,13 @@ impl BackupStore {
     pub(crate) async fn write_manifest(&self, manifest: &Manifest) -> Result<()> {
         self.check_parts_exist(manifest).await?;
         let contents = Bytes::from(manifest.encode()?);
+        if let Writer::Bucket(_) = self.writer
+            && !self.claim_location(manifest.id).await.with_context(|| format!("cannot claim {}", self.location))?
+        {
+            self.discard_parts(manifest.id).await;
+            self.check_unused().await?;
+            bail!("another backup has claimed {}; choose another location, or delete it if that one failed", self.location);
+        }
         let is_created = self.create_object(MANIFEST_NAME, contents.clone()).await;
         let is_created = is_created.with_context(|| format!("cannot write {}", self.describe_object(MANIFEST_NAME)))?;
         // The retry of a request whose response was lost finds its own manifest.
@@ -118,6 +129,23 @@ impl BackupStore {
             bail!(self.describe_conflict());
         }
         Ok(())
+    }
+
+    /// Returns whether the backup `id` may create the manifest. If the store refuses or ignores conditional writes, this
+    /// is Lamport's splitter: with plain reads and writes, it admits at most one caller, and always one that runs alone.
+    async fn claim_location(&self, id: [u8; 8]) -> Result<bool> {
+        let id = Bytes::from(hex::encode(id));
+        self.write_object(CANDIDATE_NAME, id.clone(), PutMode::Overwrite).await?;
+        match self.write_object(CANDIDATE_NAME, id.clone(), PutMode::Create).await {
+            Err(Error::AlreadyExists { .. }) => return Ok(true),
+            Err(error) if !is_not_implemented(&error) => return Err(error.into()),
+            _ => {}
+        }
+        if self.read_object(LOCK_NAME).await?.is_some() {
+            return Ok(false);
+        }
+        self.write_object(LOCK_NAME, id.clone(), PutMode::Overwrite).await?;
+        Ok(self.read_object(CANDIDATE_NAME).await? == Some(id))
     }
 
     /// Detects a directory that was moved or deleted during the backup, and which a later part has created again.
