@@ -19,6 +19,9 @@ pub trait Host {
     /// Returns the shard's time in microseconds since the Unix epoch.
     fn get_time_us(&self) -> u64;
 
+    /// Returns how far the shard's time may jump forward although most clocks are correct.
+    fn get_max_clock_lag_us(&self) -> u64;
+
     /// Returns a time in microseconds that neither a step of the clocks nor a reset changes.
     fn get_steady_time_us(&self) -> u64;
 

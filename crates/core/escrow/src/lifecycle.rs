@@ -58,7 +58,8 @@ impl Operation<'_> {
     pub fn add_offer(&mut self, message: &Message, has_journal: bool) -> MethodResult {
         decode_arguments!(message, "add", id: OfferId, hold: HoldKey, account: u64, agent: Handle, destination: Handle, terms: Terms, origin: Option<(u64, bool)>);
         let Terms { give, want, data, deadline_us, timeout_us, is_cancellable } = terms;
-        let timeout_deadline_us = self.time_us.saturating_add(timeout_us.unwrap_or(u64::MAX));
+        let timeout_start_us = self.time_us.saturating_add(self.host.get_max_clock_lag_us());
+        let timeout_deadline_us = timeout_start_us.saturating_add(timeout_us.unwrap_or(u64::MAX));
         let offer = Offer {
             id,
             hold_vat: message.sender,

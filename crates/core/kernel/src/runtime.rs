@@ -95,9 +95,11 @@ impl Runtime {
         self.admin_token = token;
     }
 
-    /// Must see the cluster's time regularly, also while the worker leads no shard.
+    /// Must see the cluster's time regularly, also while the worker leads no shard. That time may be up to `max_lag_us`
+    /// behind the true one.
     #[inline]
-    pub fn observe_clock(&mut self, clock: Clock) {
+    pub fn observe_clock(&mut self, clock: Clock, max_lag_us: u64) {
+        self.vats.max_clock_lag_us = max_lag_us;
         self.vats.clock_continuity.observe_clock(clock);
     }
 

@@ -78,6 +78,14 @@ impl ClusterClock {
         Some(get_offset_us(own_clock.unix_time_us, own_clock.now).clamp(low_us, high_us))
     }
 
+    /// Returns how far a third clock could move the time forward, while only two have been read.
+    pub fn get_max_lag_us(&self, own_clock: Clock) -> u64 {
+        let Some(median_us) = self.get_median_us(own_clock).filter(|_| self.readings.len() < 2) else { return 0 };
+        let votes_us = self.readings.values().map(|reading| reading.min_offset_us);
+        let leads_us = votes_us.chain([get_offset_us(own_clock.unix_time_us, own_clock.now)]).map(|vote_us| vote_us - median_us);
+        leads_us.filter(|lead_us| (0..=TOLERANCE_US).contains(lead_us)).max().unwrap_or(0) as u64
+    }
+
     pub fn create_request(&self, now: Timestamp) -> ClockRequest {
         ClockRequest { incarnation: self.incarnation, sent_at_us: now.0 }
     }
@@ -316,7 +324,7 @@ mod tests {
         }
     }
 
-    /// The jump shortens every running timeout. Two clocks alone cannot tell which of them is wrong.
+    /// The jump shortens the running timers of contracts. Two clocks alone cannot tell which of them is wrong.
     #[test]
     #[should_panic(expected = "the time has jumped forward")]
     fn known_issue_third_clock_causes_no_jump_after_a_start_with_one_slightly_late_clock() {

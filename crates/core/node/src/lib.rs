@@ -15,7 +15,6 @@ mod rounds;
 mod routing;
 mod worker;
 
-pub use cluster_clock::CLOCK_TOLERANCE;
 pub use kenvat_control::{ControlOptions, create_founding_map};
 pub use kenvat_kernel::{JobLane, JobQueues};
 pub use options::{RoutingOptions, WorkerOptions};

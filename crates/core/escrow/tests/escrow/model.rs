@@ -52,6 +52,10 @@ impl Host for TestHost {
         self.time_us
     }
 
+    fn get_max_clock_lag_us(&self) -> u64 {
+        0
+    }
+
     fn get_steady_time_us(&self) -> u64 {
         self.time_us
     }

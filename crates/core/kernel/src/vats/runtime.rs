@@ -106,6 +106,7 @@ pub struct VatRuntime {
     pub(super) fuel_limiter: FuelLimiter,
     pub(crate) job_queues: JobQueues,
     pub(crate) clock_continuity: ClockContinuity,
+    pub(crate) max_clock_lag_us: u64,
     /// Empty between turns, and kept for its capacity.
     pub(super) effects: TurnEffects,
 }
@@ -122,6 +123,7 @@ impl VatRuntime {
             fuel_limiter: FuelLimiter::default(),
             job_queues: JobQueues::new(options.memory_budget_bytes),
             clock_continuity: ClockContinuity::default(),
+            max_clock_lag_us: 0,
             effects: TurnEffects::default(),
             options,
         }

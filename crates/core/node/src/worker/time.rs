@@ -22,7 +22,7 @@ impl Worker {
         self.own_clock = own_clock;
         let unix_time_us = self.cluster_clock.get_time_us(own_clock).unwrap_or(0);
         self.clock = if is_injected(Defect::UncheckedClock) { own_clock } else { Clock { unix_time_us, ..own_clock } };
-        self.runtime.observe_clock(self.clock);
+        self.runtime.observe_clock(self.clock, self.cluster_clock.get_max_lag_us(own_clock));
     }
 
     /// Asks one worker of each node with which this worker shares a shard. Those have open links already.

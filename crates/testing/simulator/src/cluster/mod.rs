@@ -60,8 +60,6 @@ pub struct Cluster {
     pub coverage: Metrics,
     /// The only node whose clock may jump, or `None` if any may.
     pub wrong_clock_index: Option<usize>,
-    /// The largest jump back within the tolerance. Two nodes that start alone may take that clock for correct.
-    pub tolerated_clock_lag_us: u64,
     configuration: Rc<Configuration>,
     engine: Engine,
     events: crate::event_queue::EventQueue<Event>,
@@ -80,7 +78,6 @@ impl Cluster {
             client_inputs,
             coverage,
             wrong_clock_index,
-            tolerated_clock_lag_us: 0,
             configuration,
             engine,
             events,

@@ -183,9 +183,6 @@ fn inject_transient_fault(cluster: &mut Cluster, fault: TransientFault, node_ind
         TransientFault::ClockJump => {
             let offset_us = random.draw_duration(100_000..86_400_000_000).as_micros() as i64;
             let node_index = cluster.wrong_clock_index.unwrap_or(node_index);
-            if !is_first_variant && offset_us <= kenvat_node::CLOCK_TOLERANCE.as_micros() as i64 {
-                cluster.tolerated_clock_lag_us = cluster.tolerated_clock_lag_us.max(offset_us as u64);
-            }
             cluster.nodes[node_index].clock_offset_us = if is_first_variant { offset_us } else { -offset_us };
         }
         TransientFault::SlowDisk => extend(&mut node.disk_slow_until),

@@ -95,6 +95,27 @@ fn reset_of_shards_that_are_ahead_survives_a_power_loss() {
 }
 
 #[test]
+fn third_clock_ends_no_offer_early_after_a_start_with_one_slightly_late_clock() {
+    run_script_with_seed(3, 0, async |simulation| {
+        simulation.cluster.borrow_mut().wrong_clock_index = Some(0);
+        let workloads = set_up_workloads(simulation).await?;
+        let stop_node = |node_index: usize, duration: Duration| {
+            let cluster = &mut *simulation.cluster.borrow_mut();
+            cluster.stop_node(node_index, false);
+            cluster.nodes[node_index].stopped_until = cluster.now + duration;
+        };
+        stop_node(2, Duration::from_secs(20));
+        simulation.sleep(Duration::from_secs(8)).await;
+        simulation.cluster.borrow_mut().nodes[0].clock_offset_us = -450_000;
+        (0..2).for_each(|node_index| stop_node(node_index, Duration::from_secs(2)));
+        simulation.sleep(Duration::from_secs(8)).await;
+        workloads[0].run_one_sided_swap(Duration::from_secs(10)).await?;
+        assert_true_shard_times(&simulation.cluster.borrow());
+        workloads[0].verify_final_state().await
+    });
+}
+
+#[test]
 fn two_starting_replicas_whose_clocks_disagree_ask_a_node_outside_their_shards() {
     run_script_with_seed(9, 0, async |simulation| {
         form_cluster(simulation).await;

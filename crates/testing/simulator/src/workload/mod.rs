@@ -89,6 +89,11 @@ impl<'a> Workload<'a> {
         self.verify_final_state().await
     }
 
+    #[cfg(test)]
+    pub async fn run_one_sided_swap(&self, timeout: std::time::Duration) -> Result {
+        swaps::run_one_sided_swap(&self.market, timeout).await
+    }
+
     pub async fn check_output_gate(&self) -> Result {
         self.streams.check_output_gate().await
     }

@@ -32,14 +32,28 @@ fn draw_distinct_pair(random: &mut impl Rng, count: usize) -> [usize; 2] {
     [first, (first + random.random_range(1..count)) % count]
 }
 
-pub async fn run_swap(market: &Market<'_>, open_offer_count: &Cell<u64>) -> Result {
+/// Chooses two traders and two ledgers, and debits what each side gives.
+fn draw_sides(market: &Market<'_>) -> [Side; 2] {
     let simulation = market.simulation;
     let trader_indexes = draw_distinct_pair(&mut *simulation.random(), TRADER_COUNT);
     let ledger_indexes = draw_distinct_pair(&mut *simulation.random(), LEDGER_COUNT);
-    let sides = [0, 1].map(|side_index| {
+    [0, 1].map(|side_index| {
         let (trader_index, ledger_index) = (trader_indexes[side_index], ledger_indexes[side_index]);
         Side { trader_index, ledger_index, give: market.debit_random_amount(trader_index, ledger_index) }
-    });
+    })
+}
+
+/// Makes an offer that has no counterpart, and waits for its refund.
+#[cfg(test)]
+pub async fn run_one_sided_swap(market: &Market<'_>, timeout: Duration) -> Result {
+    let (id, open_offer_count) = (market.swap_count.replace(market.swap_count.get() + 1), &Cell::new(0));
+    let swap = Swap { market, id, agent_index: 0, sides: draw_sides(market), timeout, open_offer_count };
+    swap.record_outcome(1, Outcome::Refunded);
+    swap.make_offer(0).await.map(drop)
+}
+
+pub async fn run_swap(market: &Market<'_>, open_offer_count: &Cell<u64>) -> Result {
+    let (simulation, sides) = (market.simulation, draw_sides(market));
     let [has_short_timeout, is_cancelled, is_one_sided] =
         [4, 5, 12].map(|denominator| simulation.random().random_ratio(1, denominator));
     let timeout_us = if has_short_timeout { 1000..500_000 } else { 1_000_000..4_000_000 };
@@ -72,8 +86,7 @@ impl Swap<'_> {
         self.open_offer_count.update(|count| count - 1);
         let Some(receipt) = result? else { return Ok(self.record_outcome(side_index, Outcome::Refunded)) };
         let (elapsed, timeout) = (market.simulation.now() - start, self.timeout);
-        let lag = Duration::from_micros(market.simulation.cluster.borrow().tolerated_clock_lag_us);
-        let is_early = receipt.reason.as_deref() == Some("expired") && elapsed + MAX_TIME_ERROR + lag < timeout;
+        let is_early = receipt.reason.as_deref() == Some("expired") && elapsed + MAX_TIME_ERROR < timeout;
         let is_explained = !is_early || market.simulation.cluster.borrow().wrong_clock_index.is_none();
         ensure!(is_explained, Deadline, "swap {} expired after {elapsed:?} of {timeout:?}", self.id);
         let expected = &self.get_received_side(side_index, receipt.outcome).give;

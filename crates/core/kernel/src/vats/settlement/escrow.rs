@@ -66,6 +66,7 @@ struct EscrowHost<'a> {
     id: VatId,
     time: &'a ShardTime,
     steady_time_us: u64,
+    max_clock_lag_us: u64,
     overlay: &'a mut StateOverlay,
     accounts: &'a mut Accounts,
     state: &'a mut dyn StateReader,
@@ -80,6 +81,10 @@ impl Host for EscrowHost<'_> {
 
     fn has_expired(&self, expiry: &Expiry) -> bool {
         expiry.has_passed(self.time)
+    }
+
+    fn get_max_clock_lag_us(&self) -> u64 {
+        self.max_clock_lag_us
     }
 
     fn get_steady_time_us(&self) -> u64 {
@@ -162,7 +167,7 @@ impl Shared {
         let steady_time_us = self.clock.get_steady_time_us();
         operation(
             escrow,
-            &mut EscrowHost { is_expiring, id, time, steady_time_us, overlay, accounts, state: context.state, sink },
+            &mut EscrowHost { is_expiring, id, time, steady_time_us, max_clock_lag_us: context.runtime.max_clock_lag_us, overlay, accounts, state: context.state, sink },
         )
     }
 
