@@ -9,8 +9,9 @@ good, and one further failure stopped them.
 
 **Fix.** A worker's report says whether a write has been waiting for 2 s, and the controller counts that as silence: the node gets no new
 replicas, and after 40 s loses its own, unless more than a third of the nodes are affected. A demotion would gain nothing, since it leaves
-the same two voters.
+the same two voters, and a stalled voter still answers the rejoin of another.
 
-**Test.** `replicas_leave_a_node_whose_disk_stays_stalled` failed before.
+**Test.** `replicas_leave_a_node_whose_disk_stays_stalled` failed before. `node_whose_disk_stays_stalled_keeps_no_other_from_restarting`
+covers a cluster without a spare machine, and needed no change.
 
 **Cost.** The report has one more field.

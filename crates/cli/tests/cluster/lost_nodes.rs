@@ -4,9 +4,10 @@ use std::fs;
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result};
-use kenvat_client::{Client, Profile};
+use kenvat_client::{Client, ClientOptions, Profile};
 use kenvat_modules::COUNTER;
-use kenvat_protocol::{NodeId, ShardId};
+use kenvat_protocol::operator::OperatorRequest;
+use kenvat_protocol::{NodeId, ShardId, WorkerId};
 use serde_json::json;
 
 use crate::fixture::{Fixture, ProcessGuard, RunCommand, call_method, wait_until};
@@ -131,6 +132,24 @@ async fn drain_fails_when_it_is_cancelled() -> Result<()> {
     let log = fs::read_to_string(log_path)?;
     assert!(log.contains("was cancelled"), "{log}");
     Ok(())
+}
+
+/// `declare-lost` must work without the control group, so a worker cannot ask that whether its token is current.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[should_panic(expected = "a replaced token has declared a node lost")]
+async fn known_issue_node_that_has_missed_a_rotation_refuses_the_replaced_token() {
+    let fixture = Fixture::start(3).await.unwrap();
+    let (cluster, stale_index) = (&fixture.cluster, 2);
+    cluster.partition_nodes(&[stale_index], false).unwrap();
+    let rotation = format!("cluster rotate-admin-token --output-profile new.toml --cluster {}", cluster.addresses()[0]);
+    fixture.build_admin_command(&rotation).assert_prints("is replaced");
+
+    let profile = Profile { addresses: vec![cluster.addresses()[stale_index].to_string()], ..cluster.admin_profile() };
+    let client = Client::connect_lazily(&profile, ClientOptions::default()).unwrap();
+    let [own_node, node] = [stale_index, 1].map(|node_index| cluster.get_node_id(node_index).unwrap());
+    let request = OperatorRequest::DeclareLost { worker: WorkerId::new(own_node, 0), node };
+    let result = client.send_operator_request(profile.token.unwrap().secret, request).await;
+    assert!(result.is_err(), "a replaced token has declared a node lost");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]

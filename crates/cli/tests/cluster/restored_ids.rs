@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use kenvat_client::Token;
 use kenvat_client::interface::{Amount, LedgerOptions, Supply, Terms};
-use kenvat_client::objects::{Home, Mint};
+use kenvat_client::objects::{Home, Mint, hash_secret};
 use kenvat_local_cluster::{LocalCluster, LocalClusterOptions};
 use kenvat_modules::{COUNTER, LEDGER, SDK_FIXTURE};
 use kenvat_protocol::{ShardId, VatId};
@@ -31,6 +31,22 @@ async fn restore_cluster(location: &str, token: Token) -> Result<Fixture> {
     restore.env("KENVAT_PROFILE", cluster.admin_profile_path()).assert_prints("Restored backup");
     let client = connect_client(&cluster)?;
     Ok(Fixture { home: Home(client.open_session(&token).await?.root()), cluster, client, token })
+}
+
+/// The revocation is a turn after the backup, of which the restored cluster has no evidence.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[should_panic(expected = "the restore has revived a revoked token")]
+async fn known_issue_token_that_was_revoked_after_a_backup_stays_revoked_in_its_restore() {
+    let (fixture, directory) = (Fixture::start(3).await.unwrap(), tempfile::tempdir().unwrap());
+    let location = directory.path().join("backup").display().to_string();
+    let counter = fixture.spawn_vat(COUNTER, None).await.unwrap();
+    let token = fixture.home.create_token(&counter, None).await.unwrap();
+    fixture.build_admin_command(&format!("backup create {location}")).assert_prints("Wrote backup");
+    fixture.home.revoke_token(&hash_secret(&token.secret)).await.unwrap();
+    assert!(fixture.client.open_session(&token).await.is_err());
+
+    let restored = restore_cluster(&location, fixture.token).await.unwrap();
+    assert!(restored.client.open_session(&token).await.is_err(), "the restore has revived a revoked token");
 }
 
 /// Adds a shard, and returns the ids of a new account, and of contracts on old and new shards.

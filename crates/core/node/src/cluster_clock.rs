@@ -82,7 +82,8 @@ impl ClusterClock {
     pub fn get_max_lag_us(&self, own_clock: Clock) -> u64 {
         let Some(median_us) = self.get_median_us(own_clock).filter(|_| self.readings.len() < 2) else { return 0 };
         let votes_us = self.readings.values().map(|reading| reading.min_offset_us);
-        let leads_us = votes_us.chain([get_offset_us(own_clock.unix_time_us, own_clock.now)]).map(|vote_us| vote_us - median_us);
+        let leads_us =
+            votes_us.chain([get_offset_us(own_clock.unix_time_us, own_clock.now)]).map(|vote_us| vote_us - median_us);
         leads_us.filter(|lead_us| (0..=TOLERANCE_US).contains(lead_us)).max().unwrap_or(0) as u64
     }
 

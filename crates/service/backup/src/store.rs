@@ -119,7 +119,10 @@ impl BackupStore {
         {
             self.discard_parts(manifest.id).await;
             self.check_unused().await?;
-            bail!("another backup has claimed {}; choose another location, or delete it if that one failed", self.location);
+            bail!(
+                "another backup has claimed {}; choose another location, or delete it if that one failed",
+                self.location
+            );
         }
         let is_created = self.create_object(MANIFEST_NAME, contents.clone()).await;
         let is_created = is_created.with_context(|| format!("cannot write {}", self.describe_object(MANIFEST_NAME)))?;

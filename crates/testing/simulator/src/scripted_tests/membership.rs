@@ -140,6 +140,20 @@ fn declaring_a_node_lost_completes_a_formation_during_which_it_was_destroyed() {
     });
 }
 
+/// The stalled node stays a voter, so each rejoin needs its report.
+#[test]
+fn node_whose_disk_stays_stalled_keeps_no_other_from_restarting() {
+    run_script(3, async |simulation| {
+        let workloads = set_up_workloads(simulation).await?;
+        simulation.cluster.borrow_mut().nodes[1].disk_stalled_until = simulation.now() + Duration::from_secs(3600);
+        for node_index in [0, 2, 0] {
+            workloads[0].run_probe().await?;
+            simulation.cluster.borrow_mut().stop_node(node_index, true);
+        }
+        workloads[0].run_probe().await
+    });
+}
+
 #[test]
 fn replicas_leave_a_node_whose_disk_stays_stalled() {
     run_script(4, async |simulation| {

@@ -167,7 +167,17 @@ impl Shared {
         let steady_time_us = self.clock.get_steady_time_us();
         operation(
             escrow,
-            &mut EscrowHost { is_expiring, id, time, steady_time_us, max_clock_lag_us: context.runtime.max_clock_lag_us, overlay, accounts, state: context.state, sink },
+            &mut EscrowHost {
+                is_expiring,
+                id,
+                time,
+                steady_time_us,
+                max_clock_lag_us: context.runtime.max_clock_lag_us,
+                overlay,
+                accounts,
+                state: context.state,
+                sink,
+            },
         )
     }
 
