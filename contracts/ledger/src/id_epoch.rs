@@ -1,11 +1,11 @@
-//! Keeps the ids that were issued after a backup, or in lost turns, from naming new purses, offers and journal entries.
+//! Keeps the ids that were issued after a backup, or in lost turns, from naming new purses, offers and calls.
 
 use kenvat::system::{count_skipped_ids, get_id_epoch};
 
 use crate::LedgerState;
 
 impl LedgerState {
-    /// Must precede every new purse id and offer id.
+    /// Must begin every turn.
     #[inline(always)]
     pub fn adopt_id_epoch(&mut self) {
         if self.id_epoch != get_id_epoch() {
@@ -17,7 +17,9 @@ impl LedgerState {
     #[inline(never)]
     fn skip_ids(&mut self) {
         self.id_epoch = get_id_epoch();
-        self.last_offer_id += count_skipped_ids(self.id_epoch);
+        for last_id in [&mut self.last_offer_id, &mut self.pending.last_id, &mut self.partition.remote_calls.last_id] {
+            *last_id += count_skipped_ids(self.id_epoch);
+        }
         self.purses.skip_generations(self.id_epoch);
     }
 }

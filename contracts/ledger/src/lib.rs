@@ -119,13 +119,11 @@ impl LedgerState {
 
     fn insert_purse(&mut self, caller: Caller) -> Result<PurseId> {
         self.budget.reserve_usage(caller, Pool::Purses, 1)?;
-        self.adopt_id_epoch();
         Ok(self.purses.insert_record(caller.account))
     }
 
     fn insert_purse_over_quota(&mut self, account: u64) -> PurseId {
         self.budget.add_usage(account, Pool::Purses, 1);
-        self.adopt_id_epoch();
         self.purses.insert_record(account)
     }
 
@@ -199,6 +197,7 @@ impl Contract for LedgerState {
     }
 
     fn dispatch_timer(this: &Shared<Self>, timer_id: u64) {
+        this.borrow_mut().adopt_id_epoch();
         if timer_id == DRAIN_TIMER { Self::handle_drain_timer(this) } else { this.borrow_mut().handle_timer(timer_id) }
     }
 
@@ -219,6 +218,7 @@ impl Contract for LedgerState {
     }
 
     fn handle_reply(&mut self, call_id: u64, response: Response<'_>) {
+        self.adopt_id_epoch();
         match call_id {
             KEY_FLAG.. => {
                 if let Some(response) = self.handle_remote_reply(call_id, response) {
@@ -231,6 +231,7 @@ impl Contract for LedgerState {
 
     #[inline]
     fn dispatch_facet(this: &Shared<Self>, object_id: u64, call: &mut Call<'_>) -> Result {
+        this.borrow_mut().adopt_id_epoch();
         let must_check_order = !this.borrow().can_skip_queue() && !INTERNAL_OBJECTS.contains(&object_id);
         if must_check_order && this.borrow_mut().defer_call(object_id, call)? {
             return Ok(());

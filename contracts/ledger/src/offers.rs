@@ -68,7 +68,6 @@ impl LedgerState {
     #[inline(always)]
     pub fn create_hold(&mut self, caller: Caller, request: OfferRequest, reply: &mut Reply<Receipt>) -> Result {
         let OfferRequest { source, offer_key, agent, destination, terms } = request;
-        self.adopt_id_epoch();
         let (account, escrow, offer_id) = (caller.account, get_escrow_vat_id(agent.get_vat()), self.last_offer_id + 1);
         let (pool, weight) = Pool::weigh_hold(&terms.give);
         self.check_debit(source, &terms.give)?;

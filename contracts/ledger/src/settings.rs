@@ -3,8 +3,10 @@
 //! The first partition tells each other one directly, so that an unavailable partition delays no other. While some run the
 //! code of 0.2.0, each passes the change on to the next.
 
+use alloc::vec::Vec;
+
 use kenvat::rights::PolicyRef;
-use kenvat::{Decode, Encode, Reply};
+use kenvat::{Decode, Encode, Reply, Role};
 
 use crate::LedgerState;
 use crate::partitions::{PartitionPeerRef, Purpose};
@@ -49,6 +51,11 @@ impl SettingState {
         }
     }
 
+    /// A reset follows all changes that were being passed on, and a first partition that has lost its upgrade sends none directly.
+    pub fn forget_direct_changes(&mut self) {
+        self.direct_bits = 0;
+    }
+
     /// Records that every partition has applied the freeze of remote call `call_id`.
     pub fn confirm_freeze(&mut self, authority: Authority, call_id: u64) {
         if call_id > *self.get_last_unfreeze_id(authority) {
@@ -76,6 +83,16 @@ impl LedgerState {
             }
         }
         self.store_setting(setting);
+    }
+
+    /// Returns the settings that a reset sends to all partitions again. The caller must pass each to [`Self::change_setting`].
+    pub fn take_settings(&mut self) -> Vec<Setting> {
+        let is_frozen = |authority| self.revocations.freeze_bits & 1 << authority as u8 != 0;
+        let freezes =
+            [Authority::Issuer, Authority::Operator].map(|authority| Setting::Frozen(authority, is_frozen(authority)));
+        // Version 0.2.0 accepted a right to reply as the policy, which cannot be sent again.
+        let policy = self.options.policy.take_if(|policy| policy.has_role(Role::Contract));
+        freezes.into_iter().chain(policy.map(Setting::Policy)).collect()
     }
 
     pub fn apply_direct_setting(&mut self, setting: Setting) {

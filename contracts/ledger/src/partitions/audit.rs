@@ -159,10 +159,13 @@ impl LedgerState {
         }
     }
 
-    /// Waits until the results of the abandoned audit have arrived, which would otherwise count for the next one.
+    /// Waits until the results of the abandoned audit have arrived, which would otherwise count for the next one, and
+    /// until all partitions have this one's settings again.
     pub(super) fn flush_after_reset(&mut self, reset_call_id: u64, reply: Reply) {
         let (purpose, count) = ((get_sender_account(), Purpose::ResetFlush), self.partitions.count());
-        let call_id = self.start_remote_call(purpose, count, Vec::new(), reply);
+        let settings = self.take_settings();
+        let call_id = self.start_remote_call(purpose, count + settings.len() as u32, Vec::new(), reply);
+        settings.into_iter().for_each(|setting| self.change_setting(setting, &mut call_id.create_reply()));
         if self.partition.reset_call_id == Some(reset_call_id) {
             self.partition.reset_call_id = Some(call_id.0);
         }

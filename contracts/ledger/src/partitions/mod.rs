@@ -176,7 +176,7 @@ pub trait PartitionPeer {
     fn reset(&mut self, cut_number: u64, reply: &mut Reply);
     fn enable_journal(&mut self, issuer: u64, entry_count: u64, max_age_us: Option<u64>, reply: &mut Reply);
     /// Says that the sender has this method and the following ones. See [`Peers`].
-    fn announce_upgrade(&mut self);
+    fn announce_upgrade(&mut self, is_answer: bool);
     fn apply_setting(&mut self, setting: Setting);
     /// Answers a transfer with `error`, or with the error for its `destination` if that cannot receive.
     fn refuse_transfer(&self, destination: PurseId, epoch: Epoch, error: (u32, String), reply: &mut Reply);
@@ -281,8 +281,8 @@ impl PartitionPeer for LedgerState {
         self.pass_setting_on(Setting::Frozen(authority, is_frozen), reply);
     }
 
-    fn announce_upgrade(&mut self) {
-        self.record_announcement();
+    fn announce_upgrade(&mut self, is_answer: bool) {
+        self.record_announcement(is_answer);
     }
 
     fn apply_setting(&mut self, setting: Setting) {
@@ -320,6 +320,8 @@ impl PartitionPeer for LedgerState {
             self.pending.wake_purse(purse);
         }
         self.abandon_remote_calls();
+        self.settings.forget_direct_changes();
+        self.rediscover_peers();
         self.pending.schedule_drain();
         match self.partitions.get_next_peer() {
             Some(peer) => crate::protocol::send_required(peer.reset(cut_number), reply),

@@ -30,17 +30,25 @@ impl Peers {
 }
 
 impl LedgerState {
+    /// After a loss of data, any partition may run its old code again.
+    pub(super) fn rediscover_peers(&mut self) {
+        self.partition.peers = Peers::assume_outdated(&self.partitions);
+        self.announce_to_peers();
+    }
+
     /// Old code ignores the announcement, and sends its own once it has been replaced.
     pub fn announce_to_peers(&self) {
         for &partition in &self.partition.peers.outdated_partitions {
-            send_notice(self.partitions.get_peer(partition).announce_upgrade());
+            send_notice(self.partitions.get_peer(partition).announce_upgrade(false));
         }
     }
 
-    pub(super) fn record_announcement(&mut self) {
+    /// A partition that has lost its state announces itself again, so it is answered although it is known.
+    pub(super) fn record_announcement(&mut self, is_answer: bool) {
         let partition = self.partitions.find_index(get_sender_vat());
-        if self.partition.peers.outdated_partitions.remove(&partition) {
-            send_notice(self.partitions.get_peer(partition).announce_upgrade());
+        self.partition.peers.outdated_partitions.remove(&partition);
+        if !is_answer {
+            send_notice(self.partitions.get_peer(partition).announce_upgrade(true));
         }
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kenvat_harness::SpawnOptions;
 use kenvat_interface::{Handle, JournalPage, Status};
 use kenvat_kernel::restore::build_id_skip_batch;
-use kenvat_protocol::tables;
+use kenvat_protocol::{ShardId, tables};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -16,15 +16,25 @@ const RELEASED_FIXTURE: &[u8] = include_bytes!("../released/sdk-fixture-0.1.0.wa
 /// Makes the shard of `root` lose the changes of `run_turns` to its heaps, and prepares it as after an accepted loss.
 fn lose_turns<T>(market: &mut Market, root: Handle, seed: u64, run_turns: impl FnOnce(&mut Market) -> T) -> T {
     let shard = market.get_vat_id(root).shard();
+    lose_changes(market, (shard, &[tables::VAT_DATA]), seed, run_turns)
+}
+
+/// Like [`lose_turns`], for the changes to `lost_tables`.
+pub fn lose_changes<T>(
+    market: &mut Market,
+    (shard, lost_tables): (ShardId, &[u8]),
+    seed: u64,
+    run_turns: impl FnOnce(&mut Market) -> T,
+) -> T {
     market.advance_time(Duration::from_secs(1));
     let mut old_values = market.cluster().get_state(shard).values.clone();
-    old_values.retain(|key, _| key.table == tables::VAT_DATA);
+    old_values.retain(|key, _| lost_tables.contains(&key.table));
     let result = run_turns(market);
 
     market.advance_time(Duration::from_secs(1));
     market.cluster().stop_shard(shard);
     let state = market.cluster().get_state(shard);
-    state.values.retain(|key, _| key.table != tables::VAT_DATA);
+    state.values.retain(|key, _| !lost_tables.contains(&key.table));
     state.values.extend(old_values);
     let batch = build_id_skip_batch(state, &mut ChaCha8Rng::seed_from_u64(seed)).unwrap();
     state.apply_batch(&batch.into_bytes()).unwrap();

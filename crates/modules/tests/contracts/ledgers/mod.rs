@@ -2,6 +2,7 @@
 
 mod equivalence;
 mod keys;
+mod lost_turns;
 mod mixed_versions;
 mod outages;
 mod payees;
