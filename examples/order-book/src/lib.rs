@@ -4,8 +4,8 @@
 //! completely or not at all: a new order trades with the best resting orders whose quantities add up to its own, at their
 //! prices. Buyers pay the fee, and get back what they did not spend.
 //!
-//! An order leaves the book while it is being settled. If a cancel beats that settlement, the other orders are matched again, and
-//! may then meet newer ones. A trade therefore has the price of its older order.
+//! An order leaves the book while it is being settled. If a cancel beats that settlement, the other orders return, and are
+//! matched again with those that have missed them. A trade has the price of its older order.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -40,6 +40,8 @@ struct Order {
     funds: u64,
     deadline_us: u64,
     sequence: u64,
+    /// The `search_count` of the book at the last search for this order.
+    search_number: u64,
 }
 
 impl Order {
@@ -95,7 +97,12 @@ struct Book {
     open_orders: BTreeMap<OfferId, Order>,
     /// By side and priority.
     resting_orders: [BTreeMap<(u64, u64), Order>; 2],
+    /// The resting orders to match again, by whether they were makers and by sequence. Takers go first, as on arrival.
+    retried_orders: BTreeMap<(bool, u64), Order>,
+    /// Later searches may have missed the orders of a failed settlement, and are not in `retried_orders` yet.
+    last_valid_search: Option<u64>,
     last_sequence: u64,
+    search_count: u64,
 }
 
 impl Book {
@@ -119,7 +126,7 @@ impl Book {
 
         self.last_sequence += 1;
         let (offer_id, deadline_us, sequence) = (offer.id, offer.deadline_us, self.last_sequence);
-        let order = Order { offer_id, side, price, quantity, funds, deadline_us, sequence };
+        let order = Order { offer_id, side, price, quantity, funds, deadline_us, sequence, search_number: 0 };
         self.open_orders.insert(offer_id, order);
         Ok(order)
     }
@@ -146,6 +153,43 @@ impl Book {
             CombinationSearch::default().find_orders(&candidates, taker.quantity, MAX_SETTLEMENT_ENTRY_COUNT - 1)?;
         makers.iter().for_each(|maker| _ = self.resting_orders[maker.side as usize].remove(&maker.get_priority()));
         Some(makers)
+    }
+
+    /// Puts back the open `orders` of the failed settlement of `taker`. They are matched again, and so are the orders whose
+    /// search has missed them.
+    fn restore_orders(&mut self, taker: &Order, orders: &[Order]) {
+        self.last_valid_search = Some(self.last_valid_search.unwrap_or(u64::MAX).min(taker.search_number));
+        for order in orders {
+            self.resting_orders[order.side as usize].insert(order.get_priority(), *order);
+            self.retried_orders.insert((order.side != taker.side, order.sequence), *order);
+        }
+    }
+
+    /// Adds the best orders that cross the book and were searched after `last_valid_search` to `retried_orders`.
+    fn queue_invalid_searches(&mut self) {
+        if let Some(last_valid_search) = self.last_valid_search.take() {
+            for (orders, other_orders) in self.resting_orders.iter().zip(self.resting_orders.iter().rev()) {
+                let best_price = other_orders.values().next().map(|order| order.price);
+                let crosses_book = |order: &&Order| best_price.is_some_and(|price| order.accepts_price(price));
+                let crossing_orders = orders.values().take(MAX_SCANNED_ORDER_COUNT).take_while(crosses_book);
+                for order in crossing_orders.filter(|order| order.search_number > last_valid_search) {
+                    self.retried_orders.insert((false, order.sequence), *order);
+                }
+            }
+        }
+    }
+
+    /// Removes and returns the next order to match again that is still resting.
+    fn take_retried_order(&mut self) -> Option<Order> {
+        loop {
+            if self.retried_orders.keys().next().is_none_or(|&(is_maker, _)| is_maker) {
+                self.queue_invalid_searches();
+            }
+            let (_, order) = self.retried_orders.pop_first()?;
+            if self.is_open(&order) && self.resting_orders[order.side as usize].remove(&order.get_priority()).is_some() {
+                return Some(order);
+            }
+        }
     }
 
     fn remove_order(&mut self, offer_id: OfferId) {
@@ -178,7 +222,9 @@ impl Book {
 }
 
 /// Starts to settle `taker` against resting orders, or else makes it a resting order.
-fn match_order(book: &Shared<Book>, taker: Order) {
+fn match_order(book: &Shared<Book>, mut taker: Order) {
+    book.borrow_mut().search_count += 1;
+    taker.search_number = book.borrow().search_count;
     let makers = book.borrow_mut().take_makers(&taker);
     match makers {
         Some(makers) => kenvat::spawn(settle_trade(book.clone(), taker, makers)),
@@ -194,17 +240,27 @@ async fn settle_trade(book: Shared<Book>, taker: Order, mut orders: Vec<Order>) 
     // The escrow reports a cancel before it answers the settlement that the cancel has beaten.
     let is_retried = result.is_err() && !orders.iter().all(|order| book.borrow().is_open(order))
         || is_overloaded && kenvat::sleep(OVERLOAD_DELAY).await.is_ok();
-    for order in orders {
-        if is_retried && book.borrow().is_open(&order) {
-            match_order(&book, order);
-            // One turn has the fuel for one search.
-            _ = kenvat::sleep(Duration::ZERO).await;
-            continue;
-        }
+    let (open_orders, ended_orders): (Vec<_>, _) =
+        orders.into_iter().partition(|order| is_retried && book.borrow().is_open(order));
+    for order in ended_orders {
         book.borrow_mut().open_orders.remove(&order.offer_id);
         if let Err(error) = &result {
             reject_offer(order.offer_id, error.message());
         }
+    }
+    if is_retried {
+        book.borrow_mut().restore_orders(&taker, &open_orders);
+        match_retried_orders(&book).await;
+    }
+}
+
+/// The tasks of all failed settlements share this work.
+async fn match_retried_orders(book: &Shared<Book>) {
+    loop {
+        // One turn has the fuel for one search, and settlements that fail together share one scan of the book.
+        _ = kenvat::sleep(Duration::ZERO).await;
+        let Some(order) = book.borrow_mut().take_retried_order() else { return };
+        match_order(book, order);
     }
 }
 
@@ -244,8 +300,8 @@ impl Contract for OrderBook {
         let base_ledger = base.get_vat();
         ensure!(base_ledger != fee_purse.get_vat(), "`base` and `fee_purse` are both in ledger {base_ledger}");
         ensure!(fee_basis_points <= BASIS_POINTS_PER_UNIT, "fee_basis_points {fee_basis_points} exceeds 100%");
-        let (open_orders, resting_orders, last_sequence) = Default::default();
-        let book = Book { base_ledger, fee_purse, fee_basis_points, open_orders, resting_orders, last_sequence };
+        let (open_orders, resting_orders, retried_orders, last_valid_search, last_sequence, search_count) = Default::default();
+        let book = Book { base_ledger, fee_purse, fee_basis_points, open_orders, resting_orders, retried_orders, last_valid_search, last_sequence, search_count };
         Ok(Self(Shared::new(book.into())))
     }
 }

@@ -62,6 +62,28 @@ fn order_book_trades_at_the_resting_price_after_a_cancel_beats_a_match() -> Resu
 }
 
 #[test]
+fn order_book_matches_an_order_that_arrived_during_a_failed_settlement() -> Result {
+    // The late order needs both sell orders, or must get the better one.
+    for (cancelled_quantity, late_quantity, expected_orders) in [(5, 10, vec![]), (10, 5, vec![(11, 5)])] {
+        let mut refund_count = 0;
+        for seed in 0..24 {
+            let mut exchange = Exchange::new(seed);
+            [11, 10].into_iter().for_each(|price| _ = exchange.place_sell_order(5, price));
+            let cancelled = exchange.start_buy_order(cancelled_quantity, 11);
+            exchange.market.start_call(cancelled.purse, "cancel_offer", &(cancelled.key,));
+            exchange.start_buy_order(late_quantity, 11);
+            if exchange.market.wait_for_receipt(cancelled)?.outcome != Outcome::Paid {
+                assert_eq!(exchange.list_orders("buy"), [], "seed {seed}");
+                assert_eq!(exchange.list_orders("sell"), expected_orders, "seed {seed}");
+                refund_count += 1;
+            }
+        }
+        assert!(refund_count > 0, "no cancel preceded the settlement");
+    }
+    Ok(())
+}
+
+#[test]
 fn order_book_starts_a_settlement_while_an_earlier_one_is_unanswered() -> Result {
     let mut exchange = Exchange::new(0);
     (0..200).for_each(|_| _ = exchange.place_sell_order(5, 10));
