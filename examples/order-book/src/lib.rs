@@ -186,7 +186,8 @@ impl Book {
                 self.queue_invalid_searches();
             }
             let (_, order) = self.retried_orders.pop_first()?;
-            if self.is_open(&order) && self.resting_orders[order.side as usize].remove(&order.get_priority()).is_some() {
+            if self.is_open(&order) && self.resting_orders[order.side as usize].remove(&order.get_priority()).is_some()
+            {
                 return Some(order);
             }
         }
@@ -300,8 +301,19 @@ impl Contract for OrderBook {
         let base_ledger = base.get_vat();
         ensure!(base_ledger != fee_purse.get_vat(), "`base` and `fee_purse` are both in ledger {base_ledger}");
         ensure!(fee_basis_points <= BASIS_POINTS_PER_UNIT, "fee_basis_points {fee_basis_points} exceeds 100%");
-        let (open_orders, resting_orders, retried_orders, last_valid_search, last_sequence, search_count) = Default::default();
-        let book = Book { base_ledger, fee_purse, fee_basis_points, open_orders, resting_orders, retried_orders, last_valid_search, last_sequence, search_count };
+        let (open_orders, resting_orders, retried_orders, last_valid_search, last_sequence, search_count) =
+            Default::default();
+        let book = Book {
+            base_ledger,
+            fee_purse,
+            fee_basis_points,
+            open_orders,
+            resting_orders,
+            retried_orders,
+            last_valid_search,
+            last_sequence,
+            search_count,
+        };
         Ok(Self(Shared::new(book.into())))
     }
 }

@@ -24,6 +24,8 @@ struct Sales {
     seat_count_by_account: BTreeMap<u64, u64>,
     /// The seats whose purchase can still fail.
     pending_seats: BTreeSet<u64>,
+    /// The open offers that have not reserved their seats yet.
+    waiting_offers: BTreeSet<OfferId>,
 }
 
 impl Sales {
@@ -96,8 +98,12 @@ impl Agent for TicketIssuer {
         let (account, seats) = (offer.account, offer.want.items().to_vec());
         let (seat_price, limit) = (self.seat_price, self.max_seats_per_account);
         let (treasury, proceeds, sales) = (self.treasury.clone(), self.proceeds.clone(), self.sales.clone());
+        sales.borrow_mut().waiting_offers.insert(offer.id);
         kenvat::spawn(async move {
             let result = wait_for_purchases(&sales, &seats).await;
+            if !sales.borrow_mut().waiting_offers.remove(&offer.id) {
+                return;
+            }
             if let Err(error) = result.and_then(|()| sales.borrow_mut().reserve_seats(account, &seats, limit)) {
                 return offer.reject(error.message());
             }
@@ -108,7 +114,9 @@ impl Agent for TicketIssuer {
         });
     }
 
-    fn handle_offer_closed(&mut self, _: OfferId, _: CloseReason, (): ()) {}
+    fn handle_offer_closed(&mut self, offer_id: OfferId, _: CloseReason, (): ()) {
+        self.sales.borrow_mut().waiting_offers.remove(&offer_id);
+    }
 }
 
 impl Contract for TicketIssuer {

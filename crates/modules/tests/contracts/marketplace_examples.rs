@@ -214,6 +214,26 @@ fn refund_of_the_lot_ends_its_auction() -> Result {
 }
 
 #[test]
+fn cancelled_offers_do_not_delay_the_sale_of_their_seat() -> Result {
+    let mut market = Market::default();
+    let money = market.open_ledger(UNITS).treasury;
+    let policy = market.spawn_fixture().root;
+    let (seats, home) = (market.open_ledger_with_policy(ITEMS, Some(policy)).treasury, market.home);
+    let issuer = market.spawn(home, TICKET_ISSUER, &(seats, money, 50, 3))?.root;
+    // The policy holds the first purchase, so the others wait.
+    let offers = [(); 10].map(|()| market.make_offer(money, issuer, seats, create_terms(50, [7])));
+    market.advance_time(Duration::from_millis(100));
+    offers.into_iter().try_for_each(|offer| market.cancel_offer(offer))?;
+    market.call::<()>(policy, "answer_policy_request", &(0, Some("no")))?;
+    market.advance_time(Duration::from_secs(2));
+    let purchase = market.make_offer(money, issuer, seats, create_terms(50, [7]));
+    market.advance_time(Duration::from_millis(100));
+    market.call::<()>(policy, "answer_policy_request", &(1, None::<&str>))?;
+    assert_eq!(market.wait_for_receipt(purchase)?, create_payout_receipt([7]));
+    Ok(())
+}
+
+#[test]
 fn seat_is_sold_only_if_its_purchase_succeeds() -> Result {
     let mut market = Market::default();
     let money = market.open_ledger(UNITS);
