@@ -209,6 +209,20 @@ fn burst_of_ordinary_turns_shrinks_beside_penalized_accounts_on_a_busy_worker() 
     assert!(3 * reduced_count < 2 * whole_count, "{reduced_count} turns beside 4 accounts, {whole_count} beside none");
 }
 
+/// Its followers run on workers that other accounts use.
+#[test]
+fn flood_of_log_entries_is_paced_on_a_worker_without_other_accounts() {
+    let count_immediate_turns = |entry_count| {
+        let mut harness = Harness::new();
+        let vat = harness.spawn_for_account(ALICE);
+        let program = Program::new().log_text(&"x".repeat(1000)).repeat(entry_count);
+        (0..200).for_each(|_| harness.deliver(create_call(vat, &program)));
+        harness.run_until_idle().len()
+    };
+    assert_eq!(count_immediate_turns(10), 200);
+    assert!(count_immediate_turns(1000) < 100);
+}
+
 #[test]
 fn rate_buys_fewer_instructions_on_the_interpreter() {
     let [compiled_count, interpreted_count] = [ExecutionMode::Compiled, ExecutionMode::Interpreted].map(|mode| {

@@ -200,9 +200,10 @@ impl Dispatcher<'_, '_> {
         let (sent_bytes, written_bytes) = (effects.get_output_bytes(), outcome.turn.written_bytes);
         let ledger_calls = effects.messages.iter().filter(|message| message.receiver().role() == Some(Role::Ledger));
         let ledger_penalty = get_effect_penalty(ledger_calls.count() as u64);
+        let log_bytes = effects.log_entries.iter().map(|(_, text)| text.len() as u64).sum();
         self.pace_account(
             self.vat.record.account,
-            TurnCost { fuel, penalty, ledger_penalty, sent_bytes, written_bytes },
+            TurnCost { fuel, penalty, ledger_penalty, sent_bytes, written_bytes, log_bytes },
         );
     }
 

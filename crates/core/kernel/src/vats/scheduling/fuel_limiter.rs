@@ -33,6 +33,9 @@ const BURST_NS: u64 = 50_000_000;
 const MAX_PAUSE_NS: u64 = 10_000_000_000;
 /// An account is paced only if another one ran a turn on the worker this recently.
 const CONTENTION_WINDOW: Duration = Duration::from_secs(1);
+/// No window or quota slows log entries, which also load the followers' workers. An account is therefore paced even alone, once
+/// the worker's turns have logged more than a byte per microsecond, beyond a burst of this length.
+const LOG_BURST: Duration = Duration::from_secs(64);
 /// Bounds the ordinary work that an account needs to become light again.
 const MAX_EXCESS_PENALTY_FUEL: u64 = 50_000_000;
 /// The most credit that an account saves from its ordinary turns.
@@ -74,6 +77,8 @@ pub struct TurnCost {
     pub ledger_penalty: u64,
     pub sent_bytes: u64,
     pub written_bytes: u64,
+    /// The part of `sent_bytes` that is the text of log entries.
+    pub log_bytes: u64,
 }
 
 impl TurnCost {
@@ -121,6 +126,8 @@ pub struct FuelLimiter {
     last_turn: Option<(AccountId, Timestamp)>,
     /// When an account other than that of `last_turn` last ran a turn.
     other_turn_at: Option<Timestamp>,
+    /// When the worker has its whole [`LOG_BURST`] again.
+    log_recovery_time: Timestamp,
 }
 
 impl FuelLimiter {
@@ -148,6 +155,15 @@ impl FuelLimiter {
         fuel_per_second.saturating_mul(UPGRADE_RATE_FACTOR)
     }
 
+    /// Returns whether a turn that has logged `log_bytes` is within [`LOG_BURST`], and then counts it.
+    fn take_log_allowance(&mut self, log_bytes: u64, now: Timestamp) -> bool {
+        if log_bytes > 0 && self.log_recovery_time - now > LOG_BURST {
+            return false;
+        }
+        self.log_recovery_time = now.max(self.log_recovery_time) + Duration::from_micros(log_bytes);
+        true
+    }
+
     /// A throttled account, and any account while light ones keep the worker busy, pays `penalty` twice more for each
     /// other such account. Together they therefore get about half the rate, and a few times the burst, that one would.
     pub fn charge_turn(&mut self, account: AccountId, cost: TurnCost, fuel_per_second: u64, now: Timestamp) {
@@ -156,7 +172,8 @@ impl FuelLimiter {
         {
             self.other_turn_at = Some(last_turn_at);
         }
-        if self.other_turn_at.is_none_or(|other_turn_at| now - other_turn_at > CONTENTION_WINDOW) {
+        let is_alone = self.other_turn_at.is_none_or(|other_turn_at| now - other_turn_at > CONTENTION_WINDOW);
+        if is_alone && self.take_log_allowance(cost.log_bytes, now) {
             return;
         }
         let (fuel, penalty) = (cost.fuel, cost.scale_penalties(1, false));
