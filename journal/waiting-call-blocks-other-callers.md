@@ -8,9 +8,9 @@ read, could not use their own purse. Likewise, a policy that read a transfer's d
 **Cause.** A call that waited only for its own caller was also in the lane that all callers of its balance share.
 
 **Fix.** In a partition, a call joins that lane only once it waits for nothing outside it. In any ledger, the policy's calls overtake
-an operation that waits for anything but its own approval, as deposits between two partitions already did. The policy's debits keep their
-order among themselves: a further test found that its `redeem` overtook its `issue`. Its reads cannot, because a ledger cannot tell a
-pipelined read from one that `approve` awaits. Its `issue` therefore waits for no other caller, as in 0.2.0.
+an operation that waits for anything but its own approval, as deposits between two partitions already did. A ledger cannot tell the policy's
+pipelined call from one that `approve` awaits, and further tests found deadlocks with a full order and wrong errors with none. The
+policy's debit therefore follows its own payments only if it lacks funds, and its covered `issue` runs at once, as in 0.2.0.
 
 **Tests.** `call_that_waits_for_another_purse_delays_no_other_caller_of_its_own`, `policy_can_read_a_purse_whose_calls_wait_for_its_verdict`,
 `issuer_that_is_the_policy_keeps_the_order_of_its_payments`, `random_calls_of_several_callers_are_all_answered_after_an_outage`.

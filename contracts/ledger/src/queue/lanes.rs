@@ -56,7 +56,7 @@ pub enum CallKind {
     RemoteDeposit,
     /// The debit of such a deposit at its source, or a call of the policy. Calls of its purse may be waiting for its end.
     Pull,
-    /// An `issue` by the policy. It is a pull that waits for no other caller's approval, since its reads would overtake it.
+    /// An `issue` by the policy. It is a pull that waits for no approval while the treasury covers it, since its reads would overtake it.
     PolicyIssue,
     /// A remote deposit from a spending facet. Only its partition knows its purse, so it keeps its order with all calls of
     /// its sender that name a purse of the [`PurseGroup`] with this tag. A facet that the code of 0.2.0 made has the tag 0.

@@ -212,15 +212,12 @@ impl LedgerState {
         let mut skips_balance_lane = scope.kind == CallKind::PolicyIssue;
         if let Some(purse) = scope.balance {
             let counts = self.partition.in_flight.get(purse).copied().unwrap_or_default();
-            if scope.kind == CallKind::Pull
-                && matches!(dependency, Dependency::Balance)
-                && self.follows_policy_debit(operation_id, purse)
-            {
-                return true;
-            }
             let is_free_pull = scope.kind.is_pull() && counts.outgoing_count == 0;
             skips_balance_lane |= is_free_pull;
-            if skips_balance_lane && !self.can_pull(operation_id, scope.kind, (scope.stage, purse, ANY_SENDER)) {
+            if is_free_pull
+                && scope.kind == CallKind::Pull
+                && !self.can_pull(operation_id, (scope.stage, purse, ANY_SENDER))
+            {
                 return true;
             }
             let is_uncertain = || {
@@ -235,17 +232,27 @@ impl LedgerState {
             }
         }
         let skipped_lane = scope.get_balance_lane().filter(|_| skips_balance_lane);
-        let mut awaited_lanes = scope.iterate_awaited_lanes().filter(|&lane| Some(lane) != skipped_lane);
+        let mut awaited_lanes = scope
+            .iterate_awaited_lanes()
+            .filter(|&lane| Some(lane) != skipped_lane && self.is_lane_required(operation_id, scope, dependency, lane));
         awaited_lanes.any(|lane| lanes.has_earlier_call(lane, operation_id) || self.is_locked(lane, scope, dependency))
     }
 
-    /// Returns whether the policy's oldest operation that names `purse` is a debit from before `operation_id`. If it is a
-    /// payment into `purse` instead, its verdict may depend on that operation.
-    fn follows_policy_debit(&self, operation_id: u64, purse: PurseId) -> bool {
-        let oldest_id =
-            self.get_policy_vat().and_then(|vat| self.pending.lanes.find_oldest((Stage::Policy, purse, vat)));
-        let oldest = oldest_id.filter(|&id| id < operation_id).and_then(|id| self.pending.operations.get(id)?.scope);
-        oldest.is_some_and(|scope| scope.balance == Some(purse))
+    /// Returns whether an operation waits in `lane`, if it is the policy's. `approve` may await it while the policy's earlier
+    /// operations wait for that verdict, so it follows them only in the lanes of its source, and only if it may need to.
+    fn is_lane_required(&self, operation_id: u64, scope: &Scope, dependency: Dependency<'_>, lane: Lane) -> bool {
+        if scope.stage != Stage::Policy || Some(lane.2) != self.get_policy_vat() {
+            return true;
+        }
+        let Some(purse) = scope.balance else { return Some(lane.1) != scope.purses.0 };
+        let PendingOperations { lanes, operations, .. } = &self.pending;
+        let follows_debit = || {
+            let earlier_scope = lanes.find_predecessor(lane, operation_id).and_then(|id| operations.get(id)?.scope);
+            earlier_scope.is_some_and(|earlier| {
+                earlier.balance == Some(purse) && (scope.kind == CallKind::Pull || earlier.kind == scope.kind)
+            })
+        };
+        lane.1 == purse && (!self.is_covered(dependency) || follows_debit())
     }
 
     fn is_covered(&self, dependency: Dependency<'_>) -> bool {
@@ -275,6 +282,7 @@ impl LedgerState {
         };
         let is_blocking = |lane| {
             Some(lane) != scope.get_balance_lane()
+                && self.is_lane_required(operation_id, scope, dependency, lane)
                 && (lanes.find_predecessor(lane, operation_id).is_some_and(is_in_other_lane)
                     || self.is_locked(lane, scope, dependency))
         };
@@ -287,11 +295,10 @@ impl LedgerState {
 
     /// Two purses can deposit from each other, and a policy can read a purse before it answers. The oldest pull therefore
     /// overtakes an operation that waits for anything but its own approval.
-    fn can_pull(&self, operation_id: u64, kind: CallKind, lane: Lane) -> bool {
+    fn can_pull(&self, operation_id: u64, lane: Lane) -> bool {
         let PendingOperations { lanes, pulls, operations, .. } = &self.pending;
         let oldest = lanes.find_oldest(lane).and_then(|oldest_id| operations.get(oldest_id));
-        let follows_approval = kind == CallKind::Pull && oldest.is_some_and(|oldest| oldest.deadline_us.is_some());
-        !pulls.has_earlier_call(lane, operation_id) && !follows_approval
+        !pulls.has_earlier_call(lane, operation_id) && oldest.is_none_or(|oldest| oldest.deadline_us.is_none())
     }
 
     /// Queues an operation whose weight is reserved, under the next id.

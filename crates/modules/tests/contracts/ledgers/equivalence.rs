@@ -379,8 +379,7 @@ fn issuer_that_is_the_policy_keeps_the_order_of_its_payments() -> Result {
 
         // Its debits follow its own payment, and a read for the verdict on that payment does not.
         market.start_call(treasury, "transfer", &(purse, 7));
-        market.start_call(mint, "issue", &(purse, 2));
-        let redemption = market.start_call(mint, "redeem", &(purse, 9));
+        let redemption = market.start_call(mint, "redeem", &(purse, 7));
         market.assert_balance(wallet, 0);
         answer_request(&mut market, policy, 2, None);
         market.wait_for_reply::<()>(redemption)?;
@@ -395,6 +394,17 @@ fn issuer_that_is_the_policy_keeps_the_order_of_its_payments() -> Result {
         let balance = market.start_call(wallet, "get_balance", &NoArguments);
         [5, 4].into_iter().for_each(|index| answer_request(&mut market, policy, index, None));
         assert_eq!(market.wait_for_reply(balance), Ok(4));
+
+        // A redemption that waits for a verdict delays none of its calls that the funds cover.
+        let payment = market.start_call(purse, "transfer", &(shop, 1));
+        market.run_until_idle();
+        let redemption = market.start_call(mint, "redeem", &(purse, 1));
+        market.start_call(mint, "redeem", &(shop, 1));
+        market.start_call(mint, "issue", &(shop, 10));
+        let shop: Handle = market.call(policy, "create_forwarder", &(shop,))?;
+        market.assert_balance(shop, 11);
+        answer_request(&mut market, policy, 6, None);
+        [payment, redemption].into_iter().try_for_each(|call| market.wait_for_reply::<()>(call))?;
     }
     Ok(())
 }
