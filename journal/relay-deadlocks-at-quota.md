@@ -9,4 +9,5 @@
 
 **Test.** `relay_at_a_quota_blocks_no_reply_of_its_sender`.
 
-**Cost.** At that quota, the relaying contract does not learn the result.
+**Cost.** At that quota, the relaying contract does not learn the result, which
+`known_issue_relay_at_the_quota_of_pending_calls_gets_every_result` shows. Keeping it would let any sender of one-way calls exceed the quota.

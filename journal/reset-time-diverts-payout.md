@@ -17,5 +17,6 @@ offer can count as later than a revocation that followed it by less than both th
 step of the clocks had reached only some shards. After wrong clocks, lost steady time adds to the error. While a shard catches up at half speed, a later offer can still reach the revoked purse, as in 0.2.0.
 
 **Tests.** `reset_keeps_the_order_of_offers_and_revocations`, `offer_from_a_shard_that_is_ahead_is_paid_after_a_revocation`.
+`known_issue_delayed_payout_from_a_shard_that_is_ahead_reaches_a_purse_that_was_revoked_later` shows the limit.
 
 **Cost.** An offer's record and its payout each grow by a few bytes, and a revocation by 8.

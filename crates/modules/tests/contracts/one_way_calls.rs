@@ -105,6 +105,17 @@ fn relay_at_the_quota_of_pending_calls_passes_on_every_call() -> Result {
     Ok(())
 }
 
+#[test]
+#[should_panic(expected = "a result was lost")]
+fn known_issue_relay_at_the_quota_of_pending_calls_gets_every_result() {
+    let mut market = Market::default();
+    market.set_quota("alice", "max_pending_calls", 100);
+    let [sender, relay, target] = [(); 3].map(|()| market.spawn_fixture());
+    market.call::<()>(sender.root, "send_relayed_increments", &(relay.root, target.root, 500)).unwrap();
+    market.advance_time(Duration::from_secs(30));
+    assert!(market.read_logs(relay.control).unwrap().is_empty(), "a result was lost");
+}
+
 /// The relay's account is at its quota, and only the replies behind the relayed call can free it.
 #[test]
 fn relay_at_a_quota_blocks_no_reply_of_its_sender() -> Result {

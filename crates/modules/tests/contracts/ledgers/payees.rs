@@ -84,6 +84,26 @@ fn reset_keeps_the_order_of_offers_and_revocations() -> Result {
     Ok(())
 }
 
+/// The payout's delay makes the offer seem more recent than the revocation.
+#[test]
+#[should_panic(expected = "the payout went to a new purse")]
+fn known_issue_delayed_payout_from_a_shard_that_is_ahead_reaches_a_purse_that_was_revoked_later() {
+    let mut market = Market::default();
+    let (ledger, home) = (market.open_partitioned_ledger(4, None), market.home);
+    let (partition, shard) = find_stoppable_partition(&mut market);
+    let (purse, mut offer) = (open_purse(&mut market, ledger, 0, partition), None);
+    market.cluster().stop_shard(shard);
+    jump_ahead(&mut market, false, |market| offer = Some(open_lasting_offer(market, ledger.treasury, purse)));
+    market.cluster().start_shard(shard);
+    market.call::<Handle>(home, "revoke_purse", &(purse,)).unwrap();
+    market.cluster().stop_shard(shard);
+    let (offer, sale) = (offer.unwrap(), open_lasting_offer(&mut market, ledger.treasury, ledger.treasury));
+    market.call::<()>(offer.escrow, "swap", &(offer.view.id, sale.view.id)).unwrap();
+    market.advance_time(Duration::from_secs(60));
+    market.cluster().start_shard(shard);
+    assert!(market.wait_for_receipt(offer.made).unwrap().purse.is_none(), "the payout went to a new purse");
+}
+
 #[test]
 fn offer_from_a_shard_that_is_ahead_is_paid_after_a_revocation() -> Result {
     let mut market = Market::default();
