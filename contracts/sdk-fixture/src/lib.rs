@@ -58,6 +58,8 @@ struct Fixture {
 const UNIMPORTABLE_TOTAL: u64 = 13;
 /// The import of this total spawns a task.
 const SPAWNING_TOTAL: u64 = 1717;
+/// The import of this total spawns a task that panics, and then that one.
+const FAILING_TASK_TOTAL: u64 = 1718;
 
 impl Account for Fixture {
     fn add(&mut self, amount: u64) -> u64 {
@@ -274,7 +276,10 @@ impl Upgrade for Fixture {
         if fixture.ring.is_some() {
             reader.read_objects::<Link>().await?;
         }
-        if fixture.total == SPAWNING_TOTAL {
+        if fixture.total == FAILING_TASK_TOTAL {
+            kenvat::spawn(async { panic!("the import's first task has failed") });
+        }
+        if [SPAWNING_TOTAL, FAILING_TASK_TOTAL].contains(&fixture.total) {
             kenvat::spawn(async { kenvat::log!("the import's task has run") });
         }
         Ok(fixture)

@@ -66,6 +66,20 @@ pub fn run_tasks() {
     }
 }
 
+/// Makes each task that has been spawned but not polled start in the turn of a timer, whose failure drops only that task.
+pub fn delay_ready_tasks() {
+    for task_id in EXECUTOR.ready_tasks.take() {
+        let Some(Some(task)) = EXECUTOR.tasks.borrow_mut().remove(task_id as u64) else { continue };
+        spawn(async move {
+            if let Err(error) = crate::sleep_until(0).await {
+                crate::log::abort_turn(format_args!("cannot start a task: {error}"));
+            }
+            task.await;
+        });
+    }
+    run_tasks();
+}
+
 fn poll_ready_tasks() {
     (0..).map_while(|index| EXECUTOR.ready_tasks.borrow().get(index).copied()).for_each(poll_task);
     EXECUTOR.ready_tasks.borrow_mut().clear();

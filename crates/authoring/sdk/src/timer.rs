@@ -25,7 +25,7 @@ pub fn cancel_timer(timer_id: u64, deadline_us: u64) {
 }
 
 #[inline]
-pub(crate) fn set_kernel_timer(kernel_id: u64, deadline_us: u64) -> Result {
+fn set_kernel_timer(kernel_id: u64, deadline_us: u64) -> Result {
     check_result(invoke_syscall(Syscall::SetTimer, &[kernel_id, deadline_us]), "set_timer").map(drop)
 }
 

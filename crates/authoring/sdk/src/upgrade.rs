@@ -15,14 +15,12 @@ use kenvat_abi::{EXPORT_TRIAL, Handle, InputKind, Syscall};
 use kenvat_interface::decode_payload;
 
 use crate::agent::ESCROW;
-use crate::call_id::encode_waiter_id;
 use crate::contract::{Root, set_root};
 use crate::input::Input;
 use crate::local::VatLocal;
 use crate::log::{abort_turn, install_panic_hook};
 use crate::object::{LAST_OBJECT_ID, check_pending_objects, find_object_from};
 use crate::syscall::{check_result, get_address, invoke_syscall};
-use crate::timer::set_kernel_timer;
 use crate::waiter::LAST_ID;
 use crate::{
     DecodeOwned, Decoder, Encode, Encoder, Exported, Forwarder, IdMap, Object, Reference, Result, Shared, ensure, task,
@@ -221,9 +219,8 @@ fn import_chunk<T: Upgrade>(root: &'static Root<T>, input: &Input<'_>) -> Result
     let is_finished = root.get().is_some() || poll_transfer(|| async move { set_root(root, import_vat().await) });
     ensure!(!has_unread_record(), "import_state did not read every record that export_state wrote");
     ensure!(is_finished || input.header.status == 0, "import_state reads more records than export_state wrote");
-    if input.header.status != 0 && task::has_tasks() {
-        // An import cannot run the tasks that it has spawned. No waiter has this id, so the timer's turn only runs those.
-        set_kernel_timer(encode_waiter_id(0), 0)?;
+    if input.header.status != 0 {
+        task::delay_ready_tasks();
     }
     Ok(())
 }

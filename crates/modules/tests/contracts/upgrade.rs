@@ -120,6 +120,25 @@ fn task_that_the_import_spawns_runs_without_a_call() -> Result {
 }
 
 #[test]
+fn failure_of_a_task_that_the_import_spawns_affects_nothing_else() -> Result {
+    let mut market = Market::default();
+    let vat = market.spawn_fixture();
+    market.call::<u64>(vat.root, "add", &(1718,))?;
+    let options = BTreeMap::from([("code", ByteString(FIXTURE.into()))]);
+    let upgrade = market.start_call(vat.control, "upgrade", &(options,));
+    let calls = [(); 3].map(|()| market.start_call(vat.root, "add", &(0,)));
+    market.wait_for_reply::<()>(upgrade)?;
+    calls.into_iter().for_each(|call| assert_eq!(market.wait_for_reply(call), Ok(1718)));
+    market.run_until_idle();
+    let entries = market.read_logs(vat.control)?;
+    assert!(
+        matches!(&entries[..], [first, second] if first.contains("has failed") && second.contains("has run")),
+        "{entries:?}"
+    );
+    market.upgrade_vat(vat.control, FIXTURE)
+}
+
+#[test]
 fn failed_upgrade_changes_nothing() -> Result {
     let mut market = Market::default();
     let (vat, target) = (market.spawn_fixture(), market.spawn_fixture().root);
