@@ -409,6 +409,27 @@ fn issuer_that_is_the_policy_keeps_the_order_of_its_payments() -> Result {
     Ok(())
 }
 
+#[test]
+fn purses_that_the_policy_deposits_from_each_other_do_not_deadlock() -> Result {
+    let mut market = Market::default();
+    let policy = market.spawn_fixture().root;
+    let ledger = market.open_partitioned_ledger(2, Some(policy));
+    let purses = [0, 1].map(|partition| {
+        let withdrawal = market.start_call(ledger.treasury, "withdraw", &(5, partition));
+        answer_request(&mut market, policy, partition as usize, None);
+        market.wait_for_reply::<Handle>(withdrawal).unwrap()
+    });
+    let forwarders = purses.map(|purse| market.call::<Handle>(policy, "create_forwarder", &(purse,)).unwrap());
+    market.call::<()>(ledger.mint, "enable_journal", &(1000,))?;
+    let mut calls = Vec::new();
+    for (forwarder, other_purse) in [(forwarders[0], purses[1]), (forwarders[1], purses[0])] {
+        calls.extend(["deposit", "transfer"].map(|method| market.start_call(forwarder, method, &(other_purse, 1))));
+        calls.push(market.start_call(forwarder, "get_balance", &NoArguments));
+    }
+    (2..6).for_each(|index| answer_request(&mut market, policy, index, None));
+    calls.into_iter().try_for_each(|call| market.wait_for_reply::<Data>(call).map(drop))
+}
+
 /// The two calls take different channels, and neither partition knows of the other's.
 #[test]
 #[should_panic(expected = "the transfer has overtaken the issue")]
