@@ -106,3 +106,25 @@ fn known_issue_rights_to_reply_in_an_inbox_count_as_granted_space() {
     // 100,000 small replies take 55 MiB, of which the disk's reserve covers 8.
     assert!(harness.get_metric("granted_disk_bytes") > 40 << 20, "the replies can exceed the granted space");
 }
+
+/// Returns the indexes that a log retains of 100 failed turns, if its owner has `vat_count` vats.
+fn list_retained_log_indexes(vat_count: usize) -> Vec<u64> {
+    let mut harness = Harness::new();
+    let vats = Vec::from_iter((0..vat_count).map(|_| harness.spawn_for_account(ALICE)));
+    harness.vats.set_storage_allowance(FULL_DISK);
+    (0..100).for_each(|_| harness.deliver(create_call(vats[0], &Program::new().abort_turn("failure")).without_reply()));
+    harness.run_until_idle();
+    let entries = harness.apply(|vats_of_shard, context| vats_of_shard.read_logs(vats[0], 0, context));
+    entries.into_iter().map(|entry| entry.index).collect()
+}
+
+#[test]
+fn logs_of_many_vats_keep_their_newest_entries() {
+    assert_eq!(list_retained_log_indexes(100), Vec::from_iter(91..=100));
+}
+
+#[test]
+#[should_panic(expected = "the log is empty")]
+fn known_issue_logs_of_more_vats_than_entries_fit_keep_an_entry() {
+    assert!(!list_retained_log_indexes(1_025).is_empty(), "the log is empty");
+}

@@ -48,16 +48,17 @@ impl Vats {
 }
 
 impl Shared {
-    /// Discards the entry if full logs of all of the owner's vats would exceed the storage allowance.
+    /// Shortens the ring until full logs of all of the owner's vats fit into the storage allowance, even to no entry.
     pub fn append_log(&mut self, vat: &mut Vat, level: u8, mut text: String) {
-        let max_vat_count = self.accounts.allowance.lower_limit(u64::MAX, RETAINED_ENTRY_COUNT * MAX_LOG_BYTES as u64);
-        if self.accounts.get_usage(vat.record.account).vat_count > max_vat_count {
+        let vat_count = self.accounts.get_usage(vat.record.account).vat_count.max(1);
+        let ring_length = self.accounts.allowance.lower_limit(RETAINED_ENTRY_COUNT, vat_count * MAX_LOG_BYTES as u64);
+        if ring_length == 0 {
             return;
         }
         text.truncate(text.floor_char_boundary(MAX_LOG_BYTES));
         vat.record.log_entry_count += 1;
         let entry = LogEntry { index: vat.record.log_entry_count, time_us: self.clock.time_us(), level, text };
-        self.overlay.put_record(get_data_key(vat.id, SECTION_LOG, entry.index % RETAINED_ENTRY_COUNT), &entry);
+        self.overlay.put_record(get_data_key(vat.id, SECTION_LOG, entry.index % ring_length), &entry);
         self.save_record(vat);
     }
 }
