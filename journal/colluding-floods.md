@@ -9,4 +9,16 @@ Real clusters also refuse some honest calls: 22 swaps in a run of 9 s with every
 
 **Tried.** [Smaller grants](combined-floods-fill-ledger-queue.md) lowered the later seconds from 130 to 90 ms, and the first only from 272 ms.
 
-**Test.** `known_issue_eight_colluding_accounts_slow_only_themselves_from_the_start` is expected to fail.
+**On 48 nodes of one host.** The hostile accounts have a rate on each node, but the nodes share 32 cores and one disk. With all behaviors, the cores
+are over 90% busy in most seconds. One run for each group, at 20,000 swaps/s, while [the windows](slow-commits-shrink-windows.md) were being changed:
+
+| Behaviors | p99, normal and disturbed, ms | Rejected | Remark |
+|---|---|---|---|
+| The four that call the ledger | 125, 145 | 0 | |
+| `message_flood`, `timer_flood`, `unanswered_calls` | 95, 102 | 0 | |
+| The four whose turns fail | 85, 299 | 0 | Only the first two seconds are slow. |
+| `heap_writes`, `large_messages`, `large_uploads` | 116, 1,004 | 89 | Latency rises while the cores get more idle, which points to the disk. |
+
+`slow_compilation` was not run alone.
+
+**Tests.** `known_issue_eight_colluding_accounts_slow_only_themselves_from_the_start` and `known_issue_backlog_of_many_floods_refuses_no_light_account` are expected to fail.

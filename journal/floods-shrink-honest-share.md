@@ -3,7 +3,7 @@
 **Found by** `bench swap --local-nodes 48 --hostile`, with a patch that logged the queue and the window behind each refusal.
 
 **How it showed.** Three runs rejected 107, 1,437 and 5,653 honest swaps. In the third, which had the patch, every refusal for `flow_queue` was
-of one honest account, at the popular ledger.
+of one honest account. The five that were read were at the popular ledger.
 
 **Cause.** [Heavy accounts divided one quarter](combined-floods-fill-ledger-queue.md) of a worker's grants. Beside four floods, the busiest honest account
 counted as heavy once round trips were slow, and got a sixteenth, which was less than it needed. A flood's queue was no longer than

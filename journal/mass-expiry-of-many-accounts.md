@@ -14,4 +14,5 @@ is refused, and the p99 rises from 63 to 86 ms.
 
 **Test.** `offers_of_many_accounts_with_one_deadline_are_refunded_beside_undisturbed_calls`
 
-**Cost.** Mass expiries take longer. The model's busy ledger takes about 33,000 refunds per second. Real fleets were not measured.
+**Cost.** Mass expiries take longer. The model's busy ledger takes about 33,000 refunds per second. On six local nodes, a million expiries took 7.3 s and got no swap rejected. Other swaps of the same accounts that expired meanwhile
+ended late, which raised the p99 from 58 to 2,114 ms.

@@ -17,4 +17,7 @@
 `grant_outlasts_the_slow_round_trip_of_its_renewal`, `slow_round_trips_refuse_only_a_queue_of_more_than_four_windows`,
 `slow_round_trips_refuse_only_a_backlog_of_more_than_four_grants`
 
+**Result.** Six nodes with `--scale 0.02 --rate 25000 --hostile` ran on an oversubscribed host, alternately without and with this change and
+[that of the shares](floods-shrink-honest-share.md). They rejected 8,690, 17,159 and 52,747 swaps without, and none with them.
+
 **Cost.** With slow round trips, a call can wait for seconds where it was refused before.

@@ -112,8 +112,9 @@ impl Sender {
     pub fn is_backlog_too_long(&self, factor: u64) -> bool {
         let length = self.count_unsent_messages();
         self.backlog.as_ref().is_some_and(|backlog| backlog.is_too_long(length, factor))
-            && length * u64::from(self.mean_message_bytes) > MAX_WAIT_ROUND_TRIP_COUNT * u64::from(self.granted_bytes)
-            && length > MAX_WAIT_ROUND_TRIP_COUNT * MIN_ROUND_TRIP_LENGTH
+            && length * u64::from(self.mean_message_bytes)
+                > factor * MAX_WAIT_ROUND_TRIP_COUNT * u64::from(self.granted_bytes)
+            && length > factor * MAX_WAIT_ROUND_TRIP_COUNT * MIN_ROUND_TRIP_LENGTH
     }
 
     fn count_unsent_messages(&self) -> u64 {

@@ -12,6 +12,8 @@ use crate::vats::Refusal;
 
 /// An account's own queue delays no other account, so it may hold this multiple of [`MAX_WAIT`].
 const OWN_WAIT_FACTOR: u32 = 2;
+/// A light flow may wait in a channel this many times as long, so that the accounts which fill it are refused first.
+const LIGHT_WAIT_FACTOR: u64 = 2;
 
 /// Returns the error of a call that `cause` has refused.
 #[cold]
@@ -128,7 +130,11 @@ impl FlowControl {
         }
         // A call of a system contract continues work that has been admitted. The account's window bounds what its urgent calls
         // add to the channel.
-        (can_wait && !is_urgent && channels.is_backlog_too_long(peer, 1)).then_some(OverloadCause::ShardBacklog)
+        let is_refused = can_wait
+            && !is_urgent
+            && channels.is_backlog_too_long(peer, 1)
+            && (!self.windows.is_light(flow.widen_to_shard()) || channels.is_backlog_too_long(peer, LIGHT_WAIT_FACTOR));
+        is_refused.then_some(OverloadCause::ShardBacklog)
     }
 
     #[inline]

@@ -145,6 +145,13 @@ impl Windows {
         self.find_waiting(flow).into_iter().for_each(|waiting| waiting.backlog.record_refusal());
     }
 
+    /// Returns whether `flow` has no waiting message, and less in flight than needs a grant.
+    pub fn is_light(&self, flow: Flow) -> bool {
+        self.windows
+            .get(&flow)
+            .is_none_or(|window| window.waiting.is_none() && window.in_flight_bytes < self.implicit_bytes)
+    }
+
     pub fn is_overdrawn(&self, flow: Flow) -> bool {
         self.windows.get(&flow).is_some_and(|window| window.is_overdrawn)
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kenvat_harness::interface::{Amount, ByteString, LedgerOptions, OverloadCause, Supply};
-use kenvat_harness::{Handle, Harness, HarnessOptions, NoArguments, ShardId, Status, create_own_handle};
+use kenvat_harness::{Handle, Harness, HarnessOptions, NoArguments, ShardId, Status, Timing, create_own_handle};
 use kenvat_protocol::session::SessionResponse;
 
 use crate::support::{Counts, assert_error, create_map, get_counts, set_quota, spawn_checker};
@@ -259,4 +259,50 @@ fn new_leader_runs_the_backlog_of_its_outage_in_short_slices() {
         let previous_count = std::mem::replace(&mut turn_count, get_metric(&mut harness, 2, "turns_total"));
         assert!(turn_count - previous_count <= 160, "one slice ran turns {previous_count} to {turn_count}");
     }
+}
+
+/// For 4 s, an honest account sends `honest_count` messages per 200 ms from shard 2 to shard 1, and each of `flood_count`
+/// others 100. The channel has the credit of one among a hundred.
+fn assert_no_honest_call_is_refused(honest_count: u64, flood_count: usize, commit_latency: Duration) {
+    let mut options = HarnessOptions { shard_count: 10, ..HarnessOptions::default() };
+    options.kernel.receive_credit_bytes /= 100;
+    let mut harness = Harness::new(options);
+    let pairs = Vec::from_iter((0..=flood_count).map(|index| {
+        let home = harness.create_account(&format!("account-{index}"));
+        [2, 1].map(|shard| spawn_checker(&mut harness, home, shard).root)
+    }));
+    let [honest_sender, honest_receiver] = pairs[0];
+    harness.cluster().set_timing(Timing { commit_latency, ..Timing::FLEET });
+    let calls = [(); 20].map(|()| {
+        for &[sender, receiver] in &pairs[1..] {
+            harness.start_call(sender, "send_messages", &(receiver, 0, 100));
+        }
+        harness.advance_time(Duration::from_millis(200));
+        harness.start_call(honest_sender, "send_messages", &(honest_receiver, 0, honest_count))
+    });
+    let refused_count = calls.into_iter().filter(|&call| harness.wait_for_reply(call) != Ok(honest_count)).count();
+    assert!(refused_count == 0, "{refused_count} honest calls were refused");
+}
+
+#[test]
+fn backlog_of_a_channel_refuses_the_floods_before_a_light_account() {
+    assert_no_honest_call_is_refused(1, 200, Timing::FLEET.commit_latency);
+}
+
+#[test]
+#[should_panic(expected = "honest calls were refused")]
+fn known_issue_backlog_of_many_floods_refuses_no_light_account() {
+    assert_no_honest_call_is_refused(1, 600, Timing::FLEET.commit_latency);
+}
+
+#[test]
+fn busy_account_alone_is_not_refused_with_usual_commits() {
+    assert_no_honest_call_is_refused(100, 0, Timing::FLEET.commit_latency);
+}
+
+/// As when a backup slows a shared disk for many seconds.
+#[test]
+#[should_panic(expected = "honest calls were refused")]
+fn known_issue_lasting_slow_commits_get_no_call_refused() {
+    assert_no_honest_call_is_refused(100, 0, 15 * Timing::FLEET.commit_latency);
 }
