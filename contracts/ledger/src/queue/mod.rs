@@ -247,9 +247,11 @@ impl LedgerState {
         let Some(purse) = scope.balance else { return Some(lane.1) != scope.purses.0 };
         let PendingOperations { lanes, operations, .. } = &self.pending;
         let follows_debit = || {
-            let earlier_scope = lanes.find_predecessor(lane, operation_id).and_then(|id| operations.get(id)?.scope);
-            earlier_scope.is_some_and(|earlier| {
-                earlier.balance == Some(purse) && (scope.kind == CallKind::Pull || earlier.kind == scope.kind)
+            let detached_id = lanes.find_oldest((scope.stage, purse, DETACHED)).filter(|&id| id < operation_id);
+            let earlier_ids = [lanes.find_predecessor(lane, operation_id), detached_id];
+            earlier_ids.into_iter().filter_map(|id| operations.get(id?)?.scope).any(|earlier| {
+                (earlier.sender, earlier.balance) == (scope.sender, scope.balance)
+                    && (scope.kind == CallKind::Pull || earlier.kind == scope.kind)
             })
         };
         lane.1 == purse && (!self.is_covered(dependency) || follows_debit())

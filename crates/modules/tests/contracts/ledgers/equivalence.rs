@@ -405,6 +405,14 @@ fn issuer_that_is_the_policy_keeps_the_order_of_its_payments() -> Result {
         market.assert_balance(shop, 11);
         answer_request(&mut market, policy, 6, None);
         [payment, redemption].into_iter().try_for_each(|call| market.wait_for_reply::<()>(call))?;
+
+        // A covered debit follows one that lacks funds, also with a payment between them.
+        let redemptions = [(5, 7), (1, 1)].map(|(payment_amount, redeemed_amount)| {
+            market.start_call(treasury, "transfer", &(purse, payment_amount));
+            market.start_call(mint, "redeem", &(purse, redeemed_amount))
+        });
+        [7, 8].into_iter().for_each(|index| answer_request(&mut market, policy, index, None));
+        redemptions.into_iter().try_for_each(|call| market.wait_for_reply::<()>(call))?;
     }
     Ok(())
 }
