@@ -11,6 +11,11 @@ counters that had been confirmed at 1000 read 50, and `status` was healthy. If o
 rollback of disks. A starting replica whose log ends in an earlier such era than a peer's is discarded, since it may have applied lost entries.
 Keeping an intact one would need the point at which the logs diverge, which compaction erases.
 
+A second independent test showed that the first version never discarded a directory that had been replaced. Such a process must first take over
+its node's epoch, which restarts its rejoins, and the restarted ones skipped the check. The tests had passed because their lost turns were only
+in the log. Every rejoin now checks, and the tests write enough for a flush. A survivor that is still waiting beside the disks that start the era
+is exempt, since they have copied its log.
+
 **Tests.** `directory_that_returns_after_an_accepted_loss_replaces_no_later_turn` and
 `directory_that_returns_after_a_rollback_and_a_reopening_replaces_no_later_turn` failed before.
 

@@ -241,6 +241,12 @@ async fn return_directory_with_lost_turns(is_rolled_back: bool) -> Result<()> {
         cluster.restart_node(leader_index)?;
         call_method(&counter, "add", json!([1])).await?;
     }
+    // Custom sections of 2 MiB exceed the memtable, so the lost turns are in a table and not only in the log.
+    for filler in 0..12 {
+        let module = [COUNTER, &[0, 0x80, 0x80, 0x80, 1, 0], &vec![filler; (2 << 20) - 1]].concat();
+        fixture.spawn_vat(&module, Some(shard)).await?;
+    }
+    wait_for_acknowledgments().await;
     fixture.wait_until_healthy()?;
     node_indexes.iter().try_for_each(|&node_index| cluster.kill_node(node_index))?;
     std::fs::rename(&directory, &lost_directory)?;

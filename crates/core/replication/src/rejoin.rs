@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use kenvat_protocol::WorkerId;
 use kenvat_protocol::cluster::Placement;
 use kenvat_protocol::defect::{Defect, is_injected};
-use kenvat_protocol::replica_storage::{LogEntry, LogPosition, get_next_era_term};
+use kenvat_protocol::replica_storage::{DiskId, LogEntry, LogPosition, get_next_era_term};
 use kenvat_protocol::state::StateError;
 use rand::Rng;
 
@@ -37,8 +37,11 @@ pub struct Rejoin {
     disk_wait_ticks: u32,
     /// The least term in which the group continues, once an operator has accepted the loss of those disks.
     accepted_term: Option<u64>,
-    /// The term of the last entry of the log that this process has found on its disk.
-    pub loaded_term: Option<u64>,
+    /// The term of the log's last entry when the rejoin began, unless it was empty.
+    initial_term: Option<u64>,
+    /// The disks of the peers with which this replica has last waited for the acceptance of a loss. The era that they start
+    /// continues the highest of their logs and this one.
+    waiting_disks: Vec<DiskId>,
     /// [`ReplicaLog::get_led_end`], until every elector has had the chance to contradict that entry.
     pub led_end: Option<LogPosition>,
     /// The ticks since the rule first allowed the rejoin to finish.
@@ -70,7 +73,7 @@ pub fn create_report(log: &ReplicaLog, placement: &Placement, context: &Context)
 }
 
 impl Rejoin {
-    pub fn new(reports: Vec<(WorkerId, Report)>, led_end: Option<LogPosition>, context: &mut Context) -> Self {
+    pub fn new(reports: Vec<(WorkerId, Report)>, context: &mut Context) -> Self {
         Self {
             nonce: context.worker.random.random(),
             reports,
@@ -80,11 +83,18 @@ impl Rejoin {
             empty_replicas: WorkerList::new(),
             disk_wait_ticks: 0,
             accepted_term: None,
-            loaded_term: None,
-            led_end,
+            initial_term: None,
+            waiting_disks: Vec::new(),
+            led_end: None,
             witness_wait_ticks: None,
             copy: None,
         }
+    }
+
+    /// Makes a rejoin that has sent nothing yet start from `log`.
+    pub fn set_initial_log(&mut self, log: &ReplicaLog) {
+        self.led_end = log.get_led_end();
+        self.initial_term = (log.last().index > 0).then(|| log.last().term);
     }
 
     pub fn create_own_report(&self, log: &ReplicaLog, placement: &Placement, context: &Context) -> Report {
@@ -102,9 +112,12 @@ impl Rejoin {
         }
     }
 
-    /// Fails if the loaded log may have entries that the group of `report` has given up. They may already be applied.
+    /// Fails if the initial log may have entries that the group of `report` has given up. They may already be applied.
     pub fn check_era(&self, report: &Report) -> Result<(), StateError> {
-        match self.loaded_term.filter(|&term| get_next_era_term(term) <= report.last.term) {
+        if report.disk.is_some_and(|disk| self.waiting_disks.contains(&disk)) {
+            return Ok(());
+        }
+        match self.initial_term.filter(|&term| get_next_era_term(term) <= report.last.term) {
             Some(term) => Err(StateError(format!("its log ends in term {term}, before an accepted loss of data"))),
             None => Ok(()),
         }
@@ -226,6 +239,9 @@ impl Rejoin {
         if self.led_end.take_if(|_| !matches!(step, RejoinStep::Await(_))).is_some() {
             // Fetches may be waiting for this.
             context.set_timer(context.now);
+        }
+        if let RejoinStep::AwaitDisks(_) | RejoinStep::AwaitAcceptance { .. } = step {
+            self.waiting_disks = self.reports.iter().filter_map(|(_, report)| report.disk).collect();
         }
         match step {
             RejoinStep::Await(peers) => self.awaited_peers = peers,

@@ -45,7 +45,7 @@ impl Replica {
     /// Returns an empty replica, on which [`Self::load_log`] is due.
     pub fn new(placement: Placement, context: &mut Context) -> Self {
         let reports = list_initial_reports(context.worker.id, context.worker.fencing.own_epoch(), &placement);
-        let phase = Phase::Rejoining(Box::new(Rejoin::new(reports, None, context)));
+        let phase = Phase::Rejoining(Box::new(Rejoin::new(reports, context)));
         let (log, source, download, pending_queries, unwitnessed_nonces) = Default::default();
         Self { placement, log, phase, source, download, pending_queries, unwitnessed_nonces }
     }
@@ -53,8 +53,7 @@ impl Replica {
     pub fn load_log(&mut self, context: &mut Context) -> Result<(), StateError> {
         self.log = ReplicaLog::load(context)?;
         if let Phase::Rejoining(rejoin) = &mut self.phase {
-            rejoin.led_end = self.log.get_led_end();
-            rejoin.loaded_term = Some(self.log.last()).filter(|last| last.index > 0).map(|last| last.term);
+            rejoin.set_initial_log(&self.log);
         }
         Ok(())
     }
@@ -304,7 +303,9 @@ impl Replica {
         if let Phase::Participating(participant) = &mut self.phase {
             participant.end_leadership(context);
         }
-        self.phase = Phase::Rejoining(Box::new(Rejoin::new(Vec::new(), self.log.get_led_end(), context)));
+        let mut rejoin = Box::new(Rejoin::new(Vec::new(), context));
+        rejoin.set_initial_log(&self.log);
+        self.phase = Phase::Rejoining(rejoin);
     }
 
     fn handle_query(&mut self, from: WorkerId, nonce: u64, claim: Claim, context: &mut Context) {
