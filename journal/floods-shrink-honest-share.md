@@ -9,7 +9,8 @@ of one honest account. The five that were read were at the popular ledger.
 counted as heavy once round trips were slow, and got a sixteenth, which was less than it needed. A flood's queue was no longer than
 that account's, because refusals keep it short.
 
-**Fix.** Refused calls count towards a flow's demand. Only the accounts that ask for more than the whole budget divide the quarter.
+**Fix.** Refused calls count towards a flow's demand. Only the accounts that ask for more than the whole budget divide the quarter. Together they count as one more of the
+heavy accounts, without which an independent reading found the shares to exceed the budget.
 
 **Tests.** `floods_do_not_shrink_the_share_of_a_busy_account`, `refused_calls_count_as_demand`
 

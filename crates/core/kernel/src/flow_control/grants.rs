@@ -111,7 +111,7 @@ impl GrantBudget {
             *if demand.total_bytes < self.min_budget_bytes { &mut heavy_count } else { &mut flood_count } += 1;
         }
         let divide_budget = |count: u64| self.budget_bytes / count.clamp(*SHARE_COUNTS.start(), *SHARE_COUNTS.end());
-        self.share_bytes = divide_budget(heavy_count);
+        self.share_bytes = divide_budget(heavy_count + flood_count.min(1));
         self.flood_share_bytes = divide_budget(SHARE_COUNTS.start() * (heavy_count + flood_count));
     }
 }
@@ -152,6 +152,9 @@ mod tests {
             let demands = [u64::MAX, 4_000_000, 3_000_000, 2_000_000, 1_000_000];
             assert_eq!(sum_grants(demands, shard_count, true, false), [round_down(62_500); 5]);
         }
+        let demands = [u64::MAX, 900_000, 800_000, 700_000, 600_000];
+        assert_eq!(sum_grants(demands, 1, true, false), [62_500, 200_000, 200_000, 200_000, 200_000]);
+        assert_eq!(sum_grants(demands, 400, true, false), [62_400; 5]);
     }
 
     #[test]
