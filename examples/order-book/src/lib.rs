@@ -42,6 +42,8 @@ struct Order {
     sequence: u64,
     /// The `search_count` of the book at the last search for this order.
     search_number: u64,
+    /// The number of the first search that took this order for a settlement that failed, or `u64::MAX`.
+    hiding_search: u64,
 }
 
 impl Order {
@@ -126,7 +128,17 @@ impl Book {
 
         self.last_sequence += 1;
         let (offer_id, deadline_us, sequence) = (offer.id, offer.deadline_us, self.last_sequence);
-        let order = Order { offer_id, side, price, quantity, funds, deadline_us, sequence, search_number: 0 };
+        let order = Order {
+            offer_id,
+            side,
+            price,
+            quantity,
+            funds,
+            deadline_us,
+            sequence,
+            search_number: 0,
+            hiding_search: u64::MAX,
+        };
         self.open_orders.insert(offer_id, order);
         Ok(order)
     }
@@ -158,8 +170,11 @@ impl Book {
     /// Puts back the open `orders` of the failed settlement of `taker`. They are matched again, and so are the orders whose
     /// search has missed them.
     fn restore_orders(&mut self, taker: &Order, orders: &[Order]) {
-        self.last_valid_search = Some(self.last_valid_search.unwrap_or(u64::MAX).min(taker.search_number));
         for order in orders {
+            // Another settlement may have taken the order before the searches that had missed it were repeated.
+            let hiding_search = order.hiding_search.min(taker.search_number);
+            let order = &Order { hiding_search, ..*order };
+            self.last_valid_search = Some(self.last_valid_search.unwrap_or(u64::MAX).min(hiding_search));
             self.resting_orders[order.side as usize].insert(order.get_priority(), *order);
             self.retried_orders.insert((order.side != taker.side, order.sequence), *order);
         }
@@ -186,7 +201,8 @@ impl Book {
                 self.queue_invalid_searches();
             }
             let (_, order) = self.retried_orders.pop_first()?;
-            if self.is_open(&order) && self.resting_orders[order.side as usize].remove(&order.get_priority()).is_some()
+            if self.is_open(&order)
+                && let Some(order) = self.resting_orders[order.side as usize].remove(&order.get_priority())
             {
                 return Some(order);
             }

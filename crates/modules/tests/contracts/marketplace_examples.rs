@@ -84,6 +84,24 @@ fn order_book_matches_an_order_that_arrived_during_a_failed_settlement() -> Resu
 }
 
 #[test]
+fn order_book_matches_an_order_whose_makers_join_several_failed_settlements() {
+    for seed in 0..48 {
+        let mut exchange = Exchange::new(seed);
+        (0..2).for_each(|_| _ = exchange.place_sell_order(5, 10));
+        for index in 0..40 {
+            let order = exchange.start_buy_order(10, 10);
+            if index != 1 {
+                exchange.market.start_call(order.purse, "cancel_offer", &(order.key,));
+            }
+            if index > 0 {
+                exchange.market.advance_time(Duration::from_micros(50 * (seed / 4)));
+            }
+        }
+        assert_eq!(exchange.list_orders("sell"), [], "seed {seed}");
+    }
+}
+
+#[test]
 fn order_book_starts_a_settlement_while_an_earlier_one_is_unanswered() -> Result {
     let mut exchange = Exchange::new(0);
     (0..200).for_each(|_| _ = exchange.place_sell_order(5, 10));
