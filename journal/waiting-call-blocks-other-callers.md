@@ -14,6 +14,6 @@ policy's debit therefore follows its own payments only if it lacks funds, and it
 
 **Tests.** `call_that_waits_for_another_purse_delays_no_other_caller_of_its_own`, `policy_can_read_a_purse_whose_calls_wait_for_its_verdict`,
 `issuer_that_is_the_policy_keeps_the_order_of_its_payments`, `purses_that_the_policy_deposits_from_each_other_do_not_deadlock`,
- `random_calls_of_several_callers_are_all_answered_after_an_outage`.
+`remote_redemption_of_the_policy_delays_none_of_its_covered_calls`, `random_calls_of_several_callers_are_all_answered_after_an_outage`.
 
 **Cost.** In a partitioned ledger, another caller's later call of a purse can overtake such a call.

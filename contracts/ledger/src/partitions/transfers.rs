@@ -167,8 +167,10 @@ impl LedgerState {
         self.partitions.get_peer(partition).pull(&request).admit_once().forward(&mut own_reply)?;
         let is_order_visible = self.journal.capacity > 0 || self.listeners.contains_key(request.destination);
         let has_policy = self.options.policy.is_some();
-        // As in an ordinary ledger, only the operations that a policy can delay wait for its approval.
-        let stages = [(Stage::Partitions, !(has_policy && request.needs_approval)), (Stage::Policy, has_policy)];
+        // As in an ordinary ledger, only the operations that a policy can delay wait for its approval. The policy's own
+        // redemption can wait at its source for a verdict that needs the policy's later calls.
+        let may_await_policy = has_policy && request.needs_approval || self.get_policy_vat() == Some(sender);
+        let stages = [(Stage::Partitions, !may_await_policy), (Stage::Policy, has_policy)];
         let source = match CallKind::from_remote_source(request.source_object) {
             CallKind::FacetDeposit(tag) => PurseGroup(partition, tag).get_facet_deposits(),
             _ => request.get_source_record(),

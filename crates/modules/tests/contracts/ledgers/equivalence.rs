@@ -438,6 +438,28 @@ fn purses_that_the_policy_deposits_from_each_other_do_not_deadlock() -> Result {
     calls.into_iter().try_for_each(|call| market.wait_for_reply::<Data>(call).map(drop))
 }
 
+#[test]
+fn remote_redemption_of_the_policy_delays_none_of_its_covered_calls() -> Result {
+    let mut market = Market::default();
+    let policy = market.spawn_fixture().root;
+    let ledger = market.open_partitioned_ledger(2, Some(policy));
+    let [payee, payer] = [0, 1].map(|partition| {
+        let withdrawal = market.start_call(ledger.treasury, "withdraw", &(5, partition));
+        answer_request(&mut market, policy, partition as usize, None);
+        market.wait_for_reply::<Handle>(withdrawal).unwrap()
+    });
+    let [mint, wallet] =
+        [ledger.mint, payee].map(|target| market.call::<Handle>(policy, "create_forwarder", &(target,)).unwrap());
+    let payment = market.start_call(payer, "transfer", &(payee, 1));
+    market.run_until_idle();
+    let redemption = market.start_call(mint, "redeem", &(payer, 1));
+    market.start_call(mint, "redeem", &(payee, 1));
+    market.start_call(mint, "issue", &(payee, 10));
+    market.assert_balance(wallet, 14);
+    answer_request(&mut market, policy, 2, None);
+    [payment, redemption].into_iter().try_for_each(|call| market.wait_for_reply(call))
+}
+
 /// The two calls take different channels, and neither partition knows of the other's.
 #[test]
 #[should_panic(expected = "the transfer has overtaken the issue")]
