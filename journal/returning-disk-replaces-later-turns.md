@@ -16,10 +16,15 @@ its node's epoch, which restarts its rejoins, and the restarted ones skipped the
 in the log. Every rejoin now checks, and the tests write enough for a flush. A survivor that is still waiting beside the disks that start the era
 is exempt, since they have copied its log.
 
-**Tests.** `directory_that_returns_after_an_accepted_loss_replaces_no_later_turn` and
+That test also found that the directory's cluster map could have the highest version, and so undo a later rotation or erase a later shard. The
+map's version now jumps with the control group's era, from the newest map that its leader has seen.
+
+**Tests.** `directory_that_returns_after_an_accepted_loss_imposes_no_lost_cluster_map`,
+`directory_that_returns_after_an_accepted_loss_replaces_no_later_turn` and
 `directory_that_returns_after_a_rollback_and_a_reopening_replaces_no_later_turn` failed before.
 
-**Cost.** `reopen-channels --yes` causes one election. A replica that was down meanwhile is copied whole. Such terms take four more bytes
+**Cost.** A newer map that only stopped nodes hold when the control group's loss is accepted is lost too.
+`reopen-channels --yes` causes one election. A replica that was down meanwhile is copied whole. Such terms take four more bytes
 in each message and log record.
 
 **What remains.** A loss that version 0.2.0 accepted started no era, nor does a rollback until its channels are reopened. Two directories

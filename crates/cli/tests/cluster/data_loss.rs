@@ -290,6 +290,26 @@ async fn directory_that_returns_after_a_rollback_and_a_reopening_replaces_no_lat
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn directory_that_returns_after_an_accepted_loss_imposes_no_lost_cluster_map() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let (cluster, shard_count) = (&fixture.cluster, fixture.wait_until_healthy()?.len());
+    let change_map = async {
+        // Each of these makes a new version of the map.
+        for _ in 0..30 {
+            fixture.build_admin_command("cluster activate 1").assert_prints("is active");
+        }
+        cluster.save_data_copy(1)
+    };
+    lose_changes(&fixture, &[0, 1, 2], change_map).await?;
+    fixture.build_admin_command(&format!("cluster add-shards --total {shard_count}")).capture_output(true)?;
+    wait_until(async || Ok(fixture.get_shard_health()?.get(shard_count).is_some_and(|shard| shard.leader.is_some())))
+        .await?;
+    roll_back_nodes(&fixture, &[1])?;
+    assert_eq!(fixture.get_shard_health()?.len(), shard_count + 1);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn audit_is_incomplete_until_the_root_shard_lists_its_lost_entries_again() -> Result<()> {
     let fixture = Fixture::start(6).await?;
     let (shard, _) = find_disjoint_shard(&fixture, ShardId::ROOT)?;

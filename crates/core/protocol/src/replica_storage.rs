@@ -12,9 +12,14 @@ use crate::{ShardId, WorkerId};
 /// every lost entry has an earlier term than the entries that replace it.
 const ERA_TERM_COUNT: u64 = 1 << 32;
 
+/// Returns the number of accepted losses that precede `term`.
+pub fn get_era(term: u64) -> u64 {
+    term / ERA_TERM_COUNT
+}
+
 /// Returns the first term of the era after that of `term`.
 pub fn get_next_era_term(term: u64) -> u64 {
-    (term / ERA_TERM_COUNT + 1).saturating_mul(ERA_TERM_COUNT)
+    (get_era(term) + 1).saturating_mul(ERA_TERM_COUNT)
 }
 
 /// Ordered as Raft compares logs: by term, then by index.

@@ -257,6 +257,8 @@ impl Rejoin {
                 log.adopt_term(position.term, context);
                 log.append_entries(&[LogEntry { position, kind: MEMBERSHIP_KIND, data }], context)?;
                 log.mark_complete(context);
+                // This log starts the era, and may be its only complete copy.
+                self.initial_term = None;
             }
             RejoinStep::AwaitAcceptance { lost, .. } => self.empty_replicas = lost,
             RejoinStep::Form if placement.replicas.len() < MIN_VOTER_COUNT => {}

@@ -5,7 +5,7 @@ use kenvat_protocol::client::ClientResponse;
 use kenvat_protocol::cluster::ClusterMap;
 use kenvat_protocol::codec::{decode_value, encode_value};
 use kenvat_protocol::operator::{OperatorError, OperatorResponse};
-use kenvat_protocol::replica_storage::ReplicaStorage;
+use kenvat_protocol::replica_storage::{ReplicaStorage, get_era};
 use kenvat_protocol::session::SessionResponse;
 use kenvat_protocol::state::{StateError, StateKey, WriteBatch};
 use kenvat_protocol::{ShardId, Status};
@@ -16,18 +16,22 @@ use crate::frame::{Content, ControlMessage};
 
 /// The control group's only key.
 const CLUSTER_MAP_KEY: StateKey = StateKey::new(1, [0; 3]);
+/// The map versions of one era of the control group. No map that was lost before an era is newer than one of that era.
+const ERA_MAP_VERSION_COUNT: u64 = 1 << 40;
 
 impl Worker {
     /// Takes over the control group. Until that has committed a map, the map that formed the cluster is current.
-    pub(super) fn open_control_leader(&mut self) -> Result<(), StateError> {
+    pub(super) fn open_control_leader(&mut self, term: u64) -> Result<(), StateError> {
         let map = match self.storage.read_state(ShardId::CONTROL, CLUSTER_MAP_KEY)? {
             Some(encoded) => decode_value(&encoded)?,
             None => self.cluster_map().clone(),
         };
         self.start_control_leader(map.clone());
         // After an accepted loss of data, the group's map may be older than those that it has distributed.
-        if let Some(leader) = self.control_leader.as_mut().filter(|_| map.version < self.router.map().version) {
-            leader.resume_from_map(self.router.map().clone(), self.clock.now);
+        let newest_map = if map.version < self.router.map().version { self.router.map() } else { &map };
+        let version = newest_map.version.max(get_era(term).saturating_mul(ERA_MAP_VERSION_COUNT));
+        if let Some(leader) = self.control_leader.as_mut().filter(|_| map.version < version) {
+            leader.resume_from_map(ClusterMap { version, ..newest_map.clone() }, self.clock.now);
         }
         self.install_map(map);
         Ok(())

@@ -274,7 +274,8 @@ impl Worker {
             self.deferred_leaderships.insert(shard, term);
             return;
         }
-        let result = if shard == ShardId::CONTROL { self.open_control_leader() } else { self.open_kernel(shard, term) };
+        let result =
+            if shard == ShardId::CONTROL { self.open_control_leader(term) } else { self.open_kernel(shard, term) };
         if let Err(error) = result {
             return self.handle_state_error(shard, error);
         }
