@@ -17,3 +17,6 @@ policy's debit therefore follows its own payments only if it lacks funds, and it
 `remote_redemption_of_the_policy_delays_none_of_its_covered_calls`, `random_calls_of_several_callers_are_all_answered_after_an_outage`.
 
 **Cost.** In a partitioned ledger, another caller's later call of a purse can overtake such a call.
+
+**What remains.** The policy's own calls are only partly ordered, as in 0.2.0. `known_issue_read_of_the_policy_overtakes_its_own_payment`
+is expected to fail.

@@ -460,6 +460,22 @@ fn remote_redemption_of_the_policy_delays_none_of_its_covered_calls() -> Result 
     [payment, redemption].into_iter().try_for_each(|call| market.wait_for_reply(call))
 }
 
+#[test]
+#[should_panic(expected = "the read has overtaken the payment")]
+fn known_issue_read_of_the_policy_overtakes_its_own_payment() {
+    let mut market = Market::default();
+    let (ledger, policy) = crate::policy::open_governed_ledger(&mut market);
+    let creation = market.start_call(ledger.public_facet, "create_purse", &NoArguments);
+    answer_request(&mut market, policy, 0, None);
+    let purse: Handle = market.wait_for_reply(creation).unwrap();
+    let [treasury, wallet] =
+        [ledger.treasury, purse].map(|target| market.call::<Handle>(policy, "create_forwarder", &(target,)).unwrap());
+    market.start_call(treasury, "transfer", &(purse, 5));
+    let balance = market.start_call(wallet, "get_balance", &NoArguments);
+    answer_request(&mut market, policy, 1, None);
+    assert_eq!(market.wait_for_reply(balance), Ok(5), "the read has overtaken the payment");
+}
+
 /// The two calls take different channels, and neither partition knows of the other's.
 #[test]
 #[should_panic(expected = "the transfer has overtaken the issue")]
