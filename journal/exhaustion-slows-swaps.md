@@ -3,9 +3,9 @@
 **Found by** the exhaustion tests, once they required three honest swaps during each attack.
 
 **How it shows.** These are sequential swaps of a debug build on a loaded host. With endless upgrades, ledgers, sessions and connections, 50 were paid in 30 s, against
-3,600 under the mildest attacks. With large modules and start arguments, one run paid 2 in 20 s, and the next 553.
+3,600 under the mildest attacks. A [flood of log entries](log-flood-slows-other-workers.md) was worse, and is fixed.
 
 **Cause.** Not profiled. A client's large calls are not paced, and an empty window admits a message of any size.
 
 **Test.** None is expected to fail, because the harness has no cost per byte. `no_attack_exceeds_the_memory_bound` and `no_attack_fills_a_small_disk`
-continue each attack until three swaps are paid, for at most 90 s more, so they fail if swaps wait for the attack's end.
+require three swaps during each attack, so they fail if swaps wait for its end.

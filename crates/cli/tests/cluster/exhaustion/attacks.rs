@@ -110,10 +110,11 @@ impl<'a> Attacker<'a> {
         Ok(Self { fixture, home, token })
     }
 
-    /// Runs `attacks` concurrently until the future is dropped. The vats that they have started continue afterwards.
-    pub async fn run_attacks(&self, attacks: &[Attack]) -> Result<()> {
-        join_all(attacks.iter().map(|&attack| self.run_attack(attack))).await;
-        std::future::pending().await
+    /// Runs `attacks` concurrently for `duration`. The vats that they have started continue afterwards.
+    pub async fn run_attacks(&self, attacks: &[Attack], duration: Duration) -> Result<()> {
+        let attempts = join_all(attacks.iter().map(|&attack| self.run_attack(attack)));
+        _ = tokio::join!(tokio::time::timeout(duration, attempts), tokio::time::sleep(duration));
+        Ok(())
     }
 
     async fn run_attack(&self, attack: Attack) -> Result<()> {

@@ -8,18 +8,17 @@ mod disk;
 mod long_turns;
 mod memory;
 
-use std::cell::Cell;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use kenvat_local_cluster::LocalClusterOptions;
 
 use self::attacks::{ALL_ATTACKS, Attack};
-use crate::fixture::{BINARY, Fixture, TEST_TIMEOUT, wait_until};
+use crate::fixture::{BINARY, Fixture, TEST_TIMEOUT};
 use crate::swaps::Market;
 
 const NODE_COUNT: usize = 3;
-/// The sequential swaps that must be paid during an attack.
+/// The sequential swaps that must be paid during an attack. A loaded host reaches 10 under the worst.
 const MIN_SWAP_COUNT: u64 = 3;
 
 fn create_cluster_options() -> LocalClusterOptions {
@@ -35,26 +34,18 @@ fn list_attack_groups() -> impl Iterator<Item = &'static [Attack]> {
 }
 
 /// Runs `attack` beside swaps that must all be paid. Fails as soon as `measure_node` exceeds `limit_bytes` for a node.
-/// The attack lasts for `min_duration`, and then until [`MIN_SWAP_COUNT`] swaps are paid, however slow the host is.
 async fn assert_bounded_during(
     fixture: &Fixture,
     attack: impl Future<Output = Result<()>>,
-    min_duration: Duration,
     measure_node: impl Fn(usize) -> Result<u64>,
     limit_bytes: u64,
 ) -> Result<()> {
-    let (market, swap_count, mut peak_bytes) = (Market::create(fixture).await?, Cell::new(0), 0);
+    let (market, mut swap_count, mut peak_bytes) = (Market::create(fixture).await?, 0, 0);
     let run_swaps = async {
         loop {
             market.assert_swap_is_paid().await?;
-            swap_count.set(swap_count.get() + 1);
+            swap_count += 1;
         }
-    };
-    let wait_for_swaps = async {
-        tokio::time::sleep(min_duration).await;
-        wait_until(async || Ok(swap_count.get() >= MIN_SWAP_COUNT))
-            .await
-            .with_context(|| format!("{} swaps were paid, expected at least {MIN_SWAP_COUNT}", swap_count.get()))
     };
     let check_nodes = async {
         loop {
@@ -68,10 +59,10 @@ async fn assert_bounded_during(
     let result: Result<()> = tokio::select! {
         result = attack => result,
         result = run_swaps => result,
-        result = wait_for_swaps => result,
         result = check_nodes => result,
     };
-    println!("peak {} of {} MiB, {} swaps", peak_bytes >> 20, limit_bytes >> 20, swap_count.get());
+    println!("peak {} of {} MiB, {swap_count} swaps", peak_bytes >> 20, limit_bytes >> 20);
     result.and(fixture.cluster.check_processes())?;
+    anyhow::ensure!(swap_count >= MIN_SWAP_COUNT, "{swap_count} swaps were paid, expected at least {MIN_SWAP_COUNT}");
     market.assert_conserved().await
 }
