@@ -130,6 +130,7 @@ current figures.
 
 | Entry | Subject |
 |---|---|
+| [added-shard-expires-reference](added-shard-expires-reference.md) | A reference that an added shard had shortened was expired at once |
 | [added-shard-ignores-quotas](added-shard-ignores-quotas.md) | An account's quotas did not apply on added shards |
 | [aligned-allocations-leak-heap](aligned-allocations-leak-heap.md) | The allocator leaked blocks with alignment 16 |
 | [approvals-charged-to-issuer](approvals-charged-to-issuer.md) | A policy's approvals counted for the issuer, whose quota then blocked them all |
@@ -138,14 +139,19 @@ current figures.
 | [audit-trusts-imitation-ledger](audit-trusts-imitation-ledger.md) | `kenvat audit` believed an imitation ledger |
 | [auditor-of-first-release](auditor-of-first-release.md) | `revoke_mint` left an auditor facet of 0.1.0 valid |
 | [backup-directory-not-synced](backup-directory-not-synced.md) | A backup was confirmed before its directory was durable |
+| [backup-gets-calls-refused](backup-gets-calls-refused.md) | A backup to the nodes' disk gets calls refused (open) |
+| [batch-503-at-event-quota](batch-503-at-event-quota.md) | An HTTP batch got 503 for ever at the account's event quota |
 | [bench-reuse-false-violations](bench-reuse-false-violations.md) | The benchmark reported violations on a reused deployment |
 | [busy-contract-suspended-by-restarts](busy-contract-suspended-by-restarts.md) | Restarts of a node suspended an honest busy contract |
 | [call-save-rejected](call-save-rejected.md) | Commands reported "no effect" after a step that had one |
 | [calls-to-different-partitions](calls-to-different-partitions.md) | Calls to different partitions are not ordered (open) |
 | [cancel-escapes-postponement](cancel-escapes-postponement.md) | An unused reference exempted a cancel from postponement |
 | [cancel-refused-for-references](cancel-refused-for-references.md) | A session with many references could not cancel on a nearly full disk |
+| [cancel-waits-for-outage](cancel-waits-for-outage.md) | Cancels and freezes waited for a whole outage |
+| [cancelled-offers-block-seat](cancelled-offers-block-seat.md) | Cancelled offers kept the example ticket issuer from selling their seat |
 | [certificates-before-1975](certificates-before-1975.md) | A clock that was reset to 1970 ended a node's links |
 | [cgroup-ancestor-limit-ignored](cgroup-ancestor-limit-ignored.md) | A node ignored the memory limit of its cgroup's parent |
+| [channel-backlog-refuses-light-accounts](channel-backlog-refuses-light-accounts.md) | Floods in a channel got light accounts refused |
 | [client-as-policy](client-as-policy.md) | A client's object as policy approved everything |
 | [clock-jump-forgets-keys](clock-jump-forgets-keys.md) | A step of the clocks erased idempotency keys and journal entries |
 | [clock-tie-at-start](clock-tie-at-start.md) | Two starting nodes with disagreeing clocks waited although other machines ran |
@@ -154,10 +160,12 @@ current figures.
 | [combined-floods-fill-ledger-queue](combined-floods-fill-ledger-queue.md) | Four floods together tripled the latency at a ledger |
 | [concurrent-backups-overwrite](concurrent-backups-overwrite.md) | Two backups to one location both succeeded |
 | [confirmed-reply-hangs](confirmed-reply-hangs.md) | A client waited for ever for a reply that was confirmed |
+| [confirmed-reply-of-0-2-0-hangs](confirmed-reply-of-0-2-0-hangs.md) | `getReply` never ended for a reply that was confirmed under 0.2.0 |
 | [console-hidden-ledgers](console-hidden-ledgers.md) | The console's audit hid most ledgers |
 | [console-late-rates](console-late-rates.md) | A late answer distorted the console's rates |
 | [console-stale-offer](console-stale-offer.md) | The console showed a cancelled offer as open |
 | [control-rollback-drops-intact-shards](control-rollback-drops-intact-shards.md) | An accepted loss in the control group later removed intact shards |
+| [control-survives-rotation](control-survives-rotation.md) | A stolen control reference survives a rotation (open) |
 | [converted-offer-of-ended-session](converted-offer-of-ended-session.md) | An offer to a session that ended under 0.1.0 was never refunded |
 | [damaged-metadata-stops-node](damaged-metadata-stops-node.md) | Damaged file-system metadata stopped the node at every start |
 | [deferred-inbox-blocks-others](deferred-inbox-blocks-others.md) | A deferred inbox held up unrelated messages |
@@ -167,18 +175,27 @@ current figures.
 | [empty-shard-blocks-data-loss](empty-shard-blocks-data-loss.md) | One shard without data made `accept-data-loss` refuse all others |
 | [ended-leadership-keeps-memory-charges](ended-leadership-keeps-memory-charges.md) | The vats of an ended leadership still counted as their owners' memory |
 | [event-handler-deadlock](event-handler-deadlock.md) | An event handler's call deadlocked a full session |
+| [exhaustion-slows-swaps](exhaustion-slows-swaps.md) | One account's exhaustion attacks slow other accounts (open) |
+| [expiries-divide-their-own-share](expiries-divide-their-own-share.md) | One account's expiries got half of its share |
+| [facet-deposit-overtakes-payment](facet-deposit-overtakes-payment.md) | A deposit from a spending facet overtook the payment into its purse |
 | [failed-handle-offer-keeps-hold](failed-handle-offer-keeps-hold.md) | An offer stayed open although `handle_offer` had failed |
 | [failover-parks-shared-queue](failover-parks-shared-queue.md) | After a failover, one account's stop held other accounts' messages |
 | [fee-follows-receipts](fee-follows-receipts.md) | A fee could reach its purse after the receipts |
 | [fenced-reply-hangs](fenced-reply-hangs.md) | `getReply` hung for a number that an earlier resume had skipped |
+| [floods-shrink-honest-share](floods-shrink-honest-share.md) | Floods shrank the share of a busy honest account |
 | [forwarder-drops-messages](forwarder-drops-messages.md) | A forwarder dropped accepted one-way calls |
+| [forwarders-in-a-cycle-deadlock](forwarders-in-a-cycle-deadlock.md) | Contracts that forward one-way calls to each other can deadlock (open) |
 | [freeze-consumes-key](freeze-consumes-key.md) | A freeze consumed the key of a waiting operation |
 | [frozen-partition-still-debits](frozen-partition-still-debits.md) | A ledger reported `is_frozen` while later partitions still debited |
+| [full-disk-drops-relayed-results](full-disk-drops-relayed-results.md) | A nearly full disk discarded the results of relayed calls |
+| [full-disk-stops-logs](full-disk-stops-logs.md) | A nearly full disk stopped the logs of an account with a few vats (partly open) |
 | [gateway-backlog-exceeds-cache](gateway-backlog-exceeds-cache.md) | A session's backlog could exceed a node's HTTP cache |
 | [gateway-stale-cache](gateway-stale-cache.md) | A node served a session from a stale cache |
 | [hidden-proxy-refusal](hidden-proxy-refusal.md) | A proxy's refusal without a status blocked a TypeScript session |
+| [hold-check-has-long-turns](hold-check-has-long-turns.md) | The check of holds after an upgrade had long turns |
 | [http-backup-false-complete](http-backup-false-complete.md) | A backup request answered `complete` and wrote nothing |
 | [idle-channel-blocks-backups](idle-channel-blocks-backups.md) | An idle channel that had lost state blocked every backup |
+| [import-task-waits-for-input](import-task-waits-for-input.md) | A task that `import_state` had spawned waited for the next input |
 | [invalid-amount-consumes-key](invalid-amount-consumes-key.md) | An amount of the wrong type consumed its key |
 | [issue-overtakes-treasury-debits](issue-overtakes-treasury-debits.md) | Under a policy, `issue` overtook earlier debits of the treasury |
 | [journal-reservation-takes-disk](journal-reservation-takes-disk.md) | One `enable_journal` made empty disks nearly full for good (partly open) |
@@ -187,15 +204,18 @@ current figures.
 | [killed-compiler-never-retried](killed-compiler-never-retried.md) | A killed compiler process counted as the module's fault |
 | [large-entry-deposes-leaders](large-entry-deposes-leaders.md) | A large entry on a slow link caused elections |
 | [large-upgrade-blocks-its-vat](large-upgrade-blocks-its-vat.md) | The upgrade of a large heap silenced its contract for minutes |
-| [late-clock-shortens-timeouts](late-clock-shortens-timeouts.md) | One slightly late clock can shorten timeouts (open) |
+| [late-clock-shortens-timeouts](late-clock-shortens-timeouts.md) | One slightly late clock shortened timeouts |
+| [leader-hints-outlive-lost-terms](leader-hints-outlive-lost-terms.md) | Nodes ignored the leaders of a shard that had lost its latest terms |
 | [leak-runbook-leaves-home](leak-runbook-leaves-home.md) | A copy of the home survived the whole leak runbook |
 | [ledger-with-duplicate-partitions](ledger-with-duplicate-partitions.md) | A second argument of `create_ledger` chose the partitions of the ledger |
+| [log-flood-slows-other-workers](log-flood-slows-other-workers.md) | A flood of log entries slowed the accounts of other workers |
 | [long-turn-blocks-other-accounts](long-turn-blocks-other-accounts.md) | An endless turn blocked the long turns of all other accounts |
 | [long-turn-memory](long-turn-memory.md) | Finished long turns held uncounted memory |
 | [long-turns-exceed-quotas](long-turns-exceed-quotas.md) | Concurrent long turns each got the account's whole unused quota |
 | [lookup-before-spawn](lookup-before-spawn.md) | A lookup of the next vat id broke its spawn, and later lookups stopped the shard |
+| [lost-ledger-call-answers-new-one](lost-ledger-call-answers-new-one.md) | The reply to a ledger's lost call answered a new operation |
 | [lost-node-cannot-be-removed](lost-node-cannot-be-removed.md) | The steps after `declare-lost` did not work |
-| [lost-object-id-recurs](lost-object-id-recurs.md) | A reference to a contract's lost object can reach a new one (open) |
+| [lost-object-id-recurs](lost-object-id-recurs.md) | A reference to a contract's lost object reached a new one |
 | [lost-pipelined-command](lost-pipelined-command.md) | The TypeScript client did not repeat a lost command while events arrived |
 | [mass-expiry-of-many-accounts](mass-expiry-of-many-accounts.md) | Expiries of many accounts flooded a ledger |
 | [mass-rejection-floods-ledger](mass-rejection-floods-ledger.md) | Agents that decide many offers at once flood a ledger (open) |
@@ -206,9 +226,12 @@ current figures.
 | [offer-to-revoked-destination](offer-to-revoked-destination.md) | A revoked reference still received the payouts of new offers |
 | [old-admin-token-declares-lost](old-admin-token-declares-lost.md) | A replaced administrator token fenced a running node for good |
 | [old-map-omits-added-shards](old-map-omits-added-shards.md) | A shard with an old cluster map omitted an account's vats on added shards |
+| [one-way-built-in-call-not-reported](one-way-built-in-call-not-reported.md) | A one-way call of a built-in method failed without a report |
 | [one-way-call-to-session-dropped](one-way-call-to-session-dropped.md) | A full session dropped accepted one-way calls |
 | [one-way-refusal-not-reported](one-way-refusal-not-reported.md) | One-way calls that a contract refused were not reported |
+| [one-way-veto-not-reported](one-way-veto-not-reported.md) | A ledger did not report a one-way call that failed after it had waited |
 | [operator-queries-skip-output-gate](operator-queries-skip-output-gate.md) | An operator's query of a kernel revealed uncommitted state |
+| [order-book-crossed-after-cancel](order-book-crossed-after-cancel.md) | The example order book stayed crossed after a cancel had beaten a settlement |
 | [order-book-missed-match](order-book-missed-match.md) | One small order kept equal orders from matching |
 | [order-book-retry-price](order-book-retry-price.md) | The order book traded at the newer order's limit |
 | [outdated-node-refuses-new-token](outdated-node-refuses-new-token.md) | A node that had missed a rotation refused the new administrator token |
@@ -220,7 +243,9 @@ current figures.
 | [partition-read-refused-at-quota](partition-read-refused-at-quota.md) | A partitioned ledger refused `get_balance` at `max_open_offers` |
 | [partition-reorders-calls](partition-reorders-calls.md) | One caller's calls to one partition took effect out of order |
 | [partitioned-node-keeps-client](partitioned-node-keeps-client.md) | A busy TypeScript client never left a partitioned node |
+| [partitions-disagree-after-loss](partitions-disagree-after-loss.md) | After a loss of data, partitions disagreed about freezes and the policy |
 | [pinned-node-takes-all-memory](pinned-node-takes-all-memory.md) | A pinned node budgeted the whole machine's memory |
+| [pipelined-uploads-collapse](pipelined-uploads-collapse.md) | Pipelined TypeScript calls barely progressed on a slow uplink |
 | [placeholder-imitation](placeholder-imitation.md) | A contract's error could pass for `NeverArrived` |
 | [random-calls](random-calls.md) | Random pipelines of built-in and ledger calls |
 | [raw-value-key](raw-value-key.md) | serde_json's parser bypassed two limits of the HTTP API |
@@ -228,13 +253,17 @@ current figures.
 | [recurring-id-replaces-partition](recurring-id-replaces-partition.md) | After a loss of state, a new ledger replaced an intact partition |
 | [refused-call-shares-number](refused-call-shares-number.md) | A locally refused TypeScript call shared its number with the next |
 | [rejoin-copies-own-demotion](rejoin-copies-own-demotion.md) | A rejoin took the only copy of its own demotion |
+| [relay-deadlocks-at-quota](relay-deadlocks-at-quota.md) | A relayed one-way call waited for a quota that only later messages could free |
 | [removed-node-stays-ready](removed-node-stays-ready.md) | A removed node stayed ready, and answered from its old map |
 | [reopen-channels-hangs](reopen-channels-hangs.md) | `reopen-channels` hung, and a repeat never reset the partitions |
 | [reopening-resets-intact-ledgers](reopening-resets-intact-ledgers.md) | `reopen-channels --yes` reset the ledgers of an intact shard |
 | [repeated-revocation-answers-early](repeated-revocation-answers-early.md) | A repeated `revoke_token` denied a token that still worked |
 | [replacement-exits-superseded](replacement-exits-superseded.md) | The replacement of a new node exited instead of the old process |
 | [reply-as-agent-strands-hold](reply-as-agent-strands-hold.md) | A right to reply as an offer's agent stranded its hold |
+| [reset-time-delays-cancel](reset-time-delays-cancel.md) | After `reset-time`, a cancel waited for an unavailable partition |
+| [reset-time-diverts-payout](reset-time-diverts-payout.md) | After wrong clocks, a revocation diverted the payouts of open offers |
 | [reset-time-revives-references](reset-time-revives-references.md) | `reset-time` revived expired references, and made offers end late |
+| [restore-revives-tokens](restore-revives-tokens.md) | A restore revives the tokens that were revoked after its backup (open) |
 | [restored-ledgers-reuse-ids](restored-ledgers-reuse-ids.md) | A restored ledger reused the ids of purses, offers and journal entries |
 | [restores-reuse-ids](restores-reuse-ids.md) | A second restore, and a shard added after a restore, reused ids |
 | [restricted-agent-hears-no-refund](restricted-agent-hears-no-refund.md) | A restricted reference hid an offer's end from its agent |
@@ -242,11 +271,14 @@ current figures.
 | [resume-without-fence](resume-without-fence.md) | `resume_session` sent no fence if the client still had the session |
 | [resumed-snapshot-diverges](resumed-snapshot-diverges.md) | A resumed memory snapshot evaded fencing |
 | [resumed-vat-suspended-again](resumed-vat-suspended-again.md) | Another node suspended a vat again after the operator had resumed it |
+| [returning-disk-replaces-later-turns](returning-disk-replaces-later-turns.md) | A returning directory erased the turns that followed an accepted loss |
 | [reuploaded-module-lost](reuploaded-module-lost.md) | A repeated upload lost its module, and its spawn stopped the shard |
 | [reused-sequence-drops-new-offer](reused-sequence-drops-new-offer.md) | After an accepted loss, a new message was dropped as a duplicate |
 | [revocation-fails-at-quota](revocation-fails-at-quota.md) | At `max_shard_ledger_bytes`, an owner could not revoke or read |
+| [revocation-leaves-remote-deposit](revocation-leaves-remote-deposit.md) | A revocation did not end a deposit from an unavailable partition |
 | [revocation-waits-for-policy](revocation-waits-for-policy.md) | Revocation did not end the operations that await a policy |
 | [revoke-mint-overwrites-name](revoke-mint-overwrites-name.md) | `ledger revoke-mint` replaced the name of a purse |
+| [revoked-treasury-fails-repeat](revoked-treasury-fails-repeat.md) | Revoking the treasury failed the waiting repeat of a paid key |
 | [rollback-goes-unnoticed](rollback-goes-unnoticed.md) | A shard whose disks were all rolled back reused its numbers and ids |
 | [rolled-back-session](rolled-back-session.md) | A client waited for ever after its session had lost data |
 | [rotation-misses-foreign-token](rotation-misses-foreign-token.md) | A rotation missed another account's token for the home |
@@ -258,9 +290,13 @@ current figures.
 | [save-reference-order](save-reference-order.md) | `--save` named references in another order than it printed them |
 | [seat-sold-during-purchase](seat-sold-during-purchase.md) | The ticket issuer called a seat sold before it was |
 | [second-formation](second-formation.md) | A repeated `cluster form` formed a second cluster |
+| [second-restore-refuses-cursor](second-restore-refuses-cursor.md) | A second restore of one backup refused a journal's cursor |
+| [second-upgrade-not-excluded](second-upgrade-not-excluded.md) | An upgrade by hash during another upgrade was neither refused nor awaited |
 | [session-call-overtakes-replies](session-call-overtakes-replies.md) | A session's call overtook its own replies |
+| [session-reply-releases-deferred-calls](session-reply-releases-deferred-calls.md) | A session's reply made its waiting calls run on the old code |
 | [shard-forms-again-empty](shard-forms-again-empty.md) | A shard with a confirmed turn formed again, empty |
 | [slewed-clock-stalls-shards](slewed-clock-stalls-shards.md) | A slewed clock made running nodes rejoin |
+| [slow-commits-shrink-windows](slow-commits-shrink-windows.md) | Slow commits got calls refused on idle workers |
 | [slow-retry-after-consumed-replies](slow-retry-after-consumed-replies.md) | A callee stayed blocked after its replies were consumed |
 | [slow-start-of-a-burst](slow-start-of-a-burst.md) | The first second of a burst stays below its floor (open) |
 | [slow-store-upload-never-ends](slow-store-upload-never-ends.md) | A slow upload was abandoned every 30 s |
@@ -274,6 +310,7 @@ current figures.
 | [statement-memo-newline](statement-memo-newline.md) | A memo could add a line or a formula to a statement |
 | [statement-since-unsorted](statement-since-unsorted.md) | `statement --since` assumed sorted times |
 | [status-needs-a-node-of-its-profile](status-needs-a-node-of-its-profile.md) | `status` depended on the first nodes of its profile |
+| [stopped-target-blocks-forwarder](stopped-target-blocks-forwarder.md) | One stopped target blocked a forwarder's calls to its whole shard |
 | [store-outage-reports-missing-backup](store-outage-reports-missing-backup.md) | An outage of the store made an intact backup missing, and then failed |
 | [storefront-concurrent-open](storefront-concurrent-open.md) | The storefront's `close-sale` deleted the wrong contract |
 | [storefront-forgotten-keys](storefront-forgotten-keys.md) | The storefront paid a late repeat again |
@@ -292,12 +329,16 @@ current figures.
 | [typescript-slow-download](typescript-slow-download.md) | A slow transfer never ended in the TypeScript client |
 | [typescript-token-call-order](typescript-token-call-order.md) | Later TypeScript calls overtook the creation of a token |
 | [unconsumed-results-block-a-relay](unconsumed-results-block-a-relay.md) | A caller that consumes no results can block a relaying contract (open) |
+| [uncounted-rights-to-reply](uncounted-rights-to-reply.md) | Rights to reply that pass as arguments take no granted space (open) |
 | [unreachable-policy-consumes-key](unreachable-policy-consumes-key.md) | A policy that was never asked counted as a veto |
 | [unrestored-shards-count-as-available](unrestored-shards-count-as-available.md) | `status` called shards available that ran no kernel |
 | [upgrade-by-hash-runs-old-code](upgrade-by-hash-runs-old-code.md) | Calls ran on the old code while an upgrade fetched its module |
 | [upgrade-linked-objects](upgrade-linked-objects.md) | Objects that held each other could not be upgraded |
 | [upgrade-misses-old-tasks](upgrade-misses-old-tasks.md) | An upgrade can miss a task of the first SDK (open) |
 | [upgrade-module-memory](upgrade-module-memory.md) | The new modules of upgrades were outside the memory budget |
+| [upgrade-reorders-queued-deposit](upgrade-reorders-queued-deposit.md) | The upgrade from 0.2.0 reordered a waiting deposit |
 | [upgrades-reordered](upgrades-reordered.md) | Two pipelined upgrades took effect in reverse order |
 | [upload-aborted-by-next-call](upload-aborted-by-next-call.md) | A queued call kept aborting a slow TypeScript upload |
 | [urgent-cancel-refused-in-backlog](urgent-cancel-refused-in-backlog.md) | A backlog refused urgent cancels |
+| [waiters-poll-quadratically](waiters-poll-quadratically.md) | Waiting for many numbered calls took quadratic CPU time |
+| [waiting-call-blocks-other-callers](waiting-call-blocks-other-callers.md) | A call that waited for one purse blocked the other callers of another |
