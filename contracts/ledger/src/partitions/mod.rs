@@ -99,7 +99,7 @@ impl Partitions {
     }
 
     /// Returns the index of the partition whose vat is `vat`.
-    fn find_index(&self, vat: u64) -> u32 {
+    pub fn find_index(&self, vat: u64) -> u32 {
         self.vats.iter().position(|&candidate| candidate == vat).expect("the vat is a partition of this ledger") as u32
     }
 
@@ -320,6 +320,7 @@ impl PartitionPeer for LedgerState {
             self.pending.wake_purse(purse);
         }
         self.abandon_remote_calls();
+        self.abandon_barriers();
         self.settings.forget_direct_changes();
         self.rediscover_peers();
         self.pending.schedule_drain();

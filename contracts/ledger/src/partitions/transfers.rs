@@ -180,7 +180,8 @@ impl LedgerState {
             purses.map(|(purse, is_exclusive)| Lock { lane: (stage, purse, sender), is_exclusive })
         });
         let purpose = Purpose::Deposit(Some((request.destination, request.destination_epoch)));
-        self.start_remote_call((caller.account, purpose), 1, locks.collect(), reply.take());
+        let call_id = self.start_remote_call((caller.account, purpose), 1, locks.collect(), reply.take());
+        self.partition.remote_calls.expect_barrier_reply(call_id, (sender, request.get_source_record()));
         Ok(())
     }
 

@@ -17,6 +17,7 @@ mod limits_page;
 mod metered_state;
 mod object_ids;
 mod overlay;
+mod partition_order;
 mod quotas;
 pub mod restore;
 mod router;
