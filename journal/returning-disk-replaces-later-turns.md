@@ -17,7 +17,8 @@ in the log. Every rejoin now checks, and the tests write enough for a flush. A s
 is exempt, since they have copied its log.
 
 That test also found that the directory's cluster map could have the highest version, and so undo a later rotation or erase a later shard. The
-map's version now jumps with the control group's era, from the newest map that its leader has seen.
+map's version now jumps with the control group's era, from the newest map that its leader has seen. A shard that is added later starts in
+that era, since the directory may hold a lost shard with its id.
 
 **Tests.** `directory_that_returns_after_an_accepted_loss_imposes_no_lost_cluster_map`,
 `directory_that_returns_after_an_accepted_loss_replaces_no_later_turn` and
@@ -28,4 +29,5 @@ map's version now jumps with the control group's era, from the newest map that i
 in each message and log record.
 
 **What remains.** A loss that version 0.2.0 accepted started no era, nor does a rollback until its channels are reopened. Two directories
-that return together are a rollback of a majority.
+that return together are a rollback of a majority. By the code, a node that returns with a lost placement of a higher version keeps that
+placement until its next restart; this was not reproduced.

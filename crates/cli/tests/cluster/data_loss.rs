@@ -7,6 +7,7 @@ use kenvat_client::objects::Purse;
 use kenvat_modules::COUNTER;
 use kenvat_protocol::ShardId;
 use kenvat_protocol::operator::{ChannelRequest, OperatorRequest};
+use kenvat_protocol::replica_storage::get_era;
 use serde_json::json;
 
 use crate::fixture::{Fixture, RunCommand, ShardHealth, call_method, create_account, wait_until, with_timeout};
@@ -306,6 +307,11 @@ async fn directory_that_returns_after_an_accepted_loss_imposes_no_lost_cluster_m
         .await?;
     roll_back_nodes(&fixture, &[1])?;
     assert_eq!(fixture.get_shard_health()?.len(), shard_count + 1);
+    // The log of a lost shard with the added one's id must be of an earlier era too.
+    let shard = ShardId(shard_count as u32);
+    let (_, _, statuses) = create_operator(&fixture)?.get_cluster_status().await?;
+    let replicas = statuses.iter().flat_map(|status| &status.replicas).filter(|replica| replica.shard == shard);
+    assert_eq!(replicas.map(|replica| get_era(replica.term)).max(), Some(1));
     Ok(())
 }
 

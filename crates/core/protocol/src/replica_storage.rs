@@ -10,7 +10,7 @@ use crate::{ShardId, WorkerId};
 
 /// The terms of one era. A group starts the next era when an operator accepts that it has lost committed entries, so that
 /// every lost entry has an earlier term than the entries that replace it.
-const ERA_TERM_COUNT: u64 = 1 << 32;
+pub const ERA_TERM_COUNT: u64 = 1 << 32;
 
 /// Returns the number of accepted losses that precede `term`.
 pub fn get_era(term: u64) -> u64 {

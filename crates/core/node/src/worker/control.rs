@@ -5,7 +5,7 @@ use kenvat_protocol::client::ClientResponse;
 use kenvat_protocol::cluster::ClusterMap;
 use kenvat_protocol::codec::{decode_value, encode_value};
 use kenvat_protocol::operator::{OperatorError, OperatorResponse};
-use kenvat_protocol::replica_storage::{ReplicaStorage, get_era};
+use kenvat_protocol::replica_storage::{ERA_TERM_COUNT, ReplicaStorage, get_era};
 use kenvat_protocol::session::SessionResponse;
 use kenvat_protocol::state::{StateError, StateKey, WriteBatch};
 use kenvat_protocol::{ShardId, Status};
@@ -88,6 +88,11 @@ impl Worker {
     /// Until the map shows a shard as initialized, its group would form again if all its replicas were lost.
     pub(super) fn is_uninitialized(&self, shard: ShardId) -> bool {
         self.cluster_map().get_placement(shard).is_some_and(|placement| !placement.is_initialized)
+    }
+
+    /// Returns the least term in which a new shard may start. A lost map may have had another shard with its id.
+    pub(super) fn get_min_founding_term(&self) -> u64 {
+        self.cluster_map().version / ERA_MAP_VERSION_COUNT * ERA_TERM_COUNT
     }
 
     pub(super) fn leads_uninitialized_shard(&self) -> bool {
