@@ -264,6 +264,10 @@ async fn return_directory_with_lost_turns(is_rolled_back: bool) -> Result<()> {
     fixture.wait_for_status_text(&format!("`kenvat cluster reopen-channels {shard}`")).await?;
     reopen_all_channels(&fixture)?;
     assert_eq!(call_method(&counter, "add", json!([1000])).await?, 1000);
+    // The directory also has logs of groups without a stopped channel.
+    for group in (0..fixture.get_shard_health()?.len() as u32).map(ShardId) {
+        assert!(read_era(&fixture, group).await? > 0, "group {group} has started no era");
+    }
 
     fixture.wait_until_healthy()?;
     cluster.stop_nodes(0..6)?;
@@ -308,10 +312,74 @@ async fn directory_that_returns_after_an_accepted_loss_imposes_no_lost_cluster_m
     roll_back_nodes(&fixture, &[1])?;
     assert_eq!(fixture.get_shard_health()?.len(), shard_count + 1);
     // The log of a lost shard with the added one's id must be of an earlier era too.
-    let shard = ShardId(shard_count as u32);
-    let (_, _, statuses) = create_operator(&fixture)?.get_cluster_status().await?;
+    let control_era = read_era(&fixture, ShardId::CONTROL).await?;
+    assert!(control_era > 0);
+    assert_eq!(read_era(&fixture, ShardId(shard_count as u32)).await?, control_era);
+    Ok(())
+}
+
+async fn read_era(fixture: &Fixture, shard: ShardId) -> Result<u64> {
+    let (_, _, statuses) = create_operator(fixture)?.get_cluster_status().await?;
     let replicas = statuses.iter().flat_map(|status| &status.replicas).filter(|replica| replica.shard == shard);
-    assert_eq!(replicas.map(|replica| get_era(replica.term)).max(), Some(1));
+    replicas.map(|replica| get_era(replica.term)).max().context("the shard has no replica")
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn recovery_that_is_repeated_from_the_same_snapshot_starts_a_later_era() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    fixture.wait_until_healthy()?;
+    let mut eras = Vec::new();
+    fixture.cluster.stop_nodes([0])?;
+    for _ in 0..2 {
+        fixture.cluster.save_data_copy(0)?;
+        lose_changes(&fixture, &[0, 1, 2], async { Ok(()) }).await?;
+        eras.push(read_era(&fixture, ShardId::ROOT).await?);
+        // Eras have a resolution of 1 s.
+        wait_until(async || Ok(std::time::UNIX_EPOCH.elapsed()?.as_secs() > eras[0])).await?;
+        fixture.cluster.roll_back_node(0)?;
+    }
+    assert!(eras[0] < eras[1], "{eras:?}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn directory_that_returns_after_an_accepted_loss_repeats_no_lost_declaration() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    fixture.wait_until_healthy()?;
+    let declare_survivor_lost = async {
+        fixture.build_admin_command("cluster declare-lost 1 --yes").assert_prints("Node 1 is fenced");
+        fixture.wait_for_status_text("2 of 2 nodes are reachable").await?;
+        fixture.cluster.save_data_copy(1)
+    };
+    lose_changes(&fixture, &[0, 1, 2], declare_survivor_lost).await?;
+    fixture.build_admin_command("status --wait replicated").assert_prints("3 of 3 nodes");
+    roll_back_nodes(&fixture, &[1])?;
+    fixture.build_admin_command("status --wait replicated").assert_prints("3 of 3 nodes");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn directory_that_returns_after_an_accepted_loss_keeps_no_lost_placement() -> Result<()> {
+    let fixture = Fixture::start(4).await?;
+    let (cluster, node) = (&fixture.cluster, fixture.cluster.get_node_id(3).context("the node has been ready")?);
+    let drain_node = || fixture.build_admin_command(&format!("cluster drain {node}")).assert_prints("is drained");
+    drain_node();
+    cluster.stop_nodes(0..4)?;
+    [0, 3].into_iter().try_for_each(|node_index| cluster.save_data_copy(node_index))?;
+    (0..4).try_for_each(|node_index| cluster.restart_node(node_index))?;
+    fixture.build_admin_command(&format!("cluster activate {node}")).assert_prints("is active");
+    let has_moved = |shard: &ShardHealth| shard.replicas.iter().any(|worker| worker.node() == node);
+    wait_until(async || Ok(fixture.get_shard_health()?.iter().any(has_moved))).await?;
+    drain_node();
+    cluster.stop_nodes(0..4)?;
+    cluster.save_data_copy(1)?;
+    [0, 3].into_iter().try_for_each(|node_index| cluster.roll_back_node(node_index))?;
+    cluster.restart_node(3)?;
+    lose_changes(&fixture, &[0, 1, 2], async { Ok(()) }).await?;
+    cluster.stop_nodes(0..3)?;
+    cluster.roll_back_node(1)?;
+    (0..3).try_for_each(|node_index| cluster.restart_node(node_index))?;
+    fixture.build_admin_command("status --wait replicated").assert_prints("4 of 4 nodes");
     Ok(())
 }
 

@@ -97,6 +97,8 @@ pub(crate) enum LinkMessage {
     LostNode {
         node: NodeId,
         token_generation: u64,
+        /// The era of the sender's map.
+        era: u64,
     },
 }
 

@@ -6,6 +6,10 @@ use crate::backup::RestoreSettings;
 use crate::replica_storage::DiskId;
 use crate::{NodeId, ShardId, TokenHash, WorkerId};
 
+/// The versions of the map, and of each placement, in one era of the control group. No map that was lost before an era is
+/// newer than one of that era. An era has 32 bits, and a frame's header has 62 for the version.
+pub const ERA_VERSION_COUNT: u64 = 1 << 30;
+
 /// Returns the number of columns of the routing grid, which the workers of all members fill row by row in id order.
 pub fn get_grid_width(worker_count: usize) -> usize {
     worker_count.saturating_sub(1).isqrt() + 1
@@ -78,7 +82,7 @@ pub struct Placement {
     ///
     /// The ids of their disks follow the incarnations, which keeps the stored encoding of a placement.
     pub founding_incarnations: Vec<u64>,
-    /// Increases with every change of `replicas`.
+    /// Increases with every change of `replicas`, and with the map's era.
     pub version: u64,
     /// The last `version` that the Raft group is known to have reached.
     pub reached_version: u64,
@@ -121,6 +125,11 @@ impl ClusterMap {
     /// Returns whether the control group exists. Until then the map is only on the founder's disk, so its ids are tentative.
     pub fn is_formed(&self) -> bool {
         !self.placements.is_empty()
+    }
+
+    /// Returns the [era](crate::replica_storage::get_era) of the control group when it decided this map.
+    pub fn get_era(&self) -> u64 {
+        self.version / ERA_VERSION_COUNT
     }
 
     pub fn get_node(&self, node: NodeId) -> Option<&NodeRecord> {

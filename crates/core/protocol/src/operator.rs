@@ -20,8 +20,8 @@ pub enum OperatorRequest {
     /// Makes `worker`, if it leads `shard`, move that shard's time back to the cluster's.
     ResetTime { worker: WorkerId, shard: ShardId, generation: u32 },
     /// Makes the replica of `shard` on `worker` count as intact, if it waits for disks that will not return. Such a
-    /// replica, or a leader, starts the [next era](crate::replica_storage::get_next_era_term).
-    AcceptDataLoss { worker: WorkerId, shard: ShardId },
+    /// replica, or a leader, continues in `era_term`, the first term of a new [era](crate::replica_storage::get_era).
+    AcceptDataLoss { worker: WorkerId, shard: ShardId, era_term: u64 },
     /// Is answered by `worker`, for its replica of `shard`.
     Backup { worker: WorkerId, shard: ShardId, request: BackupRequest },
     /// Is answered by the control group.

@@ -8,11 +8,11 @@ use serde::{Deserialize, Serialize};
 use crate::state::StateError;
 use crate::{ShardId, WorkerId};
 
-/// The terms of one era. A group starts the next era when an operator accepts that it has lost committed entries, so that
+/// The terms of one era. A group starts a later era when an operator accepts a loss of committed entries, so that
 /// every lost entry has an earlier term than the entries that replace it.
 pub const ERA_TERM_COUNT: u64 = 1 << 32;
 
-/// Returns the number of accepted losses that precede `term`.
+/// Returns the era of `term`, which is 0 until a loss is accepted.
 pub fn get_era(term: u64) -> u64 {
     term / ERA_TERM_COUNT
 }

@@ -13,6 +13,8 @@ use crate::rejoin_rule::Report;
 
 /// The bound on received terms and indexes, below which arithmetic on them cannot overflow.
 const MAX_COUNTER: u64 = 1 << 62;
+/// The same for terms, whose high 32 bits can hold a Unix time in seconds.
+const MAX_TERM: u64 = u64::MAX - (1 << 48);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
@@ -237,7 +239,7 @@ impl Message {
         let Self::Group(_, group_message) = &mut message else { return Ok((stamp, message)) };
         match group_message {
             // The raft crate takes a message of term 0 for a local one.
-            GroupMessage::Raft(RaftEnvelope { term, .. }) if !(1..MAX_COUNTER).contains(term) => {
+            GroupMessage::Raft(RaftEnvelope { term, .. }) if !(1..MAX_TERM).contains(term) => {
                 return Err(DecodeError::InvalidValue { field: "term", value: *term });
             }
             GroupMessage::Raft(RaftEnvelope { message: RaftMessage::Append(segment), .. })
@@ -256,7 +258,7 @@ fn check_position(position: LogPosition) -> Result<(), DecodeError> {
     if position.index >= MAX_COUNTER {
         return Err(DecodeError::InvalidValue { field: "log index", value: position.index });
     }
-    if position.term >= MAX_COUNTER || (position.term == 0) != (position.index == 0) {
+    if position.term >= MAX_TERM || (position.term == 0) != (position.index == 0) {
         return Err(DecodeError::InvalidValue { field: "log term", value: position.term });
     }
     Ok(())

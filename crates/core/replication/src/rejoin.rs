@@ -105,10 +105,10 @@ impl Rejoin {
         }
     }
 
-    pub fn accept_data_loss(&mut self, log: &ReplicaLog) {
+    pub fn accept_data_loss(&mut self, era_term: u64, log: &ReplicaLog) {
         if !self.empty_replicas.is_empty() {
             let terms = self.reports.iter().map(|(_, report)| report.last.term);
-            self.accepted_term.get_or_insert(get_next_era_term(terms.fold(log.last().term, u64::max)));
+            self.accepted_term.get_or_insert(get_next_era_term(terms.fold(log.last().term, u64::max)).max(era_term));
         }
     }
 

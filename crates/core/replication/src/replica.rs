@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use kenvat_protocol::cluster::Placement;
-use kenvat_protocol::replica_storage::{LogPosition, get_next_era_term};
+use kenvat_protocol::replica_storage::LogPosition;
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::status::{ReplicaRole, ReplicaStatus};
 use kenvat_protocol::{ShardId, WorkerId};
@@ -196,12 +196,12 @@ impl Replica {
         }
     }
 
-    /// Makes a rejoin that waits for lost disks treat this replica as intact, or a leader start the next era.
-    pub fn accept_data_loss(&mut self, context: &mut Context) -> Result<(), StateError> {
+    /// Makes a rejoin that waits for lost disks treat this replica as intact, or a leader adopt `era_term`.
+    pub fn accept_data_loss(&mut self, era_term: u64, context: &mut Context) -> Result<(), StateError> {
         if let Phase::Rejoining(rejoin) = &mut self.phase {
-            rejoin.accept_data_loss(&self.log);
+            rejoin.accept_data_loss(era_term, &self.log);
         }
-        self.adopt_later_term(get_next_era_term(self.log.ballot().term), context)
+        self.adopt_later_term(era_term, context)
     }
 
     pub fn adopt_later_term(&mut self, term: u64, context: &mut Context) -> Result<(), StateError> {

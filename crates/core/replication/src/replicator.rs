@@ -113,8 +113,14 @@ impl Replicator {
 
     /// Lets `shard` continue from the data that is left, if its replica waits for disks that will not return, or leads.
     /// A replica that returns with the lost entries is then discarded.
-    pub fn accept_data_loss(&mut self, shard: ShardId, now: Timestamp, storage: &mut dyn ReplicaStorage) {
-        self.run_replica(shard, now, storage, Replica::accept_data_loss);
+    pub fn accept_data_loss(
+        &mut self,
+        shard: ShardId,
+        era_term: u64,
+        now: Timestamp,
+        storage: &mut dyn ReplicaStorage,
+    ) {
+        self.run_replica(shard, now, storage, |replica, context| replica.accept_data_loss(era_term, context));
         self.ready_shards.push(shard);
     }
 
@@ -142,7 +148,7 @@ impl Replicator {
             self.worker.fencing.learn_disk(founder, disk, storage);
         }
         match self.replicas.get_mut(&shard) {
-            Some(replica) if replica.placement == *placement || replica.placement.version > placement.version => return,
+            Some(replica) if replica.placement == *placement => return,
             Some(replica) => replica.placement = placement.clone(),
             None => {
                 let context = &mut Context { shard, now, storage, worker: &mut self.worker };

@@ -9,6 +9,7 @@ use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::IntoResponse;
 use bytes::Bytes;
 use kenvat_protocol::problem::ProblemKind;
+use kenvat_protocol::replica_storage::ERA_TERM_COUNT;
 use kenvat_protocol::status::{LatencyHistogram, Metric, ReplicaRole, WorkerStatus};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
@@ -161,7 +162,8 @@ impl Samples {
             self.add_sample("replica_has_leader", &labels, replica.leader.is_some().into());
             self.add_sample("replica_is_catching_up", &labels, is_catching_up.into());
             self.add_sample("replica_lagging_followers", &labels, replica.lagging_followers.len() as u64);
-            self.add_sample("replica_term", &labels, replica.term);
+            // With the era, the term would exceed the precision of a sample.
+            self.add_sample("replica_term", &labels, replica.term % ERA_TERM_COUNT);
             self.add_sample("replica_applied_index", &labels, replica.applied_index);
         }
         for shard in status.shards {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Display};
 
-use kenvat_protocol::cluster::{ClusterMap, ClusterSettings, NodeRecord, NodeState, Placement};
+use kenvat_protocol::cluster::{ClusterMap, ClusterSettings, ERA_VERSION_COUNT, NodeRecord, NodeState, Placement};
 use kenvat_protocol::problem::{Alarm, ProblemKind, format_ids};
 use kenvat_protocol::status::{Metric, ReplicaRole, ReplicaStatus, ShardStatus, WorkerStatus};
 use kenvat_protocol::{NodeId, ShardId, WorkerId};
@@ -23,6 +23,7 @@ pub enum Condition {
 pub struct ClusterHealth {
     /// The condition of the worst problem.
     pub condition: Condition,
+    /// Without the era, with which a JSON number would lose precision.
     pub map_version: u64,
     /// The shards, including the control group, that have fewer than three healthy replicas.
     pub under_replicated_shard_count: usize,
@@ -124,7 +125,8 @@ impl ClusterHealth {
         let condition = problems.first().map_or(Condition::Healthy, |problem| problem.condition);
         let under_replicated_shard_count =
             shards.iter().filter(|shard| shard.healthy_replica_count < shard.replicas.len()).count();
-        Self { condition, map_version: map.version, under_replicated_shard_count, nodes, shards, problems }
+        let map_version = map.version % ERA_VERSION_COUNT;
+        Self { condition, map_version, under_replicated_shard_count, nodes, shards, problems }
     }
 }
 

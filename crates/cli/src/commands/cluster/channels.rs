@@ -10,15 +10,17 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use kenvat_client::audit::list_ledgers;
 use kenvat_client::objects::Administration;
 use kenvat_client::{ClientError, Operator, Reference, Status};
+use kenvat_protocol::cluster::ERA_VERSION_COUNT;
 use kenvat_protocol::operator::{ChannelPosition, ChannelRequest, OperatorError, OperatorRequest, OperatorResponse};
 use kenvat_protocol::problem::format_ids;
-use kenvat_protocol::replica_storage::get_next_era_term;
+use kenvat_protocol::replica_storage::get_era;
 use kenvat_protocol::status::ReplicaRole;
 use kenvat_protocol::{ShardId, VatId, WorkerId};
 use kenvat_server::health::ClusterHealth;
 use serde::Serialize;
 
 use self::registry::RegistryChanges;
+use super::data_loss::choose_era_term;
 use super::orphaned_payouts::PayoutList;
 use crate::connection::{Authority, ConnectionArguments};
 use crate::objects::describe_partial_failure;
@@ -216,28 +218,37 @@ impl Leaders {
         Ok(())
     }
 
-    /// Makes `shard` elect a leader in its next era, so that no disk with the lost turns can replace the later ones.
-    async fn start_era(&self, shard: ShardId) -> Result<()> {
-        let mut first_term = None;
+    /// Makes every available group elect a leader in a new era, so that no disk with lost entries can replace later ones.
+    /// A group can have lost entries without a stopped channel. The other groups take the era from the cluster map.
+    async fn start_era(&self) -> Result<()> {
+        let shards = self.list_shards().chain([ShardId::CONTROL]);
+        let mut pending_shards = BTreeSet::from_iter(shards.filter(|&shard| self.find_leader(shard).is_ok()));
+        let mut chosen_term = None;
         loop {
             let (_, _, statuses) = self.operator.get_cluster_status().await?;
-            let replicas =
-                statuses.iter().flat_map(|status| status.replicas.iter().map(|replica| (status.worker, replica)));
-            let replicas =
-                replicas.filter(|(_, replica)| replica.shard == shard && replica.role == ReplicaRole::Leader);
-            if let Some((term, worker)) = replicas.map(|(worker, replica)| (replica.term, worker)).max() {
-                if term >= *first_term.get_or_insert(get_next_era_term(term)) {
-                    return Ok(());
+            let era_term = *chosen_term.get_or_insert_with(|| choose_era_term(&statuses));
+            let mut requests = Vec::new();
+            for status in &statuses {
+                for replica in status.replicas.iter().filter(|replica| replica.role == ReplicaRole::Leader) {
+                    let (worker, shard) = (status.worker, replica.shard);
+                    if replica.term < era_term {
+                        requests.push(OperatorRequest::AcceptDataLoss { worker, shard, era_term });
+                    } else if shard != ShardId::CONTROL || status.map_version / ERA_VERSION_COUNT >= get_era(era_term) {
+                        pending_shards.remove(&shard);
+                    }
                 }
-                self.operator.send_request(OperatorRequest::AcceptDataLoss { worker, shard }).await?;
             }
+            if pending_shards.is_empty() {
+                return Ok(());
+            }
+            self.operator.query_workers(requests.into_iter()).await;
             tokio::time::sleep(STATUS_INTERVAL).await;
         }
     }
 
     async fn reopen_channels(&self, shard: ShardId, losses: &[ChannelLoss], peers: &BTreeSet<ShardId>) -> Result<()> {
         if !losses.is_empty() {
-            self.start_era(shard).await?;
+            self.start_era().await?;
         }
         // Either side can have a payout without a hold: the shard has lost the hold, or repeats a decision.
         self.accept_losses(shard, peers).await?;

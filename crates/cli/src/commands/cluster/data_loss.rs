@@ -1,16 +1,22 @@
 //! `kenvat cluster accept-data-loss`: resumes the shards that wait for disks that will not return.
 
 use std::collections::BTreeSet;
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Result, ensure};
 use kenvat_protocol::ShardId;
 use kenvat_protocol::cluster::NodeRecord;
 use kenvat_protocol::operator::OperatorRequest;
 use kenvat_protocol::problem::format_ids;
+use kenvat_protocol::replica_storage::{ERA_TERM_COUNT, get_next_era_term};
+use kenvat_protocol::status::WorkerStatus;
 use serde_json::json;
 
 use crate::connection::ConnectionArguments;
 use crate::output::Output;
+
+/// The Unix time in the year 2105. A wrong clock beyond it leaves 2^24 eras for further losses.
+const MAX_CLOCK_ERA: u64 = 0xff00_0000;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -19,6 +25,14 @@ pub struct Arguments {
     yes: bool,
     #[command(flatten)]
     connection: ConnectionArguments,
+}
+
+/// Returns the first term of an era after those in `statuses`. The era is at least the Unix time in seconds, so that it
+/// also follows that of an abandoned recovery, of which no running replica knows.
+pub fn choose_era_term(statuses: &[WorkerStatus]) -> u64 {
+    let clock_era = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs().min(MAX_CLOCK_ERA);
+    let replicas = statuses.iter().flat_map(|status| &status.replicas);
+    replicas.map(|replica| get_next_era_term(replica.term)).fold(clock_era * ERA_TERM_COUNT, u64::max)
 }
 
 pub async fn accept_data_loss(arguments: &Arguments, output: Output) -> Result<()> {
@@ -53,10 +67,11 @@ pub async fn accept_data_loss(arguments: &Arguments, output: Output) -> Result<(
         operator.query_workers(announcements).await.iter().all(Option::is_some),
         "a worker did not answer; repeat this command"
     );
+    let era_term = choose_era_term(&statuses);
     let requests = waiting_replicas
         .iter()
         .filter(|(_, replica)| shards.contains(&replica.shard))
-        .map(|&(worker, replica)| OperatorRequest::AcceptDataLoss { worker, shard: replica.shard });
+        .map(|&(worker, replica)| OperatorRequest::AcceptDataLoss { worker, shard: replica.shard, era_term });
     ensure!(
         operator.query_workers(requests).await.iter().all(Option::is_some),
         "a worker did not answer; repeat this command"

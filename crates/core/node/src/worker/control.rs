@@ -16,8 +16,6 @@ use crate::frame::{Content, ControlMessage};
 
 /// The control group's only key.
 const CLUSTER_MAP_KEY: StateKey = StateKey::new(1, [0; 3]);
-/// The map versions of one era of the control group. No map that was lost before an era is newer than one of that era.
-const ERA_MAP_VERSION_COUNT: u64 = 1 << 40;
 
 impl Worker {
     /// Takes over the control group. Until that has committed a map, the map that formed the cluster is current.
@@ -26,13 +24,14 @@ impl Worker {
             Some(encoded) => decode_value(&encoded)?,
             None => self.cluster_map().clone(),
         };
-        self.start_control_leader(map.clone());
+        let now = self.clock.now;
+        let mut controller = Controller::new(map.clone(), self.settings.clone(), self.options.control.clone(), now);
         // After an accepted loss of data, the group's map may be older than those that it has distributed.
-        let newest_map = if map.version < self.router.map().version { self.router.map() } else { &map };
-        let version = newest_map.version.max(get_era(term).saturating_mul(ERA_MAP_VERSION_COUNT));
-        if let Some(leader) = self.control_leader.as_mut().filter(|_| map.version < version) {
-            leader.resume_from_map(ClusterMap { version, ..newest_map.clone() }, self.clock.now);
+        if map.version < self.cluster_map().version {
+            controller.resume_from_map(self.cluster_map().clone(), now);
         }
+        controller.start_era(get_era(term), &Vec::from_iter(self.list_unremoved_lost_nodes()), now);
+        self.control_leader = Some(ControlLeader::new(controller));
         self.install_map(map);
         Ok(())
     }
@@ -90,9 +89,10 @@ impl Worker {
         self.cluster_map().get_placement(shard).is_some_and(|placement| !placement.is_initialized)
     }
 
-    /// Returns the least term in which a new shard may start. A lost map may have had another shard with its id.
-    pub(super) fn get_min_founding_term(&self) -> u64 {
-        self.cluster_map().version / ERA_MAP_VERSION_COUNT * ERA_TERM_COUNT
+    /// Returns the first term of the map's era. No leader serves in an earlier one, since a directory from before that era
+    /// may hold a lost log of any shard.
+    pub(super) fn get_min_leader_term(&self) -> u64 {
+        self.cluster_map().get_era() * ERA_TERM_COUNT
     }
 
     pub(super) fn leads_uninitialized_shard(&self) -> bool {
@@ -128,6 +128,7 @@ impl Worker {
             incarnation: self.replicator.epoch().0,
             disk: self.replicator.has_started().then(|| self.storage.get_disk_id()),
             is_disk_stalled: self.replicator.is_disk_stalled(),
+            era: self.router.map().get_era(),
             led_shards: led_shards.collect(),
             lost_nodes: self.list_unremoved_lost_nodes().collect(),
         };

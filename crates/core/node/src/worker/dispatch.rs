@@ -119,6 +119,8 @@ impl Worker {
             LinkMessage::MapRequest => {
                 let map = Box::new(self.cluster_map().clone());
                 self.router.links.send_link_message(from, &LinkMessage::Map(map));
+                // A peer ignores them while its map is of another era.
+                self.send_declarations(from);
             }
             LinkMessage::Map(map) => _ = self.install_map(*map),
             LinkMessage::WorkingSet { shard, role, working_set } => {
@@ -127,7 +129,9 @@ impl Worker {
             LinkMessage::SuccessorPrepared { shard } => self.replicator.confirm_successor(shard, from),
             LinkMessage::DiskNearlyFull { spare_bytes } => self.record_disk_report(from, spare_bytes),
             LinkMessage::GrantedDiskSpace { shard, granted_bytes } => self.record_grant(from, shard, granted_bytes),
-            LinkMessage::LostNode { node, token_generation } => self.adopt_declaration(node, token_generation),
+            LinkMessage::LostNode { node, token_generation, era } => {
+                self.adopt_declaration(node, token_generation, era)
+            }
             LinkMessage::ClockRequest(request) => self.handle_clock_request(from, request),
             LinkMessage::ClockResponse(response) => self.handle_clock_response(from, response),
             LinkMessage::ProcessAlarm { alarm, duration } => self.record_process_alarm(from.node(), alarm, duration),

@@ -269,10 +269,10 @@ impl Worker {
     pub(super) fn start_leading(&mut self, shard: ShardId, term: u64) {
         if self.is_uninitialized(shard) {
             self.router.set_has_run(shard, true);
-            let min_term = self.get_min_founding_term();
-            if term < min_term {
-                return self.replicator.handle_known_term(shard, min_term, self.clock.now, &mut self.storage);
-            }
+        }
+        let min_term = self.get_min_leader_term();
+        if term < min_term {
+            return self.replicator.handle_known_term(shard, min_term, self.clock.now, &mut self.storage);
         }
         if shard != ShardId::CONTROL && (!self.cluster_clock.is_known() || self.is_uninitialized(shard)) {
             self.deferred_leaderships.insert(shard, term);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kenvat_protocol::cluster::{ClusterMap, NodeState, Placement};
 use kenvat_protocol::codec::{DecodeError, Reader, encode_value};
-use kenvat_protocol::replica_storage::{ReplicaStorage, WriteSequence};
+use kenvat_protocol::replica_storage::{ReplicaStorage, WriteSequence, get_era};
 use kenvat_protocol::{NodeId, ShardId, WorkerId};
 use kenvat_replication::FencingRecord;
 use kenvat_storage::Storage;
@@ -30,10 +30,10 @@ pub(super) fn read_worker_record(storage: &Storage) -> Result<WorkerRecord, Deco
 
 impl Worker {
     pub(super) fn load_membership(&mut self, (stored_map, lost_nodes): StoredMembership, initial_map: ClusterMap) {
-        for &node in lost_nodes.keys() {
-            self.fence_node(node);
+        if stored_map.get_era() >= initial_map.get_era() {
+            lost_nodes.keys().for_each(|&node| self.fence_node(node));
+            self.lost_nodes = lost_nodes;
         }
-        self.lost_nodes = lost_nodes;
         self.activate_map(if stored_map.version > initial_map.version { stored_map } else { initial_map });
         if self.id == FOUNDING_WORKER && !self.cluster_map().is_formed() {
             self.start_control_leader(self.cluster_map().clone());
@@ -83,6 +83,7 @@ impl Worker {
             // Either another leader has taken over, or the control group has lost committed state.
             leader.resume_from_map(map.clone(), self.clock.now);
         }
+        self.discard_earlier_eras(&map);
         let write = self.activate_map(map);
         // A node that was declared lost by mistake may have turns that no other replica has.
         if self.is_removed(self.id.node()) {
@@ -114,15 +115,17 @@ impl Worker {
 
     /// A peer that was down or has lost its disk would otherwise wait for the lost nodes, and the control group with it.
     pub(super) fn send_declarations(&mut self, peer: WorkerId) {
+        let era = self.cluster_map().get_era();
         for (node, token_generation) in Vec::from_iter(self.list_unremoved_lost_nodes()) {
             if node != peer.node() {
-                self.router.links.send_link_message(peer, &LinkMessage::LostNode { node, token_generation });
+                self.router.links.send_link_message(peer, &LinkMessage::LostNode { node, token_generation, era });
             }
         }
     }
 
-    pub(super) fn adopt_declaration(&mut self, node: NodeId, token_generation: u64) {
+    pub(super) fn adopt_declaration(&mut self, node: NodeId, token_generation: u64, era: u64) {
         if !self.fenced_nodes.contains(&node)
+            && era == self.cluster_map().get_era()
             && token_generation >= self.cluster_map().admin_token.generation
             && let Err(reason) = self.declare_lost(node, token_generation)
         {
@@ -147,9 +150,7 @@ impl Worker {
         for (node, token_generation) in Vec::from_iter(self.list_unremoved_lost_nodes()) {
             if token_generation < generation || control_nodes.contains(&node) {
                 tracing::warn!(worker = %self.id, %node, token_generation, "withdrawing the declaration of a lost node");
-                self.lost_nodes.remove(&node);
-                self.fenced_nodes.remove(&node);
-                self.replicator.withdraw_declaration(node, self.clock.now, &mut self.storage);
+                self.unfence_node(node);
             }
         }
     }
@@ -169,12 +170,17 @@ impl Worker {
             self.fence_node(node.id);
         }
         self.runtime.set_admin_token(map.admin_token);
+        let is_new_era = map.get_era() > self.cluster_map().get_era();
         self.router.set_map(map);
         self.withdraw_invalid_declarations();
         let write = self.save_membership();
         for (shard, placement) in self.router.map().shards() {
             if placement.members().any(|member| member == self.id) {
                 self.replicator.set_placement(shard, placement, self.clock.now, &mut self.storage);
+                if is_new_era {
+                    let min_term = self.get_min_leader_term();
+                    self.replicator.handle_known_term(shard, min_term, self.clock.now, &mut self.storage);
+                }
             }
         }
         write
@@ -183,6 +189,33 @@ impl Worker {
     fn fence_node(&mut self, node: NodeId) {
         if self.fenced_nodes.insert(node) {
             self.replicator.declare_lost(node);
+        }
+    }
+
+    fn unfence_node(&mut self, node: NodeId) {
+        self.lost_nodes.remove(&node);
+        self.fenced_nodes.remove(&node);
+        self.replicator.withdraw_declaration(node, self.clock.now, &mut self.storage);
+    }
+
+    /// Discards what contradicts `map` and is from an earlier era, since an operator has accepted its loss.
+    fn discard_earlier_eras(&mut self, map: &ClusterMap) {
+        let (era, known_shard_count) = (self.cluster_map().get_era(), self.cluster_map().shard_count());
+        if era < map.get_era() {
+            for node in self.fenced_nodes.clone() {
+                if map.get_node(node).is_none_or(|record| record.state != NodeState::Removed) {
+                    self.unfence_node(node);
+                }
+            }
+        }
+        // A shard that is added during `era` serves in no earlier one, so such a log is of a lost shard with its id.
+        for shard in (known_shard_count + 1..=map.shard_count()).map(ShardId) {
+            let last = self.storage.get_replica(shard).last;
+            if last.index > 0 && get_era(last.term) < era {
+                self.stop_leading(shard);
+                self.standby_shards.remove(&shard);
+                self.replicator.remove_replica(shard, &mut self.storage);
+            }
         }
     }
 
@@ -199,7 +232,8 @@ impl Worker {
 mod tests {
     use std::sync::Arc;
 
-    use kenvat_protocol::cluster::NodeDescriptor;
+    use kenvat_protocol::cluster::{ERA_VERSION_COUNT, NodeDescriptor};
+    use kenvat_protocol::replica_storage::{ERA_TERM_COUNT, LogEntry, LogPosition};
     use kenvat_protocol::{Clock, Timestamp, TokenHash};
     use kenvat_sandbox::{Engine, EngineOptions};
     use kenvat_storage::SimulatedFileSystem;
@@ -229,6 +263,22 @@ mod tests {
             assert!(!worker.is_ready(), "no other node has answered");
             worker.last_peer_answer_at = Some(Timestamp::ZERO);
             assert_eq!(worker.is_ready(), is_expected_ready);
+        }
+    }
+
+    #[test]
+    fn added_shard_does_not_continue_the_log_of_a_lost_shard_with_its_id() {
+        for (term, expected_index) in [(5, 0), (ERA_TERM_COUNT + 5, 1)] {
+            let placement = Placement { replicas: vec![FOUNDING_WORKER], ..Placement::default() };
+            let mut map =
+                ClusterMap { version: ERA_VERSION_COUNT, placements: vec![placement.clone()], ..create_map("own") };
+            let mut worker = start_worker(map.clone());
+            let entry = LogEntry { position: LogPosition { term, index: 1 }, kind: 0, data: Default::default() };
+            worker.storage.append_entries(ShardId::ROOT, &[entry]);
+            map.version += 1;
+            map.placements.push(placement);
+            worker.install_map(map);
+            assert_eq!(worker.storage.get_replica(ShardId::ROOT).last.index, expected_index);
         }
     }
 

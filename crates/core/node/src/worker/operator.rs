@@ -97,8 +97,8 @@ impl Worker {
                 self.announce_data_loss(shard, loss_id);
                 Ok(OperatorResponse::Done)
             }
-            OperatorRequest::AcceptDataLoss { shard, .. } => {
-                self.replicator.accept_data_loss(shard, self.clock.now, &mut self.storage);
+            OperatorRequest::AcceptDataLoss { shard, era_term, .. } => {
+                self.replicator.accept_data_loss(shard, era_term, self.clock.now, &mut self.storage);
                 Ok(OperatorResponse::Done)
             }
             OperatorRequest::Channel { shard, peer, request, .. } => self.query_kernel(shard, |kernel, context| {

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::time::Duration;
 
 use kenvat_protocol::operator::OperatorRequest;
+use kenvat_protocol::replica_storage::ERA_TERM_COUNT;
 use kenvat_protocol::status::{ReplicaRole, ReplicaStatus};
 use kenvat_protocol::{ShardId, Timestamp};
 use kenvat_storage::{DiskImage, SimulatedFileSystem};
@@ -329,7 +330,7 @@ fn accepting_the_loss_of_two_disks_continues_from_the_third() {
         unmount_two_disks(simulation).await;
         let worker = simulation.cluster.borrow().nodes[0].list_workers().next().expect("the node has joined");
         for shard in (0..=6).map(ShardId) {
-            let request = OperatorRequest::AcceptDataLoss { worker, shard };
+            let request = OperatorRequest::AcceptDataLoss { worker, shard, era_term: ERA_TERM_COUNT };
             simulation.send_operator_request(ADMIN_TOKEN.secret, request).await.expect("the request is valid");
         }
         simulation.wait_until(Cluster::is_ready).await;
