@@ -13,6 +13,7 @@ use kenvat_protocol::VatId;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
+use super::ledger_registration::register_unlisted_ledgers;
 use crate::connection::{Authority, ConnectionArguments};
 use crate::objects::{check_no_stale_shard, select_ledgers};
 use crate::output::{Output, format_records};
@@ -25,6 +26,9 @@ pub async fn upgrade_ledgers(selection: Option<u64>, connection: &ConnectionArgu
         let administration = Administration(root.clone());
         // The list may also lack some partitions of a ledger.
         check_no_stale_shard(&list_stale_shards(&administration).await?)?;
+        // Its failure must not prevent the upgrade of the listed ledgers.
+        let registration =
+            if selection.is_none() { register_unlisted_ledgers(&administration, connection).await } else { Ok(()) };
         let ledgers = select_ledgers(list_ledgers(&administration).await?, selection)?;
         let code_hash = administration.upload(&ByteString(LEDGER.into())).await?;
         let progress = output.start_progress("Upgrading ledgers", Some(ledgers.len() as u64));
@@ -33,9 +37,9 @@ pub async fn upgrade_ledgers(selection: Option<u64>, connection: &ConnectionArgu
             progress.inc(1);
             (ledger.vat, result)
         });
-        Ok(upgrades.buffer_unordered(CONCURRENT_UPGRADE_COUNT).collect::<Vec<_>>().await)
+        Ok((registration, upgrades.buffer_unordered(CONCURRENT_UPGRADE_COUNT).collect::<Vec<_>>().await))
     };
-    let results = connection.run_in_session(Authority::Administrator, upgrade_all).await?;
+    let (registration, results) = connection.run_in_session(Authority::Administrator, upgrade_all).await?;
 
     let describe_failure = |(vat, result): &(u64, Result<bool>)| {
         Some(json!({ "vat": convert_integer(*vat), "error": format!("{:#}", result.as_ref().err()?) }))
@@ -49,7 +53,7 @@ pub async fn upgrade_ledgers(selection: Option<u64>, connection: &ConnectionArgu
         format!("Upgraded {upgraded_count} ledgers; {current_count} had this code already.\n{table}"),
     )?;
     ensure!(failures.is_empty(), "{} ledgers were not upgraded; run the command again", failures.len());
-    Ok(())
+    registration.context("the list of ledgers may be incomplete; run the command again")
 }
 
 /// Returns false if every partition of `ledger` has the code `code_hash` already.

@@ -13,6 +13,7 @@ mod describe;
 mod dev;
 mod history;
 mod ledger;
+mod ledger_registration;
 mod ledger_upgrade;
 mod logs;
 mod new;

@@ -85,6 +85,11 @@ async fn audit_reports_the_available_shards_and_names_the_others() -> Result<()>
     };
     wait_until(has_expected_leaders).await?;
 
+    let output = fixture.build_admin_command("ledger upgrade --json").output()?;
+    let upgrade: Value = serde_json::from_slice(&output.stdout)?;
+    assert!(!output.status.success());
+    assert_eq!(upgrade["current_count"], vats.len() - lost_shards.len(), "{upgrade}");
+
     let output = fixture.build_admin_command("audit --json").output()?;
     let audit: Value = serde_json::from_slice(&output.stdout)?;
     assert!(!output.status.success() && String::from_utf8(output.stderr)?.contains("the audit is incomplete"));

@@ -31,4 +31,5 @@ mod swaps;
 mod token_rotation;
 mod top;
 mod tutorial;
+mod unlisted_ledgers;
 mod unreachable_nodes;

@@ -1,0 +1,59 @@
+//! The part of `kenvat ledger upgrade` that completes shard 1's list of ledgers. Version 0.2.0 could start a ledger
+//! without listing it.
+
+use anyhow::{Context, Result};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use kenvat_client::audit::ANSWER_TIMEOUT;
+use kenvat_client::objects::Administration;
+use kenvat_client::{ClientError, Status, retry_while_overloaded};
+use kenvat_protocol::{Role, ShardId, VatId};
+use tokio::time::timeout;
+
+use crate::connection::ConnectionArguments;
+
+const CONCURRENT_SHARD_COUNT: usize = 16;
+
+/// Requires that `list_stale_shards` has returned no shard.
+pub async fn register_unlisted_ledgers(
+    administration: &Administration,
+    connection: &ConnectionArguments,
+) -> Result<()> {
+    let (_, map) = connection.connect_operator()?.get_cluster_map().await?;
+    let iterate_peers = || stream::iter(ShardId::ROOT.0 + 1..=map.shard_count()).map(|index| Ok(ShardId(index)));
+    // After a loss of state, `reopen-channels` must reconcile the lists, because it reports the lost ledgers.
+    iterate_peers()
+        .try_for_each_concurrent(CONCURRENT_SHARD_COUNT, |shard| check_channel(administration, shard))
+        .await?;
+
+    reconcile_shard(administration, ShardId::ROOT).await?;
+    iterate_peers()
+        .try_for_each_concurrent(CONCURRENT_SHARD_COUNT, |shard| reconcile_shard(administration, shard))
+        .await
+}
+
+/// Fails if `shard` is unavailable, or its channel with the root shard is stopped.
+async fn check_channel(administration: &Administration, shard: ShardId) -> Result<()> {
+    match call_shard(shard, || administration.describe_vat(VatId::new(shard, Role::Ledger, 0).0)).await? {
+        Err(error) if error.status() != Some(Status::VatDeleted) => Err(error.into()),
+        _ => Ok(()),
+    }
+}
+
+async fn reconcile_shard(administration: &Administration, shard: ShardId) -> Result<()> {
+    let mut cursor: Option<String> = None;
+    loop {
+        cursor = call_shard(shard, || administration.reconcile_registry(shard.0, cursor.as_deref())).await??;
+        if cursor.is_none() {
+            return Ok(());
+        }
+    }
+}
+
+/// Returns the result of `call`, or fails if `shard` gives none within [`ANSWER_TIMEOUT`].
+async fn call_shard<T, F: Future<Output = Result<T, ClientError>>>(
+    shard: ShardId,
+    call: impl FnMut() -> F,
+) -> Result<Result<T, ClientError>> {
+    let result = timeout(ANSWER_TIMEOUT, retry_while_overloaded(call)).await.ok();
+    result.with_context(|| format!("shard {shard} gave no answer within {ANSWER_TIMEOUT:?}"))
+}
