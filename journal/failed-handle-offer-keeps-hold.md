@@ -13,3 +13,5 @@ that ignores offers, so the fixture got an empty `handle_offer`; those tests are
 counter for that purpose, and now use the fixture.
 
 **Cost.** None at run time. An agent that was built with an earlier SDK reports nothing until it is rebuilt.
+An offer whose `handle_offer` failed under 0.2.0 stays open until its deadline or `kenvat offer refund`, because its stored
+state equals that of an offer that its agent has accepted.
