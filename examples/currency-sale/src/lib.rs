@@ -2,27 +2,130 @@
 //!
 //! A buyer makes an offer to this contract. Its root object is safe to publish.
 
-use kenvat::rights::{Agent, CloseReason, Offer, OfferId, PurseRef, fill_offer};
-use kenvat::{Contract, Result, Role, Shared, ensure};
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
+use kenvat::rights::{Agent, CloseReason, Offer, OfferId, PurseRef, fill_offer};
+use kenvat::{Contract, Reply, Result, Role, Shared, ensure};
+
+enum Request {
+    Purchase(OfferId),
+    Price(u64, Reply<u64>),
+}
+
+#[derive(Default)]
+struct Stock {
+    /// The units that are neither sold nor pending.
+    remaining_units: u64,
+    /// The units of the purchases that can still fail.
+    pending_units: u64,
+    /// In order of arrival. The first waits while the outcome of a pending purchase can change its answer.
+    requests: VecDeque<Request>,
+    /// The offers of `requests` that are still open.
+    waiting_offers: BTreeMap<OfferId, Offer>,
+}
+
+impl Stock {
+    fn can_answer(&self, unit_count: u64) -> bool {
+        unit_count <= self.remaining_units || self.pending_units == 0
+    }
+
+    fn can_answer_first(&self) -> bool {
+        self.requests.front().is_some_and(|request| match request {
+            Request::Purchase(id) => {
+                self.waiting_offers.get(id).is_none_or(|offer| self.can_answer(offer.want.count()))
+            }
+            Request::Price(unit_count, _) => self.can_answer(*unit_count),
+        })
+    }
+}
+
+/// Ends when it is dropped. A failed turn drops it with an unknown outcome, and its units then count as sold.
+struct Reservation {
+    sale: CurrencySale,
+    unit_count: u64,
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.sale.stock.borrow_mut().pending_units -= self.unit_count;
+        kenvat::spawn(self.sale.clone().answer_waiting_requests());
+    }
+}
+
+#[derive(Clone)]
 struct CurrencySale {
     treasury: PurseRef,
     proceeds: PurseRef,
     unit_price: u64,
     /// Is shared with the tasks of the purchases in progress.
-    remaining_units: Shared<u64>,
+    stock: Shared<Stock>,
 }
 
 #[kenvat::object(Agent)]
 impl CurrencySale {
-    /// Returns what `unit_count` units cost, if that many are still for sale.
-    pub fn get_price(&self, unit_count: u64) -> Result<u64> {
-        let remaining_units = *self.remaining_units.borrow();
+    /// Returns what `unit_count` units cost, if that many are still for sale. It waits for the purchases that decide this.
+    pub fn get_price(&self, unit_count: u64, reply: &mut Reply<u64>) -> Result {
+        if self.stock.borrow().can_answer(unit_count) {
+            reply.send_value(self.compute_price(unit_count)?);
+        } else {
+            self.stock.borrow_mut().requests.push_back(Request::Price(unit_count, reply.take()));
+        }
+        Ok(())
+    }
+}
+
+impl CurrencySale {
+    fn compute_price(&self, unit_count: u64) -> Result<u64> {
+        let remaining_units = self.stock.borrow().remaining_units;
         ensure!(
             (1..=remaining_units).contains(&unit_count),
             "{unit_count} units requested, {remaining_units} for sale"
         );
         Ok(unit_count * self.unit_price)
+    }
+
+    fn answer_first_request(&self) {
+        if self.stock.borrow().can_answer_first() {
+            let request = self.stock.borrow_mut().requests.pop_front();
+            request.into_iter().for_each(|request| self.answer_request(request));
+        }
+    }
+
+    fn answer_request(&self, request: Request) {
+        match request {
+            Request::Price(unit_count, mut reply) => reply.send_result(self.compute_price(unit_count)),
+            Request::Purchase(offer_id) => {
+                let Some(offer) = self.stock.borrow_mut().waiting_offers.remove(&offer_id) else { return };
+                self.start_purchase(offer);
+            }
+        }
+    }
+
+    fn start_purchase(&self, offer: Offer) {
+        let unit_count = offer.want.count();
+        let price = match self.compute_price(unit_count) {
+            Ok(price) => price,
+            Err(error) => return offer.reject(error.message()),
+        };
+        // Other offers arrive while the task waits, so the units are reserved first.
+        self.stock.borrow_mut().remaining_units -= unit_count;
+        self.stock.borrow_mut().pending_units += unit_count;
+        let reservation = Reservation { sale: self.clone(), unit_count };
+        kenvat::spawn(async move {
+            let Reservation { sale, unit_count } = &reservation;
+            if fill_offer(offer, &sale.treasury, &sale.proceeds, price).await.is_err() {
+                sale.stock.borrow_mut().remaining_units += unit_count;
+            }
+        });
+    }
+
+    async fn answer_waiting_requests(self) {
+        while self.stock.borrow().can_answer_first() {
+            // One turn has no fuel for any number of requests.
+            _ = kenvat::sleep(Duration::ZERO).await;
+            self.answer_first_request();
+        }
     }
 }
 
@@ -30,23 +133,16 @@ impl Agent for CurrencySale {
     type Data = ();
 
     fn handle_offer(&mut self, offer: Offer, (): ()) {
-        let unit_count = offer.want.count();
-        let price = match self.get_price(unit_count) {
-            Ok(price) => price,
-            Err(error) => return offer.reject(error.message()),
-        };
-        // Other offers arrive while the task waits, so the units are reserved first.
-        let remaining_units = self.remaining_units.clone();
-        *remaining_units.borrow_mut() -= unit_count;
-        let (treasury, proceeds) = (self.treasury.clone(), self.proceeds.clone());
-        kenvat::spawn(async move {
-            if fill_offer(offer, &treasury, &proceeds, price).await.is_err() {
-                *remaining_units.borrow_mut() += unit_count;
-            }
-        });
+        self.stock.borrow_mut().requests.push_back(Request::Purchase(offer.id));
+        self.stock.borrow_mut().waiting_offers.insert(offer.id, offer);
+        self.answer_first_request();
     }
 
-    fn handle_offer_closed(&mut self, _: OfferId, _: CloseReason, (): ()) {}
+    fn handle_offer_closed(&mut self, offer_id: OfferId, _: CloseReason, (): ()) {
+        if self.stock.borrow_mut().waiting_offers.remove(&offer_id).is_some() {
+            kenvat::spawn(self.clone().answer_waiting_requests());
+        }
+    }
 }
 
 impl Contract for CurrencySale {
@@ -61,7 +157,8 @@ impl Contract for CurrencySale {
             max_units.checked_mul(unit_price).is_some(),
             "max_units {max_units} at unit_price {unit_price} overflow"
         );
-        Ok(Self { treasury, proceeds, unit_price, remaining_units: Shared::new(max_units.into()) })
+        let stock = Stock { remaining_units: max_units, ..Stock::default() };
+        Ok(Self { treasury, proceeds, unit_price, stock: Shared::new(stock.into()) })
     }
 }
 

@@ -2,14 +2,15 @@
 //!
 //! A ticket is an item of a ledger, so its holder can resell it through any agent. The root object is safe to publish.
 
+mod queues;
+
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::rc::Rc;
 
 use kenvat::rights::{Agent, Amount, CloseReason, Offer, OfferId, PurseRef, fill_offer};
 use kenvat::{Contract, Encode, Result, Role, Shared, ensure};
 
-const MIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
-const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
+use crate::queues::{QueueEntry, Queues};
 
 #[derive(Clone, Copy, PartialEq, Encode)]
 enum SeatState {
@@ -17,47 +18,94 @@ enum SeatState {
     Redeemed,
 }
 
+#[derive(Clone, Copy, Default)]
+struct SeatCounts {
+    paid: u64,
+    /// In purchases that can still fail.
+    pending: u64,
+}
+
 /// Includes the purchases in progress, so that concurrent offers cannot exceed the limit.
 #[derive(Default)]
 struct Sales {
     seats: BTreeMap<u64, SeatState>,
-    seat_count_by_account: BTreeMap<u64, u64>,
+    seat_count_by_account: BTreeMap<u64, SeatCounts>,
     /// The seats whose purchase can still fail.
     pending_seats: BTreeSet<u64>,
-    /// The open offers that have not reserved their seats yet.
-    waiting_offers: BTreeSet<OfferId>,
+    /// The open offers that have not reserved their seats yet, with their entries in `seat_queues`.
+    waiting_offers: BTreeMap<OfferId, Rc<QueueEntry>>,
+    /// A purchase stays in the queues of its seats and of its account until it has ended.
+    seat_queues: Shared<Queues>,
+    account_queues: Shared<Queues>,
 }
 
 impl Sales {
-    fn reserve_seats(&mut self, account: u64, seats: &[u64], limit: u64) -> Result {
+    /// Fails if paid purchases rule out this one. Returns whether it is within `limit` with the pending ones too.
+    fn check_purchase(&self, account: u64, seats: &[u64], limit: u64) -> Result<bool> {
         ensure!(!seats.is_empty(), "`want` must list at least one seat");
-        let seat_count = self.seat_count_by_account.get(&account).unwrap_or(&0) + seats.len() as u64;
+        let counts = self.seat_count_by_account.get(&account).copied().unwrap_or_default();
+        let seat_count = counts.paid + seats.len() as u64;
         ensure!(seat_count <= limit, "{seat_count} seats exceed the limit of {limit} for one account");
         for seat in seats {
-            ensure!(!self.seats.contains_key(seat), "seat {seat} is sold");
+            ensure!(!self.seats.contains_key(seat) || self.pending_seats.contains(seat), "seat {seat} is sold");
         }
-        self.seat_count_by_account.insert(account, seat_count);
-        self.seats.extend(seats.iter().map(|&seat| (seat, SeatState::Sold)));
-        self.pending_seats.extend(seats);
-        Ok(())
+        Ok(seat_count + counts.pending <= limit)
     }
+}
 
-    fn release_seats(&mut self, account: u64, seats: &[u64]) {
-        self.seat_count_by_account.entry(account).and_modify(|seat_count| *seat_count -= seats.len() as u64);
-        for seat in seats {
-            self.seats.remove(seat);
+/// Reserves seats until it is dropped. A failed turn drops it with an unknown outcome, and the seats then count as sold.
+struct Purchase {
+    sales: Shared<Sales>,
+    account: u64,
+    seats: Vec<u64>,
+    has_failed: bool,
+    _queue_entries: (Rc<QueueEntry>, QueueEntry),
+}
+
+impl Purchase {
+    fn new(sales: &Shared<Sales>, offer: &Offer, queue_entries: (Rc<QueueEntry>, QueueEntry)) -> Self {
+        let (account, seats) = (offer.account, offer.want.items().to_vec());
+        sales.borrow_mut().seat_count_by_account.entry(account).or_default().pending += seats.len() as u64;
+        sales.borrow_mut().seats.extend(seats.iter().map(|&seat| (seat, SeatState::Sold)));
+        sales.borrow_mut().pending_seats.extend(&seats);
+        Self { sales: sales.clone(), account, seats, has_failed: false, _queue_entries: queue_entries }
+    }
+}
+
+impl Drop for Purchase {
+    fn drop(&mut self) {
+        let mut sales = self.sales.borrow_mut();
+        self.seats.iter().for_each(|seat| _ = sales.pending_seats.remove(seat));
+        let counts = sales.seat_count_by_account.entry(self.account).or_default();
+        counts.pending -= self.seats.len() as u64;
+        if self.has_failed {
+            self.seats.iter().for_each(|seat| _ = sales.seats.remove(seat));
+        } else {
+            counts.paid += self.seats.len() as u64;
         }
     }
 }
 
-/// Returns once none of `seats` is being purchased. It polls, because one turn has no fuel to resume any number of tasks.
-async fn wait_for_purchases(sales: &Shared<Sales>, seats: &[u64]) -> Result {
-    let mut interval = MIN_POLL_INTERVAL;
-    while seats.iter().any(|seat| sales.borrow().pending_seats.contains(seat)) {
-        kenvat::sleep(interval).await?;
-        interval = MAX_POLL_INTERVAL.min(2 * interval);
+/// Waits for the purchases whose outcomes decide `offer`, and then reserves its seats.
+async fn reserve_seats(sales: &Shared<Sales>, offer: &Offer, limit: u64) -> Result<Purchase> {
+    let get_seat_entry = || sales.borrow().waiting_offers.get(&offer.id).cloned().ok_or("the offer has closed");
+    let check_purchase = || {
+        get_seat_entry()?;
+        sales.borrow().check_purchase(offer.account, offer.want.items(), limit)
+    };
+    check_purchase()?;
+    let seat_entry = get_seat_entry()?;
+    seat_entry.wait_until_first().await;
+    loop {
+        let account_entry = QueueEntry::new(&sales.borrow().account_queues, &[offer.account]);
+        if !check_purchase()? {
+            account_entry.wait_until_first().await;
+        }
+        // A later offer of the account that was within the limit may be pending by now.
+        if check_purchase()? {
+            return Ok(Purchase::new(sales, offer, (seat_entry, account_entry)));
+        }
     }
-    Ok(())
 }
 
 struct TicketIssuer {
@@ -73,7 +121,10 @@ impl TicketIssuer {
     /// Returns `sold`, `redeemed`, or null for an unsold seat. During a purchase of the seat, it waits for the outcome.
     pub async fn get_seat_state(this: Shared<Self>, seat: u64) -> Result<Option<SeatState>> {
         let sales = this.borrow().sales.clone();
-        wait_for_purchases(&sales, &[seat]).await?;
+        if sales.borrow().pending_seats.contains(&seat) {
+            let entry = QueueEntry::new(&sales.borrow().seat_queues, &[seat]);
+            entry.wait_until_first().await;
+        }
         Ok(sales.borrow().seats.get(&seat).copied())
     }
 
@@ -95,27 +146,28 @@ impl Agent for TicketIssuer {
     type Data = ();
 
     fn handle_offer(&mut self, offer: Offer, (): ()) {
-        let (account, seats) = (offer.account, offer.want.items().to_vec());
         let (seat_price, limit) = (self.seat_price, self.max_seats_per_account);
         let (treasury, proceeds, sales) = (self.treasury.clone(), self.proceeds.clone(), self.sales.clone());
-        sales.borrow_mut().waiting_offers.insert(offer.id);
+        let seat_entry = QueueEntry::new(&sales.borrow().seat_queues, offer.want.items());
+        sales.borrow_mut().waiting_offers.insert(offer.id, Rc::new(seat_entry));
         kenvat::spawn(async move {
-            let result = wait_for_purchases(&sales, &seats).await;
-            if !sales.borrow_mut().waiting_offers.remove(&offer.id) {
-                return;
+            let result = reserve_seats(&sales, &offer, limit).await;
+            let is_open = sales.borrow_mut().waiting_offers.remove(&offer.id).is_some();
+            match result {
+                Ok(mut purchase) => {
+                    let price = seat_price * offer.want.count();
+                    purchase.has_failed = fill_offer(offer, &treasury, &proceeds, price).await.is_err();
+                }
+                Err(error) if is_open => offer.reject(error.message()),
+                Err(_) => {}
             }
-            if let Err(error) = result.and_then(|()| sales.borrow_mut().reserve_seats(account, &seats, limit)) {
-                return offer.reject(error.message());
-            }
-            if fill_offer(offer, &treasury, &proceeds, seat_price * seats.len() as u64).await.is_err() {
-                sales.borrow_mut().release_seats(account, &seats);
-            }
-            seats.iter().for_each(|seat| _ = sales.borrow_mut().pending_seats.remove(seat));
         });
     }
 
     fn handle_offer_closed(&mut self, offer_id: OfferId, _: CloseReason, (): ()) {
-        self.sales.borrow_mut().waiting_offers.remove(&offer_id);
+        if let Some(seat_entry) = self.sales.borrow_mut().waiting_offers.remove(&offer_id) {
+            seat_entry.leave_queues();
+        }
     }
 }
 

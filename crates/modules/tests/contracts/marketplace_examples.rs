@@ -1,10 +1,13 @@
-//! The order book, the auction and the ticket issuer, in races and after an operator's refund.
+//! The order book, the auction, the ticket issuer and the currency sale, in races and after an operator's refund.
 
 use std::time::Duration;
 
 use kenvat_harness::{HarnessOptions, SpawnOptions};
-use kenvat_interface::{Amount, Encode, Handle, OfferFilter, OfferInfo, Outcome, Page, Result, Status, Supply};
-use kenvat_modules::{AUCTION, ORDER_BOOK, TICKET_ISSUER};
+use kenvat_interface::limits::MAX_ITEM_COUNT;
+use kenvat_interface::{
+    Amount, Encode, Handle, ItemRange, OfferFilter, OfferInfo, Outcome, Page, Result, Status, Supply,
+};
+use kenvat_modules::{AUCTION, CURRENCY_SALE, ORDER_BOOK, TICKET_ISSUER};
 
 use crate::market::{ITEMS, MadeOffer, Market, UNITS, assert_error, create_payout_receipt, create_terms};
 
@@ -282,5 +285,108 @@ fn seat_is_sold_only_if_its_purchase_succeeds() -> Result {
     let mut reasons = [second_purchase, third_purchase].map(|offer| market.wait_for_receipt(offer).unwrap().reason);
     reasons.sort();
     assert_eq!(reasons, [None, Some("rejected: seat 8 is sold".into())]);
+    Ok(())
+}
+
+#[test]
+fn unfillable_offers_delay_the_sale_of_their_seat_only_by_their_own_attempts() -> Result {
+    let mut market = Market::default();
+    let seat_supply = Supply::Items(ItemRange { first: 1, last: 1_000 });
+    let [money, seats] = [UNITS, seat_supply].map(|supply| market.open_ledger(supply).treasury);
+    let (home, missing_seat) = (market.home, 1_001);
+    let issuer = market.spawn(home, TICKET_ISSUER, &(seats, money, 1, 1_000))?.root;
+    let make_unfillable_offers = |market: &mut Market| {
+        for index in 0..100 {
+            market.make_offer(money, issuer, seats, create_terms(2, [7 + index % 2, missing_seat + index]));
+        }
+    };
+    make_unfillable_offers(&mut market);
+    let terms = create_terms(2, [7, 8]).with_timeout(Duration::from_secs(5));
+    let purchase = market.make_offer(money, issuer, seats, terms);
+    make_unfillable_offers(&mut market);
+    let later_purchase = market.make_offer(money, issuer, seats, create_terms(1, [8]));
+    assert_eq!(market.wait_for_receipt(purchase)?, create_payout_receipt([7, 8]));
+    assert_eq!(market.wait_for_receipt(later_purchase)?.reason.unwrap(), "rejected: seat 8 is sold");
+    Ok(())
+}
+
+#[test]
+fn cancelled_offer_leaves_the_queues_of_all_its_seats() -> Result {
+    let mut market = Market::default();
+    let money = market.open_ledger(UNITS).treasury;
+    let policy = market.spawn_fixture().root;
+    let (seats, home) = (market.open_ledger_with_policy(ITEMS, Some(policy)).treasury, market.home);
+    let issuer = market.spawn(home, TICKET_ISSUER, &(seats, money, 50, 3))?.root;
+    // The policy holds the purchase of seat 7 for the whole test.
+    market.make_offer(money, issuer, seats, create_terms(50, [7]));
+    let cancelled_offer = market.make_offer(money, issuer, seats, create_terms(100, [7, 8]));
+    let terms = create_terms(49, [8]).with_timeout(Duration::from_secs(1));
+    let underfunded_offer = market.make_offer(money, issuer, seats, terms);
+    market.advance_time(Duration::from_millis(100));
+    assert_eq!(market.call(issuer, "get_seat_state", &(8,)), Ok(None::<String>));
+    market.cancel_offer(cancelled_offer)?;
+    let reason = market.wait_for_receipt(underfunded_offer)?.reason.unwrap();
+    assert!(reason.starts_with("rejected: the price is 50 units"), "{reason}");
+    Ok(())
+}
+
+#[test]
+fn only_paid_purchases_count_towards_the_seat_limit_and_the_cap() -> Result {
+    let seats = [1, 2, 3, 4].map(|seat| Amount::from([seat]));
+    for (code, supply, limit, amounts, expected_reason) in [
+        (TICKET_ISSUER, ITEMS, 1, seats, "rejected: 2 seats exceed the limit of 1 for one account"),
+        (CURRENCY_SALE, UNITS, 100, [60; 4].map(Amount::Units), "rejected: 60 units requested, 40 for sale"),
+    ] {
+        let mut market = Market::default();
+        let (money, policy) = (market.open_ledger(UNITS).treasury, market.spawn_fixture().root);
+        let (stock, home) = (market.open_ledger_with_policy(supply, Some(policy)).treasury, market.home);
+        let seller = market.spawn(home, code, &(stock, money, 1, limit))?.root;
+        // The policy holds the first purchase beyond its cancel. The second is cancelled while it waits.
+        let offers = amounts.map(|amount| market.make_offer(money, seller, stock, create_terms(60, amount)));
+        market.advance_time(Duration::from_millis(100));
+        offers[..2].iter().try_for_each(|&offer| market.cancel_offer(offer))?;
+        for index in 0..2 {
+            market.advance_time(Duration::from_millis(100));
+            market.start_call(policy, "answer_policy_request", &(index, None::<&str>));
+        }
+        assert_eq!(market.wait_for_receipt(offers[2])?.reason, None);
+        assert_eq!(market.wait_for_receipt(offers[3])?.reason.unwrap(), expected_reason);
+    }
+    Ok(())
+}
+
+#[test]
+fn price_query_waits_for_a_purchase_that_decides_it() -> Result {
+    let mut market = Market::default();
+    let (money, policy) = (market.open_ledger(UNITS).treasury, market.spawn_fixture().root);
+    let (stock, home) = (market.open_ledger_with_policy(UNITS, Some(policy)).treasury, market.home);
+    let sale = market.spawn(home, CURRENCY_SALE, &(stock, money, 1, 100))?.root;
+    for (index, (veto_reason, expected_price)) in [(Some("no"), Some(60)), (None, None)].into_iter().enumerate() {
+        market.make_offer(money, sale, stock, create_terms(60, 60));
+        market.advance_time(Duration::from_millis(100));
+        let query = market.start_call(sale, "get_price", &(60,));
+        market.advance_time(Duration::from_millis(100));
+        assert_eq!(market.call(sale, "get_price", &(40,)), Ok(40));
+        market.call::<()>(policy, "answer_policy_request", &(index, veto_reason))?;
+        assert_eq!(market.wait_for_reply::<u64>(query).ok(), expected_price);
+    }
+    Ok(())
+}
+
+#[test]
+fn end_of_the_largest_purchase_resumes_a_query_for_each_seat() -> Result {
+    let mut market = Market::default();
+    let (money, policy) = (market.open_ledger(UNITS).treasury, market.spawn_fixture().root);
+    let (stock, home) = (market.open_ledger_with_policy(ITEMS, Some(policy)).treasury, market.home);
+    let issuer = market.spawn(home, TICKET_ISSUER, &(stock, money, 0, MAX_ITEM_COUNT))?.root;
+    let seats = Vec::from_iter(0..MAX_ITEM_COUNT as u64);
+    market.make_offer(money, issuer, stock, create_terms(1, Amount::Items(seats.clone())));
+    market.advance_time(Duration::from_millis(100));
+    let queries = Vec::from_iter(seats.iter().map(|seat| market.start_call(issuer, "get_seat_state", &(seat,))));
+    market.advance_time(Duration::from_secs(1));
+    market.call::<()>(policy, "answer_policy_request", &(0, None::<&str>))?;
+    for query in queries {
+        assert_eq!(market.wait_for_reply::<String>(query)?, "sold");
+    }
     Ok(())
 }

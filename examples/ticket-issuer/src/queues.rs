@@ -1,0 +1,79 @@
+//! First-in, first-out queues in which a task waits for earlier purchases.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::future::poll_fn;
+use std::task::{Poll, Waker};
+use std::time::Duration;
+
+use kenvat::Shared;
+
+/// One queue for each key.
+#[derive(Default)]
+pub struct Queues {
+    /// By key and sequence, with the waker of the task that waits in that queue.
+    entries: BTreeMap<(u64, u64), Option<Waker>>,
+    ready_wakers: VecDeque<Waker>,
+    last_sequence: u64,
+}
+
+/// A position in several queues. All queues have the same order, so no entries wait for each other in a cycle.
+pub struct QueueEntry {
+    queues: Shared<Queues>,
+    keys: Vec<u64>,
+    sequence: u64,
+}
+
+impl QueueEntry {
+    pub fn new(queues: &Shared<Queues>, keys: &[u64]) -> Self {
+        queues.borrow_mut().last_sequence += 1;
+        let sequence = queues.borrow().last_sequence;
+        queues.borrow_mut().entries.extend(keys.iter().map(|&key| ((key, sequence), None)));
+        Self { queues: queues.clone(), keys: keys.to_vec(), sequence }
+    }
+
+    /// Returns once the entry is the first in all its queues, or has left them.
+    pub async fn wait_until_first(&self) {
+        for &key in &self.keys {
+            poll_fn(|context| {
+                let entries = &mut self.queues.borrow_mut().entries;
+                if entries.range((key, 0)..(key, self.sequence)).next().is_some()
+                    && let Some(waker) = entries.get_mut(&(key, self.sequence))
+                {
+                    *waker = Some(context.waker().clone());
+                    return Poll::Pending;
+                }
+                Poll::Ready(())
+            })
+            .await;
+        }
+    }
+
+    pub fn leave_queues(&self) {
+        let Queues { entries, ready_wakers, .. } = &mut *self.queues.borrow_mut();
+        let previous_count = ready_wakers.len();
+        for &key in &self.keys {
+            ready_wakers.extend(entries.remove(&(key, self.sequence)).flatten());
+            let first_entry = entries.range_mut((key, 0)..=(key, u64::MAX)).next();
+            ready_wakers.extend(first_entry.and_then(|(_, waker)| waker.take()));
+        }
+        if ready_wakers.len() > previous_count {
+            kenvat::spawn(wake_ready_tasks(self.queues.clone()));
+        }
+    }
+}
+
+impl Drop for QueueEntry {
+    fn drop(&mut self) {
+        self.leave_queues();
+    }
+}
+
+/// Wakes one task in each turn, because a turn has no fuel to resume any number of them.
+async fn wake_ready_tasks(queues: Shared<Queues>) {
+    while !queues.borrow().ready_wakers.is_empty() {
+        _ = kenvat::sleep(Duration::ZERO).await;
+        if let Some(waker) = queues.borrow_mut().ready_wakers.pop_front() {
+            waker.wake();
+        }
+    }
+}
