@@ -60,6 +60,8 @@ const UNIMPORTABLE_TOTAL: u64 = 13;
 const SPAWNING_TOTAL: u64 = 1717;
 /// The import of this total spawns a task that panics, and then that one.
 const FAILING_TASK_TOTAL: u64 = 1718;
+/// The import of this total spawns as many tasks in one turn. The first 100 panic, and the last logs how many have run.
+const MANY_TASKS_TOTAL: u64 = 6000;
 
 impl Account for Fixture {
     fn add(&mut self, amount: u64) -> u64 {
@@ -281,6 +283,19 @@ impl Upgrade for Fixture {
         }
         if [SPAWNING_TOTAL, FAILING_TASK_TOTAL].contains(&fixture.total) {
             kenvat::spawn(async { kenvat::log!("the import's task has run") });
+        }
+        if fixture.total == MANY_TASKS_TOTAL {
+            let finished_count = Shared::<u64>::default();
+            for index in 0..MANY_TASKS_TOTAL {
+                let finished_count = finished_count.clone();
+                kenvat::spawn(async move {
+                    assert!(index >= 100, "task {index} of the import has failed");
+                    *finished_count.borrow_mut() += 1;
+                    if index == MANY_TASKS_TOTAL - 1 {
+                        kenvat::log!("{} tasks have run", finished_count.borrow());
+                    }
+                });
+            }
         }
         Ok(fixture)
     }

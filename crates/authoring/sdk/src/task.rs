@@ -2,14 +2,20 @@
 #![allow(unsafe_code)]
 
 use alloc::boxed::Box;
+use alloc::collections::VecDeque;
 use alloc::vec::Vec;
 use core::cell::{Cell, RefCell};
+use core::future::poll_fn;
 use core::pin::Pin;
 use core::ptr;
 use core::task::{Context, RawWaker, RawWakerVTable, Waker};
 
-use crate::IdMap;
 use crate::local::VatLocal;
+use crate::timer::Timer;
+use crate::{IdMap, Result};
+
+/// Bounds the fuel that one turn spends on starting delayed tasks, and their share of `max_timers`.
+const MAX_START_TIMER_COUNT: u32 = 16;
 
 pub type TaskId = usize;
 type Task = Pin<Box<dyn Future<Output = ()>>>;
@@ -20,8 +26,13 @@ struct Executor {
     ready_tasks: RefCell<Vec<TaskId>>,
     last_task: Cell<TaskId>,
     current_task: Cell<Option<TaskId>>,
-    /// Set while a task is ready. It is a pointer so that a contract without tasks does not link the executor.
+    /// Set while a task is ready or delayed. It is a pointer so that a contract without tasks does not link the executor.
     run_hook: Cell<Option<fn()>>,
+    /// The tasks of an import that have no [`StartTimer`] yet, oldest first.
+    delayed_tasks: RefCell<VecDeque<TaskId>>,
+    start_timer_count: Cell<u32>,
+    /// Set while `delayed_tasks` is not empty. It is a pointer so that a contract without `Upgrade` does not link it.
+    delay_hook: Cell<Option<fn()>>,
 }
 
 static EXECUTOR: VatLocal<Executor> = VatLocal::new(Executor {
@@ -30,6 +41,9 @@ static EXECUTOR: VatLocal<Executor> = VatLocal::new(Executor {
     last_task: Cell::new(0),
     current_task: Cell::new(None),
     run_hook: Cell::new(None),
+    delayed_tasks: RefCell::new(VecDeque::new()),
+    start_timer_count: Cell::new(0),
+    delay_hook: Cell::new(None),
 });
 
 static WAKER_FUNCTIONS: RawWakerVTable =
@@ -67,23 +81,54 @@ pub fn run_tasks() {
 }
 
 /// Makes each task that has been spawned but not polled start in the turn of a timer, whose failure drops only that task.
-pub fn delay_ready_tasks() {
-    for task_id in EXECUTOR.ready_tasks.take() {
+///
+/// It fails if the timer of the first task is refused.
+pub fn delay_ready_tasks() -> Result {
+    EXECUTOR.delayed_tasks.replace(EXECUTOR.ready_tasks.take().into());
+    EXECUTOR.delay_hook.set(Some(|| _ = set_start_timers()));
+    let result = set_start_timers();
+    run_tasks();
+    if EXECUTOR.start_timer_count.get() == 0 { result } else { Ok(()) }
+}
+
+/// The timer of a delayed task. It counts in `start_timer_count` until it is dropped.
+struct StartTimer(Timer);
+
+impl Drop for StartTimer {
+    fn drop(&mut self) {
+        EXECUTOR.start_timer_count.update(|count| count - 1);
+    }
+}
+
+/// Sets the timers of the next delayed tasks. After an error, the next turn continues with the same task.
+fn set_start_timers() -> Result {
+    let mut task_ids = EXECUTOR.delayed_tasks.borrow_mut();
+    while let Some(&task_id) = task_ids.front() {
+        if EXECUTOR.start_timer_count.get() == MAX_START_TIMER_COUNT {
+            return Ok(());
+        }
+        let timer = StartTimer(Timer::new(0)?);
+        EXECUTOR.start_timer_count.update(|count| count + 1);
+        task_ids.pop_front();
         let Some(Some(task)) = EXECUTOR.tasks.borrow_mut().remove(task_id as u64) else { continue };
         spawn(async move {
-            if let Err(error) = crate::sleep_until(0).await {
-                crate::log::abort_turn(format_args!("cannot start a task: {error}"));
-            }
+            _ = poll_fn(|context| timer.0.poll_expiry(context)).await;
+            drop(timer);
             task.await;
         });
     }
-    run_tasks();
+    *task_ids = VecDeque::new();
+    EXECUTOR.delay_hook.set(None);
+    Ok(())
 }
 
 fn poll_ready_tasks() {
+    EXECUTOR.delay_hook.get().inspect(|delay_hook| delay_hook());
     (0..).map_while(|index| EXECUTOR.ready_tasks.borrow().get(index).copied()).for_each(poll_task);
     EXECUTOR.ready_tasks.borrow_mut().clear();
-    EXECUTOR.run_hook.set(None);
+    if EXECUTOR.delay_hook.get().is_none() {
+        EXECUTOR.run_hook.set(None);
+    }
 }
 
 fn poll_task(task_id: TaskId) {

@@ -2,7 +2,7 @@
 
 use core::future::{IntoFuture, poll_fn};
 use core::pin::pin;
-use core::task::Poll;
+use core::task::{Context, Poll};
 use core::time::Duration;
 
 use kenvat_abi::Syscall;
@@ -38,9 +38,21 @@ impl Decode<'_> for Expiry {
     }
 }
 
-struct Timer {
+pub(crate) struct Timer {
     waiter: Waiter<Expiry>,
     deadline_us: u64,
+}
+
+impl Timer {
+    pub(crate) fn new(deadline_us: u64) -> Result<Self> {
+        let timer = Self { waiter: Waiter::new(1), deadline_us };
+        set_kernel_timer(timer.waiter.get_kernel_id(0), deadline_us)?;
+        Ok(timer)
+    }
+
+    pub(crate) fn poll_expiry(&self, context: &Context<'_>) -> Poll<Result> {
+        self.waiter.poll_result(context).map(|(_, result)| result.map(drop))
+    }
 }
 
 impl Drop for Timer {
@@ -51,9 +63,8 @@ impl Drop for Timer {
 
 /// Waits until `deadline_us`. It fails at once if the account has reached its quota of timers.
 pub async fn sleep_until(deadline_us: u64) -> Result {
-    let timer = Timer { waiter: Waiter::new(1), deadline_us };
-    set_kernel_timer(timer.waiter.get_kernel_id(0), deadline_us)?;
-    poll_fn(|context| timer.waiter.poll_result(context)).await.1.map(drop)
+    let timer = Timer::new(deadline_us)?;
+    poll_fn(|context| timer.poll_expiry(context)).await
 }
 
 /// Waits for `duration`. See [`sleep_until`].

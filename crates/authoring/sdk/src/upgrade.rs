@@ -220,7 +220,7 @@ fn import_chunk<T: Upgrade>(root: &'static Root<T>, input: &Input<'_>) -> Result
     ensure!(!has_unread_record(), "import_state did not read every record that export_state wrote");
     ensure!(is_finished || input.header.status == 0, "import_state reads more records than export_state wrote");
     if input.header.status != 0 {
-        task::delay_ready_tasks();
+        task::delay_ready_tasks().map_err(|error| error.add_context("cannot start the tasks of import_state"))?;
     }
     Ok(())
 }

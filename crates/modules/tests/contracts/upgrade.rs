@@ -139,6 +139,22 @@ fn failure_of_a_task_that_the_import_spawns_affects_nothing_else() -> Result {
 }
 
 #[test]
+fn import_spawns_more_tasks_than_one_turn_or_the_quota_has_timers() -> Result {
+    for max_timers in [100_000, 1] {
+        let mut market = Market::default();
+        market.set_quota("alice", "max_timers", max_timers);
+        let vat = market.spawn_fixture();
+        market.call::<u64>(vat.root, "add", &(6000,))?;
+        market.upgrade_vat(vat.control, FIXTURE)?;
+        market.crash_all_shards();
+        market.run_until_idle();
+        let last_entry = market.read_logs(vat.control)?.pop().unwrap_or_default();
+        assert!(last_entry.contains("5900 tasks have run"), "{last_entry}");
+    }
+    Ok(())
+}
+
+#[test]
 fn failed_upgrade_changes_nothing() -> Result {
     let mut market = Market::default();
     let (vat, target) = (market.spawn_fixture(), market.spawn_fixture().root);
