@@ -166,15 +166,19 @@ impl FuelLimiter {
 
     /// A throttled account, and any account while light ones keep the worker busy, pays `penalty` twice more for each
     /// other such account. Together they therefore get about half the rate, and a few times the burst, that one would.
-    pub fn charge_turn(&mut self, account: AccountId, cost: TurnCost, fuel_per_second: u64, now: Timestamp) {
+    pub fn charge_turn(&mut self, account: AccountId, mut cost: TurnCost, fuel_per_second: u64, now: Timestamp) {
         if let Some((last_account, last_turn_at)) = self.last_turn.replace((account, now))
             && last_account != account
         {
             self.other_turn_at = Some(last_turn_at);
         }
         let is_alone = self.other_turn_at.is_none_or(|other_turn_at| now - other_turn_at > CONTENTION_WINDOW);
-        if is_alone && self.take_log_allowance(cost.log_bytes, now) {
-            return;
+        if is_alone {
+            if self.take_log_allowance(cost.log_bytes, now) {
+                return;
+            }
+            // Beyond the allowance, `FREE_OUTPUT_BYTES` does not apply to log entries.
+            cost.penalty = cost.penalty.saturating_add(cost.log_bytes.min(FREE_OUTPUT_BYTES) * BYTE_PENALTY_FUEL);
         }
         let (fuel, penalty) = (cost.fuel, cost.scale_penalties(1, false));
         let now_ns = now.0.saturating_mul(1000);
@@ -245,6 +249,19 @@ mod tests {
         let is_boosted =
             |&second: &u64| limiter.get_upgrade_rate(AccountId(1), cost, RATE, Timestamp(second * 1_000_000)) > RATE;
         assert!((240..=240 + 16_000 / 16).contains(&(0..16_000).filter(is_boosted).count()));
+    }
+
+    #[test]
+    fn rate_of_a_log_flood_does_not_depend_on_the_size_of_its_turns() {
+        for log_bytes in [200, 2000, 500_000] {
+            let (mut limiter, account, mut now) = (FuelLimiter::default(), AccountId(1), Timestamp(0));
+            let cost = TurnCost { sent_bytes: log_bytes, log_bytes, ..TurnCost::from_fuel(2000) };
+            for _ in 0..200_000_000 / log_bytes {
+                limiter.charge_turn(account, cost, RATE, now);
+                now = now.max(limiter.get_resume_time(account));
+            }
+            assert!((11_000_000..15_000_000).contains(&now.0), "turns of {log_bytes} bytes took {} us", now.0);
+        }
     }
 
     #[test]
