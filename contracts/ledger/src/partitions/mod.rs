@@ -8,6 +8,7 @@ mod facets;
 mod payouts;
 mod peers;
 mod remote_calls;
+mod transfer_check;
 mod transfers;
 
 use alloc::string::String;
@@ -24,6 +25,7 @@ use self::payouts::PooledSettlement;
 pub use self::peers::Peers;
 use self::remote_calls::RemoteCalls;
 pub use self::remote_calls::{Purpose, REVOCATION_FLAG, UNLOCK_FLAG};
+use self::transfer_check::TransferCheck;
 pub use self::transfers::{DepositRequest, Destination, InFlightCounts};
 use crate::LedgerState;
 use crate::budget::Caller;
@@ -122,6 +124,7 @@ pub struct PartitionState {
     pub reset_call_id: Option<u64>,
     pub remote_calls: RemoteCalls,
     pub peers: Peers,
+    transfer_check: Option<TransferCheck>,
 }
 
 /// A partition as the others call it. None of these methods can fail. The frequent ones have short names because each name
@@ -180,6 +183,9 @@ pub trait PartitionPeer {
     fn apply_setting(&mut self, setting: Setting);
     /// Answers a transfer with `error`, or with the error for its `destination` if that cannot receive.
     fn refuse_transfer(&self, destination: PurseId, epoch: Epoch, error: (u32, String), reply: &mut Reply);
+    /// Is confirmed once this partition has answered all earlier transfers of the sender. See [`TransferCheck`].
+    fn check_transfers(&self, check_id: u64);
+    fn confirm_check(&mut self, check_id: u64);
 }
 
 impl PartitionPeerRef {
@@ -224,6 +230,7 @@ impl PartitionPeer for LedgerState {
     }
 
     fn confirm(&mut self, source: PurseId) {
+        self.record_transfer_answer(source);
         self.end_in_flight(source, |counts| &mut counts.outgoing_count);
     }
 
@@ -312,6 +319,14 @@ impl PartitionPeer for LedgerState {
 
     fn confirm_flush(&mut self) {
         self.count_flush_confirmation();
+    }
+
+    fn check_transfers(&self, check_id: u64) {
+        send_notice(PartitionPeerRef::from_vat(get_sender_vat()).confirm_check(check_id));
+    }
+
+    fn confirm_check(&mut self, check_id: u64) {
+        self.record_check_answer(check_id);
     }
 
     fn reset(&mut self, cut_number: u64, reply: &mut Reply) {

@@ -33,20 +33,24 @@ impl LedgerState {
     /// After a loss of data, any partition may run its old code again.
     pub(super) fn rediscover_peers(&mut self) {
         self.partition.peers = Peers::assume_outdated(&self.partitions);
+        self.partition.transfer_check = None;
         self.announce_to_peers();
     }
 
     /// Old code ignores the announcement, and sends its own once it has been replaced.
-    pub fn announce_to_peers(&self) {
+    pub fn announce_to_peers(&mut self) {
         for &partition in &self.partition.peers.outdated_partitions {
             send_notice(self.partitions.get_peer(partition).announce_upgrade(false));
         }
+        self.start_transfer_check();
     }
 
     /// A partition that has lost its state announces itself again, so it is answered although it is known.
     pub(super) fn record_announcement(&mut self, is_answer: bool) {
         let partition = self.partitions.find_index(get_sender_vat());
-        self.partition.peers.outdated_partitions.remove(&partition);
+        if self.partition.peers.outdated_partitions.remove(&partition) {
+            self.start_transfer_check();
+        }
         if !is_answer {
             send_notice(self.partitions.get_peer(partition).announce_upgrade(true));
         }

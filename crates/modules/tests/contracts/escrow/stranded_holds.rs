@@ -1,14 +1,16 @@
 //! Units must not stay in a hold, or in transit, that nothing will end.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kenvat_harness::HarnessOptions;
-use kenvat_interface::{Data, Handle, NoArguments, Result, Status, encode_payload};
+use kenvat_interface::{ByteString, Data, Handle, NoArguments, Result, Status, encode_payload};
 use kenvat_modules::LEDGER;
 use kenvat_protocol::{ShardId, tables};
 
+use crate::lost_state::lose_changes;
 use crate::market::{Market, TEST_AGENT, UNITS, assert_error, create_terms};
-use crate::partitions::list_partitions;
+use crate::partitions::{find_stoppable_partition, list_partitions};
 use crate::upgrade::upgrade_system_contract;
 
 const REFERENCE: Handle = Handle { kind: Handle::SLOT, value: 0 };
@@ -149,5 +151,70 @@ fn transfer_to_a_partition_that_does_not_exist_returns() -> Result {
     remove_records(&mut market, partition.shard(), tables::VAT_RECORDS, |[vat, ..]| vat >> 2 == partition.index());
     assert_error(market.call::<Handle>(ledger.treasury, "withdraw", &(100, 1)), Status::VatDeleted, "");
     market.assert_balance(ledger.treasury, 1000);
+    Ok(())
+}
+
+/// Leaves `purse` with a transfer of one unit that is never answered, as if the kernel of 0.2.0 had discarded it.
+fn lose_transfer_answer(
+    market: &mut Market,
+    (purse, shard): (Handle, ShardId),
+    (payee, payee_shard): (Handle, ShardId),
+) {
+    market.cluster().stop_shard(payee_shard);
+    market.start_call(purse, "transfer", &(payee, 1));
+    lose_changes(market, (shard, &[tables::VAT_DATA]), 0, |market| market.cluster().start_shard(payee_shard));
+}
+
+#[test]
+fn upgrade_unblocks_a_purse_whose_transfer_was_never_answered() -> Result {
+    let mut market = open_released_market();
+    let (ledger, partitions) = (market.open_partitioned_ledger(4, None), list_partitions(&mut market));
+    let payee_partition = find_stoppable_partition(&market, &partitions);
+    let [source, destination] = [3, payee_partition].map(|partition| {
+        (market.call(ledger.treasury, "withdraw", &(10, partition as u32)).unwrap(), partitions[partition].shard())
+    });
+    lose_transfer_answer(&mut market, source, destination);
+    let balance = market.start_call(source.0, "get_balance", &NoArguments);
+    market.advance_time(Duration::from_secs(5));
+    assert_eq!(market.poll_reply::<u64>(balance), None);
+
+    upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
+    market.advance_time(Duration::from_secs(5));
+    assert_eq!(market.poll_reply::<u64>(balance), Some(Ok(9)));
+    market.transfer(source.0, destination.0, 9)?;
+    market.assert_balance(source.0, 0);
+    market.assert_no_turn_failed();
+    Ok(())
+}
+
+#[test]
+fn upgrade_keeps_waiting_for_the_transfers_that_can_still_return() -> Result {
+    let mut market = Market::default();
+    let (ledger, partitions) = (market.open_partitioned_ledger(4, None), list_partitions(&mut market));
+    let stopped_partition = find_stoppable_partition(&market, &partitions);
+    let stopped_shard = partitions[stopped_partition].shard();
+    let [purse, payee, closed_purse]: [Handle; 3] = [(100, 3), (0, stopped_partition), (0, stopped_partition)]
+        .map(|(amount, partition)| market.call(ledger.treasury, "withdraw", &(amount, partition as u32)).unwrap());
+    market.query::<()>(closed_purse, "close");
+    lose_transfer_answer(&mut market, (purse, partitions[3].shard()), (payee, stopped_shard));
+
+    market.cluster().stop_shard(stopped_shard);
+    market.start_call(purse, "transfer", &(closed_purse, 2));
+    market.advance_time(Duration::from_secs(1));
+    let (administration, code) = (market.administration(), BTreeMap::from([("code", ByteString(LEDGER.into()))]));
+    market.call::<()>(administration, "upgrade_system_contract", &(partitions[3].0, code))?;
+    market.advance_time(Duration::from_secs(1));
+    market.start_call(purse, "transfer", &(ledger.treasury, 4));
+    market.start_call(purse, "transfer", &(closed_purse, 8));
+    // Only the return of both transfers to `closed_purse` covers this amount.
+    let withdrawal = market.start_call(purse, "withdraw", &(95, 3));
+    let balance = market.start_call(purse, "get_balance", &NoArguments);
+    market.advance_time(Duration::from_secs(5));
+    assert_eq!(market.poll_reply::<Handle>(withdrawal), None);
+
+    market.cluster().start_shard(stopped_shard);
+    market.advance_time(Duration::from_secs(5));
+    assert_eq!(market.poll_reply::<u64>(balance), Some(Ok(0)));
+    market.assert_no_turn_failed();
     Ok(())
 }
