@@ -176,9 +176,13 @@ impl LedgerState {
             _ => request.get_source_record(),
         };
         let purses = [(request.destination, is_order_visible), (source, false), (ALL_CALLS, false)];
+        // Only a ledger change waits in this lane, and it has a timeout.
+        let change_lock = (may_await_policy && !request.needs_approval)
+            .then_some(Lock { lane: (Stage::Partitions, ALL_CALLS, sender), is_exclusive: false });
         let locks = stages.into_iter().filter(|&(_, is_locked)| is_locked).flat_map(|(stage, _)| {
             purses.map(|(purse, is_exclusive)| Lock { lane: (stage, purse, sender), is_exclusive })
         });
+        let locks = locks.chain(change_lock);
         let purpose = Purpose::Deposit(Some((request.destination, request.destination_epoch)));
         let call_id = self.start_remote_call((caller.account, purpose), 1, locks.collect(), reply.take());
         self.partition.remote_calls.expect_barrier_reply(call_id, (sender, request.get_source_record()));

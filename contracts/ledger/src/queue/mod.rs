@@ -13,6 +13,7 @@ mod calls;
 mod lanes;
 
 use alloc::collections::BTreeSet;
+use core::cmp::Reverse;
 
 use kenvat::rights::{Amount, PurseId};
 use kenvat::system::{StoredCall, run_as_account};
@@ -72,12 +73,18 @@ pub struct PendingOperations {
     lanes: Lanes,
     /// The entries of the balances' lanes that are a [`CallKind::Pull`].
     pulls: Lanes,
+    /// The policy's detached debits, in its lane of their source.
+    detached_debits: Lanes,
+    /// Each [`CallKind::PolicyIssue`], in the policy's lane of the treasury.
+    issues: Lanes,
     /// The entries of the offers' lanes that make the offer.
     offers: Lanes,
     pub locks: Locks,
     pub barriers: Barriers,
     /// The operations that may have stopped waiting.
-    candidates: BTreeSet<u64>,
+    ///
+    /// The later stage runs first. A call gets a new id there, which exceeds those of the calls that waited behind it.
+    candidates: BTreeSet<(Reverse<Stage>, u64)>,
     is_drain_scheduled: bool,
     pub served_call: Option<ServedCall>,
 }
@@ -97,6 +104,17 @@ impl PendingOperations {
         if let Some(lane) = scope.get_balance_lane().filter(|_| scope.kind.is_pull() && !scope.is_detached) {
             self.pulls.insert_call(lane, operation_id);
         }
+        if let Some(purse) = scope.balance.filter(|_| scope.kind.is_pull()) {
+            let lane = (scope.stage, purse, scope.sender);
+            if scope.is_detached {
+                self.detached_debits.insert_call(lane, operation_id);
+            } else {
+                self.detached_debits.remove_call(lane, operation_id);
+            }
+            if scope.kind == CallKind::PolicyIssue {
+                self.issues.insert_call(lane, operation_id);
+            }
+        }
     }
 
     /// Returns whether a debit or a read of `purse` waits in the policy's stage.
@@ -107,11 +125,13 @@ impl PendingOperations {
     }
 
     pub fn wake_operation(&mut self, operation_id: u64) {
-        self.candidates.insert(operation_id);
+        let stage = self.operations.get(operation_id).and_then(|pending| Some(pending.scope?.stage));
+        self.candidates.insert((Reverse(stage.unwrap_or_default()), operation_id));
     }
 
     pub fn wake_lane(&mut self, lane: Lane) {
-        self.candidates.extend([&self.lanes, &self.pulls].into_iter().filter_map(|lanes| lanes.find_oldest(lane)));
+        let indexes = [&self.lanes, &self.pulls, &self.detached_debits, &self.issues];
+        indexes.map(|lanes| lanes.find_oldest(lane)).into_iter().flatten().for_each(|id| self.wake_operation(id));
     }
 
     /// Wakes the operations that wait for the balance of `purse`.
@@ -251,14 +271,15 @@ impl LedgerState {
             return true;
         }
         let Some(purse) = scope.balance else { return Some(lane.1) != scope.purses.0 };
-        let PendingOperations { lanes, operations, .. } = &self.pending;
+        let PendingOperations { lanes, detached_debits, issues, operations, .. } = &self.pending;
         let follows_debit = || {
-            let detached_id = lanes.find_oldest((scope.stage, purse, DETACHED)).filter(|&id| id < operation_id);
-            let earlier_ids = [lanes.find_predecessor(lane, operation_id), detached_id];
-            earlier_ids.into_iter().filter_map(|id| operations.get(id?)?.scope).any(|earlier| {
-                (earlier.sender, earlier.balance) == (scope.sender, scope.balance)
-                    && (scope.kind == CallKind::Pull || earlier.kind == scope.kind)
-            })
+            if scope.kind == CallKind::PolicyIssue {
+                return issues.has_earlier_call(lane, operation_id);
+            }
+            // The lane of the balance orders it after the other debits.
+            let predecessor = lanes.find_predecessor(lane, operation_id).and_then(|id| operations.get(id)?.scope);
+            predecessor.is_some_and(|earlier| earlier.balance == scope.balance)
+                || detached_debits.has_earlier_call(lane, operation_id)
         };
         lane.1 == purse && (!self.is_covered_in_order(operation_id, scope, lane, dependency) || follows_debit())
     }
@@ -355,6 +376,8 @@ impl LedgerState {
         for lane in scope.iterate_lanes() {
             self.pending.lanes.remove_call(lane, operation_id);
             self.pending.pulls.remove_call(lane, operation_id);
+            self.pending.detached_debits.remove_call(lane, operation_id);
+            self.pending.issues.remove_call(lane, operation_id);
             self.pending.offers.remove_call(lane, operation_id);
             self.pending.wake_lane(lane);
         }
@@ -431,7 +454,7 @@ impl LedgerState {
         initial_entry_number: Option<u64>,
     ) -> Option<(ServedCall, StoredCall)> {
         while *remaining_weight > 0
-            && let Some(operation_id) = self.pending.candidates.pop_first()
+            && let Some((_, operation_id)) = self.pending.candidates.pop_first()
         {
             *remaining_weight -= 1;
             let Some(pending) = self.pending.operations.get(operation_id) else { continue };

@@ -170,3 +170,124 @@ fn issuer_replaces_only_a_deleted_policy() -> Result {
     assert_error(market.call::<Handle>(ledger.treasury, "withdraw", &(1,)), Status::Forbidden, "policy refused");
     Ok(())
 }
+
+/// Returns a ledger with two partitions, its policy, and a purse for each pair of an amount and a partition.
+fn open_governed_purses<const COUNT: usize>(
+    market: &mut Market,
+    withdrawals: [(u64, u32); COUNT],
+) -> (Ledger, Handle, [Handle; COUNT]) {
+    let policy = market.spawn_fixture().root;
+    let ledger = market.open_partitioned_ledger(2, Some(policy));
+    let purses = std::array::from_fn(|index| {
+        let withdrawal = market.start_call(ledger.treasury, "withdraw", &withdrawals[index]);
+        answer_request(market, policy, index, None);
+        market.wait_for_reply(withdrawal).unwrap()
+    });
+    (ledger, policy, purses)
+}
+
+fn create_forwarder(market: &mut Market, policy: Handle, target: Handle) -> Handle {
+    market.call(policy, "create_forwarder", &(target,)).unwrap()
+}
+
+#[test]
+fn waiting_read_of_another_caller_does_not_reorder_the_debits_of_the_policy() -> Result {
+    let mut market = Market::default();
+    let (ledger, policy, [purse, customer]) = open_governed_purses(&mut market, [(3, 0), (100, 0)]);
+    let [mint, treasury] = [ledger.mint, ledger.treasury].map(|target| create_forwarder(&mut market, policy, target));
+    market.start_call(customer, "transfer", &(purse, 99));
+    market.start_call(purse, "get_balance", &NoArguments);
+    market.run_until_idle();
+    let [first, second] = [(5, 7), (1, 3)].map(|(payment_amount, redeemed_amount)| {
+        market.start_call(treasury, "transfer", &(purse, payment_amount));
+        market.start_call(mint, "redeem", &(purse, redeemed_amount))
+    });
+    answer_request(&mut market, policy, 2, Some("blocked"));
+    [3, 4].into_iter().for_each(|index| answer_request(&mut market, policy, index, None));
+    market.wait_for_reply::<()>(first)?;
+    assert_error(market.wait_for_reply::<()>(second), Status::InvalidArgument, "exceeds the balance 2");
+    Ok(())
+}
+
+#[test]
+fn covered_debit_of_the_policy_waits_only_until_its_earlier_debit_ends() -> Result {
+    let mut market = Market::default();
+    let (ledger, policy, [purse]) = open_governed_purses(&mut market, [(3, 0)]);
+    let [mint, treasury] = [ledger.mint, ledger.treasury].map(|target| create_forwarder(&mut market, policy, target));
+    let redemptions = [7, 1].map(|amount| {
+        market.start_call(treasury, "transfer", &(purse, 5));
+        market.start_call(mint, "redeem", &(purse, amount))
+    });
+    answer_request(&mut market, policy, 1, None);
+    market.run_until_idle();
+    market.assert_balance(purse, 0);
+    redemptions.into_iter().try_for_each(|call| market.wait_for_reply(call))
+}
+
+#[test]
+fn finished_debits_of_the_policy_do_not_delay_its_covered_ones() -> Result {
+    let mut market = Market::default();
+    let (ledger, policy, [purse]) = open_governed_purses(&mut market, [(500, 0)]);
+    let [mint, treasury, wallet] =
+        [ledger.mint, ledger.treasury, purse].map(|target| create_forwarder(&mut market, policy, target));
+    market.start_call(wallet, "transfer", &(ledger.treasury, 10));
+    let issue = market.start_call(mint, "issue", &(purse, 505));
+    answer_request(&mut market, policy, 1, None);
+    market.wait_for_reply::<()>(issue)?;
+
+    let payment = market.start_call(treasury, "transfer", &(purse, 2));
+    market.start_call(wallet, "withdraw", &(997, 0));
+    answer_request(&mut market, policy, 3, Some("blocked"));
+    ["issue", "redeem"].into_iter().try_for_each(|method| market.call::<()>(mint, method, &(purse, 1)))?;
+    answer_request(&mut market, policy, 2, None);
+    market.wait_for_reply(payment)
+}
+
+#[test]
+fn waiting_transfer_of_the_policy_does_not_reorder_its_issues() -> Result {
+    let mut market = Market::default();
+    let (ledger, policy, [payer, payee]) = open_governed_purses(&mut market, [(997, 0), (0, 0)]);
+    let [mint, treasury, wallet] =
+        [ledger.mint, ledger.treasury, payer].map(|target| create_forwarder(&mut market, policy, target));
+    market.start_call(wallet, "transfer", &(ledger.treasury, 5));
+    market.start_call(treasury, "transfer", &(payee, 4));
+    let first = market.start_call(mint, "issue", &(payee, 7));
+    market.start_call(wallet, "transfer", &(ledger.treasury, 1));
+    let second = market.start_call(mint, "issue", &(payee, 3));
+    (2..5).for_each(|index| answer_request(&mut market, policy, index, (index == 3).then_some("blocked")));
+    market.wait_for_reply::<()>(first)?;
+    assert_error(market.wait_for_reply::<()>(second), Status::InvalidArgument, "exceeds the balance 2");
+    Ok(())
+}
+
+/// The later rounds also wait for the previous `set_frozen`, so their operations get higher ids than their own freeze.
+#[test]
+fn freeze_of_the_policy_follows_its_issue_that_waits_for_a_remote_redemption() -> Result {
+    let mut market = Market::default();
+    let (ledger, policy, [payer, payee]) = open_governed_purses(&mut market, [(1000, 1), (0, 0)]);
+    let mint = create_forwarder(&mut market, policy, ledger.mint);
+    let mut calls = Vec::new();
+    for _ in 0..3 {
+        calls.push(market.start_call(mint, "redeem", &(payer, 100)));
+        calls.extend((0..100).map(|_| market.start_call(mint, "issue", &(payee, 1))));
+        calls.extend([true, false].map(|is_frozen| market.start_call(mint, "set_frozen", &(is_frozen,))));
+    }
+    for (index, call) in calls.into_iter().enumerate() {
+        assert_eq!(market.wait_for_reply(call), Ok(()), "call {index}");
+    }
+    market.assert_balance(payee, 300);
+    Ok(())
+}
+
+#[test]
+fn policy_can_freeze_before_the_verdict_that_its_remote_redemption_awaits() -> Result {
+    let mut market = Market::default();
+    let (ledger, policy, [payer]) = open_governed_purses(&mut market, [(5, 1)]);
+    let mint = create_forwarder(&mut market, policy, ledger.mint);
+    let payment = market.start_call(payer, "transfer", &(ledger.treasury, 1));
+    market.run_until_idle();
+    let redemption = market.start_call(mint, "redeem", &(payer, 1));
+    [true, false].into_iter().try_for_each(|is_frozen| market.call::<()>(mint, "set_frozen", &(is_frozen,)))?;
+    answer_request(&mut market, policy, 1, None);
+    [payment, redemption].into_iter().try_for_each(|call| market.wait_for_reply(call))
+}
