@@ -84,8 +84,8 @@ impl Upgrade for LedgerState {
             let pool = ledger.get_pending_pool(&pending.operation);
             ledger.budget.add_usage(pending.account, pool, pending.operation.get_weight());
             pending.scope.get_or_insert_with(|| ledger.create_scope(&pending.operation));
-            ledger.pending.wake_operation(operation_id);
             ledger.pending.insert_operation(operation_id, pending);
+            ledger.pending.wake_operation(operation_id);
         }
         ledger.spending_limits = reader.read_id_map().await?;
         ledger.listeners = reader.read_id_map().await?;
