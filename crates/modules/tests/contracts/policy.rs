@@ -291,3 +291,15 @@ fn policy_can_freeze_before_the_verdict_that_its_remote_redemption_awaits() -> R
     answer_request(&mut market, policy, 1, None);
     [payment, redemption].into_iter().try_for_each(|call| market.wait_for_reply(call))
 }
+
+#[test]
+#[should_panic(expected = "the issue has overtaken the transfer")]
+fn known_issue_issue_of_the_policy_overtakes_its_transfer_from_the_treasury() {
+    let mut market = Market::default();
+    let (ledger, policy, [purse]) = open_governed_purses(&mut market, [(0, 0)]);
+    let [mint, treasury] = [ledger.mint, ledger.treasury].map(|target| create_forwarder(&mut market, policy, target));
+    let transfer = market.start_call(treasury, "transfer", &(purse, 1000));
+    market.start_call(mint, "issue", &(purse, 1));
+    answer_request(&mut market, policy, 1, None);
+    assert_eq!(market.wait_for_reply(transfer), Ok(()), "the issue has overtaken the transfer");
+}
