@@ -29,6 +29,10 @@ const MAX_COMMAND_BYTES = (16 << 20) - 64;
 const FIRST_UNUSED_SLOT = 2 ** 52;
 /** A resume leaves the numbers that are further beyond the last admitted one to its fence. */
 const MAX_PLACEHOLDER_COUNT = 1 << 16;
+/** Most replies are confirmed within this time together with the events before them, and need no request of their own. */
+const REPLY_CONFIRMATION_DELAY_MS = 25;
+/** The node's limit for `confirm_replies`. */
+const MAX_CONFIRMED_REPLY_COUNT = 256;
 
 /** An ordered, exactly-once stream of calls, with the references that they returned. */
 export class Session {
@@ -45,6 +49,8 @@ export class Session {
   readonly #recoveredReplies = new Map<number, Promise<Value>>();
   /** The event index of each retained reply by sequence number, in ascending order of index. */
   readonly #retainedIndexes = new Map<number, number>();
+  /** The event indexes of the handled replies that a retained event keeps from being confirmed with all earlier ones. */
+  readonly #consumedReplies = { indexes: [] as number[], isConfirming: false };
   readonly #inbox = new Map<number, SessionEvent>();
   /** The last number that was admitted before the resume, and those of `getReply` up to it in descending order. */
   readonly #earlierCalls = { lastSequence: 0, sequences: [] as number[], isChecking: false, needsCheck: false };
@@ -91,7 +97,39 @@ export class Session {
 
   /** With `retainsReplies`, lets the cluster discard a reply that has arrived. */
   confirmReply(sequence: number): void {
+    const index = this.#retainedIndexes.get(sequence);
     this.#retainedIndexes.delete(sequence);
+    if (index !== undefined) this.#consumeReply(index);
+  }
+
+  #consumeReply(index: number): void {
+    if (index <= this.#pipeline.confirmableIndex) return;
+    this.#consumedReplies.indexes.push(index);
+    void this.#confirmConsumedReplies();
+  }
+
+  /** A loop that makes a call for each event would otherwise fill the session with the replies. */
+  async #confirmConsumedReplies(): Promise<void> {
+    const replies = this.#consumedReplies;
+    if (replies.isConfirming) return;
+    replies.isConfirming = true;
+    let hasFailed = false;
+    // Retries alone must not keep the process running.
+    while (replies.indexes.length > 0 && !this.#endError && (!hasFailed || this.#pendingReplies.size > 0)) {
+      if (hasFailed || replies.indexes.length < MAX_CONFIRMED_REPLY_COUNT)
+        await new Promise((resolve) => setTimeout(resolve, REPLY_CONFIRMATION_DELAY_MS));
+      const { confirmableIndex } = this.#pipeline;
+      replies.indexes = replies.indexes.filter((index) => index > confirmableIndex);
+      const indexes = replies.indexes.slice(0, MAX_CONFIRMED_REPLY_COUNT);
+      if (indexes.length === 0 || this.#endError) break;
+      const path = `/v1/sessions/${this.id}?confirm_replies=${indexes.join()}`;
+      hasFailed = await this.#nodes.sendRequest({ method: "GET", path, secret: this.#secret }).then(
+        () => false,
+        (error: KenvatError) => error.code === "Unavailable",
+      );
+      if (!hasFailed) replies.indexes.splice(0, indexes.length);
+    }
+    replies.isConfirming = false;
   }
 
   /**
@@ -151,6 +189,7 @@ export class Session {
       }
       this.#pendingReplies.set(sequence, pendingReply);
       this.#pipeline.enqueueCommand(json);
+      if (this.#consumedReplies.indexes.length > 0) void this.#confirmConsumedReplies();
       void lateArguments
         ?.then((callArguments) => this.#encodeCommand({ ...command, arguments: callArguments }))
         .catch(replaceCommand)
@@ -304,14 +343,15 @@ export class Session {
   #handleReply({ index, result: json, error: errorBody }: EventBody, sequence: number): void {
     const pendingReply = this.#takePendingReply(sequence);
     if (sequence <= this.#earlierCalls.lastSequence) void this.#recheckEarlierCalls();
+    let error = errorBody && new KenvatError(errorBody);
     if (errorBody?.code === "InvalidReference" && errorBody.message.endsWith(`slot ${this.#placeholderSlot}`)) {
       if (!pendingReply) return;
-      if (pendingReply.refusal) return pendingReply.reject(pendingReply.refusal);
-      errorBody = createNeverArrivedError(sequence);
+      error = pendingReply.refusal ?? createNeverArrivedError(sequence);
     }
-    const [result, error] = [decodeValue(json, this), errorBody && new KenvatError(errorBody)];
+    const result = decodeValue(json, this);
     if (!pendingReply) return this.#deliverEvent({ kind: "reply", index, sequence, result, error });
     if (this.#options.retainsReplies) this.#retainedIndexes.set(sequence, index);
+    else this.#consumeReply(index);
     if (error) pendingReply.reject(error);
     else pendingReply.resolve(result);
   }

@@ -56,3 +56,16 @@ test("a call that creates a token keeps its position among the session's calls",
   const session = await new Client(cluster.options).openSession(await token);
   assert.equal(await session.root.call("get_count"), 0);
 });
+
+test("the reply to a refused call is retained until confirmReply", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context);
+  const client = new Client(cluster.options);
+  const session = await client.openSession(cluster.token, { retainsReplies: true });
+  // The node refuses the first argument, and the client the second.
+  for (const argument of ["\ud83d", 2 ** 60])
+    await assert.rejects(session.root.call("lookup", argument), { outcome: "not_submitted" });
+  await session.detach();
+  const resumed = await client.resumeSession(session.exposeSecret(), { sequences: [1, 2] });
+  for (const sequence of [1, 2]) await assert.rejects(resumed.getReply(sequence), { code: "NeverArrived" });
+  await resumed.close();
+});

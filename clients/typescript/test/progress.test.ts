@@ -299,3 +299,33 @@ test("the failure of a call that waits behind an upload does not abort that uplo
   // Only a timeout on a loaded machine justifies another attempt.
   assert.ok(uploadCount === 1 || errors.length > 1, `${uploadCount} uploads after ${errors.join()}`);
 });
+
+test("the replies to an event handler's calls do not fill its session", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context);
+  const client = new Client(cluster.options);
+  const administration = (await client.openSession(cluster.adminToken)).root;
+  await administration.call("set_quotas", "developer", { max_session_event_bytes: 1 << 20 });
+  let session = await client.openSession(cluster.token);
+  const spawnVat = async (name: string) => (await new Home(session.root).spawn({ code: readModule(name) })).root;
+  const [sender, registry] = [await spawnVat("sequence-checker"), await spawnVat("registry")];
+  await registry.call("put", "key", new Uint8Array(50_000), []);
+  const numbers: unknown[] = [];
+  for (const retainsReplies of [false, true, false]) {
+    // The later messages follow gaps in the event indexes, which the next node must skip.
+    await session.restoreReference(sender.toJSON()).call("send_messages", new OwnObject(1n), 0, 60);
+    await session.detach();
+    const urls = cluster.options.urls.slice(numbers.length / 50);
+    session = await new Client({ ...cluster.options, urls }).resumeSession(session.exposeSecret(), { retainsReplies });
+    const expectedCount = numbers.length + 50;
+    for await (const event of session.receiveEvents()) {
+      if (numbers.length === expectedCount) break;
+      if (event.kind !== "message") continue;
+      const sequence = session.nextSequence;
+      await withTimeout(session.restoreReference(registry.toJSON()).call("get", "key"), REPLY_TIMEOUT_MS);
+      session.confirmReply(sequence);
+      numbers.push(event.arguments[1]);
+    }
+  }
+  assert.deepEqual(numbers, [...Array(150).keys()]);
+  await session.close();
+});

@@ -11,9 +11,11 @@ use anyhow::Result;
 use futures_util::future::try_join_all;
 use kenvat_client::json::{convert_bytes, encode_json};
 use kenvat_client::objects::{Home, hash_secret};
-use kenvat_client::protocol::session::{Command, MAX_DROPPED_SLOT_COUNT, MAX_FENCED_SEQUENCE_COUNT, ReceivedReference};
+use kenvat_client::protocol::session::{
+    Command, EventKind, MAX_DROPPED_SLOT_COUNT, MAX_FENCED_SEQUENCE_COUNT, ReceivedReference,
+};
 use kenvat_client::{Arguments, Client, ClientOptions, Status};
-use kenvat_modules::{COUNTER, REGISTRY};
+use kenvat_modules::{COUNTER, REGISTRY, SEQUENCE_CHECKER};
 use serde_json::{Value, json};
 
 use crate::fixture::{
@@ -228,5 +230,25 @@ async fn resume_fences_earlier_processes_although_the_client_still_has_the_sessi
     call_method(&session.root(), "get_count", json!([])).await?;
     call_method(&fixture.client.resume_session(&session.save()).await?.root(), "get_count", json!([])).await?;
     assert!(session.position().admitted_sequence > MAX_FENCED_SEQUENCE_COUNT);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replies_to_the_calls_of_an_event_handler_do_not_fill_its_session() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let (sender, registry) =
+        (fixture.spawn_vat(SEQUENCE_CHECKER, None).await?, fixture.spawn_vat(REGISTRY, None).await?);
+    call_method(&registry, "put", json!(["key", convert_bytes(&[0; 500_000]), []])).await?;
+    call_method(&sender, "send_messages", json!([{ "$own": 1 }, 0, 200])).await?;
+    let session = registry.session();
+    for _ in 0..199 {
+        let events = with_timeout(session.wait_for_events(0, 1)).await??;
+        with_timeout(call_method(&registry, "get", json!(["key"]))).await??;
+        session.confirm_events(events[0].index);
+    }
+    // Another process finds the last of those messages, and one behind the deleted replies.
+    call_method(&sender, "send_messages", json!([{ "$own": 1 }, 0, 1])).await?;
+    let events = connect_client(&fixture.cluster)?.resume_session(&session.save()).await?.list_events(0, usize::MAX);
+    assert_eq!(events.iter().filter(|event| matches!(event.kind, EventKind::Message { .. })).count(), 2);
     Ok(())
 }

@@ -53,6 +53,11 @@ impl StateOverlay {
         self.dirty_bytes
     }
 
+    /// Returns whether an uncommitted write has deleted `key`.
+    pub fn is_deleted(&self, key: StateKey) -> bool {
+        self.writes.get(&key).is_some_and(|write| write.value.is_none())
+    }
+
     pub fn read_bytes(&self, state: &mut dyn StateReader, key: StateKey) -> Result<Option<Bytes>, StateError> {
         match self.writes.get(&key) {
             Some(write) => Ok(write.value.clone()),

@@ -25,6 +25,8 @@ pub const MAX_SAVED_EVENT_BYTES: u64 = 64 << 20;
 pub const MAX_SLOT_COUNT: u64 = 1 << 22;
 /// The most slots that one [`Command::Drop`] lists.
 pub const MAX_DROPPED_SLOT_COUNT: usize = 1 << 16;
+/// The most events that one [`SessionRequest::ConfirmReplies`] confirms.
+pub const MAX_CONFIRMED_REPLY_COUNT: usize = 4096;
 /// The most numbers that one [`Command::Fence`] skips.
 pub const MAX_FENCED_SEQUENCE_COUNT: u64 = 1 << 22;
 /// One `Resume` sends saved events until they take this many bytes. The client resumes again for the rest.
@@ -155,6 +157,9 @@ pub enum SessionRequest {
     /// Asks whether a reply to command `sequence` can still come, and directs events to this connection. Is answered by
     /// `CallReported`.
     QueryCall { credential: SessionCredential, query_id: u64, sequence: u64 },
+    /// Confirms single events behind an unconfirmed one, and directs events to this connection. Is answered by
+    /// `RepliesConfirmed`.
+    ConfirmReplies { credential: SessionCredential, indexes: Vec<u64> },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -245,6 +250,16 @@ pub enum SessionResponse {
         query_id: u64,
         sequence: u64,
         state: CallState,
+    },
+    /// The first `indexes` of a `ConfirmReplies`. The client repeats its request for the rest.
+    RepliesConfirmed {
+        session: VatId,
+        indexes: Vec<u64>,
+    },
+    /// Takes the position of confirmed events among those that a `Resume` has requested.
+    EventsSkipped {
+        session: VatId,
+        indexes: RangeInclusive<u64>,
     },
 }
 

@@ -376,7 +376,10 @@ impl Harness {
                     self.throttle.record_advice(&mut session.advice, account, window, self.cluster.clock().now);
                 }
             }
-            SessionResponse::EarlyReply { .. } | SessionResponse::CallReported { .. } => {}
+            SessionResponse::EarlyReply { .. }
+            | SessionResponse::CallReported { .. }
+            | SessionResponse::RepliesConfirmed { .. }
+            | SessionResponse::EventsSkipped { .. } => {}
             SessionResponse::Ended { session, reason, .. } => {
                 self.sessions.entry(session).and_modify(|session| _ = session.end_reason.get_or_insert(reason));
             }

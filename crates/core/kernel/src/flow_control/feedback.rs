@@ -30,12 +30,13 @@ pub enum Feedback {
     Stop {
         flow: Flow,
         cause_code: u32,
+        admits_replies: bool,
     },
 }
 
 impl Feedback {
-    pub fn new_stop(flow: Flow, cause: Option<OverloadCause>) -> Self {
-        Self::Stop { flow, cause_code: cause.map_or(0, |cause| cause as u32) }
+    pub fn new_stop(flow: Flow, cause: Option<OverloadCause>, admits_replies: bool) -> Self {
+        Self::Stop { flow, cause_code: cause.map_or(0, |cause| cause as u32), admits_replies }
     }
 }
 

@@ -48,6 +48,7 @@ pub enum Class {
 pub struct Charge {
     pub flow: Flow,
     pub class: Class,
+    pub is_reply: bool,
     pub size_bytes: u64,
 }
 
@@ -75,6 +76,7 @@ impl Charge {
             MessageKind::Reply { .. } => (message.account, Class::Windowed),
         };
         let flow = Flow { target: message.receiver(), account };
-        Self { flow, class, size_bytes: content_bytes + MESSAGE_OVERHEAD_BYTES }
+        let is_reply = matches!(message.kind, MessageKind::Reply { .. });
+        Self { flow, class, is_reply, size_bytes: content_bytes + MESSAGE_OVERHEAD_BYTES }
     }
 }

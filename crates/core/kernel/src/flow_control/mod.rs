@@ -258,15 +258,20 @@ impl FlowControl {
         self.windows.handle_acknowledgment(peer, channels.get_acknowledged_sequence(peer), self.now);
     }
 
+    #[cfg(test)]
     fn handle_stop(&mut self, flow: Flow, cause: Option<OverloadCause>) {
+        self.update_stop(flow, cause, false);
+    }
+
+    fn update_stop(&mut self, flow: Flow, cause: Option<OverloadCause>, admits_replies: bool) {
         let pairs = match cause {
-            Some(cause) => self.stops.record_stop(flow, cause, self.now),
+            Some(cause) => self.stops.record_stop(flow, cause, admits_replies, self.now),
             None => self.stops.lift_stop(flow),
         };
         // The visit of each queue finds what its first message really needs.
         for pair in pairs {
             let flow = Flow { target: pair.1, ..flow };
-            self.schedule_pair(pair, Charge { flow, class: Class::Windowed, size_bytes: 1 });
+            self.schedule_pair(pair, Charge { flow, class: Class::Windowed, is_reply: false, size_bytes: 1 });
         }
     }
 
@@ -329,7 +334,8 @@ fn needs_window(charge: Charge, is_immediate: bool) -> bool {
 
 #[inline]
 fn find_stopped_flow(stops: &Stops, charge: Charge) -> Option<Flow> {
-    stops.find_stops(charge.flow).next().filter(|_| charge.class == Class::Stoppable).map(|(flow, _)| flow)
+    let stop = stops.find_stops(charge.flow).find(|(_, stop)| !(charge.is_reply && stop.admits_replies));
+    stop.filter(|_| charge.class == Class::Stoppable).map(|(flow, _)| flow)
 }
 
 #[inline]

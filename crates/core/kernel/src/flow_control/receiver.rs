@@ -23,13 +23,13 @@ impl FlowReceiver<'_, '_> {
                 Feedback::Grant { flow, window_bytes } => {
                     flow_control.windows.handle_grant(flow, window_bytes, flow_control.now);
                 }
-                Feedback::Stop { flow, cause_code } => {
-                    flow_control.handle_stop(flow, OverloadCause::from_code(cause_code))
+                Feedback::Stop { flow, cause_code, admits_replies } => {
+                    flow_control.update_stop(flow, OverloadCause::from_code(cause_code), admits_replies)
                 }
                 Feedback::RequestGrant(request) => flow_control.received_requests.push((peer, request)),
                 Feedback::QueryStop(flow) if flow.target.shard() == shard => {
-                    let cause = self.find_stop(flow)?.map(|(_, cause)| cause);
-                    self.send_stop(peer, flow, cause);
+                    let stop = self.find_stop(flow)?;
+                    self.send_stop(peer, flow, stop)?;
                 }
                 Feedback::QueryStop(_) => {}
             }
@@ -56,20 +56,28 @@ impl FlowReceiver<'_, '_> {
     #[inline]
     pub fn check_delivered_flow(&mut self, peer: ShardId, flow: Flow) -> Result<(), StateError> {
         if let Some((flow, cause)) = self.find_stop(flow)? {
-            self.send_stop(peer, flow, Some(cause));
+            self.send_stop(peer, flow, Some((flow, cause)))?;
         }
         Ok(())
     }
 
-    fn send_stop(&mut self, peer: ShardId, flow: Flow, cause: Option<OverloadCause>) {
+    /// `stop` is the result of [`Self::find_stop`].
+    fn send_stop(&mut self, peer: ShardId, flow: Flow, stop: Option<(Flow, OverloadCause)>) -> Result<(), StateError> {
+        let cause = stop.map(|(_, cause)| cause);
+        let admits_replies = stop == Some((flow, OverloadCause::SessionFull))
+            && flow != flow.widen_to_shard()
+            && self.sessions.admits_replies(flow, self.services, self.context)?;
         let flow_control = &mut self.services.router.flow_control;
         if peer == self.services.shard {
-            return flow_control.handle_stop(flow, cause);
+            flow_control.update_stop(flow, cause, admits_replies);
+            return Ok(());
         }
-        let (items, item) = (flow_control.feedback.entry(peer).or_default(), Feedback::new_stop(flow, cause));
+        let (items, item) =
+            (flow_control.feedback.entry(peer).or_default(), Feedback::new_stop(flow, cause, admits_replies));
         if items.last() != Some(&item) {
             items.push(item);
         }
+        Ok(())
     }
 
     /// Returns the widest flow that covers `flow` and must stop.

@@ -21,6 +21,8 @@ const MAX_VAT_STOPS_PER_ACCOUNT: usize = 4096;
 pub struct Stop {
     /// `None` until the receiver has answered a new leader.
     pub cause: Option<OverloadCause>,
+    /// Whether only calls wait.
+    pub admits_replies: bool,
     pub start: Timestamp,
     next_query: Timestamp,
     /// The queues whose first message waits for this stop.
@@ -45,13 +47,14 @@ impl Stops {
         [flow, flow.widen_to_shard()].into_iter().filter_map(|flow| Some((flow, self.stops.get(&flow)?)))
     }
 
-    /// Records a stop that the receiver has reported or confirmed. If that is its first answer to a new leader, returns
-    /// the pairs that have waited for it, since the stop may not apply to their first messages.
-    pub fn record_stop(&mut self, flow: Flow, cause: OverloadCause, now: Timestamp) -> Vec<Pair> {
+    /// Records a stop that the receiver has reported or confirmed. If that is its first answer to a new leader, or newly
+    /// admits replies, returns the pairs that have waited for it, since it may not apply to their first messages.
+    pub fn record_stop(&mut self, flow: Flow, cause: OverloadCause, admits_replies: bool, now: Timestamp) -> Vec<Pair> {
         let is_full = self.counts.get(&flow.account).is_some_and(|&count| count >= MAX_VAT_STOPS_PER_ACCOUNT);
         if !is_full || flow == flow.widen_to_shard() || self.stops.contains_key(&flow) {
             let stop = self.get_or_insert_stop(flow, now);
-            if stop.cause.replace(cause).is_none() {
+            let admitted_replies = std::mem::replace(&mut stop.admits_replies, admits_replies);
+            if stop.cause.replace(cause).is_none() || (admits_replies && !admitted_replies) {
                 return std::mem::take(&mut stop.pairs);
             }
         }
@@ -68,7 +71,7 @@ impl Stops {
             *self.counts.entry(flow.account).or_default() += 1;
             let next_query = now + MIN_QUERY_INTERVAL;
             self.queries.insert((next_query, flow));
-            Stop { cause: None, start: now, next_query, pairs: Vec::new() }
+            Stop { cause: None, admits_replies: false, start: now, next_query, pairs: Vec::new() }
         })
     }
 

@@ -20,8 +20,8 @@ use kenvat_protocol::client::{ClientAddress, Party};
 use kenvat_protocol::codec::encode_value;
 use kenvat_protocol::message::{Message, MessageKind};
 use kenvat_protocol::session::{
-    CallState, Command, MAX_FENCED_SEQUENCE_COUNT, MAX_RESUME_BYTES, SessionCredential, SessionKey, SessionRequest,
-    SessionResponse,
+    CallState, Command, MAX_CONFIRMED_REPLY_COUNT, MAX_FENCED_SEQUENCE_COUNT, MAX_RESUME_BYTES, SessionCredential,
+    SessionKey, SessionRequest, SessionResponse,
 };
 use kenvat_protocol::state::{StateError, StateKey, WriteBatch};
 use kenvat_protocol::{AccountId, BatchId, HashMap, OverloadCause, Role, ShardId, Status, Timestamp, TokenHash, VatId};
@@ -31,7 +31,9 @@ use self::early_commands::EarlyCommands;
 use self::maintenance::{Maintenance, get_current_day};
 use self::overflow::Overflows;
 pub use self::session::send_saved_events;
-use self::session::{EVENT_OVERHEAD_BYTES, Progress, Session, SessionRecord, create_index_key};
+use self::session::{
+    EVENT_OVERHEAD_BYTES, MAX_CONFIRMED_READ_BYTES, Progress, Session, SessionRecord, create_index_key,
+};
 use self::slots::Slots;
 pub use self::token_usage::TokenUsages;
 pub use self::tokens::{find_token, insert_token};
@@ -72,8 +74,11 @@ pub struct Sessions {
 
 /// Returns the memory that `request` and the message made from it hold outside their own structs.
 pub fn get_request_bytes(request: &SessionRequest) -> usize {
-    let SessionRequest::Submit { command, .. } = request else { return 0 };
-    command.get_heap_bytes()
+    match request {
+        SessionRequest::Submit { command, .. } => command.get_heap_bytes(),
+        SessionRequest::ConfirmReplies { indexes, .. } => size_of_val(&indexes[..]),
+        _ => 0,
+    }
 }
 
 impl Sessions {
@@ -206,6 +211,11 @@ impl Sessions {
                     active.report_call(from, query_id, sequence)
                 })?;
             }
+            SessionRequest::ConfirmReplies { credential, indexes } => {
+                self.serve_request(from, credential, services, context, |active| {
+                    active.confirm_replies(from, &indexes)
+                })?;
+            }
             SessionRequest::Resume { credential, probe_id, confirmed_event, received_event } => {
                 self.serve_request(from, credential, services, context, |active| {
                     active.confirm_events(confirmed_event)?;
@@ -302,6 +312,7 @@ impl Sessions {
         let (SessionRequest::Submit { credential, .. }
         | SessionRequest::Resume { credential, .. }
         | SessionRequest::QueryCall { credential, .. }
+        | SessionRequest::ConfirmReplies { credential, .. }
         | SessionRequest::Close { credential }) = request
         else {
             return Ok((SYSTEM_ACCOUNT, None));
@@ -334,6 +345,17 @@ impl Sessions {
         Ok((!active.can_receive(0)?).then_some((flow, OverloadCause::SessionFull)))
     }
 
+    /// Returns whether large replies pass the stop of `flow`. They belong to commands, and so share their reserve.
+    pub fn admits_replies(
+        &mut self,
+        flow: Flow,
+        services: &mut Services,
+        context: &mut Context<'_>,
+    ) -> Result<bool, StateError> {
+        let Some(mut active) = self.find_session(flow.target, services, context)? else { return Ok(false) };
+        Ok(active.has_free_slot()? && active.can_admit_command()?)
+    }
+
     pub fn has_changes(&self) -> bool {
         !self.dirty_indexes.is_empty()
     }
@@ -360,9 +382,31 @@ impl Sessions {
 
 impl ActiveSession<'_, '_> {
     fn confirm_events(&mut self, confirmed_event: u64) -> Result<(), StateError> {
-        if self.session.confirm_events(confirmed_event, self.context.state, &mut self.services.batch)? {
+        let Services { overlay, batch, .. } = &mut *self.services;
+        if self.session.confirm_events(confirmed_event, overlay, self.context.state, batch)? {
             self.mark_dirty();
         }
+        self.charge_usage()
+    }
+
+    fn confirm_replies(&mut self, to: ClientAddress, requested_indexes: &[u64]) -> Result<(), StateError> {
+        // The client repeats the request.
+        if !self.has_budget() {
+            return Ok(());
+        }
+        let (mut indexes, mut size_bytes) = (Vec::new(), 0);
+        for &index in requested_indexes.iter().take(MAX_CONFIRMED_REPLY_COUNT) {
+            size_bytes += self.session.confirm_reply(index, &mut self.services.overlay, self.context.state)?;
+            indexes.push(index);
+            if size_bytes >= MAX_CONFIRMED_READ_BYTES {
+                break;
+            }
+        }
+        self.charge_work(LOOKUP_COST * indexes.len() as u32);
+        if size_bytes > 0 {
+            self.mark_dirty();
+        }
+        self.services.gate.push_response(to, SessionResponse::RepliesConfirmed { session: self.session.id, indexes });
         self.charge_usage()
     }
 

@@ -26,7 +26,7 @@ pub const EVENT_OVERHEAD_BYTES: usize = 128;
 /// The newest events whose sizes stay in memory, and the most that one request confirms.
 const MAX_RECENT_EVENT_COUNT: usize = 1 << 16;
 /// One request confirms this much of the older events, which must be read. The client repeats it for the rest.
-const MAX_CONFIRMED_READ_BYTES: u64 = 8 << 20;
+pub const MAX_CONFIRMED_READ_BYTES: u64 = 8 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub struct SessionRecord {
@@ -98,8 +98,10 @@ pub struct Session {
     /// When a call, and when an event, may next cause advice.
     pub next_advice: [Timestamp; 2],
     pub uncommitted_events: UncommittedEvents,
-    /// The sizes of the newest unconfirmed events.
+    /// The sizes of the newest events after `confirmed_event`, with 0 for each that [`Self::confirm_reply`] has deleted.
     event_sizes: VecDeque<u32>,
+    /// An event through this index that the state lacks was deleted. A later one may be uncommitted.
+    last_possible_gap: u64,
 }
 
 impl Session {
@@ -122,6 +124,7 @@ impl Session {
             next_advice: [Timestamp::ZERO; 2],
             uncommitted_events: UncommittedEvents::default(),
             event_sizes: VecDeque::new(),
+            last_possible_gap: 0,
         }
     }
 
@@ -141,6 +144,7 @@ impl Session {
             reader.read_value()?
         };
         session.replyless = overlay.read_record(state, create_key(SESSION_REPLYLESS, id.index()))?.unwrap_or_default();
+        session.last_possible_gap = session.last_event();
         let range = create_event_key(id, session.last_event() + 1)..=create_event_key(id, u64::MAX);
         state.scan_range(range, &mut |_, encoded| {
             session.count_event(encoded);
@@ -201,6 +205,7 @@ impl Session {
     pub fn confirm_events(
         &mut self,
         event_index: u64,
+        overlay: &StateOverlay,
         state: &mut dyn StateReader,
         batch: &mut WriteBatch,
     ) -> Result<bool, StateError> {
@@ -210,11 +215,18 @@ impl Session {
             // A client has received only committed events, so the state holds all that it can truthfully confirm.
             let range = create_event_key(self.id, initial_event + 1)
                 ..=create_event_key(self.id, event_index.min(last_older_event));
-            let end_bytes = self.progress.event_bytes.saturating_sub(MAX_CONFIRMED_READ_BYTES);
-            state.scan_range(range, &mut |_, encoded| {
-                self.delete_first_event((EVENT_OVERHEAD_BYTES + encoded.len()) as u64, batch);
-                if self.progress.event_bytes > end_bytes { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+            let mut read_bytes = 0;
+            state.scan_range(range, &mut |key, encoded| {
+                self.progress.confirmed_event = key.parts[1] - 1;
+                let size_bytes = if overlay.is_deleted(key) { 0 } else { EVENT_OVERHEAD_BYTES + encoded.len() };
+                self.delete_first_event(size_bytes as u64, batch);
+                read_bytes += (EVENT_OVERHEAD_BYTES + encoded.len()) as u64;
+                if read_bytes < MAX_CONFIRMED_READ_BYTES { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
             })?;
+            if read_bytes < MAX_CONFIRMED_READ_BYTES {
+                let last_gap = event_index.min(last_older_event).min(self.last_possible_gap);
+                self.progress.confirmed_event = self.progress.confirmed_event.max(last_gap);
+            }
         }
         while (last_older_event..event_index).contains(&self.progress.confirmed_event)
             && let Some(size_bytes) = self.event_sizes.pop_front()
@@ -225,6 +237,29 @@ impl Session {
             self.event_sizes.shrink_to_fit();
         }
         Ok(self.progress.confirmed_event > initial_event)
+    }
+
+    /// Deletes one event ahead of `confirmed_event`. Returns its size, or 0 if it is not saved.
+    pub fn confirm_reply(
+        &mut self,
+        event_index: u64,
+        overlay: &mut StateOverlay,
+        state: &mut dyn StateReader,
+    ) -> Result<u64, StateError> {
+        if event_index <= self.progress.confirmed_event || event_index > self.last_event() {
+            return Ok(0);
+        }
+        let key = create_event_key(self.id, event_index);
+        let size_bytes = match event_index.checked_sub(self.last_event() + 1 - self.event_sizes.len() as u64) {
+            Some(offset) => std::mem::take(&mut self.event_sizes[offset as usize]).into(),
+            None => overlay.read_bytes(state, key)?.map_or(0, |encoded| (EVENT_OVERHEAD_BYTES + encoded.len()) as u64),
+        };
+        if size_bytes > 0 {
+            self.progress.event_bytes -= size_bytes;
+            self.last_possible_gap = self.last_possible_gap.max(event_index);
+            overlay.delete(key);
+        }
+        Ok(size_bytes)
     }
 
     fn delete_first_event(&mut self, size_bytes: u64, batch: &mut WriteBatch) {
@@ -246,19 +281,26 @@ impl Session {
     }
 }
 
-/// Sends the committed events with `indexes`, up to [`MAX_RESUME_BYTES`].
+/// Sends the committed events with `indexes`, up to [`MAX_RESUME_BYTES`], and reports those that were deleted.
 pub fn send_saved_events(
     session: VatId,
     indexes: RangeInclusive<u64>,
     state: &mut dyn StateReader,
     mut send_response: impl FnMut(SessionResponse),
 ) -> Result<(), StateError> {
-    let (mut sent_bytes, mut result) = (0, Ok(()));
+    let (mut sent_bytes, mut next_index, mut result) = (0, *indexes.start(), Ok(()));
     let range = create_event_key(session, *indexes.start())..=create_event_key(session, *indexes.end());
-    state.scan_range(range, &mut |_, encoded| {
+    state.scan_range(range, &mut |key, encoded| {
+        if next_index < key.parts[1] {
+            send_response(SessionResponse::EventsSkipped { session, indexes: next_index..=key.parts[1] - 1 });
+        }
+        next_index = key.parts[1] + 1;
         result = decode_value(encoded).map(|event| send_response(SessionResponse::Event { session, event }));
         sent_bytes += size_of::<StateKey>() + encoded.len();
         if result.is_ok() && sent_bytes < MAX_RESUME_BYTES { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
     })?;
+    if result.is_ok() && sent_bytes < MAX_RESUME_BYTES && next_index <= *indexes.end() {
+        send_response(SessionResponse::EventsSkipped { session, indexes: next_index..=*indexes.end() });
+    }
     Ok(result?)
 }

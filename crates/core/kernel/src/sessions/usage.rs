@@ -115,9 +115,11 @@ impl ActiveSession<'_, '_> {
 
     /// Returns whether the session is within its quotas with another event of `size_bytes`.
     pub fn can_receive(&mut self, size_bytes: u64) -> Result<bool, StateError> {
-        let has_slot =
-            self.check_slot_count(false).map_or_else(|failure| failure.into_refusal().map(|_| false), |()| Ok(true))?;
-        Ok(has_slot && !self.is_full(size_bytes, |limit| limit)?)
+        Ok(self.has_free_slot()? && !self.is_full(size_bytes, |limit| limit)?)
+    }
+
+    pub fn has_free_slot(&mut self) -> Result<bool, StateError> {
+        self.check_slot_count(false).map_or_else(|failure| failure.into_refusal().map(|_| false), |()| Ok(true))
     }
 
     /// Fails unless the session can hold one more reference. An urgent call has twice the limits.

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use kenvat_harness::interface::encode_payload;
+use kenvat_harness::interface::{Encode, encode_payload};
 use kenvat_harness::{Handle, Harness, create_own_handle};
 use kenvat_protocol::session::{
-    ClientHandle, Command, ROOT_SLOT, SessionCredential, SessionKey, SessionRequest, SessionResponse,
+    ClientHandle, Command, EventKind, ROOT_SLOT, SessionCredential, SessionKey, SessionRequest, SessionResponse,
 };
 
 use crate::support::{get_usage, set_quota, spawn_checker};
@@ -96,4 +96,48 @@ fn flood_of_many_full_sessions_is_stopped_at_its_sender_and_loses_no_call() {
     let confirm_session = |&credential| confirm_calls(&mut harness, receiver_home, credential);
     assert_eq!(credentials.iter().map(confirm_session).sum::<u64>(), sent_count);
     assert_eq!(send_large_call(&mut harness, home, sender, 99), 1);
+}
+
+/// Fills a session with one-way calls of its own account, of which more wait at their sender. Returns whether the handler of
+/// the first gets a large reply from that sender, or else from another contract of its shard.
+fn is_handler_answered(calls_sender: bool) -> bool {
+    let mut harness = Harness::default();
+    let home = harness.create_account("alice");
+    let credential = open_idle_session(&mut harness, home, 0);
+    let shard = harness.get_vat_id(home).shard().0 % 2 + 1;
+    let [sender, other_contract] = [(); 2].map(|()| spawn_checker(&mut harness, home, shard).root);
+    let target = if calls_sender { sender } else { other_contract };
+    harness.call::<()>(home, "set_reference", &("target", target)).unwrap();
+    let submit_call = |harness: &mut Harness, sequence, target_slot, method: &str, arguments: &dyn Encode| {
+        let (payload, handles) = encode_payload(arguments);
+        let (payload, handles) = (payload.into(), handles.iter().map(|_| ClientHandle::Slot(target_slot)).collect());
+        let command = Command::Call { target_slot, method: method.into(), payload, handles, is_urgent: false };
+        let request = SessionRequest::Submit { credential, sequence, confirmed_event: sequence - 1, command };
+        exchange_request(harness, home, request).into_iter().find_map(|response| match response {
+            SessionResponse::Event { event, .. } if event.kind == EventKind::Reply { sequence, status: 0 } => {
+                Some(event)
+            }
+            _ => None,
+        })
+    };
+    let slot = submit_call(&mut harness, 2, ROOT_SLOT, "get_reference", &("target",)).unwrap().references[0].slot;
+    let listener: Handle = harness.call(home, "lookup", &("alice/listener-0",)).unwrap();
+    let is_stopped = (0..100).any(|_| {
+        let sent_count: u64 = harness.call(sender, "send_messages", &(listener, 0, 40, 100_000)).unwrap();
+        harness.advance_time(Duration::from_secs(1));
+        sent_count == 0
+    });
+    assert!(is_stopped);
+    submit_call(&mut harness, 3, slot, "answer_request", &(target, 1, 1_000)).is_some()
+}
+
+#[test]
+fn large_reply_passes_the_stop_of_a_session_that_calls_have_filled() {
+    assert!(is_handler_answered(false));
+}
+
+#[test]
+#[should_panic(expected = "the reply waits behind the sender's one-way calls")]
+fn known_issue_reply_waits_behind_the_stopped_calls_of_its_sender() {
+    assert!(is_handler_answered(true), "the reply waits behind the sender's one-way calls");
 }

@@ -12,7 +12,7 @@ use kenvat_protocol::session::{
     MAX_SAVED_EVENT_BYTES, ROOT_SLOT, ReplylessSequences, SESSION_IDLE_TIMEOUT, SessionCredential, SessionKey,
     SessionRequest, SessionResponse,
 };
-use kenvat_protocol::tables::SESSION_UNANSWERED_CALLS;
+use kenvat_protocol::tables::{SESSION_EVENTS, SESSION_UNANSWERED_CALLS};
 use kenvat_protocol::{Role, TokenHash};
 
 use crate::support::{assert_error, get_usage, measure_settled_state};
@@ -394,4 +394,36 @@ fn query_tells_unanswered_calls_from_confirmed_ones_across_failovers() {
     assert!(count_words(&mut client) > 0);
     client.send_request(SessionRequest::Close { credential: client.credential });
     assert_eq!(count_words(&mut client), 0);
+}
+
+#[test]
+fn single_confirmed_replies_are_skipped_and_counted_once() {
+    // After a crash the sizes of the events are not in memory.
+    for (crashes_before, crashes_after) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut client = Client::new();
+        let (credential, session) = (client.credential, client.credential.session);
+        let events =
+            Vec::from_iter((1..=6).flat_map(|sequence| client.submit_command(sequence, create_account_command())));
+        if crashes_before {
+            client.cluster.crash_shard(ShardId::ROOT);
+            client.resume_session(0);
+        }
+        let indexes = vec![0, 2, 3, 3, 6, 7, u64::MAX];
+        let responses = client.send_request(SessionRequest::ConfirmReplies { credential, indexes: indexes.clone() });
+        assert_eq!(responses, [SessionResponse::RepliesConfirmed { session, indexes }]);
+        if crashes_after {
+            client.cluster.crash_shard(ShardId::ROOT);
+        }
+        let [first_gap, last_gap] = [2..=3, 6..=6].map(|indexes| SessionResponse::EventsSkipped { session, indexes });
+        let position = client.create_position(9, [6, 0, 6]);
+        let expected_responses = [&events[0], &first_gap, &events[3], &events[4], &last_gap, &position];
+        assert_eq!(client.resume_session(0), expected_responses.map(Clone::clone));
+        assert_eq!(client.resume_session(2).pop(), Some(client.create_position(9, [6, 2, 6])));
+
+        // Both requests delete event 5 before either has committed.
+        client.cluster.send_request(ShardId::ROOT, SessionRequest::ConfirmReplies { credential, indexes: vec![5] });
+        assert_eq!(client.resume_session(u64::MAX).pop(), Some(client.create_position(9, [6, 6, 6])));
+        assert!(client.cluster.get_state(ShardId::ROOT).values.keys().all(|key| key.table != SESSION_EVENTS));
+        assert_eq!(client.submit_command(7, create_account_command()).len(), 1);
+    }
 }

@@ -1,5 +1,6 @@
 //! A handle to one session.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
@@ -290,6 +291,13 @@ impl Session {
     /// Lets the cluster discard the events through `last_index`. The confirmation travels with the next request.
     pub fn confirm_events(&self, last_index: u64) {
         self.update_table(|table, now| table.confirm_events(self.id(), last_index, now));
+    }
+
+    /// Lets the cluster discard the replies with the event `indexes`, although earlier events are unconfirmed. Only numbered
+    /// commands need it. Indexes that [`Self::list_events`] does not return as replies are ignored.
+    pub async fn confirm_replies(&self, indexes: &BTreeSet<u64>) -> Result<(), ClientError> {
+        self.update_table(|table, now| table.confirm_replies(self.id(), indexes, now));
+        self.wait_for_shard(|state| !indexes.iter().any(|&index| state.is_confirming_reply(index))).await
     }
 
     /// Sends the confirmation now, directs the session's events to this client, and requests a new position.

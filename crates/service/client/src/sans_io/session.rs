@@ -1,12 +1,13 @@
 //! One session: numbers commands, resends those that were lost, and puts events in order.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use kenvat_protocol::client::Party;
 use kenvat_protocol::session::{
-    CallState, ClientHandle, Command, Event, EventKind, MAX_FENCED_SEQUENCE_COUNT, ReplylessSequences,
-    SESSION_IDLE_TIMEOUT, SessionCredential, SessionRequest,
+    CallState, ClientHandle, Command, Event, EventKind, MAX_CONFIRMED_REPLY_COUNT, MAX_FENCED_SEQUENCE_COUNT,
+    ReplylessSequences, SESSION_IDLE_TIMEOUT, SessionCredential, SessionRequest,
 };
 use kenvat_protocol::throttle::SessionAdvice;
 use kenvat_protocol::{ShardId, Timestamp};
@@ -136,12 +137,23 @@ pub struct SessionState<T> {
     pending_commands: BTreeMap<u64, PendingCommand<T>>,
     received_event: u64,
     reordered_events: BTreeMap<u64, Event>,
+    /// The last index of each range of confirmed events that has arrived ahead of a gap, by its first.
+    skipped_ranges: BTreeMap<u64, u64>,
+    /// The last event in the shard's first answer. No event through it answers a tagged command.
+    initial_last_event: u64,
+    /// Whether a later event was skipped since the last `Resumed`, because another process had confirmed it.
+    has_missed_events: bool,
     inbox: VecDeque<Event>,
     inbox_bytes: usize,
     max_inbox_bytes: usize,
     /// The highest confirmation that has been sent.
     sent_confirmation: u64,
     unconfirmed_bytes: usize,
+    /// The replies behind the inbox's first event that the shard may delete, and is not known to have deleted. A handler
+    /// that makes a call for each event would otherwise fill the session with them.
+    consumed_replies: BTreeSet<u64>,
+    /// The size of those that no request has confirmed yet.
+    consumed_bytes: usize,
     /// Whether events may arrive although no command is pending.
     is_listening: bool,
     resume_delay: Duration,
@@ -186,11 +198,16 @@ impl<T> SessionState<T> {
             pending_commands: BTreeMap::new(),
             received_event: 0,
             reordered_events: BTreeMap::new(),
+            skipped_ranges: BTreeMap::new(),
+            initial_last_event: 0,
+            has_missed_events: false,
             inbox: VecDeque::new(),
             inbox_bytes: 0,
             max_inbox_bytes: context.options.max_inbox_bytes,
             sent_confirmation: 0,
             unconfirmed_bytes: 0,
+            consumed_replies: BTreeSet::new(),
+            consumed_bytes: 0,
             // A restored session may have calls in progress that this process did not make.
             is_listening: position.is_none(),
             resume_delay: context.options.resume_delay,
@@ -273,7 +290,9 @@ impl<T> SessionState<T> {
         let event_sizes = self.reordered_events.values().map(measure_event);
         let command_sizes =
             self.pending_commands.values().map(|pending| size_of_val(pending) + pending.command.get_heap_bytes());
-        self.inbox_bytes + event_sizes.chain(command_sizes).sum::<usize>()
+        self.inbox_bytes
+            + self.consumed_replies.len() * size_of::<u64>()
+            + event_sizes.chain(command_sizes).sum::<usize>()
     }
 
     pub(super) fn set_listening(&mut self, is_listening: bool) {
@@ -403,6 +422,48 @@ impl<T> SessionState<T> {
             self.inbox_bytes -= measure_event(&event);
             self.unconfirmed_bytes += EVENT_OVERHEAD_BYTES + event.payload.len();
         }
+        while self.consumed_replies.first().is_some_and(|&index| index <= self.get_confirmable_event()) {
+            self.consumed_replies.pop_first();
+        }
+        if self.consumed_replies.is_empty() {
+            self.consumed_bytes = 0;
+        }
+    }
+
+    /// Ignores those of `indexes` that are not replies in the inbox.
+    pub(super) fn confirm_replies(&mut self, indexes: &BTreeSet<u64>, context: &mut SessionContext<T>) {
+        let Some(&first_index) = indexes.first() else { return };
+        for event in self.inbox.split_off(self.inbox.partition_point(|event| event.index < first_index)) {
+            if matches!(event.kind, EventKind::Reply { .. }) && indexes.contains(&event.index) {
+                self.inbox_bytes -= measure_event(&event);
+                self.consumed_replies.insert(event.index);
+            } else {
+                self.inbox.push_back(event);
+            }
+        }
+        self.send_consumed_replies(context);
+    }
+
+    /// Returns whether the confirmation of the single reply `index` awaits the shard's answer.
+    pub fn is_confirming_reply(&self, index: u64) -> bool {
+        self.consumed_replies.contains(&index)
+    }
+
+    fn send_consumed_replies(&mut self, context: &mut SessionContext<T>) {
+        self.consumed_bytes = 0;
+        let indexes = Vec::from_iter(self.consumed_replies.iter().copied().take(MAX_CONFIRMED_REPLY_COUNT));
+        if !indexes.is_empty() {
+            let request = SessionRequest::ConfirmReplies { credential: self.credential, indexes };
+            context.requests.push_back((self.credential.session.shard(), request));
+        }
+    }
+
+    pub(super) fn handle_confirmed_replies(&mut self, indexes: &[u64], context: &mut SessionContext<T>) {
+        let removed_count = indexes.iter().filter(|index| self.consumed_replies.remove(index)).count();
+        if removed_count > 0 && self.consumed_replies.len() >= MAX_CONFIRMED_REPLY_COUNT {
+            self.send_consumed_replies(context);
+        }
+        context.events.push_back(SessionEvent::Changed { session: self.credential.session });
     }
 
     /// Resumes after the shard's leader or the route to it has changed, when anything in flight may be lost.
@@ -415,6 +476,7 @@ impl<T> SessionState<T> {
     }
 
     pub(super) fn send_resume(&mut self, context: &mut SessionContext<T>) {
+        self.send_consumed_replies(context);
         let probe_id = context.allocate_request_id();
         self.sent_probe_id = probe_id;
         // Events that are still crossing a slow link must not be sent again. The answer reveals those that were lost.
@@ -455,6 +517,9 @@ impl<T> SessionState<T> {
                 .handle_end(format!("its shard has lost data, and went back from {known:?} to {reported:?}"), context);
         }
         self.abandon_foreign_commands(reported, context);
+        if self.position.is_none() {
+            self.initial_last_event = reported.last_event;
+        }
         let is_newer = reported.admitted_sequence > self.reported_sequence;
         if is_newer {
             (self.reported_sequence, self.replyless) = (reported.admitted_sequence, replyless);
@@ -512,6 +577,15 @@ impl<T> SessionState<T> {
         }
     }
 
+    pub(super) fn handle_skipped_events(&mut self, indexes: RangeInclusive<u64>, context: &mut SessionContext<T>) {
+        if self.skipped_ranges.len() < MAX_REORDERED_EVENT_COUNT || *indexes.start() <= self.received_event + 1 {
+            self.skipped_ranges.insert(*indexes.start(), *indexes.end());
+        }
+        if self.position.is_some() {
+            self.deliver_reordered_events(context);
+        }
+    }
+
     /// Answers a tagged command with a reply that has no event yet. `reply` has index 0.
     pub(super) fn handle_early_reply(&mut self, reply: Event, after_event: u64, context: &mut SessionContext<T>) {
         if let EventKind::Reply { sequence, .. } = reply.kind
@@ -542,7 +616,7 @@ impl<T> SessionState<T> {
         }
         let has_confirmation = self.get_confirmable_event() > self.sent_confirmation;
         let mut delay = if self.is_waiting() { self.resume_delay } else { options.keepalive_interval };
-        if has_confirmation {
+        if has_confirmation || !self.consumed_replies.is_empty() {
             delay = delay.min(options.confirmation_delay);
         }
         if (!self.is_synchronized() && self.probe.is_none())
@@ -569,8 +643,11 @@ impl<T> SessionState<T> {
 
     /// Ends the wait for each reply that another process may have confirmed, or whose number it may have taken or skipped.
     fn abandon_foreign_commands(&mut self, reported: SessionPosition, context: &mut SessionContext<T>) {
+        // An older report may precede the admission of the command whose reply was missed.
+        let has_missed_events = self.has_missed_events;
+        self.has_missed_events &= reported.last_event < self.received_event;
         let first_sequence = match self.position {
-            Some(_) if reported.confirmed_event > self.received_event => 0,
+            Some(_) if has_missed_events || reported.confirmed_event > self.received_event => 0,
             Some(position) if reported.admitted_sequence > self.last_sequence => position.admitted_sequence + 1,
             _ => return,
         };
@@ -640,12 +717,27 @@ impl<T> SessionState<T> {
     }
 
     fn deliver_reordered_events(&mut self, context: &mut SessionContext<T>) {
+        self.apply_skipped_ranges(context);
         while let Some(entry) = self.reordered_events.first_entry()
             && *entry.key() <= self.received_event + 1
         {
             let event = entry.remove();
             if event.index > self.received_event {
                 self.deliver_event(event, context);
+                self.apply_skipped_ranges(context);
+            }
+        }
+    }
+
+    fn apply_skipped_ranges(&mut self, context: &mut SessionContext<T>) {
+        while let Some(entry) = self.skipped_ranges.first_entry()
+            && *entry.key() <= self.received_event + 1
+        {
+            let last_index = entry.remove();
+            if last_index > self.received_event {
+                self.received_event = last_index;
+                self.has_missed_events |= last_index > self.initial_last_event;
+                context.events.push_back(SessionEvent::Changed { session: self.credential.session });
             }
         }
     }
@@ -667,6 +759,13 @@ impl<T> SessionState<T> {
                 pending.filter(|pending| pending.tag.is_some() || pending.is_answered)
             {
                 self.unconfirmed_bytes += EVENT_OVERHEAD_BYTES + event.payload.len();
+                if !self.inbox.is_empty() {
+                    self.consumed_replies.insert(event.index);
+                    self.consumed_bytes += EVENT_OVERHEAD_BYTES + event.payload.len();
+                    if self.consumed_bytes > MAX_UNCONFIRMED_BYTES {
+                        self.send_consumed_replies(context);
+                    }
+                }
                 context.events.extend(tag.map(|tag| SessionEvent::Reply { tag, event }));
                 return;
             }

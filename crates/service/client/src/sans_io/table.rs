@@ -248,6 +248,11 @@ impl<T> SessionTable<T> {
         self.update_session(session, now, |state, _| state.confirm_events(last_index));
     }
 
+    /// Confirms the replies with the event `indexes`, and leaves the events before them unconfirmed.
+    pub fn confirm_replies(&mut self, session: VatId, indexes: &BTreeSet<u64>, now: Timestamp) {
+        self.update_session(session, now, |state, context| state.confirm_replies(indexes, context));
+    }
+
     /// Sets whether the session keeps asking for events while no command is pending. Each request directs the events to
     /// this client, so of several clients that share a session only the one in use should listen.
     pub fn set_listening(&mut self, session: VatId, is_listening: bool, now: Timestamp) {
@@ -319,6 +324,12 @@ impl<T> SessionTable<T> {
                 self.update_session(session, now, |state, context| {
                     state.handle_call_report(query_id, call_state, context)
                 });
+            }
+            SessionResponse::RepliesConfirmed { session, indexes } => {
+                self.update_session(session, now, |state, context| state.handle_confirmed_replies(&indexes, context));
+            }
+            SessionResponse::EventsSkipped { session, indexes } => {
+                self.update_session(session, now, |state, context| state.handle_skipped_events(indexes, context));
             }
             SessionResponse::Opened { request_id, session, root_vat, .. } => {
                 self.handle_opened(request_id, session, root_vat, now);
@@ -522,6 +533,8 @@ pub(super) fn get_response_shard(response: &SessionResponse) -> Option<ShardId> 
         | SessionResponse::Event { session, .. }
         | SessionResponse::Resumed { session, .. }
         | SessionResponse::CallReported { session, .. }
+        | SessionResponse::RepliesConfirmed { session, .. }
+        | SessionResponse::EventsSkipped { session, .. }
         | SessionResponse::Ended { session, .. } => Some(session.shard()),
         // Advice and early replies wait for no commit, so they do not prove that their sender leads the shard.
         SessionResponse::OpenRefused { .. }

@@ -289,6 +289,11 @@ impl Model {
                 }
                 self.respond(link, self.report_position(session, probe_id));
             }
+            SessionRequest::ConfirmReplies { credential, indexes } => {
+                if self.authenticate(link, credential, 0).is_some() {
+                    self.respond(link, SessionResponse::RepliesConfirmed { session: credential.session, indexes });
+                }
+            }
             SessionRequest::QueryCall { .. } => unreachable!("only the driver queries calls"),
             SessionRequest::Close { credential } => {
                 self.sessions.remove(&credential.session);

@@ -4,6 +4,7 @@
 mod commands;
 mod events;
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -33,6 +34,7 @@ pub const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key
 const IDEMPOTENCY_KEY_LENGTHS: RangeInclusive<usize> = 32..=255;
 const DEFAULT_WAIT_MS: u64 = 20_000;
 const MAX_WAIT_MS: u64 = 60_000;
+const MAX_CONFIRMED_REPLY_COUNT: usize = 256;
 /// After this time without its admission, a batch is answered with a page of the events that may block it.
 const FULL_SESSION_DELAY: Duration = Duration::from_secs(1);
 
@@ -42,6 +44,7 @@ pub struct SessionRequest {
     requester: Requester,
     saved: SavedSession,
     confirmed_index: u64,
+    confirmed_replies: BTreeSet<u64>,
     after_index: u64,
     wait_duration: Duration,
     /// Whether a batch may be answered before its commands are admitted.
@@ -62,6 +65,7 @@ pub struct CallPath {
 #[serde(default, deny_unknown_fields)]
 struct SessionQuery {
     confirm: u64,
+    confirm_replies: String,
     after: u64,
     wait_ms: Option<u64>,
     pipelined: bool,
@@ -73,7 +77,7 @@ impl FromRequestParts<SharedState> for SessionRequest {
     async fn from_request_parts(parts: &mut Parts, state: &SharedState) -> ApiResult<Self> {
         let Bearer::<SavedSession>(saved) = Bearer::from_request_parts(parts, state).await?;
         let Checked(Path(SessionPath { id })) = Checked::from_request_parts(parts, state).await?;
-        let Checked(Query(SessionQuery { confirm, after, wait_ms, pipelined })) =
+        let Checked(Query(SessionQuery { confirm, confirm_replies, after, wait_ms, pipelined })) =
             Checked::from_request_parts(parts, state).await?;
         if saved.credential.session.0 != id {
             return Err(ApiError::new_unauthorized(format!("the secret is not that of session {id}")));
@@ -82,6 +86,17 @@ impl FromRequestParts<SharedState> for SessionRequest {
         if wait_ms > MAX_WAIT_MS {
             return Err(ApiError::new_invalid_request(format!("wait_ms {wait_ms} exceeds {MAX_WAIT_MS}")));
         }
+        let parse_index = |text: &str| {
+            text.trim().parse().map_err(|_| {
+                ApiError::new_invalid_request(format!("confirm_replies lists {text:?}, which is not an event index"))
+            })
+        };
+        let confirmed_replies =
+            confirm_replies.split_terminator(',').map(parse_index).collect::<ApiResult<BTreeSet<u64>>>()?;
+        if confirmed_replies.len() > MAX_CONFIRMED_REPLY_COUNT {
+            let message = format!("confirm_replies lists more than {MAX_CONFIRMED_REPLY_COUNT} indexes");
+            return Err(ApiError::new_invalid_request(message));
+        }
         let (state, wait_duration) = (state.clone(), Duration::from_millis(wait_ms));
         let Checked(Extension(requester)) = Checked::from_request_parts(parts, &state).await?;
         Ok(Self {
@@ -89,6 +104,7 @@ impl FromRequestParts<SharedState> for SessionRequest {
             requester,
             saved,
             confirmed_index: confirm,
+            confirmed_replies,
             after_index: after.max(confirm),
             wait_duration,
             is_pipelined: pipelined,
@@ -102,10 +118,15 @@ impl SessionRequest {
         &self,
         serve_request: impl FnOnce(SessionLease) -> Served,
     ) -> ApiResult<T> {
-        let confirm_and_serve = |lease: SessionLease| {
+        let confirm_and_serve = |lease: SessionLease| async move {
             self.requester.identify_party(lease.session.party());
             lease.session.confirm_events(self.confirmed_index);
-            serve_request(lease)
+            if !self.confirmed_replies.is_empty() {
+                // The replies may have reached the client through another node.
+                Box::pin(lease.session.synchronize()).await?;
+                Box::pin(lease.session.confirm_replies(&self.confirmed_replies)).await?;
+            }
+            serve_request(lease).await
         };
         self.state.cluster.run_in_session(self.saved, confirm_and_serve).await
     }
