@@ -37,6 +37,8 @@ pub struct ReplicaLog {
     is_complete: bool,
     /// The last term in which this replica has led, or 0.
     led_term: u64,
+    /// The last term in which this replica has voted in an election, or 0. A vote that a rejoin marks as spent does not count.
+    voted_term: u64,
     last: LogPosition,
     commit_index: u64,
     applied_index: u64,
@@ -55,8 +57,9 @@ impl ReplicaLog {
             log.ballot = reader.read_value()?;
             // Version 1 of the log has no such field.
             log.is_complete = reader.is_empty() || reader.read_value()?;
-            // Version 2 lacks this one.
+            // Version 2 lacks these.
             log.led_term = if reader.is_empty() { 0 } else { reader.read_value()? };
+            log.voted_term = if reader.is_empty() { 0 } else { reader.read_value()? };
         }
         log.reset_to_applied_state(context)?;
         while log.last.index < stored.last.index {
@@ -90,6 +93,10 @@ impl ReplicaLog {
 
     pub fn ballot(&self) -> Ballot {
         self.ballot
+    }
+
+    pub fn voted_term(&self) -> u64 {
+        self.voted_term
     }
 
     pub fn is_complete(&self) -> bool {
@@ -153,7 +160,15 @@ impl ReplicaLog {
             || context.storage.get_term(context.shard, position.index) == Some(position.term)
     }
 
-    pub fn save_ballot(&mut self, ballot: Ballot, context: &mut Context) {
+    /// Saves the `ballot` of a replica that takes part in Raft.
+    pub fn save_election_ballot(&mut self, ballot: Ballot, context: &mut Context) {
+        if ballot != self.ballot && ballot.vote.is_some() {
+            self.voted_term = ballot.term;
+        }
+        self.save_ballot(ballot, context);
+    }
+
+    fn save_ballot(&mut self, ballot: Ballot, context: &mut Context) {
         if ballot != self.ballot {
             self.ballot = ballot;
             self.save_metadata(context);
@@ -300,9 +315,8 @@ impl ReplicaLog {
     }
 
     fn save_metadata(&mut self, context: &mut Context) {
-        let sequence = context
-            .storage
-            .save_metadata(context.shard, encode_value(&(self.ballot, self.is_complete, self.led_term)).into());
+        let metadata = encode_value(&(self.ballot, self.is_complete, self.led_term, self.voted_term));
+        let sequence = context.storage.save_metadata(context.shard, metadata.into());
         self.record_write(sequence, context);
     }
 

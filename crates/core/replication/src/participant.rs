@@ -253,7 +253,7 @@ impl Participant {
         log: &mut ReplicaLog,
         context: &mut Context,
     ) -> Result<(), StateError> {
-        log.save_ballot(self.consensus.ballot(), context);
+        log.save_election_ballot(self.consensus.ballot(), context);
         let is_leader = self.consensus.role() == StateRole::Leader;
         if !is_leader {
             self.end_leadership(context);

@@ -37,7 +37,8 @@ pub struct Rejoin {
     disk_wait_ticks: u32,
     /// The least term in which the group continues, once an operator has accepted the loss of those disks.
     accepted_term: Option<u64>,
-    /// The term of the log's last entry when the rejoin began, unless it was empty.
+    /// The term of the log's last entry or of the last vote, whichever was later when the rejoin began. `None` if it was empty.
+    /// An election starts an era, so its voters belong to the era before they store an entry of it.
     initial_term: Option<u64>,
     /// The disks of the peers with which this replica has last waited for the acceptance of a loss. The era that they start
     /// continues the highest of their logs and this one.
@@ -94,7 +95,7 @@ impl Rejoin {
     /// Makes a rejoin that has sent nothing yet start from `log`.
     pub fn set_initial_log(&mut self, log: &ReplicaLog) {
         self.led_end = log.get_led_end();
-        self.initial_term = (log.last().index > 0).then(|| log.last().term);
+        self.initial_term = (log.last().index > 0).then(|| log.last().term.max(log.voted_term()));
     }
 
     pub fn create_own_report(&self, log: &ReplicaLog, placement: &Placement, context: &Context) -> Report {

@@ -2,6 +2,7 @@
 
 use kenvat_protocol::BatchId;
 use kenvat_protocol::defect::{Defect, inject_defect};
+use kenvat_protocol::replica_storage::ERA_TERM_COUNT;
 use kenvat_protocol::status::ReplicaRole;
 
 use crate::harness::{Cluster, Input, SHARD, get_worker_id, milliseconds, seconds};
@@ -347,4 +348,49 @@ fn leader_that_restarts_with_other_entries_of_its_own_term_discards_them() {
         cluster.heal_network();
         cluster.assert_recovery();
     }
+}
+
+/// Makes the leader, worker 0, resign and adopt the first term of era 1.
+fn start_era(cluster: &mut Cluster) {
+    let process = cluster.machines[0].process.as_mut().unwrap();
+    process.replicator.accept_data_loss(SHARD, ERA_TERM_COUNT, cluster.environment.now, &mut process.storage);
+}
+
+#[test]
+fn group_recovers_from_crashes_at_any_time_during_the_start_of_an_era() {
+    let step_duration = milliseconds(1) / 2;
+    // The sync durations decide which replica has the first durable entry of the era.
+    for sync_milliseconds in [[1, 3, 3], [1, 3, 30], [3, 1, 30], [3, 30, 1], [30, 1, 3]] {
+        for step_count in 0.. {
+            let mut cluster = Cluster::with_one_shard(3);
+            for (machine, count) in cluster.machines.iter_mut().zip(sync_milliseconds) {
+                machine.sync_duration = milliseconds(count);
+            }
+            start_era(&mut cluster);
+            cluster.wait_until(|cluster| (0..3).any(|index| cluster.get_status(index).term > ERA_TERM_COUNT));
+            cluster.run_for(step_duration * step_count);
+            let is_serving = cluster.find_leader(SHARD).is_some();
+            // The second crash interrupts the rejoins.
+            for _ in 0..2 {
+                (0..3).for_each(|index| cluster.cut_power(index));
+                cluster.start_all();
+                cluster.run_for(step_duration * step_count);
+            }
+            cluster.assert_recovery();
+            if is_serving {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn replica_that_has_not_voted_in_an_era_is_discarded() {
+    let mut cluster = Cluster::with_one_shard(3);
+    cluster.kill_worker(2);
+    start_era(&mut cluster);
+    cluster.run_for(seconds(2));
+    cluster.start_worker(2);
+    cluster.assert_recovery();
+    assert_eq!(cluster.sum_metric("replication_repairs_total"), 1);
 }
