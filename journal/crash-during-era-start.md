@@ -19,4 +19,4 @@ the commit index, or of log positions, which a rollback reuses.
 **Cost.** One more number in a replica's metadata. Metadata without it still opens.
 
 **What remains.** The third replica is still copied anew if it has not voted. Until then it counts as the group's one lost disk, and
-its worker reports a `storage_fault`.
+its worker reports a `storage_fault`, whose text now names this cause beside damage.
