@@ -144,11 +144,12 @@ current figures.
 | [bench-reuse-false-violations](bench-reuse-false-violations.md) | The benchmark reported violations on a reused deployment |
 | [busy-contract-suspended-by-restarts](busy-contract-suspended-by-restarts.md) | Restarts of a node suspended an honest busy contract |
 | [call-save-rejected](call-save-rejected.md) | Commands reported "no effect" after a step that had one |
-| [calls-to-different-partitions](calls-to-different-partitions.md) | Calls to different partitions are not ordered (open) |
+| [calls-to-different-partitions](calls-to-different-partitions.md) | Calls to different partitions lost their order |
 | [cancel-escapes-postponement](cancel-escapes-postponement.md) | An unused reference exempted a cancel from postponement |
 | [cancel-refused-for-references](cancel-refused-for-references.md) | A session with many references could not cancel on a nearly full disk |
 | [cancel-waits-for-outage](cancel-waits-for-outage.md) | Cancels and freezes waited for a whole outage |
 | [cancelled-offers-block-seat](cancelled-offers-block-seat.md) | Cancelled offers kept the example ticket issuer from selling their seat |
+| [cancelled-purchase-counts-towards-limits](cancelled-purchase-counts-towards-limits.md) | A cancelled purchase counted towards the seat limit and the sale's cap |
 | [certificates-before-1975](certificates-before-1975.md) | A clock that was reset to 1970 ended a node's links |
 | [cgroup-ancestor-limit-ignored](cgroup-ancestor-limit-ignored.md) | A node ignored the memory limit of its cgroup's parent |
 | [channel-backlog-refuses-light-accounts](channel-backlog-refuses-light-accounts.md) | Floods in a channel got light accounts refused |
@@ -167,13 +168,16 @@ current figures.
 | [control-rollback-drops-intact-shards](control-rollback-drops-intact-shards.md) | An accepted loss in the control group later removed intact shards |
 | [control-survives-rotation](control-survives-rotation.md) | A stolen control reference survives a rotation (open) |
 | [converted-offer-of-ended-session](converted-offer-of-ended-session.md) | An offer to a session that ended under 0.1.0 was never refunded |
+| [crash-during-era-start](crash-during-era-start.md) | A crash at the start of an era discarded two intact replicas |
 | [damaged-metadata-stops-node](damaged-metadata-stops-node.md) | Damaged file-system metadata stopped the node at every start |
 | [deferred-inbox-blocks-others](deferred-inbox-blocks-others.md) | A deferred inbox held up unrelated messages |
 | [delete-keeps-names](delete-keeps-names.md) | `vat delete` could not free the names of a deleted vat |
 | [dev-reset-erases-first](dev-reset-erases-first.md) | `dev --reset` erased the cluster before it could fail |
+| [discarded-transfer-blocks-purse](discarded-transfer-blocks-purse.md) | A purse whose transfer 0.2.0 had discarded stayed blocked after the upgrade |
 | [drain-runs-old-code](drain-runs-old-code.md) | Calls that waited for an upgrade ran on the old code |
 | [empty-shard-blocks-data-loss](empty-shard-blocks-data-loss.md) | One shard without data made `accept-data-loss` refuse all others |
 | [ended-leadership-keeps-memory-charges](ended-leadership-keeps-memory-charges.md) | The vats of an ended leadership still counted as their owners' memory |
+| [era-reused](era-reused.md) | A repeated recovery reused its era |
 | [event-handler-deadlock](event-handler-deadlock.md) | An event handler's call deadlocked a full session |
 | [exhaustion-slows-swaps](exhaustion-slows-swaps.md) | One account's exhaustion attacks slow other accounts (open) |
 | [expiries-divide-their-own-share](expiries-divide-their-own-share.md) | One account's expiries got half of its share |
@@ -185,17 +189,21 @@ current figures.
 | [floods-shrink-honest-share](floods-shrink-honest-share.md) | Floods shrank the share of a busy honest account |
 | [forwarder-drops-messages](forwarder-drops-messages.md) | A forwarder dropped accepted one-way calls |
 | [forwarders-in-a-cycle-deadlock](forwarders-in-a-cycle-deadlock.md) | Contracts that forward one-way calls to each other can deadlock (open) |
+| [freeze-across-partitions](freeze-across-partitions.md) | A freeze is not ordered with calls to other partitions (open) |
 | [freeze-consumes-key](freeze-consumes-key.md) | A freeze consumed the key of a waiting operation |
 | [frozen-partition-still-debits](frozen-partition-still-debits.md) | A ledger reported `is_frozen` while later partitions still debited |
 | [full-disk-drops-relayed-results](full-disk-drops-relayed-results.md) | A nearly full disk discarded the results of relayed calls |
 | [full-disk-stops-logs](full-disk-stops-logs.md) | A nearly full disk stopped the logs of an account with a few vats (partly open) |
 | [gateway-backlog-exceeds-cache](gateway-backlog-exceeds-cache.md) | A session's backlog could exceed a node's HTTP cache |
 | [gateway-stale-cache](gateway-stale-cache.md) | A node served a session from a stale cache |
+| [handled-replies-fill-session](handled-replies-fill-session.md) | The replies to an event handler's calls filled its session |
+| [handler-reply-stopped](handler-reply-stopped.md) | A full session admitted a handler's call, but not its reply |
 | [hidden-proxy-refusal](hidden-proxy-refusal.md) | A proxy's refusal without a status blocked a TypeScript session |
 | [hold-check-has-long-turns](hold-check-has-long-turns.md) | The check of holds after an upgrade had long turns |
 | [http-backup-false-complete](http-backup-false-complete.md) | A backup request answered `complete` and wrote nothing |
 | [idle-channel-blocks-backups](idle-channel-blocks-backups.md) | An idle channel that had lost state blocked every backup |
 | [import-task-waits-for-input](import-task-waits-for-input.md) | A task that `import_state` had spawned waited for the next input |
+| [import-with-many-tasks-fails](import-with-many-tasks-fails.md) | An upgrade whose import spawned thousands of tasks always failed |
 | [invalid-amount-consumes-key](invalid-amount-consumes-key.md) | An amount of the wrong type consumed its key |
 | [issue-overtakes-treasury-debits](issue-overtakes-treasury-debits.md) | Under a policy, `issue` overtook earlier debits of the treasury |
 | [journal-reservation-takes-disk](journal-reservation-takes-disk.md) | One `enable_journal` made empty disks nearly full for good (partly open) |
@@ -208,15 +216,18 @@ current figures.
 | [leader-hints-outlive-lost-terms](leader-hints-outlive-lost-terms.md) | Nodes ignored the leaders of a shard that had lost its latest terms |
 | [leak-runbook-leaves-home](leak-runbook-leaves-home.md) | A copy of the home survived the whole leak runbook |
 | [ledger-with-duplicate-partitions](ledger-with-duplicate-partitions.md) | A second argument of `create_ledger` chose the partitions of the ledger |
+| [log-flood-in-small-turns](log-flood-in-small-turns.md) | Small turns evaded the pacing of a log flood |
 | [log-flood-slows-other-workers](log-flood-slows-other-workers.md) | A flood of log entries slowed the accounts of other workers |
 | [long-turn-blocks-other-accounts](long-turn-blocks-other-accounts.md) | An endless turn blocked the long turns of all other accounts |
 | [long-turn-memory](long-turn-memory.md) | Finished long turns held uncounted memory |
 | [long-turns-exceed-quotas](long-turns-exceed-quotas.md) | Concurrent long turns each got the account's whole unused quota |
 | [lookup-before-spawn](lookup-before-spawn.md) | A lookup of the next vat id broke its spawn, and later lookups stopped the shard |
+| [lost-declaration-removes-survivor](lost-declaration-removes-survivor.md) | A returning directory repeated a lost `declare-lost` |
 | [lost-ledger-call-answers-new-one](lost-ledger-call-answers-new-one.md) | The reply to a ledger's lost call answered a new operation |
 | [lost-node-cannot-be-removed](lost-node-cannot-be-removed.md) | The steps after `declare-lost` did not work |
 | [lost-object-id-recurs](lost-object-id-recurs.md) | A reference to a contract's lost object reached a new one |
 | [lost-pipelined-command](lost-pipelined-command.md) | The TypeScript client did not repeat a lost command while events arrived |
+| [lost-placement-stops-shards](lost-placement-stops-shards.md) | A returning directory kept lost placements, and its shards elected no leader |
 | [mass-expiry-of-many-accounts](mass-expiry-of-many-accounts.md) | Expiries of many accounts flooded a ledger |
 | [mass-rejection-floods-ledger](mass-rejection-floods-ledger.md) | Agents that decide many offers at once flood a ledger (open) |
 | [metrics-plain-text](metrics-plain-text.md) | `/metrics` labelled OpenMetrics as plain text |
@@ -247,10 +258,14 @@ current figures.
 | [pinned-node-takes-all-memory](pinned-node-takes-all-memory.md) | A pinned node budgeted the whole machine's memory |
 | [pipelined-uploads-collapse](pipelined-uploads-collapse.md) | Pipelined TypeScript calls barely progressed on a slow uplink |
 | [placeholder-imitation](placeholder-imitation.md) | A contract's error could pass for `NeverArrived` |
+| [policy-debit-overtakes-hidden-debit](policy-debit-overtakes-hidden-debit.md) | Another waiting call reordered a policy's debits of one purse |
+| [policy-freeze-overtakes-issue](policy-freeze-overtakes-issue.md) | A policy's freeze overtook and failed its earlier issue |
+| [policy-issue-overtakes-its-transfer](policy-issue-overtakes-its-transfer.md) | A policy's issue overtakes its own transfer from the treasury (open) |
 | [random-calls](random-calls.md) | Random pipelines of built-in and ledger calls |
 | [raw-value-key](raw-value-key.md) | serde_json's parser bypassed two limits of the HTTP API |
 | [recovery-call-starts-ledger](recovery-call-starts-ledger.md) | Any account's `recover_purses` could start another's ledger |
 | [recurring-id-replaces-partition](recurring-id-replaces-partition.md) | After a loss of state, a new ledger replaced an intact partition |
+| [refused-call-reply-not-retained](refused-call-reply-not-retained.md) | The TypeScript client confirmed the reply to a refused call despite `retainsReplies` |
 | [refused-call-shares-number](refused-call-shares-number.md) | A locally refused TypeScript call shared its number with the next |
 | [rejoin-copies-own-demotion](rejoin-copies-own-demotion.md) | A rejoin took the only copy of its own demotion |
 | [relay-deadlocks-at-quota](relay-deadlocks-at-quota.md) | A relayed one-way call waited for a quota that only later messages could free |
@@ -280,6 +295,7 @@ current figures.
 | [revoke-mint-overwrites-name](revoke-mint-overwrites-name.md) | `ledger revoke-mint` replaced the name of a purse |
 | [revoked-treasury-fails-repeat](revoked-treasury-fails-repeat.md) | Revoking the treasury failed the waiting repeat of a paid key |
 | [rollback-goes-unnoticed](rollback-goes-unnoticed.md) | A shard whose disks were all rolled back reused its numbers and ids |
+| [rollback-starts-no-era](rollback-starts-no-era.md) | After a rollback, only shards with a stopped channel started an era |
 | [rolled-back-session](rolled-back-session.md) | A client waited for ever after its session had lost data |
 | [rotation-misses-foreign-token](rotation-misses-foreign-token.md) | A rotation missed another account's token for the home |
 | [rust-dropped-call](rust-dropped-call.md) | Dropping a call together with its `Session` cancelled it |
@@ -330,6 +346,8 @@ current figures.
 | [typescript-token-call-order](typescript-token-call-order.md) | Later TypeScript calls overtook the creation of a token |
 | [unconsumed-results-block-a-relay](unconsumed-results-block-a-relay.md) | A caller that consumes no results can block a relaying contract (open) |
 | [uncounted-rights-to-reply](uncounted-rights-to-reply.md) | Rights to reply that pass as arguments take no granted space (open) |
+| [unfillable-offers-block-seat](unfillable-offers-block-seat.md) | Unfillable offers kept the example ticket issuer from selling a free seat |
+| [unlisted-ledgers-not-upgraded](unlisted-ledgers-not-upgraded.md) | `ledger upgrade` and `audit` omitted the ledgers that 0.2.0 had not listed |
 | [unreachable-policy-consumes-key](unreachable-policy-consumes-key.md) | A policy that was never asked counted as a veto |
 | [unrestored-shards-count-as-available](unrestored-shards-count-as-available.md) | `status` called shards available that ran no kernel |
 | [upgrade-by-hash-runs-old-code](upgrade-by-hash-runs-old-code.md) | Calls ran on the old code while an upgrade fetched its module |
