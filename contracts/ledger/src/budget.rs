@@ -36,8 +36,6 @@ pub enum Pool {
     Keys,
     /// Calls that only wait for other calls or for another partition.
     DeferredCalls,
-    /// The barriers of payments between partitions, and their markers while those wait.
-    Barriers,
 }
 
 impl Pool {
@@ -53,7 +51,6 @@ impl Pool {
             Self::FundedHolds | Self::EmptyHolds => OFFER_CAPACITY,
             Self::PendingOperations => OFFER_CAPACITY / 2,
             Self::DeferredCalls => OFFER_CAPACITY / 4,
-            Self::Barriers => OFFER_CAPACITY / 16,
             Self::Purses => PURSE_CAPACITY,
             Self::Keys => KEY_CAPACITY,
         }
@@ -87,9 +84,9 @@ fn get_allowance(capacity: u32, total_usage: u32) -> u32 {
     }
 }
 
-/// The use of each [`Pool`], by one account or by all. It has 8 elements because whole words take less fuel to copy.
+/// The use of each [`Pool`], by one account or by all.
 #[derive(Clone, Copy, Default)]
-pub struct Usage([u32; 8]);
+pub struct Usage([u32; 6]);
 
 impl Usage {
     #[inline(always)]
@@ -207,7 +204,7 @@ fn check_limits(
     let (quota, quota_usage) = match pool {
         Pool::Purses => (get_quota(account, Quota::Purses), usage.get_purse_count()),
         // Like all growth of the heap, they count towards `max_shard_ledger_bytes`.
-        Pool::Keys | Pool::DeferredCalls | Pool::Barriers => (u64::MAX, 0),
+        Pool::Keys | Pool::DeferredCalls => (u64::MAX, 0),
         _ => (get_quota(account, Quota::OpenOffers), usage.get_offer_weight()),
     };
     let (pool_usage, total_usage) = (usage.0[pool as usize] + weight, total.0[pool as usize] + weight);
@@ -229,7 +226,6 @@ fn create_quota_error(pool: Pool, account: u64, limit: u64) -> Error {
         Pool::Purses => "purses",
         Pool::Keys => "idempotency keys",
         Pool::DeferredCalls => "waiting calls",
-        Pool::Barriers => "waiting payments between partitions",
         _ => "open offers",
     };
     let vat = kenvat::get_own_vat();

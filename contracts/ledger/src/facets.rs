@@ -15,8 +15,6 @@ pub const RECOVERY_OBJECT: u64 = 2;
 pub const PUBLIC_OBJECT: u64 = 3;
 /// The object through which the operator resets a partitioned ledger. Only the kernel can name it.
 pub const REPAIR_OBJECT: u64 = 5;
-/// The object through which kernels order one sender's calls across partitions. Only the kernel can name it.
-pub const BARRIER_OBJECT: u64 = 6;
 pub const FIRST_PURSE_OBJECT: u64 = 8;
 /// Marks the object id of a mint that replaces a revoked one. It is above the id of every purse's facet.
 pub const MINT_FLAG: u64 = 1 << 62;

@@ -45,8 +45,7 @@ use kenvat::{
 use crate::audit::AuditState;
 use crate::budget::{Budget, Caller, Pool};
 use crate::facets::{
-    AUDITOR_FLAGS, BARRIER_OBJECT, MINT_FLAG, PUBLIC_OBJECT, RECOVERY_OBJECT, REPAIR_OBJECT, SpendingLimit,
-    is_purse_object,
+    AUDITOR_FLAGS, MINT_FLAG, PUBLIC_OBJECT, RECOVERY_OBJECT, REPAIR_OBJECT, SpendingLimit, is_purse_object,
 };
 use crate::hold_check::{HOLD_CHECK_TIMER, HoldCursor};
 use crate::idempotency::{KEY_FLAG, KeyTable, KeyedMint, KeyedPurse};
@@ -59,7 +58,7 @@ use crate::partitions::{
 };
 use crate::protocol::{LedgerPeer, OPERATOR_OBJECT};
 use crate::purse_table::PurseTable;
-use crate::queue::{BARRIER_ID_FLAGS, DRAIN_TIMER, PartitionBarrier, PendingOperations};
+use crate::queue::{DRAIN_TIMER, PendingOperations};
 use crate::revocation::{Recovery, Revocations, create_revoked_error};
 use crate::settings::SettingState;
 use crate::upgrade::UPGRADE_TIMER;
@@ -67,7 +66,7 @@ use crate::upgrade::UPGRADE_TIMER;
 /// The first purse of every ledger, in its first partition.
 const TREASURY: PurseId = 0;
 /// The calls of these objects never wait in the queue.
-const INTERNAL_OBJECTS: [u64; 4] = [PEER_OBJECT, RECOVERY_OBJECT, REPAIR_OBJECT, BARRIER_OBJECT];
+const INTERNAL_OBJECTS: [u64; 3] = [PEER_OBJECT, RECOVERY_OBJECT, REPAIR_OBJECT];
 
 struct LedgerState {
     options: LedgerOptions,
@@ -212,7 +211,6 @@ impl Contract for LedgerState {
                 self.announce_to_peers();
                 self.advance_hold_check();
             }
-            BARRIER_ID_FLAGS.. => self.end_barrier(timer_id),
             UNLOCK_FLAG.. => self.release_locks(timer_id - UNLOCK_FLAG),
             REVOCATION_FLAG.. => self.fail_revoked_deposits(timer_id - REVOCATION_FLAG),
             operation_id => self.handle_operation_timer(operation_id),
@@ -227,7 +225,6 @@ impl Contract for LedgerState {
                     self.handle_key_reply(call_id, response);
                 }
             }
-            BARRIER_ID_FLAGS.. => self.end_barrier(call_id),
             operation_id => self.handle_policy_reply(operation_id, response.check_status()),
         }
     }
@@ -244,11 +241,6 @@ impl Contract for LedgerState {
 }
 
 impl LedgerState {
-    #[inline(never)]
-    fn dispatch_barrier(this: &Shared<Self>, call: &mut Call<'_>) -> Result {
-        dispatch_interface!(PartitionBarrier, this, call)
-    }
-
     /// Serves a call that has nothing to wait for.
     #[inline]
     fn dispatch_object(this: &Shared<Self>, object_id: u64, call: &mut Call<'_>) -> Result {
@@ -277,7 +269,6 @@ impl LedgerState {
             }
             ROOT_OBJECT | MINT_FLAG.. if <Self as KeyedMint>::dispatch_method(this, call)? => Ok(()),
             ROOT_OBJECT | MINT_FLAG.. => dispatch_interface!(Mint, this, call),
-            BARRIER_OBJECT => Self::dispatch_barrier(this, call),
             REPAIR_OBJECT => dispatch_interface!(Repair, this, call),
             RECOVERY_OBJECT => dispatch_interface!(Recovery, this, call),
             _ => Err(format_error!(Forbidden, "the caller cannot use this object of the ledger")),

@@ -13,7 +13,7 @@ use crate::journal::Details;
 use crate::offers::OfferRequest;
 use crate::partitions::{DepositRequest, Destination, PartitionPeerRef, send_notice};
 use crate::policy_replacement::PolicyReplacement;
-use crate::queue::{ANY_SENDER, DeferredCall, Dependency, Marker};
+use crate::queue::{ANY_SENDER, DeferredCall, Dependency};
 
 #[derive(Encode, Decode)]
 #[value(positional)]
@@ -57,7 +57,6 @@ pub enum Operation {
     Call(DeferredCall),
     /// With the metadata of its items. It needs no approval.
     Issue(Transfer, Reply, Option<String>),
-    Marker(Marker),
 }
 
 impl Operation {
@@ -70,7 +69,6 @@ impl Operation {
             | Self::Close(..)
             | Self::Deposit(..)
             | Self::ReplacePolicy(..)
-            | Self::Marker(_)
             | Self::Call(_) => None,
             Self::Withdraw(source, amount, ..) => Some((*source, amount)),
             Self::Transfer(transfer, _)
@@ -89,7 +87,6 @@ impl Operation {
     pub fn get_dependency(&self) -> Dependency<'_> {
         match self {
             Self::Call(call) => call.get_dependency(),
-            Self::Marker(marker) => marker.get_dependency(),
             Self::ReadBalance(..) | Self::Close(..) | Self::Deposit(.., None) => Dependency::Balance,
             _ => self.get_debit().map_or(Dependency::None, |(source, amount)| Dependency::Funds(source, amount)),
         }
@@ -140,7 +137,6 @@ impl Operation {
             | Self::ReplacePolicy(_, mut reply) => reply.send_error(error),
             Self::Offer(_, mut reply) => reply.send_error(error),
             Self::Call(call) => call.into_call().take_reply().send_error(error),
-            Self::Marker(marker) => marker.send_reply(),
             Self::Pull(transfer, destination_vat, mut reply) => {
                 reply.send_error(error);
                 send_notice(PartitionPeerRef::from_vat(destination_vat).end_deposit(transfer.destination));
@@ -198,7 +194,6 @@ impl LedgerState {
                 reply.send_if_error(result);
             }
             Operation::Call(_) => unreachable!("a deferred call is served by its method"),
-            Operation::Marker(_) => unreachable!("the queue continues a marker"),
             Operation::ReplacePolicy(replacement, mut reply) => self.execute_replacement(replacement, &mut reply),
             Operation::Pull(transfer, destination_vat, reply) => {
                 self.execute_transfer(&transfer, reply);

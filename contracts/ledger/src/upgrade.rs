@@ -16,8 +16,8 @@ use crate::queue::{DRAIN_TIMER, PendingOperation};
 use crate::revocation::{RecordedTime, Revocations};
 
 /// Version 1 lacks the partitions and the records at the end. Version 2 lacks the journal, version 3 the idempotency
-/// keys, version 4 the scopes of pending operations and the records after the keys, and version 5 the barriers.
-const STATE_VERSION: u64 = 6;
+/// keys, and version 4 the scopes of pending operations and the records after the keys.
+const STATE_VERSION: u64 = 5;
 /// Starts what an import cannot do, because it sends messages. No operation has this id.
 pub const UPGRADE_TIMER: u64 = DRAIN_TIMER + 1;
 
@@ -51,8 +51,6 @@ impl Upgrade for LedgerState {
         writer.write_record(&(self.id_epoch, self.purses.skip_seed, &self.journal.numbering)).await;
         writer.write_sequence(end_times.iter()).await;
         writer.write_sequence(remote_calls.calls.iter()).await;
-        writer.write_record(&self.pending.barriers.reset_end_us).await;
-        writer.write_sequence(self.pending.barriers.by_id.iter()).await;
     }
 
     async fn import_state(reader: &mut StateReader) -> Result<Self> {
@@ -130,12 +128,6 @@ impl Upgrade for LedgerState {
             ledger.revocations.first_recorded_time = RecordedTime::read_clocks();
             // The code of 0.2.0 did not record whether it had imported a ledger of 0.1.0, which had no partitions.
             ledger.revocations.has_shared_auditor = !ledger.partitions.is_partitioned();
-        }
-        if version >= 6 {
-            ledger.pending.barriers.reset_end_us = reader.read_record().await?;
-            while let Some((barrier_id, barrier)) = reader.read_element().await? {
-                ledger.insert_barrier(barrier_id, barrier);
-            }
         }
         if has_duplicate_partitions {
             (ledger.options.partition_count, ledger.partition.audit_run) = Default::default();

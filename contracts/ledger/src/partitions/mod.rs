@@ -101,7 +101,7 @@ impl Partitions {
     }
 
     /// Returns the index of the partition whose vat is `vat`.
-    pub fn find_index(&self, vat: u64) -> u32 {
+    fn find_index(&self, vat: u64) -> u32 {
         self.vats.iter().position(|&candidate| candidate == vat).expect("the vat is a partition of this ledger") as u32
     }
 
@@ -335,7 +335,6 @@ impl PartitionPeer for LedgerState {
             self.pending.wake_purse(purse);
         }
         self.abandon_remote_calls();
-        self.abandon_barriers();
         self.settings.forget_direct_changes();
         self.rediscover_peers();
         self.pending.schedule_drain();

@@ -62,10 +62,6 @@ pub struct RemoteCall {
     awaited_count: u32,
     locks: Vec<Lock>,
     reply: Reply,
-    /// The sender and the source of a deposit, until it has its `barrier_reply`.
-    barrier_key: Option<(u64, PurseId)>,
-    /// Ends the barrier of a deposit at its source.
-    barrier_reply: Option<Reply>,
 }
 
 /// The hash of an idempotency key is as unlikely to equal one of these calls' ids as that of another key.
@@ -75,8 +71,6 @@ pub struct RemoteCalls {
     pub last_id: u64,
     /// The destination and the id of each [`Purpose::Deposit`] that is not credited.
     open_deposits: BTreeSet<((PurseId, Epoch), u64)>,
-    /// Each `barrier_key`, with the id of its call.
-    barrier_keys: BTreeSet<((u64, PurseId), u64)>,
 }
 
 /// Returns the id of the remote call that a reply with `reply_id` belongs to, if it belongs to one.
@@ -87,20 +81,6 @@ fn get_call_id(reply_id: u64) -> u64 {
 impl RemoteCalls {
     pub fn get_next_id(&self) -> RemoteCallId {
         RemoteCallId(self.last_id + 1)
-    }
-
-    pub fn expect_barrier_reply(&mut self, call_id: RemoteCallId, key: (u64, PurseId)) {
-        self.calls.get_mut(call_id.0).expect("the call has started").barrier_key = Some(key);
-        self.barrier_keys.insert((key, call_id.0));
-    }
-
-    /// Takes `reply` if the newest deposit with this sender and source is unfinished, and answers it at that deposit's end.
-    pub fn attach_barrier_reply(&mut self, key: (u64, PurseId), reply: &mut Reply) {
-        if let Some(&(_, call_id)) = self.barrier_keys.range((key, 0)..=(key, u64::MAX)).next_back() {
-            self.barrier_keys.remove(&(key, call_id));
-            let call = self.calls.get_mut(call_id).expect("a barrier key has a call");
-            (call.barrier_key, call.barrier_reply) = (None, Some(reply.take()));
-        }
     }
 
     /// Keeps a revocation from failing the deposit that `reply` answers, if it answers one.
@@ -126,16 +106,12 @@ impl LedgerState {
     ) -> RemoteCallId {
         let call_id = self.partition.remote_calls.get_next_id();
         self.partition.remote_calls.last_id = call_id.0;
-        self.insert_remote_call(
-            call_id.0,
-            RemoteCall { account, purpose, awaited_count, locks, reply, barrier_key: None, barrier_reply: None },
-        );
+        self.insert_remote_call(call_id.0, RemoteCall { account, purpose, awaited_count, locks, reply });
         call_id
     }
 
     pub fn insert_remote_call(&mut self, call_id: u64, call: RemoteCall) {
         call.locks.iter().for_each(|&lock| self.pending.locks.acquire_lock(lock));
-        self.partition.remote_calls.barrier_keys.extend(call.barrier_key.map(|key| (key, call_id)));
         if let Purpose::Deposit(destination) = call.purpose {
             self.partition.remote_calls.open_deposits.extend(destination.map(|destination| (destination, call_id)));
             self.budget.add_usage(call.account, Pool::DeferredCalls, 1);
@@ -158,12 +134,6 @@ impl LedgerState {
         for lock in core::mem::take(&mut call.locks) {
             self.pending.locks.release_lock(lock);
             self.pending.wake_lane(lock.lane);
-        }
-        if let Some(mut reply) = call.barrier_reply.take() {
-            run_as_account(call.account, || reply.send_value(()));
-        }
-        if let Some(key) = call.barrier_key.take() {
-            self.partition.remote_calls.barrier_keys.remove(&(key, call_id));
         }
         self.pending.schedule_drain();
     }

@@ -184,8 +184,7 @@ impl LedgerState {
         });
         let locks = locks.chain(change_lock);
         let purpose = Purpose::Deposit(Some((request.destination, request.destination_epoch)));
-        let call_id = self.start_remote_call((caller.account, purpose), 1, locks.collect(), reply.take());
-        self.partition.remote_calls.expect_barrier_reply(call_id, (sender, request.get_source_record()));
+        self.start_remote_call((caller.account, purpose), 1, locks.collect(), reply.take());
         Ok(())
     }
 

@@ -118,7 +118,6 @@ impl LedgerState {
             || self.partition.in_flight.is_empty()
                 && self.pending.operations.is_empty()
                 && self.pending.locks.is_empty()
-                && !self.pending.barriers.has_locks()
     }
 
     /// Takes `call` and returns true if it must wait. After an error it has had no effect.
@@ -147,9 +146,7 @@ impl LedgerState {
         let overdue_us = get_steady_time_us() + MAX_URGENT_DELAY_US;
         let call = StoredCall::take_from(call);
         let operation = Operation::Call(DeferredCall { call, requirement, overdue_us, is_cancelled: false });
-        // The payment's marker will wait too, and the next payment's barrier must not find the pool full.
-        let capacity = scope.remote_partition.map_or(Ok(()), |_| self.budget.check_usage(caller, Pool::Barriers, 2));
-        match capacity.and_then(|()| self.budget.reserve_usage(caller, Pool::DeferredCalls, operation.get_weight())) {
+        match self.budget.reserve_usage(caller, Pool::DeferredCalls, operation.get_weight()) {
             Ok(()) if has_deadline => {
                 set_required_timer(operation_id, estimate_deadline_us(overdue_us));
                 self.push_pending(caller, operation, scope, None);

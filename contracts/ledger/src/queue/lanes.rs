@@ -63,8 +63,6 @@ pub enum CallKind {
     FacetDeposit(Epoch),
     /// The cancel of an offer, or the `close` of a spending facet.
     Cancel,
-    /// A marker in the partition that runs its payment. It waits for no lock.
-    RouteMarker,
 }
 
 impl CallKind {
@@ -108,8 +106,6 @@ pub struct Scope {
     pub follows_facet_deposit: (bool, bool),
     /// The offer of the first purse that the call makes or cancels.
     pub offer_key: Option<u64>,
-    /// For a marker, the partition that runs its payment.
-    pub route: Option<u32>,
 }
 
 /// A purse and a sender.
@@ -124,7 +120,7 @@ impl Scope {
     pub fn iterate_lanes(&self) -> impl Iterator<Item = Lane> + use<> {
         let Self { stage, sender, .. } = *self;
         let changes = (self.kind == CallKind::LedgerChange || self.follows_change).then_some(LEDGER_CHANGES);
-        let all_calls = (stage == Stage::Partitions && self.route.is_none()).then_some(ALL_CALLS);
+        let all_calls = (stage == Stage::Partitions).then_some(ALL_CALLS);
         let (own_group, follows) = (self.get_facet_group(), <[bool; 2]>::from(self.follows_facet_deposit));
         let group_lanes = self.get_groups().into_iter().zip(follows).flat_map(move |(group, is_follower)| {
             let facet_group = group.filter(|_| is_follower || group == own_group);

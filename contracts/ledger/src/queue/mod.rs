@@ -8,7 +8,6 @@
 //! therefore gives the answers of an ordinary ledger. A ledger with a policy applies the rule again to the decoded
 //! [`Operation`]s, whose requests go to the policy at once.
 
-mod barriers;
 mod calls;
 mod lanes;
 
@@ -19,8 +18,6 @@ use kenvat::rights::{Amount, PurseId};
 use kenvat::system::{StoredCall, run_as_account};
 use kenvat::{Decode, Encode, Error, IdMap, Result, Shared, get_time_us};
 
-pub use self::barriers::{BARRIER_ID_FLAGS, Marker, PartitionBarrier};
-use self::barriers::{Barriers, LockMode};
 pub use self::calls::{DeferredCall, MAX_URGENT_DELAY_US};
 pub use self::lanes::{ALL_CALLS, ANY_SENDER, CallKind, LEDGER_CHANGES, Lane, Lock, PurseGroup, Scope, Stage};
 use self::lanes::{DETACHED, Lanes, Locks, URGENT_CALLS};
@@ -80,7 +77,6 @@ pub struct PendingOperations {
     /// The entries of the offers' lanes that make the offer.
     offers: Lanes,
     pub locks: Locks,
-    pub barriers: Barriers,
     /// The operations that may have stopped waiting.
     ///
     /// The later stage runs first. A call gets a new id there, which exceeds those of the calls that waited behind it.
@@ -259,9 +255,7 @@ impl LedgerState {
         let mut awaited_lanes = scope
             .iterate_awaited_lanes()
             .filter(|&lane| Some(lane) != skipped_lane && self.is_lane_required(operation_id, scope, dependency, lane));
-        awaited_lanes.any(|lane| {
-            lanes.has_earlier_call(lane, operation_id) || self.is_locked(operation_id, lane, scope, dependency)
-        })
+        awaited_lanes.any(|lane| lanes.has_earlier_call(lane, operation_id) || self.is_locked(lane, scope, dependency))
     }
 
     /// Returns whether an operation waits in `lane`, if it is the policy's. `approve` may await it while the policy's earlier
@@ -281,40 +275,24 @@ impl LedgerState {
             predecessor.is_some_and(|earlier| earlier.balance == scope.balance)
                 || detached_debits.has_earlier_call(lane, operation_id)
         };
-        lane.1 == purse && (!self.is_covered_in_order(operation_id, scope, lane, dependency) || follows_debit())
+        lane.1 == purse && (!self.is_covered(dependency) || follows_debit())
     }
 
     fn is_covered(&self, dependency: Dependency<'_>) -> bool {
-        let Dependency::Funds(source, amount) = dependency else { return false };
-        self.purses.contains_purse(source.purse) && self.check_debit(source, amount).is_ok()
-    }
-
-    /// Like [`Self::is_covered`], unless another partition has yet to request an earlier debit of `lane`.
-    fn is_covered_in_order(&self, operation_id: u64, scope: &Scope, lane: Lane, dependency: Dependency<'_>) -> bool {
-        let follows_debit = || self.follows_barrier(operation_id, None, lane, LockMode::Debit);
-        self.is_covered(dependency) && (scope.kind == CallKind::PolicyIssue || !follows_debit())
+        matches!(dependency, Dependency::Funds(source, amount) if self.check_debit(source, amount).is_ok())
     }
 
     /// Returns whether an operation must wait for a call in `lane` that another partition has yet to finish.
-    fn is_locked(&self, operation_id: u64, lane: Lane, scope: &Scope, dependency: Dependency<'_>) -> bool {
-        if scope.kind == CallKind::RouteMarker {
-            return false;
-        }
+    fn is_locked(&self, lane: Lane, scope: &Scope, dependency: Dependency<'_>) -> bool {
         // Deposits commute with each other, with a refund, and with a debit that does not need them.
         let is_independent = || {
             let is_remote = scope.get_facet_lanes().contains(&Some(lane))
                 || self.partitions.find_remote_partition(lane.1).is_some();
-            // The debit of a marker comes later, when the funds may be gone.
-            let is_covered =
-                || scope.route.is_none() && self.is_covered_in_order(operation_id, scope, lane, dependency);
             matches!(scope.kind, CallKind::RemoteDeposit | CallKind::FacetDeposit(_))
-                || !is_remote && (scope.kind == CallKind::Cancel || is_covered())
+                || !is_remote && (scope.kind == CallKind::Cancel || self.is_covered(dependency))
         };
         let locks = &self.pending.locks;
-        let follows_barrier = |min_mode| self.follows_barrier(operation_id, scope.route, lane, min_mode);
-        locks.contains_lock(lane, true)
-            || follows_barrier(LockMode::Exclusive)
-            || (locks.contains_lock(lane, false) || follows_barrier(LockMode::Shared)) && !is_independent()
+        locks.contains_lock(lane, true) || locks.contains_lock(lane, false) && !is_independent()
     }
 
     /// Returns [`Scope::is_detached`]. Without it, an outage would spread to every purse that a waiting caller names, and the
@@ -329,7 +307,7 @@ impl LedgerState {
             Some(lane) != scope.get_balance_lane()
                 && self.is_lane_required(operation_id, scope, dependency, lane)
                 && (lanes.find_predecessor(lane, operation_id).is_some_and(is_in_other_lane)
-                    || self.is_locked(operation_id, lane, scope, dependency))
+                    || self.is_locked(lane, scope, dependency))
         };
         let can_detach = self.partitions.is_partitioned() || scope.kind.is_pull();
         can_detach
@@ -358,11 +336,7 @@ impl LedgerState {
     /// Returns the pool in which `operation` counts while it waits. Only a wait for the policy is an offer's weight.
     pub fn get_pending_pool(&self, operation: &Operation) -> Pool {
         let is_for_policy = self.options.policy.is_some() && operation.asks_policy();
-        match operation {
-            Operation::Marker(_) => Pool::Barriers,
-            _ if is_for_policy => Pool::PendingOperations,
-            _ => Pool::DeferredCalls,
-        }
+        if is_for_policy { Pool::PendingOperations } else { Pool::DeferredCalls }
     }
 
     /// Takes an operation out of the queue, and wakes those behind it.
@@ -482,10 +456,6 @@ impl LedgerState {
                 Operation::Call(call) => {
                     return Some((ServedCall { operation_id, is_cancelled: call.is_cancelled }, call.into_call()));
                 }
-                Operation::Marker(marker) => run_as_account(account, || {
-                    let caller = Caller { account, is_delegated: is_delegated == Some(true) };
-                    self.pass_stage(caller, operation_id, marker, scope.unwrap_or_default());
-                }),
                 _ if scope.and_then(|scope| scope.balance).is_some_and(|purse| !self.purses.contains_purse(purse)) => {
                     operation.send_error(crate::facets::create_closed_error());
                 }

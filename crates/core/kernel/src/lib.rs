@@ -17,7 +17,6 @@ mod limits_page;
 mod metered_state;
 mod object_ids;
 mod overlay;
-mod partition_order;
 mod quotas;
 pub mod restore;
 mod router;

@@ -13,7 +13,6 @@ pub const KERNEL_PEER_OBJECT: u64 = 1;
 pub const LEDGER_AUDIT_OBJECT: u64 = 1;
 pub const LEDGER_RECOVERY_OBJECT: u64 = 2;
 pub const LEDGER_REPAIR_OBJECT: u64 = 5;
-pub const LEDGER_BARRIER_OBJECT: u64 = 6;
 pub const ESCROW_INSPECTION_OBJECT: u64 = kenvat_escrow::OPERATOR_OBJECT;
 
 pub const fn get_kernel_vat(shard: ShardId) -> VatId {

@@ -69,10 +69,6 @@ impl MessageSink for Router {
         self.flow_control.has_call_space(sender, flow)
     }
 
-    fn has_payment_space(&self, flow: Flow) -> bool {
-        self.flow_control.has_payment_space(flow)
-    }
-
     fn has_reply_space(&self, vat: VatId, account: AccountId, target: ReplyTarget) -> bool {
         self.flow_control.has_reply_space(vat, account, target)
     }

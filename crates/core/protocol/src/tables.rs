@@ -74,10 +74,6 @@ define_tables! {
     DISCARDED_PAYOUTS = 97;
     /// `[]`: the number of discarded payouts, and of those that the operator has listed.
     PAYOUT_COUNTERS = 98;
-    /// `[vat]`: a contract's calls of purses in partitioned ledgers that may not have run yet.
-    PURSE_CALLS = 90;
-    /// `[partition, barrier id]`: which of a barrier's two messages the partition has consumed.
-    PARTITION_BARRIERS = 91;
 
     // Escrow
     /// `[0, slot index]`: the record of a resident offer.

@@ -164,13 +164,6 @@ impl FlowControl {
         self.queues.has_space(SpaceOwner::from_reply(vat, account, target), self.get_waiting_limit(), 1)
     }
 
-    /// Returns whether a payment between two partitions can wait in `flow`. Meanwhile it has a
-    /// [barrier](crate::partition_order) in the other partition, whose heap has room for far fewer than the queue.
-    pub fn has_payment_space(&self, flow: Flow) -> bool {
-        const MAX_WAITING_BYTES: u64 = 2 << 20;
-        self.queues.get_size_bytes(SpaceOwner::from_call(flow)) <= MAX_WAITING_BYTES
-    }
-
     /// Returns whether a forwarded one-way call can wait in `flow`. If not, its turn is undone and runs later. Other accounts
     /// cause such calls, so they get only a quarter of the space that the account's own calls can use. A target for which little
     /// waits gets half of it, so that one stopped vat does not block the others of its shard.

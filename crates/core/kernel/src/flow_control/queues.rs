@@ -202,10 +202,6 @@ impl WaitingQueues {
         })
     }
 
-    pub fn get_size_bytes(&self, owner: SpaceOwner) -> u64 {
-        self.space.sizes.get(&owner).map_or(0, |&(size_bytes, _)| size_bytes)
-    }
-
     pub fn push_message(&mut self, message: &Message) {
         let (pair, owner) = ((message.sender, message.receiver()), SpaceOwner::from_message(message));
         let queue = self.queues.entry(pair).or_insert_with(|| {

@@ -21,7 +21,6 @@ use super::slots::{Slots, insert_reference};
 use crate::Context;
 use crate::failure::{Failure, check_size};
 use crate::flow_control::{Flow, UPDATE_INTERVAL};
-use crate::partition_order::{PurseCalls, find_lock_flow};
 use crate::services::Services;
 use crate::value::Value;
 use crate::vats::{MessageSink, Refusal, get_content_bytes};
@@ -160,23 +159,9 @@ impl ActiveSession<'_, '_> {
         let reply = Some(ReplyTarget { vat: sender, call_id: sequence, account });
         let kind = MessageKind::Call { target, method: method.into(), reply, is_pre_admitted: false, is_urgent };
         let message = Message { sender, account, kind, references, payload: payload.into() };
-        if let Some(lock_flow) = find_lock_flow(&message) {
-            if !self.services.router.has_payment_space(flow) {
-                return Err(self.services.router.flow_control.count_refusal(OverloadCause::QueueSize).into());
-            }
-            self.services.router.admit_call(sender, lock_flow, is_urgent)?;
-        }
         // A slot can stand for a reference that is a thousand times larger.
         self.services.retained_bytes += get_content_bytes(&message) as usize - message.payload.len();
-        if flow.target.is_partition() {
-            let unanswered_count = self.session.get_usage().pending_call_count;
-            let calls = self.session.purse_calls.get_or_insert_with(|| Box::new(PurseCalls::new(true)));
-            calls.reconcile_count(unanswered_count);
-            let (rng, router) = (&mut self.context.runtime.rng, &mut self.services.router);
-            calls.send_message(message, Some(sequence), rng, |message| router.send(message));
-        } else {
-            self.services.router.send(message);
-        }
+        self.services.router.send(message);
         self.session.progress.expected_event_count += 1;
         self.session.call_log.insert_call(sender, sequence, &mut self.services.overlay);
         Ok(())
@@ -223,9 +208,6 @@ impl ActiveSession<'_, '_> {
             MessageKind::Reply { target, status } => {
                 let (session, overlay) = (&mut *self.session, &mut self.services.overlay);
                 session.call_log.remove_call(session.id, target.call_id, overlay, self.context.state)?;
-                if let Some(calls) = &mut session.purse_calls {
-                    calls.remove_call(target.call_id);
-                }
                 let kind = EventKind::Reply { sequence: target.call_id, status: *status as u32 };
                 self.emit_expected_event(kind, message.payload.to_bytes(), &message.references);
             }

@@ -15,7 +15,6 @@ use super::early_replies::UncommittedEvents;
 use super::tokens::TokenRecord;
 use super::usage::SessionUsage;
 use crate::overlay::StateOverlay;
-use crate::partition_order::PurseCalls;
 use crate::tables::{
     SESSION_EVENTS, SESSION_PROGRESS, SESSION_REPLYLESS, SESSIONS, TOKEN_SESSIONS, create_key, create_name_key,
 };
@@ -78,8 +77,6 @@ pub struct Session {
     pub record: SessionRecord,
     pub progress: Progress,
     pub call_log: CallLog,
-    /// `None` until the first call of a partitioned ledger since the session was loaded. It is not saved.
-    pub purse_calls: Option<Box<PurseCalls<128>>>,
     /// The index of the newest call to one of the client's objects.
     pub last_message_event: u64,
     pub replyless: ReplylessSequences,
@@ -111,7 +108,6 @@ impl Session {
             record,
             progress,
             call_log: CallLog::default(),
-            purse_calls: None,
             last_message_event: 0,
             replyless: ReplylessSequences::default(),
             is_replyless_dirty: false,

@@ -61,11 +61,6 @@ pub trait MessageSink {
         true
     }
 
-    /// Returns whether a payment between two partitions can be saved in `flow`, which leads to the one that runs it.
-    fn has_payment_space(&self, _flow: Flow) -> bool {
-        true
-    }
-
     /// Returns whether a large reply of the contract `vat`, which `account` owns, can be saved.
     fn has_reply_space(&self, _vat: VatId, _account: AccountId, _target: ReplyTarget) -> bool {
         true
@@ -149,7 +144,6 @@ impl Vats {
         if vat.get_pending_call_count() > 0 && matches!(message.kind, MessageKind::Reply { .. }) {
             shared.update_pending_call_count(vat, vat.get_pending_call_count() - 1);
         }
-        shared.remove_purse_call(vat, &message, context.state)?;
         shared.delivery.arrivals.push_message(&mut vat.arrivals, message);
         shared.open_batch.mark_dirty(vat);
         shared.schedule_vat(vat);

@@ -10,7 +10,6 @@ use kenvat_protocol::{Role, ShardId, VatId};
 use super::VatContext;
 use super::code::module_loading::ModuleLoads;
 use super::delivery::Delivery;
-use super::delivery::barriers::has_purse_calls;
 use super::execution::crash_defense::CrashSuspensions;
 use super::management::reclamation::Reclamation;
 use super::residency::eviction::ResidentSet;
@@ -37,8 +36,6 @@ pub struct Shared {
     pub accounts: Accounts,
     pub vat_counter: VatCounter,
     pub id_epoch: u32,
-    /// Whether any contract may have unfinished calls of a partitioned ledger.
-    pub has_purse_calls: bool,
     pub delivery: Delivery,
     pub scheduling: Scheduling,
     pub jobs: Jobs,
@@ -65,7 +62,6 @@ impl Shared {
             accounts: Accounts::open(options.default_quotas, state)?,
             vat_counter: VatCounter::open(&overlay, state)?,
             id_epoch: crate::restore::read_id_epoch(state)?,
-            has_purse_calls: has_purse_calls(state)?,
             overlay,
             delivery: Delivery::open(options.inbox_memory_bytes, state)?,
             scheduling: Scheduling::open(shard, state)?,

@@ -1,4 +1,4 @@
-//! Sends the same random pipelines to an ordinary ledger and to a partitioned one, and compares everything
+//! Sends the same random pipelines to an ordinary ledger and to one partition of a partitioned one, and compares everything
 //! that their caller can observe.
 
 use std::collections::BTreeMap;
@@ -10,11 +10,9 @@ use kenvat_interface::{
     PurseId, Result, Statement, SubmittedOffer, Terms,
 };
 use kenvat_modules::CURRENCY_ISSUER;
-use kenvat_protocol::tables::PARTITION_BARRIERS;
 use proptest::prelude::RngExt;
 use proptest::test_runner::{RngAlgorithm, TestRng};
 
-use super::barriers::count_records;
 use super::open_purse;
 use super::quotas::open_token_session;
 use crate::market::{ITEMS, Ledger, Market, TEST_AGENT};
@@ -24,8 +22,6 @@ const PARTITION_COUNT: u32 = 4;
 const SEED_COUNT: u8 = 64;
 /// The funds and the partition of each purse. The pipelines call those of the first partition.
 const PURSES: [(u64, u32); 9] = [(20, 0), (0, 0), (8, 0), (0, 0), (100, 1), (4, 2), (0, 3), (0, 1), (0, 2)];
-/// The purses that the pipelines call are in three partitions.
-const SCATTERED_PURSES: [(u64, u32); 9] = [(20, 1), (0, 2), (8, 0), (0, 1), (100, 1), (4, 2), (0, 3), (0, 1), (0, 2)];
 const LOCAL_COUNT: usize = 4;
 const CLOSED_PURSE: usize = 7;
 const REVOKED_PURSE: usize = 8;
@@ -81,33 +77,21 @@ struct Scenario {
     argument_facets: Vec<[Handle; 2]>,
     calls: Vec<(&'static str, PendingCall)>,
     last_offer: (usize, u64),
-    is_scattered: bool,
-    /// Each target with its forwarder, if a contract sends the pipelines.
-    forwarders: Vec<(Handle, Handle)>,
-    /// With scattered purses, those that cannot receive at the end.
-    closed_ids: Vec<PurseId>,
 }
 
 impl Scenario {
-    fn new(
-        partition_count: u32,
-        purses: [(u64, u32); 9],
-        has_policy: bool,
-        passes_facets: bool,
-        seed: u8,
-    ) -> Result<Self> {
+    fn new(partition_count: u32, has_policy: bool, passes_facets: bool, seed: u8) -> Result<Self> {
         let mut market = Market::new(HarnessOptions { seed: seed.into(), ..HarnessOptions::default() });
         let policy = has_policy.then(|| market.spawn_example(CURRENCY_ISSUER).root);
         let (ledger, home) = (market.open_partitioned_ledger(partition_count, policy), market.home);
-        let is_scattered = purses == SCATTERED_PURSES;
         if seed.is_multiple_of(2) {
             market.call::<()>(ledger.mint, "enable_journal", &(10_000,))?;
         }
         let purses =
-            purses.map(|(amount, partition)| open_purse(&mut market, ledger, amount, partition % partition_count));
+            PURSES.map(|(amount, partition)| open_purse(&mut market, ledger, amount, partition % partition_count));
         let purse_ids = purses.map(|purse| market.query(purse, "get_id")).into();
         let facets = (0..LOCAL_COUNT).map(|index| market.call(purses[index], "create_spending_facet", &(25,)));
-        let facets: Vec<_> = facets.collect::<Result<_>>()?;
+        let facets = facets.collect::<Result<_>>()?;
         let argument_facets = Vec::from_iter(purses.into_iter().filter(|_| passes_facets).map(|purse| {
             [market.query(purse, "get_deposit_facet"), market.call(purse, "create_spending_facet", &(40,)).unwrap()]
         }));
@@ -116,18 +100,6 @@ impl Scenario {
         }
         market.query::<()>(purses[CLOSED_PURSE], "close");
         market.call::<Handle>(home, "revoke_purse", &(purses[REVOKED_PURSE],))?;
-        let mut forwarders = Vec::new();
-        if is_scattered && seed.is_multiple_of(3) {
-            let fixture = market.spawn_fixture().root;
-            for &target in purses
-                .iter()
-                .chain(&facets)
-                .chain(argument_facets.as_flattened())
-                .chain(&[ledger.mint, ledger.public_facet])
-            {
-                forwarders.push((target, market.call(fixture, "create_forwarder", &(target,))?));
-            }
-        }
         let random = TestRng::from_seed(RngAlgorithm::ChaCha, &[seed; 32]);
         Ok(Self {
             market,
@@ -139,9 +111,6 @@ impl Scenario {
             argument_facets,
             calls: Vec::new(),
             last_offer: (0, 0),
-            is_scattered,
-            forwarders,
-            closed_ids: Vec::new(),
         })
     }
 
@@ -182,12 +151,10 @@ impl Scenario {
             "close" => (spender, Box::new(NoArguments)),
             "issue" => (mint, Box::new((other, amount, None::<String>, key))),
             "redeem" => (mint, Box::new((other, amount / 2, key))),
-            // See `known_issue_freeze_is_not_ordered_with_calls_to_other_partitions`.
-            "set_frozen" => (mint, Box::new((amount < 3 && !self.is_scattered,))),
+            "set_frozen" => (mint, Box::new((amount < 3,))),
             "get_info" => (public_facet, Box::new(NoArguments)),
             _ => (purse, Box::new(NoArguments)),
         };
-        let target = self.forwarders.iter().find(|pair| pair.0 == target).map_or(target, |pair| pair.1);
         self.calls.push((method, self.market.start_call(target, method, &*arguments)));
     }
 
@@ -196,15 +163,7 @@ impl Scenario {
     }
 
     /// Only a partitioned ledger has entries for a transfer that returns, which reading its statement has to wait for.
-    fn describe_statement(&self, Statement { mut entries, .. }: Statement) -> String {
-        let mut reversed_amounts = Vec::new();
-        entries.retain(|entry| {
-            reversed_amounts.extend((entry.kind == EntryKind::Reversal).then(|| entry.amount.clone()));
-            let may_have_returned =
-                entry.kind == EntryKind::Debit && entry.counterparty.is_some_and(|id| self.closed_ids.contains(&id));
-            let index = reversed_amounts.iter().position(|amount| may_have_returned && *amount == entry.amount);
-            index.map(|index| reversed_amounts.remove(index)).is_none()
-        });
+    fn describe_statement(&self, Statement { entries, .. }: Statement) -> String {
         let counterparties = entries.iter().map(|entry| entry.counterparty.and_then(|id| self.get_purse_index(id)));
         let effects = entries.iter().zip(counterparties).filter(|(entry, counterparty)| {
             entry.kind != EntryKind::Reversal && !matches!(counterparty, Some(CLOSED_PURSE | REVOKED_PURSE))
@@ -255,11 +214,7 @@ impl Scenario {
         self.market.advance_time(Duration::from_secs(1));
         self.market.audit_ledger(self.ledger);
         self.market.assert_no_turn_failed();
-        assert_eq!(count_records(&mut self.market, PARTITION_BARRIERS), 0);
 
-        for (&purse, &id) in self.purses.iter().zip(&self.purse_ids).filter(|_| self.is_scattered) {
-            self.closed_ids.extend(self.market.call::<PurseId>(purse, "get_id", &NoArguments).is_err().then_some(id));
-        }
         let mut lines = Vec::new();
         for (index, (method, call)) in std::mem::take(&mut self.calls).into_iter().enumerate() {
             lines.push(format!("call {index}, {method}: {:?}", self.describe_answer(method, call)));
@@ -278,16 +233,11 @@ impl Scenario {
 }
 
 fn compare_ledgers(has_policy: bool, passes_facets: bool) -> Result {
-    compare_ledgers_with_purses(PURSES, has_policy, passes_facets)
-}
-
-fn compare_ledgers_with_purses(purses: [(u64, u32); 9], has_policy: bool, passes_facets: bool) -> Result {
     for seed in 0..SEED_COUNT {
         let faults = if seed % 4 < 2 { Faults::FREQUENT } else { Faults::default() };
         let expected_lines =
-            Scenario::new(1, purses, has_policy, passes_facets, seed)?.run_pipelines(has_policy, Faults::default());
-        let lines =
-            Scenario::new(PARTITION_COUNT, purses, has_policy, passes_facets, seed)?.run_pipelines(has_policy, faults);
+            Scenario::new(1, has_policy, passes_facets, seed)?.run_pipelines(has_policy, Faults::default());
+        let lines = Scenario::new(PARTITION_COUNT, has_policy, passes_facets, seed)?.run_pipelines(has_policy, faults);
         lines
             .iter()
             .zip(&expected_lines)
@@ -315,26 +265,6 @@ fn partition_answers_pipelines_with_facets_as_an_ordinary_ledger() -> Result {
 #[test]
 fn partition_with_a_policy_answers_pipelines_with_facets_as_an_ordinary_ledger() -> Result {
     compare_ledgers(true, true)
-}
-
-#[test]
-fn pipelines_across_partitions_get_the_answers_of_an_ordinary_ledger() -> Result {
-    compare_ledgers_with_purses(SCATTERED_PURSES, false, false)
-}
-
-#[test]
-fn pipelines_across_partitions_with_a_policy_get_the_answers_of_an_ordinary_ledger() -> Result {
-    compare_ledgers_with_purses(SCATTERED_PURSES, true, false)
-}
-
-#[test]
-fn pipelines_across_partitions_with_facets_get_the_answers_of_an_ordinary_ledger() -> Result {
-    compare_ledgers_with_purses(SCATTERED_PURSES, false, true)
-}
-
-#[test]
-fn pipelines_across_partitions_with_a_policy_and_facets_get_the_answers_of_an_ordinary_ledger() -> Result {
-    compare_ledgers_with_purses(SCATTERED_PURSES, true, true)
 }
 
 #[test]
@@ -546,8 +476,10 @@ fn known_issue_read_of_the_policy_overtakes_its_own_payment() {
     assert_eq!(market.wait_for_reply(balance), Ok(5), "the read has overtaken the payment");
 }
 
+/// The two calls take different channels, and neither partition knows of the other's.
 #[test]
-fn transfer_follows_the_issue_from_another_partition() {
+#[should_panic(expected = "the transfer has overtaken the issue")]
+fn known_issue_calls_to_different_partitions_are_not_ordered() {
     let mut market = Market::default();
     let ledger = market.open_partitioned_ledger(2, None);
     let purse = open_purse(&mut market, ledger, 0, 1);

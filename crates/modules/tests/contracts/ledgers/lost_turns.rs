@@ -16,12 +16,12 @@ use crate::policy::answer_request;
 use crate::upgrade::upgrade_system_contract;
 
 /// Makes `shard` lose the changes of `run_turns` to its vats, including their code.
-pub fn lose_turns<T>(market: &mut Market, shard: ShardId, run_turns: impl FnOnce(&mut Market) -> T) -> T {
+fn lose_turns<T>(market: &mut Market, shard: ShardId, run_turns: impl FnOnce(&mut Market) -> T) -> T {
     let lost_tables = [VAT_DATA, VAT_RECORDS, TIMERS, WAKEUPS, MODULE_CODE, MODULE_COUNTS, ACCOUNT_USAGE];
     lose_changes(market, (shard, &lost_tables), 0, run_turns)
 }
 
-pub fn reset_partitions(market: &mut Market, ledger: Ledger) -> Result {
+fn reset_partitions(market: &mut Market, ledger: Ledger) -> Result {
     let (administration, vat) = (market.administration(), market.get_vat_id(ledger.mint).0);
     market.call(administration, "reset_partitions", &(vat,))
 }

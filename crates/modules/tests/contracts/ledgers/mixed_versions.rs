@@ -18,7 +18,7 @@ use crate::partitions::list_partitions;
 use crate::policy::{answer_request, open_governed_ledger};
 use crate::upgrade::upgrade_system_contract;
 
-pub fn start_upgrade(market: &mut Market, vat: u64) -> kenvat_harness::PendingCall {
+fn start_upgrade(market: &mut Market, vat: u64) -> kenvat_harness::PendingCall {
     let (administration, code) = (market.administration(), BTreeMap::from([("code", ByteString(LEDGER.into()))]));
     market.start_call(administration, "upgrade_system_contract", &(vat, code))
 }

@@ -1,6 +1,5 @@
 //! The order of a ledger's calls, its failures, and its limits for tokens.
 
-mod barriers;
 mod equivalence;
 mod keys;
 mod lost_turns;

@@ -1,9 +1,8 @@
 //! Ledgers, traders and agents, with the balances that the receipts imply.
 
 use std::cell::{Cell, RefCell};
-use std::time::Duration;
 
-use futures::future::{join, try_join, try_join_all, try_join3};
+use futures::future::{try_join, try_join_all, try_join3};
 use kenvat_interface::{Amount, Audit, LedgerOptions, NoArguments};
 use kenvat_modules::{SWAP_AGENT, TRADER};
 use kenvat_test_market::{LedgerPlan, MarketClient};
@@ -24,7 +23,6 @@ pub const NON_FUNGIBLE_LEDGER: usize = 2;
 const INITIAL_COUNT: u64 = 250;
 const MAX_PARTITION_COUNT: u32 = 5;
 const SUPPLY_COUNT: u64 = 1000;
-const REPAYMENT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// An object as each of the two accounts refers to it, and as another session of the second account does.
 pub type SharedObject<'a> = [Object<'a>; 3];
@@ -35,7 +33,6 @@ pub struct Market<'a> {
     pub agents: Vec<SharedObject<'a>>,
     pub swap_count: Cell<u64>,
     pub auditors: Vec<Object<'a>>,
-    partition_counts: [u32; LEDGER_COUNT],
     /// By trader and ledger. A trader keeps its purse of a ledger under that ledger's index.
     expected_balances: RefCell<[[Amount; LEDGER_COUNT]; TRADER_COUNT]>,
 }
@@ -106,15 +103,7 @@ impl<'a> Market<'a> {
         }))
         .await?;
         let expected_balances = RefCell::new(balances);
-        Ok(Self {
-            simulation,
-            traders,
-            agents,
-            swap_count: Cell::new(0),
-            auditors,
-            partition_counts: plans.map(|plan| plan.partition_count),
-            expected_balances,
-        })
+        Ok(Self { simulation, traders, agents, swap_count: Cell::new(0), auditors, expected_balances })
     }
 
     /// Takes a random amount out of the expected balance.
@@ -161,40 +150,6 @@ impl<'a> Market<'a> {
             Err(error) if error.is_temporary_refusal() => self.credit_amount(payer, ledger, &amount),
             Err(error) => return Err(error.into()),
         }
-        Ok(())
-    }
-
-    /// Pays units into an empty purse of any partition, and takes them back without waiting for the first answer.
-    pub async fn run_pipeline(&self) -> Result {
-        let trader_index = self.simulation.random().random_range(0..TRADER_COUNT);
-        let ledger = self.simulation.random().random_range(0..NON_FUNGIBLE_LEDGER);
-        let partition = self.simulation.random().random_range(0..self.partition_counts[ledger]);
-        let trader = self.traders[trader_index][0];
-        let open_purses = async {
-            let purse = trader.fetch_object("get_purse", &(ledger,)).await?;
-            purse.fetch_object("withdraw", &(0, partition)).await.map(|empty_purse| (purse, empty_purse))
-        };
-        let (purse, empty_purse) = match open_purses.await {
-            Err(error) if error.is_temporary_refusal() => return Ok(()),
-            purses => purses?,
-        };
-        let start_payment = |source: Object<'a>, destination: Object<'a>| {
-            let is_deposit = self.simulation.random().random();
-            let (target, method, argument) =
-                if is_deposit { (destination, "deposit", source) } else { (source, "transfer", destination) };
-            target.call::<()>(method, &(argument, 1))
-        };
-        let (payment, repayment) = (start_payment(purse, empty_purse), start_payment(empty_purse, purse));
-        let (payment_result, mut result) = join(payment, repayment).await;
-        match payment_result {
-            Err(error) if error.is_temporary_refusal() => return Ok(()),
-            payment_result => payment_result?,
-        }
-        while result.as_ref().is_err_and(|error| error.is_temporary_refusal()) {
-            self.simulation.sleep(REPAYMENT_RETRY_DELAY).await;
-            result = start_payment(empty_purse, purse).await;
-        }
-        ensure!(result.is_ok(), Delivery, "a payment has overtaken the one that funds it: {result:?}");
         Ok(())
     }
 

@@ -12,7 +12,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use account::Account;
-use futures::future::{try_join, try_join4, try_join5};
+use futures::future::{try_join, try_join3, try_join5};
 use market::Market;
 use rand::Rng;
 use streams::Streams;
@@ -53,11 +53,10 @@ impl<'a> Workload<'a> {
             run_concurrently((0..swap_count).map(|_| swaps::run_swap(&self.market, open_offer_count))).await
         };
         try_join5(
-            try_join4(
+            try_join3(
                 self.repeat_at_random_times(24, swap_burst),
                 self.repeat_at_random_times(8, async || self.market.run_transfer().await),
                 self.repeat_at_random_times(4, async || self.market.run_keyed_transfer().await),
-                self.repeat_at_random_times(4, async || self.market.run_pipeline().await),
             ),
             self.repeat_at_random_times(30, async || self.streams.send_burst().await),
             self.repeat_at_random_times(2, async || self.intervene().await),

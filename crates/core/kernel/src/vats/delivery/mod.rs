@@ -1,7 +1,6 @@
 //! The way of a message from the shard's router to its vat's next turn: inboxes, their bounds, and refusals.
 
 pub mod arrivals;
-pub mod barriers;
 pub mod congestion;
 mod deferral;
 pub mod inbox;

@@ -4,7 +4,6 @@ use kenvat_protocol::abi::{EXPORT_TRIAL, Handle, InputHeader, InputKind, PEER_OB
 use kenvat_protocol::message::{Message, MessageKind, Reference, ReplyTarget};
 use kenvat_protocol::{AccountId, Role, VatId};
 
-use crate::partition_order::is_barrier_message;
 use crate::vats::state::vat::is_system_contract;
 
 #[derive(Clone, Copy)]
@@ -61,8 +60,7 @@ impl<'a> Input<'a> {
                 Self { status: *status as u32, is_guaranteed, ..Self::new(InputKind::Reply, target.call_id, account) }
             }
         };
-        let is_guaranteed = input.is_guaranteed || is_barrier_message(message);
-        Self { sender: *sender, references, payload, is_guaranteed, is_urgent: message.is_urgent(), ..input }
+        Self { sender: *sender, references, payload, is_urgent: message.is_urgent(), ..input }
     }
 
     /// Returns whether the turn only shows if tasks are in progress.

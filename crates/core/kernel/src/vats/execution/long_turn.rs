@@ -28,7 +28,6 @@ use super::syscalls::TurnEffects;
 use super::trigger::{Trigger, Turn};
 use super::turn_budget::TurnBudget;
 use crate::flow_control::{Charge, Class, Flow};
-use crate::partition_order::find_lock_flow;
 use crate::vats::MessageSink;
 use crate::vats::residency::instance::Instance;
 use crate::vats::scheduling::dispatch::Dispatcher;
@@ -137,27 +136,14 @@ impl PresumedAdmission {
                     self.full_accounts.insert(target.account);
                     is_admitted = false;
                 }
-                continue;
-            }
-            let (lock_flow, is_forwarded) = (find_lock_flow(message), effects.forwarded_call_index == Some(index));
-            if lock_flow.is_some() && !sink.has_payment_space(flow) {
-                if is_forwarded {
+            } else if effects.forwarded_call_index == Some(index) {
+                if !sink.has_call_space(message.sender, flow) {
                     self.full_targets.insert(flow.target);
-                } else {
-                    self.refused_calls.insert((flow.target, message.is_urgent()), OverloadCause::QueueSize);
-                }
-                is_admitted = false;
-            }
-            for flow in std::iter::once(flow).chain(lock_flow) {
-                if is_forwarded {
-                    if !sink.has_call_space(message.sender, flow) {
-                        self.full_targets.insert(flow.target);
-                        is_admitted = false;
-                    }
-                } else if let Err(cause) = sink.admit_call(message.sender, flow, message.is_urgent()) {
-                    self.refused_calls.insert((flow.target, message.is_urgent()), cause);
                     is_admitted = false;
                 }
+            } else if let Err(cause) = sink.admit_call(message.sender, flow, message.is_urgent()) {
+                self.refused_calls.insert((flow.target, message.is_urgent()), cause);
+                is_admitted = false;
             }
         }
         self.discarded_run_count += u32::from(!is_admitted);
@@ -348,9 +334,6 @@ impl Dispatcher<'_, '_> {
         let is_applied = is_admitted && is_applicable;
         checkpoint.iter().for_each(|checkpoint| self.finish_checkpoint(checkpoint, is_applied));
         if is_applied {
-            if outcome.turn.result.is_ok() {
-                self.insert_barriers()?;
-            }
             let result = self.apply_outcome(account, outcome.turn);
             return self.finish_turn(&long_turn.turn, result);
         }

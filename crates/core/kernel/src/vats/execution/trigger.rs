@@ -99,7 +99,6 @@ impl Dispatcher<'_, '_> {
             Trigger::Message(message, source) => {
                 self.shared.consume_message(self.vat, *source, message.account);
                 self.shared.remove_awaited_call(self.vat, message);
-                self.shared.remove_ended_barrier(message);
                 if let Err(reason) = result {
                     self.refuse_message(message.clone(), &create_refusal(reason));
                 } else if let Some(error) = self.context.runtime.effects.reported_error.take() {

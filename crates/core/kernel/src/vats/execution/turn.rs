@@ -59,9 +59,6 @@ impl Dispatcher<'_, '_> {
             self.defer_turn(turn.clone());
             return Ok(());
         };
-        if outcome.result.is_ok() {
-            self.insert_barriers()?;
-        }
         let result = self.apply_outcome(account, outcome);
         self.finish_turn(turn, result)
     }

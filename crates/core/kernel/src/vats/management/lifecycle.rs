@@ -319,9 +319,6 @@ impl Shared {
     }
 
     fn delete_record(&mut self, vat: &mut Vat, context: &mut VatContext) -> Result<(), StateError> {
-        if self.has_purse_calls {
-            self.overlay.delete(get_vat_key(tables::PURSE_CALLS, vat.id));
-        }
         self.update_heap_size(vat, 0);
         self.save_pending_call_count(vat, 0);
         self.update_owed_reply_count(vat, 0);

@@ -236,10 +236,6 @@ impl Dispatcher<'_, '_> {
             return Ok(true);
         }
         self.charge_message_copy(&message);
-        if self.match_barrier_message(&message)? {
-            self.shared.consume_message(self.vat, source, account);
-            return Ok(true);
-        }
         if let Some(refusal) = self.find_refusal(&message) {
             match create_transfer_reversal(&message, &refusal) {
                 Some(reversal) => self.sink.send(reversal),

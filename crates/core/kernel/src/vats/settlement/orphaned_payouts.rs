@@ -19,7 +19,6 @@ use minicbor::Decoder;
 use minicbor::data::Type;
 use serde::{Deserialize, Serialize};
 
-use crate::partition_order::is_barrier_message;
 use crate::vats::execution::trigger::Trigger;
 use crate::vats::scheduling::dispatch::Dispatcher;
 use crate::vats::state::keys::{PAYOUT_COUNTERS_KEY, scan_keys};
@@ -139,9 +138,6 @@ impl Dispatcher<'_, '_> {
             return Ok(false);
         };
         let MessageKind::Call { method, .. } = &message.kind else { return Ok(false) };
-        if is_barrier_message(message) {
-            return Ok(false);
-        }
         let payout = OrphanedPayout {
             ledger: self.vat.id,
             sender: message.sender,

@@ -84,8 +84,6 @@ pub struct Vat {
     /// Alternates, so that neither timers nor messages starve the other.
     pub is_timer_next: bool,
     pub is_scheduled: bool,
-    /// No reply can change the vat's record of [`crate::partition_order::PurseCalls`]. It is false until that has been read.
-    pub awaits_no_purse_call: bool,
     /// The vat is in the list that the next batch visits.
     pub is_dirty: bool,
     /// Its position in that list.

@@ -16,7 +16,6 @@ use super::{
     get_restriction_bytes,
 };
 use crate::flow_control::{Charge, Class, Flow};
-use crate::partition_order::{MAX_BARRIER_BYTES, find_lock_flow};
 use crate::storage_allowance::QUEUED_MESSAGE_BYTES;
 use crate::vats::delivery::refusal::{Refusal, format_report, is_refusal_report};
 use crate::vats::state::vat::is_system_contract;
@@ -55,24 +54,12 @@ impl TurnHost<'_> {
         };
         let mut message = self.read_message(kind, body, guest)?;
         let flow = Flow { target: message.receiver(), account: self.account };
-        let lock_flow = find_lock_flow(&message);
-        let create_postponement = |target| {
-            TurnFailure::Postponed(format!("too many of the calls that it has forwarded wait for vat {target}"))
-        };
-        if lock_flow.is_some() && !self.sink.has_payment_space(flow) {
-            if is_forwarded {
-                return Err(create_postponement(flow.target).into());
-            }
-            self.sink.count_refusal(OverloadCause::QueueSize);
-            return Err(self.record_overload(OverloadCause::QueueSize).into());
+        if is_forwarded && !self.sink.has_call_space(self.vat, flow) {
+            let reason = format!("too many of the calls that it has forwarded wait for vat {}", flow.target);
+            return Err(TurnFailure::Postponed(reason).into());
         }
-        for flow in std::iter::once(flow).chain(lock_flow) {
-            if is_forwarded && !self.sink.has_call_space(self.vat, flow) {
-                return Err(create_postponement(flow.target).into());
-            }
-            if !is_forwarded && flags != SEND_PRE_ADMITTED {
-                self.sink.admit_call(self.vat, flow, is_urgent).map_err(|cause| self.record_overload(cause))?;
-            }
+        if !is_forwarded && flags != SEND_PRE_ADMITTED {
+            self.sink.admit_call(self.vat, flow, is_urgent).map_err(|cause| self.record_overload(cause))?;
         }
         if call_id != 0 && !is_system_contract(self.vat) {
             // A relayed call's reply replaces the input that this turn consumes.
@@ -88,7 +75,6 @@ impl TurnHost<'_> {
                 result => result?,
             }
         }
-        self.effects.content_bytes += lock_flow.map_or(0, |_| MAX_BARRIER_BYTES);
         if is_forwarded {
             self.effects.forwarded_call_index = Some(self.effects.messages.len());
         }
