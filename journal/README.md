@@ -144,7 +144,7 @@ current figures.
 | [bench-reuse-false-violations](bench-reuse-false-violations.md) | The benchmark reported violations on a reused deployment |
 | [busy-contract-suspended-by-restarts](busy-contract-suspended-by-restarts.md) | Restarts of a node suspended an honest busy contract |
 | [call-save-rejected](call-save-rejected.md) | Commands reported "no effect" after a step that had one |
-| [calls-to-different-partitions](calls-to-different-partitions.md) | Calls to different partitions lost their order |
+| [calls-to-different-partitions](calls-to-different-partitions.md) | Calls to different partitions are not ordered (open) |
 | [cancel-escapes-postponement](cancel-escapes-postponement.md) | An unused reference exempted a cancel from postponement |
 | [cancel-refused-for-references](cancel-refused-for-references.md) | A session with many references could not cancel on a nearly full disk |
 | [cancel-waits-for-outage](cancel-waits-for-outage.md) | Cancels and freezes waited for a whole outage |
@@ -189,7 +189,6 @@ current figures.
 | [floods-shrink-honest-share](floods-shrink-honest-share.md) | Floods shrank the share of a busy honest account |
 | [forwarder-drops-messages](forwarder-drops-messages.md) | A forwarder dropped accepted one-way calls |
 | [forwarders-in-a-cycle-deadlock](forwarders-in-a-cycle-deadlock.md) | Contracts that forward one-way calls to each other can deadlock (open) |
-| [freeze-across-partitions](freeze-across-partitions.md) | A freeze is not ordered with calls to other partitions (open) |
 | [freeze-consumes-key](freeze-consumes-key.md) | A freeze consumed the key of a waiting operation |
 | [frozen-partition-still-debits](frozen-partition-still-debits.md) | A ledger reported `is_frozen` while later partitions still debited |
 | [full-disk-drops-relayed-results](full-disk-drops-relayed-results.md) | A nearly full disk discarded the results of relayed calls |
