@@ -28,6 +28,8 @@ const ADMISSION_TIMEOUT_MS = 3000;
 /** A large command counts as refused once its connection has failed this often while small requests succeeded. */
 const MAX_CONNECTION_FAILURE_COUNT = 8;
 const POSITION_CHECK_INTERVAL_MS = 5000;
+/** After the refusal of a batch with `confirm_replies`, batches omit that parameter for this time. */
+const CONFIRMATION_BACKOFF_MS = 10_000;
 const MAX_EVENT_INDEX = Number.MAX_SAFE_INTEGER;
 
 export interface EventBody {
@@ -40,6 +42,12 @@ export interface EventBody {
   error?: ErrorBody;
 }
 
+/** The event indexes for the `confirm_replies` of one request. */
+export interface ReplyConfirmation {
+  indexes: number[];
+  handleResult(needsRetry: boolean): void;
+}
+
 export interface PipelineOwner {
   readonly id: string;
   /** A command that uses up a sequence number and is rejected. */
@@ -48,6 +56,7 @@ export interface PipelineOwner {
   expectsEvents(): boolean;
   /** Returns the first event that the cluster must keep. */
   getFirstRetainedIndex(): number;
+  takeReplyConfirmation(): ReplyConfirmation | undefined;
   handleEvent(event: EventBody): void;
   /** Reports that `placeholderCommand` replaces a command that cannot be sent. */
   handleRefusedCommand(sequence: number, error: KenvatError): void;
@@ -101,6 +110,8 @@ export class Pipeline {
   #positionCheckTimeMs = 0;
   #advice?: { window: AdmissionWindow; expiryMs: number };
   #receivedIndex = 0;
+  /** No batch carries `confirm_replies` before this time. */
+  #confirmationTimeMs = 0;
   #isScheduled = false;
   #isStopped = false;
 
@@ -213,7 +224,10 @@ export class Pipeline {
     // On a slow link, a second download of the same events would delay both.
     const isReceiving = [...this.#requests].some((request) => request.isReceiving);
     const [waitMs, afterIndex] = isReceiving ? [0, MAX_EVENT_INDEX] : [this.#chooseWaitMs(), this.#receivedIndex];
-    const path = `/v1/sessions/${this.#owner.id}/calls?pipelined=true&after=${afterIndex}&confirm=${this.confirmableIndex}&wait_ms=${waitMs}`;
+    const confirmation =
+      performance.now() >= this.#confirmationTimeMs ? this.#owner.takeReplyConfirmation() : undefined;
+    let path = `/v1/sessions/${this.#owner.id}/calls?pipelined=true&after=${afterIndex}&confirm=${this.confirmableIndex}&wait_ms=${waitMs}`;
+    if (confirmation) path += `&confirm_replies=${confirmation.indexes.join()}`;
     const request = { controller: new AbortController(), waitMs, isRecent: true, batch, isReceiving: false };
     const knownSequence = this.#admittedSequence;
     // The time of a large upload does not count.
@@ -232,6 +246,7 @@ export class Pipeline {
         { method: "POST", path, secret, body: batch.body, waitMs, onProgress: () => (request.isReceiving = true) },
         request.controller,
       );
+      confirmation?.handleResult(false);
       if (batch.commandCount > 0) {
         const addedLength = batch.body.length * (isSlow() ? SLOW_WINDOW_GROWTH : FAST_WINDOW_GROWTH);
         this.#windowLength = Math.min(this.#windowLength + addedLength, MAX_WINDOW_LENGTH);
@@ -242,7 +257,18 @@ export class Pipeline {
       // Otherwise the repeats would starve each other like the requests before them.
       if (isSlow() && this.#requests.has(request) && this.#sentLength > MIN_BATCH_LENGTH)
         this.#windowLength = MIN_BATCH_LENGTH;
-      const failure = await this.#diagnoseFailure(error as KenvatError, batch);
+      confirmation?.handleResult(true);
+      let failure = await this.#diagnoseFailure(error as KenvatError, batch);
+      if (
+        confirmation &&
+        (error as KenvatError).code !== "Unavailable" &&
+        failure.sequence === undefined &&
+        this.#requests.has(request)
+      ) {
+        // A proxy or an older node may have refused only `confirm_replies`. The repeat without it decides.
+        this.#confirmationTimeMs = performance.now() + CONFIRMATION_BACKOFF_MS;
+        failure = new KenvatError({ outcome: "unknown", code: "Unavailable", message: failure.message });
+      }
       if (this.#requests.delete(request)) this.#handleFailure(failure, batch);
     }
     clearTimeout(timer);

@@ -1,6 +1,13 @@
 import { KenvatError, type Outcome } from "./errors.js";
 import type { NodePool } from "./nodes.js";
-import { type EventBody, MAX_BATCH_LENGTH, MAX_FENCED_SEQUENCE_COUNT, Pipeline, type Position } from "./pipeline.js";
+import {
+  type EventBody,
+  MAX_BATCH_LENGTH,
+  MAX_FENCED_SEQUENCE_COUNT,
+  Pipeline,
+  type Position,
+  type ReplyConfirmation,
+} from "./pipeline.js";
 import { Reference, type SavedReference } from "./reference.js";
 import { type Value, decodeValue, encodeValue, refuseArgument } from "./values.js";
 
@@ -29,8 +36,13 @@ const MAX_COMMAND_BYTES = (16 << 20) - 64;
 const FIRST_UNUSED_SLOT = 2 ** 52;
 /** A resume leaves the numbers that are further beyond the last admitted one to its fence. */
 const MAX_PLACEHOLDER_COUNT = 1 << 16;
-/** Most replies are confirmed within this time together with the events before them, and need no request of their own. */
-const REPLY_CONFIRMATION_DELAY_MS = 25;
+/** `confirm_replies` delays a batch by a commit, so batches carry it at this interval unless a full list is waiting. */
+const REPLY_CONFIRMATION_INTERVAL_MS = 100;
+/**
+ * Replies that no batch has confirmed within this time get a request of their own. Behind a load balancer, that request
+ * directs the session's events away from the node at which a call waits.
+ */
+const REPLY_CONFIRMATION_DELAY_MS = 250;
 /** The node's limit for `confirm_replies`. */
 const MAX_CONFIRMED_REPLY_COUNT = 256;
 
@@ -50,7 +62,14 @@ export class Session {
   /** The event index of each retained reply by sequence number, in ascending order of index. */
   readonly #retainedIndexes = new Map<number, number>();
   /** The event indexes of the handled replies that a retained event keeps from being confirmed with all earlier ones. */
-  readonly #consumedReplies = { indexes: [] as number[], isConfirming: false };
+  readonly #consumedReplies = {
+    indexes: [] as number[],
+    isConfirming: false,
+    /** When a batch may next carry `indexes`. */
+    batchTimeMs: 0,
+    /** When `indexes` get a request of their own. */
+    deadlineMs: 0,
+  };
   readonly #inbox = new Map<number, SessionEvent>();
   /** The last number that was admitted before the resume, and those of `getReply` up to it in descending order. */
   readonly #earlierCalls = { lastSequence: 0, sequences: [] as number[], isChecking: false, needsCheck: false };
@@ -104,8 +123,25 @@ export class Session {
 
   #consumeReply(index: number): void {
     if (index <= this.#pipeline.confirmableIndex) return;
-    this.#consumedReplies.indexes.push(index);
+    const replies = this.#consumedReplies;
+    if (replies.indexes.length === 0) replies.deadlineMs = performance.now() + REPLY_CONFIRMATION_DELAY_MS;
+    replies.indexes.push(index);
     void this.#confirmConsumedReplies();
+  }
+
+  /** Removes the indexes for one request from the queue. They return to it if that request fails. */
+  #takeReplyConfirmation(): ReplyConfirmation | undefined {
+    const [replies, { confirmableIndex }] = [this.#consumedReplies, this.#pipeline];
+    replies.indexes = replies.indexes.filter((index) => index > confirmableIndex);
+    const indexes = replies.indexes.splice(0, MAX_CONFIRMED_REPLY_COUNT);
+    if (indexes.length === 0) return undefined;
+    replies.batchTimeMs = performance.now() + REPLY_CONFIRMATION_INTERVAL_MS;
+    const handleResult = (needsRetry: boolean) => {
+      if (!needsRetry) return;
+      replies.indexes.unshift(...indexes);
+      void this.#confirmConsumedReplies();
+    };
+    return { indexes, handleResult };
   }
 
   /** A loop that makes a call for each event would otherwise fill the session with the replies. */
@@ -116,18 +152,20 @@ export class Session {
     let hasFailed = false;
     // Retries alone must not keep the process running.
     while (replies.indexes.length > 0 && !this.#endError && (!hasFailed || this.#pendingReplies.size > 0)) {
-      if (hasFailed || replies.indexes.length < MAX_CONFIRMED_REPLY_COUNT)
-        await new Promise((resolve) => setTimeout(resolve, REPLY_CONFIRMATION_DELAY_MS));
-      const { confirmableIndex } = this.#pipeline;
-      replies.indexes = replies.indexes.filter((index) => index > confirmableIndex);
-      const indexes = replies.indexes.slice(0, MAX_CONFIRMED_REPLY_COUNT);
-      if (indexes.length === 0 || this.#endError) break;
-      const path = `/v1/sessions/${this.id}?confirm_replies=${indexes.join()}`;
+      const delayMs = replies.deadlineMs - performance.now();
+      if (delayMs > 0) {
+        await new Promise((resolve) => setTimeout(resolve, delayMs));
+        continue;
+      }
+      const confirmation = this.#takeReplyConfirmation();
+      if (!confirmation) break;
+      const path = `/v1/sessions/${this.id}?confirm_replies=${confirmation.indexes.join()}`;
       hasFailed = await this.#nodes.sendRequest({ method: "GET", path, secret: this.#secret }).then(
         () => false,
         (error: KenvatError) => error.code === "Unavailable",
       );
-      if (!hasFailed) replies.indexes.splice(0, indexes.length);
+      if (hasFailed) replies.deadlineMs = performance.now() + REPLY_CONFIRMATION_INTERVAL_MS;
+      confirmation.handleResult(hasFailed);
     }
     replies.isConfirming = false;
   }
@@ -307,6 +345,11 @@ export class Session {
       getFirstRetainedIndex: () => {
         const [[inboxIndex = Infinity], [replyIndex = Infinity]] = [this.#inbox.keys(), this.#retainedIndexes.values()];
         return Math.min(inboxIndex, replyIndex);
+      },
+      takeReplyConfirmation: () => {
+        const { indexes, batchTimeMs } = this.#consumedReplies;
+        const isDue = indexes.length >= MAX_CONFIRMED_REPLY_COUNT || performance.now() >= batchTimeMs;
+        return isDue ? this.#takeReplyConfirmation() : undefined;
       },
       handleEvent: (event: EventBody) => this.#handleEvent(event),
       handleRefusedCommand: (sequence: number, error: KenvatError) => {

@@ -1,0 +1,15 @@
+# The confirmation of single replies stalled calls behind a load balancer
+
+**Found by** an independent test of [handled-replies-fill-session](handled-replies-fill-session.md), whose fix caused it. Behind
+round-robin nginx, a handler's calls stalled for 600 ms, and it handled 6 to 66 events per second instead of 68 to 152.
+
+**Cause.** The TypeScript client sent `confirm_replies` in a separate request every 25 ms. That request reached another node, and
+directed the session's events away from the node at which a call waited.
+
+**Fix.** A batch carries `confirm_replies`, every 100 ms or for every 256 replies. Only replies that no batch has confirmed within
+250 ms get a request of their own. A batch that is refused with the parameter is repeated without it.
+
+**Test.** "batches carry confirm_replies, and are repeated without it after a refusal".
+
+**Cost.** Such a batch waits for the confirmation before its commands are submitted. In one run through nginx the handler reached 82
+events per second with at most 87 ms for a call, against 122 without single confirmations. Without nginx it reached 250 against 240.
