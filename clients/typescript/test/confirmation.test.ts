@@ -30,3 +30,29 @@ test("batches carry confirm_replies, and are repeated without it after a refusal
   await session.close();
   assert.equal(batchCount, 3);
 });
+
+test("replies that were confirmed through another node do not block a node", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context);
+  const send = createNodeTransport(cluster.options.caCertificate);
+  const session = await openRetainingSession(cluster, async (url, request) => {
+    const { pathname, search } = new URL(url);
+    return send(`${cluster.options.urls[search.includes("confirm_replies") ? 1 : 0]}${pathname}${search}`, request);
+  });
+  const registry = (await new Home(session.root).spawn({ code: readModule("registry") })).root;
+  await registry.call("put", "key", new Uint8Array(500_000), []);
+  // The replies exceed a node's inbox of 128 MiB. Node 0 has each of them before it is confirmed.
+  for (let count = 0; count < 320; count++) {
+    await withTimeout(registry.call("get", "key"), 30_000);
+    const headers = { authorization: `Bearer ${session.exposeSecret()}` };
+    const url = `${cluster.options.urls[0]}/v1/sessions/${session.id}/events?wait_ms=0&after=${session.nextSequence - 2}`;
+    const listEvents = () =>
+      send(url, { method: "GET", headers, signal: AbortSignal.timeout(30_000), onProgress() {} });
+    let response = await listEvents();
+    while (response.status === 503) response = await listEvents();
+    assert.equal((JSON.parse(response.text) as { events: unknown[] }).events.length, 1);
+    session.confirmReply(session.nextSequence - 1);
+  }
+  await session.detach();
+  const resumed = await new Client(cluster.options).resumeSession(session.exposeSecret(), { sequences: [1] });
+  await resumed.getReply(1).finally(() => resumed.close());
+});

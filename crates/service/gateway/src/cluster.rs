@@ -51,6 +51,8 @@ struct Attachment {
     batch_arrived: Notify,
     /// When this node last answered a batch, with that batch's last sequence number and last event.
     last_answer: Mutex<Option<(Instant, [u64; 2])>>,
+    /// When the session was loaded, if its saved events filled the inbox at once.
+    full_load_time: Mutex<Option<Instant>>,
     eviction: CancellationToken,
 }
 
@@ -63,6 +65,17 @@ pub struct SessionLease {
 }
 
 impl SessionLease {
+    /// Evicts the session and fails if its inbox is full and has no event after `after_index`. The inbox may hold replies
+    /// that were confirmed through other nodes, which the next load omits.
+    pub fn evict_if_blocked(&self, after_index: u64) -> ApiResult<()> {
+        let was_loaded_full = self.attachment.full_load_time.lock().is_some_and(|time| time.elapsed() < IDLE_TIMEOUT);
+        if was_loaded_full || !self.session.is_blocked_after(after_index) {
+            return Ok(());
+        }
+        self.attachment.eviction.cancel();
+        Err(ApiError::new_unavailable(format!("this node must reload the events of session {}", self.session.id())))
+    }
+
     /// Records that a batch through `last_sequence` is being answered with all events that have arrived.
     pub fn record_answer(&self, last_sequence: u64) {
         let position = [last_sequence, self.session.position().last_event];
@@ -133,7 +146,11 @@ impl ClusterAccess {
         let (attachment, was_idle) = self.begin_request(id);
         scopeguard::defer!(self.end_request(id));
         let run_request = async {
-            let resume_session = async || self.get_client()?.resume_session(&saved).await;
+            let resume_session = async || {
+                let session = self.get_client()?.resume_session(&saved).await?;
+                *attachment.full_load_time.lock() = session.is_blocked_after(u64::MAX).then(Instant::now);
+                Ok::<_, ClientError>(session)
+            };
             let session = attachment.session.get_or_try_init(resume_session).await?.clone();
             // An integer comparison takes the same time wherever the keys differ.
             if u128::from_ne_bytes(session.save().credential.key.0) != u128::from_ne_bytes(saved.credential.key.0) {

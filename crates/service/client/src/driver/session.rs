@@ -310,6 +310,11 @@ impl Session {
         self.update_table(|table, now| table.set_listening(self.id(), is_listening, now));
     }
 
+    /// Returns whether a full inbox keeps all events after `after_index` from arriving.
+    pub fn is_blocked_after(&self, after_index: u64) -> bool {
+        self.read_state(|state| state.is_inbox_full() && state.received_event() <= after_index)
+    }
+
     /// See [`SessionState::measure_buffered_bytes`].
     pub fn measure_buffered_bytes(&self) -> usize {
         self.read_state(SessionState::measure_buffered_bytes)

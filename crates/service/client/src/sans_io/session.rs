@@ -271,7 +271,8 @@ impl<T> SessionState<T> {
         self.position.is_some_and(|position| self.received_event >= position.last_event) || self.is_inbox_full()
     }
 
-    fn is_inbox_full(&self) -> bool {
+    /// Returns whether later events stay at the shard because of [`SessionOptions::max_inbox_bytes`].
+    pub fn is_inbox_full(&self) -> bool {
         self.inbox_bytes >= self.max_inbox_bytes
     }
 

@@ -126,6 +126,7 @@ impl SessionRequest {
                 Box::pin(lease.session.synchronize()).await?;
                 Box::pin(lease.session.confirm_replies(&self.confirmed_replies)).await?;
             }
+            lease.evict_if_blocked(self.after_index.max(self.confirmed_replies.last().copied().unwrap_or(0)))?;
             serve_request(lease).await
         };
         self.state.cluster.run_in_session(self.saved, confirm_and_serve).await
