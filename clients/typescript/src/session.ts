@@ -64,6 +64,8 @@ export class Session {
   /** The event indexes of the handled replies that a retained event keeps from being confirmed with all earlier ones. */
   readonly #consumedReplies = {
     indexes: [] as number[],
+    /** The indexes of each unanswered request. */
+    sentLists: new Set<number[]>(),
     isConfirming: false,
     /** When a batch may next carry `indexes`. */
     batchTimeMs: 0,
@@ -136,7 +138,9 @@ export class Session {
     const indexes = replies.indexes.splice(0, MAX_CONFIRMED_REPLY_COUNT);
     if (indexes.length === 0) return undefined;
     replies.batchTimeMs = performance.now() + REPLY_CONFIRMATION_INTERVAL_MS;
+    replies.sentLists.add(indexes);
     const handleResult = (needsRetry: boolean) => {
+      replies.sentLists.delete(indexes);
       if (!needsRetry) return;
       replies.indexes.unshift(...indexes);
       void this.#confirmConsumedReplies();
@@ -190,7 +194,18 @@ export class Session {
 
   /** Stops using the session and sends its confirmations. The session stays open in the cluster. */
   async detach(): Promise<void> {
+    const [replies, { confirmableIndex }] = [this.#consumedReplies, this.#pipeline];
+    const indexes = [...replies.sentLists, replies.indexes].flat().filter((index) => index > confirmableIndex);
     await this.#stop("GET", "detach");
+    while (indexes.length > 0) {
+      const path = `/v1/sessions/${this.id}?confirm_replies=${indexes.splice(0, MAX_CONFIRMED_REPLY_COUNT).join()}`;
+      await this.#nodes
+        .sendWithRetries({ method: "GET", path, secret: this.#secret }, this.#options.timeoutMs)
+        .catch((error: KenvatError) => {
+          // A node of version 0.2.0 refuses `confirm_replies`.
+          if (error.code === "Unavailable") throw error;
+        });
+    }
   }
 
   /** Ends the session for good and frees its references. Unanswered calls get the outcome `unknown`. */

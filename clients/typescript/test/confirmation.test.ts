@@ -56,3 +56,19 @@ test("replies that were confirmed through another node do not block a node", TES
   const resumed = await new Client(cluster.options).resumeSession(session.exposeSecret(), { sequences: [1] });
   await resumed.getReply(1).finally(() => resumed.close());
 });
+
+test("detach confirms the handled replies and no others", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context);
+  const session = await openRetainingSession(cluster);
+  await Promise.all(Array.from({ length: 300 }, () => session.root.call("get_account")));
+  for (let sequence = 2; sequence <= 300; sequence++) session.confirmReply(sequence);
+  await session.detach();
+  const sequences = [1, 2, 300, 301];
+  const resumed = await new Client(cluster.options).resumeSession(session.exposeSecret(), { sequences });
+  const results = await Promise.allSettled(sequences.map((sequence) => resumed.getReply(sequence)));
+  await resumed.close();
+  assert.deepEqual(
+    results.map(({ status }) => status),
+    ["fulfilled", "rejected", "rejected", "fulfilled"],
+  );
+});
