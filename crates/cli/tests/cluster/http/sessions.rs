@@ -285,3 +285,19 @@ async fn fence_ends_the_commands_that_wait_behind_a_gap() -> Result<()> {
     assert_eq!(session.call_method(2, fence_sequence + 1, &counter, "add", json!([1]))?, 1);
     Ok(())
 }
+
+/// See `journal/cached-confirmed-reply.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "node 1 lists the confirmed reply")]
+async fn known_issue_reply_confirmed_through_another_node_stays_cached() {
+    let list_events = async || {
+        let api = Api::start().await?;
+        let session = api.open_session()?;
+        for request in ["PUT /calls/1", "PUT /calls/2"] {
+            session.send_request(1, request, json!({ "method": "get_account" }), 200)?;
+        }
+        session.send_request(0, "GET ?confirm_replies=2", "", 200)?;
+        session.send_request(1, "GET /events?after=1&wait_ms=0", "", 200)
+    };
+    assert_eq!(list_events().await.unwrap()["events"], json!([]), "node 1 lists the confirmed reply");
+}
