@@ -143,6 +143,7 @@ current figures.
 | [batch-503-at-event-quota](batch-503-at-event-quota.md) | An HTTP batch got 503 for ever at the account's event quota |
 | [bench-reuse-false-violations](bench-reuse-false-violations.md) | The benchmark reported violations on a reused deployment |
 | [busy-contract-suspended-by-restarts](busy-contract-suspended-by-restarts.md) | Restarts of a node suspended an honest busy contract |
+| [cached-confirmed-reply](cached-confirmed-reply.md) | A node can return a reply that was confirmed through another node (open) |
 | [call-save-rejected](call-save-rejected.md) | Commands reported "no effect" after a step that had one |
 | [calls-to-different-partitions](calls-to-different-partitions.md) | Calls to different partitions are not ordered (open) |
 | [cancel-escapes-postponement](cancel-escapes-postponement.md) | An unused reference exempted a cancel from postponement |
@@ -160,6 +161,8 @@ current figures.
 | [colluding-floods](colluding-floods.md) | Colluding accounts still delay others (open) |
 | [combined-floods-fill-ledger-queue](combined-floods-fill-ledger-queue.md) | Four floods together tripled the latency at a ledger |
 | [concurrent-backups-overwrite](concurrent-backups-overwrite.md) | Two backups to one location both succeeded |
+| [confirmation-redirects-events](confirmation-redirects-events.md) | The confirmation of single replies stalled calls behind a load balancer |
+| [confirmed-replies-fill-other-nodes](confirmed-replies-fill-other-nodes.md) | Replies that were confirmed through one node filled the caches of the others |
 | [confirmed-reply-hangs](confirmed-reply-hangs.md) | A client waited for ever for a reply that was confirmed |
 | [confirmed-reply-of-0-2-0-hangs](confirmed-reply-of-0-2-0-hangs.md) | `getReply` never ended for a reply that was confirmed under 0.2.0 |
 | [console-hidden-ledgers](console-hidden-ledgers.md) | The console's audit hid most ledgers |
@@ -172,6 +175,7 @@ current figures.
 | [damaged-metadata-stops-node](damaged-metadata-stops-node.md) | Damaged file-system metadata stopped the node at every start |
 | [deferred-inbox-blocks-others](deferred-inbox-blocks-others.md) | A deferred inbox held up unrelated messages |
 | [delete-keeps-names](delete-keeps-names.md) | `vat delete` could not free the names of a deleted vat |
+| [detach-omits-confirmed-replies](detach-omits-confirmed-replies.md) | `detach` did not confirm single replies |
 | [dev-reset-erases-first](dev-reset-erases-first.md) | `dev --reset` erased the cluster before it could fail |
 | [discarded-transfer-blocks-purse](discarded-transfer-blocks-purse.md) | A purse whose transfer 0.2.0 had discarded stayed blocked after the upgrade |
 | [drain-runs-old-code](drain-runs-old-code.md) | Calls that waited for an upgrade ran on the old code |
