@@ -177,6 +177,7 @@ current figures.
 | [delete-keeps-names](delete-keeps-names.md) | `vat delete` could not free the names of a deleted vat |
 | [detach-omits-confirmed-replies](detach-omits-confirmed-replies.md) | `detach` did not confirm single replies |
 | [dev-reset-erases-first](dev-reset-erases-first.md) | `dev --reset` erased the cluster before it could fail |
+| [directory-returns-before-first-election](directory-returns-before-first-election.md) | A directory that returns before an era's first election is kept (open) |
 | [discarded-transfer-blocks-purse](discarded-transfer-blocks-purse.md) | A purse whose transfer 0.2.0 had discarded stayed blocked after the upgrade |
 | [drain-runs-old-code](drain-runs-old-code.md) | Calls that waited for an upgrade ran on the old code |
 | [empty-shard-blocks-data-loss](empty-shard-blocks-data-loss.md) | One shard without data made `accept-data-loss` refuse all others |

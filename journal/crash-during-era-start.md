@@ -9,7 +9,8 @@ They restarted with intact directories, but shards stayed unavailable, and `stat
 two ended in an earlier one, so both were discarded like returning directories.
 
 **Fix.** A replica stores the last term in which it voted, in the same record as the vote, and belongs to that term's era. No leader writes
-an entry before a quorum's votes are durable, so a quorum keeps its logs. A returning directory has cast no such vote. The stored ballot
+an entry before a quorum's votes are durable, so a quorum keeps its logs. A returning directory has cast no such vote, unless it
+[returns before that election](directory-returns-before-first-election.md). The stored ballot
 would not do, because a rejoin adopts its peers' term. Neither would a comparison with committed entries only, because a restart forgets
 the commit index, or of log positions, which a rollback reuses.
 

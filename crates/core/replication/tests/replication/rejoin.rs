@@ -394,3 +394,32 @@ fn replica_that_has_not_voted_in_an_era_is_discarded() {
     cluster.assert_recovery();
     assert_eq!(cluster.sum_metric("replication_repairs_total"), 1);
 }
+
+#[test]
+#[should_panic(expected = "the replica has rejoined with the lost entries")]
+fn known_issue_directory_that_returns_before_the_first_election_of_an_era_is_kept() {
+    let mut cluster = Cluster::with_one_shard(3);
+    cluster.kill_worker(2);
+    cluster.run_for(milliseconds(200));
+    let lost_image = cluster.machines[0].disk.copy_image();
+    (0..2).for_each(|index| cluster.wipe_worker(index));
+    cluster.start_all();
+    cluster.assert_unavailable();
+    for process in cluster.machines.iter_mut().flat_map(|machine| &mut machine.process) {
+        process.replicator.accept_data_loss(SHARD, ERA_TERM_COUNT, cluster.environment.now, &mut process.storage);
+    }
+    let has_rejoined = |cluster: &Cluster, index| {
+        let status = cluster.get_status(index);
+        status.term >= ERA_TERM_COUNT && status.role != ReplicaRole::Rejoining
+    };
+    cluster.wait_until(|cluster| has_rejoined(cluster, 1) && has_rejoined(cluster, 2));
+    // This delays the first election.
+    cluster.block_link(1, 2);
+    cluster.block_link(2, 1);
+    cluster.kill_worker(0);
+    cluster.machines[0].disk.restore_image(&lost_image);
+    cluster.start_worker(0);
+    let is_discarded = |cluster: &Cluster| cluster.sum_metric("replication_repairs_total") > 0;
+    cluster.wait_until(|cluster| has_rejoined(cluster, 0) || is_discarded(cluster));
+    assert!(is_discarded(&cluster), "the replica has rejoined with the lost entries");
+}
