@@ -59,7 +59,26 @@ const MAX_RETRY_DELAY_MS = 1000;
 /** An attempt that ended early without an HTTP status. */
 export class ConnectionError extends KenvatError {}
 
-class StatusError extends Error {}
+/** A 4xx status without an error of the API. It has the code `Unavailable`. */
+export class ProxyRefusalError extends KenvatError {}
+
+/** A refusal that a shorter URL may avoid. */
+export class UrlLengthError extends ProxyRefusalError {}
+
+class StatusError extends Error {
+  readonly status: number;
+
+  constructor(status: number, message = `HTTP status ${status}`) {
+    super(message);
+    this.status = status;
+  }
+}
+
+function selectErrorClass(error: unknown): typeof KenvatError {
+  if (!(error instanceof StatusError)) return ConnectionError;
+  if ([400, 414, 431].includes(error.status)) return UrlLengthError;
+  return error.status >= 400 && error.status < 500 ? ProxyRefusalError : KenvatError;
+}
 
 export class NodePool {
   readonly #options: NodeOptions;
@@ -134,7 +153,7 @@ export class NodePool {
         this.#timeoutCount += Number(hasTimedOut);
       }
       const message = `${url}: ${hasTimedOut ? `no answer within ${timeoutMs} ms` : String(error)}`;
-      const ErrorClass = hasTimedOut || error instanceof StatusError ? KenvatError : ConnectionError;
+      const ErrorClass = hasTimedOut ? KenvatError : selectErrorClass(error);
       throw await this.#delayRetry(new ErrorClass({ outcome: "unknown", code: "Unavailable", message }));
     }
   }
@@ -178,7 +197,7 @@ export class NodePool {
     if (status < 300) return status === 204 ? undefined : JSON.parse(text);
     const error = parseError(text);
     if (error?.outcome && status < 500) throw new KenvatError(error);
-    if (status !== 413) throw new StatusError(error?.message ?? `HTTP status ${status}`);
+    if (status !== 413) throw new StatusError(status, error?.message);
     const message = `${url} refused a body of ${new TextEncoder().encode(body).length} bytes with HTTP status 413`;
     throw new KenvatError({ outcome: "not_submitted", code: "LimitExceeded", message });
   }

@@ -1,7 +1,7 @@
 // Numbers a session's commands, sends them in batches until they are admitted, and polls for its events.
 
 import { KenvatError, type ErrorBody } from "./errors.js";
-import { ConnectionError, MIN_UPLOAD_LENGTH, type NodePool } from "./nodes.js";
+import { ConnectionError, MIN_UPLOAD_LENGTH, type NodePool, ProxyRefusalError } from "./nodes.js";
 
 /** The most numbers that a fence skips. No client sends further than this beyond the last admitted command. */
 export const MAX_FENCED_SEQUENCE_COUNT = 1 << 22;
@@ -45,7 +45,8 @@ export interface EventBody {
 /** The event indexes for the `confirm_replies` of one request. */
 export interface ReplyConfirmation {
   indexes: number[];
-  handleResult(needsRetry: boolean): void;
+  /** With `error`, the indexes return to the queue. */
+  handleResult(error?: KenvatError): void;
 }
 
 export interface PipelineOwner {
@@ -246,7 +247,7 @@ export class Pipeline {
         { method: "POST", path, secret, body: batch.body, waitMs, onProgress: () => (request.isReceiving = true) },
         request.controller,
       );
-      confirmation?.handleResult(false);
+      confirmation?.handleResult();
       if (batch.commandCount > 0) {
         const addedLength = batch.body.length * (isSlow() ? SLOW_WINDOW_GROWTH : FAST_WINDOW_GROWTH);
         this.#windowLength = Math.min(this.#windowLength + addedLength, MAX_WINDOW_LENGTH);
@@ -257,11 +258,11 @@ export class Pipeline {
       // Otherwise the repeats would starve each other like the requests before them.
       if (isSlow() && this.#requests.has(request) && this.#sentLength > MIN_BATCH_LENGTH)
         this.#windowLength = MIN_BATCH_LENGTH;
-      confirmation?.handleResult(true);
+      confirmation?.handleResult(error as KenvatError);
       let failure = await this.#diagnoseFailure(error as KenvatError, batch);
       if (
         confirmation &&
-        (error as KenvatError).code !== "Unavailable" &&
+        ((error as KenvatError).code !== "Unavailable" || error instanceof ProxyRefusalError) &&
         failure.sequence === undefined &&
         this.#requests.has(request)
       ) {

@@ -1,5 +1,5 @@
 import { KenvatError, type Outcome } from "./errors.js";
-import type { NodePool } from "./nodes.js";
+import { type NodePool, UrlLengthError } from "./nodes.js";
 import {
   type EventBody,
   MAX_BATCH_LENGTH,
@@ -45,6 +45,8 @@ const REPLY_CONFIRMATION_INTERVAL_MS = 100;
 const REPLY_CONFIRMATION_DELAY_MS = 250;
 /** The node's limit for `confirm_replies`. */
 const MAX_CONFIRMED_REPLY_COUNT = 256;
+/** A `UrlLengthError` halves the lists of `confirm_replies`, down to this count. */
+const MIN_CONFIRMED_REPLY_COUNT = 16;
 
 /** An ordered, exactly-once stream of calls, with the references that they returned. */
 export class Session {
@@ -66,6 +68,8 @@ export class Session {
     indexes: [] as number[],
     /** The indexes of each unanswered request. */
     sentLists: new Set<number[]>(),
+    /** The most indexes in one request. */
+    maxCount: MAX_CONFIRMED_REPLY_COUNT,
     isConfirming: false,
     /** When a batch may next carry `indexes`. */
     batchTimeMs: 0,
@@ -135,17 +139,23 @@ export class Session {
   #takeReplyConfirmation(): ReplyConfirmation | undefined {
     const [replies, { confirmableIndex }] = [this.#consumedReplies, this.#pipeline];
     replies.indexes = replies.indexes.filter((index) => index > confirmableIndex);
-    const indexes = replies.indexes.splice(0, MAX_CONFIRMED_REPLY_COUNT);
+    const indexes = replies.indexes.splice(0, replies.maxCount);
     if (indexes.length === 0) return undefined;
     replies.batchTimeMs = performance.now() + REPLY_CONFIRMATION_INTERVAL_MS;
     replies.sentLists.add(indexes);
-    const handleResult = (needsRetry: boolean) => {
+    const handleResult = (error?: KenvatError) => {
       replies.sentLists.delete(indexes);
-      if (!needsRetry) return;
+      if (!error) return;
+      if (error instanceof UrlLengthError) this.#shortenConfirmations(indexes.length);
       replies.indexes.unshift(...indexes);
       void this.#confirmConsumedReplies();
     };
     return { indexes, handleResult };
+  }
+
+  #shortenConfirmations(refusedCount: number): void {
+    const replies = this.#consumedReplies;
+    replies.maxCount = Math.max(Math.min(replies.maxCount, Math.floor(refusedCount / 2)), MIN_CONFIRMED_REPLY_COUNT);
   }
 
   /** A loop that makes a call for each event would otherwise fill the session with the replies. */
@@ -164,12 +174,13 @@ export class Session {
       const confirmation = this.#takeReplyConfirmation();
       if (!confirmation) break;
       const path = `/v1/sessions/${this.id}?confirm_replies=${confirmation.indexes.join()}`;
-      hasFailed = await this.#nodes.sendRequest({ method: "GET", path, secret: this.#secret }).then(
-        () => false,
-        (error: KenvatError) => error.code === "Unavailable",
+      const failure = await this.#nodes.sendRequest({ method: "GET", path, secret: this.#secret }).then(
+        () => undefined,
+        (error: KenvatError) => (error.code === "Unavailable" ? error : undefined),
       );
+      hasFailed = failure !== undefined;
       if (hasFailed) replies.deadlineMs = performance.now() + REPLY_CONFIRMATION_INTERVAL_MS;
-      confirmation.handleResult(hasFailed);
+      confirmation.handleResult(failure);
     }
     replies.isConfirming = false;
   }
@@ -197,14 +208,22 @@ export class Session {
     const [replies, { confirmableIndex }] = [this.#consumedReplies, this.#pipeline];
     const indexes = [...replies.sentLists, replies.indexes].flat().filter((index) => index > confirmableIndex);
     await this.#stop("GET", "detach");
+    let deadlineMs = performance.now() + this.#options.timeoutMs;
     while (indexes.length > 0) {
-      const path = `/v1/sessions/${this.id}?confirm_replies=${indexes.splice(0, MAX_CONFIRMED_REPLY_COUNT).join()}`;
-      await this.#nodes
-        .sendWithRetries({ method: "GET", path, secret: this.#secret }, this.#options.timeoutMs)
-        .catch((error: KenvatError) => {
-          // A node of version 0.2.0 refuses `confirm_replies`.
-          if (error.code === "Unavailable") throw error;
-        });
+      const sentIndexes = indexes.slice(0, replies.maxCount);
+      const path = `/v1/sessions/${this.id}?confirm_replies=${sentIndexes.join()}`;
+      try {
+        await this.#nodes.sendRequest({ method: "GET", path, secret: this.#secret });
+      } catch (error) {
+        if (error instanceof UrlLengthError) this.#shortenConfirmations(sentIndexes.length);
+        // Other errors are ignored, because a node of version 0.2.0 refuses `confirm_replies`.
+        if ((error as KenvatError).code === "Unavailable") {
+          if (performance.now() >= deadlineMs) throw error;
+          continue;
+        }
+      }
+      indexes.splice(0, sentIndexes.length);
+      deadlineMs = performance.now() + this.#options.timeoutMs;
     }
   }
 
@@ -362,8 +381,8 @@ export class Session {
         return Math.min(inboxIndex, replyIndex);
       },
       takeReplyConfirmation: () => {
-        const { indexes, batchTimeMs } = this.#consumedReplies;
-        const isDue = indexes.length >= MAX_CONFIRMED_REPLY_COUNT || performance.now() >= batchTimeMs;
+        const { indexes, maxCount, batchTimeMs } = this.#consumedReplies;
+        const isDue = indexes.length >= maxCount || performance.now() >= batchTimeMs;
         return isDue ? this.#takeReplyConfirmation() : undefined;
       },
       handleEvent: (event: EventBody) => this.#handleEvent(event),

@@ -72,3 +72,24 @@ test("detach confirms the handled replies and no others", TEST_OPTIONS, async (c
     ["fulfilled", "rejected", "rejected", "fulfilled"],
   );
 });
+
+test("calls and detach succeed behind a proxy that limits the URL length", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context);
+  const send = createNodeTransport(cluster.options.caCertificate);
+  // All requests reach one node, because another may still cache a confirmed reply.
+  const transport: Transport = async (url, request) => {
+    const { pathname, search } = new URL(url);
+    return search.length > 512 ? { status: 414, text: "" } : send(cluster.options.urls[0] + pathname + search, request);
+  };
+  for (const callsBeforeDetach of [true, false]) {
+    const session = await openRetainingSession(cluster, transport);
+    await Promise.all(Array.from({ length: 2000 }, () => session.root.call("get_account")));
+    for (let sequence = 2; sequence <= 2000; sequence++) session.confirmReply(sequence);
+    if (callsBeforeDetach) await withTimeout(session.root.call("get_account"), 15_000);
+    await session.detach();
+    const client = new Client({ ...cluster.options, transport });
+    const resumed = await client.resumeSession(session.exposeSecret(), { sequences: [2, 2000] });
+    await Promise.all([2, 2000].map((sequence) => assert.rejects(resumed.getReply(sequence))));
+    await resumed.close();
+  }
+});
