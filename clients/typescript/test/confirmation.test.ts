@@ -93,3 +93,43 @@ test("calls and detach succeed behind a proxy that limits the URL length", TEST_
     await resumed.close();
   }
 });
+
+test("confirm_replies discards replies beyond a node's full inbox", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context);
+  const send = createNodeTransport(cluster.options.caCertificate);
+  const session = await new Client(cluster.options).openSession(cluster.token);
+  await session.detach();
+  const headers = { authorization: `Bearer ${session.exposeSecret()}` };
+  const sendRequest = async (nodeIndex: number, path: string, command?: object) => {
+    const url = `${cluster.options.urls[nodeIndex]}/v1/sessions/${session.id}${path}`;
+    const request = {
+      method: command ? "PUT" : "GET",
+      headers,
+      body: JSON.stringify(command),
+      signal: AbortSignal.timeout(30_000),
+      onProgress() {},
+    };
+    let response = await send(url, request);
+    while (response.status === 503) response = await send(url, request);
+    return { ...(JSON.parse(response.text) as { index: number; result: { root: unknown } }), status: response.status };
+  };
+  const encodeBytes = (bytes: Uint8Array) => ({ $bytes: Buffer.from(bytes).toString("base64") });
+  const code = encodeBytes(readModule("registry"));
+  const target = (await sendRequest(1, "/calls/1", { method: "spawn", arguments: [{ code }] })).result.root;
+  await sendRequest(1, "/calls/2", {
+    target,
+    method: "put",
+    arguments: ["key", encodeBytes(new Uint8Array(500_000)), []],
+  });
+  // Replies that node 0 confirms fill the inbox of node 1, which therefore lacks the last replies.
+  const indexes = [];
+  for (let sequence = 3; sequence <= 277; sequence++) {
+    const command = { target, method: "get", arguments: ["key"], urgent: true };
+    const { index } = await sendRequest(sequence > 267 ? 0 : 1, `/calls/${sequence}`, command);
+    if (sequence <= 262) await sendRequest(0, `?confirm_replies=${index}`);
+    else indexes.push(index);
+  }
+  assert.equal((await sendRequest(1, `?confirm_replies=${indexes.join()}`)).status, 200);
+  // Node 2 has no cached replies.
+  assert.equal((await sendRequest(2, "/calls/277")).status, 409);
+});

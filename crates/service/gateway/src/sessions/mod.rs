@@ -121,10 +121,16 @@ impl SessionRequest {
         let confirm_and_serve = |lease: SessionLease| async move {
             self.requester.identify_party(lease.session.party());
             lease.session.confirm_events(self.confirmed_index);
-            if !self.confirmed_replies.is_empty() {
+            while let Some(last_index) = self.confirmed_replies.last() {
                 // The replies may have reached the client through another node.
                 Box::pin(lease.session.synchronize()).await?;
+                let is_blocked = || lease.session.is_blocked_after(last_index.saturating_sub(1));
+                let was_blocked = is_blocked();
                 Box::pin(lease.session.confirm_replies(&self.confirmed_replies)).await?;
+                // Only replies in the inbox are confirmed. If their removal unblocks it, the others can arrive.
+                if !was_blocked || is_blocked() {
+                    break;
+                }
             }
             lease.evict_if_blocked(self.after_index.max(self.confirmed_replies.last().copied().unwrap_or(0)))?;
             serve_request(lease).await
