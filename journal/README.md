@@ -161,6 +161,7 @@ current figures.
 | [colluding-floods](colluding-floods.md) | Colluding accounts still delay others (open) |
 | [combined-floods-fill-ledger-queue](combined-floods-fill-ledger-queue.md) | Four floods together tripled the latency at a ledger |
 | [concurrent-backups-overwrite](concurrent-backups-overwrite.md) | Two backups to one location both succeeded |
+| [confirmation-ignored-beyond-full-inbox](confirmation-ignored-beyond-full-inbox.md) | A node ignored `confirm_replies` beyond its full inbox |
 | [confirmation-redirects-events](confirmation-redirects-events.md) | The confirmation of single replies stalled calls behind a load balancer |
 | [confirmed-replies-fill-other-nodes](confirmed-replies-fill-other-nodes.md) | Replies that were confirmed through one node filled the caches of the others |
 | [confirmed-reply-hangs](confirmed-reply-hangs.md) | A client waited for ever for a reply that was confirmed |
@@ -265,6 +266,7 @@ current figures.
 | [policy-debit-overtakes-hidden-debit](policy-debit-overtakes-hidden-debit.md) | Another waiting call reordered a policy's debits of one purse |
 | [policy-freeze-overtakes-issue](policy-freeze-overtakes-issue.md) | A policy's freeze overtook and failed its earlier issue |
 | [policy-issue-overtakes-its-transfer](policy-issue-overtakes-its-transfer.md) | A policy's issue overtakes its own transfer from the treasury (open) |
+| [proxy-url-limit-hangs-session](proxy-url-limit-hangs-session.md) | A proxy's URL limit hung a TypeScript session |
 | [random-calls](random-calls.md) | Random pipelines of built-in and ledger calls |
 | [raw-value-key](raw-value-key.md) | serde_json's parser bypassed two limits of the HTTP API |
 | [recovery-call-starts-ledger](recovery-call-starts-ledger.md) | Any account's `recover_purses` could start another's ledger |

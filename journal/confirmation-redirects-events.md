@@ -13,3 +13,5 @@ directed the session's events away from the node at which a call waited.
 
 **Cost.** Such a batch waits for the confirmation before its commands are submitted. In one run through nginx the handler reached 82
 events per second with at most 87 ms for a call, against 122 without single confirmations. Without nginx it reached 250 against 240.
+With `retainsReplies` and 2,000 concurrent calls on a busy machine, the client made 2,285 and 3,229 calls per second through nginx, against
+6,229 and 7,318 for that of 0.2.0. Without nginx, one run gave 48,498 against 63,755.
