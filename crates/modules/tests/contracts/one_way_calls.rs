@@ -106,14 +106,26 @@ fn relay_at_the_quota_of_pending_calls_passes_on_every_call() -> Result {
 }
 
 #[test]
-#[should_panic(expected = "a result was lost")]
-fn known_issue_relay_at_the_quota_of_pending_calls_gets_every_result() {
+fn relay_at_the_quota_of_pending_calls_gets_every_result() {
     let mut market = Market::default();
     market.set_quota("alice", "max_pending_calls", 100);
     let [sender, relay, target] = [(); 3].map(|()| market.spawn_fixture());
     market.call::<()>(sender.root, "send_relayed_increments", &(relay.root, target.root, 500)).unwrap();
     market.advance_time(Duration::from_secs(30));
     assert!(market.read_logs(relay.control).unwrap().is_empty(), "a result was lost");
+}
+
+/// The relayed calls follow all one-way calls of the same sender, so no reply frees the quota before the last is relayed.
+#[test]
+fn relay_to_its_own_vat_passes_the_quota_of_pending_calls() -> Result {
+    let mut market = Market::default();
+    market.set_quota("alice", "max_pending_calls", 100);
+    let relay = market.spawn_fixture();
+    market.call::<()>(relay.root, "send_relayed_increments", &(relay.root, relay.root, 500))?;
+    market.advance_time(Duration::from_secs(30));
+    assert_eq!(market.call(relay.root, "add", &(0,)), Ok(500));
+    assert!(market.read_logs(relay.control)?.is_empty(), "a result was lost");
+    Ok(())
 }
 
 /// The relay's account is at its quota, and only the replies behind the relayed call can free it.

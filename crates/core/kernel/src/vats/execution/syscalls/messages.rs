@@ -1,6 +1,5 @@
 //! The syscalls that send calls and replies.
 
-use bytes::Bytes;
 use kenvat_protocol::abi::{
     Handle, MAX_MESSAGE_REFERENCES, MAX_METHOD_BYTES, MAX_PAYLOAD_BYTES, SEND_ADMIT_NOW, SEND_FORWARDED,
     SEND_PRE_ADMITTED, SEND_URGENT, SYSTEM_LIMIT_FACTOR,
@@ -22,6 +21,9 @@ use crate::vats::state::vat::is_system_contract;
 
 /// The most message bytes that one turn can send, whatever its fuel.
 const MAX_TURN_SENT_BYTES: u64 = 16 << 20;
+/// Relayed one-way calls can exceed `max_pending_calls` by half, and at least by this. A sender's accepted calls do not shrink
+/// with the receiver's quota.
+const MIN_RELAY_RESERVE_COUNT: u64 = 250_000;
 
 impl TurnHost<'_> {
     pub(super) fn send_call(&mut self, words: [u64; 12], guest: &mut Guest) -> SyscallResult {
@@ -52,7 +54,7 @@ impl TurnHost<'_> {
             is_pre_admitted,
             is_urgent,
         };
-        let mut message = self.read_message(kind, body, guest)?;
+        let message = self.read_message(kind, body, guest)?;
         let flow = Flow { target: message.receiver(), account: self.account };
         if is_forwarded && !self.sink.has_call_space(self.vat, flow) {
             let reason = format!("too many of the calls that it has forwarded wait for vat {}", flow.target);
@@ -62,17 +64,12 @@ impl TurnHost<'_> {
             self.sink.admit_call(self.vat, flow, is_urgent).map_err(|cause| self.record_overload(cause))?;
         }
         if call_id != 0 && !is_system_contract(self.vat) {
-            // A relayed call's reply replaces the input that this turn consumes.
-            if !is_forwarded {
+            if is_forwarded {
+                // The reply replaces the input that this turn consumes, so `max_queued_messages` does not apply.
+                self.reserve_relayed_reply(is_urgent, flow.target.role() == Some(Role::Ledger))?;
+            } else {
                 self.check_queue_quota()?;
-            }
-            match self.reserve_reply(is_urgent, message.receiver().role() == Some(Role::Ledger)) {
-                // Freed disk space ends this wait, whatever the vat does.
-                Err(_) if is_forwarded && let Some(quota) = self.lowered_quota => {
-                    return Err(create_disk_failure(quota).into());
-                }
-                Err(_) if is_forwarded => self.abandon_reply(&mut message),
-                result => result?,
+                self.reserve_reply(is_urgent, flow.target.role() == Some(Role::Ledger), 0)?;
             }
         }
         if is_forwarded {
@@ -82,16 +79,17 @@ impl TurnHost<'_> {
         Ok(0)
     }
 
-    /// Makes `call` one-way, and answers it here. Waiting for the quota could block the replies that would free it.
-    #[cold]
-    fn abandon_reply(&mut self, call: &mut Message) {
-        if let MessageKind::Call { reply, .. } = &mut call.kind
-            && let Some(target) = reply.take()
-        {
-            let text = Bytes::from_static(b"the call was sent, but max_pending_calls leaves no room for its reply");
-            self.effects.messages.push(Message::new_reply(self.vat, self.account, target, Status::Abandoned, text));
-            self.effects.call_count += 1;
-        }
+    /// Nobody can repeat a relayed one-way call, so it has a reserve beyond `max_pending_calls`, and waits beyond that. A wait
+    /// at the quota itself would block its sender's later messages, which may be what frees the quota.
+    fn reserve_relayed_reply(&mut self, is_urgent: bool, is_for_ledger: bool) -> Result<(), TurnFailure> {
+        let quota = self.accounts.get_quotas(self.account).max_pending_calls;
+        let reserve_count = (quota / 2).max(MIN_RELAY_RESERVE_COUNT);
+        self.reserve_reply(is_urgent, is_for_ledger, reserve_count).map_err(|_| match self.lowered_quota {
+            Some(name) => create_disk_failure(name),
+            None => TurnFailure::Postponed(format!(
+                "its unanswered calls exceed max_pending_calls of {quota} by the reserve of {reserve_count} for relayed calls"
+            )),
+        })
     }
 
     fn record_overload(&mut self, cause: OverloadCause) -> Status {
@@ -112,15 +110,16 @@ impl TurnHost<'_> {
     }
 
     /// A small reply is never refused, so its call is.
-    fn reserve_reply(&mut self, is_urgent: bool, is_for_ledger: bool) -> Result<(), Status> {
+    fn reserve_reply(&mut self, is_urgent: bool, is_for_ledger: bool, reserve_count: u64) -> Result<(), Status> {
         let (usage, quotas) = (self.accounts.get_usage(self.account), self.accounts.get_quotas(self.account));
         // A vat gets half of what the account's others leave, so one whose callees never answer stops no other.
         let call_count = (usage.contract_call_count + self.pending_call_count) / 2 + self.effects.call_count;
         let call_count = call_count >> u32::from(is_urgent);
         // A ledger answers a cancel at once, and refuses a new offer by its own lowered quota.
         let unit_bytes = if is_urgent && is_for_ledger { 1 } else { QUEUED_MESSAGE_BYTES };
-        if call_count >= self.accounts.allowance.lower_limit(quotas.max_pending_calls, unit_bytes) {
-            self.lowered_quota = (call_count < quotas.max_pending_calls).then_some("max_pending_calls");
+        let limit = quotas.max_pending_calls.saturating_add(reserve_count);
+        if call_count >= self.accounts.allowance.lower_limit(limit, unit_bytes) {
+            self.lowered_quota = (call_count < limit).then_some("max_pending_calls");
             return Err(Status::QuotaExceeded);
         }
         self.effects.call_count += 1;
