@@ -30,13 +30,13 @@ pub enum Feedback {
     Stop {
         flow: Flow,
         cause_code: u32,
-        admits_replies: bool,
+        has_reserve: bool,
     },
 }
 
 impl Feedback {
-    pub fn new_stop(flow: Flow, cause: Option<OverloadCause>, admits_replies: bool) -> Self {
-        Self::Stop { flow, cause_code: cause.map_or(0, |cause| cause as u32), admits_replies }
+    pub fn new_stop(flow: Flow, cause: Option<OverloadCause>, has_reserve: bool) -> Self {
+        Self::Stop { flow, cause_code: cause.map_or(0, |cause| cause as u32), has_reserve }
     }
 }
 

@@ -48,7 +48,8 @@ pub enum Class {
 pub struct Charge {
     pub flow: Flow,
     pub class: Class,
-    pub is_reply: bool,
+    /// Whether the message passes a stop whose receiver has a reserve.
+    pub can_use_reserve: bool,
     pub size_bytes: u64,
 }
 
@@ -56,6 +57,11 @@ pub struct Charge {
 #[inline]
 pub fn is_trusted(vat: VatId) -> bool {
     !matches!(vat.role(), Some(Role::Contract | Role::Session))
+}
+
+#[inline]
+pub fn is_session_reply(message: &Message) -> bool {
+    matches!(message.kind, MessageKind::Reply { target, .. } if target.vat.role() == Some(Role::Session))
 }
 
 impl Charge {
@@ -76,7 +82,7 @@ impl Charge {
             MessageKind::Reply { .. } => (message.account, Class::Windowed),
         };
         let flow = Flow { target: message.receiver(), account };
-        let is_reply = matches!(message.kind, MessageKind::Reply { .. });
-        Self { flow, class, is_reply, size_bytes: content_bytes + MESSAGE_OVERHEAD_BYTES }
+        let can_use_reserve = is_session_reply(message);
+        Self { flow, class, can_use_reserve, size_bytes: content_bytes + MESSAGE_OVERHEAD_BYTES }
     }
 }

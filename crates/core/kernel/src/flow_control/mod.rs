@@ -176,6 +176,10 @@ impl FlowControl {
         } else if let Some(waiting) = self.scheduled_pairs.get(&pair).and_then(|&flow| self.windows.find_waiting(flow))
         {
             waiting.length += 1;
+        } else if charge.can_use_reserve
+            && self.stops.release_pair(Flow { target: pair.1, account: message.account }, pair)
+        {
+            self.schedule_pair(pair, Charge { class: Class::Windowed, ..charge });
         }
     }
 
@@ -228,8 +232,11 @@ impl FlowControl {
         {
             let (length, mut next_charge, mut last_charge) = (self.queues.get_length(pair), None, None);
             let Self { windows, stops, queues, .. } = self;
+            let mut awaited_count = queues.get_awaited_count(pair);
             queues.pop_messages(pair, state, |message| {
-                let charge = Charge::from_message(&message);
+                let mut charge = Charge::from_message(&message);
+                charge.can_use_reserve |= awaited_count > 0;
+                awaited_count = awaited_count.saturating_sub(1);
                 let is_immediate = crate::router::is_immediate(&message, transport.shard);
                 let lacks_room =
                     needs_window(charge, is_immediate) && !windows.has_room(charge.flow.widen_to_shard(), now);
@@ -263,15 +270,16 @@ impl FlowControl {
         self.update_stop(flow, cause, false);
     }
 
-    fn update_stop(&mut self, flow: Flow, cause: Option<OverloadCause>, admits_replies: bool) {
+    fn update_stop(&mut self, flow: Flow, cause: Option<OverloadCause>, has_reserve: bool) {
+        let can_use_reserve = |pair| self.queues.get_awaited_count(pair) > 0;
         let pairs = match cause {
-            Some(cause) => self.stops.record_stop(flow, cause, admits_replies, self.now),
+            Some(cause) => self.stops.record_stop(flow, cause, has_reserve, can_use_reserve, self.now),
             None => self.stops.lift_stop(flow),
         };
         // The visit of each queue finds what its first message really needs.
         for pair in pairs {
             let flow = Flow { target: pair.1, ..flow };
-            self.schedule_pair(pair, Charge { flow, class: Class::Windowed, is_reply: false, size_bytes: 1 });
+            self.schedule_pair(pair, Charge { flow, class: Class::Windowed, can_use_reserve: false, size_bytes: 1 });
         }
     }
 
@@ -334,7 +342,7 @@ fn needs_window(charge: Charge, is_immediate: bool) -> bool {
 
 #[inline]
 fn find_stopped_flow(stops: &Stops, charge: Charge) -> Option<Flow> {
-    let stop = stops.find_stops(charge.flow).find(|(_, stop)| !(charge.is_reply && stop.admits_replies));
+    let stop = stops.find_stops(charge.flow).find(|(_, stop)| !(charge.can_use_reserve && stop.has_reserve));
     stop.filter(|_| charge.class == Class::Stoppable).map(|(flow, _)| flow)
 }
 

@@ -12,6 +12,7 @@ use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
 use kenvat_protocol::{AccountId, BatchId, HashMap, Role, VatId};
 use serde::{Deserialize, Serialize};
 
+use super::flow::is_session_reply;
 use super::{Charge, Class, Flow};
 use crate::overlay::StateOverlay;
 use crate::tables::{WAITING_BYTES, WAITING_CHUNKS, WAITING_PAIRS};
@@ -74,6 +75,8 @@ struct QueueRecord {
 
 struct Queue {
     record: QueueRecord,
+    /// The number of messages through the last reply to a session. It is saved after `record`.
+    awaited_count: u64,
     /// The messages of the open batch that are in no chunk yet.
     open_chunk: Vec<u8>,
     is_dirty: bool,
@@ -93,7 +96,14 @@ fn create_pair_key((sender, receiver): Pair) -> StateKey {
 
 impl Queue {
     fn new(record: QueueRecord, size_bytes: Option<u64>) -> Self {
-        Self { record, open_chunk: Vec::new(), is_dirty: false, has_delayed_inputs: false, size_bytes }
+        Self {
+            record,
+            awaited_count: 0,
+            open_chunk: Vec::new(),
+            is_dirty: false,
+            has_delayed_inputs: false,
+            size_bytes,
+        }
     }
 
     fn seal_chunk(&mut self, pair: Pair, overlay: &mut StateOverlay) {
@@ -151,9 +161,13 @@ impl WaitingQueues {
     /// Reads one record per queue and owner, and no message.
     pub fn open(state: &mut dyn StateReader) -> Result<Self, StateError> {
         let (mut this, get_range) = (Self::default(), |table| StateKey::get_prefix_range(table, &[]));
-        for (key, record) in this.overlay.scan_records(state, get_range(WAITING_PAIRS), usize::MAX)? {
+        for (key, encoded) in this.overlay.scan_bytes(state, get_range(WAITING_PAIRS), usize::MAX)? {
             let pair = (VatId(key.parts[0]), VatId(key.parts[1]));
-            this.queues.insert(pair, Queue::new(record, None));
+            let mut reader = Reader::new(&encoded);
+            let queue = Queue::new(reader.read_value()?, None);
+            // Up to version 0.2.0, the value ended here.
+            let awaited_count = if reader.is_empty() { 0 } else { reader.read_value()? };
+            this.queues.insert(pair, Queue { awaited_count, ..queue });
         }
         for (key, size_bytes) in this.overlay.scan_records::<u64>(state, get_range(WAITING_BYTES), usize::MAX)? {
             let [account, target, callee] = key.parts;
@@ -176,6 +190,11 @@ impl WaitingQueues {
     #[inline]
     pub fn get_length(&self, pair: Pair) -> u64 {
         self.queues.get(&pair).map_or(0, |queue| queue.record.message_count)
+    }
+
+    /// Returns how many of the first messages of `pair` a session must receive to get all of its replies.
+    pub fn get_awaited_count(&self, pair: Pair) -> u64 {
+        self.queues.get(&pair).map_or(0, |queue| queue.awaited_count)
     }
 
     /// Returns whether what waits for `pair` is a small part of an account's `limit_bytes`.
@@ -218,6 +237,9 @@ impl WaitingQueues {
         write_bytes(&mut queue.open_chunk, &self.buffer);
         self.open_bytes += queue.open_chunk.len();
         queue.record.message_count += 1;
+        if is_session_reply(message) {
+            queue.awaited_count = queue.record.message_count;
+        }
         queue.size_bytes = queue.size_bytes.map(|size_bytes| size_bytes + self.buffer.len() as u64);
         queue.has_delayed_inputs |= queue.size_bytes > Some(MAX_SHORT_QUEUE_BYTES);
         queue.mark_dirty(pair, &mut self.dirty_pairs);
@@ -255,6 +277,7 @@ impl WaitingQueues {
             self.space.change_size(owner, -(encoded.len() as i64));
             queue.record.offset = (chunk.len() - reader.remaining().len()) as u32;
             queue.record.message_count -= 1;
+            queue.awaited_count = queue.awaited_count.saturating_sub(1);
             queue.size_bytes = queue.size_bytes.map(|size_bytes| size_bytes - encoded.len() as u64);
             queue.has_delayed_inputs |= is_large_reply;
             queue.mark_dirty(pair, &mut self.dirty_pairs);
@@ -280,7 +303,7 @@ impl WaitingQueues {
                 Some(queue) => {
                     queue.is_dirty = false;
                     queue.seal_chunk(pair, &mut self.overlay);
-                    self.overlay.put_record(create_pair_key(pair), &queue.record);
+                    self.overlay.put_record(create_pair_key(pair), &(queue.record, queue.awaited_count));
                 }
                 None => self.overlay.delete(create_pair_key(pair)),
             }

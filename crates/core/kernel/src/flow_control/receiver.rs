@@ -23,8 +23,8 @@ impl FlowReceiver<'_, '_> {
                 Feedback::Grant { flow, window_bytes } => {
                     flow_control.windows.handle_grant(flow, window_bytes, flow_control.now);
                 }
-                Feedback::Stop { flow, cause_code, admits_replies } => {
-                    flow_control.update_stop(flow, OverloadCause::from_code(cause_code), admits_replies)
+                Feedback::Stop { flow, cause_code, has_reserve } => {
+                    flow_control.update_stop(flow, OverloadCause::from_code(cause_code), has_reserve)
                 }
                 Feedback::RequestGrant(request) => flow_control.received_requests.push((peer, request)),
                 Feedback::QueryStop(flow) if flow.target.shard() == shard => {
@@ -64,16 +64,16 @@ impl FlowReceiver<'_, '_> {
     /// `stop` is the result of [`Self::find_stop`].
     fn send_stop(&mut self, peer: ShardId, flow: Flow, stop: Option<(Flow, OverloadCause)>) -> Result<(), StateError> {
         let cause = stop.map(|(_, cause)| cause);
-        let admits_replies = stop == Some((flow, OverloadCause::SessionFull))
+        let has_reserve = stop == Some((flow, OverloadCause::SessionFull))
             && flow != flow.widen_to_shard()
             && self.sessions.admits_replies(flow, self.services, self.context)?;
         let flow_control = &mut self.services.router.flow_control;
         if peer == self.services.shard {
-            flow_control.update_stop(flow, cause, admits_replies);
+            flow_control.update_stop(flow, cause, has_reserve);
             return Ok(());
         }
         let (items, item) =
-            (flow_control.feedback.entry(peer).or_default(), Feedback::new_stop(flow, cause, admits_replies));
+            (flow_control.feedback.entry(peer).or_default(), Feedback::new_stop(flow, cause, has_reserve));
         if items.last() != Some(&item) {
             items.push(item);
         }

@@ -21,8 +21,8 @@ const MAX_VAT_STOPS_PER_ACCOUNT: usize = 4096;
 pub struct Stop {
     /// `None` until the receiver has answered a new leader.
     pub cause: Option<OverloadCause>,
-    /// Whether only calls wait.
-    pub admits_replies: bool,
+    /// Whether the receiver still takes the messages without which it may never consume the others.
+    pub has_reserve: bool,
     pub start: Timestamp,
     next_query: Timestamp,
     /// The queues whose first message waits for this stop.
@@ -47,15 +47,25 @@ impl Stops {
         [flow, flow.widen_to_shard()].into_iter().filter_map(|flow| Some((flow, self.stops.get(&flow)?)))
     }
 
-    /// Records a stop that the receiver has reported or confirmed. If that is its first answer to a new leader, or newly
-    /// admits replies, returns the pairs that have waited for it, since it may not apply to their first messages.
-    pub fn record_stop(&mut self, flow: Flow, cause: OverloadCause, admits_replies: bool, now: Timestamp) -> Vec<Pair> {
+    /// Records a stop that the receiver has reported or confirmed. Returns the waiting pairs to whose first messages it may not
+    /// apply: all after its first answer to a new leader or a new reserve, and while the reserve lasts those that `can_use_reserve` selects.
+    pub fn record_stop(
+        &mut self,
+        flow: Flow,
+        cause: OverloadCause,
+        has_reserve: bool,
+        can_use_reserve: impl Fn(Pair) -> bool,
+        now: Timestamp,
+    ) -> Vec<Pair> {
         let is_full = self.counts.get(&flow.account).is_some_and(|&count| count >= MAX_VAT_STOPS_PER_ACCOUNT);
         if !is_full || flow == flow.widen_to_shard() || self.stops.contains_key(&flow) {
             let stop = self.get_or_insert_stop(flow, now);
-            let admitted_replies = std::mem::replace(&mut stop.admits_replies, admits_replies);
-            if stop.cause.replace(cause).is_none() || (admits_replies && !admitted_replies) {
+            let had_reserve = std::mem::replace(&mut stop.has_reserve, has_reserve);
+            if stop.cause.replace(cause).is_none() || (has_reserve && !had_reserve) {
                 return std::mem::take(&mut stop.pairs);
+            }
+            if has_reserve {
+                return stop.pairs.extract_if(.., |pair| can_use_reserve(*pair)).collect();
             }
         }
         Vec::new()
@@ -66,12 +76,18 @@ impl Stops {
         self.get_or_insert_stop(flow, now).pairs.push(pair);
     }
 
+    /// Removes `pair` from the stop of `flow` if that has a reserve. Returns whether it has waited there.
+    pub fn release_pair(&mut self, flow: Flow, pair: Pair) -> bool {
+        let stop = self.stops.get_mut(&flow).filter(|stop| stop.has_reserve);
+        stop.is_some_and(|stop| stop.pairs.extract_if(.., |other| *other == pair).next().is_some())
+    }
+
     fn get_or_insert_stop(&mut self, flow: Flow, now: Timestamp) -> &mut Stop {
         self.stops.entry(flow).or_insert_with(|| {
             *self.counts.entry(flow.account).or_default() += 1;
             let next_query = now + MIN_QUERY_INTERVAL;
             self.queries.insert((next_query, flow));
-            Stop { cause: None, admits_replies: false, start: now, next_query, pairs: Vec::new() }
+            Stop { cause: None, has_reserve: false, start: now, next_query, pairs: Vec::new() }
         })
     }
 

@@ -236,6 +236,8 @@ impl ActiveSession<'_, '_> {
                     message.payload.to_bytes(),
                     &message.references,
                 );
+                self.session.message_backlog.event_bytes = self.session.get_usage().event_bytes;
+                self.session.message_backlog.includes_first_event |= self.session.last_event() == 1;
             }
         }
         self.charge_usage()

@@ -353,7 +353,7 @@ impl Sessions {
         context: &mut Context<'_>,
     ) -> Result<bool, StateError> {
         let Some(mut active) = self.find_session(flow.target, services, context)? else { return Ok(false) };
-        Ok(active.has_free_slot()? && active.can_admit_command()?)
+        active.can_admit_replies()
     }
 
     pub fn has_changes(&self) -> bool {

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::call_log::CallLog;
 use super::early_replies::UncommittedEvents;
 use super::tokens::TokenRecord;
-use super::usage::SessionUsage;
+use super::usage::{MessageBacklog, SessionUsage};
 use crate::overlay::StateOverlay;
 use crate::tables::{
     SESSION_EVENTS, SESSION_PROGRESS, SESSION_REPLYLESS, SESSIONS, TOKEN_SESSIONS, create_key, create_name_key,
@@ -79,6 +79,7 @@ pub struct Session {
     pub call_log: CallLog,
     /// The index of the newest call to one of the client's objects.
     pub last_message_event: u64,
+    pub message_backlog: MessageBacklog,
     pub replyless: ReplylessSequences,
     pub is_replyless_dirty: bool,
     /// Where the last request came from. After a failover or an eviction, events wait for the next request.
@@ -109,6 +110,7 @@ impl Session {
             progress,
             call_log: CallLog::default(),
             last_message_event: 0,
+            message_backlog: MessageBacklog::default(),
             replyless: ReplylessSequences::default(),
             is_replyless_dirty: false,
             address: None,
@@ -139,6 +141,11 @@ impl Session {
         } else {
             reader.read_value()?
         };
+        session.message_backlog = if reader.is_empty() {
+            MessageBacklog { event_bytes: session.progress.event_bytes, includes_first_event: false }
+        } else {
+            reader.read_value()?
+        };
         session.replyless = overlay.read_record(state, create_key(SESSION_REPLYLESS, id.index()))?.unwrap_or_default();
         session.last_possible_gap = session.last_event();
         let range = create_event_key(id, session.last_event() + 1)..=create_event_key(id, u64::MAX);
@@ -154,7 +161,7 @@ impl Session {
     }
 
     pub fn write_progress(&self, output: &mut Vec<u8>) {
-        write_value(output, &(&self.progress, &self.call_log, self.last_message_event));
+        write_value(output, &(&self.progress, &self.call_log, self.last_message_event, self.message_backlog));
     }
 
     /// Returns what the session counts towards `max_resident_sessions`. Its root's restriction can be ten times its size.

@@ -8,6 +8,7 @@ use kenvat_protocol::state::StateError;
 use kenvat_protocol::{Role, Status, VatId};
 use serde::{Deserialize, Serialize};
 
+use super::MIN_STOP_BYTES;
 use super::commands::ActiveSession;
 use super::token_usage::TokenUsage;
 use super::tokens::TokenRecord;
@@ -32,6 +33,15 @@ pub struct SessionUsage {
     pub pending_call_count: u64,
     pub event_bytes: u64,
     pub slot_bytes: u64,
+}
+
+/// The calls to a session's objects. Accepted ones are saved beyond every limit, so their handlers' reserve counts from here.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct MessageBacklog {
+    /// The least size of the unconfirmed events since the newest such call.
+    pub event_bytes: u64,
+    /// Whether event 1 is such a call, so that the client has nothing to confirm before it handles one.
+    pub includes_first_event: bool,
 }
 
 /// Replaces one session's part of the usage of `token` and of its account.
@@ -83,6 +93,7 @@ impl ActiveSession<'_, '_> {
     /// Must follow every change of the session's calls, events or references.
     pub fn charge_usage(&mut self) -> Result<(), StateError> {
         let (charged, current) = (self.session.progress.charged_usage, self.session.get_usage());
+        self.session.message_backlog.event_bytes = self.session.message_backlog.event_bytes.min(current.event_bytes);
         let guaranteed = self.get_guaranteed_usage()?;
         if charged.pending_call_count.abs_diff(current.pending_call_count) < guaranteed.pending_call_count
             && charged.event_bytes.abs_diff(current.event_bytes) < guaranteed.event_bytes
@@ -95,27 +106,39 @@ impl ActiveSession<'_, '_> {
         replace_charged_usage(&self.session.record.token, [charged, current], self.services, self.context)
     }
 
-    /// Returns whether the client must confirm events before `added_bytes` more are saved. `raise_limit` maps each limit.
-    fn is_full(&mut self, added_bytes: u64, raise_limit: impl Fn(u64) -> u64) -> Result<bool, StateError> {
+    /// Returns whether the client must confirm events before `added_bytes` more are saved. `limit_bytes` is the session's limit,
+    /// and `raise_quota` maps the account's.
+    fn is_full(&mut self, added_bytes: u64, limit_bytes: u64, raise_quota: fn(u64) -> u64) -> Result<bool, StateError> {
         let event_bytes = self.session.get_usage().event_bytes;
         if event_bytes + added_bytes < self.get_guaranteed_usage()?.event_bytes {
             return Ok(false);
         }
         let (usage, quotas) = self.read_account()?;
-        Ok(event_bytes >= raise_limit(MAX_SAVED_EVENT_BYTES)
-            || usage.session_event_bytes >= raise_limit(quotas.max_session_event_bytes))
+        Ok(event_bytes >= limit_bytes || usage.session_event_bytes >= raise_quota(quotas.max_session_event_bytes))
     }
 
     /// Others can fill a session with calls to its objects, and the client may need a call of its own to handle each. So
     /// while there are such events, a client that confirms events has higher limits for its commands.
     pub fn can_admit_command(&mut self) -> Result<bool, StateError> {
-        let has_message = (1..self.session.last_message_event).contains(&self.session.progress.confirmed_event);
-        Ok(!self.is_full(0, |limit| if has_message { limit.saturating_add(limit / 8) } else { limit })?)
+        let backlog = self.session.message_backlog;
+        let min_confirmed_event = u64::from(!backlog.includes_first_event);
+        if !(min_confirmed_event..self.session.last_message_event).contains(&self.session.progress.confirmed_event) {
+            return Ok(!self.is_full(0, MAX_SAVED_EVENT_BYTES, |quota| quota)?);
+        }
+        let limit_bytes = backlog.event_bytes.max(MAX_SAVED_EVENT_BYTES) + MAX_SAVED_EVENT_BYTES / 8;
+        Ok(self.session.get_usage().event_bytes < backlog.event_bytes + self.get_guaranteed_usage()?.event_bytes
+            || !self.is_full(0, limit_bytes, |quota| quota.saturating_add(quota / 8))?)
+    }
+
+    /// Returns whether large replies, and the calls that precede a reply, may pass the session's stop.
+    pub fn can_admit_replies(&mut self) -> Result<bool, StateError> {
+        let raise_quota = |quota: u64| quota.saturating_add((quota / 8).max(MIN_STOP_BYTES));
+        Ok(self.has_free_slot()? && self.can_admit_command()? && !self.is_full(0, u64::MAX, raise_quota)?)
     }
 
     /// Returns whether the session is within its quotas with another event of `size_bytes`.
     pub fn can_receive(&mut self, size_bytes: u64) -> Result<bool, StateError> {
-        Ok(self.has_free_slot()? && !self.is_full(size_bytes, |limit| limit)?)
+        Ok(self.has_free_slot()? && !self.is_full(size_bytes, MAX_SAVED_EVENT_BYTES, |quota| quota)?)
     }
 
     pub fn has_free_slot(&mut self) -> Result<bool, StateError> {

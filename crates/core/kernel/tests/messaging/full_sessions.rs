@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use kenvat_harness::interface::{Encode, encode_payload};
-use kenvat_harness::{Handle, Harness, create_own_handle};
+use kenvat_harness::{Handle, Harness, NoArguments, create_own_handle};
 use kenvat_protocol::session::{
-    ClientHandle, Command, EventKind, ROOT_SLOT, SessionCredential, SessionKey, SessionRequest, SessionResponse,
+    CallState, ClientHandle, Command, EventKind, ROOT_SLOT, SessionCredential, SessionKey, SessionRequest,
+    SessionResponse,
 };
 
 use crate::support::{get_usage, set_quota, spawn_checker};
@@ -23,15 +24,28 @@ fn exchange_request(harness: &mut Harness, home: Handle, request: SessionRequest
     std::iter::from_fn(|| cluster.poll_response()).collect()
 }
 
-/// Opens a session of `home` that `harness` does not serve, and publishes one of its objects as `listener-{index}`.
-fn open_idle_session(harness: &mut Harness, home: Handle, index: u8) -> SessionCredential {
-    let (token, key) = (harness.export_token(home, home).unwrap(), SessionKey([index; 16]));
+/// Returns whether call `sequence` has a reply after 5 s.
+fn is_call_answered(harness: &mut Harness, home: Handle, credential: SessionCredential, sequence: u64) -> bool {
+    harness.advance_time(Duration::from_secs(5));
+    let responses = exchange_request(harness, home, SessionRequest::QueryCall { credential, query_id: 1, sequence });
+    responses
+        .iter()
+        .any(|response| matches!(response, SessionResponse::CallReported { state: CallState::Answered { .. }, .. }))
+}
+
+fn open_session(harness: &mut Harness, home: Handle, root: Handle, index: u8) -> SessionCredential {
+    let (token, key) = (harness.export_token(home, root).unwrap(), SessionKey([index; 16]));
     let request = SessionRequest::Open { request_id: 1, token_secret: token.secret, key };
     let session = exchange_request(harness, home, request).into_iter().find_map(|response| match response {
         SessionResponse::Opened { session, .. } => Some(session),
         _ => None,
     });
-    let credential = SessionCredential { session: session.expect("the session opens"), key };
+    SessionCredential { session: session.expect("the session opens"), key }
+}
+
+/// Opens a session of `home` that `harness` does not serve, and publishes one of its objects as `listener-{index}`.
+fn open_idle_session(harness: &mut Harness, home: Handle, index: u8) -> SessionCredential {
+    let credential = open_session(harness, home, home, index);
     let command = Command::Call {
         target_slot: ROOT_SLOT,
         method: "publish".into(),
@@ -100,7 +114,12 @@ fn flood_of_many_full_sessions_is_stopped_at_its_sender_and_loses_no_call() {
 
 /// Fills a session with one-way calls of its own account, of which more wait at their sender. Returns whether the handler of
 /// the first gets a large reply from that sender, or else from another contract of its shard.
-fn is_handler_answered(calls_sender: bool) -> bool {
+/// `prepare_call` gets the home and the sender before the handler's call, and `finish_call` runs after it.
+fn is_handler_answered(
+    calls_sender: bool,
+    prepare_call: fn(&mut Harness, Handle, Handle),
+    finish_call: fn(&mut Harness, Handle, Handle),
+) -> bool {
     let mut harness = Harness::default();
     let home = harness.create_account("alice");
     let credential = open_idle_session(&mut harness, home, 0);
@@ -128,16 +147,89 @@ fn is_handler_answered(calls_sender: bool) -> bool {
         sent_count == 0
     });
     assert!(is_stopped);
-    submit_call(&mut harness, 3, slot, "answer_request", &(target, 1, 1_000)).is_some()
+    prepare_call(&mut harness, home, sender);
+    if submit_call(&mut harness, 3, slot, "answer_request", &(target, 1, 1_000)).is_some() {
+        return true;
+    }
+    finish_call(&mut harness, home, sender);
+    is_call_answered(&mut harness, home, credential, 3)
 }
 
 #[test]
 fn large_reply_passes_the_stop_of_a_session_that_calls_have_filled() {
-    assert!(is_handler_answered(false));
+    assert!(is_handler_answered(false, |_, _, _| {}, |_, _, _| panic!("the reply has waited")));
 }
 
 #[test]
-#[should_panic(expected = "the reply waits behind the sender's one-way calls")]
-fn known_issue_reply_waits_behind_the_stopped_calls_of_its_sender() {
-    assert!(is_handler_answered(true), "the reply waits behind the sender's one-way calls");
+fn reply_releases_the_stopped_calls_of_its_sender() {
+    assert!(is_handler_answered(
+        true,
+        |_, _, _| {},
+        |_, _, _| panic!("the reply waits behind the sender's one-way calls")
+    ));
+}
+
+fn crash_shards(harness: &mut Harness, home: Handle, sender: Handle) {
+    for vat in [home, sender] {
+        harness.crash_shard_of(vat);
+        harness.advance_time(Duration::from_secs(3));
+    }
+}
+
+#[test]
+fn handler_is_answered_after_accepted_calls_have_exceeded_the_reserve() {
+    let exceed_reserve = |harness: &mut Harness, home, sender| {
+        for index in 0..12 {
+            let other_home = harness.create_account(&format!("sender-{index}"));
+            let other_sender = spawn_checker(harness, other_home, 1).root;
+            assert_eq!(send_large_call(harness, other_home, other_sender, 0), 1);
+        }
+        let event_bytes = get_usage(harness, home)["session_event_bytes"];
+        crash_shards(harness, home, sender);
+        assert!(get_usage(harness, home)["session_event_bytes"] < event_bytes + 100_000, "a failover released calls");
+    };
+    assert!(is_handler_answered(true, exceed_reserve, |_, _, _| {}));
+}
+
+fn lower_event_quota(harness: &mut Harness, _home: Handle, _sender: Handle) {
+    set_quota(harness, "max_session_event_bytes", 48 << 20);
+}
+
+#[test]
+fn raised_quota_releases_a_reply_that_has_waited_through_a_failover() {
+    assert!(is_handler_answered(true, lower_event_quota, |harness, home, sender| {
+        crash_shards(harness, home, sender);
+        set_quota(harness, "max_session_event_bytes", 1 << 30);
+    }));
+}
+
+#[test]
+#[should_panic(expected = "the reply waits for the quota")]
+fn known_issue_handler_is_answered_far_beyond_the_event_quota() {
+    assert!(is_handler_answered(true, lower_event_quota, |_, _, _| {}), "the reply waits for the quota");
+}
+
+#[test]
+fn handler_of_the_first_event_can_make_a_call() {
+    let mut harness = Harness::default();
+    let home = harness.create_account("alice");
+    set_quota(&mut harness, "max_session_event_bytes", 1 << 20);
+    let shard = harness.get_vat_id(home).shard().0;
+    let sender = spawn_checker(&mut harness, home, shard).root;
+    let credential = open_session(&mut harness, home, sender, 0);
+    let commands = [
+        ("send_messages", encode_payload(&(create_own_handle(1), 0, 12, 100_000))),
+        ("get_counts", encode_payload(&NoArguments)),
+    ];
+    for (sequence, (method, (payload, handles))) in (1..).zip(commands) {
+        let (payload, handles) = (payload.into(), handles.iter().map(|_| ClientHandle::Own(1)).collect());
+        let command =
+            Command::Call { target_slot: ROOT_SLOT, method: method.into(), payload, handles, is_urgent: false };
+        exchange_request(
+            &mut harness,
+            home,
+            SessionRequest::Submit { credential, sequence, confirmed_event: 0, command },
+        );
+        assert!(is_call_answered(&mut harness, home, credential, sequence), "{method} got no reply");
+    }
 }
