@@ -65,7 +65,7 @@ impl MessageSink for Router {
         self.flow_control.admit_turn(call.receiver(), account, target, call.is_urgent())
     }
 
-    fn has_call_space(&self, sender: VatId, flow: Flow) -> bool {
+    fn has_call_space(&mut self, sender: VatId, flow: Flow) -> bool {
         self.flow_control.has_call_space(sender, flow)
     }
 

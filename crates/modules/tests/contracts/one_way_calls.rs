@@ -185,8 +185,7 @@ fn stopped_target_throttles_no_forwarded_calls_that_exceed_a_window() {
 
 /// Each call passes through both hubs twice. Suspending them in turn fills both inboxes and both queues.
 #[test]
-#[should_panic(expected = "the hubs block each other")]
-fn known_issue_contracts_that_forward_to_each_other_pass_on_a_backlog() {
+fn contracts_that_forward_to_each_other_pass_on_a_backlog() {
     let mut options = HarnessOptions::default();
     options.kernel.max_waiting_bytes = 8 << 20;
     let mut market = Market::new(options);
@@ -214,6 +213,94 @@ fn known_issue_contracts_that_forward_to_each_other_pass_on_a_backlog() {
     market.advance_time(Duration::from_secs(120));
     let expected_counts = Counts { received_count: sent_count, violation_count: 0 };
     assert_eq!(market.call(receiver, "get_counts", &NoArguments), Ok(expected_counts), "the hubs block each other");
+}
+
+/// A flood of calls that pass twice through a ring of hubs. It enters at each hub, through a forwarder outside the ring.
+struct Ring {
+    market: Market,
+    receiver: Handle,
+    sent_count: u64,
+}
+
+impl Ring {
+    /// Suspends each hub in turn during the flood, and then continues it with all of them running.
+    fn flood_hubs(shards: &[u32], max_queued_messages: u64, call_count: u64, padding_bytes: u64) -> Result<Self> {
+        let mut options = HarnessOptions::default();
+        options.kernel.max_waiting_bytes = 8 << 20;
+        let mut market = Market::new(options);
+        market.set_quota("alice", "max_queued_messages", max_queued_messages);
+        let (home, administration) = (market.home, market.administration());
+        let on_shard = |shard| SpawnOptions { shard: Some(ShardId(shard)), ..SpawnOptions::default() };
+        let mut spawn_hub = |shard| market.spawn_with_options(home, FIXTURE, &(0,), on_shard(shard)).unwrap().root;
+        let (hubs, entrance) = (Vec::from_iter(shards.iter().copied().map(&mut spawn_hub)), spawn_hub(3));
+        let [sender, receiver] = [3, 1].map(|shard| {
+            market.spawn_with_options(home, SEQUENCE_CHECKER, &NoArguments, on_shard(shard)).unwrap().root
+        });
+        let mut forwarders = Vec::new();
+        for first_index in 0..hubs.len() {
+            let reversed_route = (0..2 * hubs.len()).rev().map(|offset| hubs[(first_index + offset) % hubs.len()]);
+            let add_hop = |target: Handle, hub| market.call(hub, "create_forwarder", &(target,));
+            forwarders.push(reversed_route.chain([entrance]).try_fold(receiver, add_hop)?);
+        }
+        let mut sent_count = 0;
+        for suspended_hub in hubs.iter().map(Some).chain([None]) {
+            let vat = suspended_hub.map(|&hub| market.get_vat_id(hub).0);
+            vat.map_or(Ok(()), |vat| market.call(administration, "suspend_vat", &(vat,)))?;
+            for (stream, forwarder) in forwarders.iter().enumerate().cycle().take(100) {
+                sent_count += market
+                    .call::<u64>(sender, "send_messages", &(forwarder, stream, call_count, padding_bytes))
+                    .unwrap_or(0);
+                market.advance_time(Duration::from_millis(100));
+            }
+            vat.map_or(Ok(()), |vat| market.call(administration, "resume_vat", &(vat,)))?;
+        }
+        assert!(sent_count >= 10 * call_count, "only {sent_count} calls were accepted");
+        Ok(Self { market, receiver, sent_count })
+    }
+
+    #[track_caller]
+    fn assert_calls_arrive(&mut self) {
+        self.market.advance_time(Duration::from_secs(120));
+        let expected_counts = Counts { received_count: self.sent_count, violation_count: 0 };
+        assert_eq!(
+            self.market.call(self.receiver, "get_counts", &NoArguments),
+            Ok(expected_counts),
+            "the hubs block each other"
+        );
+    }
+}
+
+#[test]
+fn contract_that_forwards_to_itself_twice_passes_on_a_flood() -> Result {
+    Ring::flood_hubs(&[1], 8_000, 4, 100_000).map(|mut ring| ring.assert_calls_arrive())
+}
+
+#[test]
+fn ring_of_two_passes_on_a_flood_of_small_calls() -> Result {
+    Ring::flood_hubs(&[1, 2], 50_000, 1000, 100).map(|mut ring| ring.assert_calls_arrive())
+}
+
+#[test]
+fn ring_of_three_passes_on_a_flood_through_a_failover() -> Result {
+    let mut ring = Ring::flood_hubs(&[1, 2, 2], 8_000, 8, 100_000)?;
+    ring.market.crash_shard_of(ring.receiver);
+    ring.assert_calls_arrive();
+    Ok(())
+}
+
+#[test]
+fn raised_quota_ends_the_deadlock_of_a_ring_without_a_reserve() -> Result {
+    let mut ring = Ring::flood_hubs(&[1, 2], 100, 1, 500_000)?;
+    ring.market.set_quota("alice", "max_queued_messages", 50_000);
+    ring.assert_calls_arrive();
+    Ok(())
+}
+
+/// One call exceeds the whole quota.
+#[test]
+#[should_panic(expected = "the hubs block each other")]
+fn known_issue_ring_without_a_reserve_passes_on_a_flood() {
+    Ring::flood_hubs(&[1, 2], 100, 1, 500_000).unwrap().assert_calls_arrive();
 }
 
 /// The vat's own inbox is full of the calls that it forwards, so waiting for space there would never end.

@@ -167,10 +167,14 @@ impl FlowControl {
     /// Returns whether a forwarded one-way call can wait in `flow`. If not, its turn is undone and runs later. Other accounts
     /// cause such calls, so they get only a quarter of the space that the account's own calls can use. A target for which little
     /// waits gets half of it, so that one stopped vat does not block the others of its shard.
-    pub fn has_call_space(&self, sender: VatId, flow: Flow) -> bool {
+    pub fn has_call_space(&mut self, sender: VatId, flow: Flow) -> bool {
         let limit_bytes = self.get_waiting_limit();
         let divisor = if self.queues.is_short((sender, flow.target), limit_bytes) { 4 } else { 8 };
-        self.queues.has_space(SpaceOwner::from_call(flow), limit_bytes, divisor)
+        let has_space = self.queues.has_space(SpaceOwner::from_call(flow), limit_bytes, divisor);
+        if !has_space && flow.target.role() == Some(Role::Contract) {
+            self.wait_graph.record_wait((sender, flow.target), flow.account, self.now);
+        }
+        has_space
     }
 
     /// Returns whether system contracts have overdrawn `flow`, to a shard that answers. The inputs that would add to it are

@@ -1,10 +1,11 @@
 //! The packets in which shards negotiate windows and stops. They are soft state: a lost one is repeated by a timer.
 
-use kenvat_protocol::OverloadCause;
 use kenvat_protocol::codec::{DecodeError, decode_value, write_value};
+use kenvat_protocol::{OverloadCause, VatId};
 use serde::{Deserialize, Serialize};
 
 use super::Flow;
+use super::queues::Pair;
 
 /// The first byte of such a packet. No channel packet starts with it.
 const FEEDBACK_MARKER: u8 = 0x80;
@@ -17,7 +18,7 @@ pub struct GrantRequest {
     pub window_bytes: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Feedback {
     RequestGrant(GrantRequest),
     Grant {
@@ -32,6 +33,9 @@ pub enum Feedback {
         cause_code: u32,
         has_reserve: bool,
     },
+    /// Asks which vats the receiver of the pair waits for, to forward calls.
+    QueryAwaitedVats(Pair),
+    AwaitedVats(Pair, Vec<VatId>),
 }
 
 impl Feedback {

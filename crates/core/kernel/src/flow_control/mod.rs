@@ -19,6 +19,7 @@ mod stops;
 #[cfg(test)]
 mod tests;
 mod urgent_reserve;
+mod wait_graph;
 mod window_controller;
 mod windows;
 
@@ -44,6 +45,7 @@ pub use self::recovery::Recovery;
 pub use self::request_queue::{RequestQueue, RequestWait};
 use self::stops::Stops;
 use self::urgent_reserve::UrgentReserve;
+use self::wait_graph::WaitGraph;
 use self::windows::Windows;
 use crate::KernelOptions;
 use crate::channels::{Channels, IMPLICIT_CREDIT_BYTES};
@@ -82,6 +84,7 @@ pub struct FlowControl {
     queues: WaitingQueues,
     stops: Stops,
     urgent_reserve: UrgentReserve,
+    wait_graph: WaitGraph,
     /// For each queue that is not parked at a stop, the flow for whose window it waits.
     scheduled_pairs: HashMap<Pair, Flow>,
     migration: Option<Migration>,
@@ -110,6 +113,7 @@ impl FlowControl {
             queues,
             stops,
             urgent_reserve: UrgentReserve::default(),
+            wait_graph: WaitGraph::default(),
             scheduled_pairs: HashMap::default(),
             migration: Migration::open(state)?,
             feedback: BTreeMap::new(),
@@ -199,7 +203,8 @@ impl FlowControl {
     }
 
     /// Makes the queue of `pair` wait for what its first message, which has `charge`, needs.
-    fn schedule_pair(&mut self, pair: Pair, charge: Charge) {
+    fn schedule_pair(&mut self, pair: Pair, mut charge: Charge) {
+        charge.can_use_reserve |= self.wait_graph.is_in_cycle(pair);
         if let Some(flow) = self.find_stopped_flow(charge) {
             return self.stops.park_pair(flow, pair, self.now);
         }
@@ -231,11 +236,12 @@ impl FlowControl {
             && let Some((flow, pair)) = self.windows.poll_pair(now)
         {
             let (length, mut next_charge, mut last_charge) = (self.queues.get_length(pair), None, None);
+            let is_in_cycle = self.wait_graph.is_in_cycle(pair);
             let Self { windows, stops, queues, .. } = self;
             let mut awaited_count = queues.get_awaited_count(pair);
             queues.pop_messages(pair, state, |message| {
                 let mut charge = Charge::from_message(&message);
-                charge.can_use_reserve |= awaited_count > 0;
+                charge.can_use_reserve |= is_in_cycle || awaited_count > 0;
                 awaited_count = awaited_count.saturating_sub(1);
                 let is_immediate = crate::router::is_immediate(&message, transport.shard);
                 let lacks_room =
@@ -271,7 +277,7 @@ impl FlowControl {
     }
 
     fn update_stop(&mut self, flow: Flow, cause: Option<OverloadCause>, has_reserve: bool) {
-        let can_use_reserve = |pair| self.queues.get_awaited_count(pair) > 0;
+        let can_use_reserve = |pair| self.queues.get_awaited_count(pair) > 0 || self.wait_graph.is_in_cycle(pair);
         let pairs = match cause {
             Some(cause) => self.stops.record_stop(flow, cause, has_reserve, can_use_reserve, self.now),
             None => self.stops.lift_stop(flow),
@@ -292,6 +298,9 @@ impl FlowControl {
         for (flow, item) in queries.chain(requests) {
             self.feedback.entry(flow.target.shard()).or_default().push(item);
         }
+        for pair in self.wait_graph.take_queries(self.now) {
+            self.feedback.entry(pair.1.shard()).or_default().push(Feedback::QueryAwaitedVats(pair));
+        }
         std::mem::take(&mut self.feedback).into_iter().map(|(peer, items)| (peer, feedback::encode_feedback(&items)))
     }
 
@@ -301,7 +310,7 @@ impl FlowControl {
             || self.migration.is_some()
             || !self.feedback.is_empty()
             || !self.received_requests.is_empty();
-        if has_work { Timestamp::ZERO } else { self.stops.next_deadline() }
+        if has_work { Timestamp::ZERO } else { self.stops.next_deadline().min(self.wait_graph.next_deadline()) }
     }
 
     /// Returns the size of what the open batch has added to the queues.

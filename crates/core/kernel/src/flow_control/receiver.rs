@@ -32,6 +32,11 @@ impl FlowReceiver<'_, '_> {
                     self.send_stop(peer, flow, stop)?;
                 }
                 Feedback::QueryStop(_) => {}
+                Feedback::QueryAwaitedVats(pair) => {
+                    let vats = flow_control.wait_graph.list_awaited_vats(pair.1);
+                    flow_control.feedback.entry(peer).or_default().push(Feedback::AwaitedVats(pair, vats));
+                }
+                Feedback::AwaitedVats(pair, vats) => flow_control.wait_graph.handle_answer(pair, vats),
             }
         }
         Ok(())
@@ -64,9 +69,12 @@ impl FlowReceiver<'_, '_> {
     /// `stop` is the result of [`Self::find_stop`].
     fn send_stop(&mut self, peer: ShardId, flow: Flow, stop: Option<(Flow, OverloadCause)>) -> Result<(), StateError> {
         let cause = stop.map(|(_, cause)| cause);
-        let has_reserve = stop == Some((flow, OverloadCause::SessionFull))
-            && flow != flow.widen_to_shard()
-            && self.sessions.admits_replies(flow, self.services, self.context)?;
+        let has_reserve = stop.is_some_and(|(stopped_flow, _)| stopped_flow != flow.widen_to_shard())
+            && match flow.target.role() {
+                Some(Role::Session) => self.sessions.admits_replies(flow, self.services, self.context)?,
+                Some(Role::Contract) => self.services.vats.has_inbox_reserve(flow),
+                _ => false,
+            };
         let flow_control = &mut self.services.router.flow_control;
         if peer == self.services.shard {
             flow_control.update_stop(flow, cause, has_reserve);

@@ -57,7 +57,7 @@ pub trait MessageSink {
     }
 
     /// Returns whether a forwarded one-way call, which overload does not refuse, can be saved.
-    fn has_call_space(&self, _sender: VatId, _flow: Flow) -> bool {
+    fn has_call_space(&mut self, _sender: VatId, _flow: Flow) -> bool {
         true
     }
 

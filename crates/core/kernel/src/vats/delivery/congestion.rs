@@ -95,6 +95,18 @@ impl Vats {
         })
     }
 
+    /// Returns whether a cycle of forwarders may pass the stop of `flow`, which [`Self::find_stop`] has just returned. It leaves an
+    /// eighth of each quota for messages in flight, since a whole quota also stops the calls that leave the cycle.
+    pub fn has_inbox_reserve(&self, flow: Flow) -> bool {
+        let accounts = &self.shared.accounts;
+        let get_limit = |account| accounts.get_quotas(account).max_queued_messages.saturating_mul(7) / 8;
+        self.find_loaded_owner(flow.target).is_some_and(|owner| {
+            let usage = accounts.get_usage(owner);
+            usage.queued_message_count.max(usage.queued_reply_bytes / QUEUED_MESSAGE_BYTES) < get_limit(owner)
+                && self.shared.delivery.waiting_calls.get_count(flow) < get_limit(flow.account)
+        })
+    }
+
     /// Returns whether the account's calls that wait for the shard's vats with the target's role exceed its quota.
     pub(crate) fn is_queue_quota_exceeded(
         &mut self,

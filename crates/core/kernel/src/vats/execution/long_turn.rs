@@ -112,7 +112,7 @@ impl MessageSink for PresumedAdmission {
         self.refused_calls.get(&(flow.target, is_urgent)).or(any_cause).map_or(Ok(()), |&cause| Err(cause))
     }
 
-    fn has_call_space(&self, _sender: VatId, flow: Flow) -> bool {
+    fn has_call_space(&mut self, _sender: VatId, flow: Flow) -> bool {
         !self.full_targets.contains(&flow.target)
     }
 
