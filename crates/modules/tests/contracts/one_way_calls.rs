@@ -272,7 +272,7 @@ impl Ring {
 
 #[test]
 fn contract_that_forwards_to_itself_twice_passes_on_a_flood() -> Result {
-    Ring::flood_hubs(&[1], 8_000, 4, 100_000).map(|mut ring| ring.assert_calls_arrive())
+    Ring::flood_hubs(&[1], 8_000, 8, 100_000).map(|mut ring| ring.assert_calls_arrive())
 }
 
 #[test]
@@ -282,15 +282,47 @@ fn ring_of_two_passes_on_a_flood_of_small_calls() -> Result {
 
 #[test]
 fn ring_of_three_passes_on_a_flood_through_a_failover() -> Result {
-    let mut ring = Ring::flood_hubs(&[1, 2, 2], 8_000, 8, 100_000)?;
+    let mut ring = Ring::flood_hubs(&[1, 2, 3], 50_000, 1000, 100)?;
     ring.market.crash_shard_of(ring.receiver);
     ring.assert_calls_arrive();
     Ok(())
 }
 
+/// The sender's stopped calls take all of its account's space for the shard, which the forwarder shares.
+#[test]
+fn calls_that_wait_for_a_forwarder_do_not_block_it() -> Result {
+    let mut options = HarnessOptions::default();
+    options.kernel.max_waiting_bytes = 1 << 20;
+    let mut market = Market::new(options);
+    let (home, administration) = (market.home, market.administration());
+    let on_shard = || SpawnOptions { shard: Some(ShardId(1)), ..SpawnOptions::default() };
+    let [sender, receiver] =
+        [(); 2].map(|()| market.spawn_with_options(home, SEQUENCE_CHECKER, &NoArguments, on_shard()).unwrap().root);
+    let hub = market.spawn_with_options(home, FIXTURE, &(0,), on_shard())?.root;
+    let (forwarder, vat) = (market.call::<Handle>(hub, "create_forwarder", &(receiver,))?, market.get_vat_id(hub).0);
+    market.call::<()>(administration, "suspend_vat", &(vat,))?;
+    let mut sent_count = 0;
+    for _ in 0..12 {
+        sent_count += market.call::<u64>(sender, "send_messages", &(forwarder, 0, 8, 520_000))?;
+        market.advance_time(Duration::from_secs(1));
+    }
+    market.call::<()>(administration, "resume_vat", &(vat,))?;
+    market.advance_time(Duration::from_secs(120));
+    assert_eq!(
+        market.query::<Counts>(receiver, "get_counts"),
+        Counts { received_count: sent_count, violation_count: 0 }
+    );
+    Ok(())
+}
+
+#[test]
+fn ring_of_three_passes_on_a_flood_of_large_calls() -> Result {
+    Ring::flood_hubs(&[1, 2, 3], 50_000, 8, 500_000).map(|mut ring| ring.assert_calls_arrive())
+}
+
 #[test]
 fn raised_quota_ends_the_deadlock_of_a_ring_without_a_reserve() -> Result {
-    let mut ring = Ring::flood_hubs(&[1, 2], 100, 1, 500_000)?;
+    let mut ring = Ring::flood_hubs(&[1, 2, 3], 100, 1, 500_000)?;
     ring.market.set_quota("alice", "max_queued_messages", 50_000);
     ring.assert_calls_arrive();
     Ok(())
@@ -300,7 +332,7 @@ fn raised_quota_ends_the_deadlock_of_a_ring_without_a_reserve() -> Result {
 #[test]
 #[should_panic(expected = "the hubs block each other")]
 fn known_issue_ring_without_a_reserve_passes_on_a_flood() {
-    Ring::flood_hubs(&[1, 2], 100, 1, 500_000).unwrap().assert_calls_arrive();
+    Ring::flood_hubs(&[1, 2, 3], 100, 1, 500_000).unwrap().assert_calls_arrive();
 }
 
 /// The vat's own inbox is full of the calls that it forwards, so waiting for space there would never end.

@@ -6,7 +6,7 @@ use kenvat_protocol::{AccountId, Clock, OverloadCause, Role, Status, VatId};
 use super::backlog::MAX_WAIT;
 use super::flow::is_trusted;
 use super::queues::SpaceOwner;
-use super::{Flow, FlowControl, LoadShedder};
+use super::{Charge, Class, Flow, FlowControl, LoadShedder};
 use crate::channels::Channels;
 use crate::vats::Refusal;
 
@@ -170,11 +170,21 @@ impl FlowControl {
     pub fn has_call_space(&mut self, sender: VatId, flow: Flow) -> bool {
         let limit_bytes = self.get_waiting_limit();
         let divisor = if self.queues.is_short((sender, flow.target), limit_bytes) { 4 } else { 8 };
-        let has_space = self.queues.has_space(SpaceOwner::from_call(flow), limit_bytes, divisor);
+        let has_space = self.queues.has_space(SpaceOwner::from_call(flow), limit_bytes, divisor)
+            || self.can_transmit_call(sender, flow);
         if !has_space && flow.target.role() == Some(Role::Contract) {
             self.wait_graph.record_wait((sender, flow.target), flow.account, self.now);
         }
         has_space
+    }
+
+    /// Returns whether a call would not wait, and so needs no space. The calls that hold the space may be waiting for its sender.
+    fn can_transmit_call(&mut self, sender: VatId, flow: Flow) -> bool {
+        let (pair, charge) =
+            ((sender, flow.target), Charge { flow, class: Class::Stoppable, can_use_reserve: false, size_bytes: 0 });
+        !self.is_behind(pair)
+            && self.find_stopped_flow(pair, charge).is_none()
+            && self.windows.is_open(flow.widen_to_shard(), self.now)
     }
 
     /// Returns whether system contracts have overdrawn `flow`, to a shard that answers. The inputs that would add to it are

@@ -136,9 +136,8 @@ impl FlowControl {
     pub fn send_message(&mut self, message: Message, transport: &mut Transport) {
         let (charge, pair) = (Charge::from_message(&message), (message.sender, message.receiver()));
         let is_immediate = crate::router::is_immediate(&message, transport.shard);
-        let is_behind = self.queues.get_length(pair) > 0 || (self.migration.is_some() && !flow::is_trusted(pair.1));
-        let must_wait = is_behind
-            || self.find_stopped_flow(charge).is_some()
+        let must_wait = self.is_behind(pair)
+            || self.find_stopped_flow(pair, charge).is_some()
             || (needs_window(charge, is_immediate) && !self.windows.is_open(charge.flow.widen_to_shard(), self.now));
         if must_wait {
             self.enqueue_message(&message, charge);
@@ -166,7 +165,14 @@ impl FlowControl {
     }
 
     #[inline]
-    fn find_stopped_flow(&self, charge: Charge) -> Option<Flow> {
+    fn is_behind(&self, pair: Pair) -> bool {
+        self.queues.get_length(pair) > 0 || (self.migration.is_some() && !flow::is_trusted(pair.1))
+    }
+
+    #[inline]
+    fn find_stopped_flow(&self, pair: Pair, mut charge: Charge) -> Option<Flow> {
+        find_stopped_flow(&self.stops, charge)?;
+        charge.can_use_reserve |= self.wait_graph.is_in_cycle(pair);
         find_stopped_flow(&self.stops, charge)
     }
 
@@ -203,9 +209,8 @@ impl FlowControl {
     }
 
     /// Makes the queue of `pair` wait for what its first message, which has `charge`, needs.
-    fn schedule_pair(&mut self, pair: Pair, mut charge: Charge) {
-        charge.can_use_reserve |= self.wait_graph.is_in_cycle(pair);
-        if let Some(flow) = self.find_stopped_flow(charge) {
+    fn schedule_pair(&mut self, pair: Pair, charge: Charge) {
+        if let Some(flow) = self.find_stopped_flow(pair, charge) {
             return self.stops.park_pair(flow, pair, self.now);
         }
         let flow = charge.flow.widen_to_shard();
