@@ -17,7 +17,7 @@ but a one-way call was consumed with a warning in the forwarder's log. Every met
 
 **Fix.** The third, with the flag `SEND_FORWARDED`. Only at the limit of the flow's space is the turn undone and retried,
 which fills the inbox and stops the original sender. A cycle of forwarders that reaches that limit (128 MiB for one
-shard) can still block itself; `kenvat status` then shows the vat as blocked.
+shard) needs [a reserve](forwarders-in-a-cycle-deadlock.md).
 
 An independent test of that fix found two gaps. A relay was still refused at `max_pending_calls`
 (`relay_at_the_quota_of_pending_calls_passes_on_every_call`, 261 of 500 before). And a flood through another account's
