@@ -202,3 +202,42 @@ fn cancel_is_admitted_beyond_the_rate_of_its_account() {
         }
     }
 }
+
+#[test]
+fn raised_rate_ends_the_refusals_that_the_lower_one_has_caused() {
+    for is_local in [true, false] {
+        let LedgerClients { mut harness, flooder, neighbor } = LedgerClients::new(is_local);
+        let ledger: Handle = harness.call(flooder, "get_ledger", &NoArguments).unwrap();
+        // With this many purses, an audit is a long turn.
+        (0..5_000).for_each(|_| _ = harness.call::<Handle>(ledger, "create_purse", &NoArguments).unwrap());
+        set_quota(&mut harness, "fuel_per_second", 1_000);
+        harness.call::<u64>(neighbor, "get_balance", &NoArguments).unwrap();
+        harness.start_call(ledger, "audit", &NoArguments);
+        harness.advance_time(Duration::from_millis(100));
+        // The first call may precede the stop.
+        let results = [(); 2].map(|()| harness.call::<u64>(flooder, "get_balance", &NoArguments));
+        assert_eq!(results[1].as_ref().map_err(|error| error.overload_cause()), Err(Some(OverloadCause::WorkRate)));
+        set_quota(&mut harness, "fuel_per_second", 1_000_000_000);
+        harness.advance_time(Duration::from_secs(2));
+        assert_eq!(harness.call(flooder, "get_balance", &NoArguments), Ok(1u64), "is_local {is_local}");
+    }
+}
+
+#[test]
+fn raised_rate_ends_the_pause_that_the_lower_one_has_caused() {
+    let mut harness = Harness::new(HarnessOptions { shard_count: 1, ..HarnessOptions::default() });
+    let [counter, neighbor] = ["alice", "bob"].map(|name| {
+        let home = harness.create_account(name);
+        harness.spawn(home, kenvat_modules::COUNTER, &NoArguments).unwrap().root
+    });
+    set_quota(&mut harness, "fuel_per_second", 1_000);
+    for target in [neighbor, counter] {
+        assert_eq!(harness.call(target, "get_count", &NoArguments), Ok(0u64));
+    }
+    let call = harness.start_call(counter, "get_count", &NoArguments);
+    harness.advance_time(Duration::from_secs(1));
+    assert_eq!(harness.poll_reply::<u64>(call), None);
+    set_quota(&mut harness, "fuel_per_second", 1_000_000_000);
+    harness.advance_time(Duration::from_secs(1));
+    assert_eq!(harness.poll_reply(call), Some(Ok(0u64)));
+}

@@ -138,6 +138,12 @@ impl FuelLimiter {
         )
     }
 
+    /// Cancels the time for which `account` would still pay for its past turns.
+    pub fn clear_debt(&mut self, account: AccountId) {
+        self.rate_states.entry(account).and_modify(|state| (state.fuel_paid_ns, state.penalties_paid_ns) = (0, 0));
+        self.upgrade_recovery_times.remove(&account);
+    }
+
     /// Returns the rate at which `account` pays `cost` for the transfer of a contract's state.
     pub fn get_upgrade_rate(
         &mut self,

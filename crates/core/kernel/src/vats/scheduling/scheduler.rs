@@ -86,6 +86,15 @@ impl Scheduler {
         }
     }
 
+    /// Ends the current pause of the contracts of `owner`.
+    pub fn resume_account(&mut self, owner: AccountId) {
+        let (id, paced_count) = (GroupId { owner, is_system: false }, self.paced_groups.len());
+        self.paced_groups.retain(|entry| entry.0.1 != id);
+        if self.paced_groups.len() < paced_count {
+            self.paced_groups.push(Reverse((Timestamp::ZERO, id)));
+        }
+    }
+
     /// Removes the next vat. [`Self::charge_group`] must follow for the returned group.
     pub fn pop_vat(&mut self, fuel_limiter: &FuelLimiter, now: Timestamp) -> Option<(GroupId, VatId)> {
         self.insert_new_vats();

@@ -105,6 +105,12 @@ impl Vats {
         if self.get_quota_overrides(account, context)? != *overrides {
             self.shared.overlay.put_record(get_overrides_key(account), overrides);
             let quotas = self.shared.accounts.derive_quotas(overrides.clone());
+            // A debt is a time, which the lower rate has determined.
+            if quotas.1.fuel_per_second > self.shared.accounts.get_configured_quotas(account).fuel_per_second {
+                context.runtime.fuel_limiter.clear_debt(account);
+                self.shared.scheduling.system_fuel_limiter.clear_debt(account);
+                self.shared.scheduling.scheduler.resume_account(account);
+            }
             let record = self.shared.accounts.modify_account(account);
             (record.quotas, record.override_marker) = (Some(quotas), Some(Box::default()));
         }
