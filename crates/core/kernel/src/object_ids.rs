@@ -14,6 +14,17 @@ pub const LEDGER_AUDIT_OBJECT: u64 = 1;
 pub const LEDGER_RECOVERY_OBJECT: u64 = 2;
 pub const LEDGER_REPAIR_OBJECT: u64 = 5;
 pub const ESCROW_INSPECTION_OBJECT: u64 = kenvat_escrow::OPERATOR_OBJECT;
+/// Above these bits, the id of an escrow's inspection facet has the generation of the administrator token that obtained it.
+const ESCROW_OBJECT_BITS: u32 = 8;
+
+pub const fn get_inspection_object(token_generation: u64) -> u64 {
+    token_generation << ESCROW_OBJECT_BITS | ESCROW_INSPECTION_OBJECT
+}
+
+/// Returns the token generation in `object_id`, if that is an escrow's inspection facet.
+pub fn find_inspection_generation(object_id: u64) -> Option<u64> {
+    Some(object_id >> ESCROW_OBJECT_BITS).filter(|&generation| get_inspection_object(generation) == object_id)
+}
 
 pub const fn get_kernel_vat(shard: ShardId) -> VatId {
     VatId::new(shard, Role::Kernel, 0)

@@ -93,6 +93,7 @@ impl Runtime {
     /// The root shard adopts `token` before its next session request, unless it has adopted a later generation.
     pub fn set_admin_token(&mut self, token: AdminToken) {
         self.admin_token = token;
+        self.vats.admin_token_generation = token.generation;
     }
 
     /// Must see the cluster's time regularly, also while the worker leads no shard. That time may be up to `max_lag_us`

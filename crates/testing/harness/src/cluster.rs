@@ -135,9 +135,9 @@ impl Cluster {
         self.hosts.iter_mut().flat_map(|host| &mut host.shard).for_each(|shard| shard.set_storage_allowance(allowance));
     }
 
-    /// Gives the root shard's worker a cluster map with `token`.
+    /// Gives every worker a cluster map with `token`.
     pub fn set_admin_token(&mut self, token: AdminToken) {
-        self.get_host(ShardId::ROOT).runtime.set_admin_token(token);
+        self.hosts.iter_mut().for_each(|host| host.runtime.set_admin_token(token));
     }
 
     /// Discards the memory of `shard` and some of its uncommitted batches. Input to it is lost until it starts again.

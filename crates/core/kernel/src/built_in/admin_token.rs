@@ -13,6 +13,11 @@ use crate::tables::{ACCOUNTS, ADMIN_TOKEN, create_key};
 const ADMIN_TOKEN_KEY: StateKey = create_key(ADMIN_TOKEN, 0);
 
 impl BuiltInObjects<'_, '_> {
+    /// Returns the generation that the shard has adopted, which can be newer than that of the worker's cluster map.
+    pub(super) fn read_admin_token_generation(&mut self) -> Result<u64, StateError> {
+        Ok(self.read_record::<AdminToken>(ADMIN_TOKEN_KEY)?.map_or(0, |token| token.generation))
+    }
+
     /// Saves the worker's administrator token if it is newer than the shard's, so that a later leader with an old cluster
     /// map does not accept the replaced one. That one is revoked, with every reference to the administration object.
     pub fn adopt_admin_token(&mut self) -> Result<(), StateError> {

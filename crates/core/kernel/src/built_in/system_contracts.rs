@@ -10,7 +10,7 @@ use super::paging::create_page_reply;
 use super::partitions::PartitionLayout;
 use super::{BuiltInObjects, Call, MethodResult, Outcome, data_map};
 use crate::failure::Failure;
-use crate::object_ids::{ESCROW_INSPECTION_OBJECT, LEDGER_AUDIT_OBJECT};
+use crate::object_ids::{LEDGER_AUDIT_OBJECT, get_inspection_object};
 use crate::tables::LEDGERS;
 
 fn create_index_key(ledger: VatId) -> StateKey {
@@ -58,10 +58,11 @@ pub fn list_ledgers(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> Me
     Ok(create_page_reply(items, next))
 }
 
-pub fn get_escrow(_objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
+pub fn get_escrow(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
     let (shard,) = call.decode_arguments()?;
     let vat = VatId::new(shard, Role::Escrow, 0);
-    Ok(Outcome::Reply(data_map!(vat: vat.0; inspection: ObjectReference::new(vat, ESCROW_INSPECTION_OBJECT))))
+    let object_id = get_inspection_object(objects.read_admin_token_generation()?);
+    Ok(Outcome::Reply(data_map!(vat: vat.0; inspection: ObjectReference::new(vat, object_id))))
 }
 
 pub fn upgrade_system_contract(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {

@@ -107,6 +107,7 @@ pub struct VatRuntime {
     pub(crate) job_queues: JobQueues,
     pub(crate) clock_continuity: ClockContinuity,
     pub(crate) max_clock_lag_us: u64,
+    pub(crate) admin_token_generation: u64,
     /// Empty between turns, and kept for its capacity.
     pub(super) effects: TurnEffects,
 }
@@ -124,6 +125,7 @@ impl VatRuntime {
             job_queues: JobQueues::new(options.memory_budget_bytes),
             clock_continuity: ClockContinuity::default(),
             max_clock_lag_us: 0,
+            admin_token_generation: 0,
             effects: TurnEffects::default(),
             options,
         }

@@ -2,13 +2,26 @@
 
 use std::time::Duration;
 
-use kenvat_harness::interface::{ByteString, Data};
+use kenvat_harness::interface::{ByteString, Data, Decode, LedgerOptions, Supply};
 use kenvat_harness::{Handle, Harness, NoArguments, Result, ShardId, Status, Timing};
 use kenvat_modules::REGISTRY;
 use kenvat_protocol::cluster::AdminToken;
 use kenvat_protocol::{Token, tables};
 
-use crate::support::{assert_error, get_usage};
+use crate::support::{assert_error, get_usage, list_items};
+
+/// The result of `get_escrow`.
+#[derive(Decode)]
+#[value(crate = kenvat_harness::interface, extensible)]
+struct Escrow {
+    inspection: Handle,
+}
+
+#[derive(Decode)]
+#[value(crate = kenvat_harness::interface, extensible)]
+struct ListedLedger {
+    audit: Handle,
+}
 
 fn rotate_account_token(harness: &mut Harness) -> Handle {
     let token = harness.request_token(harness.administration(), "rotate_token", &"alice").unwrap();
@@ -116,6 +129,43 @@ fn rotation_of_the_admin_token_revokes_the_copies_of_the_administration_object()
     assert_error(harness.open_session(copy_token), Status::Forbidden, "revoked");
     let administration = harness.open_session(new_token).unwrap();
     harness.call::<Data>(administration, "list_accounts", &NoArguments).unwrap();
+}
+
+#[test]
+fn rotation_of_the_admin_token_revokes_the_facets_of_the_escrows() {
+    let mut harness = Harness::default();
+    let mut administration = harness.administration();
+    for generation in 1..=3 {
+        let copies = [1, 2].map(|shard| {
+            let escrow: Escrow = harness.call(administration, "get_escrow", &(shard,)).unwrap();
+            let token = harness.export_token(administration, escrow.inspection).unwrap();
+            harness.open_session(token).unwrap()
+        });
+        for copy in copies {
+            assert_eq!(harness.call(copy, "refund_offer", &(1,)), Ok(false));
+        }
+        let new_token = Token { secret: [generation; 32], ..harness.cluster().admin_token() };
+        harness.cluster().set_admin_token(AdminToken { generation: generation.into(), hash: new_token.to_hash() });
+        for copy in copies {
+            assert_error(harness.call::<bool>(copy, "refund_offer", &(1,)), Status::Retired, "get_escrow");
+        }
+        administration = harness.open_session(new_token).unwrap();
+    }
+}
+
+#[test]
+#[should_panic(expected = "the auditor facet still answers")]
+fn known_issue_rotation_of_the_admin_token_revokes_the_auditor_facets() {
+    let mut harness = Harness::default();
+    let (home, administration) = (harness.create_account("alice"), harness.administration());
+    harness.create_ledger(home, &LedgerOptions::<Handle>::new("coin", Supply::Units(1))).unwrap();
+    let ledgers: Vec<ListedLedger> = list_items(&mut harness, administration, "list_ledgers");
+    let token = harness.export_token(administration, ledgers[0].audit).unwrap();
+    let auditor = harness.open_session(token).unwrap();
+    let new_token = Token { secret: [7; 32], ..harness.cluster().admin_token() };
+    harness.cluster().set_admin_token(AdminToken { generation: 1, hash: new_token.to_hash() });
+    harness.open_session(new_token).unwrap();
+    assert!(harness.call::<Data>(auditor, "audit", &NoArguments).is_err(), "the auditor facet still answers");
 }
 
 #[test]

@@ -14,6 +14,7 @@ use kenvat_protocol::status::{Metric, ShardStatus};
 use kenvat_protocol::{AccountId, CodeHash, Role, ShardId, Status, Timestamp, VatId, tables};
 
 use crate::flow_control::{EXPIRY_ACCOUNT, Flow, create_overload_refusal};
+use crate::object_ids::{ESCROW_INSPECTION_OBJECT, find_inspection_generation};
 use crate::overlay::StateOverlay;
 use crate::vats::scheduling::dispatch::{check_restriction, send_attestation};
 use crate::vats::scheduling::fuel_limiter::{SHORT_TURN_FUEL, TurnCost};
@@ -184,7 +185,7 @@ impl Shared {
     #[inline]
     fn run_escrow_message(
         &mut self,
-        message: Message,
+        mut message: Message,
         context: &mut VatContext,
         sink: &mut dyn MessageSink,
     ) -> Result<(), StateError> {
@@ -207,6 +208,16 @@ impl Shared {
                 refuse_message(message, &refusal, |reply| sink.send(reply));
                 return Ok(());
             }
+        }
+        if let MessageKind::Call { target, .. } = &mut message.kind
+            && let Some(generation) = find_inspection_generation(target.object_id)
+        {
+            if generation < context.runtime.admin_token_generation {
+                let reason = "the administrator token was rotated; call get_escrow again";
+                refuse_message(message, &Refusal::new(Status::Retired, reason), |reply| sink.send(reply));
+                return Ok(());
+            }
+            target.object_id = ESCROW_INSPECTION_OBJECT;
         }
         let fuel = self.call_escrow(context, sink, |escrow, host| escrow.handle_message(message, host))?;
         self.escrow.remaining_fuel = self.escrow.remaining_fuel.saturating_sub(fuel);
