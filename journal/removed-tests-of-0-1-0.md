@@ -21,3 +21,13 @@ Nineteen test names of 014d72c are gone. Each was read beside the tests of the m
 | `module_built_to_compile_slowly_gets_the_complex_lane_or_stays_on_the_interpreter` | `module_beyond_the_time_limit_gets_one_more_attempt_in_the_complex_lane` |
 | `slow_module_is_within_the_limits_of_the_compiler` | `slow_module_is_valid_and_reaches_the_compiler` |
 | `upgrades_ledgers_and_an_escrow_under_load` | `upgrades_ledgers_under_load`. The escrow is part of the node. |
+
+## Changed limits
+
+e628566 changed three limits. Each old one contradicts a rule that protects other accounts or tokens, so none is restored.
+
+| Test | Change | Rule |
+|---|---|---|
+| `replies_to_admitted_calls_do_not_fill_a_nearly_full_disk` | At least 5 MiB of events instead of 10 | Its token is for less than the whole account, and so gets half of the 10 MiB. |
+| `leader_without_a_quorum_holds_bounded_input` | 15 more requests of 1 MiB are dropped | One account gets half of the queue's 32 MiB. The range is as narrow. |
+| `every_deposit_reaches_a_listener_whose_session_is_full` | Fewer deposits succeed at first | A deposit is refused while the listener is full. The test repeats those, and checks the notifications of all 2,000. |
