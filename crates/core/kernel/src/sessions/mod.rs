@@ -254,8 +254,11 @@ impl Sessions {
             None => {}
         }
         let session_count = services.vats.get_usage(token.account, &mut context.as_vat_context())?.session_count + 1;
-        let quotas = services.vats.get_account_quotas(token.account, &mut context.as_vat_context())?;
+        let mut quotas = services.vats.get_account_quotas(token.account, &mut context.as_vat_context())?;
         let token_usage = token.read_usage(services, context.state)?;
+        if token.is_exempt_from_allowance(session_count > quotas.lowered.max_sessions, token_usage, services) {
+            quotas.lowered = quotas.configured;
+        }
         check_quota!(quotas.max_sessions, token.weigh_session_count(session_count, token_usage))?;
         token.update_usage(services, context, |usage| usage.session_count += 1)?;
 

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::tokens::TokenRecord;
 use super::usage::SessionUsage;
 use crate::Context;
+use crate::object_ids::OPERATOR_ACCOUNT;
 use crate::services::Services;
 use crate::tables::{TOKEN_USAGE, create_key};
 
@@ -24,9 +25,14 @@ pub struct TokenUsage {
     pub sessions: SessionUsage,
 }
 
-/// A write-through cache, by token serial.
+/// Both maps are by token serial.
 #[derive(Default)]
-pub struct TokenUsages(HashMap<u64, TokenUsage>);
+pub struct TokenUsages {
+    /// A write-through cache.
+    cache: HashMap<u64, TokenUsage>,
+    /// The sessions that an owner's token had when it first exceeded the `max_sessions` of a nearly full disk.
+    baseline_session_counts: HashMap<u64, u64>,
+}
 
 impl TokenRecord {
     /// Returns whether the token gives less than the whole account.
@@ -39,7 +45,7 @@ impl TokenRecord {
     }
 
     pub fn read_usage(&self, services: &mut Services, state: &mut dyn StateReader) -> Result<TokenUsage, StateError> {
-        let cache = &mut services.token_usages.0;
+        let cache = &mut services.token_usages.cache;
         if let Some(&usage) = cache.get(&self.serial) {
             return Ok(usage);
         }
@@ -60,13 +66,36 @@ impl TokenRecord {
         let mut usage = self.read_usage(services, context.state)?;
         update(&mut usage);
         if usage.session_count == 0 {
-            services.token_usages.0.remove(&self.serial);
+            services.token_usages.cache.remove(&self.serial);
+            services.token_usages.baseline_session_counts.remove(&self.serial);
             services.overlay.delete(self.create_usage_key());
         } else {
-            services.token_usages.0.insert(self.serial, usage);
+            services.token_usages.cache.insert(self.serial, usage);
             services.overlay.put_record(self.create_usage_key(), &usage);
         }
         Ok(())
+    }
+
+    /// Returns whether only the configured `max_sessions` limits the token's next session, which a deletion on a nearly full disk
+    /// needs. `is_over_allowance` means that the session would exceed the lowered quota.
+    pub fn is_exempt_from_allowance(
+        &self,
+        is_over_allowance: bool,
+        usage: TokenUsage,
+        services: &mut Services,
+    ) -> bool {
+        let baseline_counts = &mut services.token_usages.baseline_session_counts;
+        if self.is_delegated() {
+            false
+        } else if self.account == OPERATOR_ACCOUNT {
+            true
+        } else if is_over_allowance {
+            let baseline_count = *baseline_counts.entry(self.serial).or_insert(usage.session_count);
+            usage.session_count < baseline_count + GUARANTEED_OWNER_SESSION_COUNT
+        } else {
+            baseline_counts.remove(&self.serial);
+            false
+        }
     }
 
     /// Returns what the account's `session_count` counts against `max_sessions`, if this token has opened the last one.

@@ -203,6 +203,26 @@ fn modules_of_vats_count_towards_a_quota_until_they_are_deleted() {
 }
 
 #[test]
+fn owner_and_operator_open_sessions_on_a_nearly_full_disk_despite_their_earlier_ones() {
+    let mut harness = Harness::default();
+    let owner_token = harness.request_token(harness.administration(), "create_account", &"alice").unwrap();
+    let tokens = [owner_token, harness.cluster().admin_token()];
+    let open_sessions =
+        |harness: &mut Harness, token| Vec::from_iter((0..200).filter_map(|_| harness.open_session(token).ok()));
+    for _ in 0..2 {
+        harness.cluster().set_spare_disk_bytes(None);
+        assert_eq!(tokens.map(|token| open_sessions(&mut harness, token).len()), [200, 200]);
+        harness.cluster().set_spare_disk_bytes(Some(0));
+        for _ in 0..2 {
+            let sessions = tokens.map(|token| open_sessions(&mut harness, token));
+            assert_eq!(sessions.each_ref().map(Vec::len), [8, 200]);
+            sessions.into_iter().flatten().for_each(|session| harness.close_session(session));
+            harness.run_until_idle();
+        }
+    }
+}
+
+#[test]
 fn refusal_of_a_session_names_the_nearly_full_disk_that_lowered_its_quota() {
     let mut harness = Harness::default();
     let home = harness.create_account("alice");
