@@ -246,7 +246,7 @@ fn repeats_wait_for_the_first_call_also_through_an_upgrade() -> Result {
     let mut market = Market::default();
     let ((ledger, policy), home) = (open_governed_ledger(&mut market), market.home);
     let treasury = ledger.treasury;
-    market.call::<()>(ledger.mint, "issue", &(treasury, 1, NO_MEMO, "ended"))?;
+    let policy_mint: Handle = market.call(policy, "create_forwarder", &(ledger.mint,))?;
     // More than one turn answers.
     let withdrawals =
         Vec::from_iter((0..700).map(|_| market.start_call(treasury, "withdraw", &(10, NO_PARTITION, "w"))));
@@ -254,6 +254,10 @@ fn repeats_wait_for_the_first_call_also_through_an_upgrade() -> Result {
     let offers = [(); 2].map(|()| market.start_call(treasury, "submit_offer", &arguments));
     let receipt = market.start_call(treasury, "wait_for_receipt", &("offer",));
     let vetoed = [(); 2].map(|()| market.start_call(treasury, "transfer", &(treasury, 1, NO_MEMO, "t")));
+    // Only the policy's `issue` can end while earlier debits of the treasury wait.
+    market.run_until_idle();
+    market.call::<()>(policy_mint, "issue", &(treasury, 1, NO_MEMO, "ended"))?;
+    let issues = [(); 2].map(|()| market.start_call(ledger.mint, "issue", &(treasury, 1, NO_MEMO, "waiting")));
     let weight = get_key_weight(&mut market, ledger, home);
     upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
     assert_eq!(get_key_weight(&mut market, ledger, home), weight);
@@ -269,6 +273,7 @@ fn repeats_wait_for_the_first_call_also_through_an_upgrade() -> Result {
     for call in vetoed {
         assert_error(market.wait_for_reply::<()>(call), Status::Forbidden, "policy refused: no");
     }
+    issues.into_iter().try_for_each(|call| market.wait_for_reply::<()>(call))?;
     let [first, second] = offers.map(|call| market.wait_for_reply::<SubmittedOffer>(call).unwrap());
     assert!(first == second && first.receipt.is_none() && market.poll_reply::<Receipt>(receipt).is_none());
     market.assert_balance(treasury, 970);

@@ -385,14 +385,23 @@ fn issuer_that_is_the_policy_keeps_the_order_of_its_payments() -> Result {
         market.wait_for_reply::<()>(redemption)?;
         market.assert_balance(treasury, 999);
 
+        // A debit that needs both its payment and its `issue` follows both. The read follows the `issue`.
+        market.start_call(treasury, "transfer", &(purse, 7));
+        market.start_call(mint, "issue", &(purse, 2));
+        let redemption = market.start_call(mint, "redeem", &(purse, 9));
+        market.assert_balance(wallet, 2);
+        answer_request(&mut market, policy, 3, None);
+        market.wait_for_reply::<()>(redemption)?;
+        market.assert_balance(treasury, 999);
+
         // Its read follows its own debit, although that waits for a payment from another purse.
         let creation = market.start_call(ledger.public_facet, "create_purse", &(0,));
-        answer_request(&mut market, policy, 3, None);
+        answer_request(&mut market, policy, 4, None);
         let shop: Handle = market.wait_for_reply(creation)?;
         market.call::<()>(mint, "issue", &(purse, 5))?;
         [treasury, wallet].into_iter().for_each(|source| _ = market.start_call(source, "transfer", &(shop, 1)));
         let balance = market.start_call(wallet, "get_balance", &NoArguments);
-        [5, 4].into_iter().for_each(|index| answer_request(&mut market, policy, index, None));
+        [6, 5].into_iter().for_each(|index| answer_request(&mut market, policy, index, None));
         assert_eq!(market.wait_for_reply(balance), Ok(4));
 
         // A redemption that waits for a verdict delays none of its calls that the funds cover.
@@ -403,7 +412,7 @@ fn issuer_that_is_the_policy_keeps_the_order_of_its_payments() -> Result {
         market.start_call(mint, "issue", &(shop, 10));
         let shop: Handle = market.call(policy, "create_forwarder", &(shop,))?;
         market.assert_balance(shop, 11);
-        answer_request(&mut market, policy, 6, None);
+        answer_request(&mut market, policy, 7, None);
         [payment, redemption].into_iter().try_for_each(|call| market.wait_for_reply::<()>(call))?;
 
         // A covered debit follows one that lacks funds, also with a payment between them.
@@ -411,7 +420,7 @@ fn issuer_that_is_the_policy_keeps_the_order_of_its_payments() -> Result {
             market.start_call(treasury, "transfer", &(purse, payment_amount));
             market.start_call(mint, "redeem", &(purse, redeemed_amount))
         });
-        [7, 8].into_iter().for_each(|index| answer_request(&mut market, policy, index, None));
+        [8, 9].into_iter().for_each(|index| answer_request(&mut market, policy, index, None));
         redemptions.into_iter().try_for_each(|call| market.wait_for_reply::<()>(call))?;
     }
     Ok(())
