@@ -6,12 +6,12 @@
 came back as takers, and traded at its price.
 
 **Fix.** A trade has the price of its older order, whichever of the two is matched again. A settlement that is refused as `Overloaded` is repeated, where it used to
-reject its resting orders; that part was only read, and has no test.
+reject its resting orders.
 
 A first fix matched one order at a time. An independent test showed that a book then managed only 400 to 800 orders per second, so
 that a third or more of a burst of 12,000 matching orders expired.
 
-**Tests.** `order_book_trades_at_the_resting_price_after_a_cancel_beats_a_match` and
+**Tests.** `order_book_trades_at_the_resting_price_after_a_cancel_beats_a_match`, `order_book_repeats_a_settlement_that_is_refused_as_overloaded` and
 `order_book_starts_a_settlement_while_an_earlier_one_is_unanswered`.
 
 **Cost.** None.

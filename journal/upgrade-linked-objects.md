@@ -18,3 +18,5 @@ that are already deployed, whose old code does the export.
 Reading the code showed that `handle_offer_closed` was skipped silently if an upgrade had changed `Agent::Data`. The
 refund itself was right. The SDK cannot call that method without the data, so it now calls
 `handle_unreadable_offer_closed`, whose default writes to the log.
+
+**Test.** `agent_learns_of_the_refund_of_an_offer_whose_data_type_has_changed`.

@@ -5,11 +5,14 @@ extern crate alloc;
 
 use alloc::string::String;
 use alloc::vec::Vec;
+use core::sync::atomic::{AtomicBool, Ordering};
 use core::time::Duration;
 
-use kenvat::rights::{MintRef, PolicyRequest, PurseRef, Receipt, RecoveryHomeRef, Terms};
+use kenvat::rights::{
+    Agent, CloseReason, MintRef, Offer, OfferId, PolicyRequest, PurseRef, Receipt, RecoveryHomeRef, Terms,
+};
 use kenvat::{
-    Attestation, CallSet, Contract, Data, Decode, Encode, Exported, Forwarder, NoArguments, Reference, Reply,
+    Attestation, CallSet, Contract, Data, Decode, Decoder, Encode, Exported, Forwarder, NoArguments, Reference, Reply,
 };
 use kenvat::{Response, Result, Shared, StateReader, StateWriter, Upgrade, ensure, format_error};
 
@@ -21,7 +24,34 @@ trait Account {
 #[derive(Encode, Decode)]
 struct Cell(u64);
 
-#[kenvat::object]
+#[kenvat::object(Account, Agent)]
+impl Cell {}
+
+/// Whether the state was imported.
+static IS_UPGRADED: AtomicBool = AtomicBool::new(false);
+
+/// An integer before an upgrade, and text after it.
+struct OfferData;
+
+impl<'a> Decode<'a> for OfferData {
+    fn decode(decoder: &mut Decoder<'a>) -> Result<Self> {
+        match IS_UPGRADED.load(Ordering::Relaxed) {
+            true => decoder.read::<&str>().map(|_| Self),
+            false => decoder.read::<u64>().map(|_| Self),
+        }
+    }
+}
+
+impl Agent for Cell {
+    type Data = OfferData;
+
+    fn handle_offer(&mut self, _: Offer, _: OfferData) {}
+
+    fn handle_offer_closed(&mut self, offer_id: OfferId, _: CloseReason, _: OfferData) {
+        kenvat::log!("offer {offer_id} is closed");
+    }
+}
+
 impl Account for Cell {
     fn add(&mut self, amount: u64) -> u64 {
         self.0 += amount;
@@ -272,6 +302,7 @@ impl Upgrade for Fixture {
     }
 
     async fn import_state(reader: &mut StateReader) -> Result<Self> {
+        IS_UPGRADED.store(true, Ordering::Relaxed);
         reader.read_objects::<Cell>().await?;
         let fixture: Self = reader.read_record().await?;
         ensure!(fixture.total != UNIMPORTABLE_TOTAL, "cannot import total {UNIMPORTABLE_TOTAL}");

@@ -119,6 +119,29 @@ fn order_book_starts_a_settlement_while_an_earlier_one_is_unanswered() -> Result
 }
 
 #[test]
+fn order_book_repeats_a_settlement_that_is_refused_as_overloaded() -> Result {
+    let mut exchange = Exchange::new(0);
+    let Exchange { book, base, quote, .. } = exchange;
+    let terms = create_terms(5, 50).with_data(&10);
+    let mut orders = Vec::from_iter((0..2000).map(|_| exchange.market.make_offer(base, book, quote, terms.clone())));
+    exchange.market.run_until_idle();
+    let (administration, vat) = (exchange.market.administration(), exchange.market.get_vat_id(exchange.book).0);
+    exchange.market.call::<()>(administration, "suspend_vat", &(vat,))?;
+    orders.extend((0..2000).map(|_| exchange.start_buy_order(5, 10)));
+    let market = &mut exchange.market;
+    market.run_until_idle();
+    // The escrow's replies queue up behind the buy orders, and exceed this quota.
+    market.set_quota("alice", "max_queued_messages", 10);
+    market.run_until_idle();
+    market.call::<()>(administration, "resume_vat", &(vat,))?;
+    for order in orders {
+        assert_eq!(market.wait_for_receipt(order)?.reason, None);
+    }
+    assert!(market.cluster().sum_metric("overloaded_queue_quota_total") > 0, "no settlement was refused");
+    Ok(())
+}
+
+#[test]
 fn order_book_finds_the_best_orders_that_add_up() {
     let many_small_orders = [[1; 20].as_slice(), &[160, 140]].concat();
     let cases: [(&[u64], u64, &[u64]); 4] = [

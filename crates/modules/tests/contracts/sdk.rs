@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use kenvat_interface::{Data, Decode, Handle, NoArguments, Result, Status};
 
-use crate::market::{FIXTURE, Market, UNITS, assert_error};
+use crate::market::{FIXTURE, Market, UNITS, assert_error, create_terms};
 
 #[derive(Decode)]
 #[value(crate = kenvat_interface, extensible)]
@@ -277,5 +277,24 @@ fn calls_of_many_sizes_do_not_grow_the_heap_for_good() -> Result {
     assert!(read_heap_bytes(&mut market, vat.control)? < initial_bytes + (5 << 18));
     cells.into_iter().for_each(|(index, cell)| assert_eq!(market.call(cell, "add", &(1,)), Ok(index + 1_u64)));
     market.assert_no_turn_failed();
+    Ok(())
+}
+
+#[test]
+fn agent_learns_of_the_refund_of_an_offer_whose_data_type_has_changed() -> Result {
+    let mut market = Market::default();
+    let (purse, fixture) = (market.open_ledger(UNITS).treasury, market.spawn_fixture());
+    let agent = market.call(fixture.root, "create_cell", &(0,))?;
+    let terms = create_terms(1, 1).with_data(&7);
+    let offers = [(); 3].map(|()| market.make_offer(purse, agent, purse, terms.clone()));
+    market.cancel_offer(offers[0])?;
+    market.run_until_idle();
+    market.upgrade_vat(fixture.control, FIXTURE)?;
+    market.cancel_offer(offers[1])?;
+    assert_eq!(market.wait_for_receipt(offers[2])?.reason.as_deref(), Some("expired"));
+    market.run_until_idle();
+    let lines = market.read_logs(fixture.control)?;
+    let count_lines = |text| lines.iter().filter(|line| line.contains(text)).count();
+    assert_eq!(["is closed", "its data is not of the agent's type"].map(count_lines), [1, 2], "{lines:?}");
     Ok(())
 }
