@@ -139,7 +139,7 @@ impl Budget {
         check_limits(caller, [&self.get_usage(caller.account), &self.total_usage], pool, weight)
     }
 
-    /// Like [`Self::reserve_usage`], for a result that cannot be refused. It may exceed the allowance by a 64th of the
+    /// Like [`Self::reserve_usage`], for a result or a call that should not be refused. It may exceed the allowance by a 64th of the
     /// capacity, while the part that is reserved for small accounts is unused.
     pub fn reserve_overdraft(&mut self, caller: Caller, pool: Pool, weight: u32) -> Result {
         let capacity = pool.get_capacity();

@@ -4,8 +4,10 @@ use kenvat::rights::{Amount, PurseId, PurseRef, Terms};
 use kenvat::system::{Handle, StoredCall, estimate_deadline_us, get_steady_time_us};
 use kenvat::{Call, Decode, Decoder, Encode, Result, ensure, get_sender_vat};
 
-use super::{ALL_CALLS, CallKind, Dependency, PendingOperation, PendingOperations, Scope, URGENT_CALLS};
-use crate::budget::{Caller, Pool};
+use super::{
+    ALL_CALLS, CallKind, Dependency, LEDGER_CHANGES, PendingOperation, PendingOperations, Scope, URGENT_CALLS,
+};
+use crate::budget::{Budget, Caller, Pool};
 use crate::facets::{Access, Facet, find_argument_object, get_record_id, is_purse_object};
 use crate::operations::Operation;
 use crate::policy::set_required_timer;
@@ -140,13 +142,17 @@ impl LedgerState {
             return Ok(false);
         }
         let (caller, has_deadline) = (Caller::from_sender(), scope.kind.is_urgent());
-        if has_deadline && self.budget.check_usage(caller, Pool::DeferredCalls, 2).is_err() {
+        // An urgent call that finds no room runs at once, unless an earlier change of its sender would then undo it.
+        let follows_change = scope.kind == CallKind::LedgerChange
+            && self.pending.lanes.has_earlier_call((scope.stage, LEDGER_CHANGES, scope.sender), operation_id);
+        if has_deadline && !follows_change && self.budget.check_usage(caller, Pool::DeferredCalls, 2).is_err() {
             return Ok(false);
         }
         let overdue_us = get_steady_time_us() + MAX_URGENT_DELAY_US;
         let call = StoredCall::take_from(call);
         let operation = Operation::Call(DeferredCall { call, requirement, overdue_us, is_cancelled: false });
-        match self.budget.reserve_usage(caller, Pool::DeferredCalls, operation.get_weight()) {
+        let reserve_weight = if follows_change { Budget::reserve_overdraft } else { Budget::reserve_usage };
+        match reserve_weight(&mut self.budget, caller, Pool::DeferredCalls, operation.get_weight()) {
             Ok(()) if has_deadline => {
                 set_required_timer(operation_id, estimate_deadline_us(overdue_us));
                 self.push_pending(caller, operation, scope, None);

@@ -1,11 +1,16 @@
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use kenvat_harness::PendingCall;
 use kenvat_interface::{
-    AccountUsage, Handle, NoArguments, OfferInfo, OfferState, Operation, PolicyRequest, Result, Status,
+    AccountUsage, Data, Handle, NoArguments, OfferInfo, OfferState, Operation, PolicyRequest, Result, Status,
 };
+use kenvat_modules::LEDGER;
+use proptest::prelude::RngExt;
+use proptest::test_runner::{RngAlgorithm, TestRng};
 
-use crate::market::{Ledger, Market, TEST_AGENT, UNITS, assert_error, create_refund_receipt, create_terms};
+use crate::market::{ITEMS, Ledger, Market, TEST_AGENT, UNITS, assert_error, create_refund_receipt, create_terms};
+use crate::upgrade::upgrade_system_contract;
 
 /// Returns a ledger and its policy, which answers only through [`answer_request`].
 pub fn open_governed_ledger(market: &mut Market) -> (Ledger, Handle) {
@@ -293,13 +298,285 @@ fn policy_can_freeze_before_the_verdict_that_its_remote_redemption_awaits() -> R
 }
 
 #[test]
-#[should_panic(expected = "the issue has overtaken the transfer")]
-fn known_issue_issue_of_the_policy_overtakes_its_transfer_from_the_treasury() {
+fn issue_of_the_policy_follows_its_transfer_if_the_treasury_does_not_cover_both() {
+    for verdict_delay_s in [0, 20] {
+        let mut market = Market::default();
+        let (ledger, policy, [purse]) = open_governed_purses(&mut market, [(0, 0)]);
+        let [mint, treasury, wallet] =
+            [ledger.mint, ledger.treasury, purse].map(|target| create_forwarder(&mut market, policy, target));
+        let transfer = market.start_call(treasury, "transfer", &(purse, 1000));
+        let issue = market.start_call(mint, "issue", &(purse, 1));
+        if verdict_delay_s > 0 {
+            // `approve` can still read the destination.
+            market.assert_balance(wallet, 0);
+            market.advance_time(Duration::from_secs(verdict_delay_s));
+        }
+        answer_request(&mut market, policy, 1, None);
+        assert_eq!(market.wait_for_reply(transfer), Ok(()), "the issue has overtaken the transfer");
+        assert_error(market.wait_for_reply::<()>(issue), Status::InvalidArgument, "insufficient funds");
+    }
+}
+
+#[test]
+fn issue_of_the_policy_follows_only_its_withdrawal_of_the_same_item_also_through_an_upgrade() -> Result {
+    let mut market = Market::default();
+    let policy = market.spawn_fixture().root;
+    let ledger = market.open_ledger_with_policy(ITEMS, Some(policy));
+    let [mint, treasury] = [ledger.mint, ledger.treasury].map(|target| create_forwarder(&mut market, policy, target));
+    let creation = market.start_call(ledger.public_facet, "create_purse", &NoArguments);
+    answer_request(&mut market, policy, 0, None);
+    let purse: Handle = market.wait_for_reply(creation)?;
+    let withdrawal = market.start_call(treasury, "withdraw", &(Vec::from_iter(0..4096_u64),));
+    let issues = [5000, 7].map(|item| {
+        market.run_until_idle();
+        upgrade_system_contract(&mut market, ledger.mint, LEDGER).unwrap();
+        market.start_call(mint, "issue", &(purse, [item]))
+    });
+    market.run_until_idle();
+    assert_eq!(market.poll_reply(issues[0]), Some(Ok(())));
+    upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
+    answer_request(&mut market, policy, 1, None);
+    market.wait_for_reply::<Handle>(withdrawal)?;
+    assert_error(market.wait_for_reply::<()>(issues[1]), Status::InvalidArgument, "item 7 is absent");
+    market.assert_no_turn_failed();
+    Ok(())
+}
+
+#[test]
+fn debits_and_reads_of_the_treasury_by_the_policy_have_the_results_of_call_order() {
+    for seed in 0..100 {
+        let (mut market, mut random) = (Market::default(), TestRng::from_seed(RngAlgorithm::ChaCha, &[seed; 32]));
+        let (ledger, policy, [payee, remote_payee, purse]) =
+            open_governed_purses(&mut market, [(0, 0), (0, 1), (0, 0)]);
+        let [mint, treasury, wallet] =
+            [ledger.mint, ledger.treasury, purse].map(|target| create_forwarder(&mut market, policy, target));
+        let (mut treasury_balance, mut purse_balance) = (1000, 0);
+        let (mut reads, mut debits, mut verdicts) = (Vec::new(), Vec::new(), Vec::new());
+        for _ in 0..14 {
+            let (choice, amount) = (random.random_range(0..6), random.random_range(0..400_u64));
+            let destination = if random.random_ratio(1, 4) { remote_payee } else { payee };
+            let is_vetoed = choice < 2 && random.random_ratio(1, 4);
+            let call = match choice {
+                0 | 1 => {
+                    verdicts.push((3 + verdicts.len(), is_vetoed.then_some("blocked")));
+                    market.start_call(treasury, "transfer", &(destination, amount))
+                }
+                2 => market.start_call(mint, "issue", &(destination, amount)),
+                3 => market.start_call(mint, "issue", &(purse, amount)),
+                _ => {
+                    let (target, balance) =
+                        if choice == 4 { (treasury, treasury_balance) } else { (wallet, purse_balance) };
+                    reads.push((market.start_call(target, "get_balance", &NoArguments), balance));
+                    continue;
+                }
+            };
+            let is_paid = !is_vetoed && amount <= treasury_balance;
+            treasury_balance -= if is_paid { amount } else { 0 };
+            purse_balance += if is_paid && choice == 3 { amount } else { 0 };
+            debits.push((call, is_paid));
+        }
+        while !verdicts.is_empty() {
+            let (index, veto_reason) = verdicts.swap_remove(random.random_range(0..verdicts.len()));
+            answer_request(&mut market, policy, index, veto_reason);
+        }
+        for (call, is_paid) in debits {
+            assert_eq!(market.wait_for_reply::<()>(call).is_ok(), is_paid, "seed {seed}");
+        }
+        for (call, expected_balance) in reads {
+            assert_eq!(market.wait_for_reply(call), Ok(expected_balance), "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn verdict_can_await_an_issue_that_follows_a_read_or_an_unfunded_debit_of_the_treasury() -> Result {
+    let mut market = Market::default();
+    let (ledger, policy, [payer, payee]) = open_governed_purses(&mut market, [(997, 0), (0, 0)]);
+    let [mint, treasury, wallet] =
+        [ledger.mint, ledger.treasury, payer].map(|target| create_forwarder(&mut market, policy, target));
+    let refill = market.start_call(wallet, "transfer", &(ledger.treasury, 100));
+    let payment = market.start_call(treasury, "transfer", &(payee, 50));
+    market.call::<()>(mint, "issue", &(payee, 1))?;
+    answer_request(&mut market, policy, 2, None);
+    market.start_call(treasury, "get_balance", &NoArguments);
+    market.call::<()>(mint, "issue", &(payee, 1))?;
+    answer_request(&mut market, policy, 3, None);
+    [refill, payment].into_iter().try_for_each(|call| market.wait_for_reply(call))
+}
+
+fn start_transfer_in_new_session(market: &mut Market, source: Handle, destination: Handle) -> PendingCall {
+    let home = market.home;
+    let token = market.export_token(home, home).unwrap();
+    let session = market.open_session(token).unwrap();
+    let [source, destination] = [source, destination].map(|purse| market.share_reference(purse, session).unwrap());
+    market.start_call(source, "transfer", &(destination, 1))
+}
+
+/// Has each purse pay the next, and approves each payment once the policy has read its destination. The policy itself makes
+/// the first `own_count` payments. Returns the balances that it has read.
+fn run_payment_cycle<const COUNT: usize>(partitions: [u32; COUNT], own_count: usize, delay_s: u64) -> Vec<Option<u64>> {
+    let mut market = Market::default();
+    let (_, policy, purses) = open_governed_purses(&mut market, partitions.map(|partition| (10, partition)));
+    let forwarders = purses.map(|purse| create_forwarder(&mut market, policy, purse));
+    let payments = Vec::from_iter((0..COUNT).map(|index| {
+        let destination = purses[(index + 1) % COUNT];
+        let payment = match index < own_count {
+            true => market.start_call(forwarders[index], "transfer", &(destination, 1)),
+            false => start_transfer_in_new_session(&mut market, purses[index], destination),
+        };
+        market.run_until_idle();
+        payment
+    }));
+    let reads = Vec::from_iter(
+        (0..COUNT).map(|index| market.start_call(forwarders[(index + 1) % COUNT], "get_balance", &NoArguments)),
+    );
+    market.advance_time(Duration::from_secs(delay_s));
+    let mut balances = vec![None; COUNT];
+    for index in (0..COUNT).rev().cycle().take(COUNT * COUNT) {
+        market.run_until_idle();
+        if balances[index].is_none()
+            && let Some(balance) = market.poll_reply(reads[index])
+        {
+            balances[index] = balance.ok();
+            answer_request(&mut market, policy, COUNT + index, None);
+        }
+    }
+    payments.into_iter().for_each(|payment| assert_eq!(market.wait_for_reply(payment), Ok(())));
+    balances
+}
+
+#[test]
+fn policy_can_read_the_destinations_of_payments_in_a_cycle() {
+    for own_count in [0, 1] {
+        assert_eq!(run_payment_cycle([0; 2], own_count, 0), [10, 9].map(Some));
+        assert_eq!(run_payment_cycle([0; 3], own_count, 0), [9, 10, 9].map(Some));
+    }
+}
+
+#[test]
+fn policy_can_read_the_destinations_of_a_cycle_that_is_long_or_spans_partitions() {
+    run_payment_cycle([0, 1], 0, 16);
+    run_payment_cycle([0, 0, 1], 0, 16);
+    run_payment_cycle([0; 20], 0, 16);
+}
+
+#[test]
+#[should_panic(expected = "policy_timeout_us")]
+fn known_issue_policy_cannot_read_the_destinations_of_a_cycle_of_its_own_payments() {
+    run_payment_cycle([0; 2], 2, 16);
+}
+
+#[test]
+fn read_of_the_policy_waits_for_a_slow_verdict_outside_a_cycle() {
+    let mut market = Market::default();
+    let (ledger, policy, purses) = open_governed_purses(&mut market, [(10, 0); 2]);
+    start_transfer_in_new_session(&mut market, purses[0], ledger.treasury);
+    start_transfer_in_new_session(&mut market, purses[1], purses[0]);
+    let reads = purses.map(|purse| {
+        let forwarder = create_forwarder(&mut market, policy, purse);
+        market.run_until_idle();
+        market.start_call(forwarder, "get_balance", &NoArguments)
+    });
+    market.advance_time(Duration::from_secs(25));
+    [2, 3].into_iter().for_each(|index| answer_request(&mut market, policy, index, None));
+    assert_eq!(reads.map(|read| market.wait_for_reply(read)), [Ok(9), Ok(9)]);
+}
+
+/// The policy's verdict awaits the read of another vat, such as the target of a `Forwarder`.
+#[test]
+fn other_vat_can_read_a_purse_whose_calls_wait_for_the_verdict_on_a_payment_into_it() -> Result {
+    for partition_count in [1, 2] {
+        let mut market = Market::default();
+        let policy = market.spawn_fixture().root;
+        let ledger = market.open_partitioned_ledger(partition_count, Some(policy));
+        let creation = market.start_call(ledger.public_facet, "create_purse", &(0,));
+        answer_request(&mut market, policy, 0, None);
+        let (purse, reader) = (market.wait_for_reply(creation)?, market.spawn_fixture().root);
+        let forwarder = create_forwarder(&mut market, reader, purse);
+        let payment = market.start_call(ledger.treasury, "transfer", &(purse, 5));
+        let reads = [(); 100].map(|()| market.start_call(purse, "get_balance", &NoArguments));
+        let repayment = market.start_call(purse, "transfer", &(ledger.treasury, 1));
+        answer_request(&mut market, policy, 2, None);
+        market.run_until_idle();
+        market.assert_balance(forwarder, 0);
+        answer_request(&mut market, policy, 1, None);
+        [payment, repayment].into_iter().try_for_each(|call| market.wait_for_reply::<()>(call))?;
+        reads.into_iter().for_each(|read| assert_eq!(market.wait_for_reply(read), Ok(5)));
+    }
+    Ok(())
+}
+
+/// No verdict awaits a call here, so none may time out, however late the verdicts are.
+#[test]
+fn random_calls_of_the_policy_and_of_others_are_all_answered_after_slow_verdicts() -> Result {
+    for seed in 0..60 {
+        let (mut market, mut random) = (Market::default(), TestRng::from_seed(RngAlgorithm::ChaCha, &[seed; 32]));
+        let [policy, relay] = [(); 2].map(|()| market.spawn_fixture().root);
+        let partition_count = 1 + u32::from(seed % 2);
+        let ledger = market.open_partitioned_ledger(partition_count, Some(policy));
+        let mut targets = vec![ledger.treasury];
+        for index in 0..3 {
+            let withdrawal = market.start_call(ledger.treasury, "withdraw", &(250, index % partition_count));
+            answer_request(&mut market, policy, index as usize, None);
+            targets.push(market.wait_for_reply(withdrawal)?);
+        }
+        targets.push(ledger.mint);
+        let mut callers = vec![targets.clone()];
+        for vat in [policy, policy, relay] {
+            callers.push(targets.iter().map(|&target| create_forwarder(&mut market, vat, target)).collect());
+        }
+        let (mut calls, mut open_requests, mut request_count) = (Vec::new(), Vec::new(), 3);
+        for round in 0..6 {
+            for _ in 0..12 {
+                let caller = &callers[random.random_range(0..callers.len())];
+                let (purse, other) = (caller[random.random_range(0..4)], targets[random.random_range(0..4)]);
+                let arguments = (other, random.random_range(0..300_u64));
+                calls.push(match random.random_range(0..8) {
+                    0 | 1 => market.start_call(purse, "transfer", &arguments),
+                    2 => market.start_call(purse, "deposit", &arguments),
+                    3 | 4 => market.start_call(caller[4], "issue", &arguments),
+                    5 => market.start_call(caller[4], "redeem", &arguments),
+                    _ => market.start_call(purse, "get_balance", &NoArguments),
+                });
+            }
+            market.advance_time(Duration::from_secs(random.random_range(1..5)));
+            if round == seed % 12 {
+                upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
+            }
+            let previous_count = request_count;
+            request_count = market.query::<Vec<PolicyRequest>>(policy, "list_policy_requests").len();
+            open_requests.extend(previous_count..request_count);
+            for _ in 0..open_requests.len() / 3 {
+                let index = open_requests.swap_remove(random.random_range(0..open_requests.len()));
+                answer_request(&mut market, policy, index, random.random_ratio(1, 4).then_some("blocked"));
+            }
+        }
+        while !open_requests.is_empty() {
+            open_requests.drain(..).for_each(|index| answer_request(&mut market, policy, index, None));
+            market.run_until_idle();
+            let previous_count = request_count;
+            request_count = market.query::<Vec<PolicyRequest>>(policy, "list_policy_requests").len();
+            open_requests.extend(previous_count..request_count);
+        }
+        for (index, call) in calls.into_iter().enumerate() {
+            let result = market.poll_reply::<Data>(call).unwrap_or_else(|| panic!("seed {seed}: call {index} waits"));
+            assert!(!result.is_err_and(|error| error.message().contains("policy_timeout_us")), "seed {seed}");
+        }
+        market.audit_ledger(ledger);
+        market.assert_no_turn_failed();
+    }
+    Ok(())
+}
+
+/// An `approve` that tops up the source sends the same calls, and needs this result.
+#[test]
+#[should_panic(expected = "the payment has overtaken the debit")]
+fn known_issue_payment_of_the_policy_overtakes_its_own_debit() {
     let mut market = Market::default();
     let (ledger, policy, [purse]) = open_governed_purses(&mut market, [(0, 0)]);
-    let [mint, treasury] = [ledger.mint, ledger.treasury].map(|target| create_forwarder(&mut market, policy, target));
-    let transfer = market.start_call(treasury, "transfer", &(purse, 1000));
-    market.start_call(mint, "issue", &(purse, 1));
+    let [mint, wallet] = [ledger.mint, purse].map(|target| create_forwarder(&mut market, policy, target));
+    let debit = market.start_call(wallet, "transfer", &(ledger.treasury, 5));
+    market.start_call(mint, "issue", &(purse, 5));
     answer_request(&mut market, policy, 1, None);
-    assert_eq!(market.wait_for_reply(transfer), Ok(()), "the issue has overtaken the transfer");
+    assert!(market.wait_for_reply::<()>(debit).is_err(), "the payment has overtaken the debit");
 }

@@ -479,3 +479,30 @@ fn close_of_a_spending_facet_does_not_depend_on_an_unavailable_partition() -> Re
     }
     Ok(())
 }
+
+#[test]
+fn freeze_at_the_limit_of_waiting_calls_follows_its_callers_unfreeze() -> Result {
+    let mut market = Market::default();
+    let ledger = market.open_partitioned_ledger(4, None);
+    let (partition, shard) = find_stoppable_partition(&mut market);
+    let [purse, payee] = [0, partition].map(|partition| open_purse(&mut market, ledger, 10, partition));
+    market.cluster().stop_shard(shard);
+    market.start_call(purse, "transfer", &(payee, 1));
+    market.start_call(purse, "get_balance", &NoArguments);
+    let unfreeze = market.start_call(ledger.mint, "set_frozen", &(false,));
+    // The arguments of a waiting call are not checked yet, and add to its weight.
+    for padding_bytes in [100_000, 10_000, 1000, 100, 0] {
+        let result = (0..200).find_map(|_| {
+            let read = market.start_call(purse, "get_balance", &("x".repeat(padding_bytes),));
+            market.advance_time(Duration::from_millis(10));
+            market.poll_reply::<u64>(read)
+        });
+        assert_error(result.expect("the limit is not reached"), Status::QuotaExceeded, "waiting calls");
+    }
+    let freeze = market.start_call(ledger.mint, "set_frozen", &(true,));
+    market.advance_time(Duration::from_secs(4));
+    market.cluster().start_shard(shard);
+    [unfreeze, freeze].into_iter().try_for_each(|call| market.wait_for_reply::<()>(call))?;
+    assert_error(market.transfer(ledger.treasury, ledger.treasury, 1), Status::Forbidden, "frozen");
+    Ok(())
+}
