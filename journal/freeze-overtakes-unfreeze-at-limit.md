@@ -1,6 +1,6 @@
 # At the limit of waiting calls, a freeze overtook its caller's unfreeze
 
-**Found by** reading the code.
+**Found by** reading the code, and by an independent test of the ledger.
 
 **Symptom.** While a partition was unavailable, `set_frozen(false)` waited, and the account then filled its allowance of waiting calls.
 The same caller's `set_frozen(true)` succeeded, but the ledger ended up unfrozen.

@@ -218,8 +218,9 @@ impl LedgerState {
         self.resolve_object(get_target_object(), facet)
     }
 
+    /// Returns a revoked reference if the epoch of `purse` exceeds [`MAX_EPOCH`].
     pub fn create_facet(&self, facet: Facet, purse: PurseId) -> PurseRef {
-        facet.create_reference(purse, self.revocations.get_epoch(purse))
+        facet.create_reference(purse, self.revocations.get_epoch(purse).min(MAX_EPOCH))
     }
 
     /// Returns the reference to the spending facet whose record is `facet`.

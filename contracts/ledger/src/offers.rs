@@ -13,6 +13,9 @@ use crate::operations::Operation;
 use crate::payouts::create_refund_receipt;
 use crate::protocol::{EscrowPeerRef, HoldKey, OfferOrigin, send_required};
 
+/// The waiting calls of `make_offer` with one `offer_key` that the turn of a cancel examines.
+const MAX_CANCELLED_CALL_COUNT: usize = 256;
+
 #[derive(Encode, Decode)]
 #[value(positional)]
 pub struct OfferRequest {
@@ -130,13 +133,21 @@ impl LedgerState {
                 }
             }
             None => {
-                if let Some((operation_id, call)) = self.pending.find_waiting_offer(caller.purse, offer_key) {
+                if let Some((_, call)) = self.pending.find_waiting_offer(caller.purse, offer_key, 0) {
                     check_facet(call.get_spending_facet())?;
-                    call.is_cancelled = true;
-                    self.pending.wake_operation(operation_id);
-                    self.pending.schedule_drain();
                 }
             }
+        }
+        // An overtaken duplicate would open once the first offer has ended.
+        let mut previous_id = 0;
+        for _ in 0..MAX_CANCELLED_CALL_COUNT {
+            let Some((id, call)) = self.pending.find_waiting_offer(caller.purse, offer_key, previous_id) else { break };
+            if check_facet(call.get_spending_facet()).is_ok() {
+                call.is_cancelled = true;
+                self.pending.wake_operation(id);
+                self.pending.schedule_drain();
+            }
+            previous_id = id;
         }
         Ok(())
     }

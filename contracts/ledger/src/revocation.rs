@@ -160,10 +160,11 @@ impl Recovery for LedgerState {
         Ok(MintRef(Reference::from_own_object(self.revocations.get_mint_object())))
     }
 
-    /// The mint hands out the treasury and an auditor facet, so those are revoked with it.
+    /// The mint hands out the treasury and an auditor facet, so those are revoked with it. It must not fail for lack of epochs,
+    /// so the treasury can enter the one after [`MAX_EPOCH`], which no reference has.
     fn revoke_mint(&mut self) -> Result<MintRef> {
         self.check_owner(TREASURY, "ledger")?;
-        self.start_epoch(TREASURY)?;
+        self.start_epoch(TREASURY);
         self.revocations.mint_epoch += 1;
         self.recover_mint()
     }
@@ -175,7 +176,9 @@ impl Recovery for LedgerState {
             return Err(create_closed_error());
         }
         self.check_owner(purse, "purse")?;
-        self.start_epoch(purse)?;
+        let has_epoch = self.revocations.get_epoch(purse) < MAX_EPOCH && purse <= MAX_REVOCABLE_PURSE;
+        ensure!(has_epoch, LimitExceeded, "purse {purse} cannot be revoked any more; move its funds to a new purse");
+        self.start_epoch(purse);
         Ok(self.create_facet(Facet::Full, purse))
     }
 }
@@ -187,19 +190,16 @@ impl LedgerState {
         Ok(())
     }
 
-    fn start_epoch(&mut self, purse: PurseId) -> Result {
-        let epoch = self.revocations.get_epoch(purse);
-        let has_epoch = epoch < MAX_EPOCH && purse <= MAX_REVOCABLE_PURSE;
-        ensure!(has_epoch, LimitExceeded, "purse {purse} cannot be revoked any more; move its funds to a new purse");
+    fn start_epoch(&mut self, purse: PurseId) {
+        let epoch = self.revocations.get_epoch(purse).min(MAX_EPOCH);
         self.revocations
             .by_purse
             .insert(purse, Revocation { epoch: epoch + 1, last_operation_id: self.pending.last_id });
-        self.revocations.end_times.insert(get_epoch_key(purse, epoch), RecordedTime::read_clocks());
+        self.revocations.end_times.get_or_insert_with(get_epoch_key(purse, epoch), RecordedTime::read_clocks);
         self.pending.wake_revoked_operation(purse, self.pending.last_id);
         self.pending.schedule_drain();
         self.schedule_deposit_failures(purse);
         // The holder of a revoked reference may have set it.
         self.listeners.remove(purse);
-        Ok(())
     }
 }

@@ -6,7 +6,7 @@ use kenvat::system::get_reference_target;
 use kenvat::{Encode, Reference, Reply, Result, get_target_object};
 
 use super::{Completion, ResultKind, ScopedKey, weigh_receipt_items};
-use crate::facets::{Facet, identify_purse};
+use crate::facets::{Facet, identify_purse, is_purse_object};
 use crate::offers::OfferRequest;
 use crate::operations::{Operation, Transfer};
 use crate::{LedgerState, check_text_size};
@@ -70,6 +70,12 @@ impl LedgerState {
     fn scope_purse_key<'a>(&mut self, key: IdempotencyKey<'a>) -> Result<ScopedKey<'a>> {
         let scope = self.resolve_spender(get_target_object())?;
         self.scope_key(scope, key)
+    }
+
+    /// Returns the id of the record for `key` in the current call, whose target is the purse or the mint `object_id`.
+    pub fn locate_key(&mut self, object_id: u64, key: IdempotencyKey<'_>) -> Option<u64> {
+        let scope = if is_purse_object(object_id) { self.resolve_spender(object_id).ok()? } else { MINT_SCOPE };
+        Some(self.scope_key(scope, key).ok()?.record_id)
     }
 
     /// Returns the hash of a method and its arguments. `create_arguments` returns those with the given `amounts`.

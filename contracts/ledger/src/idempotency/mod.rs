@@ -278,7 +278,13 @@ impl LedgerState {
         }
         let mut expired_weight = 0;
         while let Some(record_id) = self.keys.pop_expired(timer_id & RECORD_ID_MASK) {
-            expired_weight += self.remove_key(record_id);
+            if self.pending.has_keyed_call(record_id) {
+                // That call has arrived in time, and must find the outcome. The next bucket checks again.
+                self.schedule_key_expiry(record_id, 1);
+                expired_weight += 1;
+            } else {
+                expired_weight += self.remove_key(record_id);
+            }
             if expired_weight >= WEIGHT_PER_TURN {
                 return set_required_timer(timer_id, get_time_us());
             }

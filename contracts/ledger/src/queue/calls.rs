@@ -5,7 +5,8 @@ use kenvat::system::{Handle, StoredCall, estimate_deadline_us, get_steady_time_u
 use kenvat::{Call, Decode, Decoder, Encode, Result, ensure, get_sender_vat};
 
 use super::{
-    ALL_CALLS, CallKind, Dependency, LEDGER_CHANGES, PendingOperation, PendingOperations, Scope, URGENT_CALLS,
+    ALL_CALLS, ANY_SENDER, CallKind, Dependency, LEDGER_CHANGES, PendingOperation, PendingOperations, Scope, Stage,
+    URGENT_CALLS,
 };
 use crate::budget::{Budget, Caller, Pool};
 use crate::facets::{Access, Facet, find_argument_object, get_record_id, is_purse_object};
@@ -22,6 +23,9 @@ const MAX_REFERENCE_COUNT: usize = 8;
 /// Covers the largest restriction, which the kernel stores.
 const SLOT_WEIGHT: usize = 64;
 const JOURNAL_READ_WEIGHT: usize = 16;
+/// The methods that take an idempotency key, and the index of that argument.
+const KEY_ARGUMENTS: [(&str, usize); 6] =
+    [("transfer", 3), ("withdraw", 2), ("submit_offer", 0), ("wait_for_receipt", 0), ("issue", 3), ("redeem", 2)];
 
 /// What a call needs besides the end of the earlier calls in its lanes.
 #[derive(Default, Encode, Decode)]
@@ -58,6 +62,10 @@ impl DeferredCall {
         self.requirement.get_dependency()
     }
 
+    pub(super) fn get_object_id(&self) -> u64 {
+        self.call.get_object_id()
+    }
+
     pub fn reads_journal(&self) -> bool {
         ["get_statement", "find_outcome", "read_journal"].into_iter().any(|name| self.call.has_method(name))
     }
@@ -87,12 +95,16 @@ struct ArgumentReader<'a, 'call>(&'a Call<'call>);
 
 impl ArgumentReader<'_, '_> {
     fn read_argument<T: for<'a> Decode<'a>>(&self, index: usize) -> Option<T> {
+        self.decode_argument(index, |decoder| decoder.read().ok())
+    }
+
+    fn decode_argument<T>(&self, index: usize, decode: impl FnOnce(&mut Decoder<'_>) -> Option<T>) -> Option<T> {
         let (mut table, handles) = ([Handle::NONE; MAX_REFERENCE_COUNT], self.0.arguments.handles());
         table.iter_mut().zip(handles).for_each(|(entry, handle)| *entry = *handle);
         let mut decoder = Decoder::new(self.0.arguments.remaining_bytes(), &mut table);
         decoder.begin_array().ok().filter(|&count| index < count)?;
         (0..index).try_for_each(|_| decoder.skip_value().map(drop)).ok()?;
-        decoder.read().ok()
+        decode(&mut decoder)
     }
 
     /// Returns the object id of the first argument, if that is a purse of this ledger which permits `facet` and `method`.
@@ -137,8 +149,12 @@ impl LedgerState {
             _ => None,
         }
         .unwrap_or_default();
-        let (operation_id, scope) = (self.pending.last_id + 1, self.complete_scope(scope, get_sender_vat()));
-        if !self.must_wait(operation_id, &scope, requirement.get_dependency()) {
+        let key_id = scope.purses.0.and_then(|_| self.read_key_id(object_id, call));
+        let (operation_id, scope) =
+            (self.pending.last_id + 1, self.complete_scope(Scope { key_id, ..scope }, get_sender_vat()));
+        if self.can_answer_repeat(operation_id, &scope, object_id)
+            || !self.must_wait(operation_id, &scope, requirement.get_dependency())
+        {
             return Ok(false);
         }
         let (caller, has_deadline) = (Caller::from_sender(), scope.kind.is_urgent());
@@ -182,6 +198,24 @@ impl LedgerState {
             set_required_timer(operation_id, estimate_deadline_us(overdue_us));
         }
         is_overdue
+    }
+
+    /// Returns [`Scope::key_id`].
+    fn read_key_id(&mut self, object_id: u64, call: &Call<'_>) -> Option<u64> {
+        let (_, index) = KEY_ARGUMENTS.into_iter().find(|(method, _)| call.has_method(method))?;
+        ArgumentReader(call)
+            .decode_argument(index, |decoder| self.locate_key(object_id, decoder.read::<Option<_>>().ok()??))
+    }
+
+    /// Returns whether a call of `object_id` has a used key, and so no effect. Only its sender's `close` of that spending facet,
+    /// which is urgent, could change its answer.
+    pub(super) fn can_answer_repeat(&self, operation_id: u64, scope: &Scope, object_id: u64) -> bool {
+        let may_follow_close = || {
+            is_purse_object(object_id)
+                && Facet::from_object(object_id) == Facet::Spending
+                && self.pending.lanes.has_earlier_call((scope.stage, URGENT_CALLS, scope.sender), operation_id)
+        };
+        scope.key_id.is_some_and(|record_id| self.keys.records.contains_key(record_id)) && !may_follow_close()
     }
 
     /// Returns `None` for a call that fails, or is repeated, whatever the waiting calls will do.
@@ -250,8 +284,11 @@ impl LedgerState {
         if let Some(object_id) = source_object.filter(|&object_id| self.find_remote_source(object_id).is_some()) {
             let kind = CallKind::from_remote_source(object_id);
             let scope = Scope { kind, ..create_scope(destination, Some(get_record_id(object_id))) };
-            // Its `end_deposit` would count for one of the deposits that the code of 0.2.0 has started.
-            if self.partition.in_flight.get(destination).is_some_and(|counts| counts.deposit_count > 0) {
+            // Its `end_deposit` would count for one of the deposits that the code of 0.2.0 has started. The calls which that
+            // code has queued are only in the lane of their balance.
+            if self.partition.in_flight.get(destination).is_some_and(|counts| counts.deposit_count > 0)
+                || self.pending.imported_calls.find_oldest((Stage::Partitions, destination, ANY_SENDER)).is_some()
+            {
                 return (Scope { balance: Some(destination), ..scope }, Requirement::Balance);
             }
             return (scope, Requirement::None);

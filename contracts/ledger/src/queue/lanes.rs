@@ -44,6 +44,8 @@ pub enum Stage {
     Policy,
     /// No call is in this stage. Its lanes have an offer key in place of the sender.
     Offers,
+    /// No call is in this stage. Its lanes have a [`Scope::key_id`] in place of the purse.
+    Keys,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Encode, Decode)]
@@ -123,10 +125,17 @@ pub struct Scope {
     pub follows_facet_deposit: (bool, bool),
     /// The offer of the first purse that the call makes or cancels.
     pub offer_key: Option<u64>,
+    /// The id of the record for the call's idempotency key. That record need not exist.
+    pub key_id: Option<u64>,
 }
 
 /// A purse and a sender.
 pub type Lane = (Stage, PurseId, u64);
+
+/// Returns the lane of the calls with one idempotency key, which can use two neighboring records.
+pub fn get_key_lane(record_id: u64) -> Lane {
+    (Stage::Keys, record_id & !1, ANY_SENDER)
+}
 
 impl Scope {
     pub fn iterate_purses(&self) -> impl Iterator<Item = PurseId> + use<> {
@@ -150,6 +159,7 @@ impl Scope {
             .map(move |purse| (stage, purse, sender))
             .chain(self.get_balance_lane())
             .chain(self.get_offer_lane())
+            .chain(self.key_id.map(get_key_lane))
     }
 
     /// Iterates over the lanes whose earlier calls the call waits for. It is in the others so that later calls can.

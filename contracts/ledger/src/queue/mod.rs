@@ -21,7 +21,7 @@ use kenvat::{Decode, Encode, Error, IdMap, Result, Shared, get_time_us};
 
 pub use self::calls::{DeferredCall, MAX_URGENT_DELAY_US};
 pub use self::lanes::{ALL_CALLS, ANY_SENDER, CallKind, LEDGER_CHANGES, Lane, Lock, PurseGroup, Scope, Stage};
-use self::lanes::{DETACHED, Lanes, Locks, URGENT_CALLS};
+use self::lanes::{DETACHED, Lanes, Locks, URGENT_CALLS, get_key_lane};
 use self::policy_calls::PolicyCalls;
 use crate::budget::{Caller, Pool};
 use crate::facets::Access;
@@ -77,6 +77,8 @@ pub struct PendingOperations {
     /// The policy's issues, in its lane of the treasury.
     issues: Lanes,
     policy_calls: PolicyCalls,
+    /// The entries of the balances' lanes that the code of 0.2.0 has queued without their sender, except for pulls.
+    imported_calls: Lanes,
     /// The entries of the offers' lanes that make the offer.
     offers: Lanes,
     pub locks: Locks,
@@ -95,6 +97,9 @@ impl PendingOperations {
         self.policy_calls.update_indexes(operation_id, &pending, true);
         if let Some(lane) = scope.get_offer_lane().filter(|_| scope.balance.is_some()) {
             self.offers.insert_call(lane, operation_id);
+        }
+        if let Some(lane) = scope.get_balance_lane().filter(|_| scope.sender == ANY_SENDER && !scope.kind.is_pull()) {
+            self.imported_calls.insert_call(lane, operation_id);
         }
         self.operations.insert(operation_id, pending);
     }
@@ -122,6 +127,11 @@ impl PendingOperations {
         [ANY_SENDER, DETACHED]
             .into_iter()
             .any(|sender| self.lanes.find_oldest((Stage::Policy, purse, sender)).is_some())
+    }
+
+    /// Returns whether a call that is not decoded yet has the idempotency key of `record_id`.
+    pub fn has_keyed_call(&self, record_id: u64) -> bool {
+        self.lanes.find_oldest(get_key_lane(record_id)).is_some()
     }
 
     pub fn wake_operation(&mut self, operation_id: u64) {
@@ -201,10 +211,16 @@ impl PendingOperations {
         can_leave
     }
 
-    /// Returns the id of the oldest waiting `make_offer` of `purse` with `offer_key` that precedes the current call.
-    pub fn find_waiting_offer(&mut self, purse: PurseId, offer_key: u64) -> Option<(u64, &mut DeferredCall)> {
+    /// Returns the oldest waiting `make_offer` of `purse` with `offer_key` between `previous_id` and the current call, and its id.
+    pub fn find_waiting_offer(
+        &mut self,
+        purse: PurseId,
+        offer_key: u64,
+        previous_id: u64,
+    ) -> Option<(u64, &mut DeferredCall)> {
         let current_id = self.served_call.map_or(u64::MAX, |call| call.operation_id);
-        let operation_id = self.offers.find_oldest((Stage::Offers, purse, offer_key)).filter(|&id| id < current_id)?;
+        let operation_id =
+            self.offers.find_successor((Stage::Offers, purse, offer_key), previous_id).filter(|&id| id < current_id)?;
         match &mut self.operations.get_mut(operation_id)?.operation {
             Operation::Call(call) => Some((operation_id, call)),
             _ => None,
@@ -264,9 +280,13 @@ impl LedgerState {
         awaited_lanes.any(|lane| lanes.has_earlier_call(lane, operation_id) || self.is_locked(lane, scope, dependency))
     }
 
-    /// Returns whether an operation waits in `lane`, if it is the policy's. `approve` may await it while the policy's earlier
+    /// Returns whether an operation waits in `lane`. If it is the policy's, `approve` may await it while the policy's earlier
     /// operations wait for that verdict, so it follows them only in the lanes of its source, and only if it may need to.
     fn is_lane_required(&self, operation_id: u64, scope: &Scope, dependency: Dependency<'_>, lane: Lane) -> bool {
+        if lane.0 == Stage::Keys {
+            // Once the key has a record, the order of its repeats does not matter.
+            return scope.key_id.is_some_and(|record_id| !self.keys.records.contains_key(record_id));
+        }
         if scope.stage != Stage::Policy || Some(lane.2) != self.get_policy_vat() {
             return true;
         }
@@ -389,6 +409,7 @@ impl LedgerState {
             self.pending.detached_debits.remove_call(lane, operation_id);
             self.pending.issues.remove_call(lane, operation_id);
             self.pending.offers.remove_call(lane, operation_id);
+            self.pending.imported_calls.remove_call(lane, operation_id);
             self.pending.wake_lane(lane);
         }
         self.pending.policy_calls.update_indexes(operation_id, &pending, false);
@@ -455,7 +476,9 @@ impl LedgerState {
             return true;
         }
         if let Operation::Call(call) = operation {
-            return call.is_cancelled || self.is_overdue(operation_id, &scope, call);
+            return call.is_cancelled
+                || self.can_answer_repeat(operation_id, &scope, call.get_object_id())
+                || self.is_overdue(operation_id, &scope, call);
         }
         self.break_read_cycle(operation_id, &scope);
         false

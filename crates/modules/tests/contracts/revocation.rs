@@ -272,3 +272,30 @@ fn known_issue_control_reference_survives_a_rotation() {
     rotate_token(&mut market).unwrap();
     assert!(market.call::<()>(leaked_control, "delete", &NoArguments).is_err(), "the thief has deleted the contract");
 }
+
+#[test]
+fn mint_can_be_revoked_after_the_last_revocation_of_the_treasury() -> Result {
+    let mut market = Market::default();
+    let (ledger, home) = (market.open_partitioned_ledger(2, None), market.home);
+    let purse: Handle = market.call(ledger.treasury, "withdraw", &(0, 1))?;
+    let mut mint = ledger.mint;
+    for _ in 0..127 {
+        for call in [(); 129].map(|()| market.start_call(home, "revoke_mint", &(ledger.mint,))) {
+            mint = market.wait_for_reply(call)?;
+        }
+    }
+    let treasury = market.query(mint, "get_treasury");
+    market.assert_balance(treasury, 1000);
+    assert_error(market.call::<Handle>(home, "revoke_purse", &(treasury,)), Status::LimitExceeded, "any more");
+    for _ in 0..2 {
+        let (old_mint, old_treasury) = (mint, market.query(mint, "get_treasury"));
+        mint = market.call(home, "revoke_mint", &(old_mint,))?;
+        assert_error(market.call::<()>(old_mint, "set_frozen", &(true,)), Status::Retired, "revoked");
+        assert_error(market.transfer(old_treasury, purse, 1), Status::Retired, "revoked");
+        market.call::<()>(mint, "issue", &(purse, 5))?;
+        market.call::<()>(mint, "redeem", &(purse, 2))?;
+    }
+    market.assert_balance(purse, 6);
+    market.audit_ledger(ledger);
+    Ok(())
+}

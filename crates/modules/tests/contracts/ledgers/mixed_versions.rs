@@ -261,3 +261,27 @@ fn deposit_from_a_spending_facet_of_the_old_code_keeps_its_order() -> Result {
     assert_eq!(deposits.map(|call| market.wait_for_reply::<()>(call).is_ok()), [true, false]);
     Ok(())
 }
+
+#[test]
+fn new_deposit_follows_the_calls_that_waited_in_the_old_code() -> Result {
+    let mut market = open_released_market();
+    let ledger = market.open_partitioned_ledger(4, None);
+    let (partition, shard) = find_stoppable_partition(&mut market);
+    let [purse, payee, payer] = [3, partition, 0].map(|partition| open_purse(&mut market, ledger, 10, partition));
+    let vat = list_partitions(&mut market)[3].0;
+    market.cluster().stop_shard(shard);
+    market.start_call(purse, "transfer", &(payee, 1));
+    let balance = market.start_call(purse, "get_balance", &NoArguments);
+    let unfunded_transfer = market.start_call(purse, "transfer", &(payee, 15));
+    market.advance_time(Duration::from_secs(1));
+    for _ in 0..2 {
+        let upgrade = start_upgrade(&mut market, vat);
+        market.wait_for_reply::<()>(upgrade)?;
+    }
+    let deposit = market.start_call(purse, "deposit", &(payer, 10));
+    market.advance_time(Duration::from_secs(1));
+    market.cluster().start_shard(shard);
+    assert_eq!(market.wait_for_reply(balance), Ok(9));
+    assert_error(market.wait_for_reply::<()>(unfunded_transfer), Status::InvalidArgument, "insufficient funds");
+    market.wait_for_reply(deposit)
+}

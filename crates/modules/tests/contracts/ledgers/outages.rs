@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use kenvat_harness::{Faults, HarnessOptions, SpawnOptions};
-use kenvat_interface::{Allocation, Audit, Data, Fee, Handle, LedgerInfo, NoArguments, Receipt, Result, Status};
+use kenvat_interface::{
+    Allocation, Audit, Data, Fee, Handle, IdempotencyKey, LedgerInfo, NoArguments, Receipt, Result, Status,
+};
 use kenvat_modules::{CURRENCY_ISSUER, LEDGER};
 use proptest::prelude::RngExt;
 use proptest::test_runner::{RngAlgorithm, TestRng};
@@ -163,6 +165,13 @@ fn results_of_an_abandoned_audit_do_not_count_for_the_next() -> Result {
     Ok(())
 }
 
+/// Makes the later calls of `purse` wait for the partition of `payee`, including the repeats through its spending facets.
+fn block_purse(market: &mut Market, purse: Handle, payee: Handle) {
+    market.start_call(purse, "transfer", &(payee, 5));
+    market.start_call(purse, "get_balance", &NoArguments);
+    market.start_call(purse, "cancel_offer", &(1,));
+}
+
 #[test]
 fn waiting_repeat_gets_its_outcome_although_its_destination_is_revoked() -> Result {
     let mut market = Market::default();
@@ -170,11 +179,13 @@ fn waiting_repeat_gets_its_outcome_although_its_destination_is_revoked() -> Resu
     let (partition, shard) = find_stoppable_partition(&mut market);
     let [purse, shop, payee] = [0, 0, partition].map(|partition| open_purse(&mut market, ledger, 10, partition));
     let arguments = (shop, 5, NO_MEMO, "order");
-    market.call::<()>(purse, "transfer", &arguments)?;
+    let facet = market.call(purse, "create_spending_facet", &(10,))?;
+    market.call::<()>(facet, "transfer", &arguments)?;
     market.cluster().stop_shard(shard);
-    market.start_call(purse, "transfer", &(payee, 5));
-    let repeat = market.start_call(purse, "transfer", &arguments);
+    block_purse(&mut market, purse, payee);
+    let repeat = market.start_call(facet, "transfer", &arguments);
     market.advance_time(Duration::from_secs(1));
+    assert_eq!(market.poll_reply::<()>(repeat), None);
     market.call::<Handle>(home, "revoke_purse", &(shop,))?;
     market.wait_for_reply(repeat)
 }
@@ -186,14 +197,16 @@ fn waiting_repeats_get_their_outcomes_although_the_treasury_is_revoked() -> Resu
     let (partition, shard) = find_stoppable_partition(&mut market);
     let [purse, payee] = [0, partition].map(|partition| open_purse(&mut market, ledger, 10, partition));
     let (payment, redemption) = ((ledger.treasury, 4, NO_MEMO, "order"), (purse, 1, "fee"));
-    market.call::<()>(purse, "transfer", &payment)?;
+    let facet = market.call(purse, "create_spending_facet", &(10,))?;
+    market.call::<()>(facet, "transfer", &payment)?;
     market.call::<()>(ledger.mint, "redeem", &redemption)?;
     market.cluster().stop_shard(shard);
-    market.start_call(purse, "transfer", &(payee, 5));
+    block_purse(&mut market, purse, payee);
     let repeats =
-        [market.start_call(purse, "transfer", &payment), market.start_call(ledger.mint, "redeem", &redemption)];
+        [market.start_call(facet, "transfer", &payment), market.start_call(ledger.mint, "redeem", &redemption)];
     let first_calls = ["issue", "redeem"].map(|method| market.start_call(ledger.mint, method, &(purse, 0)));
     market.advance_time(Duration::from_secs(1));
+    assert_eq!(market.poll_reply::<()>(repeats[0]), None);
     market.call::<Handle>(home, "revoke_purse", &(ledger.treasury,))?;
     for call in first_calls {
         assert_error(market.wait_for_reply::<()>(call), Status::Retired, "revoked");
@@ -504,5 +517,126 @@ fn freeze_at_the_limit_of_waiting_calls_follows_its_callers_unfreeze() -> Result
     market.cluster().start_shard(shard);
     [unfreeze, freeze].into_iter().try_for_each(|call| market.wait_for_reply::<()>(call))?;
     assert_error(market.transfer(ledger.treasury, ledger.treasury, 1), Status::Forbidden, "frozen");
+    Ok(())
+}
+
+const SHORT_KEY: IdempotencyKey<'static> = IdempotencyKey { text: "order", retention_us: 60_000_000 };
+
+#[test]
+fn repeat_of_a_waiting_call_has_no_effect_after_a_long_outage() -> Result {
+    for method in ["transfer", "withdraw", "issue", "redeem"] {
+        let mut market = Market::default();
+        let (ledger, home) = (market.open_partitioned_ledger(4, None), market.home);
+        let (partition, shard) = find_stoppable_partition(&mut market);
+        let [purse, payee] = [0, partition].map(|partition| open_purse(&mut market, ledger, 100, partition));
+        let target = if matches!(method, "issue" | "redeem") { ledger.mint } else { ledger.treasury };
+        let session = open_token_session(&mut market, home)?;
+        let other_handles = [target, purse].map(|handle| market.share_reference(handle, session).unwrap());
+        market.cluster().stop_shard(shard);
+        market.start_call(ledger.treasury, "deposit", &(payee, 0));
+        market.start_call(ledger.treasury, "get_balance", &NoArguments);
+        let calls = [[target, purse], other_handles].map(|[target, purse]| {
+            let call = match method {
+                "withdraw" => market.start_call(target, method, &(20, 0, SHORT_KEY)),
+                "redeem" => market.start_call(target, method, &(purse, 20, SHORT_KEY)),
+                _ => market.start_call(target, method, &(purse, 20, NO_MEMO, SHORT_KEY)),
+            };
+            market.advance_time(Duration::from_secs(2));
+            call
+        });
+        market.advance_time(Duration::from_secs(200));
+        market.cluster().start_shard(shard);
+        for call in calls {
+            market.wait_for_reply::<Option<Handle>>(call)?;
+        }
+        market.assert_balance(ledger.treasury, if method == "redeem" { 820 } else { 780 });
+    }
+    Ok(())
+}
+
+#[test]
+fn key_outlasts_a_repeat_that_waits() -> Result {
+    let mut market = Market::default();
+    let ledger = market.open_partitioned_ledger(4, None);
+    let (partition, shard) = find_stoppable_partition(&mut market);
+    let [purse, payee] = [0, partition].map(|partition| open_purse(&mut market, ledger, 100, partition));
+    let facet = market.call(purse, "create_spending_facet", &(100,))?;
+    let arguments = (ledger.treasury, 20, NO_MEMO, SHORT_KEY);
+    market.call::<()>(facet, "transfer", &arguments)?;
+    market.cluster().stop_shard(shard);
+    market.start_call(purse, "transfer", &(payee, 0));
+    market.start_call(purse, "get_balance", &NoArguments);
+    market.start_call(purse, "cancel_offer", &(1,));
+    market.start_call(purse, "get_balance", &NoArguments);
+    let repeat = market.start_call(facet, "transfer", &arguments);
+    market.advance_time(Duration::from_secs(200));
+    assert_eq!(market.poll_reply::<()>(repeat), None);
+    market.cluster().start_shard(shard);
+    market.wait_for_reply::<()>(repeat)?;
+    market.assert_balance(purse, 80);
+    market.advance_time(Duration::from_secs(11));
+    market.call::<()>(facet, "transfer", &arguments)?;
+    market.assert_balance(purse, 60);
+    Ok(())
+}
+
+#[test]
+fn receipt_of_a_waiting_offer_reaches_another_session() -> Result {
+    let mut market = Market::default();
+    let ledger = market.open_partitioned_ledger(4, None);
+    let (partition, shard) = find_stoppable_partition(&mut market);
+    let [purse, payer] = [0, partition].map(|partition| open_purse(&mut market, ledger, 10, partition));
+    let [waiter, repeater, reader] = [(); 3].map(|()| open_token_session(&mut market, purse).unwrap());
+    market.cluster().stop_shard(shard);
+    market.start_call(purse, "deposit", &(payer, 5));
+    market.start_call(purse, "submit_offer", &("order", TEST_AGENT, purse, create_terms(15, 1)));
+    market.advance_time(Duration::from_secs(1));
+    let receipt = market.start_call(waiter, "wait_for_receipt", &("order",));
+    let conflict = market.start_call(repeater, "withdraw", &(1, 0, "order"));
+    market.advance_time(Duration::from_secs(1));
+    market.assert_balance(reader, 10);
+    market.cluster().start_shard(shard);
+    assert_eq!(market.wait_for_reply(receipt), Ok(create_refund_receipt(15, "expired")));
+    assert_error(market.wait_for_reply::<Handle>(conflict), Status::Conflict, "first used");
+    Ok(())
+}
+
+#[test]
+fn repeat_of_an_open_offer_does_not_wait_for_an_unavailable_partition() -> Result {
+    let mut market = Market::default();
+    let ledger = market.open_partitioned_ledger(4, None);
+    let (partition, shard) = find_stoppable_partition(&mut market);
+    let [purse, payee] = [0, partition].map(|partition| open_purse(&mut market, ledger, 100, partition));
+    let arguments = ("order", TEST_AGENT, purse, create_terms(60, 1));
+    let offer: Data = market.call(purse, "submit_offer", &arguments)?;
+    market.cluster().stop_shard(shard);
+    market.start_call(purse, "transfer", &(payee, 1));
+    let repeat = market.start_call(purse, "submit_offer", &arguments);
+    market.advance_time(Duration::from_secs(1));
+    assert_eq!(market.poll_reply(repeat), Some(Ok(offer)));
+    market.transfer(purse, ledger.treasury, 1)
+}
+
+#[test]
+fn cancel_ends_the_waiting_duplicates_of_its_offer() -> Result {
+    for has_hold in [false, true] {
+        let mut market = Market::default();
+        let ledger = market.open_partitioned_ledger(4, None);
+        let (partition, shard) = find_stoppable_partition(&mut market);
+        let [purse, payee] = [0, partition].map(|partition| open_purse(&mut market, ledger, 10, partition));
+        let arguments = (7, TEST_AGENT, purse, create_terms(1, 1));
+        if has_hold {
+            market.start_call(purse, "make_offer", &arguments);
+        }
+        market.cluster().stop_shard(shard);
+        market.start_call(purse, "transfer", &(payee, 1));
+        market.start_call(purse, "get_balance", &NoArguments);
+        (0..3).for_each(|_| _ = market.start_call(purse, "make_offer", &arguments));
+        market.call::<()>(purse, "cancel_offer", &(7,))?;
+        market.advance_time(Duration::from_secs(1));
+        market.cluster().start_shard(shard);
+        market.assert_balance(purse, 9);
+        assert_eq!(market.audit_ledger(ledger).hold_count, 0);
+    }
     Ok(())
 }
