@@ -148,6 +148,9 @@ impl Mint for LedgerState {
         if !self.partitions.is_partitioned() {
             return self.start_journal(issuer, entry_count, max_age_us, reply);
         }
+        if self.partition.peers.is_complete() {
+            return self.broadcast_journal(issuer, entry_count, max_age_us, reply);
+        }
         let mut own_reply = self.start_ledger_change(Purpose::Setting(None), 1, reply).create_reply();
         let result = self.start_journal(issuer, entry_count, max_age_us, &mut own_reply);
         own_reply.send_if_error(result);

@@ -13,6 +13,9 @@ use crate::partitions::{PartitionPeerRef, Purpose};
 use crate::protocol::send_required;
 use crate::revocation::Authority;
 
+/// The bit of the journal's options in `direct_bits`. It follows those of [`Setting::get_bit`].
+const JOURNAL_BIT: u8 = 1 << 3;
+
 #[derive(Encode, Decode)]
 pub enum Setting {
     Frozen(Authority, bool),
@@ -54,6 +57,14 @@ impl SettingState {
     /// A reset follows all changes that were being passed on, and a first partition that has lost its upgrade sends none directly.
     pub fn forget_direct_changes(&mut self) {
         self.direct_bits = 0;
+    }
+
+    pub fn record_direct_journal(&mut self) {
+        self.direct_bits |= JOURNAL_BIT;
+    }
+
+    pub fn has_direct_journal(&self) -> bool {
+        self.direct_bits & JOURNAL_BIT != 0
     }
 
     /// Records that every partition has applied the freeze of remote call `call_id`.

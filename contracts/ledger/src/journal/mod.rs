@@ -14,6 +14,8 @@ use kenvat::{Decode, Encode, Encoder, IdMap, Reply, Result, ensure, format_error
 pub use self::expiry::EXPIRY_TIMER;
 pub use self::numbering::Numbering;
 use crate::LedgerState;
+use crate::partitions::Purpose;
+use crate::protocol::send_required;
 
 /// A reason with its prefix. With the other fields at their largest, a record then has 502 bytes.
 const MAX_TEXT_BYTES: usize = MAX_REASON_BYTES + 16;
@@ -142,6 +144,34 @@ impl LedgerState {
         max_age_us: Option<u64>,
         reply: &mut Reply,
     ) -> Result {
+        if !self.settings.has_direct_journal() {
+            self.configure_journal(issuer, entry_count, max_age_us)?;
+        }
+        match self.partitions.get_next_peer() {
+            Some(peer) => send_required(peer.enable_journal(issuer, entry_count, max_age_us), reply),
+            None => reply.send_value(()),
+        }
+        Ok(())
+    }
+
+    /// Enables the journal of every partition, so that an unavailable one delays no other. None may run the code of 0.2.0.
+    pub fn broadcast_journal(
+        &mut self,
+        issuer: u64,
+        entry_count: u64,
+        max_age_us: Option<u64>,
+        reply: &mut Reply,
+    ) -> Result {
+        self.configure_journal(issuer, entry_count, max_age_us)?;
+        let call_id = self.start_ledger_change(Purpose::Setting(None), self.partitions.count() - 1, reply);
+        for peer in (1..self.partitions.count()).map(|partition| self.partitions.get_peer(partition)) {
+            send_required(peer.apply_journal(issuer, entry_count, max_age_us), &mut call_id.create_reply());
+        }
+        Ok(())
+    }
+
+    /// Enables the journal of this partition, or changes its maximum age.
+    pub fn configure_journal(&mut self, issuer: u64, entry_count: u64, max_age_us: Option<u64>) -> Result {
         let (capacity, partition) = (self.journal.capacity, self.partitions.own_index());
         ensure!(entry_count > 0, InvalidArgument, "`entry_count` must be at least 1");
         ensure!(
@@ -163,10 +193,6 @@ impl LedgerState {
         (self.journal.capacity, self.journal.max_age_us) = (entry_count, max_age_us);
         // The timer's turn finds the time of the oldest entry.
         self.journal.schedule_expiry(Some(0));
-        match self.partitions.get_next_peer() {
-            Some(peer) => crate::protocol::send_required(peer.enable_journal(issuer, entry_count, max_age_us), reply),
-            None => reply.send_value(()),
-        }
         Ok(())
     }
 }

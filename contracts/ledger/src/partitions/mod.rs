@@ -181,6 +181,8 @@ pub trait PartitionPeer {
     /// Says that the sender has this method and the following ones. See [`Peers`].
     fn announce_upgrade(&mut self, is_answer: bool);
     fn apply_setting(&mut self, setting: Setting);
+    /// Like `enable_journal`, for this partition alone.
+    fn apply_journal(&mut self, issuer: u64, entry_count: u64, max_age_us: Option<u64>, reply: &mut Reply);
     /// Answers a transfer with `error`, or with the error for its `destination` if that cannot receive.
     fn refuse_transfer(&self, destination: PurseId, epoch: Epoch, error: (u32, String), reply: &mut Reply);
     /// Is confirmed once this partition has answered all earlier transfers of the sender. See [`TransferCheck`].
@@ -294,6 +296,11 @@ impl PartitionPeer for LedgerState {
 
     fn apply_setting(&mut self, setting: Setting) {
         self.apply_direct_setting(setting);
+    }
+
+    fn apply_journal(&mut self, issuer: u64, entry_count: u64, max_age_us: Option<u64>, reply: &mut Reply) {
+        let result = self.configure_journal(issuer, entry_count, max_age_us);
+        reply.send_result(result.map(|()| self.settings.record_direct_journal()));
     }
 
     fn refuse_transfer(&self, destination: PurseId, epoch: Epoch, error: (u32, String), reply: &mut Reply) {

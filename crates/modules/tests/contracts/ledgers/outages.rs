@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kenvat_harness::{Faults, HarnessOptions, SpawnOptions};
 use kenvat_interface::{
-    Allocation, Audit, Data, Fee, Handle, IdempotencyKey, LedgerInfo, NoArguments, Receipt, Result, Status,
+    Allocation, Audit, Data, Fee, Handle, IdempotencyKey, LedgerInfo, NoArguments, Receipt, Result, Statement, Status,
 };
 use kenvat_modules::{CURRENCY_ISSUER, LEDGER};
 use proptest::prelude::RngExt;
@@ -638,5 +638,21 @@ fn cancel_ends_the_waiting_duplicates_of_its_offer() -> Result {
         market.assert_balance(purse, 9);
         assert_eq!(market.audit_ledger(ledger).hold_count, 0);
     }
+    Ok(())
+}
+
+#[test]
+fn journal_starts_in_the_available_partitions() -> Result {
+    let mut market = Market::default();
+    let ledger = market.open_partitioned_ledger(4, None);
+    let (purse, (_, shard)) = (open_purse(&mut market, ledger, 10, 3), find_stoppable_partition(&mut market));
+    market.cluster().stop_shard(shard);
+    let call = market.start_call(ledger.mint, "enable_journal", &(1000,));
+    market.advance_time(Duration::from_secs(5));
+    market.call::<Handle>(purse, "withdraw", &(1, 3))?;
+    assert_eq!(market.poll_reply::<()>(call), None);
+    market.cluster().start_shard(shard);
+    market.wait_for_reply::<()>(call)?;
+    assert_eq!(market.query::<Statement>(purse, "get_statement").entries.len(), 1);
     Ok(())
 }
