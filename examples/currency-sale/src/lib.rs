@@ -8,6 +8,9 @@ use std::time::Duration;
 use kenvat::rights::{Agent, CloseReason, Offer, OfferId, PurseRef, fill_offer};
 use kenvat::{Contract, Reply, Result, Role, Shared, ensure};
 
+/// Keeps the waiting requests from filling the heap.
+const MAX_REQUEST_COUNT: usize = 16_384;
+
 enum Request {
     Purchase(OfferId),
     Price(u64, Reply<u64>),
@@ -28,6 +31,11 @@ struct Stock {
 impl Stock {
     fn can_answer(&self, unit_count: u64) -> bool {
         unit_count <= self.remaining_units || self.pending_units == 0
+    }
+
+    fn check_capacity(&self) -> Result {
+        ensure!(self.requests.len() < MAX_REQUEST_COUNT, Overloaded, "too many requests are waiting");
+        Ok(())
     }
 
     fn can_answer_first(&self) -> bool {
@@ -69,6 +77,7 @@ impl CurrencySale {
         if self.stock.borrow().can_answer(unit_count) {
             reply.send_value(self.compute_price(unit_count)?);
         } else {
+            self.stock.borrow().check_capacity()?;
             self.stock.borrow_mut().requests.push_back(Request::Price(unit_count, reply.take()));
         }
         Ok(())
@@ -133,6 +142,14 @@ impl Agent for CurrencySale {
     type Data = ();
 
     fn handle_offer(&mut self, offer: Offer, (): ()) {
+        // A list of items is too large to keep in the queue.
+        let must_wait = !self.stock.borrow().requests.is_empty() || !self.stock.borrow().can_answer(offer.want.count());
+        if must_wait && offer.give.items().len() + offer.want.items().len() > 0 {
+            return offer.reject("`give` and `want` must be numbers of units");
+        }
+        if let Err(error) = self.stock.borrow().check_capacity() {
+            return offer.reject(error.message());
+        }
         self.stock.borrow_mut().requests.push_back(Request::Purchase(offer.id));
         self.stock.borrow_mut().waiting_offers.insert(offer.id, offer);
         self.answer_first_request();

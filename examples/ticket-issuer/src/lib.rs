@@ -10,7 +10,10 @@ use std::rc::Rc;
 use kenvat::rights::{Agent, Amount, CloseReason, Offer, OfferId, PurseRef, fill_offer};
 use kenvat::{Contract, Encode, Result, Role, Shared, ensure};
 
-use crate::queues::{QueueEntry, Queues};
+use crate::queues::{Budget, QueueEntry, Queues, Reservation};
+
+/// All waiting calls of `get_seat_state` share the budget of this account, which makes no offers.
+const QUERY_ACCOUNT: u64 = 0;
 
 #[derive(Clone, Copy, PartialEq, Encode)]
 enum SeatState {
@@ -37,6 +40,7 @@ struct Sales {
     /// A purchase stays in the queues of its seats and of its account until it has ended.
     seat_queues: Shared<Queues>,
     account_queues: Shared<Queues>,
+    budget: Shared<Budget>,
 }
 
 impl Sales {
@@ -122,6 +126,7 @@ impl TicketIssuer {
     pub async fn get_seat_state(this: Shared<Self>, seat: u64) -> Result<Option<SeatState>> {
         let sales = this.borrow().sales.clone();
         if sales.borrow().pending_seats.contains(&seat) {
+            let _reservation = Reservation::new(&sales.borrow().budget, QUERY_ACCOUNT, 1)?;
             let entry = QueueEntry::new(&sales.borrow().seat_queues, &[seat]);
             entry.wait_until_first().await;
         }
@@ -148,10 +153,16 @@ impl Agent for TicketIssuer {
     fn handle_offer(&mut self, offer: Offer, (): ()) {
         let (seat_price, limit) = (self.seat_price, self.max_seats_per_account);
         let (treasury, proceeds, sales) = (self.treasury.clone(), self.proceeds.clone(), self.sales.clone());
+        let item_count = offer.give.items().len() + offer.want.items().len();
+        let reservation = match Reservation::new(&sales.borrow().budget, offer.account, item_count) {
+            Ok(reservation) => reservation,
+            Err(error) => return offer.reject(error.message()),
+        };
         let seat_entry = QueueEntry::new(&sales.borrow().seat_queues, offer.want.items());
         sales.borrow_mut().waiting_offers.insert(offer.id, Rc::new(seat_entry));
         kenvat::spawn(async move {
             let result = reserve_seats(&sales, &offer, limit).await;
+            drop(reservation);
             let is_open = sales.borrow_mut().waiting_offers.remove(&offer.id).is_some();
             match result {
                 Ok(mut purchase) => {

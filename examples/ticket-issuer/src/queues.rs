@@ -5,7 +5,52 @@ use std::future::poll_fn;
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
-use kenvat::Shared;
+use kenvat::{Result, Shared, ensure};
+
+/// Keeps the waiting requests within about 16 MiB of the heap. An item that a request names weighs 1.
+const MAX_TOTAL_WEIGHT: usize = 1 << 18;
+/// The weight of a request's task.
+const REQUEST_WEIGHT: usize = 16;
+
+/// The weight of the waiting requests.
+#[derive(Default)]
+pub struct Budget {
+    total_weight: usize,
+    weight_by_account: BTreeMap<u64, usize>,
+}
+
+/// One request's part of a [`Budget`], until it is dropped.
+pub struct Reservation {
+    budget: Shared<Budget>,
+    account: u64,
+    weight: usize,
+}
+
+impl Reservation {
+    /// An account gets at most half of what the others leave.
+    pub fn new(budget: &Shared<Budget>, account: u64, item_count: usize) -> Result<Self> {
+        let Budget { total_weight, weight_by_account } = &mut *budget.borrow_mut();
+        let (weight, account_weight) = (REQUEST_WEIGHT + item_count, *weight_by_account.get(&account).unwrap_or(&0));
+        ensure!(
+            *total_weight + account_weight + 2 * weight <= MAX_TOTAL_WEIGHT,
+            Overloaded,
+            "too many requests are waiting"
+        );
+        *total_weight += weight;
+        weight_by_account.insert(account, account_weight + weight);
+        Ok(Self { budget: budget.clone(), account, weight })
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        let Budget { total_weight, weight_by_account } = &mut *self.budget.borrow_mut();
+        *total_weight -= self.weight;
+        if let Some(weight) = weight_by_account.remove(&self.account).filter(|&weight| weight > self.weight) {
+            weight_by_account.insert(self.account, weight - self.weight);
+        }
+    }
+}
 
 /// One queue for each key.
 #[derive(Default)]

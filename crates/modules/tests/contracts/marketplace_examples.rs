@@ -413,3 +413,24 @@ fn end_of_the_largest_purchase_resumes_a_query_for_each_seat() -> Result {
     }
     Ok(())
 }
+
+#[test]
+fn waiting_offers_do_not_fill_the_heap_of_a_sale() -> Result {
+    for (code, supply, want) in [(TICKET_ISSUER, ITEMS, Amount::from([0])), (CURRENCY_SALE, UNITS, Amount::Units(1))] {
+        let mut market = Market::default();
+        market.set_quota("alice", "max_heap_bytes", 16 << 20);
+        let (money, policy) = (market.open_ledger(UNITS).treasury, market.spawn_fixture().root);
+        let (stock, home) = (market.open_ledger_with_policy(supply, Some(policy)).treasury, market.home);
+        let seller = market.spawn(home, code, &(stock, money, 1, MAX_ITEM_COUNT))?.root;
+        // The policy holds this purchase, so the others wait.
+        let purchase = market.make_offer(money, seller, stock, create_terms(1, want));
+        for _ in 0..600 {
+            market.make_offer(money, seller, stock, create_terms(1, Amount::from_items(0..MAX_ITEM_COUNT as u64)));
+            market.advance_time(Duration::from_millis(20));
+        }
+        assert_eq!(market.cluster().sum_metric("failed_turns_total"), 0, "{supply:?}");
+        market.call::<()>(policy, "answer_policy_request", &(0, None::<&str>))?;
+        assert_eq!(market.wait_for_receipt(purchase)?.reason, None);
+    }
+    Ok(())
+}
