@@ -30,3 +30,6 @@ The policy's read overtakes its waiting payment into that purse, and its payment
 reads the destination, or that tops up the source, works in 0.2.0, and sends the same messages as such a pipeline until it is answered.
 A time limit would delay each of that policy's own payments. `known_issue_read_of_the_policy_overtakes_its_own_payment` and
 `known_issue_payment_of_the_policy_overtakes_its_own_debit` are expected to fail.
+
+One case has no such ambiguity, and no fix has been tried for it: in a partitioned ledger, the policy's `redeem` overtakes its `issue` that lacks
+funds and waits only for a transfer in flight. That `issue` then succeeds, where call order would have failed it.
