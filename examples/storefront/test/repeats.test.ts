@@ -1,9 +1,9 @@
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { type TestContext, test } from "node:test";
 
 import { Client, Home, type Transport, createNodeTransport } from "kenvat-client";
 
-import { RequestScope } from "../src/names.js";
+import { CREDIT_MINT, RequestScope, SALE, getTicketPurseName, getWalletName } from "../src/names.js";
 import * as shop from "../src/shop.js";
 import * as staff from "../src/staff.js";
 import { Deployment } from "./deployment.js";
@@ -23,7 +23,8 @@ test("close-sale ends the sale that concurrent open commands have left", TEST_OP
   await assert.rejects(sale.call("get_seat_state", 1), { code: "VatDeleted" });
 });
 
-test("a request is not paid again after the ledger has forgotten its key", TEST_OPTIONS, async (context) => {
+/** Returns a shop with two users, and one request of each kind. Together they leave Alice 70 credits and seat 7. */
+async function createShop(context: TestContext) {
   const deployment = await Deployment.start(context);
   const send = createNodeTransport();
   // The ledger treats a forgotten key like one that it has never seen.
@@ -40,13 +41,66 @@ test("a request is not paid again after the ledger has forgotten its key", TEST_
     () => shop.sendGift(scope, "alice", "1", { recipient: "bob", amount: 5n }),
     () => shop.placeOrder(scope, "alice", "1", { seats: [7n], maxPrice: 25n }),
   ];
+  return { scope, requests, forgetKeys: () => (keyPrefix = "forgotten-") };
+}
+
+/** Makes the calls with which version 0.2.0 serves the requests of `createShop`. */
+async function payWithoutRecords(scope: RequestScope): Promise<void> {
+  const wallet = await scope.getPurse(getWalletName("alice"));
+  await (await scope.getMint(CREDIT_MINT)).issueOnce({ key: "payment/1", retention_us: 7 * 86_400e6 }, wallet, 100n);
+  await wallet.transferOnce("gift/1", await scope.getPurse(getWalletName("bob")), 5n);
+  const tickets = await scope.getPurse<bigint[]>(getTicketPurseName("alice"));
+  const terms = { give: 25n, want: [7n], timeout_us: 15 * 60e6 };
+  await wallet.submitOffer("order/1", await scope.getReference(SALE), tickets, terms);
+  await wallet.waitForReceipt("order/1");
+}
+
+test("a request is not paid again after the ledger has forgotten its key", TEST_OPTIONS, async (context) => {
+  const { scope, requests, forgetKeys } = await createShop(context);
   for (const sendRequest of requests) await sendRequest();
   await shop.waitForOrder(scope, "alice", "1");
 
   const laterTimeMs = Date.now() + 32 * 86_400_000;
   context.mock.method(Date, "now", () => laterTimeMs);
-  keyPrefix = "forgotten-";
+  forgetKeys();
   for (const sendRequest of requests) await assert.rejects(sendRequest(), /too old to be repeated/);
   assert.deepEqual(await shop.describeUser(scope, "alice"), { credits: 70n, seats: [7n] });
   await shop.topUpWallet(scope, "alice", "2", 1n);
+});
+
+test(
+  "repeats of a request of version 0.2.0 pay nothing before and after its key expires",
+  TEST_OPTIONS,
+  async (context) => {
+    const { scope, requests, forgetKeys } = await createShop(context);
+    await payWithoutRecords(scope);
+    await Promise.allSettled(requests.map((sendRequest) => sendRequest()));
+    forgetKeys();
+    await Promise.allSettled(requests.map((sendRequest) => sendRequest()));
+    assert.deepEqual(await shop.describeUser(scope, "alice"), { credits: 70n, seats: [7n] });
+    for (const sendRequest of requests) await assert.rejects(sendRequest(), /too old to be repeated/);
+  },
+);
+
+test("concurrent first attempts of a request all succeed, and pay once", TEST_OPTIONS, async (context) => {
+  const { scope } = await createShop(context);
+  // Another backend serves the whole request after this one has found no record of it.
+  const delayedScope = new RequestScope(scope.home);
+  context.mock.method(delayedScope, "findReference", async (name: string) => {
+    const reference = await scope.findReference(name);
+    if (!reference) await shop.topUpWallet(scope, "alice", "1", 100n);
+    return reference;
+  });
+  await shop.topUpWallet(delayedScope, "alice", "1", 100n);
+  assert.equal((await shop.describeUser(scope, "alice")).credits, 100n);
+});
+
+// See journal/storefront-requests-of-0-2-0.md.
+test("known_issue_request_of_0_2_0_is_paid_again_if_first_repeated_late", TEST_OPTIONS, async (context) => {
+  const { scope, forgetKeys } = await createShop(context);
+  await payWithoutRecords(scope);
+  forgetKeys();
+  await shop.topUpWallet(scope, "alice", "1", 100n);
+  const { credits } = await shop.describeUser(scope, "alice");
+  assert.throws(() => assert.equal(credits, 70n), { actual: 170n });
 });
