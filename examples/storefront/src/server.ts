@@ -29,6 +29,7 @@ const STATUS_BY_CODE: Record<string, number> = {
   Conflict: 409,
   Forbidden: 403,
   InvalidArgument: 422,
+  InvalidRequest: 422,
   LimitExceeded: 422,
 };
 

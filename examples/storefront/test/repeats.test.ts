@@ -95,6 +95,13 @@ test("concurrent first attempts of a request all succeed, and pay once", TEST_OP
   assert.equal((await shop.describeUser(scope, "alice")).credits, 100n);
 });
 
+test("a memo that cannot be encoded gets a status that asks for no repeat", TEST_OPTIONS, async (context) => {
+  const backend = await (await Deployment.start(context)).startBackend();
+  await backend.sendRequest("PUT /alice");
+  const [status] = await backend.sendRequest("PUT /alice/gifts/1", { recipient: "alice", amount: 1, memo: "\ud83d" });
+  assert.equal(status, 422);
+});
+
 // See journal/storefront-requests-of-0-2-0.md.
 test("known_issue_request_of_0_2_0_is_paid_again_if_first_repeated_late", TEST_OPTIONS, async (context) => {
   const { scope, forgetKeys } = await createShop(context);
