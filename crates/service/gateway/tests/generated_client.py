@@ -97,6 +97,8 @@ class GeneratedClientTest(unittest.TestCase):
         self.assertEqual(send_in_session("get_reply", offer_sequence).result["outcome"], "refunded")
         events = send_in_session("list_events").events
         self.assertEqual([event.method for event in events if isinstance(event, models.Message)], ["handle_deposit"])
+        later_events = send_in_session("list_events", confirm_replies="2,3").events
+        self.assertEqual([event.index for event in later_events[:2]], [1, 4])
 
         send_in_session("submit_call", 1000, body=models.FenceCommand(True), expected_status=204)
         self.assertEqual(send_in_session("get_position").admitted_sequence, 1000)
